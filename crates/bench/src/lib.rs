@@ -1,0 +1,1 @@
+//! The Lanternfall workload and its checker; a plain PostgreSQL client.

@@ -1,0 +1,220 @@
+//! The only way that a catalog changes.
+//!
+//! An edit is a decision that the log has already checked and taken, so applying one cannot fail. One that names
+//! something absent is a bug, and panics: a catalog that has diverged must not go on answering.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, Checkpoint, Job, JobOutput, Member, Relation, Retired, Split, Table, Tablet, View};
+use crate::{HashRange, JobId, Lsn, NodeName, ObjectName, Schema, TableId, TabletId};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Edit {
+    /// Makes an empty tablet for each list of replicas, dividing the hashes evenly.
+    CreateTable {
+        table: TableId,
+        name: String,
+        schema: Arc<Schema>,
+        replicas: Vec<Vec<NodeName>>,
+    },
+    AlterTable {
+        table: TableId,
+        name: String,
+        schema: Arc<Schema>,
+    },
+    /// Replaces each tablet with an empty one, and closes their jobs.
+    TruncateTable {
+        table: TableId,
+    },
+    DropTable {
+        table: TableId,
+    },
+    PutView {
+        name: String,
+        view: Arc<View>,
+    },
+    DropView {
+        name: String,
+    },
+
+    BeginJob(Arc<Job>),
+    AnnounceOutput {
+        job: JobId,
+        output: Arc<JobOutput>,
+    },
+    /// Retires the job's inputs, and puts its announced output in their place.
+    Swap {
+        job: JobId,
+    },
+    AbortJob {
+        job: JobId,
+    },
+
+    BeginSplit {
+        tablet: TabletId,
+        cells: Vec<HashRange>,
+    },
+    /// Replaces the tablet with one for each cell. No part straddles cells any more, and no job is open.
+    FinishSplit {
+        tablet: TabletId,
+    },
+    PlaceTablet {
+        tablet: TabletId,
+        replicas: Vec<NodeName>,
+    },
+
+    /// Opens a checkpoint of everything as of this LSN. It is alone in its entry.
+    Cut,
+    FinishCheckpoint(Checkpoint),
+    RaiseHorizon {
+        to: Lsn,
+    },
+    /// Drops the record of objects retired up to this LSN, now that they are deleted.
+    ForgetRetired {
+        through: Lsn,
+    },
+
+    PutMember(Arc<Member>),
+    RemoveMember {
+        name: NodeName,
+    },
+    SetFolding(bool),
+}
+
+impl Catalog {
+    /// Applies an edit of the entry at `lsn`.
+    pub fn apply(&mut self, lsn: Lsn, edit: &Edit) {
+        match edit {
+            Edit::CreateTable { table, name, schema, replicas } => {
+                let id = *table;
+                self.next.table = self.next.table.max(id.next());
+                self.names.insert(name.clone(), Relation::Table(id));
+                let table = Table { id, name: name.clone(), schema: schema.clone(), tablets: Default::default() };
+                self.tables.insert(id, Arc::new(table));
+                for (hashes, replicas) in HashRange::ALL.divide(replicas.len() as u32).into_iter().zip(replicas) {
+                    self.add_tablet(lsn, id, hashes, replicas.clone());
+                }
+            }
+            Edit::AlterTable { table: id, name, schema } => {
+                let table = Arc::make_mut(&mut self.tables[id]);
+                self.names.remove(&table.name);
+                self.names.insert(name.clone(), Relation::Table(*id));
+                (table.name, table.schema) = (name.clone(), schema.clone());
+            }
+            Edit::TruncateTable { table } => {
+                for old in self.retire_tablets(lsn, *table) {
+                    self.add_tablet(lsn, *table, old.hashes, old.replicas.clone());
+                }
+            }
+            Edit::DropTable { table } => {
+                self.retire_tablets(lsn, *table);
+                self.names.remove(&self.tables[table].name);
+                self.tables.remove(table);
+            }
+            Edit::PutView { name, view } => drop(self.names.insert(name.clone(), Relation::View(view.clone()))),
+            Edit::DropView { name } => drop(self.names.remove(name)),
+
+            Edit::BeginJob(job) => {
+                self.next.job = job.id.next();
+                self.jobs.insert(job.id, job.clone());
+            }
+            Edit::AnnounceOutput { job, output } => Arc::make_mut(&mut self.jobs[job]).output = Some(output.clone()),
+            Edit::Swap { job } => self.swap(lsn, *job),
+            Edit::AbortJob { job } => drop(self.jobs.remove(job)),
+
+            Edit::BeginSplit { tablet, cells } => {
+                self.tablet_mut(*tablet).split = Some(Split { begun: lsn, cells: cells.clone() });
+            }
+            Edit::FinishSplit { tablet } => self.finish_split(lsn, *tablet),
+            Edit::PlaceTablet { tablet, replicas } => self.tablet_mut(*tablet).replicas.clone_from(replicas),
+
+            Edit::Cut => self.open_cut = Some(lsn),
+            Edit::FinishCheckpoint(checkpoint) => (self.checkpoint, self.open_cut) = (Some(checkpoint.clone()), None),
+            Edit::RaiseHorizon { to } => self.horizon = *to,
+            Edit::ForgetRetired { through } => {
+                while self.retired.front().is_some_and(|retired| retired.at <= *through) {
+                    self.retired.pop_front();
+                }
+            }
+
+            Edit::PutMember(member) => drop(self.members.insert(member.name.clone(), member.clone())),
+            Edit::RemoveMember { name } => drop(self.members.remove(name)),
+            Edit::SetFolding(on) => self.folding = *on,
+        }
+    }
+
+    fn tablet_mut(&mut self, id: TabletId) -> &mut Tablet {
+        Arc::make_mut(&mut self.tablets[&id])
+    }
+
+    /// Adds an empty tablet, in place of any that starts at the same hash.
+    fn add_tablet(&mut self, lsn: Lsn, table: TableId, hashes: HashRange, replicas: Vec<NodeName>) -> &mut Tablet {
+        let id = self.next.tablet;
+        self.next.tablet = id.next();
+        Arc::make_mut(&mut self.tables[&table]).tablets.insert(hashes.first, id);
+        let files = Default::default();
+        let tablet = Tablet {
+            id,
+            table,
+            hashes,
+            born: lsn,
+            parent: None,
+            replicas,
+            files,
+            folded_through: Lsn::ZERO,
+            split: None,
+        };
+        self.tablets.insert(id, Arc::new(tablet));
+        self.tablet_mut(id)
+    }
+
+    fn retire_tablets(&mut self, lsn: Lsn, table: TableId) -> Vec<Arc<Tablet>> {
+        let tablets: Vec<_> = self.tablets_of(&self.tables[&table]).cloned().collect();
+        for tablet in &tablets {
+            self.tablets.remove(&tablet.id);
+            for job in self.jobs_of(tablet.id).map(|job| job.id).collect::<Vec<_>>() {
+                self.jobs.remove(&job);
+            }
+            self.retire(lsn, tablet.files.values().flat_map(|file| file.objects()).cloned());
+        }
+        tablets
+    }
+
+    fn retire(&mut self, at: Lsn, objects: impl IntoIterator<Item = ObjectName>) {
+        self.retired.extend(objects.into_iter().map(|object| Retired { at, object }));
+    }
+
+    fn swap(&mut self, lsn: Lsn, job: JobId) {
+        let job = self.jobs.remove(&job).expect("only an open job is swapped");
+        let output = job.output.as_ref().expect("output is announced before its swap");
+        let tablet = self.tablet_mut(job.tablet);
+        let mut retired = Vec::new();
+        for input in &job.files {
+            retired.extend(tablet.files.remove(input).expect("an open job's inputs exist").objects().cloned());
+        }
+        tablet.files.extend(output.files.iter().map(|file| (file.id, file.clone())));
+        for (file, bitmap) in &output.bitmaps {
+            // Meanwhile another job may have rewritten the file, or published a later bitmap.
+            if let Some(file) = tablet.files.get_mut(file).filter(|file| file.published_dead() < bitmap.dead) {
+                retired.extend(Arc::make_mut(file).bitmap.replace(bitmap.clone()).map(|old| old.extent.object));
+            }
+        }
+        if job.folds_delta {
+            tablet.folded_through = job.begun;
+        }
+        self.retire(lsn, retired);
+    }
+
+    fn finish_split(&mut self, lsn: Lsn, parent: TabletId) {
+        let parent = self.tablets.remove(&parent).expect("only a live tablet is split");
+        for &cell in parent.cells() {
+            let child = self.add_tablet(lsn, parent.table, cell, parent.replicas.clone());
+            child.parent = Some(parent.id);
+            child.folded_through = parent.folded_through;
+            let files = parent.files.values().filter(|file| cell.covers(file.hashes));
+            child.files = files.map(|file| (file.id, file.clone())).collect();
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! What the catalog knows of a base file: enough to prune it, and to find its rows, index and delete bitmap.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{ColumnId, ColumnType, Extent, FileId, HashRange, Lsn, ObjectName, Value};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct File {
+    pub id: FileId,
+    /// Every key in it hashes into this range.
+    pub hashes: HashRange,
+    /// Live and dead. Zero for an index that holds only the markers of deleted keys.
+    pub rows: u32,
+    /// The Parquet footer, which ends the object. Absent when there are no rows.
+    pub footer: Option<Extent>,
+    /// CRC-32 of the footer, which in turn has one for each column of each block.
+    pub footer_checksum: u32,
+    pub index: KeyIndex,
+    /// The columns that it was written with.
+    pub columns: Vec<ColumnStats>,
+    /// Its first tombstones, if a fold has published any. The rest are in the delta.
+    pub bitmap: Option<Bitmap>,
+}
+
+impl File {
+    /// The size of the Parquet object.
+    pub fn size_bytes(&self) -> u64 {
+        self.footer.as_ref().map_or(0, |footer| footer.bytes.end)
+    }
+
+    /// How many of its tombstones are in the store.
+    pub fn published_dead(&self) -> u32 {
+        self.bitmap.as_ref().map_or(0, |bitmap| bitmap.dead)
+    }
+
+    pub fn objects(&self) -> impl Iterator<Item = &ObjectName> {
+        let parquet = self.footer.as_ref().map(|footer| &footer.object);
+        let bitmap = self.bitmap.as_ref().map(|bitmap| &bitmap.extent.object);
+        [Some(&self.index.object), parquet, bitmap].into_iter().flatten()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KeyIndex {
+    pub object: ObjectName,
+    pub size_bytes: u64,
+    /// How many of its entries are `(key, version)` markers of deleted keys.
+    pub markers: u32,
+    pub first_key: Bytes,
+    pub last_key: Bytes,
+}
+
+/// Bounds on one column of a part, dead rows included.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ColumnStats {
+    pub id: ColumnId,
+    /// The type that it was written as.
+    pub ty: ColumnType,
+    /// No value is below `min` or above `max`, but neither need occur. Null when no bound is known.
+    pub min: Value,
+    pub max: Value,
+    pub nulls: u32,
+}
+
+/// A published delete bitmap: the file's first `dead` tombstones, which are all those up to `as_of`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bitmap {
+    pub extent: Extent,
+    pub as_of: Lsn,
+    pub dead: u32,
+}

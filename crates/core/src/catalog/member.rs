@@ -1,0 +1,56 @@
+//! The nodes of a cluster, as the log last heard of them. This steers traffic; no answer depends on it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::NodeName;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Log,
+    Delta,
+    Query,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum MemberState {
+    /// Running, but still catching up or warming.
+    Starting,
+    /// Caught up: another node of its role may now be lost.
+    Up,
+    Draining,
+    Down,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub name: NodeName,
+    pub role: Role,
+    pub state: MemberState,
+    /// Addresses, as `host:port`.
+    pub rpc: String,
+    pub http: String,
+    pub sql: Option<String>,
+}
+
+impl Role {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Log => "log",
+            Self::Delta => "delta",
+            Self::Query => "query",
+        }
+    }
+}
+
+impl MemberState {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Starting => "starting",
+            Self::Up => "up",
+            Self::Draining => "draining",
+            Self::Down => "down",
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! What exists at one LSN: tables, their tablets and files, open jobs, views and nodes.
+//!
+//! The log decides each [`Edit`] once, and everyone else replays it, so all copies of the catalog at an LSN are
+//! equal. The collections are persistent: a clone is free, and a query keeps its own for as long as it runs.
+//!
+//! Chunks and tombstones are not here. They follow from the writes, and only delta nodes know them.
+
+mod edit;
+mod file;
+mod member;
+mod tablet;
+
+use std::sync::Arc;
+
+use imbl::{OrdMap, Vector};
+use serde::{Deserialize, Serialize};
+
+pub use self::edit::Edit;
+pub use self::file::{Bitmap, ColumnStats, File, KeyIndex};
+pub use self::member::{Member, MemberState, Role};
+pub use self::tablet::{Job, JobOutput, Split, Tablet};
+use crate::{Epoch, JobId, KeyHash, Lsn, NodeName, ObjectName, Schema, TableId, TabletId};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Catalog {
+    pub epoch: Epoch,
+    pub tables: OrdMap<TableId, Arc<Table>>,
+    /// Tables and views share one namespace.
+    pub names: OrdMap<String, Relation>,
+    pub tablets: OrdMap<TabletId, Arc<Tablet>>,
+    /// The open jobs.
+    pub jobs: OrdMap<JobId, Arc<Job>>,
+    pub members: OrdMap<NodeName, Arc<Member>>,
+    /// The oldest LSN that can still be read.
+    pub horizon: Lsn,
+    /// The last finished checkpoint. Recovery starts from it.
+    pub checkpoint: Option<Checkpoint>,
+    /// The cut of the checkpoint that is being written, if any. A newer cut abandons it.
+    pub open_cut: Option<Lsn>,
+    /// Objects that the catalog stopped referring to, oldest first. Older snapshots and recovery may still need them.
+    pub retired: Vector<Retired>,
+    pub folding: bool,
+    pub next: NextIds,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Relation {
+    Table(TableId),
+    View(Arc<View>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Table {
+    pub id: TableId,
+    pub name: String,
+    pub schema: Arc<Schema>,
+    /// By the first hash of their ranges, which together cover every hash.
+    pub tablets: OrdMap<KeyHash, TabletId>,
+}
+
+impl Table {
+    pub fn tablet_of(&self, hash: KeyHash) -> TabletId {
+        *self.tablets.get_prev(&hash).expect("tablets cover every hash").1
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct View {
+    /// Its query, as SQL.
+    pub query: String,
+    /// The tables and views that the query names, which cannot be dropped or renamed from under it.
+    pub depends_on: Vec<String>,
+}
+
+/// The whole database as of `cut`, in the bucket.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub cut: Lsn,
+    pub manifest: ObjectName,
+}
+
+/// One reference to `object` ended at `at`. Bitmaps share objects, so there may be others.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retired {
+    pub at: Lsn,
+    pub object: ObjectName,
+}
+
+/// The lowest ids that have never been used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NextIds {
+    pub table: TableId,
+    pub tablet: TabletId,
+    pub job: JobId,
+}
+
+impl Catalog {
+    pub fn new(epoch: Epoch) -> Self {
+        Self {
+            epoch,
+            tables: OrdMap::new(),
+            names: OrdMap::new(),
+            tablets: OrdMap::new(),
+            jobs: OrdMap::new(),
+            members: OrdMap::new(),
+            horizon: Lsn::ZERO,
+            checkpoint: None,
+            open_cut: None,
+            retired: Vector::new(),
+            folding: true,
+            next: NextIds { table: TableId(1), tablet: TabletId(1), job: JobId(1) },
+        }
+    }
+
+    pub fn table_named(&self, name: &str) -> Option<&Arc<Table>> {
+        match self.names.get(name)? {
+            Relation::Table(id) => self.tables.get(id),
+            Relation::View(_) => None,
+        }
+    }
+
+    /// In the order of their hash ranges.
+    pub fn tablets_of<'a>(&'a self, table: &'a Table) -> impl Iterator<Item = &'a Arc<Tablet>> {
+        table.tablets.values().map(|id| &self.tablets[id])
+    }
+
+    pub fn jobs_of(&self, tablet: TabletId) -> impl Iterator<Item = &Arc<Job>> {
+        self.jobs.values().filter(move |job| job.tablet == tablet)
+    }
+
+    pub fn members_with(&self, role: Role) -> impl Iterator<Item = &Arc<Member>> {
+        self.members.values().filter(move |member| member.role == role)
+    }
+}

@@ -1,0 +1,69 @@
+//! Tablets, and the jobs that rewrite their parts.
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use super::{Bitmap, File};
+use crate::{FileId, HashRange, JobId, Lsn, NodeName, Schema, TableId, TabletId, UnixMillis};
+
+/// A range of the hashes of one table's keys: the unit of write ownership.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Tablet {
+    pub id: TabletId,
+    pub table: TableId,
+    pub hashes: HashRange,
+    pub born: Lsn,
+    /// The tablet that it was split from. Without one, it was born empty.
+    pub parent: Option<TabletId>,
+    /// The delta nodes that should hold it. One that was just added may not have caught up.
+    pub replicas: Vec<NodeName>,
+    pub files: OrdMap<FileId, Arc<File>>,
+    /// The start of its last finished fold. Every live row written up to here is in a file, and every later one in a
+    /// chunk.
+    pub folded_through: Lsn,
+    pub split: Option<Split>,
+}
+
+impl Tablet {
+    /// The ranges that no new part may straddle.
+    pub fn cells(&self) -> &[HashRange] {
+        self.split.as_ref().map_or(std::slice::from_ref(&self.hashes), |split| &split.cells)
+    }
+}
+
+/// A split in progress. Ordinary jobs drive it: it can finish once they have rewritten every part from before `begun`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Split {
+    pub begun: Lsn,
+    /// The ranges of the tablets to come, in order.
+    pub cells: Vec<HashRange>,
+}
+
+/// An open fold or compaction. It rewrites the rows of its inputs that are live at `begun`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Job {
+    pub id: JobId,
+    pub tablet: TabletId,
+    pub begun: Lsn,
+    pub begun_at: UnixMillis,
+    /// Whether the inputs include every chunk alive at `begun`. A tablet has at most one such job open.
+    pub folds_delta: bool,
+    /// No file is the input of two open jobs.
+    pub files: Vec<FileId>,
+    /// The table's schema and the tablet's [cells](Tablet::cells) at `begun`, which shape the output.
+    pub schema: Arc<Schema>,
+    pub cells: Vec<HashRange>,
+    /// The node that was asked to run it.
+    pub runner: NodeName,
+    /// What it has uploaded, announced ahead of the swap so that replicas and readers can fetch it first.
+    pub output: Option<Arc<JobOutput>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobOutput {
+    pub files: Vec<Arc<File>>,
+    /// Newer delete bitmaps for files that are not inputs.
+    pub bitmaps: Vec<(FileId, Bitmap)>,
+}

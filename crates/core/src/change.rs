@@ -1,0 +1,181 @@
+//! What a write carries: keyed changes to one table, in order.
+//!
+//! Key hashes are kept apart from the changes. The log never looks at a change, but it can still tell which keys a
+//! transaction touches; and a tablet can pick out its own changes without hashing anything.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, KeyHash, Result, SchemaVersion, TableId, varint};
+
+/// One change to one key. Rows are in the [`row`](crate::row) encoding, keys in the [`key`](crate::key) encoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Change<'a> {
+    pub key: &'a [u8],
+    /// Present exactly when the table has a `version_column`.
+    pub version: Option<i64>,
+    pub action: Action<'a>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action<'a> {
+    /// Replaces the key's whole row.
+    Upsert {
+        row: &'a [u8],
+    },
+    Delete,
+    /// A partial update. If the key is live when this is applied, the `named` columns come from `row` and the others
+    /// keep their values. If it is not, `row` is inserted.
+    Merge {
+        row: &'a [u8],
+        /// A bit for each column, in schema order, lowest bit first.
+        named: &'a [u8],
+        /// The key's row as the writer last saw it. Apply uses it in place of a live version that lies in a file,
+        /// and so never reads the object store. The log has checked that the two are the same.
+        hint: Option<&'a [u8]>,
+    },
+}
+
+const UPSERT: u8 = 0;
+const DELETE: u8 = 1;
+const MERGE: u8 = 2;
+const HINTED_MERGE: u8 = 3;
+const VERSIONED: u8 = 0x80;
+
+impl<'a> Change<'a> {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let (tag, fields) = match self.action {
+            Action::Upsert { row } => (UPSERT, [Some(row), None, None]),
+            Action::Delete => (DELETE, [None; 3]),
+            Action::Merge { row, named, hint } => {
+                (if hint.is_some() { HINTED_MERGE } else { MERGE }, [Some(row), Some(named), hint])
+            }
+        };
+        out.push(if self.version.is_some() { tag | VERSIONED } else { tag });
+        varint::put_bytes(out, self.key);
+        if let Some(version) = self.version {
+            varint::put_signed(out, version);
+        }
+        for field in fields.into_iter().flatten() {
+            varint::put_bytes(out, field);
+        }
+    }
+
+    #[inline]
+    fn decode(input: &mut &'a [u8]) -> Result<Self> {
+        let [tag] = varint::take_array(input)?;
+        let key = varint::take_bytes(input)?;
+        let version = (tag & VERSIONED != 0).then(|| varint::take_signed(input)).transpose()?;
+        let mut field = || varint::take_bytes(input);
+        let action = match tag & !VERSIONED {
+            UPSERT => Action::Upsert { row: field()? },
+            DELETE => Action::Delete,
+            MERGE => Action::Merge { row: field()?, named: field()?, hint: None },
+            HINTED_MERGE => Action::Merge { row: field()?, named: field()?, hint: Some(field()?) },
+            _ => return Err(Error::corrupt(format!("a change has the unknown tag {tag}"))),
+        };
+        Ok(Self { key, version, action })
+    }
+}
+
+/// Key hashes, packed so that they are cheap to clone, store and send.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyHashes(Bytes);
+
+impl KeyHashes {
+    pub fn len(&self) -> usize {
+        self.0.len() / 8
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = KeyHash> + '_ {
+        self.0.as_chunks().0.iter().map(|&bytes| KeyHash(u64::from_le_bytes(bytes)))
+    }
+}
+
+impl FromIterator<KeyHash> for KeyHashes {
+    fn from_iter<I: IntoIterator<Item = KeyHash>>(hashes: I) -> Self {
+        Self(hashes.into_iter().flat_map(|hash| hash.0.to_le_bytes()).collect())
+    }
+}
+
+/// Changes to one table, encoded under one version of its schema. Of several to one key, the last wins.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    pub table: TableId,
+    pub schema: SchemaVersion,
+    /// One for each change.
+    pub hashes: KeyHashes,
+    pub changes: Bytes,
+}
+
+impl Batch {
+    pub fn len(&self) -> usize {
+        self.hashes.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.hashes.is_empty()
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.hashes.0.len() + self.changes.len()
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = Result<(KeyHash, Change<'_>)>> {
+        let mut input = &self.changes[..];
+        self.hashes.iter().map(move |hash| Ok((hash, Change::decode(&mut input)?)))
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct BatchBuilder {
+    hashes: Vec<u8>,
+    changes: Vec<u8>,
+}
+
+impl BatchBuilder {
+    pub fn push(&mut self, change: Change<'_>) {
+        self.hashes.extend_from_slice(&KeyHash::of(change.key).0.to_le_bytes());
+        change.encode(&mut self.changes);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.hashes.is_empty()
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.hashes.len() + self.changes.len()
+    }
+
+    pub fn finish(self, table: TableId, schema: SchemaVersion) -> Batch {
+        Batch { table, schema, hashes: KeyHashes(self.hashes.into()), changes: self.changes.into() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_action_comes_back() {
+        let actions = [
+            Action::Upsert { row: b"row" },
+            Action::Delete,
+            Action::Merge { row: b"row", named: &[2], hint: None },
+            Action::Merge { row: b"row", named: &[2], hint: Some(b"old") },
+        ];
+        let changes: Vec<_> = [None, Some(i64::MIN)]
+            .into_iter()
+            .flat_map(|version| actions.map(|action| Change { key: b"k", version, action }))
+            .collect();
+        let mut builder = BatchBuilder::default();
+        changes.iter().for_each(|&change| builder.push(change));
+        let batch = builder.finish(TableId(1), SchemaVersion::ZERO);
+        let expected: Vec<_> = changes.iter().map(|&change| Ok((KeyHash::of(b"k"), change))).collect();
+        assert_eq!(batch.iter().collect::<Vec<_>>(), expected);
+    }
+}

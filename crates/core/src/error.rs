@@ -1,0 +1,152 @@
+//! One error type, whose kinds are named for what the caller should do.
+
+use serde::{Deserialize, Serialize};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ErrorKind {
+    /// The delta or the log is full. Nothing was written: wait, and resend.
+    OverBudget,
+    /// A node or the store is away, or the snapshot is too old. Nothing was written: retry.
+    Retry,
+    /// A commit may or may not have happened: resend it with the same sequence.
+    OutcomeUnknown,
+    /// The request itself is at fault, in the way that the code says. Nothing was written: change it.
+    Invalid(SqlState),
+    /// Bytes are missing, short or fail their checksum: fetch them again, or give up. Never read them as empty.
+    Corrupt,
+    /// A bug, or a failed disk.
+    Internal,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    pub kind: ErrorKind,
+    pub message: String,
+}
+
+impl Error {
+    pub fn new(kind: ErrorKind, message: impl ToString) -> Self {
+        Self { kind, message: message.to_string() }
+    }
+
+    pub fn over_budget(message: impl ToString) -> Self {
+        Self::new(ErrorKind::OverBudget, message)
+    }
+
+    pub fn retry(message: impl ToString) -> Self {
+        Self::new(ErrorKind::Retry, message)
+    }
+
+    pub fn outcome_unknown(message: impl ToString) -> Self {
+        Self::new(ErrorKind::OutcomeUnknown, message)
+    }
+
+    pub fn invalid(code: SqlState, message: impl ToString) -> Self {
+        Self::new(ErrorKind::Invalid(code), message)
+    }
+
+    pub fn unsupported(message: impl ToString) -> Self {
+        Self::invalid(SqlState::FEATURE_NOT_SUPPORTED, message)
+    }
+
+    pub fn corrupt(message: impl ToString) -> Self {
+        Self::new(ErrorKind::Corrupt, message)
+    }
+
+    pub fn internal(message: impl ToString) -> Self {
+        Self::new(ErrorKind::Internal, message)
+    }
+
+    /// Says where it happened, keeping the kind.
+    #[must_use]
+    pub fn context(self, place: impl std::fmt::Display) -> Self {
+        Self { kind: self.kind, message: format!("{place}: {}", self.message) }
+    }
+
+    pub fn is_retry(&self) -> bool {
+        self.kind == ErrorKind::Retry
+    }
+
+    pub fn sql_state(&self) -> SqlState {
+        match self.kind {
+            ErrorKind::OverBudget => SqlState(*b"53000"),
+            ErrorKind::Retry => SqlState(*b"40001"),
+            ErrorKind::OutcomeUnknown => SqlState(*b"40003"),
+            ErrorKind::Invalid(code) => code,
+            ErrorKind::Corrupt => SqlState(*b"XX001"),
+            ErrorKind::Internal => SqlState(*b"XX000"),
+        }
+    }
+}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Self {
+        match error.kind() {
+            std::io::ErrorKind::UnexpectedEof => Self::corrupt(error),
+            _ => Self::internal(error),
+        }
+    }
+}
+
+/// PostgreSQL's five-character error code.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SqlState([u8; 5]);
+
+macro_rules! sql_states {
+    ($($name:ident = $code:literal,)*) => {
+        impl SqlState {
+            $(pub const $name: Self = Self(*$code);)*
+        }
+    };
+}
+
+sql_states! {
+    PROTOCOL_VIOLATION = b"08P01",
+    FEATURE_NOT_SUPPORTED = b"0A000",
+    CARDINALITY_VIOLATION = b"21000",
+    DATA_EXCEPTION = b"22000",
+    STRING_TOO_LONG = b"22001",
+    OUT_OF_RANGE = b"22003",
+    INVALID_DATETIME = b"22007",
+    DIVISION_BY_ZERO = b"22012",
+    INVALID_ENCODING = b"22021",
+    INVALID_PARAMETER = b"22023",
+    INVALID_TEXT = b"22P02",
+    INVALID_BINARY = b"22P03",
+    BAD_COPY_FORMAT = b"22P04",
+    NOT_NULL_VIOLATION = b"23502",
+    ACTIVE_TRANSACTION = b"25001",
+    READ_ONLY_TRANSACTION = b"25006",
+    FAILED_TRANSACTION = b"25P02",
+    INVALID_PASSWORD = b"28P01",
+    DEPENDENT_OBJECTS = b"2BP01",
+    NOT_ALLOWED = b"42501",
+    SYNTAX_ERROR = b"42601",
+    DUPLICATE_COLUMN = b"42701",
+    UNDEFINED_COLUMN = b"42703",
+    UNDEFINED_OBJECT = b"42704",
+    DATATYPE_MISMATCH = b"42804",
+    UNDEFINED_FUNCTION = b"42883",
+    UNDEFINED_TABLE = b"42P01",
+    DUPLICATE_TABLE = b"42P07",
+    INVALID_TABLE_DEFINITION = b"42P16",
+    OUT_OF_MEMORY = b"53200",
+    LIMIT_EXCEEDED = b"54000",
+    OUT_OF_SEQUENCE = b"55000",
+    CANCELLED = b"57014",
+}
+
+impl SqlState {
+    pub fn as_str(&self) -> &str {
+        std::str::from_utf8(&self.0).unwrap_or("XX000")
+    }
+}
+
+impl std::fmt::Debug for SqlState {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(self.as_str())
+    }
+}

@@ -1,0 +1,26 @@
+//! The names that every part of Silt shares. Nothing here does I/O.
+//!
+//! Read [`ids`] first, then [`schema`], [`change`] (what a write carries) and [`catalog`] (what exists, and the
+//! edits that change it).
+
+pub mod catalog;
+pub mod change;
+pub mod envelope;
+pub mod error;
+pub mod ids;
+pub mod key;
+pub mod object;
+pub mod row;
+pub mod schema;
+pub mod value;
+mod varint;
+
+pub use error::{Error, ErrorKind, Result};
+pub use ids::{
+    ChunkId, ColumnId, Epoch, FileId, JobId, Lsn, NodeName, PartId, Position, SchemaVersion, TableId, TabletId,
+    UnixMillis,
+};
+pub use key::{HashRange, KeyHash};
+pub use object::{Extent, ObjectName};
+pub use schema::{Column, ColumnDefault, ColumnType, Schema};
+pub use value::{Class, Datum, Value};

@@ -1,0 +1,89 @@
+//! What is in the bucket, and under which names.
+//!
+//! ```text
+//! cluster                                    the epoch and first voters, put once
+//! {epoch}/jobs/{job}/{run}-{n}.parquet       a base file
+//! {epoch}/jobs/{job}/{run}-{n}.index         its key index
+//! {epoch}/jobs/{job}/{run}-{n}.bitmaps       delete bitmaps of other files
+//! {epoch}/checkpoints/{cut}/{run}-{n}.pack   new rows and tombstones of many tablets
+//! {epoch}/checkpoints/{cut}/{run}-{n}.manifest
+//! ```
+//!
+//! `run` is drawn at random by each attempt, so no name is written twice. Every name says which job or checkpoint
+//! may publish it. Once that is closed and nothing refers to the object, it is garbage, however late it landed.
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, JobId, Lsn};
+
+/// An object's path below the store's prefix.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ObjectName(Arc<str>);
+
+/// Who may publish an object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Publisher {
+    Job(JobId),
+    Checkpoint { cut: Lsn },
+}
+
+impl ObjectName {
+    pub fn cluster() -> Self {
+        Self::from("cluster")
+    }
+
+    /// The folder of everything that this epoch writes.
+    pub fn epoch_prefix(epoch: Epoch) -> Self {
+        Self(format!("{:016x}", epoch.0).into())
+    }
+
+    pub fn new(epoch: Epoch, publisher: Publisher, run: u64, serial: u32, extension: &str) -> Self {
+        let (folder, number) = match publisher {
+            Publisher::Job(job) => ("jobs", job.0),
+            Publisher::Checkpoint { cut } => ("checkpoints", cut.0),
+        };
+        Self(format!("{}/{folder}/{number:016}/{run:016x}-{serial}.{extension}", Self::epoch_prefix(epoch)).into())
+    }
+
+    pub fn publisher(&self) -> Option<Publisher> {
+        let mut steps = self.0.split('/').skip(1);
+        match (steps.next()?, steps.next()?.parse().ok()?) {
+            ("jobs", job) => Some(Publisher::Job(JobId(job))),
+            ("checkpoints", cut) => Some(Publisher::Checkpoint { cut: Lsn(cut) }),
+            _ => None,
+        }
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl From<&str> for ObjectName {
+    fn from(name: &str) -> Self {
+        Self(name.into())
+    }
+}
+
+impl fmt::Display for ObjectName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// Some bytes of an object.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Extent {
+    pub object: ObjectName,
+    pub bytes: Range<u64>,
+}
+
+impl Extent {
+    pub fn size_bytes(&self) -> u64 {
+        self.bytes.end - self.bytes.start
+    }
+}

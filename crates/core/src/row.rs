@@ -1,0 +1,65 @@
+//! One row as bytes, the way it travels in the log.
+//!
+//! Most writes bring a table only a row or two, for which columnar batches would be nearly all overhead. So the
+//! log carries rows, and the delta turns them into columns as it applies them.
+//!
+//! ```text
+//! (7, NULL, 'ab')   →   0b010   14   2 'a' 'b'
+//!                       nulls   the other values, in schema order
+//! ```
+
+use crate::{Class, Datum, Result, Schema, varint};
+
+/// Appends a row. The values must be in schema order, each null or of its column's class.
+pub fn encode<'a>(values: impl ExactSizeIterator<Item = Datum<'a>>, out: &mut Vec<u8>) {
+    let nulls_at = out.len();
+    out.resize(nulls_at + values.len().div_ceil(8), 0);
+    for (index, value) in values.enumerate() {
+        match value {
+            Datum::Null => out[nulls_at + index / 8] |= 1 << (index % 8),
+            Datum::Int(int) => varint::put_signed(out, int),
+            Datum::Float(float) => out.extend_from_slice(&float.to_le_bytes()),
+            Datum::Decimal(decimal) => out.extend_from_slice(&decimal.to_le_bytes()),
+            Datum::Bytes(bytes) => varint::put_bytes(out, bytes),
+        }
+    }
+}
+
+/// Replaces `values` with the row's, in schema order.
+pub fn decode<'a>(schema: &Schema, mut row: &'a [u8], values: &mut Vec<Datum<'a>>) -> Result<()> {
+    values.clear();
+    let nulls = varint::take_slice(&mut row, schema.columns.len().div_ceil(8))?;
+    for (index, column) in schema.columns.iter().enumerate() {
+        values.push(match column.ty.class() {
+            _ if nulls[index / 8] & (1 << (index % 8)) != 0 => Datum::Null,
+            Class::Int => Datum::Int(varint::take_signed(&mut row)?),
+            Class::Float => Datum::Float(f64::from_le_bytes(varint::take_array(&mut row)?)),
+            Class::Decimal => Datum::Decimal(i128::from_le_bytes(varint::take_array(&mut row)?)),
+            Class::Bytes => Datum::Bytes(varint::take_bytes(&mut row)?),
+        });
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::ColumnType::{BigInt, Bytea, Numeric};
+
+    proptest! {
+        #[test]
+        fn a_row_comes_back_whole_or_not_at_all(int: i64, decimal: Option<i128>, bytes: Vec<u8>) {
+            let schema = Schema::new(&[("a", BigInt), ("b", Numeric { precision: 38, scale: 0 }), ("c", Bytea)], 1);
+            let values = [Datum::Int(int), decimal.map_or(Datum::Null, Datum::Decimal), Datum::Bytes(&bytes)];
+            let (mut row, mut decoded) = (Vec::new(), Vec::new());
+            encode(values.into_iter(), &mut row);
+            decode(&schema, &row, &mut decoded).unwrap();
+            prop_assert_eq!(&decoded[..], &values[..]);
+            for len in 0..row.len() {
+                prop_assert!(decode(&schema, &row[..len], &mut decoded).is_err());
+            }
+        }
+    }
+}

@@ -1,0 +1,1 @@
+//! Tablets: apply, key index, tombstones, packs, and the feed to readers.

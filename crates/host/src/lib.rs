@@ -1,0 +1,44 @@
+//! What a node gets from its machine: network, disk, clock, cores and randomness.
+//!
+//! The log, the delta and the fold reach the outside only through a [`Host`], and wait only on Tokio's timers. So
+//! the same code runs as a process on real sockets and disks, or as one of many nodes on a single thread, with
+//! simulated ones and a seed.
+
+mod clock;
+mod cores;
+pub mod disk;
+pub mod grpc;
+mod random;
+pub mod rpc;
+
+use std::path::Path;
+use std::sync::Arc;
+
+pub use self::clock::Clock;
+pub use self::cores::Cores;
+pub use self::disk::Disk;
+pub use self::random::Random;
+pub use self::rpc::Rpc;
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Host {
+    pub rpc: Rpc,
+    pub disk: Arc<dyn Disk>,
+    pub clock: Clock,
+    pub cores: Cores,
+    pub random: Random,
+}
+
+impl Host {
+    /// This machine, with the node's files in `folder`.
+    pub fn real(folder: &Path) -> std::io::Result<Self> {
+        Ok(Self {
+            rpc: Rpc::new(Arc::new(grpc::GrpcNetwork::default())),
+            disk: Arc::new(disk::Folder::open(folder)?),
+            clock: Clock::system(),
+            cores: Cores::threads()?,
+            random: Random::from_os(),
+        })
+    }
+}

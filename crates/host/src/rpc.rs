@@ -1,0 +1,136 @@
+//! Typed calls between nodes: one request, one reply, always under a deadline.
+//!
+//! A crate declares its messages as [`Request`]s, answers them through [`Routes`], and sends them through [`Rpc`].
+//! There are no streams: a follower asks for "what comes after this", and the answer waits until there is some.
+//!
+//! Every request carries its sender's epoch, so a node left over from another life of the cluster is refused.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use silt_core::{Epoch, Error, Result};
+
+pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// Unique in the cluster, such as `log.follow`.
+    const METHOD: &'static str;
+    const LANE: Lane = Lane::Quick;
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// Each pair of nodes has a connection for each lane, so that a heartbeat never queues behind megabytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Lane {
+    Quick,
+    Bulk,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum CallError {
+    /// The request never left.
+    NotSent(String),
+    /// No reply came. The request may have taken effect, or may yet.
+    Lost(String),
+    /// The other node answered with an error.
+    Refused(Error),
+}
+
+/// For requests that are safe to repeat.
+impl From<CallError> for Error {
+    fn from(error: CallError) -> Self {
+        match error {
+            CallError::NotSent(why) | CallError::Lost(why) => Self::retry(why),
+            CallError::Refused(error) => error,
+        }
+    }
+}
+
+/// Carries bytes to the [`Routes`] at an address, and brings back their reply.
+#[async_trait]
+pub trait Network: Send + Sync {
+    async fn exchange(&self, address: &str, method: &str, lane: Lane, request: Bytes) -> Result<Bytes, CallError>;
+}
+
+#[derive(Clone)]
+pub struct Rpc {
+    network: Arc<dyn Network>,
+    epoch: Arc<OnceLock<Epoch>>,
+}
+
+impl Rpc {
+    pub fn new(network: Arc<dyn Network>) -> Self {
+        Self { network, epoch: Arc::default() }
+    }
+
+    /// Binds this process to the first epoch that it learns of.
+    pub fn enter_epoch(&self, epoch: Epoch) -> Result<()> {
+        same_epoch(*self.epoch.get_or_init(|| epoch), epoch)
+    }
+
+    /// An empty table of handlers for this node.
+    pub fn routes(&self) -> Routes {
+        Routes { handlers: BTreeMap::new(), epoch: self.epoch.clone() }
+    }
+
+    pub async fn call<R: Request>(&self, address: &str, request: &R, timeout: Duration) -> Result<R::Reply, CallError> {
+        let exchange = self.network.exchange(address, R::METHOD, R::LANE, encode(&(self.epoch.get(), request)));
+        let Ok(reply) = tokio::time::timeout(timeout, exchange).await else {
+            return Err(CallError::Lost(format!("{address} did not answer {} within {timeout:?}", R::METHOD)));
+        };
+        let reply: Result<R::Reply> = decode(&reply?).map_err(|error| CallError::Lost(error.message))?;
+        reply.map_err(CallError::Refused)
+    }
+}
+
+type Handler = Box<dyn Fn(Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>;
+
+/// The requests that a node answers.
+pub struct Routes {
+    handlers: BTreeMap<&'static str, Handler>,
+    epoch: Arc<OnceLock<Epoch>>,
+}
+
+impl Routes {
+    /// Answers `R` with `handle(state, request)`. The future is dropped if the caller gives up.
+    pub fn on<S, R, F>(&mut self, state: &S, handle: fn(S, R) -> F)
+    where
+        S: Clone + Send + Sync + 'static,
+        R: Request,
+        F: Future<Output = Result<R::Reply>> + Send + 'static,
+    {
+        let (state, epoch) = (state.clone(), self.epoch.clone());
+        let handler = move |bytes: Bytes| {
+            let reply = decode::<(Option<Epoch>, R)>(&bytes).and_then(|(theirs, request)| {
+                epoch.get().zip(theirs).map_or(Ok(()), |(&ours, theirs)| same_epoch(ours, theirs))?;
+                Ok(handle(state.clone(), request))
+            });
+            async move { encode(&async { reply?.await }.await) }.boxed()
+        };
+        assert!(self.handlers.insert(R::METHOD, Box::new(handler)).is_none(), "{} has two handlers", R::METHOD);
+    }
+
+    pub async fn answer(&self, method: &str, request: Bytes) -> Bytes {
+        match self.handlers.get(method) {
+            Some(handler) => handler(request).await,
+            None => encode(&Err::<(), _>(Error::retry(format!("this node does not answer {method}")))),
+        }
+    }
+}
+
+fn same_epoch(ours: Epoch, theirs: Epoch) -> Result<()> {
+    if ours == theirs { Ok(()) } else { Err(Error::retry(format!("epoch {theirs} met a node of epoch {ours}"))) }
+}
+
+fn encode(message: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(message).expect("writing to memory cannot fail").into()
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(|error| Error::corrupt(error).context("a message"))
+}

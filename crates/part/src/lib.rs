@@ -1,0 +1,1 @@
+//! Formats: columns, Parquet files, key indexes and delete bitmaps.

@@ -1,0 +1,1 @@
+//! Queries on DataFusion: catalog, scan leaf, routing and retry.

@@ -1,0 +1,1 @@
+//! Object storage: retries, hedging, rate limits, and the cache.
