@@ -1,1 +1,31 @@
-//! The replicated log and its state machine.
+//! The one replicated log that orders everything.
+//!
+//! ```text
+//! LogClient ──proposal──▶ leader ──Raft──▶ every log node's Ledger ──▶ outcome, back to the client
+//!                                                                  └─▶ Record, to whoever follows
+//! ```
+//!
+//! Read [`transaction`] and [`maintenance`] for what can be asked, [`Ledger`] for how it is decided, [`record`] for
+//! what followers see, and then [`LogClient`] and [`LogNode`].
+
+mod client;
+pub mod ddl;
+mod ledger;
+pub mod maintenance;
+mod node;
+pub mod record;
+pub mod report;
+mod settings;
+mod snapshot;
+pub mod transaction;
+
+pub use self::client::LogClient;
+pub use self::ddl::{Alteration, Ddl};
+pub use self::ledger::{Ledger, LedgerAtCut};
+pub use self::maintenance::{Accepted, FoldEverything, JobPlan, Maintenance};
+pub use self::node::LogNode;
+pub use self::record::{Feed, Record, Step};
+pub use self::report::{DeltaReport, Report, Reports};
+pub use self::settings::Settings;
+pub use self::snapshot::Snapshot;
+pub use self::transaction::{Conflict, Guard, GuardKind, Hold, HoldId, Op, Outcome, Source, StagingId, Transaction};

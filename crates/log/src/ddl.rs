@@ -1,0 +1,335 @@
+//! Statements that change what exists, and the edits that they come to.
+//!
+//! They name things as the user did, and are checked against the catalog at their own LSN. So two that race behave as
+//! if one had run first.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use silt_core::catalog::{Catalog, Edit, MemberState, Relation, Role, Table, View};
+use silt_core::error::SqlState;
+use silt_core::{Class, Column, ColumnDefault, ColumnType, Error, Lsn, NodeName, Result, Schema, TableId, Value};
+
+const MAX_COLUMNS: usize = 1600;
+const MAX_TABLETS: u32 = 1024;
+const REPLICAS: usize = 2;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Ddl {
+    CreateTable {
+        name: String,
+        schema: Schema,
+        /// How many to start with. One by default.
+        tablets: Option<u32>,
+        if_not_exists: bool,
+        /// What later batches of the same transaction call the table, since only the log can give it its id. See
+        /// [`Ddl::alias`].
+        alias: TableId,
+    },
+    /// Unless it only renames the table, it raises the schema version by one, even if nothing else changes.
+    AlterTable {
+        name: String,
+        if_exists: bool,
+        alterations: Vec<Alteration>,
+    },
+    Truncate {
+        name: String,
+    },
+    DropTable {
+        name: String,
+        if_exists: bool,
+        cascade: bool,
+    },
+    CreateView {
+        name: String,
+        view: View,
+        or_replace: bool,
+    },
+    DropView {
+        name: String,
+        if_exists: bool,
+        cascade: bool,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Alteration {
+    /// The log gives the column its id. One that is not nullable needs a `backfill`.
+    AddColumn { column: Column, if_not_exists: bool },
+    DropColumn { name: String, if_exists: bool },
+    RenameColumn { name: String, to: String },
+    WidenColumn { name: String, to: ColumnType },
+    SetDefault { name: String, default: ColumnDefault },
+    DropNotNull { name: String },
+    RenameTable { to: String },
+}
+
+impl Ddl {
+    /// The alias for the `nth` table that a transaction creates. No real table has it.
+    pub const fn alias(nth: u32) -> TableId {
+        TableId((1 << 31) + nth)
+    }
+
+    pub fn is_alias(table: TableId) -> bool {
+        table >= Self::alias(0)
+    }
+
+    /// A plain `CREATE TABLE`.
+    pub fn create_table(name: &str, schema: Schema, tablets: u32) -> Self {
+        let (name, tablets) = (name.to_owned(), Some(tablets));
+        Self::CreateTable { name, schema, tablets, if_not_exists: false, alias: Self::alias(0) }
+    }
+
+    /// Does to a transaction's private copy of the catalog what the log would, so that later statements can see it. A
+    /// new table goes by its alias. Returns false if `IF [NOT] EXISTS` left nothing to do.
+    pub fn preview(&self, catalog: &mut Catalog) -> Result<bool> {
+        let id = if let Self::CreateTable { alias, .. } = self { *alias } else { catalog.next.table };
+        let edits = self.edits(catalog, id)?;
+        edits.iter().for_each(|edit| catalog.apply(Lsn::ZERO, edit));
+        Ok(!edits.is_empty())
+    }
+
+    /// `id` is for the new table, if there is one.
+    pub(crate) fn edits(&self, catalog: &Catalog, id: TableId) -> Result<Vec<Edit>> {
+        let exists = |name: &String| catalog.names.contains_key(name);
+        match self {
+            Self::CreateTable { name, if_not_exists: true, .. } if exists(name) => Ok(vec![]),
+            Self::AlterTable { name, if_exists: true, .. }
+            | Self::DropTable { name, if_exists: true, .. }
+            | Self::DropView { name, if_exists: true, .. }
+                if !exists(name) =>
+            {
+                Ok(vec![])
+            }
+            Self::CreateTable { name, schema, tablets, .. } => {
+                check_free(catalog, name)?;
+                check_schema(name, schema)?;
+                let replicas = place(catalog, tablets.unwrap_or(1))?;
+                Ok(vec![Edit::CreateTable { table: id, name: name.clone(), schema: Arc::new(schema.clone()), replicas }])
+            }
+            Self::AlterTable { name, alterations, .. } => Ok(vec![alter(catalog, table(catalog, name)?, alterations)?]),
+            Self::Truncate { name } => Ok(vec![Edit::TruncateTable { table: table(catalog, name)?.id }]),
+            Self::DropTable { name, cascade, .. } => {
+                drop_with_views(catalog, name, *cascade, Edit::DropTable { table: table(catalog, name)?.id })
+            }
+            Self::CreateView { name, view, or_replace } => {
+                if !(*or_replace && matches!(catalog.names.get(name), Some(Relation::View(_)))) {
+                    check_free(catalog, name)?;
+                }
+                if let Some(missing) = view.depends_on.iter().find(|name| !exists(name)) {
+                    return Err(undefined(missing));
+                }
+                let above = views_over(catalog, name);
+                if view.depends_on.iter().any(|used| used == name || above.contains(used.as_str())) {
+                    return Err(bad_definition(format!("view \"{name}\" would depend on itself")));
+                }
+                Ok(vec![Edit::PutView { name: name.clone(), view: Arc::new(view.clone()) }])
+            }
+            Self::DropView { name, cascade, .. } => match catalog.names.get(name).ok_or_else(|| undefined(name))? {
+                Relation::View(_) => drop_with_views(catalog, name, *cascade, Edit::DropView { name: name.clone() }),
+                Relation::Table(_) => Err(wrong_kind(name, "view")),
+            },
+        }
+    }
+}
+
+fn table<'a>(catalog: &'a Catalog, name: &str) -> Result<&'a Table> {
+    match catalog.names.get(name).ok_or_else(|| undefined(name))? {
+        Relation::Table(id) => Ok(&catalog.tables[id]),
+        Relation::View(_) => Err(wrong_kind(name, "table")),
+    }
+}
+
+fn check_free(catalog: &Catalog, name: &str) -> Result<()> {
+    if catalog.names.contains_key(name) {
+        return Err(Error::invalid(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists")));
+    }
+    Ok(())
+}
+
+/// The views that depend on a relation, however indirectly.
+fn views_over<'a>(catalog: &'a Catalog, name: &'a str) -> BTreeSet<&'a str> {
+    let (mut found, mut unexplored) = (BTreeSet::new(), vec![name]);
+    while let Some(below) = unexplored.pop() {
+        for (name, relation) in &catalog.names {
+            let uses = matches!(relation, Relation::View(view) if view.depends_on.iter().any(|used| used == below));
+            if uses && found.insert(name.as_str()) {
+                unexplored.push(name);
+            }
+        }
+    }
+    found
+}
+
+fn check_unused(catalog: &Catalog, name: &str, verb: &str) -> Result<()> {
+    views_over(catalog, name).first().map_or(Ok(()), |view| {
+        let message = format!("cannot {verb} \"{name}\" because view \"{view}\" depends on it");
+        Err(Error::invalid(SqlState::DEPENDENT_OBJECTS, message))
+    })
+}
+
+fn drop_with_views(catalog: &Catalog, name: &str, cascade: bool, drop: Edit) -> Result<Vec<Edit>> {
+    if !cascade {
+        check_unused(catalog, name, "drop")?;
+    }
+    Ok(views_over(catalog, name).into_iter().map(|view| Edit::DropView { name: view.into() }).chain([drop]).collect())
+}
+
+/// Gives each new tablet to the delta nodes that have the fewest, preferring those that are running.
+fn place(catalog: &Catalog, tablets: u32) -> Result<Vec<Vec<NodeName>>> {
+    if !(1..=MAX_TABLETS).contains(&tablets) {
+        return Err(Error::invalid(SqlState::INVALID_PARAMETER, format!("tablets must be from 1 to {MAX_TABLETS}")));
+    }
+    let held_by = |name| catalog.tablets.values().filter(|tablet| tablet.replicas.contains(name)).count();
+    let away = |state| matches!(state, MemberState::Draining | MemberState::Down);
+    let nodes = catalog.members_with(Role::Delta).map(|node| (away(node.state), held_by(&node.name), &node.name));
+    let mut nodes: Vec<_> = nodes.collect();
+    let place_one = |_| {
+        nodes.sort();
+        let chosen = nodes.iter_mut().take(REPLICAS).map(|(_, held, name)| {
+            *held += 1;
+            (*name).clone()
+        });
+        chosen.collect()
+    };
+    Ok((0..tablets).map(place_one).collect())
+}
+
+fn alter(catalog: &Catalog, table: &Table, alterations: &[Alteration]) -> Result<Edit> {
+    let (mut name, mut schema) = (table.name.clone(), Schema::clone(&table.schema));
+    for alteration in alterations {
+        if let Alteration::RenameTable { to } = alteration {
+            check_free(catalog, to)?;
+            check_unused(catalog, &table.name, "rename")?;
+            name.clone_from(to);
+        } else {
+            // Raised even for a no-op, so that a writer who predicted another result of it cannot match by chance.
+            schema.version = table.schema.version.next();
+            alter_column(&table.name, &mut schema, alteration)?;
+        }
+    }
+    check_schema(&name, &schema)?;
+    Ok(Edit::AlterTable { table: table.id, name, schema: Arc::new(schema) })
+}
+
+fn alter_column(table: &str, schema: &mut Schema, alteration: &Alteration) -> Result<()> {
+    let find = |schema: &Schema, name: &str| {
+        schema.columns.iter().position(|column| column.name == name).ok_or_else(|| {
+            let message = format!("column \"{name}\" of relation \"{table}\" does not exist");
+            Error::invalid(SqlState::UNDEFINED_COLUMN, message)
+        })
+    };
+    match alteration {
+        Alteration::AddColumn { column, if_not_exists: true } if find(schema, &column.name).is_ok() => {}
+        Alteration::DropColumn { name, if_exists: true } if find(schema, name).is_err() => {}
+        Alteration::AddColumn { column, .. } => {
+            if !column.nullable && column.backfill == Value::Null {
+                let message = format!("{table}.{}: a new NOT NULL column needs a default", column.name);
+                return Err(Error::invalid(SqlState::NOT_NULL_VIOLATION, message));
+            }
+            schema.columns.push(Column { id: schema.next_column, ..column.clone() });
+            schema.next_column = schema.next_column.next();
+        }
+        Alteration::DropColumn { name, .. } => {
+            let id = schema.columns.remove(find(schema, name)?).id;
+            if schema.key.contains(&id) || schema.version_column == Some(id) {
+                return Err(Error::unsupported(format!("{table}.{name}: a key or version column cannot be dropped")));
+            }
+            schema.order_by.retain(|&sorted| sorted != id);
+            if schema.order_by.is_empty() {
+                schema.order_by.clone_from(&schema.key);
+            }
+        }
+        Alteration::RenameColumn { name, to } => {
+            let index = find(schema, name)?;
+            schema.columns[index].name.clone_from(to);
+        }
+        Alteration::WidenColumn { name, to } => {
+            let index = find(schema, name)?;
+            let (column, to) = (&mut schema.columns[index], *to);
+            let from = column.ty;
+            let compared = schema.key.contains(&column.id) || schema.version_column == Some(column.id);
+            if !is_sound(to) || !from.widens_to(to) || (compared && !from.is_held_like(to)) {
+                return Err(Error::unsupported(format!("{table}.{name} cannot be widened from {from} to {to}")));
+            }
+            column.ty = to;
+            column.backfill = from.widen(column.backfill.as_datum(), to).to_value();
+            if let ColumnDefault::Constant(value) = &mut column.default {
+                *value = from.widen(value.as_datum(), to).to_value();
+            }
+        }
+        Alteration::SetDefault { name, default } => {
+            let index = find(schema, name)?;
+            schema.columns[index].default = default.clone();
+        }
+        Alteration::DropNotNull { name } => {
+            let index = find(schema, name)?;
+            schema.columns[index].nullable = true;
+        }
+        Alteration::RenameTable { .. } => {}
+    }
+    Ok(())
+}
+
+/// Everything that the layers below take for granted about a schema.
+fn check_schema(table: &str, schema: &Schema) -> Result<()> {
+    if schema.columns.len() > MAX_COLUMNS {
+        let message = format!("{table}: a table can have at most {MAX_COLUMNS} columns");
+        return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, message));
+    }
+    let (mut names, mut ids) = (BTreeSet::new(), BTreeSet::new());
+    for column in &schema.columns {
+        let name = &column.name;
+        if !names.insert(name) {
+            let message = format!("column \"{name}\" of relation \"{table}\" already exists");
+            return Err(Error::invalid(SqlState::DUPLICATE_COLUMN, message));
+        }
+        let default = if let ColumnDefault::Constant(value) = &column.default { value } else { &Value::Null };
+        let fits = is_sound(column.ty) && is_of(default, column.ty) && is_of(&column.backfill, column.ty);
+        if !fits || !ids.insert(column.id) || column.id >= schema.next_column {
+            return Err(bad_definition(format!("{table}.{name} has a bad type, default or id")));
+        }
+        if column.nullable && (schema.key.contains(&column.id) || schema.version_column == Some(column.id)) {
+            return Err(bad_definition(format!("{table}.{name}: a key or version column cannot be nullable")));
+        }
+    }
+    if schema.key.is_empty() || !schema.key.iter().chain(&schema.order_by).all(|id| ids.contains(id)) {
+        return Err(bad_definition(format!("{table} needs a primary key and an order made of its own columns")));
+    }
+    if schema.version_column.is_some_and(|id| schema.column(id).is_none_or(|column| column.ty.class() != Class::Int)) {
+        return Err(bad_definition(format!("{table}: the version column must be an integer, a date or a timestamp")));
+    }
+    Ok(())
+}
+
+fn is_sound(ty: ColumnType) -> bool {
+    !matches!(ty, ColumnType::Numeric { precision, scale } if !(1..=38).contains(&precision) || scale > precision)
+}
+
+fn is_of(value: &Value, ty: ColumnType) -> bool {
+    match (value, ty) {
+        (Value::Null, _) => true,
+        (Value::Int(int), ColumnType::SmallInt) => i16::try_from(*int).is_ok(),
+        (Value::Int(int), ColumnType::Int) => i32::try_from(*int).is_ok(),
+        (Value::Int(_), _) => ty.class() == Class::Int,
+        (Value::Float(_), _) => ty.class() == Class::Float,
+        (Value::Bytes(_), _) => ty.class() == Class::Bytes,
+        (Value::Decimal(decimal), ColumnType::Numeric { precision, .. }) => {
+            decimal.unsigned_abs() < 10_u128.pow(precision.into())
+        }
+        (Value::Decimal(_), _) => false,
+    }
+}
+
+fn undefined(name: &str) -> Error {
+    Error::invalid(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"))
+}
+
+fn wrong_kind(name: &str, kind: &str) -> Error {
+    Error::invalid(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a {kind}"))
+}
+
+fn bad_definition(message: String) -> Error {
+    Error::invalid(SqlState::INVALID_TABLE_DEFINITION, message)
+}

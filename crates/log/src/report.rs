@@ -1,0 +1,48 @@
+//! What nodes tell the leader in their heartbeats. It steers admission and planning; no answer depends on it.
+
+use serde::{Deserialize, Serialize};
+use silt_core::catalog::Member;
+use silt_core::{Lsn, TableId};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// The leader copies this into the catalog whenever it differs.
+    pub member: Member,
+    /// The oldest snapshot that the node is still reading.
+    pub oldest_pinned: Option<Lsn>,
+    /// Queries running or queued.
+    pub load: u32,
+    pub delta: Option<DeltaReport>,
+}
+
+impl Report {
+    pub fn new(member: Member) -> Self {
+        Self { member, oldest_pinned: None, load: 0, delta: None }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeltaReport {
+    pub applied: Lsn,
+    pub budget_bytes: u64,
+    /// As of `applied`. The leader adds what the node has yet to apply.
+    pub used_bytes: u64,
+    /// The few tables that use the most of it.
+    pub heaviest: Vec<(TableId, u64)>,
+}
+
+/// The cluster as the leader sees it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reports {
+    /// The latest of each member that is not down, by name.
+    pub members: Vec<Report>,
+    /// False while a new leader has yet to hear from some member that is not down, and so may be missing a pin.
+    pub complete: bool,
+    pub lsn: Lsn,
+    /// The share of its budget that the fullest delta node has used, or soon will. Writers are slowed from 0.7.
+    pub delta_pressure: f64,
+    /// The same for the log. Only a finished checkpoint lowers it: cut early, from about 0.25.
+    pub log_pressure: f64,
+    /// The log since the last finished checkpoint's cut.
+    pub untruncated_bytes: u64,
+}

@@ -1,0 +1,63 @@
+//! The catalog at one LSN, and how a copy of it is brought up to date.
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use silt_core::catalog::{Catalog, Edit};
+use silt_core::{Lsn, TableId};
+
+/// Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Snapshot {
+    pub lsn: Lsn,
+    pub catalog: Arc<Catalog>,
+    last_writes: OrdMap<TableId, Lsn>,
+}
+
+impl Snapshot {
+    /// The last entry that wrote to the table or truncated it, or zero. Its rows have been the same ever since, though
+    /// a swap may have moved them.
+    pub fn last_write(&self, table: TableId) -> Lsn {
+        self.last_writes.get(&table).copied().unwrap_or(Lsn::ZERO)
+    }
+
+    pub(crate) fn new(lsn: Lsn, catalog: Arc<Catalog>, last_writes: impl IntoIterator<Item = (TableId, Lsn)>) -> Self {
+        Self { lsn, catalog, last_writes: last_writes.into_iter().collect() }
+    }
+
+    /// The news must have been asked for at or before this snapshot's LSN.
+    pub(crate) fn advance(&mut self, news: News) {
+        if news.lsn <= self.lsn {
+            return;
+        }
+        match news.catalog {
+            CatalogNews::Whole(catalog) => *self = Self::new(news.lsn, catalog, news.last_writes),
+            CatalogNews::Edits(edits) => {
+                for (lsn, edit) in edits.iter().filter(|(lsn, _)| *lsn > self.lsn) {
+                    Arc::make_mut(&mut self.catalog).apply(*lsn, edit);
+                    if let Edit::DropTable { table } = edit {
+                        self.last_writes.remove(table);
+                    }
+                }
+                self.last_writes.extend(news.last_writes);
+                self.lsn = news.lsn;
+            }
+        }
+    }
+}
+
+/// What has changed between the asker's LSN and `lsn`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct News {
+    pub lsn: Lsn,
+    pub catalog: CatalogNews,
+    pub last_writes: Vec<(TableId, Lsn)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum CatalogNews {
+    Edits(Vec<(Lsn, Edit)>),
+    /// For an asker that knows nothing, or too little.
+    Whole(Arc<Catalog>),
+}
