@@ -56,13 +56,32 @@ pub enum Ddl {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Alteration {
     /// The log gives the column its id. One that is not nullable needs a `backfill`.
-    AddColumn { column: Column, if_not_exists: bool },
-    DropColumn { name: String, if_exists: bool },
-    RenameColumn { name: String, to: String },
-    WidenColumn { name: String, to: ColumnType },
-    SetDefault { name: String, default: ColumnDefault },
-    DropNotNull { name: String },
-    RenameTable { to: String },
+    AddColumn {
+        column: Column,
+        if_not_exists: bool,
+    },
+    DropColumn {
+        name: String,
+        if_exists: bool,
+    },
+    RenameColumn {
+        name: String,
+        to: String,
+    },
+    WidenColumn {
+        name: String,
+        to: ColumnType,
+    },
+    SetDefault {
+        name: String,
+        default: ColumnDefault,
+    },
+    DropNotNull {
+        name: String,
+    },
+    RenameTable {
+        to: String,
+    },
 }
 
 impl Ddl {
@@ -106,7 +125,12 @@ impl Ddl {
                 check_free(catalog, name)?;
                 check_schema(name, schema)?;
                 let replicas = place(catalog, tablets.unwrap_or(1))?;
-                Ok(vec![Edit::CreateTable { table: id, name: name.clone(), schema: Arc::new(schema.clone()), replicas }])
+                Ok(vec![Edit::CreateTable {
+                    table: id,
+                    name: name.clone(),
+                    schema: Arc::new(schema.clone()),
+                    replicas,
+                }])
             }
             Self::AlterTable { name, alterations, .. } => Ok(vec![alter(catalog, table(catalog, name)?, alterations)?]),
             Self::Truncate { name } => Ok(vec![Edit::TruncateTable { table: table(catalog, name)?.id }]),

@@ -24,10 +24,19 @@ pub enum Step {
     /// Its table exists, at exactly its schema version, in the catalog as the steps before it left it.
     Write(Batch),
     /// Keep this batch until its staging ends, which is before the next cut. Its table may not exist yet.
-    Stage { id: StagingId, batch: Batch },
+    Stage {
+        id: StagingId,
+        batch: Batch,
+    },
     /// Write the staging's batches now, in order, to `table` (whichever they name), skipping the `void` keys.
-    CommitStaged { id: StagingId, table: TableId, void: Vec<Bytes> },
-    AbortStaged { id: StagingId },
+    CommitStaged {
+        id: StagingId,
+        table: TableId,
+        void: Vec<Bytes>,
+    },
+    AbortStaged {
+        id: StagingId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq)]
