@@ -1,0 +1,267 @@
+//! A bounded cache of immutable values: decoded in memory, and encoded on disk once memory has no room for them.
+//!
+//! A key always means the same value (I7), so nothing is ever invalidated, and anything may be forgotten.
+//!
+//! Concurrent misses share one load. It belongs to no one caller: any waiter drives it, and it is dropped with the
+//! last of them. So a query that is cancelled or stalled cannot hold up another.
+
+use std::collections::HashMap;
+use std::hash::Hash;
+use std::path::Path;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, WeakShared, join_all, try_join_all};
+use metrics::{counter, gauge};
+use parking_lot::Mutex;
+use quick_cache::{DefaultHashBuilder, Lifecycle, OptionsBuilder, Weighter};
+use serde::{Deserialize, Serialize};
+use silt_core::{Error, Result};
+
+use crate::spill::Spill;
+
+/// A value larger than its shard is not kept, so a small cache has few shards.
+const SMALLEST_SHARD_BYTES: u64 = 128 << 20;
+const MOST_SHARDS: u64 = 64;
+const TYPICAL_VALUE_BYTES: u64 = 64 << 10;
+/// What an entry costs beside its value.
+const ENTRY_BYTES: u64 = 128;
+
+pub trait CacheKey: Clone + Eq + Hash + Serialize + Send + Sync + 'static {}
+impl<K: Clone + Eq + Hash + Serialize + Send + Sync + 'static> CacheKey for K {}
+
+/// Every hit is a clone, so make it cheap: an `Arc`, or an enum of them.
+pub trait Cached: Clone + Send + Sync + 'static {
+    /// The memory that it holds.
+    fn weight_bytes(&self) -> usize;
+    fn encode(&self, out: &mut Vec<u8>);
+    /// Sees only bytes that passed their checksum.
+    fn decode(bytes: &[u8]) -> Result<Self>;
+}
+
+/// Either size may be zero.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CacheSettings {
+    pub memory_bytes: u64,
+    pub disk_bytes: u64,
+}
+
+impl Default for CacheSettings {
+    fn default() -> Self {
+        Self { memory_bytes: 1 << 30, disk_bytes: 0 }
+    }
+}
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Cache<K: CacheKey, V: Cached>(Arc<Tiers<K, V>>);
+
+struct Tiers<K: CacheKey, V: Cached> {
+    memory: quick_cache::sync::Cache<K, V, ByBytes, DefaultHashBuilder, ToDisk<V>>,
+    disk: Option<Spill<V>>,
+    /// For each key on its way: the load that brings it, and its place among that load's values.
+    loading: Mutex<HashMap<K, (WeakShared<Load<V>>, usize)>>,
+}
+
+type Load<V> = BoxFuture<'static, Result<Arc<[V]>>>;
+
+impl<K: CacheKey, V: Cached> Cache<K, V> {
+    /// Empties `folder`, and keeps it for itself. If the disk cannot be used, it does without.
+    pub async fn open(folder: &Path, settings: CacheSettings) -> Self {
+        let disk = Spill::open(folder, settings.disk_bytes).await.unwrap_or_else(|error| {
+            tracing::warn!(%error, folder = %folder.display(), "caching in memory only");
+            None
+        });
+        Self::new(settings.memory_bytes, disk)
+    }
+
+    pub fn in_memory(memory_bytes: u64) -> Self {
+        Self::new(memory_bytes, None)
+    }
+
+    fn new(memory_bytes: u64, disk: Option<Spill<V>>) -> Self {
+        let options = OptionsBuilder::new()
+            .weight_capacity(memory_bytes)
+            .estimated_items_capacity((memory_bytes / TYPICAL_VALUE_BYTES).clamp(64, 1 << 20) as usize)
+            .shards(1 << (memory_bytes / SMALLEST_SHARD_BYTES).clamp(1, MOST_SHARDS).ilog2())
+            .build()
+            .expect("both capacities are given");
+        let memory = quick_cache::sync::Cache::with_options(options, ByBytes, <_>::default(), ToDisk(disk.clone()));
+        Self(Arc::new(Tiers { memory, disk, loading: Mutex::default() }))
+    }
+
+    /// Looks only in memory, and never waits.
+    pub fn get(&self, key: &K) -> Option<V> {
+        self.0.memory.get(key)
+    }
+
+    /// Whether it is in memory or, probably, on disk. This does not count as a use.
+    pub fn contains(&self, key: &K) -> bool {
+        self.0.memory.contains_key(key) || self.0.disk.as_ref().is_some_and(|disk| disk.may_hold(key))
+    }
+
+    pub fn insert(&self, key: K, value: V) {
+        self.0.memory.insert(key, value);
+    }
+
+    /// Frees the memory of a value that nobody will ask for again.
+    pub fn remove(&self, key: &K) {
+        self.0.memory.remove(key);
+    }
+
+    /// As [`Self::remove`], for every key that is not to be kept. It visits them all.
+    pub fn retain(&self, keep: impl Fn(&K) -> bool) {
+        self.0.memory.retain(|key, _| keep(key));
+        gauge!("silt_cache_memory_bytes").set(self.memory_bytes() as f64);
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        self.0.memory.weight()
+    }
+
+    /// From memory, a load that is under way, the disk, or else `fetch`.
+    pub async fn get_or_fetch<F>(&self, key: K, fetch: impl FnOnce() -> F + Send + 'static) -> Result<V>
+    where
+        F: Future<Output = Result<V>> + Send + 'static,
+    {
+        if let Some(value) = self.get(&key) {
+            return Ok(value);
+        }
+        let fetch = |_| fetch().map(|value| Ok(vec![value?]));
+        Ok(self.get_or_fetch_many(&[key], fetch).await?.remove(0))
+    }
+
+    /// A value for each key. `fetch` is called at most once, with the keys that are nowhere to be found, and returns
+    /// their values in that order. Its error goes to everyone who waits for those keys, and is not kept.
+    pub async fn get_or_fetch_many<F>(
+        &self,
+        keys: &[K],
+        fetch: impl FnOnce(Vec<K>) -> F + Send + 'static,
+    ) -> Result<Vec<V>>
+    where
+        F: Future<Output = Result<Vec<V>>> + Send + 'static,
+    {
+        if let Some(values) = keys.iter().map(|key| self.get(key)).collect() {
+            return Ok(values);
+        }
+        let (places, loads) = self.find_or_claim(keys, fetch);
+        let loaded = try_join_all(loads).await?;
+        Ok(Vec::from_iter(places.into_iter().map(|place| match place {
+            Place::Memory(value) => value,
+            Place::Load { load, index } => loaded[load][index].clone(),
+        })))
+    }
+
+    /// Says where each value will come from. Load 0 is a new one, for the keys that nobody else is loading.
+    fn find_or_claim<F>(
+        &self,
+        keys: &[K],
+        fetch: impl FnOnce(Vec<K>) -> F + Send + 'static,
+    ) -> (Vec<Place<V>>, Vec<Shared<Load<V>>>)
+    where
+        F: Future<Output = Result<Vec<V>>> + Send + 'static,
+    {
+        let (mut places, mut loads, mut unclaimed) = (Vec::new(), Vec::new(), Vec::new());
+        // A load fills memory before it gives up its claim, so under this lock a key cannot slip between the two.
+        let mut loading = self.0.loading.lock();
+        for key in keys {
+            places.push(if let Some(value) = self.get(key) {
+                Place::Memory(value)
+            } else if let Some((load, index)) = loading.get(key).and_then(|(load, at)| Some((load.upgrade()?, *at))) {
+                loads.push(load);
+                Place::Load { load: loads.len(), index }
+            } else {
+                unclaimed.push(key.clone());
+                Place::Load { load: 0, index: unclaimed.len() - 1 }
+            });
+        }
+        let ours = Claim { tiers: self.0.clone(), keys: unclaimed.clone() }.load(fetch).boxed().shared();
+        for (index, key) in unclaimed.into_iter().enumerate() {
+            loading.insert(key, (ours.downgrade().expect("it has not been polled"), index));
+        }
+        loads.insert(0, ours);
+        (places, loads)
+    }
+}
+
+enum Place<V> {
+    Memory(V),
+    Load { load: usize, index: usize },
+}
+
+/// Keys that one load has undertaken to bring.
+struct Claim<K: CacheKey, V: Cached> {
+    tiers: Arc<Tiers<K, V>>,
+    keys: Vec<K>,
+}
+
+impl<K: CacheKey, V: Cached> Claim<K, V> {
+    async fn load<F>(self, fetch: impl FnOnce(Vec<K>) -> F) -> Result<Arc<[V]>>
+    where
+        F: Future<Output = Result<Vec<V>>>,
+    {
+        let on_disk = match &self.tiers.disk {
+            Some(disk) => join_all(self.keys.iter().map(|key| disk.read(key))).await,
+            None => vec![None; self.keys.len()],
+        };
+        let absent = self.keys.iter().zip(&on_disk).filter(|(_, value)| value.is_none());
+        let absent = Vec::from_iter(absent.map(|(key, _)| key.clone()));
+        let wanted = absent.len();
+        counter!("silt_cache_disk_hits_total").increment((self.keys.len() - wanted) as u64);
+        counter!("silt_cache_misses_total").increment(wanted as u64);
+
+        let fetched = if wanted == 0 { Vec::new() } else { fetch(absent).await? };
+        if fetched.len() != wanted {
+            return Err(Error::internal(format!("fetched {} values for {wanted} keys", fetched.len())));
+        }
+        let mut fetched = fetched.into_iter();
+        let values: Arc<[V]> = on_disk.into_iter().filter_map(|value| value.or_else(|| fetched.next())).collect();
+        for (key, value) in self.keys.iter().zip(values.iter()) {
+            self.tiers.memory.insert(key.clone(), value.clone());
+        }
+        gauge!("silt_cache_memory_bytes").set(self.tiers.memory.weight() as f64);
+        Ok(values)
+    }
+}
+
+/// If the load was abandoned, this may drop a successor's claim too. That costs a second fetch at worst.
+impl<K: CacheKey, V: Cached> Drop for Claim<K, V> {
+    fn drop(&mut self) {
+        let mut loading = self.tiers.loading.lock();
+        for key in &self.keys {
+            loading.remove(key);
+        }
+    }
+}
+
+#[derive(Clone)]
+struct ByBytes;
+
+impl<K, V: Cached> Weighter<K, V> for ByBytes {
+    fn weight(&self, _: &K, value: &V) -> u64 {
+        value.weight_bytes() as u64 + ENTRY_BYTES
+    }
+}
+
+/// Hands evicted values to the disk, once their shard is unlocked.
+#[derive(Clone)]
+struct ToDisk<V: Cached>(Option<Spill<V>>);
+
+impl<K: CacheKey, V: Cached> Lifecycle<K, V> for ToDisk<V> {
+    type RequestState = Vec<(K, V)>;
+
+    fn begin_request(&self) -> Self::RequestState {
+        Vec::new()
+    }
+
+    fn on_evict(&self, evicted: &mut Self::RequestState, key: K, value: V) {
+        evicted.push((key, value));
+    }
+
+    fn end_request(&self, evicted: Self::RequestState) {
+        if let Some(disk) = &self.0 {
+            evicted.into_iter().for_each(|(key, value)| disk.write(&key, value));
+        }
+    }
+}

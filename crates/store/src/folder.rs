@@ -1,0 +1,121 @@
+//! A folder as an object store, for a cluster on one machine.
+//!
+//! The library's own reads and lists well, but syncs nothing. So a put is ours: write a draft, sync it, link it under
+//! its name, and sync every folder above it. `link` fails if the name is taken, which makes a conditional put atomic
+//! across processes, and nobody ever sees half an object.
+#![allow(
+    clippy::disallowed_methods,
+    clippy::disallowed_types,
+    reason = "this is the real disk; a simulation brings its own"
+)]
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::time::Duration;
+use std::{fmt, fs};
+
+use async_trait::async_trait;
+use futures::stream::BoxStream;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore, PutMode,
+    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+};
+use silt_host::Random;
+
+/// The library hides files whose names end in `#` and digits.
+const DRAFT_PREFIX: &str = "draft#";
+/// A draft this old was left by a process that died.
+const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
+
+#[derive(Debug)]
+pub(crate) struct Folder {
+    root: PathBuf,
+    files: LocalFileSystem,
+}
+
+impl Folder {
+    pub fn open(root: &std::path::Path) -> io::Result<Self> {
+        silt_host::disk::Folder::open(root)?;
+        let root = root.canonicalize()?;
+        for entry in fs::read_dir(&root)?.flatten() {
+            let age = entry.metadata().and_then(|file| file.modified()).ok().and_then(|at| at.elapsed().ok());
+            if entry.file_name().to_string_lossy().starts_with(DRAFT_PREFIX) && age > Some(ABANDONED_AFTER) {
+                fs::remove_file(entry.path()).ok();
+            }
+        }
+        Ok(Self { files: LocalFileSystem::new_with_prefix(&root)?.with_automatic_cleanup(true), root })
+    }
+
+    fn unsupported<T>(&self, operation: &str) -> Result<T> {
+        Err(Error::NotImplemented { operation: operation.into(), implementer: self.to_string() })
+    }
+}
+
+/// Says whether the name was free.
+fn create(root: &std::path::Path, target: &std::path::Path, payload: &PutPayload) -> io::Result<bool> {
+    let draft = root.join(format!("{DRAFT_PREFIX}{}", Random::from_os().next_u64()));
+    let linked = fs::File::create_new(&draft).and_then(|mut file| {
+        payload.iter().try_for_each(|bytes| file.write_all(bytes))?;
+        file.sync_all()?;
+        // A delete may remove the folder again, while it is empty. Then the put fails, and is retried.
+        fs::create_dir_all(target.parent().unwrap_or(root))?;
+        match fs::hard_link(&draft, target) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(false),
+            outcome => outcome.map(|()| true),
+        }
+    });
+    fs::remove_file(&draft).ok();
+    let created = linked?;
+    // The loser syncs too: it acts on the winner's object, and the winner may die before its own sync.
+    for folder in target.ancestors().skip(1).take_while(|folder| folder.starts_with(root)) {
+        fs::File::open(folder)?.sync_all()?;
+    }
+    Ok(created)
+}
+
+#[async_trait]
+impl ObjectStore for Folder {
+    async fn put_opts(&self, location: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        if options.mode != PutMode::Create {
+            return self.unsupported("overwriting");
+        }
+        let (root, target) = (self.root.clone(), self.files.path_to_filesystem(location)?);
+        match tokio::task::spawn_blocking(move || create(&root, &target, &payload)).await? {
+            Ok(true) => Ok(PutResult { e_tag: None, version: None }),
+            Ok(false) => Err(Error::AlreadyExists { path: location.to_string(), source: "the name is taken".into() }),
+            Err(error) => Err(Error::Generic { store: "folder", source: error.into() }),
+        }
+    }
+
+    async fn put_multipart_opts(&self, _: &Path, _: PutMultipartOptions) -> Result<Box<dyn MultipartUpload>> {
+        self.unsupported("uploading in parts")
+    }
+
+    async fn get_opts(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
+        self.files.get_opts(location, options).await
+    }
+
+    fn delete_stream(&self, locations: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+        self.files.delete_stream(locations)
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.files.list(prefix)
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.files.list_with_delimiter(prefix).await
+    }
+
+    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
+        self.unsupported("copying")
+    }
+}
+
+impl fmt::Display for Folder {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.root.display().fmt(f)
+    }
+}

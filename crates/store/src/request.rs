@@ -1,0 +1,171 @@
+//! One request, seen through to an answer or a deadline.
+//!
+//! ```text
+//! wait for a slot ─▶ attempt ──slow──▶ and a second, the hedge: the first answer wins
+//!        ▲              │ failed
+//!        └── back off ◀─┘
+//! ```
+//!
+//! So every request must be safe to repeat, even while an earlier attempt is still on its way.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::{Either, select};
+use metrics::{counter, histogram};
+use parking_lot::Mutex;
+use silt_core::{Error, Result};
+use silt_host::Random;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Settings;
+use crate::pace::{Class, Hedging, Window};
+
+const FIRST_BACKOFF: Duration = Duration::from_millis(20);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Priority {
+    Query,
+    Background,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Request {
+    /// Its label in metrics.
+    pub kind: &'static str,
+    pub size_bytes: u64,
+    pub hedged: bool,
+    pub priority: Priority,
+}
+
+/// Why an attempt failed, by what to do next.
+pub(crate) enum Failure {
+    Throttled(String),
+    Passing(String),
+    Final(Error),
+}
+
+impl From<object_store::Error> for Failure {
+    fn from(error: object_store::Error) -> Self {
+        use object_store::Error::*;
+        // The library keeps HTTP statuses private, so they are read from its message.
+        let message = error.to_string();
+        match error {
+            NotFound { .. } => Self::Final(Error::corrupt(message)),
+            PermissionDenied { .. } | Unauthenticated { .. } | InvalidPath { .. } | NotImplemented { .. } => {
+                Self::Final(Error::internal(message))
+            }
+            _ if message.contains("SlowDown") || message.contains("Too Many Requests") => Self::Throttled(message),
+            _ => Self::Passing(message),
+        }
+    }
+}
+
+/// What all of a process's requests share.
+pub(crate) struct Sender {
+    pub settings: Settings,
+    all: Window,
+    /// Background work passes through this first, so it can never fill `all`, nor queue far ahead of a query.
+    background: Window,
+    hedging: Mutex<Hedging>,
+    random: Random,
+}
+
+impl Sender {
+    pub fn new(settings: Settings, random: Random) -> Self {
+        Self {
+            all: Window::new(settings.max_requests),
+            background: Window::new(settings.max_background_requests),
+            hedging: Mutex::new(Hedging::new(settings.hedge_percent)),
+            settings,
+            random,
+        }
+    }
+
+    pub async fn send<T, F>(&self, request: Request, attempt: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T, Failure>>,
+    {
+        let mut last_failure = String::from("no reply");
+        let keep_trying = async {
+            let mut backoff = FIRST_BACKOFF;
+            loop {
+                last_failure = match self.take_turn(request, &attempt).await {
+                    Ok(answer) => return Ok(answer),
+                    Err(Failure::Final(error)) => return Err(error),
+                    Err(Failure::Throttled(why) | Failure::Passing(why)) => why,
+                };
+                counter!("silt_store_retries_total", "kind" => request.kind).increment(1);
+                sleep(self.random.jitter(backoff)).await;
+                backoff = LONGEST_BACKOFF.min(backoff * 2);
+            }
+        };
+        let outcome = timeout(self.time_allowed(self.settings.request_timeout_ms, request), keep_trying).await;
+        outcome.unwrap_or_else(|_| {
+            counter!("silt_store_timeouts_total", "kind" => request.kind).increment(1);
+            Err(Error::retry(format!("the object store is away: {last_failure}")))
+        })
+    }
+
+    /// An attempt, and its hedge if it needs one. They share a slot.
+    async fn take_turn<T, F>(&self, request: Request, attempt: &impl Fn() -> F) -> Result<T, Failure>
+    where
+        F: Future<Output = Result<T, Failure>>,
+    {
+        let _share = if request.priority == Priority::Background { Some(self.background.enter().await) } else { None };
+        let _slot = self.all.enter().await;
+        let (class, started) = (Class::of(request.kind, request.size_bytes), Instant::now());
+
+        let first = pin!(self.attempt(request, attempt));
+        let slow = pin!(self.wait_to_hedge(request, class));
+        let answer = match select(first, slow).await {
+            Either::Left((outcome, _)) => outcome?,
+            Either::Right(((), first)) => {
+                counter!("silt_store_hedges_total", "kind" => request.kind).increment(1);
+                match select(first, pin!(self.attempt(request, attempt))).await.factor_first() {
+                    (Err(Failure::Throttled(_) | Failure::Passing(_)), other) => other.await?,
+                    (outcome, _) => outcome?,
+                }
+            }
+        };
+
+        self.hedging.lock().record(class, started.elapsed());
+        self.all.succeeded();
+        self.background.succeeded();
+        histogram!("silt_store_request_seconds", "kind" => request.kind).record(started.elapsed());
+        Ok(answer)
+    }
+
+    async fn wait_to_hedge(&self, request: Request, class: Class) {
+        if !request.hedged {
+            return std::future::pending().await;
+        }
+        let slow_after = self.hedging.lock().slow_after(class);
+        sleep(slow_after).await;
+        while !self.hedging.lock().spend() {
+            sleep(slow_after).await;
+        }
+    }
+
+    async fn attempt<T, F>(&self, request: Request, attempt: &impl Fn() -> F) -> Result<T, Failure>
+    where
+        F: Future<Output = Result<T, Failure>>,
+    {
+        counter!("silt_store_requests_total", "kind" => request.kind).increment(1);
+        let allowed = self.time_allowed(self.settings.attempt_timeout_ms, request);
+        let outcome = timeout(allowed, Box::pin(attempt())).await;
+        let outcome = outcome.unwrap_or_else(|_| Err(Failure::Passing(format!("no reply within {allowed:?}"))));
+        if let Err(Failure::Throttled(_)) = outcome {
+            counter!("silt_store_throttled_total").increment(1);
+            self.all.throttled();
+            self.background.throttled();
+            self.hedging.lock().throttled();
+        }
+        outcome
+    }
+
+    fn time_allowed(&self, base_ms: u64, request: Request) -> Duration {
+        Duration::from_millis(base_ms + request.size_bytes * 1000 / self.settings.slowest_bytes_per_second.max(1))
+    }
+}

@@ -1,0 +1,273 @@
+//! The object client: opening it, reading, listing and deleting. Writing is in `upload`.
+//!
+//! Every call ends in bounded time. Bytes that are missing or short are [`Corrupt`](silt_core::ErrorKind::Corrupt),
+//! never empty (I7). A store that is away is [`Retry`](silt_core::ErrorKind::Retry).
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use metrics::counter;
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::path::Path;
+use object_store::{ClientConfigKey, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
+use silt_core::{Error, Extent, ObjectName, Result, UnixMillis};
+use silt_host::Random;
+
+use crate::Settings;
+use crate::folder::Folder;
+use crate::request::{Failure, Priority, Request, Sender};
+
+/// S3's limit.
+const DELETES_PER_REQUEST: usize = 1000;
+
+/// Cheap to clone. Clones share their limits, and what they have learnt of the store's speed.
+#[derive(Clone)]
+pub struct Store {
+    pub(crate) objects: Arc<dyn ObjectStore>,
+    /// The same store, if it is S3, whose parts and pages can be retried one by one.
+    pub(crate) s3: Option<Arc<AmazonS3>>,
+    prefix: Path,
+    pub(crate) sender: Arc<Sender>,
+    random: Random,
+    priority: Priority,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Listed {
+    pub name: ObjectName,
+    pub size_bytes: u64,
+    pub written_at: UnixMillis,
+}
+
+/// Some bytes, and the size of the object that they came from.
+struct Piece {
+    bytes: Bytes,
+    object_bytes: u64,
+}
+
+impl Store {
+    /// Any store, such as one in memory or a simulated one.
+    pub fn new(objects: Arc<dyn ObjectStore>, random: Random) -> Self {
+        let sender = Arc::new(Sender::new(Settings::default(), random.clone()));
+        Self { objects, s3: None, prefix: Path::default(), sender, random, priority: Priority::Query }
+    }
+
+    /// `s3://bucket/prefix`, with the usual `AWS_*` variables, or the path of a folder.
+    pub fn open(url: &str) -> Result<Self> {
+        match url.split_once("://").unwrap_or(("file", url)) {
+            ("file", path) => Ok(Self::new(Arc::new(Folder::open(path.as_ref())?), Random::from_os())),
+            ("s3", place) => {
+                let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
+                Self::s3(AmazonS3Builder::from_env().with_bucket_name(bucket), prefix)
+            }
+            _ => Err(Error::unsupported(format!("the store {url} is neither s3://bucket/prefix nor a folder"))),
+        }
+    }
+
+    pub fn s3(builder: AmazonS3Builder, prefix: &str) -> Result<Self> {
+        // Retries and deadlines are ours. The library's would hide throttling, and that a put was sent twice.
+        let s3 = builder
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h")
+            .with_allow_http(true)
+            .build();
+        let s3 = Arc::new(s3.map_err(Error::internal)?);
+        let prefix = Path::parse(prefix).map_err(Error::internal)?;
+        Ok(Self { s3: Some(s3.clone()), prefix, ..Self::new(s3, Random::from_os()) })
+    }
+
+    #[must_use]
+    pub fn with_settings(self, settings: Settings) -> Self {
+        Self { sender: Arc::new(Sender::new(settings, self.random.clone())), ..self }
+    }
+
+    /// The same store, for work that no client is waiting for. It gets a smaller share of the requests.
+    #[must_use]
+    pub fn background(&self) -> Self {
+        Self { priority: Priority::Background, ..self.clone() }
+    }
+
+    /// A whole object, which must exist.
+    pub async fn get(&self, name: &ObjectName) -> Result<Bytes> {
+        self.get_if_present(name).await?.ok_or_else(|| missing(name))
+    }
+
+    pub async fn get_if_present(&self, name: &ObjectName) -> Result<Option<Bytes>> {
+        let Some(first) = self.read_piece(name, 0..self.piece_bytes()).await? else { return Ok(None) };
+        let rest = self.read_pieces(name, first.bytes.len() as u64..first.object_bytes).await?;
+        Ok(Some(join([vec![first.bytes], rest].concat())))
+    }
+
+    /// Exactly these bytes.
+    pub async fn get_extent(&self, extent: &Extent) -> Result<Bytes> {
+        Ok(join(self.read_pieces(&extent.object, extent.bytes.clone()).await?))
+    }
+
+    /// The bytes of each extent, in the order given. Neighbours are read together, and then share a buffer.
+    pub async fn get_extents(&self, extents: &[Extent]) -> Result<Vec<Bytes>> {
+        let spans = coalesce(extents, self.sender.settings.coalesce_gap_bytes);
+        let reads = Vec::from_iter(spans.iter().map(|span| self.get_extent(&span.extent)));
+        let mut reads = stream::iter(reads).buffered(self.sender.settings.max_background_requests.max(1));
+        let mut found = vec![Bytes::new(); extents.len()];
+        for span in &spans {
+            let bytes = reads.try_next().await?.expect("there is a read for each span");
+            for &index in &span.serves {
+                let start = (extents[index].bytes.start - span.extent.bytes.start) as usize;
+                found[index] = bytes.slice(start..start + extents[index].size_bytes() as usize);
+            }
+        }
+        Ok(found)
+    }
+
+    /// Every object below the folder `prefix`, in order of name.
+    pub async fn list(&self, prefix: &ObjectName) -> Result<Vec<Listed>> {
+        let folder = &self.path(prefix);
+        let objects = match &self.s3 {
+            Some(s3) => self.list_pages(s3, folder).await?,
+            None => {
+                let list = || self.objects.list(Some(folder)).err_into().try_collect::<Vec<_>>();
+                self.sender.send(self.request("list", 0, false), list).await?
+            }
+        };
+        let mut listed = Vec::from_iter(objects.iter().filter_map(|object| {
+            Some(Listed {
+                name: Path::from_iter(object.location.prefix_match(&self.prefix)?).as_ref().into(),
+                size_bytes: object.size,
+                written_at: UnixMillis(object.last_modified.timestamp_millis().max(0) as u64),
+            })
+        }));
+        listed.sort_by(|a, b| a.name.cmp(&b.name));
+        Ok(listed)
+    }
+
+    /// Deleting an object that is absent is not an error.
+    pub async fn delete(&self, names: &[ObjectName]) -> Result<()> {
+        for batch in names.chunks(DELETES_PER_REQUEST) {
+            let delete = || async {
+                let paths = Vec::from_iter(batch.iter().map(|name| Ok(self.path(name))));
+                let mut outcomes = self.objects.delete_stream(stream::iter(paths).boxed());
+                while let Some(outcome) = outcomes.next().await {
+                    if_present(outcome)?;
+                }
+                Ok(())
+            };
+            self.sender.send(self.request("delete", 0, false), delete).await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn path(&self, name: &ObjectName) -> Path {
+        self.prefix.parts().chain(Path::from(name.as_str()).parts()).collect()
+    }
+
+    pub(crate) fn request(&self, kind: &'static str, size_bytes: u64, hedged: bool) -> Request {
+        Request { kind, size_bytes, hedged, priority: self.priority }
+    }
+
+    fn piece_bytes(&self) -> u64 {
+        self.sender.settings.read_piece_bytes.max(1)
+    }
+
+    async fn read_pieces(&self, name: &ObjectName, range: Range<u64>) -> Result<Vec<Bytes>> {
+        let (end, piece_bytes) = (range.end, self.piece_bytes());
+        let reads = stream::iter(range.step_by(piece_bytes as usize)).map(|start| async move {
+            let wanted = start..end.min(start.saturating_add(piece_bytes));
+            match self.read_piece(name, wanted.clone()).await?.ok_or_else(|| missing(name))? {
+                piece if piece.bytes.len() as u64 == wanted.end - wanted.start => Ok(piece.bytes),
+                piece => Err(Error::corrupt(format!("{name} has {} bytes, not {end}", piece.object_bytes))),
+            }
+        });
+        reads.buffered(self.sender.settings.pieces_at_once.max(1)).try_collect().await
+    }
+
+    /// As much of `range` as the object has.
+    async fn read_piece(&self, name: &ObjectName, range: Range<u64>) -> Result<Option<Piece>> {
+        let path = &self.path(name);
+        let read = || async {
+            let options = GetOptions { range: Some(range.clone().into()), ..GetOptions::default() };
+            let reply = match if_present(self.objects.get_opts(path, options).await) {
+                Ok(Some(reply)) => reply,
+                Ok(None) => return Ok(None),
+                Err(error) if starts_past_the_end(&error) => {
+                    return Ok(Some(Piece { bytes: Bytes::new(), object_bytes: self.objects.head(path).await?.size }));
+                }
+                Err(error) => return Err(error.into()),
+            };
+            let (object_bytes, promised) = (reply.meta.size, reply.range.end - reply.range.start);
+            let bytes = reply.bytes().await?;
+            counter!("silt_store_read_bytes_total").increment(bytes.len() as u64);
+            if bytes.len() as u64 != promised {
+                return Err(Failure::Passing(format!("got {} bytes of {promised}", bytes.len())));
+            }
+            Ok(Some(Piece { bytes, object_bytes }))
+        };
+        let request = self.request("get", range.end - range.start, true);
+        self.sender.send(request, read).await.map_err(|error| error.context(name))
+    }
+
+    async fn list_pages(&self, s3: &AmazonS3, folder: &Path) -> Result<Vec<ObjectMeta>> {
+        let prefix = (!folder.as_ref().is_empty()).then(|| format!("{folder}/"));
+        let (mut objects, mut page_token) = (Vec::new(), None);
+        loop {
+            let list = || async {
+                let options = PaginatedListOptions { page_token: page_token.clone(), ..Default::default() };
+                Ok(s3.list_paginated(prefix.as_deref(), options).await?)
+            };
+            let page = self.sender.send(self.request("list", 0, true), list).await?;
+            objects.extend(page.result.objects);
+            page_token = page.page_token;
+            if page_token.is_none() {
+                return Ok(objects);
+            }
+        }
+    }
+}
+
+pub(crate) fn if_present<T>(outcome: object_store::Result<T>) -> object_store::Result<Option<T>> {
+    match outcome {
+        Err(object_store::Error::NotFound { .. }) => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
+
+/// The library has no error kind for this: these are S3's words for it, and its own.
+fn starts_past_the_end(error: &object_store::Error) -> bool {
+    let message = error.to_string();
+    message.contains("InvalidRange") || message.contains("Wanted range starting at")
+}
+
+fn missing(name: &ObjectName) -> Error {
+    Error::corrupt(format!("{name} is not in the object store"))
+}
+
+fn join(mut pieces: Vec<Bytes>) -> Bytes {
+    if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() }
+}
+
+/// One read, and the indexes of the extents that lie within it.
+struct Span {
+    extent: Extent,
+    serves: Vec<usize>,
+}
+
+fn coalesce(extents: &[Extent], gap_bytes: u64) -> Vec<Span> {
+    let mut order = Vec::from_iter((0..extents.len()).filter(|&index| !extents[index].bytes.is_empty()));
+    order.sort_by_key(|&index| (&extents[index].object, extents[index].bytes.start));
+    let mut spans: Vec<Span> = Vec::new();
+    for index in order {
+        let next = &extents[index];
+        match spans.last_mut() {
+            Some(Span { extent, serves })
+                if extent.object == next.object && next.bytes.start <= extent.bytes.end.saturating_add(gap_bytes) =>
+            {
+                extent.bytes.end = extent.bytes.end.max(next.bytes.end);
+                serves.push(index);
+            }
+            _ => spans.push(Span { extent: next.clone(), serves: vec![index] }),
+        }
+    }
+    spans
+}

@@ -1,0 +1,107 @@
+//! Writing objects, each once (I8).
+//!
+//! A put may land and lose its reply. The retry then finds the name taken, and must not mistake itself for a rival:
+//!
+//! ```text
+//! PUT x if absent ─▶ stored; the reply is lost
+//! PUT x if absent ─▶ refused
+//! GET x           ─▶ our own bytes, so we won
+//! ```
+
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use metrics::counter;
+use object_store::aws::AmazonS3;
+use object_store::multipart::MultipartStore;
+use object_store::path::Path;
+use object_store::{MultipartId, ObjectStoreExt, PutMode};
+use silt_core::{Error, ObjectName, Result};
+
+use crate::Store;
+use crate::request::Failure;
+use crate::store::if_present;
+
+/// S3's limit.
+const MOST_PARTS: usize = 10_000;
+
+/// How a [`Store::put_if_absent`] ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Race {
+    Won,
+    /// What the winner wrote.
+    Lost(Bytes),
+}
+
+impl Store {
+    /// Durably stores an object under a name that nobody else writes. After an error it may exist, or appear later.
+    pub async fn put(&self, name: &ObjectName, bytes: Bytes) -> Result<()> {
+        if let Some(s3) = self.s3.as_ref().filter(|_| bytes.len() > self.sender.settings.upload_part_bytes) {
+            return self.put_in_parts(s3, &self.path(name), &bytes).await.map_err(|error| error.context(name));
+        }
+        match self.put_if_absent(name, bytes.clone()).await? {
+            Race::Lost(existing) if existing != bytes => Err(Error::internal(format!("{name} was written twice"))),
+            _ => Ok(()),
+        }
+    }
+
+    /// Of callers that race for a name, exactly one wins, provided that their bytes differ.
+    pub async fn put_if_absent(&self, name: &ObjectName, bytes: Bytes) -> Result<Race> {
+        let (path, attempts) = (self.path(name), AtomicU32::new(0));
+        let put = || async {
+            attempts.fetch_add(1, Ordering::Relaxed);
+            match self.objects.put_opts(&path, bytes.clone().into(), PutMode::Create.into()).await {
+                Ok(_) => return Ok(Race::Won),
+                Err(object_store::Error::AlreadyExists { .. }) => {}
+                Err(error) => return Err(error.into()),
+            }
+            // S3 also refuses a put while a rival is under way, and the rival may yet fail.
+            let existing = if_present(self.objects.get(&path).await)?;
+            let existing = existing.ok_or_else(|| Failure::Passing("another put is under way".into()))?.bytes().await?;
+            let ours = attempts.load(Ordering::Relaxed) > 1 && existing == bytes;
+            Ok(if ours { Race::Won } else { Race::Lost(existing) })
+        };
+        let race = self.sender.send(self.request("put", bytes.len() as u64, true), put).await;
+        let race = race.map_err(|error| error.context(name))?;
+        counter!("silt_store_written_bytes_total").increment(bytes.len() as u64);
+        Ok(race)
+    }
+
+    async fn put_in_parts(&self, s3: &AmazonS3, path: &Path, bytes: &Bytes) -> Result<()> {
+        let begin = || async { Ok(s3.create_multipart(path).await?) };
+        let upload = self.sender.send(self.request("begin_upload", 0, false), begin).await?;
+        let outcome = self.finish_upload(s3, path, &upload, bytes).await;
+        if outcome.is_err() {
+            // If this fails too, the parts are left to the bucket's rule for unfinished uploads.
+            let abort = || async { Ok(s3.abort_multipart(path, &upload).await?) };
+            self.sender.send(self.request("abort_upload", 0, false), abort).await.ok();
+        }
+        outcome
+    }
+
+    async fn finish_upload(&self, s3: &AmazonS3, path: &Path, upload: &MultipartId, bytes: &Bytes) -> Result<()> {
+        let part_bytes = self.sender.settings.upload_part_bytes.max(bytes.len().div_ceil(MOST_PARTS));
+        let parts = stream::iter(0..bytes.len().div_ceil(part_bytes)).map(|index| async move {
+            let part = bytes.slice(index * part_bytes..bytes.len().min((index + 1) * part_bytes));
+            let put = || async { Ok(s3.put_part(path, upload, index, part.clone().into()).await?) };
+            // Not hedged: the loser could land last and, in an encrypted bucket, change the part's tag.
+            self.sender.send(self.request("put_part", part.len() as u64, false), put).await
+        });
+        let parts: Vec<_> = parts.buffered(self.sender.settings.pieces_at_once.max(1)).try_collect().await?;
+
+        let size_bytes = bytes.len() as u64;
+        let complete = || async {
+            let Err(error) = s3.complete_multipart(path, upload, parts.clone()).await else { return Ok(()) };
+            // An upload that has completed is forgotten. Nobody else writes this name, so an object there is ours.
+            match if_present(s3.head(path).await)? {
+                Some(object) if object.size == size_bytes => Ok(()),
+                _ => Err(error.into()),
+            }
+        };
+        // Joining parts takes a store some time, though far less than receiving them.
+        self.sender.send(self.request("complete_upload", size_bytes / 16, false), complete).await?;
+        counter!("silt_store_written_bytes_total").increment(size_bytes);
+        Ok(())
+    }
+}
