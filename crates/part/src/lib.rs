@@ -1,1 +1,19 @@
-//! Formats: columns, Parquet files, key indexes and delete bitmaps.
+//! The forms that a part takes: in memory, in the store, and in the eyes of a key probe.
+//!
+//! A part is cut into *blocks* of [`BLOCK_ROWS`] rows; only its last may be shorter. A chunk is one block, and a
+//! file's blocks are its Parquet row groups. One column of one block is a [`Vector`], which is what delta nodes
+//! keep, what crosses the network, and what query nodes cache and scan.
+
+mod bitmap;
+mod file;
+pub mod vector;
+
+pub use bitmap::DeleteBitmap;
+pub use file::{BlockEncoder, EncodedBlock, FileLayout, FileWriter, WrittenFile};
+pub use vector::{Bounds, Vector, VectorBuilder, arrow_type};
+
+/// A row's place in its block fits 16 bits, and so does a dictionary code.
+pub const BLOCK_ROWS: u32 = 1 << 16;
+
+/// The most text or bytes that one column of one block may hold. Whoever fills a block ends it before this.
+pub const MAX_VECTOR_BYTES: usize = i32::MAX as usize;

@@ -1,0 +1,156 @@
+//! Reading a file without doing I/O: the footer says which bytes to fetch, and turns them into vectors.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, Schema as ArrowSchema};
+use bytes::{Buf, Bytes};
+use parquet::arrow::ProjectionMask;
+use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
+use parquet::errors::ParquetError;
+use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
+use parquet::file::reader::{ChunkReader, Length};
+use silt_core::{ColumnId, ColumnType, Error, Result};
+
+use super::{CONTENTS_KEY, Contents, StoredVector};
+use crate::{BLOCK_ROWS, Bounds, Vector, arrow_type};
+
+/// A parsed footer. Columns go by id; one that the file was written without has no type, bytes or bounds.
+#[derive(Debug)]
+pub struct FileLayout {
+    contents: Contents,
+    /// The same footer, set up to read text as plain strings and as dictionaries.
+    plain: ArrowReaderMetadata,
+    dictionary: ArrowReaderMetadata,
+}
+
+impl FileLayout {
+    /// Takes the bytes and checksum that the catalog gives for the file's footer.
+    pub fn parse(footer: Bytes, checksum: u32) -> Result<Self> {
+        if crc32fast::hash(&footer) != checksum {
+            return Err(Error::corrupt("a file's footer fails its checksum"));
+        }
+        let parquet = Arc::new(ParquetMetaDataReader::new().parse_and_finish(&footer).map_err(Error::corrupt)?);
+        let mut keys = parquet.file_metadata().key_value_metadata().into_iter().flatten();
+        let contents = keys.find(|entry| entry.key == CONTENTS_KEY).and_then(|entry| entry.value.as_deref());
+        let contents = Contents::from_text(contents.unwrap_or_default())?;
+        let columns = contents.columns.len();
+        if contents.blocks.len() != parquet.num_row_groups()
+            || columns != parquet.file_metadata().schema_descr().num_columns()
+            || contents.blocks.iter().any(|block| block.len() != columns || block.is_empty())
+        {
+            return Err(Error::corrupt("a file's table of contents disagrees with its footer"));
+        }
+        let dictionary = DataType::Dictionary(Box::new(DataType::Int32), Box::new(DataType::Utf8));
+        Ok(Self {
+            plain: reader_metadata(&parquet, &contents, &DataType::Utf8View)?,
+            dictionary: reader_metadata(&parquet, &contents, &dictionary)?,
+            contents,
+        })
+    }
+
+    /// The memory that it holds.
+    pub fn size_bytes(&self) -> usize {
+        self.plain.metadata().memory_size()
+            + self.blocks() as usize * self.contents.columns.len() * size_of::<StoredVector>()
+    }
+
+    pub fn blocks(&self) -> u32 {
+        self.contents.blocks.len() as u32
+    }
+
+    /// The rows in a block. Its first is at position `block * BLOCK_ROWS`.
+    pub fn block_rows(&self, block: u32) -> u32 {
+        self.contents.blocks[block as usize][0].bounds.rows
+    }
+
+    /// The type that a column was written as.
+    pub fn column_type(&self, column: ColumnId) -> Option<ColumnType> {
+        self.index_of(column).map(|index| self.contents.columns[index].1)
+    }
+
+    /// Which bytes of the object [`Self::decode`] needs.
+    pub fn byte_range(&self, block: u32, column: ColumnId) -> Option<Range<u64>> {
+        self.stored(block, column).map(|(_, stored)| stored.bytes.clone())
+    }
+
+    /// In the type that the column was written as.
+    pub fn bounds(&self, block: u32, column: ColumnId) -> Option<&Bounds> {
+        self.stored(block, column).map(|(_, stored)| &stored.bounds)
+    }
+
+    /// Checks and decodes the bytes of [`Self::byte_range`]. The vector does not keep them alive.
+    pub fn decode(&self, block: u32, column: ColumnId, bytes: Bytes) -> Result<Vector> {
+        let corrupt = |why: &dyn std::fmt::Display| Error::corrupt(format!("block {block}, column {column}: {why}"));
+        let (index, stored) = self.stored(block, column).ok_or_else(|| corrupt(&"not in this file"))?;
+        if crc32fast::hash(&bytes) != stored.checksum {
+            return Err(corrupt(&"fails its checksum"));
+        }
+        let metadata = if stored.is_dictionary { &self.dictionary } else { &self.plain };
+        let window = Window { start: stored.bytes.start, bytes };
+        let mut reader = ParquetRecordBatchReaderBuilder::new_with_metadata(window, metadata.clone())
+            .with_projection(ProjectionMask::leaves(metadata.parquet_schema(), [index]))
+            .with_row_groups(vec![block as usize])
+            .with_batch_size(BLOCK_ROWS as usize)
+            .build()
+            .map_err(|error| corrupt(&error))?;
+        match reader.next().transpose().map_err(|error| corrupt(&error))? {
+            Some(batch) if batch.num_rows() == stored.bounds.rows as usize => Vector::from_arrow(batch.column(0)),
+            _ => Err(corrupt(&"has the wrong number of rows")),
+        }
+    }
+
+    fn index_of(&self, column: ColumnId) -> Option<usize> {
+        self.contents.columns.iter().position(|&(id, _)| id == column)
+    }
+
+    fn stored(&self, block: u32, column: ColumnId) -> Option<(usize, &StoredVector)> {
+        let index = self.index_of(column)?;
+        Some((index, &self.contents.blocks.get(block as usize)?[index]))
+    }
+}
+
+fn reader_metadata(
+    parquet: &Arc<ParquetMetaData>,
+    contents: &Contents,
+    text: &DataType,
+) -> Result<ArrowReaderMetadata> {
+    let stored = parquet.file_metadata().schema_descr().columns().iter();
+    let fields = stored.zip(&contents.columns).map(|(stored, &(_, ty))| {
+        let ty = arrow_type(ty);
+        Field::new(stored.name(), if ty == DataType::Utf8View { text.clone() } else { ty }, true)
+    });
+    let options = ArrowReaderOptions::new().with_schema(Arc::new(ArrowSchema::new(fields.collect::<Vec<_>>())));
+    ArrowReaderMetadata::try_new(parquet.clone(), options).map_err(Error::corrupt)
+}
+
+/// A few bytes of a file, posing as the whole of it.
+struct Window {
+    start: u64,
+    bytes: Bytes,
+}
+
+impl Window {
+    fn offset(&self, start: u64) -> Result<u64, ParquetError> {
+        start.checked_sub(self.start).ok_or_else(|| ParquetError::EOF("a read before the column's start".into()))
+    }
+}
+
+impl Length for Window {
+    fn len(&self) -> u64 {
+        self.start + self.bytes.len() as u64
+    }
+}
+
+impl ChunkReader for Window {
+    type T = bytes::buf::Reader<Bytes>;
+
+    fn get_read(&self, start: u64) -> Result<Self::T, ParquetError> {
+        let offset = self.offset(start)?;
+        Ok(self.bytes.get_bytes(offset, self.bytes.len().saturating_sub(offset as usize))?.reader())
+    }
+
+    fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes, ParquetError> {
+        self.bytes.get_bytes(self.offset(start)?, length)
+    }
+}

@@ -1,0 +1,47 @@
+//! Base files: ordinary Parquet, which other engines can read, with one row group for each block.
+//!
+//! Columns carry their ids as field ids. One key of the footer's metadata adds what Silt needs and Parquet's writer
+//! does not give: a checksum for each column of each block, and bounds that stay true when there are NaNs. The
+//! catalog holds the checksum of the footer, so every byte that is read is checked before it is decoded.
+
+mod layout;
+mod writer;
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use serde::{Deserialize, Serialize};
+use silt_core::envelope::Format;
+use silt_core::{ColumnId, ColumnType, Error, Result};
+
+pub use self::layout::FileLayout;
+pub use self::writer::{BlockEncoder, EncodedBlock, FileWriter, WrittenFile};
+use crate::Bounds;
+
+const CONTENTS_KEY: &str = "silt.contents";
+const CONTENTS: Format = Format { name: "a file's table of contents", magic: *b"SFIL", version: 1 };
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Contents {
+    columns: Vec<(ColumnId, ColumnType)>,
+    /// By block, then by column.
+    blocks: Vec<Vec<StoredVector>>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct StoredVector {
+    bytes: std::ops::Range<u64>,
+    checksum: u32,
+    bounds: Bounds,
+    /// Whether it has few enough distinct strings to be read straight into a dictionary.
+    is_dictionary: bool,
+}
+
+impl Contents {
+    fn to_text(&self) -> String {
+        BASE64_STANDARD.encode(CONTENTS.encode(self))
+    }
+
+    fn from_text(text: &str) -> Result<Self> {
+        CONTENTS.decode(&BASE64_STANDARD.decode(text).map_err(Error::corrupt)?)
+    }
+}

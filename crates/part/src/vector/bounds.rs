@@ -1,0 +1,69 @@
+//! The least and greatest values of a vector, by which a scan skips it.
+
+use serde::{Deserialize, Serialize};
+use silt_core::catalog::ColumnStats;
+use silt_core::{ColumnId, ColumnType, Datum, Value};
+
+use super::{Values, Vector};
+
+/// Longer strings are not worth keeping as bounds.
+const MAX_BOUND_BYTES: usize = 64;
+
+/// No value is below `min` or above `max`, in [`Datum::total_cmp`] order. A bound that is not known is null.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Bounds {
+    pub min: Value,
+    pub max: Value,
+    pub nulls: u32,
+    pub rows: u32,
+}
+
+impl Bounds {
+    pub const EMPTY: Self = Self { min: Value::Null, max: Value::Null, nulls: 0, rows: 0 };
+
+    /// Widens these bounds to cover `other`'s rows too.
+    pub fn include(&mut self, other: &Self) {
+        if self.nulls == self.rows {
+            (self.min, self.max) = (other.min.clone(), other.max.clone());
+        } else if other.nulls < other.rows {
+            let widen = |ours: &mut Value, theirs: &Value, outward| {
+                if *ours != Value::Null
+                    && (*theirs == Value::Null || theirs.as_datum().total_cmp(ours.as_datum()) == outward)
+                {
+                    *ours = theirs.clone();
+                }
+            };
+            widen(&mut self.min, &other.min, std::cmp::Ordering::Less);
+            widen(&mut self.max, &other.max, std::cmp::Ordering::Greater);
+        }
+        self.nulls += other.nulls;
+        self.rows += other.rows;
+    }
+
+    pub fn into_stats(self, id: ColumnId, ty: ColumnType) -> ColumnStats {
+        ColumnStats { id, ty, min: self.min, max: self.max, nulls: self.nulls }
+    }
+}
+
+impl Vector {
+    /// Free for integers; otherwise it reads the values.
+    pub fn bounds(&self) -> Bounds {
+        let (nulls, rows) = (self.nulls().map_or(0, |nulls| nulls.null_count()) as u32, self.len() as u32);
+        let (min, max) = match &self.values {
+            _ if nulls == rows => (Datum::Null, Datum::Null),
+            Values::Ints { min, max, .. } => (self.int_datum(*min), self.int_datum(*max)),
+            Values::Dictionary { words, .. } => extremes(words.iter().map(Datum::Bytes)),
+            _ => extremes(self.iter().filter(|datum| !datum.is_null())),
+        };
+        let keep = |bound: Datum<'_>| match bound {
+            Datum::Bytes(bytes) if bytes.len() > MAX_BOUND_BYTES => Value::Null,
+            _ => bound.to_value(),
+        };
+        Bounds { min: keep(min), max: keep(max), nulls, rows }
+    }
+}
+
+fn extremes<'a>(datums: impl Iterator<Item = Datum<'a>>) -> (Datum<'a>, Datum<'a>) {
+    use itertools::Itertools;
+    datums.minmax_by(|a, b| a.total_cmp(*b)).into_option().unwrap_or((Datum::Null, Datum::Null))
+}

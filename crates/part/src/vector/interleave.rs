@@ -1,0 +1,87 @@
+//! New vectors from the rows of others: what a fold does after sorting, and a reader when an open chunk has grown.
+//!
+//! Dictionaries stay dictionaries. Each source word is hashed once, not once for each row.
+
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+use silt_core::{Class, Datum};
+
+use super::strings::Words;
+use super::{Values, Vector};
+
+impl Vector {
+    /// The rows named by `picks`, each a source's index and a row in it. All sources must be of `class`.
+    pub fn interleave(class: Class, sources: &[&Vector], picks: &[(u32, u32)]) -> Self {
+        let picks = picks.iter().map(|&(source, row)| (source as usize, row as usize));
+        gather(class, sources, picks)
+    }
+
+    /// Some of this vector's rows.
+    #[must_use]
+    pub fn take(&self, rows: &[u32]) -> Self {
+        gather(self.class, &[self], rows.iter().map(|&row| (0, row as usize)))
+    }
+
+    /// All rows of each source in turn. There must be at least one.
+    pub fn concat(sources: &[&Vector]) -> Self {
+        let class = sources[0].class;
+        if !sources.iter().all(|source| matches!(source.values, Values::Ints { .. }) && source.nulls.is_none()) {
+            let rows = |(index, source): (u32, &&Vector)| (0..source.len() as u32).map(move |row| (index, row));
+            return Self::interleave(class, sources, &(0..).zip(sources).flat_map(rows).collect::<Vec<_>>());
+        }
+        let mut ints = Vec::with_capacity(sources.iter().map(|source| source.len()).sum());
+        sources.iter().for_each(|source| source.extend_ints(&mut ints));
+        Self::from_ints(class, &ints, None)
+    }
+}
+
+fn gather(class: Class, sources: &[&Vector], picks: impl ExactSizeIterator<Item = (usize, usize)> + Clone) -> Vector {
+    let nulls = sources.iter().any(|source| source.nulls.is_some()).then(|| {
+        NullBuffer::new(picks.clone().map(|(source, row)| !sources[source].is_null(row)).collect::<BooleanBuffer>())
+    });
+    let ints = sources.iter().map(|source| match &source.values {
+        Values::Ints { min, offsets, .. } => Some((*min, offsets)),
+        _ => None,
+    });
+    if let Some(ints) = ints.collect::<Option<Vec<_>>>().filter(|ints| !ints.is_empty()) {
+        let int = |(source, row): (usize, usize)| ints[source].0.wrapping_add_unsigned(ints[source].1.get(row));
+        return Vector::from_ints(class, &picks.map(int).collect::<Vec<_>>(), nulls);
+    }
+    if class != Class::Bytes {
+        return Vector::from_datums(class, picks.map(|(source, row)| sources[source].get(row)));
+    }
+    if let Some(values) = merge_dictionaries(sources, picks.clone()) {
+        return Vector::new(class, nulls, values);
+    }
+    let string = |(source, row): (usize, usize)| match sources[source].get(row) {
+        Datum::Bytes(bytes) => bytes,
+        _ => &[][..],
+    };
+    Vector::from_strings(picks.map(string), nulls)
+}
+
+fn merge_dictionaries(sources: &[&Vector], picks: impl ExactSizeIterator<Item = (usize, usize)>) -> Option<Values> {
+    const UNSEEN: u32 = u32::MAX;
+    let dictionaries = sources.iter().map(|source| match &source.values {
+        Values::Dictionary { words, codes } => Some((words, codes, Vec::new())),
+        _ => None,
+    });
+    let mut dictionaries = dictionaries.collect::<Option<Vec<_>>>()?;
+    let rows = picks.len();
+    let (mut merged, mut merged_codes) = (Words::default(), Vec::with_capacity(rows));
+    for (source, row) in picks {
+        let (words, codes, recoded) = &mut dictionaries[source];
+        if recoded.is_empty() {
+            recoded.resize(words.len(), UNSEEN);
+        }
+        let code = codes.get(row) as usize;
+        if recoded[code] == UNSEEN {
+            recoded[code] = merged.code(words.get(code));
+            if !merged.pay_for(rows) {
+                return None;
+            }
+        }
+        merged_codes.push(recoded[code]);
+    }
+    let (words, codes) = merged.finish(&merged_codes);
+    Some(Values::Dictionary { words, codes })
+}

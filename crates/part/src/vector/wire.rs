@@ -1,0 +1,122 @@
+//! A vector as bytes, for the network, packs and disk caches: its buffers as they are, checked on the way back in.
+
+use arrow::array::BinaryArray;
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer, ScalarBuffer};
+use arrow::datatypes::ArrowNativeType;
+use serde::{Deserialize, Serialize};
+use silt_core::envelope::Format;
+use silt_core::{Class, Error, Result};
+
+use super::{Codes, Strings, Values, Vector};
+
+const FORMAT: Format = Format { name: "a vector", magic: *b"SVEC", version: 1 };
+
+const _: () = assert!(cfg!(target_endian = "little"), "buffers are stored as they lie in memory");
+
+/// Followed by the validity bits, if any, and then the buffers of the values.
+#[derive(Serialize, Deserialize)]
+struct Header {
+    class: Class,
+    rows: u32,
+    has_nulls: bool,
+    coding: Coding,
+}
+
+/// The width of codes is not stored: it is the narrowest that holds the highest.
+#[derive(Serialize, Deserialize)]
+enum Coding {
+    Ints { min: i64, max: i64 },
+    Floats,
+    Decimals,
+    Dictionary { words: u32 },
+    Strings,
+}
+
+impl Vector {
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        let coding = match &self.values {
+            &Values::Ints { min, max, .. } => Coding::Ints { min, max },
+            Values::Floats(_) => Coding::Floats,
+            Values::Decimals(_) => Coding::Decimals,
+            Values::Dictionary { words, .. } => Coding::Dictionary { words: words.len() as u32 },
+            Values::Strings(_) => Coding::Strings,
+        };
+        let header = Header { class: self.class, rows: self.len() as u32, has_nulls: self.nulls.is_some(), coding };
+        out.reserve(self.size_bytes());
+        FORMAT.wrap(out, |out| {
+            postcard::to_io(&header, &mut *out).expect("writing to memory cannot fail");
+            if let Some(nulls) = &self.nulls {
+                out.extend_from_slice(&nulls.inner().sliced()[..self.len().div_ceil(8)]);
+            }
+            match &self.values {
+                Values::Ints { offsets, .. } => out.extend_from_slice(offsets.as_bytes()),
+                Values::Floats(floats) => out.extend_from_slice(floats.inner()),
+                Values::Decimals(decimals) => out.extend_from_slice(decimals.inner()),
+                Values::Dictionary { words, codes } => {
+                    put_strings(words, out);
+                    out.extend_from_slice(codes.as_bytes());
+                }
+                Values::Strings(strings) => put_strings(strings, out),
+            }
+        });
+    }
+
+    pub fn to_bytes(&self) -> bytes::Bytes {
+        let mut out = Vec::new();
+        self.encode(&mut out);
+        out.into()
+    }
+
+    /// Reads exactly one encoded vector.
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        parse(FORMAT.payload(bytes)?).ok_or_else(|| Error::corrupt("a vector is malformed"))
+    }
+}
+
+fn put_strings(strings: &Strings, out: &mut Vec<u8>) {
+    out.extend_from_slice(bytemuck::cast_slice(strings.offsets()));
+    out.extend_from_slice(&strings.data()[..strings.offsets()[strings.len()] as usize]);
+}
+
+fn parse(payload: &[u8]) -> Option<Vector> {
+    let (header, mut input): (Header, _) = postcard::take_from_bytes(payload).ok()?;
+    let (input, rows) = (&mut input, header.rows as usize);
+    let nulls = match header.has_nulls {
+        true => Some(NullBuffer::new(BooleanBuffer::new(take::<u8>(input, rows.div_ceil(8))?.into_inner(), 0, rows))),
+        false => None,
+    };
+    let values = match (header.coding, header.class) {
+        (Coding::Ints { min, max }, Class::Int | Class::Decimal) if min <= max => {
+            Values::Ints { min, max, offsets: take_codes(input, rows, max.abs_diff(min))? }
+        }
+        (Coding::Floats, Class::Float) => Values::Floats(take(input, rows)?),
+        (Coding::Decimals, Class::Decimal) => Values::Decimals(take(input, rows)?),
+        (Coding::Dictionary { words }, Class::Bytes) => Values::Dictionary {
+            words: take_strings(input, words as usize)?,
+            codes: take_codes(input, rows, words.checked_sub(1)?.into())?,
+        },
+        (Coding::Strings, Class::Bytes) => Values::Strings(take_strings(input, rows)?),
+        _ => return None,
+    };
+    input.is_empty().then(|| Vector::new(header.class, nulls, values))
+}
+
+fn take<T: ArrowNativeType + bytemuck::Pod>(input: &mut &[u8], count: usize) -> Option<ScalarBuffer<T>> {
+    Some(bytemuck::pod_collect_to_vec::<u8, T>(input.split_off(..count.checked_mul(size_of::<T>())?)?).into())
+}
+
+fn take_codes(input: &mut &[u8], rows: usize, highest: u64) -> Option<Codes> {
+    let codes = match Codes::narrowest(highest, std::iter::empty()) {
+        Codes::U8(_) => Codes::U8(take(input, rows)?),
+        Codes::U16(_) => Codes::U16(take(input, rows)?),
+        Codes::U32(_) => Codes::U32(take(input, rows)?),
+        Codes::U64(_) => Codes::U64(take(input, rows)?),
+    };
+    (codes.highest() <= highest).then_some(codes)
+}
+
+fn take_strings(input: &mut &[u8], count: usize) -> Option<Strings> {
+    let offsets = take::<i32>(input, count + 1).filter(|offsets| offsets[0] >= 0 && offsets.is_sorted())?;
+    let data = Buffer::from_vec(input.split_off(..offsets[count] as usize)?.to_vec());
+    BinaryArray::try_new(OffsetBuffer::new(offsets), data, None).ok().map(Strings::new)
+}

@@ -1,0 +1,123 @@
+//! Whatever form a column takes, and by whatever road, its values come back the same and within its bounds.
+
+use proptest::prelude::*;
+use silt_core::{Class, ColumnId, ColumnType, Datum, Schema, Value};
+use silt_part::{BLOCK_ROWS, Bounds, FileLayout, FileWriter, Vector, VectorBuilder};
+
+fn value(ty: ColumnType) -> BoxedStrategy<Value> {
+    let bytes = |bytes: Vec<u8>| Value::Bytes(bytes.into());
+    match ty {
+        ColumnType::Boolean => (0..2_i64).prop_map(Value::Int).boxed(),
+        ColumnType::SmallInt => any::<i16>().prop_map(|int| Value::Int(int.into())).boxed(),
+        ColumnType::Int | ColumnType::Date => any::<i32>().prop_map(|int| Value::Int(int.into())).boxed(),
+        ColumnType::Real => prop::num::f32::ANY.prop_map(|real| Value::Float(real.into())).boxed(),
+        ColumnType::Double => prop::num::f64::ANY.prop_map(Value::Float).boxed(),
+        ColumnType::Numeric { precision, .. } => {
+            let limit = 10_i128.pow(precision.into());
+            (1 - limit..limit).prop_map(Value::Decimal).boxed()
+        }
+        ColumnType::Text => prop_oneof!["[ab]{0,2}", ".{0,40}"].prop_map(move |text| bytes(text.into())).boxed(),
+        ColumnType::Bytea => any::<Vec<u8>>().prop_map(bytes).boxed(),
+        ColumnType::Uuid => any::<[u8; 16]>().prop_map(move |uuid| bytes(uuid.into())).boxed(),
+        _ => prop_oneof![Just(i64::MIN), Just(i64::MAX), any::<i64>()].prop_map(Value::Int).boxed(),
+    }
+}
+
+fn column() -> impl Strategy<Value = (ColumnType, Vec<Value>)> {
+    use ColumnType::*;
+    let numerics = [1, 9, 18, 38].map(|precision| Numeric { precision, scale: 1 });
+    let others = [Boolean, SmallInt, Int, BigInt, Real, Double, Text, Text, Bytea, Uuid, Date, Timestamp, TimestampTz];
+    let types = prop::sample::select([&numerics[..], &others].concat());
+    (types, prop::sample::select(vec![0.001, 0.5, 0.999])).prop_flat_map(|(ty, present)| {
+        let value = prop::option::weighted(present, value(ty)).prop_map(|value| value.unwrap_or(Value::Null));
+        (Just(ty), prop_oneof![prop::collection::vec(value.clone(), 1..5), prop::collection::vec(value, 1..700)])
+    })
+}
+
+fn holds(vector: &Vector, values: &[Value]) -> bool {
+    vector.len() == values.len() && vector.iter().zip(values).all(|(a, b)| a.total_cmp(b.as_datum()).is_eq())
+}
+
+fn bounded(bounds: &Bounds, values: &[Value]) -> bool {
+    let present = || values.iter().map(Value::as_datum).filter(|datum| !datum.is_null());
+    bounds.nulls as usize == values.len() - present().count()
+        && (bounds.min == Value::Null || present().all(|datum| bounds.min.as_datum().total_cmp(datum).is_le()))
+        && (bounds.max == Value::Null || present().all(|datum| bounds.max.as_datum().total_cmp(datum).is_ge()))
+}
+
+proptest! {
+    #[test]
+    fn a_vector_survives_every_form((ty, values) in column(), cut: prop::sample::Index) {
+        let mut builder = VectorBuilder::new(ty.class());
+        values.iter().for_each(|value| builder.push(value.as_datum()));
+        let vector = builder.finish();
+        prop_assert!(holds(&vector, &values));
+        prop_assert!(bounded(&vector.bounds(), &values) && bounded(&builder.bounds(), &values));
+        prop_assert!(holds(&Vector::decode(&vector.to_bytes()).unwrap(), &values));
+        let array = vector.to_arrow(ty).unwrap();
+        array.to_data().validate_full().unwrap();
+        prop_assert!(holds(&Vector::from_arrow(&array).unwrap(), &values));
+
+        let cut = cut.index(values.len());
+        let (head, tail) = (builder.slice(0..cut), builder.slice(cut..values.len()));
+        prop_assert!(holds(&Vector::concat(&[&head, &tail]), &values));
+        let mut bounds = head.bounds();
+        bounds.include(&tail.bounds());
+        prop_assert!(bounded(&bounds, &values));
+
+        let rows: Vec<u32> = (0..cut as u32).rev().step_by(2).collect();
+        let picked: Vec<_> = rows.iter().map(|&row| values[row as usize].clone()).collect();
+        prop_assert!(holds(&vector.take(&rows), &picked));
+        prop_assert!(holds(&Vector::from_arrow(&vector.to_arrow_at(ty, &rows).unwrap()).unwrap(), &picked));
+
+        let constant = Vector::constant(ty.class(), values[0].as_datum(), 3);
+        prop_assert!(holds(&Vector::from_arrow(&constant.to_arrow(ty).unwrap()).unwrap(), &vec![values[0].clone(); 3]));
+    }
+
+    #[test]
+    fn a_vector_survives_a_file((ty, values) in column()) {
+        let mut writer = FileWriter::new(&Schema::new(&[("a.b", ty)], 0)).unwrap();
+        writer.write_block(&[Vector::from_datums(ty.class(), values.iter().map(Value::as_datum))]).unwrap();
+        let file = writer.finish().unwrap();
+        let layout = FileLayout::parse(file.bytes.slice(file.footer.start as usize..), file.footer_checksum).unwrap();
+        let range = layout.byte_range(0, ColumnId(1)).unwrap();
+        let vector = layout.decode(0, ColumnId(1), file.bytes.slice(range.start as usize..range.end as usize)).unwrap();
+        prop_assert!(holds(&Vector::decode(&vector.to_bytes()).unwrap(), &values));
+        prop_assert!(bounded(layout.bounds(0, ColumnId(1)).unwrap(), &values));
+    }
+}
+
+#[test]
+fn a_file_of_several_blocks_is_streamed_and_checked() {
+    let schema = Schema::new(&[("id", ColumnType::BigInt), ("word", ColumnType::Text)], 1);
+    let block = |rows: std::ops::Range<u32>| {
+        // So many words that Parquet gives up on its own dictionary half way.
+        let words: Vec<_> = rows.clone().map(|row| format!("a rather long word {}", row / 4)).collect();
+        [
+            Vector::from_datums(Class::Int, rows.map(|row| Datum::Int(row.into()))),
+            Vector::from_datums(Class::Bytes, words.iter().map(|word| Datum::Bytes(word.as_bytes()))),
+        ]
+    };
+    let blocks = [block(0..BLOCK_ROWS), block(BLOCK_ROWS..BLOCK_ROWS + 10)];
+    let (mut writer, mut object) = (FileWriter::new(&schema).unwrap(), Vec::new());
+    for block in &blocks {
+        object.extend(writer.take_bytes());
+        writer.write_block(block).unwrap();
+    }
+    let file = writer.finish().unwrap();
+    object.extend(&file.bytes);
+    assert_eq!((file.rows, file.footer.end), (BLOCK_ROWS + 10, object.len() as u64));
+    assert_eq!((&file.columns[0].min, &file.columns[0].max), (&Value::Int(0), &Value::Int(65_545)));
+
+    let read = |range: std::ops::Range<u64>| object[range.start as usize..range.end as usize].to_vec();
+    assert!(FileLayout::parse(read(file.footer.clone()).into(), !file.footer_checksum).is_err());
+    let layout = FileLayout::parse(read(file.footer).into(), file.footer_checksum).unwrap();
+    for (block, vectors) in (0..).zip(&blocks) {
+        for (column, vector) in schema.columns.iter().zip(vectors) {
+            let mut bytes = read(layout.byte_range(block, column.id).unwrap());
+            assert_eq!(&layout.decode(block, column.id, bytes.clone().into()).unwrap(), vector);
+            *bytes.last_mut().unwrap() ^= 1;
+            assert!(layout.decode(block, column.id, bytes.into()).is_err());
+        }
+    }
+}
