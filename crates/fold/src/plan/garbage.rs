@@ -1,0 +1,88 @@
+//! Which objects nothing can need any more (I8).
+//!
+//! An object is either *retired*, when a catalog once referred to it, or an *orphan*, when none ever did.
+//!
+//! ```text
+//!            retired at b          horizon         last checkpoint's cut
+//! ────────────────┬───────────────────┬───────────────────┬────────────▶ LSN
+//!   readable here │   no snapshot reads it ▶   no replay opens it ▶ garbage
+//! ```
+//!
+//! Both verdicts are final: once true of one catalog they are true of every later one. So a collector that is paused
+//! between judging and deleting, for however long, does no harm.
+
+use std::collections::BTreeSet;
+
+use silt_core::catalog::Catalog;
+use silt_core::object::Publisher;
+use silt_core::{Lsn, ObjectName};
+
+/// The retired objects to delete, and the LSN through which retirements can then be forgotten.
+pub fn retired(catalog: &Catalog) -> Option<(Vec<ObjectName>, Lsn)> {
+    let passed = catalog.horizon.min(catalog.checkpoint.as_ref()?.cut);
+    let due = || catalog.retired.iter().take_while(|retired| retired.at <= passed);
+    let through = due().last()?.at;
+    // Bitmaps share objects. One that is skipped here comes up again when its last reference is retired.
+    let needed = referred_to_after(catalog, through);
+    let garbage: BTreeSet<_> = due().map(|retired| &retired.object).filter(|name| !needed.contains(name)).collect();
+    Some((garbage.into_iter().cloned().collect(), through))
+}
+
+/// The orphans among `listed`, judged by the catalog at `lsn` and the objects that its checkpoint needs.
+pub fn orphans(listed: Vec<ObjectName>, catalog: &Catalog, lsn: Lsn, checkpoint: &[ObjectName]) -> Vec<ObjectName> {
+    let mut needed = referred_to_after(catalog, Lsn::ZERO);
+    needed.extend(checkpoint.iter().chain(catalog.checkpoint.as_ref().map(|checkpoint| &checkpoint.manifest)));
+    let can_never_be_published = |name: &ObjectName| match name.publisher() {
+        Some(Publisher::Job(job)) => job < catalog.next.job && !catalog.jobs.contains_key(&job),
+        Some(Publisher::Checkpoint { cut }) => cut <= lsn && catalog.open_cut != Some(cut),
+        None => false,
+    };
+    listed.into_iter().filter(|name| can_never_be_published(name) && !needed.contains(name)).collect()
+}
+
+/// What any catalog from `lsn` to the present refers to.
+fn referred_to_after(catalog: &Catalog, lsn: Lsn) -> BTreeSet<&ObjectName> {
+    let live = catalog.tablets.values().flat_map(|tablet| tablet.files.values()).flat_map(|file| file.objects());
+    live.chain(catalog.retired.iter().filter(|retired| retired.at > lsn).map(|retired| &retired.object)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use silt_core::catalog::{Checkpoint, Retired};
+    use silt_core::{Epoch, JobId};
+
+    use super::*;
+
+    fn object(publisher: Publisher) -> ObjectName {
+        ObjectName::new(Epoch(1), publisher, 0, 0, "x")
+    }
+
+    fn catalog(horizon: u64, cut: u64, retired: &[(u64, &str)]) -> Catalog {
+        let checkpoint = Checkpoint { cut: Lsn(cut), manifest: object(Publisher::Checkpoint { cut: Lsn(cut) }) };
+        let retired = retired.iter().map(|&(at, name)| Retired { at: Lsn(at), object: name.into() }).collect();
+        Catalog { horizon: Lsn(horizon), checkpoint: Some(checkpoint), retired, ..Catalog::new(Epoch(1)) }
+    }
+
+    #[test]
+    fn both_the_horizon_and_the_cut_must_pass() {
+        assert_eq!(retired(&catalog(9, 20, &[(10, "a")])), None);
+        assert_eq!(retired(&catalog(20, 9, &[(10, "a")])), None);
+        assert_eq!(retired(&catalog(10, 11, &[(10, "a"), (11, "b")])), Some((vec!["a".into()], Lsn(10))));
+    }
+
+    #[test]
+    fn a_shared_object_waits_for_its_last_reference() {
+        assert_eq!(retired(&catalog(15, 15, &[(10, "a"), (20, "a")])), Some((vec![], Lsn(10))));
+    }
+
+    #[test]
+    fn only_a_closed_publisher_leaves_orphans() {
+        let mut catalog = catalog(0, 10, &[]);
+        (catalog.next.job, catalog.open_cut) = (JobId(5), Some(Lsn(20)));
+        let [closed, future] = [4, 5].map(|job| object(Publisher::Job(JobId(job))));
+        let cuts = [3, 5, 10, 15, 20, 30].map(|cut| object(Publisher::Checkpoint { cut: Lsn(cut) }));
+        let [surviving, superseded, _manifest, abandoned, _open, _future] = cuts.clone();
+        let listed = [closed.clone(), future, ObjectName::cluster()].into_iter().chain(cuts).collect();
+        assert_eq!(orphans(listed, &catalog, Lsn(25), &[surviving]), [closed, superseded, abandoned]);
+    }
+}

@@ -1,0 +1,201 @@
+//! Which jobs to begin, and where.
+//!
+//! Each tablet asks for at most one fold and one compaction. The requests are ranked by [`Reason`], and granted while
+//! some runner has room.
+//!
+//! A fold makes two or three objects however little it holds. So only bytes earn a tablet frequent folds: one that is
+//! written every second but stays small waits for an hour, like one that is written once.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use itertools::Itertools;
+use silt_core::catalog::{Catalog, Tablet};
+use silt_core::{FileId, NodeName, TabletId};
+use silt_log::JobPlan;
+
+use super::compaction::{self, Candidate};
+use crate::Settings;
+
+/// What the steward knows of a tablet, beyond the catalog.
+#[derive(Clone, Debug, Default)]
+pub struct Figures {
+    /// Whether a thorough fold would find anything: chunks, markers or unpublished tombstones.
+    pub has_delta: bool,
+    /// All that such a fold would free, and the part of that which is live rows.
+    pub delta_bytes: u64,
+    pub live_bytes: u64,
+    /// How long the oldest of it has waited.
+    pub waited: Duration,
+    /// The dead rows of each file that has more than its published bitmap says.
+    pub dead: BTreeMap<FileId, u32>,
+    /// A `CHECKPOINT` is waiting for this tablet.
+    pub is_awaited: bool,
+    pub folds: Record,
+    pub compactions: Record,
+}
+
+/// How a tablet's last job of some kind went.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Record {
+    #[default]
+    Good,
+    /// It failed, and it is too soon for another.
+    Resting,
+    Failed,
+}
+
+/// Most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reason {
+    Pressure,
+    Size,
+    Checkpoint,
+    Split,
+    Upkeep,
+    Age,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Order {
+    pub plan: JobPlan,
+    pub reason: Reason,
+    /// About how much it will read.
+    pub input_bytes: u64,
+    pub file_bytes: u64,
+}
+
+impl Order {
+    /// Whether it publishes every tombstone, and not only those that make a fair bitmap.
+    pub fn is_thorough(&self) -> bool {
+        matches!(self.reason, Reason::Pressure | Reason::Checkpoint | Reason::Age)
+    }
+}
+
+pub struct Situation<'a> {
+    pub catalog: &'a Catalog,
+    /// A tablet that is absent is left alone.
+    pub figures: &'a BTreeMap<TabletId, Figures>,
+    pub runners: &'a [NodeName],
+    pub running: &'a [&'a Order],
+    /// The share of its budget that the fullest delta node has used, and the smallest budget.
+    pub pressure: f64,
+    pub budget_bytes: u64,
+    pub settings: &'a Settings,
+}
+
+impl Situation<'_> {
+    pub fn orders(&self) -> Vec<Order> {
+        let heavy_bytes = self.heavy_bytes();
+        let tablets = self.figures.iter().filter_map(|(id, figures)| Some((self.catalog.tablets.get(id)?, figures)));
+        let wanted = tablets.flat_map(|(tablet, figures)| self.wanted(tablet, figures, heavy_bytes));
+        let mut granted: Vec<Order> = Vec::new();
+        for mut order in wanted.sorted_by_key(|order| (order.reason, Reverse(order.input_bytes))) {
+            if granted.len() + self.running.len() >= self.runners.len() * self.settings.jobs_per_runner {
+                break;
+            }
+            if let Some(runner) = self.runner_for(&order, &granted) {
+                order.plan.runner = runner.clone();
+                granted.push(order);
+            }
+        }
+        granted
+    }
+
+    /// Under pressure, the size from which a tablet folds at once.
+    fn heavy_bytes(&self) -> Option<u64> {
+        let sizes = self.figures.values().filter(|figures| figures.has_delta).map(|figures| figures.delta_bytes);
+        let (count, total) = sizes.fold((0, 0), |(count, total), bytes| (count + 1, total + bytes));
+        // If little can be folded, the budget is held by pins or by lag, and more folds would only make crumbs.
+        (self.pressure >= self.settings.pressure_share && total > self.budget_bytes / 16).then(|| total / count)
+    }
+
+    fn wanted(&self, tablet: &Tablet, figures: &Figures, heavy_bytes: Option<u64>) -> Vec<Order> {
+        let (Some(runner), true) = (self.runners.first(), self.catalog.folding || figures.is_awaited) else {
+            return Vec::new();
+        };
+        let open = self.running.iter().filter(|order| order.plan.tablet == tablet.id).collect_vec();
+        let schema = &self.catalog.tables[&tablet.table].schema;
+        let files = tablet.files.values().map(|file| {
+            Candidate::new(file, figures.dead.get(&file.id).map_or(0, |&dead| dead).max(file.published_dead()), schema)
+        });
+        let mut free = files.collect_vec();
+        let base_bytes = free.iter().map(Candidate::live_bytes).sum();
+        free.retain(|file| !open.iter().any(|order| order.plan.files.contains(&file.id)));
+
+        let file_bytes = compaction::file_bytes(base_bytes, self.settings);
+        let order = |reason, folds_delta, files: Vec<FileId>| {
+            let input_bytes = files.iter().map(|id| tablet.files[id].size_bytes()).sum::<u64>()
+                + if folds_delta { figures.delta_bytes } else { 0 };
+            let plan = JobPlan { tablet: tablet.id, folds_delta, files, runner: runner.clone() };
+            Order { plan, reason, input_bytes, file_bytes }
+        };
+
+        let mut wanted = Vec::new();
+        let may_fold = figures.folds != Record::Resting && !open.iter().any(|order| order.plan.folds_delta);
+        if may_fold && let Some(reason) = self.reason_to_fold(tablet, figures, open.is_empty(), heavy_bytes) {
+            // After a failure the files stay out, so that one bad object cannot keep the delta from folding.
+            let takes_files = base_bytes <= self.settings.small_tablet_bytes && figures.folds == Record::Good;
+            let files = if takes_files { compaction::one_job(free.drain(..), file_bytes) } else { Vec::new() };
+            wanted.push(order(reason, true, files));
+        }
+        let is_held = figures.is_awaited || open.iter().any(|order| order.reason == Reason::Checkpoint);
+        if !is_held && figures.compactions != Record::Resting {
+            let (reason, files) = if tablet.split.is_some() {
+                // Nothing else is compacted meanwhile, or there might never be a moment with no job open.
+                let straddles = |file: &Candidate<'_>| straddles(tablet, file.id);
+                (Reason::Split, compaction::one_job(free.into_iter().filter(straddles), file_bytes))
+            } else if !figures.has_delta && free.len() > 1 && base_bytes <= file_bytes / 2 {
+                (Reason::Upkeep, compaction::one_job(free, file_bytes))
+            } else {
+                (Reason::Upkeep, compaction::choose(&free, file_bytes, self.settings))
+            };
+            wanted.extend((!files.is_empty()).then(|| order(reason, false, files)));
+        }
+        wanted
+    }
+
+    fn reason_to_fold(&self, tablet: &Tablet, figures: &Figures, is_alone: bool, heavy: Option<u64>) -> Option<Reason> {
+        let settings = self.settings;
+        // Tablets that were first written together should not all come of age together.
+        let patience = settings.oldest_delta.mul_f64(1.0 - f64::from(tablet.id.0 % 256) / 1024.0);
+        let is_fair = figures.live_bytes >= settings.fair_fold_bytes && figures.waited >= settings.fold_interval;
+        match () {
+            // A fold publishes no bitmap for another job's inputs, so it can vouch for the tablet only when alone.
+            () if figures.is_awaited && is_alone => Some(Reason::Checkpoint),
+            () if !self.catalog.folding => None,
+            () if figures.has_delta && heavy.is_some_and(|heavy| figures.delta_bytes >= heavy) => Some(Reason::Pressure),
+            () if figures.has_delta && (is_fair || figures.live_bytes >= settings.full_fold_bytes) => Some(Reason::Size),
+            () if tablet.split.as_ref().is_some_and(|split| tablet.folded_through < split.begun) => Some(Reason::Split),
+            () if figures.has_delta && figures.waited >= patience => Some(Reason::Age),
+            () => None,
+        }
+    }
+
+    /// The least busy runner that has room. Big folds and big compactions have room of their own, so that neither
+    /// starves the other.
+    fn runner_for(&self, order: &Order, granted: &[Order]) -> Option<&NodeName> {
+        let is_big = |order: &Order| order.input_bytes > self.settings.fair_fold_bytes;
+        let load_if_it_fits = |runner: &NodeName| {
+            let jobs = self.running.iter().copied().chain(granted).filter(|other| other.plan.runner == *runner);
+            let rivals = jobs.clone().filter(|other| is_big(other) && other.plan.folds_delta == order.plan.folds_delta);
+            let fits = jobs.clone().count() < self.settings.jobs_per_runner
+                && (!is_big(order) || rivals.count() < self.settings.big_jobs_per_runner);
+            fits.then(|| jobs.map(|other| other.input_bytes + 1).sum::<u64>())
+        };
+        let loads = self.runners.iter().filter_map(|runner| Some((load_if_it_fits(runner)?, runner)));
+        loads.min().map(|(_, runner)| runner)
+    }
+}
+
+fn straddles(tablet: &Tablet, file: FileId) -> bool {
+    !tablet.cells().iter().any(|cell| cell.covers(tablet.files[&file].hashes))
+}
+
+/// Whether every part from before the tablet's split began has been rewritten.
+pub fn can_finish_split(catalog: &Catalog, tablet: &Tablet) -> bool {
+    tablet.split.as_ref().is_some_and(|split| tablet.folded_through >= split.begun)
+        && !tablet.files.keys().any(|&file| straddles(tablet, file))
+        && catalog.jobs_of(tablet.id).next().is_none()
+}

@@ -1,0 +1,61 @@
+//! When a tablet splits, and into how many.
+//!
+//! A split rewrites the whole tablet, so it is done early and boldly. But each tablet adds files to every scan and
+//! objects to every minute, so the bar rises with their number. By default:
+//!
+//! ```text
+//! tablets                     1       4       8      16
+//! changes a second, in all   50 k   400 k   1.1 M   3.2 M
+//! live rows, in all           4 M   256 M     2 G    16 G
+//! ```
+
+use silt_core::HashRange;
+
+use crate::Settings;
+
+const MOST_PIECES: u32 = 8;
+/// The first split makes at least this many.
+const FEWEST_TABLETS: u32 = 4;
+
+/// The cells that a tablet should be split into, if it should.
+pub fn cells(hashes: HashRange, live_rows: u64, changes_per_second: f64, settings: &Settings) -> Option<Vec<HashRange>> {
+    // How many tablets the table would have if all were as wide as this one.
+    let tablets = (u64::MAX as f64 / (hashes.last.0 - hashes.first.0) as f64).round() as u32;
+    let is_enough = |pieces: u32| {
+        let (tablets, pieces) = (f64::from(tablets) * f64::from(pieces), f64::from(pieces));
+        changes_per_second / pieces <= settings.busy_changes_per_second * tablets.sqrt()
+            && live_rows as f64 / pieces <= settings.big_tablet_rows as f64 * tablets * tablets
+    };
+    let most = MOST_PIECES.min(settings.most_tablets / tablets);
+    if most < 2 || is_enough(1) {
+        return None;
+    }
+    let serves = |&pieces: &u32| tablets * pieces >= FEWEST_TABLETS && is_enough(pieces);
+    Some(hashes.divide([2, 4].into_iter().find(serves).unwrap_or(most).min(most)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many tablets a table of this size and rate ends with.
+    fn settles_at(rows: u64, rate: f64) -> usize {
+        let mut tablets = 1;
+        loop {
+            let first = HashRange::ALL.divide(tablets as u32)[0];
+            match cells(first, rows / tablets as u64, rate / tablets as f64, &Settings::default()) {
+                Some(cells) => tablets *= cells.len(),
+                None => return tablets,
+            }
+        }
+    }
+
+    #[test]
+    fn tablets_multiply_slowly() {
+        assert_eq!(settles_at(1_000_000, 10_000.0), 1);
+        assert_eq!(settles_at(5_000_000, 0.0), 4);
+        assert_eq!(settles_at(0, 60_000.0), 4);
+        assert_eq!(settles_at(100_000_000, 1_000_000.0), 8);
+        assert_eq!(settles_at(u64::MAX, 1e12), 32);
+    }
+}

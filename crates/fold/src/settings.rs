@@ -1,0 +1,130 @@
+//! Every size and interval that decides when, and how, parts are rewritten.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+const MIB: u64 = 1 << 20;
+const DAY: Duration = Duration::from_secs(86_400);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Settings {
+    /// How often the steward looks at the cluster.
+    pub tick: Duration,
+
+    /// A tablet with this many live bytes in its delta makes a fair file, and folds once `fold_interval` has passed.
+    pub fair_fold_bytes: u64,
+    pub fold_interval: Duration,
+    /// With this many, it folds at once.
+    pub full_fold_bytes: u64,
+    /// Whatever has waited about this long is folded, however little it is.
+    pub oldest_delta: Duration,
+    /// Past this share of its budget, a delta node's heaviest tablets fold at once.
+    pub pressure_share: f64,
+    /// An ordinary fold publishes a file's bitmap only if it gains at least this many tombstones.
+    pub fair_bitmap_tombstones: u32,
+
+    /// A file is rewritten once this share of its rows is dead, if that frees at least this many bytes.
+    pub dead_share: f64,
+    pub least_dead_bytes: u64,
+    /// How many like files are merged at once. Each row is rewritten about once for each such factor of growth.
+    pub fan_in: usize,
+    /// Files grow with their tablet, from the first of these sizes to the second.
+    pub least_file_bytes: u64,
+    pub most_file_bytes: u64,
+    /// A tablet this small is rewritten whole by every fold.
+    pub small_tablet_bytes: u64,
+
+    /// A table's only tablet splits when it passes either of these. Both rise as the tablets multiply.
+    pub busy_changes_per_second: f64,
+    pub big_tablet_rows: u64,
+    /// How long a tablet's rate of change is measured for.
+    pub rate_window: Duration,
+    pub most_tablets: u32,
+
+    pub jobs_per_runner: usize,
+    /// How many folds, and how many compactions, of those may read more than `fair_fold_bytes`.
+    pub big_jobs_per_runner: usize,
+    /// A job is given this long, and a second more for each MiB that it reads.
+    pub job_timeout: Duration,
+    /// How many bytes of rows a job sorts at once.
+    pub slice_bytes: u64,
+    /// A block of a file ends at this many rows or bytes.
+    pub block_rows: usize,
+    pub block_bytes: u64,
+    /// How long readers are given to warm a big job's output before it is swapped in.
+    pub warm_time: Duration,
+    /// How long a swap waits for a replica to fetch the new key indexes.
+    pub index_wait: Duration,
+    /// How long the version of a deleted key is remembered.
+    pub marker_lifetime: Duration,
+
+    pub cut_interval: Duration,
+    /// A log that has used this share of its budget is cut at once.
+    pub cut_share: f64,
+    /// How far the horizon trails the log, which covers a snapshot until its pin has been reported.
+    pub horizon_lag: Duration,
+    /// How long a query node's pin can hold the horizon back: with room to spare, and past `pressure_share`.
+    pub longest_pin: Duration,
+    pub promised_pin: Duration,
+    /// Past this share of a delta node's budget, pins last only for `horizon_lag`.
+    pub unpin_share: f64,
+    pub collect_interval: Duration,
+    /// How often the whole bucket is listed for objects that nobody published.
+    pub sweep_interval: Duration,
+
+    /// A delta node that has been down this long is lost, and its tablets are given to others.
+    pub lost_after: Duration,
+    /// How many tablets may be catching up on one delta node.
+    pub moves_per_node: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            tick: Duration::from_millis(500),
+
+            fair_fold_bytes: 16 * MIB,
+            fold_interval: Duration::from_secs(15),
+            full_fold_bytes: 192 * MIB,
+            oldest_delta: Duration::from_secs(3600),
+            pressure_share: 0.5,
+            fair_bitmap_tombstones: 4096,
+
+            dead_share: 0.3,
+            least_dead_bytes: 2 * MIB,
+            fan_in: 6,
+            least_file_bytes: 64 * MIB,
+            most_file_bytes: 256 * MIB,
+            small_tablet_bytes: 16 * MIB,
+
+            busy_changes_per_second: 50_000.0,
+            big_tablet_rows: 4_000_000,
+            rate_window: Duration::from_secs(4),
+            most_tablets: 32,
+
+            jobs_per_runner: 48,
+            big_jobs_per_runner: 3,
+            job_timeout: Duration::from_secs(120),
+            slice_bytes: 256 * MIB,
+            block_rows: 65_536,
+            block_bytes: 32 * MIB,
+            warm_time: Duration::from_millis(1500),
+            index_wait: Duration::from_secs(20),
+            marker_lifetime: 8 * DAY,
+
+            cut_interval: Duration::from_secs(30),
+            cut_share: 0.25,
+            horizon_lag: Duration::from_secs(3),
+            longest_pin: Duration::from_secs(3600),
+            promised_pin: Duration::from_secs(330),
+            unpin_share: 0.9,
+            collect_interval: Duration::from_secs(5),
+            sweep_interval: Duration::from_secs(600),
+
+            lost_after: Duration::from_secs(60),
+            moves_per_node: 256,
+        }
+    }
+}
