@@ -12,6 +12,8 @@ pub struct File {
     pub hashes: HashRange,
     /// Live and dead. Zero for an index that holds only the markers of deleted keys.
     pub rows: u32,
+    /// The plain size of its largest block, which is about the memory that it takes to read the file in order.
+    pub block_bytes: u64,
     /// The Parquet footer, which ends the object. Absent when there are no rows.
     pub footer: Option<Extent>,
     /// CRC-32 of the footer, which in turn has one for each column of each block.
