@@ -6,6 +6,7 @@
 
 mod bitmap;
 mod file;
+pub mod index;
 pub mod vector;
 
 pub use bitmap::DeleteBitmap;

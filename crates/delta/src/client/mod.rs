@@ -1,0 +1,167 @@
+//! How readers and jobs reach the delta.
+//!
+//! Any replica that answers for an LSN gives the same answer (I3), so the catalog only steers: a stale one costs time,
+//! never correctness. [`replicas`] chooses whom to ask.
+
+mod replicas;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use silt_core::catalog::{Catalog, Job, JobOutput, MemberState, Table};
+use silt_core::{ColumnId, Error, KeyHash, Lsn, Result, TableId, TabletId};
+use silt_host::Host;
+
+use self::replicas::Replicas;
+use crate::messages::{AwaitIndexes, Describe, Inputs, Locate, Markers, Question, Stats};
+use crate::{Fetched, JobInput, Location, TabletStats, TabletView, Want};
+
+const MARKERS_PER_REQUEST: u64 = 1 << 16;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ClientSettings {
+    /// How long a replica has to itself before the next is asked too.
+    pub hedge_after_ms: u64,
+    /// A replica that is slow to send something big is asked whether it is still there, and must say so within this.
+    pub check_timeout_ms: u64,
+    /// How long a replica that failed to answer is asked last.
+    pub avoid_for_ms: u64,
+    /// How long to go on asking when every replica refuses.
+    pub retry_for_ms: u64,
+    /// It covers the wait for a replica to apply a very large transaction.
+    pub timeout_ms: u64,
+}
+
+impl Default for ClientSettings {
+    fn default() -> Self {
+        Self {
+            hedge_after_ms: 25,
+            check_timeout_ms: 300,
+            avoid_for_ms: 2_000,
+            retry_for_ms: 3_000,
+            timeout_ms: 120_000,
+        }
+    }
+}
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct DeltaClient {
+    pub(crate) replicas: Arc<Replicas>,
+}
+
+impl DeltaClient {
+    pub fn new(host: &Host, settings: ClientSettings) -> Self {
+        Self { replicas: Arc::new(Replicas::new(host.clone(), settings)) }
+    }
+
+    /// Each tablet of the table, in the order of their hash ranges, with bounds on the `bounded` columns. The catalog
+    /// must be that of `at`.
+    pub async fn describe(
+        &self,
+        catalog: &Catalog,
+        table: TableId,
+        at: Lsn,
+        bounded: &[ColumnId],
+    ) -> Result<Vec<TabletView>> {
+        let tablets = table_in(catalog, table)?.tablets.values();
+        self.ask_all(catalog, at, tablets.map(|&id| (id, Describe { bounded: bounded.to_vec() })).collect()).await
+    }
+
+    /// One answer for each want, in order. They must be of parts that those tablets had at `at`, but the catalog may
+    /// be a later one. Keep a call to some tens of megabytes.
+    pub async fn fetch(&self, catalog: &Catalog, at: Lsn, wants: Vec<(TabletId, Want)>) -> Result<Vec<Fetched>> {
+        self.ask_all(catalog, at, wants).await
+    }
+
+    /// The row of each key that is live at `at`. The catalog must be that of `at`.
+    pub async fn locate(
+        &self,
+        catalog: &Catalog,
+        table: TableId,
+        keys: &[Bytes],
+        at: Lsn,
+    ) -> Result<Vec<Option<Location>>> {
+        let table = table_in(catalog, table)?;
+        let mut by_tablet = BTreeMap::<_, Vec<usize>>::new();
+        for (index, key) in keys.iter().enumerate() {
+            by_tablet.entry(table.tablet_of(KeyHash::of(key))).or_default().push(index);
+        }
+        let question = |indexes: &[usize]| Locate { keys: indexes.iter().map(|&index| keys[index].clone()).collect() };
+        let questions = by_tablet.iter().map(|(&tablet, indexes)| (tablet, question(indexes))).collect();
+        let answers = self.ask_all(catalog, at, questions).await?;
+        let mut locations = vec![None; keys.len()];
+        for (indexes, found) in by_tablet.values().zip(answers) {
+            indexes.iter().zip(found).for_each(|(&index, location)| locations[index] = location);
+        }
+        Ok(locations)
+    }
+
+    /// What an open job is to rewrite. Fetch its rows and tombstones at `job.begun`.
+    pub async fn job_input(&self, catalog: &Catalog, job: &Job) -> Result<JobInput> {
+        let (view, numbers) = self.ask_one(catalog, job, Inputs(job.id)).await?;
+        let mut markers = Vec::new();
+        for start in numbers.clone().step_by(MARKERS_PER_REQUEST as usize) {
+            let end = numbers.end.min(start + MARKERS_PER_REQUEST);
+            markers.extend(self.ask_one(catalog, job, Markers(start..end)).await?);
+        }
+        Ok(JobInput { view, markers })
+    }
+
+    /// Figures for every tablet of the catalog, which must be that of `at`. Those that no replica answered for, when
+    /// asked once, are left out.
+    pub async fn stats(&self, catalog: &Catalog, at: Lsn) -> BTreeMap<TabletId, TabletStats> {
+        let questions = catalog.tablets.keys().map(|&tablet| (tablet, Stats)).collect_vec();
+        let answers = self.replicas.ask(catalog, at, &questions).await;
+        questions.iter().zip(answers).filter_map(|((tablet, _), answer)| Some((*tablet, answer.ok()?))).collect()
+    }
+
+    /// Waits, for at most `timeout`, until every replica that is up has the indexes of a job's output. Says whether
+    /// they all have.
+    pub async fn await_indexes(&self, catalog: &Catalog, job: &Job, output: &JobOutput, timeout: Duration) -> bool {
+        let request = AwaitIndexes(output.files.iter().map(|file| file.index.clone()).collect());
+        let names = catalog.tablets.get(&job.tablet).into_iter().flat_map(|tablet| &tablet.replicas);
+        let up = names.filter_map(|name| catalog.members.get(name)).filter(|member| member.state == MemberState::Up);
+        let calls = up.map(|member| self.replicas.host.rpc.call(&member.rpc, &request, timeout)).collect_vec();
+        join_all(calls).await.iter().all(Result::is_ok)
+    }
+
+    async fn ask_one<Q: Question>(&self, catalog: &Catalog, job: &Job, question: Q) -> Result<Q::Answer> {
+        let mut answers = self.ask_all(catalog, job.begun, vec![(job.tablet, question)]).await?;
+        Ok(answers.remove(0))
+    }
+
+    /// Every answer, asking again for a while where every replica refused.
+    pub(crate) async fn ask_all<Q: Question>(
+        &self,
+        catalog: &Catalog,
+        at: Lsn,
+        questions: Vec<(TabletId, Q)>,
+    ) -> Result<Vec<Q::Answer>> {
+        let settings = &self.replicas.settings;
+        let deadline = tokio::time::Instant::now() + Duration::from_millis(settings.retry_for_ms);
+        let mut answers = self.replicas.ask(catalog, at, &questions).await;
+        loop {
+            let refused = answers.iter().positions(|answer| answer.as_ref().is_err_and(Error::is_retry)).collect_vec();
+            if refused.is_empty() || tokio::time::Instant::now() >= deadline {
+                return answers.into_iter().collect();
+            }
+            tokio::time::sleep(self.replicas.host.random.jitter(Duration::from_millis(settings.hedge_after_ms) * 4))
+                .await;
+            let again = refused.iter().map(|&index| questions[index].clone()).collect_vec();
+            for (index, answer) in refused.into_iter().zip(self.replicas.ask(catalog, at, &again).await) {
+                answers[index] = answer;
+            }
+        }
+    }
+}
+
+fn table_in(catalog: &Catalog, table: TableId) -> Result<&Arc<Table>> {
+    catalog.tables.get(&table).ok_or_else(|| Error::internal(format!("table {table} is not in this catalog")))
+}

@@ -1,0 +1,157 @@
+//! Which replica to ask, and when to ask the next one too.
+//!
+//! Calls take turns among the replicas. A small question is simply hedged. A big one is not, because slowness is then
+//! normal and asking twice would double the bytes sent: instead the replica is asked, on the quick lane, whether it is
+//! alive and has reached the LSN, and only if it does not say so is the next one asked.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use silt_core::catalog::{Catalog, Member, MemberState, Role};
+use silt_core::{Error, Lsn, NodeName, Result, TabletId};
+use silt_host::Host;
+use silt_host::rpc::{CallError, Lane};
+use tokio::time::{Instant, sleep};
+
+use super::ClientSettings;
+use crate::messages::{Ask, Question, Reached};
+
+pub(crate) struct Replicas {
+    pub host: Host,
+    pub settings: ClientSettings,
+    turn: AtomicUsize,
+    avoided_until: Mutex<BTreeMap<NodeName, Instant>>,
+}
+
+impl Replicas {
+    pub fn new(host: Host, settings: ClientSettings) -> Self {
+        let turn = AtomicUsize::new(host.random.next_u64() as u16 as usize);
+        Self { host, settings, turn, avoided_until: Mutex::default() }
+    }
+
+    /// Puts each question to its tablet's replicas until one answers, with one request for each set of replicas.
+    pub async fn ask<Q: Question>(
+        &self,
+        catalog: &Catalog,
+        at: Lsn,
+        questions: &[(TabletId, Q)],
+    ) -> Vec<Result<Q::Answer>> {
+        let mut groups = BTreeMap::<Vec<&NodeName>, Vec<usize>>::new();
+        for (index, (tablet, _)) in questions.iter().enumerate() {
+            groups.entry(holders(catalog, *tablet)).or_default().push(index);
+        }
+        let asks = groups.into_iter().map(|(names, indexes)| async move {
+            let request = Ask { at, questions: indexes.iter().map(|&index| questions[index].clone()).collect() };
+            let answers = self.ask_in_turn(&self.in_order(catalog, &names), request).await;
+            indexes.into_iter().zip(answers)
+        });
+        let answers = join_all(asks.collect_vec()).await.into_iter().flatten();
+        answers.sorted_by_key(|(index, _)| *index).map(|(_, answer)| answer).collect()
+    }
+
+    /// Those likeliest to answer come first.
+    pub fn in_order<'a>(&self, catalog: &'a Catalog, names: &[&NodeName]) -> Vec<&'a Member> {
+        let mut members = names.iter().filter_map(|name| Some(&**catalog.members.get(*name)?)).collect_vec();
+        let turn = self.turn.fetch_add(1, Ordering::Relaxed) % members.len().max(1);
+        members.rotate_left(turn);
+        let (mut avoided, now) = (self.avoided_until.lock(), Instant::now());
+        avoided.retain(|_, until| *until > now);
+        members.sort_by_key(|member| (avoided.contains_key(&member.name), member.state != MemberState::Up));
+        members
+    }
+
+    async fn ask_in_turn<Q: Question>(&self, members: &[&Member], request: Ask<Q>) -> Vec<Result<Q::Answer>> {
+        let unknown = |(tablet, _): &(TabletId, Q)| Err(Error::retry(format!("tablet {tablet} has no replica")));
+        let mut answers = request.questions.iter().map(unknown).collect_vec();
+        let mut calls = FuturesUnordered::new();
+        let mut members = members.iter().peekable();
+        while let Some(&member) = members.next() {
+            // Only what is still unanswered.
+            let indexes = answers.iter().positions(Result::is_err).collect_vec();
+            let questions = indexes.iter().map(|&index| request.questions[index].clone()).collect();
+            let (at, tablet) = (request.at, request.questions[indexes[0]].0);
+            calls.push(async move {
+                let reply = self
+                    .host
+                    .rpc
+                    .call(&member.rpc, &Ask { at, questions }, Duration::from_millis(self.settings.timeout_ms))
+                    .await;
+                (member, indexes, reply)
+            });
+
+            let is_last = members.peek().is_none();
+            let mut doubt = pin!(self.doubt(member, at, tablet, Q::LANE));
+            loop {
+                let reply = tokio::select! {
+                    biased;
+                    reply = calls.next() => reply,
+                    () = &mut doubt, if !is_last => break,
+                };
+                let Some((replier, indexes, reply)) = reply else { break };
+                self.record(replier, &indexes, reply, &mut answers);
+                if answers.iter().all(Result::is_ok) {
+                    return answers;
+                }
+                if replier.name == member.name && !is_last {
+                    break;
+                }
+            }
+        }
+        answers
+    }
+
+    fn record<A>(
+        &self,
+        replier: &Member,
+        indexes: &[usize],
+        reply: Result<Vec<Result<A>>, CallError>,
+        answers: &mut [Result<A>],
+    ) {
+        let reply = reply.unwrap_or_else(|error| {
+            self.avoid(replier);
+            let error = Error::from(error).context(&replier.name);
+            indexes.iter().map(|_| Err(error.clone())).collect()
+        });
+        for (&index, answer) in indexes.iter().zip(reply) {
+            if answers[index].is_err() {
+                answers[index] = answer;
+            }
+        }
+    }
+
+    /// Resolves when it is time to ask someone else as well.
+    pub async fn doubt(&self, member: &Member, at: Lsn, tablet: TabletId, lane: Lane) {
+        sleep(Duration::from_millis(self.settings.hedge_after_ms)).await;
+        if lane == Lane::Bulk {
+            let check = Ask { at, questions: vec![(tablet, Reached)] };
+            let timeout = Duration::from_millis(self.settings.check_timeout_ms);
+            while self.host.rpc.call(&member.rpc, &check, timeout).await.is_ok_and(|all| all.iter().all(Result::is_ok))
+            {
+                sleep(timeout).await;
+            }
+            self.avoid(member);
+        }
+        metrics::counter!("silt_delta_hedges_total").increment(1);
+    }
+
+    fn avoid(&self, member: &Member) {
+        self.avoided_until
+            .lock()
+            .insert(member.name.clone(), Instant::now() + Duration::from_millis(self.settings.avoid_for_ms));
+    }
+}
+
+/// The nodes that may hold a tablet, by name. One that has since been split or dropped may be on any.
+pub(crate) fn holders(catalog: &Catalog, tablet: TabletId) -> Vec<&NodeName> {
+    match catalog.tablets.get(&tablet) {
+        Some(tablet) => tablet.replicas.iter().sorted().collect(),
+        None => catalog.members_with(Role::Delta).map(|member| &member.name).collect(),
+    }
+}

@@ -1,0 +1,178 @@
+//! What readers and jobs ask of a delta node, and what it answers.
+//!
+//! A snapshot of a part is two counts: its first `rows` rows, less its first `dead` tombstones. Both only grow, so
+//! whatever a reader has fetched stays true, and it need only ever ask for what comes after.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use silt_core::catalog::ColumnStats;
+use silt_core::{
+    ChunkId, ColumnId, ColumnType, FileId, HashRange, JobId, Lsn, PartId, Position, Result, TabletId, UnixMillis,
+};
+use silt_host::rpc::{Lane, Request};
+
+/// What the delta holds of one tablet at one LSN.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TabletView {
+    pub tablet: TabletId,
+    /// Those alive, oldest first. None is empty.
+    pub chunks: Vec<ChunkView>,
+    /// How many tombstones a file has, the published ones included. In order of id.
+    pub file_dead: Vec<(FileId, u32)>,
+}
+
+impl TabletView {
+    /// The number of dead rows of one of the tablet's files, as the catalog had it at the same LSN.
+    pub fn dead_in(&self, file: &silt_core::catalog::File) -> u32 {
+        let found = self.file_dead.binary_search_by_key(&file.id, |&(id, _)| id);
+        found.map_or(file.published_dead(), |index| self.file_dead[index].1)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ChunkView {
+    pub id: ChunkId,
+    /// Every key in it hashes into this range.
+    pub hashes: HashRange,
+    /// The columns that it was written with.
+    pub columns: Arc<[(ColumnId, ColumnType)]>,
+    pub rows: u32,
+    pub dead: u32,
+    /// Whether `rows` is all that it will ever have.
+    pub sealed: bool,
+    /// For those of its columns whose bounds were asked for. They may cover later rows too, so `nulls` is an upper
+    /// bound unless it is sealed.
+    pub stats: Vec<ColumnStats>,
+}
+
+/// A key that was deleted, in a table with a `version_column`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marker {
+    pub key: Bytes,
+    pub version: i64,
+    pub deleted_at: UnixMillis,
+}
+
+/// The tablet as it was when a job began.
+#[derive(Clone, Debug, PartialEq)]
+pub struct JobInput {
+    /// It has chunks only if the job folds the delta. They are all sealed, and have no `stats`.
+    pub view: TabletView,
+    /// The delta's markers, if the job folds it. A key may have several, and a live row as well.
+    pub markers: Vec<Marker>,
+}
+
+/// One thing to fetch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Want {
+    /// The chunk must have these columns.
+    Rows { chunk: ChunkId, columns: Vec<ColumnId>, rows: Range<u32> },
+    /// By their number in the order of death. A file's published tombstones count too.
+    Tombstones { part: PartId, dead: Range<u32> },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fetched {
+    /// An encoded `Vector` for each column, in the type that the chunk was written with.
+    Rows(Vec<Bytes>),
+    Tombstones(Vec<Position>),
+    /// The first of those tombstones have left the delta. Load the file's published bitmap, and ask for the rest.
+    Gone,
+}
+
+/// Where a row is.
+pub type Location = (PartId, Position);
+
+/// Figures for planning. Those of rows are exact at the LSN that was asked for; the others are the latest.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TabletStats {
+    /// Live and dead.
+    pub chunk_rows: u64,
+    pub chunk_dead: u64,
+    /// As in [`TabletView`].
+    pub file_dead: Vec<(FileId, u32)>,
+    pub markers: u64,
+    /// Chunks, their keys, markers and unpublished tombstones: what folding everything brings to zero.
+    pub delta_bytes: u64,
+    /// The part of `delta_bytes` that is the chunks' columns.
+    pub chunk_bytes: u64,
+    /// Kept only for snapshots older than the last rewrite. Raising the horizon frees it.
+    pub retained_bytes: u64,
+    /// No write that is still unfolded is older than this. `None` if `delta_bytes` is zero.
+    pub unfolded_since: Option<UnixMillis>,
+}
+
+/// A question for one tablet. Those for the tablets of one node travel together, in an [`Ask`].
+pub(crate) trait Question: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
+    const METHOD: &'static str;
+    const LANE: Lane;
+    type Answer: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// Each question is answered once its tablet has applied `at`, or is refused on its own.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Ask<Q> {
+    pub at: Lsn,
+    pub questions: Vec<(TabletId, Q)>,
+}
+
+impl<Q: Question> Request for Ask<Q> {
+    const METHOD: &'static str = Q::METHOD;
+    const LANE: Lane = Q::LANE;
+    type Reply = Vec<Result<Q::Answer>>;
+}
+
+macro_rules! question {
+    ($question:ty, $method:literal, $lane:ident, $answer:ty) => {
+        impl Question for $question {
+            const METHOD: &'static str = $method;
+            const LANE: Lane = Lane::$lane;
+            type Answer = $answer;
+        }
+    };
+}
+
+/// Whether the tablet has got to `at`.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Reached;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Describe {
+    pub bounded: Vec<ColumnId>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Locate {
+    pub keys: Vec<Bytes>,
+}
+
+/// Answered with the view, and the numbers of the markers.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Inputs(pub JobId);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Markers(pub Range<u64>);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Stats;
+
+question!(Reached, "delta.reached", Quick, ());
+question!(Describe, "delta.describe", Quick, TabletView);
+question!(Want, "delta.fetch", Bulk, Fetched);
+question!(Locate, "delta.locate", Quick, Vec<Option<Location>>);
+question!(Inputs, "delta.job_input", Quick, (TabletView, Range<u64>));
+question!(Markers, "delta.markers", Bulk, Vec<Marker>);
+question!(Stats, "delta.stats", Quick, TabletStats);
+
+/// Answered once the node has these key indexes on its disk.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AwaitIndexes(pub Vec<silt_core::catalog::KeyIndex>);
+
+impl Request for AwaitIndexes {
+    const METHOD: &'static str = "delta.await_indexes";
+    type Reply = ();
+}

@@ -1,0 +1,68 @@
+//! Every size and interval of a delta node.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// What the delta may hold, in memory and on disk together. The log's leader enforces it.
+    pub budget_bytes: u64,
+    /// Past this, sealed chunks go to local disk.
+    pub chunk_memory_bytes: u64,
+    /// Past this, the pieces of staged transactions do.
+    pub staged_memory_bytes: u64,
+    /// The hot pages of key indexes, filters included.
+    pub index_cache_bytes: u64,
+    /// Columns read back from spilled chunks.
+    pub spill_cache_bytes: u64,
+    /// With this much waiting to be applied, the node stops reading the log.
+    pub queue_bytes: u64,
+    /// A pack is closed once it is this big.
+    pub pack_bytes: u64,
+    /// How often the node counts its bytes, spills, and frees what the horizon has passed.
+    pub upkeep_interval_ms: u64,
+    /// The longest that a read waits for its tablet to reach its LSN.
+    pub read_wait_ms: u64,
+    /// The pause before trying the log or the store again.
+    pub retry_interval_ms: u64,
+    pub rules: Rules,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            budget_bytes: 8 << 30,
+            chunk_memory_bytes: 2 << 30,
+            staged_memory_bytes: 512 << 20,
+            index_cache_bytes: 1 << 30,
+            spill_cache_bytes: 256 << 20,
+            queue_bytes: 512 << 20,
+            pack_bytes: 32 << 20,
+            upkeep_interval_ms: 100,
+            read_wait_ms: 60_000,
+            retry_interval_ms: 200,
+            rules: Rules::default(),
+        }
+    }
+}
+
+/// These decide the ids and positions of rows, so they are part of what the log means: every node of a cluster must
+/// use the same for all its life. Only tests change them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Rules {
+    /// A chunk is sealed at this many rows, which is at most a block,
+    pub chunk_rows: u32,
+    /// or when the rows have this many bytes.
+    pub chunk_bytes: u64,
+    /// A chunk with at least this many dead rows is compacted once they are three quarters of it,
+    pub compact_dead_rows: u32,
+    /// if its tablet has no more live rows than this in the delta. Bigger deltas are left to folds.
+    pub compact_live_rows: u64,
+}
+
+impl Default for Rules {
+    fn default() -> Self {
+        Self { chunk_rows: 1 << 16, chunk_bytes: 32 << 20, compact_dead_rows: 2048, compact_live_rows: 1 << 17 }
+    }
+}

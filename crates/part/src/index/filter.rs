@@ -1,0 +1,50 @@
+//! A blocked Bloom filter: a key's eight bits lie in one block of 32 bytes, so a probe costs one cache miss.
+
+use silt_core::KeyHash;
+
+const BLOCK_BYTES: usize = 32;
+const BITS_PER_KEY: usize = 12;
+
+pub fn build(hashes: &[KeyHash]) -> Vec<u8> {
+    let mut filter = vec![0; (hashes.len() * BITS_PER_KEY).div_ceil(8 * BLOCK_BYTES) * BLOCK_BYTES];
+    let (blocks, _) = filter.as_chunks_mut::<BLOCK_BYTES>();
+    for &hash in hashes {
+        let block = &mut blocks[block_of(hash, blocks.len())];
+        bits_of(hash).for_each(|bit| block[bit / 8] |= 1 << (bit % 8));
+    }
+    filter
+}
+
+#[inline]
+pub fn may_contain(filter: &[u8], hash: KeyHash) -> bool {
+    let (blocks, _) = filter.as_chunks::<BLOCK_BYTES>();
+    let Some(block) = blocks.get(block_of(hash, blocks.len())) else { return true };
+    bits_of(hash).fold(1, |all, bit| all & (block[bit / 8] >> (bit % 8))) == 1
+}
+
+/// From the low half of the hash: all the keys of a tablet share its top bits.
+#[inline]
+fn block_of(hash: KeyHash, blocks: usize) -> usize {
+    ((u64::from(hash.0 as u32) * blocks as u64) >> 32) as usize
+}
+
+/// One bit in each of the block's 32-bit words.
+#[inline]
+fn bits_of(hash: KeyHash) -> impl Iterator<Item = usize> {
+    let mixed = hash.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 24;
+    (0..8).map(move |word| word * 32 + ((mixed >> (5 * word)) & 31) as usize)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn under_one_absent_key_in_a_hundred_passes_even_within_one_tablet() {
+        let mut hashes = (0_u64..).map(|n| KeyHash::of(&n.to_be_bytes())).filter(|hash| hash.0 >> 59 == 5);
+        let present: Vec<_> = hashes.by_ref().take(8192).collect();
+        let filter = build(&present);
+        assert!(present.iter().all(|&hash| may_contain(&filter, hash)));
+        assert!(hashes.take(50_000).filter(|&hash| may_contain(&filter, hash)).count() < 500);
+    }
+}

@@ -1,0 +1,127 @@
+//! The key index beside each file: where in the file a key's row is.
+//!
+//! It is a tree of three levels of [`Page`]s, each in its own checksummed envelope:
+//!
+//! ```text
+//! leaf leaf … branch   leaf leaf … branch   …   root   the root's size (4)
+//! └─ 8,192 keys ───┘
+//! ```
+//!
+//! A leaf has 256 keys with their entries. A branch has the first key of each of its leaves, and a filter over all
+//! their keys. Only the root must stay in memory. Filters follow key ranges, so where keys rise with time, those of
+//! old keys go cold and can be evicted. A key that is absent nearly always stops at the branch.
+
+mod filter;
+mod page;
+mod reader;
+mod writer;
+
+use silt_core::{Position, UnixMillis};
+
+pub use self::page::Page;
+pub use self::reader::{Cursor, IndexReader, Source};
+pub use self::writer::IndexWriter;
+
+/// What an index knows of a key. It has one entry for each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Entry {
+    /// `version` is the row's `version_column`, or zero if the table has none.
+    Row { position: Position, version: i64 },
+    /// The key was deleted, in a table with a `version_column`.
+    Marker { version: i64, deleted_at: UnixMillis },
+}
+
+/// The columns of a leaf. `POSITION` has the key's number in the leaf taken off, so that it takes no space when the
+/// file is sorted as its keys are.
+const POSITION: usize = 0;
+const VERSION: usize = 1;
+const DELETED_AT: usize = 2;
+/// In place of a position.
+const MARKER: i64 = -1;
+
+/// The columns of the root and of a branch: where each child is.
+const OFFSET: usize = 0;
+const SIZE: usize = 1;
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use bytes::Bytes;
+    use proptest::prelude::*;
+    use silt_core::{KeyHash, Result};
+
+    use super::*;
+
+    fn write(entries: impl IntoIterator<Item = (Vec<u8>, Entry)>) -> Bytes {
+        let mut writer = IndexWriter::default();
+        entries.into_iter().for_each(|(key, entry)| writer.push(&key, entry).unwrap());
+        writer.finish("index".into()).0
+    }
+
+    fn row(position: u32) -> Entry {
+        Entry::Row { position: Position(position), version: 0 }
+    }
+
+    fn entry() -> impl Strategy<Value = Entry> {
+        prop_oneof![
+            any::<(u32, i64)>().prop_map(|(at, version)| Entry::Row { position: Position(at), version }),
+            any::<(i64, u64)>().prop_map(|(version, at)| Entry::Marker { version, deleted_at: UnixMillis(at) }),
+        ]
+    }
+
+    fn key() -> impl Strategy<Value = Vec<u8>> {
+        let byte = || prop::sample::select(vec![0_u8, 1, 2, 0xff]);
+        prop_oneof![prop::collection::vec(byte(), 0..12), prop::collection::vec(byte(), 5)]
+    }
+
+    proptest! {
+        #[test]
+        fn it_answers_as_a_map_does(
+            map in prop::collection::btree_map(key(), entry(), 0..700),
+            others in prop::collection::vec(key(), 50),
+        ) {
+            let index = IndexReader::from_bytes(write(map.clone())).unwrap();
+            let mut cursor = index.cursor();
+            for key in map.keys().chain(&others) {
+                prop_assert_eq!(cursor.get(key, KeyHash::of(key)).unwrap(), map.get(key).copied());
+            }
+            let mut all = BTreeMap::new();
+            index.for_each(|key, entry| assert!(all.insert(key.to_vec(), entry).is_none())).unwrap();
+            prop_assert_eq!(all, map);
+        }
+    }
+
+    #[test]
+    fn rising_integers_take_few_bytes_and_span_branches() {
+        let key = |n: u32| (u64::from(n) * 16).to_be_bytes().to_vec();
+        let bytes = write((0..100_000).map(|n| (key(n), row(n))));
+        assert!(bytes.len() < 400_000, "{} bytes", bytes.len());
+        let index = IndexReader::from_bytes(bytes).unwrap();
+        let mut cursor = index.cursor();
+        for n in 0..1_600_100_u64 {
+            let key = n.to_be_bytes();
+            let expected = (n % 16 == 0 && n < 1_600_000).then(|| row(n as u32 / 16));
+            assert_eq!(cursor.get(&key, KeyHash::of(&key)).unwrap(), expected);
+        }
+    }
+
+    #[test]
+    fn keys_must_rise() {
+        let mut writer = IndexWriter::default();
+        writer.push(b"b", row(0)).unwrap();
+        assert!(writer.push(b"b", row(1)).is_err() && writer.push(b"a", row(1)).is_err());
+    }
+
+    #[test]
+    fn any_damage_is_noticed() {
+        let good = write((0..300_u32).map(|n| (n.to_be_bytes().to_vec(), row(n))));
+        let check = |bytes: Vec<u8>| -> Result<()> { IndexReader::from_bytes(bytes.into())?.verify() };
+        check(good.to_vec()).unwrap();
+        for at in 0..good.len() {
+            let mut flipped = good.to_vec();
+            flipped[at] ^= 1;
+            assert!(check(flipped).is_err() && check(good[..at].to_vec()).is_err(), "byte {at}");
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! Sorted keys with three integers each, searched without being decoded.
+//!
+//! The prefix that all the keys share is held once. Integers are offsets from their column's least, in the fewest whole
+//! bytes, which is none if all are equal. Keys of one length need no offsets.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use silt_core::envelope::Format;
+use silt_core::{Error, KeyHash, Result};
+
+use super::filter;
+
+const FORMAT: Format = Format { name: "a page of a key index", magic: *b"SKIX", version: 1 };
+const COLUMNS: usize = 3;
+
+/// Offsets are from the end of the header.
+#[derive(Debug, Serialize, Deserialize)]
+struct Header {
+    len: u32,
+    prefix: Range<u32>,
+    suffixes: Range<u32>,
+    /// Where suffix `n` starts, less `n` times `stride`. It has one more value than there are keys.
+    starts: Packed,
+    stride: u32,
+    columns: [Packed; COLUMNS],
+    filter: Range<u32>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Packed {
+    at: u32,
+    width: u8,
+    least: i64,
+}
+
+impl Packed {
+    fn write(values: impl Iterator<Item = i64> + Clone, body: &mut Vec<u8>) -> Self {
+        let least = values.clone().min().unwrap_or(0);
+        let span = values.clone().max().unwrap_or(0).wrapping_sub(least) as u64;
+        let packed = Self { at: body.len() as u32, width: (64 - span.leading_zeros()).div_ceil(8) as u8, least };
+        for value in values {
+            body.extend_from_slice(&value.wrapping_sub(least).to_le_bytes()[..packed.width.into()]);
+        }
+        packed
+    }
+
+    fn fits(self, len: usize, body: &[u8]) -> bool {
+        self.width <= 8 && self.at as usize + len * usize::from(self.width) <= body.len()
+    }
+
+    #[inline]
+    fn get(self, body: &[u8], index: usize) -> i64 {
+        let width = usize::from(self.width);
+        let bytes = &body[self.at as usize + index * width..][..width];
+        self.least.wrapping_add(bytes.iter().rfold(0, |value, &byte| value << 8 | i64::from(byte)))
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct PageBuilder {
+    keys: Vec<u8>,
+    ends: Vec<usize>,
+    pub values: Vec<[i64; COLUMNS]>,
+}
+
+impl PageBuilder {
+    pub fn push(&mut self, key: &[u8], values: [i64; COLUMNS]) {
+        self.keys.extend_from_slice(key);
+        self.ends.push(self.keys.len());
+        self.values.push(values);
+    }
+
+    pub fn len(&self) -> usize {
+        self.ends.len()
+    }
+
+    pub fn key_bytes(&self) -> usize {
+        self.keys.len()
+    }
+
+    pub fn key(&self, index: usize) -> &[u8] {
+        &self.keys[index.checked_sub(1).map_or(0, |before| self.ends[before])..self.ends[index]]
+    }
+
+    pub fn write(&self, filter: &[u8], out: &mut Vec<u8>) {
+        let len = self.len();
+        let (first, last) = if len == 0 { (&[][..], &[][..]) } else { (self.key(0), self.key(len - 1)) };
+        let shared = first.iter().zip(last).take_while(|(a, b)| a == b).count();
+        let stride = (self.keys.len() - shared * len) / len.max(1);
+
+        let mut body = first[..shared].to_vec();
+        (0..len).for_each(|index| body.extend_from_slice(&self.key(index)[shared..]));
+        let suffixes = shared as u32..body.len() as u32;
+        let starts = [0].iter().chain(&self.ends).enumerate();
+        let starts = Packed::write(starts.map(|(n, &at)| at as i64 - (n * (shared + stride)) as i64), &mut body);
+        let columns = std::array::from_fn(|at| Packed::write(self.values.iter().map(|row| row[at]), &mut body));
+        let filter_at = body.len() as u32;
+        body.extend_from_slice(filter);
+
+        let (prefix, filter) = (0..shared as u32, filter_at..body.len() as u32);
+        let header = Header { len: len as u32, prefix, suffixes, starts, stride: stride as u32, columns, filter };
+        FORMAT.wrap(out, |out| {
+            postcard::to_io(&header, &mut *out).expect("writing to memory cannot fail");
+            out.extend_from_slice(&body);
+        });
+    }
+}
+
+/// One checked page of an index, as a [`Source`](super::Source) may cache it.
+#[derive(Debug)]
+pub struct Page {
+    header: Header,
+    body: Bytes,
+}
+
+impl Page {
+    pub(super) fn decode(envelope: Bytes) -> Result<Self> {
+        let malformed = || Error::corrupt(format!("{} is malformed", FORMAT.name));
+        let (header, body): (Header, _) =
+            postcard::take_from_bytes(FORMAT.payload(&envelope)?).map_err(|_| malformed())?;
+        let len = header.len as usize;
+        let inside = |range: &Range<u32>| range.start <= range.end && range.end as usize <= body.len();
+        let sound = [&header.prefix, &header.suffixes, &header.filter].into_iter().all(inside)
+            && len <= header.suffixes.len() + 1
+            && header.starts.fits(len + 1, body)
+            && header.columns.iter().all(|column| column.fits(len, body));
+        if sound { Ok(Self { header, body: envelope.slice_ref(body) }) } else { Err(malformed()) }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        size_of::<Self>() + self.body.len()
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.header.len as usize
+    }
+
+    #[inline]
+    pub(super) fn may_contain(&self, hash: KeyHash) -> bool {
+        filter::may_contain(self.slice(&self.header.filter), hash)
+    }
+
+    #[inline]
+    pub(super) fn value(&self, column: usize, index: usize) -> i64 {
+        self.header.columns[column].get(&self.body, index)
+    }
+
+    pub(super) fn key_into(&self, index: usize, key: &mut Vec<u8>) {
+        key.clear();
+        key.extend_from_slice(self.slice(&self.header.prefix));
+        key.extend_from_slice(self.suffix(index));
+    }
+
+    /// As [`slice::binary_search`].
+    pub(super) fn search(&self, key: &[u8]) -> Result<usize, usize> {
+        let prefix = self.slice(&self.header.prefix);
+        let (head, tail) = key.split_at(prefix.len().min(key.len()));
+        let (mut low, mut high) = match compare(head, prefix) {
+            Ordering::Less => return Err(0),
+            Ordering::Greater => return Err(self.len()),
+            Ordering::Equal => (0, self.len()),
+        };
+        while low < high {
+            let middle = (low + high) / 2;
+            match compare(self.suffix(middle), tail) {
+                Ordering::Less => low = middle + 1,
+                Ordering::Greater => high = middle,
+                Ordering::Equal => return Ok(middle),
+            }
+        }
+        Err(low)
+    }
+
+    #[inline]
+    fn slice(&self, range: &Range<u32>) -> &[u8] {
+        &self.body[range.start as usize..range.end as usize]
+    }
+
+    #[inline]
+    fn suffix(&self, index: usize) -> &[u8] {
+        let Header { starts, stride, suffixes, .. } = &self.header;
+        let start = |n: usize| (starts.get(&self.body, n) as usize).wrapping_add(n * *stride as usize);
+        self.slice(suffixes).get(start(index)..start(index + 1)).unwrap_or_default()
+    }
+}
+
+/// Suffixes are short, or differ early, so this beats a call to `memcmp`.
+#[inline]
+fn compare(a: &[u8], b: &[u8]) -> Ordering {
+    a.iter().zip(b).find(|(a, b)| a != b).map_or(a.len().cmp(&b.len()), |(a, b)| a.cmp(b))
+}
