@@ -10,6 +10,7 @@ pub mod disk;
 pub mod grpc;
 mod random;
 pub mod rpc;
+pub mod simulated;
 
 use std::path::Path;
 use std::sync::Arc;

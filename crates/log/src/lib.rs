@@ -13,15 +13,16 @@ pub mod ddl;
 mod ledger;
 pub mod maintenance;
 mod node;
+mod proposal;
 pub mod record;
 pub mod report;
 mod settings;
 mod snapshot;
 pub mod transaction;
 
-pub use self::client::LogClient;
+pub use self::client::{LogClient, Stager};
 pub use self::ddl::{Alteration, Ddl};
-pub use self::ledger::{Ledger, LedgerAtCut};
+pub use self::ledger::{Ledger, LedgerAtCut, Limits};
 pub use self::maintenance::{Accepted, FoldEverything, JobPlan, Maintenance};
 pub use self::node::LogNode;
 pub use self::record::{Feed, Record, Step};

@@ -4,37 +4,39 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Limits;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// How often the leader shows itself to the other log nodes.
-    pub raft_heartbeat: Duration,
-    /// They elect another after between one and two of these without it.
-    pub election_timeout: Duration,
+    pub raft_heartbeat_ms: u64,
+    /// They elect another after a little under two of these without it.
+    pub election_timeout_ms: u64,
     /// How often members report to the leader.
-    pub report_interval: Duration,
+    pub report_interval_ms: u64,
     /// A member that is silent for this long is down.
-    pub down_after: Duration,
+    pub down_after_ms: u64,
     /// How long a client keeps trying while there is no leader.
-    pub request_timeout: Duration,
+    pub request_timeout_ms: u64,
     /// How long a long poll waits for something to say.
-    pub poll_wait: Duration,
+    pub poll_wait_ms: u64,
 
     /// Transactions are joined into proposals of about this size, and larger ones are staged in pieces of it.
     pub proposal_bytes: usize,
     /// How many proposals of small transactions a client keeps in flight. Fewer make for bigger ones.
     pub proposals_in_flight: usize,
-    /// A staging that nothing is added to for this long is aborted.
-    pub staging_idle: Duration,
+    /// A staging whose gateway is silent for this long is aborted.
+    pub staging_idle_ms: u64,
     /// The longest that a hold parks other writers.
-    pub max_hold: Duration,
+    pub max_hold_ms: u64,
 
     /// Writers are refused when this much of the log is not yet checkpointed.
     pub log_budget_bytes: u64,
     /// The same, in entries, because each costs a little memory.
     pub log_budget_entries: u64,
     /// The longest that a write is slowed before it is refused.
-    pub max_admission_delay: Duration,
+    pub max_admission_delay_ms: u64,
 
     pub segment_bytes: u64,
     /// The newest entries are also kept in memory.
@@ -43,28 +45,36 @@ pub struct Settings {
     pub slack_bytes: u64,
     /// About the most that one reply of the feed, or one message to another log node, carries.
     pub message_bytes: u64,
+
+    /// Fixed when the cluster is bootstrapped.
+    pub ledger: Limits,
 }
 
 impl Default for Settings {
     fn default() -> Self {
         Self {
-            raft_heartbeat: Duration::from_millis(100),
-            election_timeout: Duration::from_millis(900),
-            report_interval: Duration::from_millis(200),
-            down_after: Duration::from_millis(1500),
-            request_timeout: Duration::from_secs(10),
-            poll_wait: Duration::from_millis(500),
+            raft_heartbeat_ms: 100,
+            election_timeout_ms: 800,
+            report_interval_ms: 200,
+            down_after_ms: 1500,
+            request_timeout_ms: 10_000,
+            poll_wait_ms: 500,
             proposal_bytes: 2 << 20,
             proposals_in_flight: 2,
-            staging_idle: Duration::from_secs(10),
-            max_hold: Duration::from_secs(5),
+            staging_idle_ms: 5_000,
+            max_hold_ms: 5_000,
             log_budget_bytes: 8 << 30,
             log_budget_entries: 2_000_000,
-            max_admission_delay: Duration::from_secs(2),
-            segment_bytes: 64 << 20,
+            max_admission_delay_ms: 1_000,
+            segment_bytes: 32 << 20,
             tail_bytes: 64 << 20,
-            slack_bytes: 256 << 20,
+            slack_bytes: 128 << 20,
             message_bytes: 4 << 20,
+            ledger: Limits::default(),
         }
     }
+}
+
+pub(crate) fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
 }

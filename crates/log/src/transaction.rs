@@ -31,7 +31,7 @@ impl Transaction {
 pub enum Op<B = Batch> {
     Ddl(Box<Ddl>),
     Write(B),
-    /// Writes the batches that were [staged](crate::LogClient::stage), but for their changes to the `void` keys.
+    /// Writes the batches that were [staged](crate::Stager), but for their changes to the `void` keys.
     Staged {
         id: StagingId,
         void: Vec<Bytes>,

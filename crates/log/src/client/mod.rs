@@ -9,6 +9,12 @@ use tokio::sync::watch;
 #[derive(Clone)]
 pub struct LogClient {}
 
+pub struct Stager {}
+impl Stager {
+    pub async fn stage(&mut self, batches: impl futures::Stream<Item = Result<Batch>> + Send) -> Result<StagingId> {
+        todo!()
+    }
+}
 impl LogClient {
     /// Waits until one of the log nodes at `join` answers, and enters its epoch.
     pub async fn connect(host: &Host, join: &[String], settings: Settings) -> Self {
@@ -38,8 +44,8 @@ impl LogClient {
     pub async fn commit(&self, transaction: Transaction) -> Result<Outcome> {
         todo!()
     }
-    /// Puts batches of one table and schema version in the log, for an [`Op::Staged`] that follows within seconds.
-    pub async fn stage(&self, batches: Vec<Batch>) -> Result<StagingId> {
+    /// For a transaction that stages about `total_bytes` in all. With its `source`, a resend is never refused.
+    pub fn stager(&self, total_bytes: u64, source: Option<Source>) -> Stager {
         todo!()
     }
     pub async fn hold(&self, guards: Vec<Guard>, duration: Duration) -> Result<Hold> {

@@ -1,8 +1,62 @@
-#![allow(unused)]
-use crate::*;
-use serde::{Deserialize, Serialize};
-use silt_core::{catalog::Catalog, change::Batch, *};
+//! The log's state machine: it decides what each proposal does. It is pure, and does no work for each row.
+//!
+//! Every log node runs one over the same entries, and so decides alike. Whatever it accepts, everything downstream must
+//! be able to carry out: the client is acknowledged here.
+//!
+//! - [`commit`]: transactions and their stagings
+//! - [`recent`]: which keys were written lately, for guards
+//! - [`upkeep`]: jobs, splits, checkpoints and members
+//! - [`replies`]: what makes a proposal safe to resend
+
+mod commit;
+mod recent;
+mod replies;
+mod scripted;
+#[cfg(test)]
+mod tests;
+mod upkeep;
+
+use std::collections::BTreeMap;
 use std::sync::Arc;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use silt_core::catalog::Catalog;
+use silt_core::{Epoch, Lsn, TableId, UnixMillis};
+
+pub(crate) use self::commit::Staging;
+use self::recent::RecentWrites;
+use self::replies::Replies;
+use crate::proposal::{Command, Decision, Header, Reply};
+use crate::{Snapshot, StagingId};
+
+/// Cheap to clone.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Ledger {
+    lsn: Lsn,
+    now: UnixMillis,
+    catalog: Arc<Catalog>,
+    /// Each source's last committed sequence.
+    sources: OrdMap<String, u64>,
+    stagings: BTreeMap<StagingId, Staging>,
+    recent: RecentWrites,
+    replies: Replies,
+}
+
+/// How much the ledger remembers. Outcomes depend on these, so all log nodes must have the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// For the hashes of recently written keys.
+    pub recent_bytes: usize,
+    pub replies: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { recent_bytes: 32 << 20, replies: 1 << 16 }
+    }
+}
 
 /// What a checkpoint's manifest needs of the log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -12,36 +66,81 @@ pub struct LedgerAtCut {
     pub sources: Vec<(String, u64)>,
 }
 
-#[derive(Clone)]
-pub struct Ledger {}
-
-/// A log with no network, for scripted tests: each call is the next entry.
 impl Ledger {
     pub fn new(epoch: Epoch) -> Self {
-        todo!()
+        Self::with_limits(epoch, Limits::default())
     }
+
+    pub fn with_limits(epoch: Epoch, limits: Limits) -> Self {
+        Self {
+            lsn: Lsn::ZERO,
+            now: UnixMillis::ZERO,
+            catalog: Arc::new(Catalog::new(epoch)),
+            sources: OrdMap::new(),
+            stagings: BTreeMap::new(),
+            recent: RecentWrites::new(limits.recent_bytes),
+            replies: Replies::new(limits.replies),
+        }
+    }
+
+    /// The last entry that it has decided.
     pub fn lsn(&self) -> Lsn {
-        todo!()
+        self.lsn
     }
+
     pub fn catalog(&self) -> &Arc<Catalog> {
-        todo!()
+        &self.catalog
     }
+
     pub fn snapshot(&self) -> Snapshot {
-        todo!()
+        Snapshot::new(self.lsn, self.catalog.clone(), self.written_since(Lsn::ZERO))
     }
+
+    pub fn sources(&self) -> Vec<(String, u64)> {
+        self.sources.iter().map(|(name, sequence)| (name.clone(), *sequence)).collect()
+    }
+
+    /// Call it when the last entry was a cut.
     pub fn at_cut(&self) -> LedgerAtCut {
-        todo!()
+        LedgerAtCut { cut: self.lsn, catalog: self.catalog.clone(), sources: self.sources() }
     }
+
+    /// Its time never goes back.
     pub fn set_clock(&mut self, now: UnixMillis) {
-        todo!()
+        self.now = self.now.max(now);
     }
-    pub fn commit(&mut self, transaction: Transaction) -> (Result<Outcome>, Record) {
-        todo!()
+
+    pub(crate) fn now(&self) -> UnixMillis {
+        self.now
     }
-    pub fn stage(&mut self, id: StagingId, batch: Batch) -> (Result<()>, Record) {
-        todo!()
+
+    pub(crate) fn stagings(&self) -> &BTreeMap<StagingId, Staging> {
+        &self.stagings
     }
-    pub fn propose(&mut self, command: Maintenance) -> (Result<Accepted>, Record) {
-        todo!()
+
+    /// The tables written after `since`, each with its last write.
+    pub(crate) fn written_since(&self, since: Lsn) -> Vec<(TableId, Lsn)> {
+        self.recent.last_writes().filter(|&(_, last)| last > since).collect()
+    }
+
+    /// The next entry is Raft's own.
+    pub(crate) fn skip(&mut self) {
+        self.lsn = self.lsn.next();
+    }
+
+    /// Decides the next entry.
+    pub(crate) fn decide(&mut self, header: Header) -> (Reply, Vec<Decision>) {
+        self.lsn = self.lsn.next();
+        let mut decisions = Vec::new();
+        if let Some(reply) = self.replies.recall(&header) {
+            return (reply, decisions);
+        }
+        let reply = match header.command {
+            Command::Commit(commits) => Reply::Commit(self.decide_commits(&commits, &mut decisions)),
+            Command::Stage(piece) => Reply::Stage(self.decide_piece(piece, &mut decisions)),
+            Command::Maintain(command) => Reply::Maintain(self.decide_maintenance(command, &mut decisions)),
+        };
+        self.replies.remember(header.id, self.lsn, &reply);
+        (reply, decisions)
     }
 }

@@ -18,7 +18,7 @@ impl LogNode {
     /// `join` has the addresses of all the log nodes, with or without this one. The node sends its own heartbeats.
     pub fn start(
         host: Host,
-        store: impl Send,
+        store: silt_store::Store,
         me: Member,
         join: Vec<String>,
         settings: Settings,

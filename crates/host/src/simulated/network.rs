@@ -1,0 +1,151 @@
+//! A network that delays, reorders and loses messages, and can be cut in either direction.
+//!
+//! A cut swallows messages in silence, as a real one does, so only the caller's deadline reveals it. An address that
+//! nothing serves refuses the connection. A request that has left still arrives after its caller has given up.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
+
+use crate::Random;
+use crate::rpc::{CallError, Lane, Network, Routes};
+
+/// Clones share one network.
+#[derive(Clone)]
+pub struct MemoryNetwork(Arc<Mutex<State>>);
+
+struct State {
+    random: Random,
+    servers: BTreeMap<String, (Arc<Routes>, CancellationToken)>,
+    cuts: BTreeSet<(String, String)>,
+    isolated: BTreeSet<String>,
+    max_delay: Duration,
+    loss: f64,
+}
+
+/// Dropping it closes the address, and breaks the calls that it was answering.
+#[must_use]
+pub struct Serving {
+    network: MemoryNetwork,
+    address: String,
+    stopped: CancellationToken,
+}
+
+impl MemoryNetwork {
+    pub fn new(random: Random) -> Self {
+        let (servers, cuts, isolated) = Default::default();
+        Self(Arc::new(Mutex::new(State { random, servers, cuts, isolated, max_delay: Duration::ZERO, loss: 0.0 })))
+    }
+
+    /// The network as seen from `address`.
+    pub fn endpoint(&self, address: &str) -> Arc<dyn Network> {
+        Arc::new(Endpoint { network: self.clone(), address: address.to_owned() })
+    }
+
+    pub fn serve(&self, address: &str, routes: Routes) -> Serving {
+        let stopped = CancellationToken::new();
+        let previous = self.0.lock().servers.insert(address.to_owned(), (Arc::new(routes), stopped.clone()));
+        assert!(previous.is_none(), "{address} is in use");
+        Serving { network: self.clone(), address: address.to_owned(), stopped }
+    }
+
+    /// Loses all that `from` sends to `to`, requests and replies alike.
+    pub fn cut_one_way(&self, from: &str, to: &str) {
+        self.0.lock().cuts.insert((from.to_owned(), to.to_owned()));
+    }
+
+    pub fn cut(&self, a: &str, b: &str) {
+        self.cut_one_way(a, b);
+        self.cut_one_way(b, a);
+    }
+
+    /// Cuts it off from every other address.
+    pub fn isolate(&self, address: &str) {
+        self.0.lock().isolated.insert(address.to_owned());
+    }
+
+    /// Ends every cut. Delay and loss stay.
+    pub fn heal(&self) {
+        let mut state = self.0.lock();
+        state.cuts.clear();
+        state.isolated.clear();
+    }
+
+    /// Each message takes a random time up to this. Tokio's timers count whole milliseconds.
+    pub fn set_max_delay(&self, max_delay: Duration) {
+        self.0.lock().max_delay = max_delay;
+    }
+
+    /// This share of requests, and of replies, is lost with a broken connection.
+    pub fn set_loss(&self, loss: f64) {
+        self.0.lock().loss = loss;
+    }
+
+    /// Carries one message. `None` is silence.
+    async fn carry(&self, from: &str, to: &str) -> Option<Result<(), CallError>> {
+        let (delay, lost) = {
+            let state = self.0.lock();
+            let share = || state.random.next_u64() as f64 / u64::MAX as f64;
+            (state.max_delay.mul_f64(share()), share() < state.loss)
+        };
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
+        let state = self.0.lock();
+        let isolated = from != to && (state.isolated.contains(from) || state.isolated.contains(to));
+        let cut = isolated || state.cuts.contains(&(from.to_owned(), to.to_owned()));
+        (!cut).then(|| if lost { Err(CallError::Lost(format!("a message to {to} was lost"))) } else { Ok(()) })
+    }
+}
+
+impl Drop for Serving {
+    fn drop(&mut self) {
+        self.stopped.cancel();
+        // Dropped outside the lock, because handlers may own anything.
+        let server = self.network.0.lock().servers.remove(&self.address);
+        drop(server);
+    }
+}
+
+struct Endpoint {
+    network: MemoryNetwork,
+    address: String,
+}
+
+#[async_trait]
+impl Network for Endpoint {
+    async fn exchange(&self, address: &str, method: &str, _: Lane, request: Bytes) -> Result<Bytes, CallError> {
+        let (network, from) = (self.network.clone(), self.address.clone());
+        let (to, method) = (address.to_owned(), method.to_owned());
+        // A connection is to one process: what was sent to it never reaches its successor.
+        let server = network.0.lock().servers.get(&to).cloned();
+        let Some((routes, stopped)) = server else {
+            return Err(CallError::NotSent(format!("{to} refused the connection")));
+        };
+        let (mut caller, reply) = oneshot::channel();
+        tokio::spawn(async move {
+            let answer = match network.carry(&from, &to).await? {
+                Err(lost) => Err(lost),
+                Ok(()) => tokio::select! {
+                    biased;
+                    () = stopped.cancelled() => Err(CallError::Lost(format!("{to} closed the connection"))),
+                    answer = routes.answer(&method, request) => Ok(answer),
+                    () = caller.closed() => return None,
+                },
+            };
+            drop(routes);
+            let arrived = network.carry(&to, &from).await?;
+            caller.send(arrived.and(answer)).ok()
+        });
+        match reply.await {
+            Ok(reply) => reply,
+            Err(_silence) => std::future::pending().await,
+        }
+    }
+}

@@ -1,0 +1,220 @@
+//! Deciding transactions.
+//!
+//! Each is first planned against a draft of the catalog, which changes nothing, and only then carried out, which cannot
+//! fail. Those that share an entry are decided in order, and each sees the ones before it.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use silt_core::catalog::{Catalog, Edit};
+use silt_core::change::KeyHashes;
+use silt_core::error::SqlState;
+use silt_core::{Error, Lsn, Result, SchemaVersion, TableId};
+
+use super::Ledger;
+use crate::proposal::{Commit, Decision, Outline, Piece};
+use crate::{Conflict, Ddl, Guard, GuardKind, Op, Outcome, Source, StagingId};
+
+const MAX_SOURCES: usize = 1 << 20;
+const MAX_SOURCE_NAME_BYTES: usize = 1024;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Staging {
+    pub table: TableId,
+    schema: SchemaVersion,
+    pub pieces: u32,
+    /// What has been promised room, and has yet to arrive.
+    pub awaited_bytes: u64,
+    rows: usize,
+    /// `None` once there are too many to be worth keeping.
+    hashes: Option<Vec<KeyHashes>>,
+}
+
+struct Plan {
+    catalog: Arc<Catalog>,
+    decisions: Vec<Decision>,
+}
+
+/// Why a transaction is not carried out.
+type Refusal = Result<Outcome>;
+
+impl Ledger {
+    pub(super) fn decide_commits(&mut self, commits: &[Commit], decisions: &mut Vec<Decision>) -> Vec<Result<Outcome>> {
+        let mut first_batch = 0;
+        let decide = |commit: &Commit| {
+            let outcome = match self.plan(commit, first_batch) {
+                Ok(plan) => Ok(self.carry_out(commit, plan, decisions)),
+                Err(refusal) => refusal,
+            };
+            if !matches!(outcome, Ok(Outcome::Conflict { .. })) {
+                commit.stagings().for_each(|id| self.abort_staging(id, decisions));
+            }
+            first_batch += commit.outlines().count() as u32;
+            outcome
+        };
+        commits.iter().map(decide).collect()
+    }
+
+    pub(crate) fn is_resend(&self, source: &Source) -> bool {
+        (1..=self.last_sequence(source)).contains(&source.sequence)
+    }
+
+    fn last_sequence(&self, source: &Source) -> u64 {
+        self.sources.get(&source.name).copied().unwrap_or(0)
+    }
+
+    fn check_sequence(&self, source: &Source) -> Result<()> {
+        let (Source { name, sequence, previous }, last) = (source, self.last_sequence(source));
+        if *sequence == 0 {
+            return Err(Error::invalid(SqlState::INVALID_PARAMETER, "sequences count up from 1"));
+        }
+        if name.len() > MAX_SOURCE_NAME_BYTES || (last == 0 && self.sources.len() >= MAX_SOURCES) {
+            return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "too many sources, or too long a name for one"));
+        }
+        match previous.unwrap_or(sequence - 1) {
+            previous if previous == last => Ok(()),
+            previous => Err(Error::invalid(
+                SqlState::OUT_OF_SEQUENCE,
+                format!("source \"{name}\": sequence {sequence} follows {previous}, but the last committed is {last}"),
+            )),
+        }
+    }
+
+    /// The guards that fail now.
+    pub(crate) fn conflicts(&self, guards: &[Guard]) -> Vec<Conflict> {
+        let check = |(index, guard): (usize, &Guard)| {
+            let table = self.catalog.tables.get(&guard.table)?;
+            let unfolded = || self.catalog.tablets_of(table).all(|tablet| tablet.folded_through <= guard.since);
+            if guard.kind == GuardKind::HintsFresh && unfolded() {
+                return None;
+            }
+            let suspects = self.recent.suspects(guard.table, guard.since, guard.keys.as_ref());
+            let failed = !suspects.as_ref().is_some_and(KeyHashes::is_empty);
+            failed.then_some(Conflict { guard: index, table: guard.table, suspects })
+        };
+        guards.iter().enumerate().filter_map(check).collect()
+    }
+
+    fn plan(&self, commit: &Commit, mut batch: u32) -> Result<Plan, Refusal> {
+        if let Some(source) = &commit.source {
+            if self.is_resend(source) {
+                return Err(Ok(Outcome::Resent));
+            }
+            self.check_sequence(source).map_err(Err)?;
+        }
+        let mut guarded = commit.guards.iter().map(|guard| guard.table).filter(|&table| !Ddl::is_alias(table));
+        if let Some(dropped) = guarded.find(|table| !self.catalog.tables.contains_key(table)) {
+            return Err(Ok(Outcome::SchemaChanged(dropped)));
+        }
+        let conflicts = self.conflicts(&commit.guards);
+        if !conflicts.is_empty() {
+            // Later transactions of this very entry have not been checked against.
+            return Err(Ok(Outcome::Conflict { checked: Lsn(self.lsn.0 - 1), conflicts }));
+        }
+
+        let mut plan = Plan { catalog: self.catalog.clone(), decisions: Vec::new() };
+        let mut aliases: Vec<(TableId, TableId)> = Vec::new();
+        for op in &commit.ops {
+            let resolve = |named: TableId, schema| {
+                let id = aliases.iter().rfind(|(alias, _)| *alias == named).map_or(named, |(_, id)| *id);
+                let current = plan.catalog.tables.get(&id).is_some_and(|table| table.schema.version == schema);
+                if current { Ok(id) } else { Err(Ok(Outcome::SchemaChanged(named))) }
+            };
+            match op {
+                Op::Ddl(ddl) => {
+                    for edit in ddl.edits(&plan.catalog, plan.catalog.next.table).map_err(Err)? {
+                        if let (Ddl::CreateTable { alias, .. }, Edit::CreateTable { table, .. }) = (&**ddl, &edit) {
+                            aliases.push((*alias, *table));
+                        }
+                        Arc::make_mut(&mut plan.catalog).apply(self.lsn, &edit);
+                        plan.decisions.push(Decision::Edit(edit));
+                    }
+                }
+                Op::Write(outline) => {
+                    plan.decisions.push(match resolve(outline.table, outline.schema)? {
+                        table if table == outline.table => Decision::Write(batch..batch + 1),
+                        table => Decision::WriteTo { batch, table },
+                    });
+                    batch += 1;
+                }
+                Op::Staged { id, void } => {
+                    let once = commit.stagings().filter(|other| other == id).count() == 1;
+                    let staging = self.stagings.get(id).filter(|_| once).ok_or_else(|| Err(staging_gone()))?;
+                    let table = resolve(staging.table, staging.schema)?;
+                    plan.decisions.push(Decision::CommitStaged { id: *id, table, void: void.clone() });
+                }
+            }
+        }
+        Ok(plan)
+    }
+
+    fn carry_out(&mut self, commit: &Commit, plan: Plan, decisions: &mut Vec<Decision>) -> Outcome {
+        let lsn = self.lsn;
+        self.catalog = plan.catalog;
+        if let Some(source) = &commit.source {
+            self.sources.insert(source.name.clone(), source.sequence);
+        }
+        let mut outlines = commit.outlines();
+        for decision in plan.decisions {
+            match &decision {
+                Decision::Write(_) | Decision::WriteTo { .. } => {
+                    let outline = outlines.next().expect("each write was planned from one outline");
+                    let table = if let Decision::WriteTo { table, .. } = decision { table } else { outline.table };
+                    self.recent.note_keys(lsn, table, outline.hashes.clone());
+                }
+                Decision::CommitStaged { id, table, .. } => match self.stagings.remove(id).and_then(|it| it.hashes) {
+                    Some(hashes) => hashes.into_iter().for_each(|hashes| self.recent.note_keys(lsn, *table, hashes)),
+                    None => self.recent.note_every_key(lsn, *table),
+                },
+                Decision::Edit(Edit::TruncateTable { table }) => self.recent.note_every_key(lsn, *table),
+                Decision::Edit(Edit::DropTable { table }) => self.recent.drop_table(*table),
+                _ => {}
+            }
+            // Decisions are kept until the log is truncated. Most entries come to this one.
+            match (decisions.last_mut(), decision) {
+                (Some(Decision::Write(run)), Decision::Write(next)) if run.end == next.start => run.end = next.end,
+                (_, decision) => decisions.push(decision),
+            }
+        }
+        Outcome::Committed(lsn)
+    }
+
+    pub(super) fn decide_piece(&mut self, piece: Piece, decisions: &mut Vec<Decision>) -> Result<()> {
+        let first = piece.batches.first().ok_or_else(|| Error::internal("a staged piece is empty"))?;
+        let (table, schema) =
+            self.stagings.get(&piece.staging).map_or((first.table, first.schema), |open| (open.table, open.schema));
+        if piece.batches.iter().any(|batch| (batch.table, batch.schema) != (table, schema)) {
+            return Err(Error::internal("a staging mixes tables or schema versions"));
+        }
+        if piece.number != self.stagings.get(&piece.staging).map_or(0, |open| open.pieces) {
+            return Err(staging_gone());
+        }
+        let awaited_bytes = if piece.first == piece.staging { piece.total_bytes } else { 0 };
+        let empty = Staging { table, schema, pieces: 0, awaited_bytes, rows: 0, hashes: Some(Vec::new()) };
+        let staging = self.stagings.entry(piece.staging).or_insert(empty);
+        let size_bytes = piece.batches.iter().map(Outline::size_bytes).sum();
+        staging.pieces += 1;
+        staging.rows += piece.batches.iter().map(|batch| batch.hashes.len()).sum::<usize>();
+        match &mut staging.hashes {
+            Some(hashes) if staging.rows <= self.recent.max_keys() => {
+                hashes.extend(piece.batches.into_iter().map(|batch| batch.hashes));
+            }
+            hashes => *hashes = None,
+        }
+        if let Some(first) = self.stagings.get_mut(&piece.first) {
+            first.awaited_bytes = first.awaited_bytes.saturating_sub(size_bytes);
+        }
+        decisions.push(Decision::Stage(piece.staging));
+        Ok(())
+    }
+
+    pub(super) fn abort_staging(&mut self, id: StagingId, decisions: &mut Vec<Decision>) {
+        if self.stagings.remove(&id).is_some() {
+            decisions.push(Decision::AbortStaged(id));
+        }
+    }
+}
+
+fn staging_gone() -> Error {
+    Error::retry("the transaction's rows waited too long in the log, and were dropped")
+}

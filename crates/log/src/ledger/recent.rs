@@ -1,0 +1,99 @@
+//! Which keys were written lately: a bounded ring of the hashes that batches already carry.
+//!
+//! A write only appends to it. The work of comparing falls on the guard, and only for batches after its `since`:
+//!
+//! ```text
+//! ring      … 40: orders{a, b}   41: games{c}   43: orders{d}
+//! guard     orders since 40, keys {a, d}        suspects {d}
+//! ```
+//!
+//! It may suspect a key wrongly (hashes collide, and a change that its version made void still counts). It never
+//! misses one: each table knows the last of its writes that the ring has lost, and from before that all are suspects.
+
+use std::collections::BTreeMap;
+
+use imbl::Vector;
+use serde::{Deserialize, Serialize};
+use silt_core::change::KeyHashes;
+use silt_core::{KeyHash, Lsn, TableId};
+
+/// What a batch costs the ring beyond its hashes.
+const BATCH_BYTES: usize = 96;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct RecentWrites {
+    ring: Vector<(Lsn, TableId, KeyHashes)>,
+    size_bytes: usize,
+    capacity_bytes: usize,
+    tables: BTreeMap<TableId, Marks>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Marks {
+    last_write: Lsn,
+    lost_through: Lsn,
+}
+
+fn size_bytes(hashes: &KeyHashes) -> usize {
+    BATCH_BYTES + hashes.len() * size_of::<KeyHash>()
+}
+
+impl RecentWrites {
+    pub fn new(capacity_bytes: usize) -> Self {
+        Self { ring: Vector::new(), size_bytes: 0, capacity_bytes, tables: BTreeMap::new() }
+    }
+
+    /// The most keys of one transaction that are worth keeping. More would push out everyone else's.
+    pub fn max_keys(&self) -> usize {
+        self.capacity_bytes / size_of::<KeyHash>() / 4
+    }
+
+    pub fn last_writes(&self) -> impl Iterator<Item = (TableId, Lsn)> {
+        self.tables.iter().map(|(table, marks)| (*table, marks.last_write))
+    }
+
+    pub fn note_keys(&mut self, lsn: Lsn, table: TableId, hashes: KeyHashes) {
+        self.tables.entry(table).or_insert(Marks { last_write: lsn, lost_through: Lsn::ZERO }).last_write = lsn;
+        self.size_bytes += size_bytes(&hashes);
+        self.ring.push_back((lsn, table, hashes));
+        while self.size_bytes > self.capacity_bytes
+            && let Some((lsn, table, hashes)) = self.ring.pop_front()
+        {
+            self.size_bytes -= size_bytes(&hashes);
+            if let Some(marks) = self.tables.get_mut(&table) {
+                marks.lost_through = marks.lost_through.max(lsn);
+            }
+        }
+    }
+
+    pub fn note_every_key(&mut self, lsn: Lsn, table: TableId) {
+        self.tables.insert(table, Marks { last_write: lsn, lost_through: lsn });
+    }
+
+    pub fn drop_table(&mut self, table: TableId) {
+        self.tables.remove(&table);
+    }
+
+    /// Those of `keys` (or of all keys) that may have been written after `since`, sorted. `None` if it cannot tell.
+    pub fn suspects(&self, table: TableId, since: Lsn, keys: Option<&KeyHashes>) -> Option<KeyHashes> {
+        let marks = self.tables.get(&table).filter(|marks| marks.last_write > since);
+        let Some(marks) = marks.filter(|_| !keys.is_some_and(KeyHashes::is_empty)) else {
+            return Some(KeyHashes::default());
+        };
+        if marks.lost_through > since {
+            return None;
+        }
+        let batches = self.ring.iter().rev().take_while(|(lsn, ..)| *lsn > since);
+        let written = batches.filter(|(_, written, _)| *written == table).flat_map(|(.., hashes)| hashes.iter());
+        let mut suspects: Vec<_> = match keys {
+            Some(keys) => {
+                let keys: hashbrown::HashSet<_> = keys.iter().collect();
+                written.filter(|hash| keys.contains(hash)).collect()
+            }
+            None => written.collect(),
+        };
+        suspects.sort_unstable();
+        suspects.dedup();
+        Some(suspects.into_iter().collect())
+    }
+}

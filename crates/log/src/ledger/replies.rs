@@ -1,0 +1,51 @@
+//! The replies to the latest proposals. A client that hears nothing resends, and a second copy gets the first's reply.
+//!
+//! Only so many are kept. A proposal says after which LSN it was first sent, so the ledger knows when a copy of it could
+//! be among those forgotten, and then refuses it rather than risk doing it twice.
+
+use imbl::{OrdMap, Vector};
+use serde::{Deserialize, Serialize};
+use silt_core::Lsn;
+
+use crate::Outcome;
+use crate::proposal::{Header, Reply};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Replies {
+    by_id: OrdMap<u128, std::sync::Arc<Reply>>,
+    oldest_first: Vector<(Lsn, u128)>,
+    forgotten_through: Lsn,
+    capacity: usize,
+}
+
+impl Replies {
+    pub fn new(capacity: usize) -> Self {
+        Self { by_id: OrdMap::new(), oldest_first: Vector::new(), forgotten_through: Lsn::ZERO, capacity }
+    }
+
+    /// `None` if the proposal is certainly new.
+    pub fn recall(&self, header: &Header) -> Option<Reply> {
+        let remembered = self.by_id.get(&header.id).map(|reply| Reply::clone(reply));
+        remembered.or((header.after < self.forgotten_through).then_some(Reply::Expired))
+    }
+
+    pub fn remember(&mut self, id: u128, lsn: Lsn, reply: &Reply) {
+        let mut reply = reply.clone();
+        if let Reply::Commit(outcomes) = &mut reply {
+            for outcome in outcomes {
+                // Suspects can run to megabytes, and "all of them" is always true.
+                if let Ok(Outcome::Conflict { conflicts, .. }) = outcome {
+                    conflicts.iter_mut().for_each(|conflict| conflict.suspects = None);
+                }
+            }
+        }
+        self.by_id.insert(id, reply.into());
+        self.oldest_first.push_back((lsn, id));
+        if self.oldest_first.len() > self.capacity
+            && let Some((lsn, id)) = self.oldest_first.pop_front()
+        {
+            self.by_id.remove(&id);
+            self.forgotten_through = lsn;
+        }
+    }
+}

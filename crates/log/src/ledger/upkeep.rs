@@ -1,0 +1,185 @@
+//! Deciding maintenance: the conditions under which each [`Edit`] is safe.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use silt_core::catalog::{Catalog, Edit, Job, JobOutput, Role, Tablet};
+use silt_core::error::SqlState;
+use silt_core::{Error, HashRange, JobId, Lsn, NodeName, Result, TabletId};
+
+use super::Ledger;
+use crate::proposal::Decision;
+use crate::{Accepted, JobPlan, Maintenance};
+
+impl Ledger {
+    pub(super) fn decide_maintenance(
+        &mut self,
+        command: Maintenance,
+        decisions: &mut Vec<Decision>,
+    ) -> Result<Accepted> {
+        let mut edits = Vec::new();
+        let mut apply = |ledger: &mut Self, edit: Edit| {
+            Arc::make_mut(&mut ledger.catalog).apply(ledger.lsn, &edit);
+            edits.push(edit);
+        };
+        match command {
+            Maintenance::AbortStaging(id) => self.abort_staging(id, decisions),
+            Maintenance::BeginJobs(plans) => {
+                for plan in plans {
+                    if let Some(job) = self.job(plan) {
+                        apply(self, Edit::BeginJob(Arc::new(job)));
+                    }
+                }
+            }
+            command => self.edit(command)?.into_iter().for_each(|edit| apply(self, edit)),
+        }
+        decisions.extend(edits.iter().cloned().map(Decision::Edit));
+        Ok(Accepted { lsn: self.lsn, edits })
+    }
+
+    fn job(&self, plan: JobPlan) -> Option<Job> {
+        let JobPlan { tablet: id, folds_delta, files, runner } = plan;
+        let tablet = self.catalog.tablets.get(&id)?;
+        let mut taken: BTreeSet<_> = self.catalog.jobs_of(id).flat_map(|job| &job.files).collect();
+        let files_free = files.iter().all(|file| tablet.files.contains_key(file) && taken.insert(file));
+        let delta_free = !folds_delta || !self.catalog.jobs_of(id).any(|job| job.folds_delta);
+        (files_free && delta_free).then(|| Job {
+            id: self.catalog.next.job,
+            tablet: id,
+            begun: self.lsn,
+            begun_at: self.now,
+            folds_delta,
+            files,
+            schema: self.catalog.tables[&tablet.table].schema.clone(),
+            cells: tablet.cells().to_vec(),
+            runner,
+            output: None,
+        })
+    }
+
+    /// `None` if things are already as the command wants them.
+    fn edit(&self, command: Maintenance) -> Result<Option<Edit>> {
+        let catalog = &*self.catalog;
+        Ok(match command {
+            Maintenance::BeginJobs(_) | Maintenance::AbortStaging(_) => None,
+            Maintenance::AnnounceOutput { job, output } => match &open_job(catalog, job)?.output {
+                Some(announced) => {
+                    require(*announced == output, "the job has announced other output").map(|()| None)?
+                }
+                None => {
+                    check_output(catalog, open_job(catalog, job)?, &output)?;
+                    Some(Edit::AnnounceOutput { job, output })
+                }
+            },
+            Maintenance::Swap { job } => {
+                require(open_job(catalog, job)?.output.is_some(), "the job has announced no output")?;
+                Some(Edit::Swap { job })
+            }
+            Maintenance::AbortJob { job } => open_job(catalog, job).map(|_| Some(Edit::AbortJob { job }))?,
+
+            Maintenance::BeginSplit { tablet: id, cells } => {
+                require(tablet(catalog, id)?.split.is_none(), "the tablet is already splitting")?;
+                require(divides(&cells, tablet(catalog, id)?.hashes), "the cells do not divide the tablet")?;
+                Some(Edit::BeginSplit { tablet: id, cells })
+            }
+            Maintenance::FinishSplit { tablet: id } => {
+                let tablet = tablet(catalog, id)?;
+                let folded = tablet.split.as_ref().is_some_and(|split| split.begun < tablet.folded_through);
+                require(folded, "the tablet has not folded since a split began")?;
+                require(
+                    tablet.files.values().all(|file| in_one(tablet.cells(), file.hashes)),
+                    "a file straddles cells",
+                )?;
+                require(catalog.jobs_of(id).next().is_none(), "the tablet has an open job")?;
+                Some(Edit::FinishSplit { tablet: id })
+            }
+            Maintenance::PlaceTablet { tablet: id, replicas } => {
+                let is_delta = |name| catalog.members.get(name).is_some_and(|member| member.role == Role::Delta);
+                let sound = !replicas.is_empty() && distinct(&replicas) && replicas.iter().all(is_delta);
+                require(sound, "replicas must be different delta nodes")?;
+                (tablet(catalog, id)?.replicas != replicas).then_some(Edit::PlaceTablet { tablet: id, replicas })
+            }
+
+            Maintenance::Cut if !self.stagings.is_empty() => return Err(Error::retry("a staging is still open")),
+            Maintenance::Cut => Some(Edit::Cut),
+            Maintenance::FinishCheckpoint(checkpoint) => {
+                require(catalog.open_cut == Some(checkpoint.cut), "that cut is not the open one")?;
+                Some(Edit::FinishCheckpoint(checkpoint))
+            }
+            Maintenance::RaiseHorizon { to } => {
+                let to = catalog.jobs.values().map(|job| job.begun).fold(to.min(self.lsn), Lsn::min);
+                (to > catalog.horizon).then_some(Edit::RaiseHorizon { to })
+            }
+            Maintenance::ForgetRetired { through } => {
+                let through = through.min(catalog.horizon);
+                let any = catalog.retired.front().is_some_and(|retired| retired.at <= through);
+                any.then_some(Edit::ForgetRetired { through })
+            }
+
+            Maintenance::PutMember(member) => {
+                require(member.role == Role::Delta || !is_replica(catalog, &member.name), "the node holds tablets")?;
+                let known = catalog.members.get(&member.name).is_some_and(|known| **known == member);
+                (!known).then(|| Edit::PutMember(Arc::new(member)))
+            }
+            Maintenance::RemoveMember { name } => {
+                require(!is_replica(catalog, &name), "the node holds tablets")?;
+                catalog.members.contains_key(&name).then_some(Edit::RemoveMember { name })
+            }
+            Maintenance::SetFolding(on) => (catalog.folding != on).then_some(Edit::SetFolding(on)),
+        })
+    }
+}
+
+fn check_output(catalog: &Catalog, job: &Job, output: &JobOutput) -> Result<()> {
+    require(distinct(output.files.iter().map(|file| file.id)), "two files share an id")?;
+    for file in &output.files {
+        require(file.id.job == job.id, "a file has another job's id")?;
+        require(in_one(&job.cells, file.hashes), "a file straddles the job's cells")?;
+        require(file.bitmap.is_none() && (file.rows == 0 || file.footer.is_some()), "a file is malformed")?;
+    }
+    require(distinct(output.bitmaps.iter().map(|(file, _)| file)), "two bitmaps share a file")?;
+    for (id, bitmap) in &output.bitmaps {
+        require(bitmap.as_of == job.begun, "a bitmap was not cut at the job's start")?;
+        require(id.job < job.id && !job.files.contains(id), "a bitmap is for an input, or a later job's file")?;
+        // A file that another job has since rewritten is passed over at the swap.
+        let file = catalog.tablets[&job.tablet].files.get(id);
+        require(file.is_none_or(|file| bitmap.dead <= file.rows), "a bitmap has more rows than its file")?;
+    }
+    Ok(())
+}
+
+fn open_job(catalog: &Catalog, id: JobId) -> Result<&Arc<Job>> {
+    catalog.jobs.get(&id).ok_or_else(|| refusal(&format!("job {id} is not open")))
+}
+
+fn tablet(catalog: &Catalog, id: TabletId) -> Result<&Arc<Tablet>> {
+    catalog.tablets.get(&id).ok_or_else(|| refusal(&format!("tablet {id} is gone")))
+}
+
+fn is_replica(catalog: &Catalog, name: &NodeName) -> bool {
+    catalog.tablets.values().any(|tablet| tablet.replicas.contains(name))
+}
+
+fn in_one(cells: &[HashRange], hashes: HashRange) -> bool {
+    hashes.first <= hashes.last && cells.iter().any(|cell| cell.covers(hashes))
+}
+
+fn divides(cells: &[HashRange], whole: HashRange) -> bool {
+    let [first, .., last] = cells else { return false };
+    (first.first, last.last) == (whole.first, whole.last)
+        && cells.iter().all(|cell| cell.first <= cell.last)
+        && cells.windows(2).all(|pair| pair[0].last.0.checked_add(1) == Some(pair[1].first.0))
+}
+
+fn distinct(items: impl IntoIterator<Item: Ord>) -> bool {
+    let mut seen = BTreeSet::new();
+    items.into_iter().all(|item| seen.insert(item))
+}
+
+fn require(condition: bool, otherwise: &str) -> Result<()> {
+    if condition { Ok(()) } else { Err(refusal(otherwise)) }
+}
+
+fn refusal(why: &str) -> Error {
+    Error::invalid(SqlState::OUT_OF_SEQUENCE, why)
+}

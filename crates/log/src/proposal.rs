@@ -1,0 +1,225 @@
+//! What one entry holds, what the ledger makes of it, and how the two together become a [`Record`].
+//!
+//! ```text
+//! header   id, and transactions whose batches are only (table, schema, key hashes, size)
+//! body     the changes of all those batches, end to end, in one LZ4 block
+//! ```
+//!
+//! The client packs it and the follower unpacks it. Log nodes read only the header, and pass the body on untouched.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use silt_core::catalog::Edit;
+use silt_core::change::{Batch, KeyHashes};
+use silt_core::{Error, KeyHash, Lsn, Result, SchemaVersion, TableId, UnixMillis};
+
+use crate::{Accepted, Guard, Maintenance, Op, Outcome, Record, Source, StagingId, Step, Transaction};
+
+/// Roughly what the delta spends on a row beyond its bytes: an index entry and a tombstone.
+const ROW_OVERHEAD_BYTES: u64 = 16;
+/// LZ4 cannot shrink anything more than this.
+const MAX_COMPRESSION: usize = 256;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Proposal {
+    pub header: Bytes,
+    pub body: Bytes,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Header {
+    /// Drawn at random, and the same in every resend.
+    pub id: u128,
+    /// An LSN that had passed before the proposal was first sent. No copy of it lies at or before this.
+    pub after: Lsn,
+    pub command: Command,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    Commit(Vec<Commit>),
+    Stage(Piece),
+    Maintain(Maintenance),
+}
+
+/// A [`Transaction`] without its changes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Commit {
+    pub ops: Vec<Op<Outline>>,
+    pub source: Option<Source>,
+    pub guards: Vec<Guard>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Piece {
+    pub staging: StagingId,
+    /// Piece 0 opens the staging, and the others must follow in order.
+    pub number: u32,
+    /// The transaction's first staging, which may be this one.
+    pub first: StagingId,
+    /// Of all the transaction's stagings. Room is found for them at once, so that none is refused half way.
+    pub total_bytes: u64,
+    pub batches: Vec<Outline>,
+}
+
+/// A [`Batch`] without its changes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Outline {
+    pub table: TableId,
+    pub schema: SchemaVersion,
+    pub hashes: KeyHashes,
+    changes_bytes: u32,
+}
+
+/// The ledger's answer to the proposer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Commit(Vec<Result<Outcome>>),
+    Stage(Result<()>),
+    Maintain(Result<Accepted>),
+    /// This copy did nothing. It is so old that the ledger cannot tell whether an earlier one did.
+    Expired,
+}
+
+/// A [`Step`] that refers to the entry's batches by their numbers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Decision {
+    Edit(Edit),
+    Write(Range<u32>),
+    /// A batch that named its table by an alias.
+    WriteTo {
+        batch: u32,
+        table: TableId,
+    },
+    /// All of the batches.
+    Stage(StagingId),
+    CommitStaged {
+        id: StagingId,
+        table: TableId,
+        void: Vec<Bytes>,
+    },
+    AbortStaged(StagingId),
+}
+
+/// Gathers the changes of the batches that go into one proposal.
+#[derive(Default)]
+pub(crate) struct Packer(Vec<Bytes>);
+
+impl Packer {
+    pub fn outline(&mut self, batch: &Batch) -> Outline {
+        self.0.push(batch.changes.clone());
+        let changes_bytes = batch.changes.len() as u32;
+        Outline { table: batch.table, schema: batch.schema, hashes: batch.hashes.clone(), changes_bytes }
+    }
+
+    pub fn commit(&mut self, transaction: &Transaction) -> Commit {
+        let ops = transaction.ops.iter().map(|op| match op {
+            Op::Ddl(ddl) => Op::Ddl(ddl.clone()),
+            Op::Write(batch) => Op::Write(self.outline(batch)),
+            Op::Staged { id, void } => Op::Staged { id: *id, void: void.clone() },
+        });
+        Commit { ops: ops.collect(), source: transaction.source.clone(), guards: transaction.guards.clone() }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.0.iter().map(Bytes::len).sum()
+    }
+
+    pub fn body(self) -> Bytes {
+        match &self.0[..] {
+            [] => Bytes::new(),
+            [only] => lz4_flex::compress(only).into(),
+            many => lz4_flex::compress(&many.concat()).into(),
+        }
+    }
+}
+
+impl Proposal {
+    pub fn new(header: &Header, body: Bytes) -> Self {
+        Self { header: postcard::to_stdvec(header).expect("writing to memory cannot fail").into(), body }
+    }
+
+    pub fn header(&self) -> Result<Header> {
+        postcard::from_bytes(&self.header).map_err(|error| Error::corrupt(error).context("a proposal"))
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        (self.header.len() + self.body.len()) as u64
+    }
+
+    pub fn record(&self, lsn: Lsn, at: UnixMillis, decisions: &[Decision]) -> Result<Record> {
+        let batches = self.batches()?;
+        let missing = || Error::corrupt(format!("entry {lsn} lacks a batch"));
+        let numbered = |range: Range<u32>| batches.get(range.start as usize..range.end as usize).ok_or_else(missing);
+        let mut steps = Vec::with_capacity(batches.len());
+        for decision in decisions {
+            match decision.clone() {
+                Decision::Edit(edit) => steps.push(Step::Edit(edit)),
+                Decision::Write(range) => steps.extend(numbered(range)?.iter().cloned().map(Step::Write)),
+                Decision::WriteTo { batch, table } => {
+                    steps
+                        .push(Step::Write(Batch { table, ..batches.get(batch as usize).ok_or_else(missing)?.clone() }));
+                }
+                Decision::Stage(id) => steps.extend(batches.iter().cloned().map(|batch| Step::Stage { id, batch })),
+                Decision::CommitStaged { id, table, void } => steps.push(Step::CommitStaged { id, table, void }),
+                Decision::AbortStaged(id) => steps.push(Step::AbortStaged { id }),
+            }
+        }
+        Ok(Record { lsn, at, steps })
+    }
+
+    fn batches(&self) -> Result<Vec<Batch>> {
+        let command = self.header()?.command;
+        let size_bytes: usize = command.outlines().map(|outline| outline.changes_bytes as usize).sum();
+        let mut changes = Bytes::new();
+        if size_bytes > 0 && size_bytes <= self.body.len() * MAX_COMPRESSION {
+            changes = lz4_flex::decompress(&self.body, size_bytes).map_err(Error::corrupt)?.into();
+        }
+        if changes.len() != size_bytes {
+            return Err(Error::corrupt("a proposal's body does not match its header"));
+        }
+        let batch = |outline: &Outline| Batch {
+            table: outline.table,
+            schema: outline.schema,
+            hashes: outline.hashes.clone(),
+            changes: changes.split_to(outline.changes_bytes as usize),
+        };
+        Ok(command.outlines().map(batch).collect())
+    }
+}
+
+impl Command {
+    /// In the order of their numbers.
+    pub fn outlines(&self) -> impl Iterator<Item = &Outline> {
+        let (commits, staged): (&[Commit], &[Outline]) = match self {
+            Self::Commit(commits) => (commits, &[]),
+            Self::Stage(piece) => (&[], &piece.batches),
+            Self::Maintain(_) => (&[], &[]),
+        };
+        commits.iter().flat_map(Commit::outlines).chain(staged)
+    }
+}
+
+impl Commit {
+    pub fn outlines(&self) -> impl Iterator<Item = &Outline> {
+        self.ops.iter().filter_map(|op| if let Op::Write(outline) = op { Some(outline) } else { None })
+    }
+
+    pub fn stagings(&self) -> impl Iterator<Item = StagingId> {
+        self.ops.iter().filter_map(|op| if let Op::Staged { id, .. } = op { Some(*id) } else { None })
+    }
+}
+
+impl Outline {
+    /// As [`Batch::size_bytes`].
+    pub fn size_bytes(&self) -> u64 {
+        u64::from(self.changes_bytes) + (self.hashes.len() * size_of::<KeyHash>()) as u64
+    }
+
+    /// A guess at what it will add to a delta node, until that node can say.
+    pub fn cost_bytes(&self) -> u64 {
+        self.size_bytes() + self.hashes.len() as u64 * ROW_OVERHEAD_BYTES
+    }
+}
