@@ -1,0 +1,165 @@
+//! Integers, floats and decimals.
+
+use std::io::Write;
+
+use silt_core::{ColumnType, Result};
+
+use super::{not_a, not_binary, out_of_range};
+
+const MAX_DIGITS: u8 = 38;
+const ANY_NUMERIC: ColumnType = ColumnType::Numeric { precision: MAX_DIGITS, scale: 0 };
+
+#[inline]
+fn split_sign(input: &[u8]) -> (bool, &[u8]) {
+    match input {
+        [b'-', rest @ ..] => (true, rest),
+        [b'+', rest @ ..] => (false, rest),
+        _ => (false, input),
+    }
+}
+
+#[inline]
+pub(super) fn int(ty: ColumnType, input: &[u8]) -> Result<i64> {
+    let (negative, digits) = split_sign(input.trim_ascii());
+    let (mut value, mut valid) = (0_i64, !digits.is_empty());
+    for &digit in digits {
+        valid &= digit.is_ascii_digit();
+        value = value.wrapping_mul(10).wrapping_add(i64::from(digit & 0xf));
+    }
+    match digits.len() {
+        _ if !valid => Err(not_a(ty, input)),
+        // Too short to have wrapped.
+        ..=18 => check_int(ty, if negative { -value } else { value }),
+        _ => check_int(ty, String::from_utf8_lossy(input.trim_ascii()).parse().map_err(|_| out_of_range(ty, input))?),
+    }
+}
+
+/// Refuses an integer that is too large for its type.
+#[inline]
+pub fn check_int(ty: ColumnType, value: i64) -> Result<i64> {
+    let fits = match ty {
+        ColumnType::SmallInt => i16::try_from(value).is_ok(),
+        ColumnType::Int => i32::try_from(value).is_ok(),
+        _ => true,
+    };
+    if fits { Ok(value) } else { Err(out_of_range(ty, value.to_string().as_bytes())) }
+}
+
+pub(super) fn float(ty: ColumnType, input: &[u8]) -> Result<f64> {
+    let text = std::str::from_utf8(input.trim_ascii()).map_err(|_| not_a(ty, input))?;
+    let value = if ty == ColumnType::Real { text.parse::<f32>().map(f64::from) } else { text.parse() };
+    let value = value.map_err(|_| not_a(ty, input))?;
+    let has_magnitude = || text.bytes().take_while(|byte| byte | 0x20 != b'e').any(|byte| matches!(byte, b'1'..=b'9'));
+    if (value.is_infinite() || value == 0.0) && has_magnitude() {
+        return Err(out_of_range(ty, input));
+    }
+    Ok(one_nan(value))
+}
+
+/// Arrow would sort a negative NaN first, and tell NaNs apart. SQL has just one.
+pub(super) fn one_nan(value: f64) -> f64 {
+    if value.is_nan() { f64::NAN.abs() } else { value }
+}
+
+/// A decimal as it is spelled: `-12.50e3`.
+pub(super) struct Spelling<'a> {
+    pub negative: bool,
+    pub whole: &'a [u8],
+    pub fraction: &'a [u8],
+    pub exponent: i32,
+}
+
+impl<'a> Spelling<'a> {
+    pub fn read(input: &'a [u8]) -> Option<Self> {
+        let split_digits = |text: &'a [u8]| text.split_at(text.iter().take_while(|byte| byte.is_ascii_digit()).count());
+        let (negative, rest) = split_sign(input.trim_ascii());
+        let (whole, rest) = split_digits(rest);
+        let (fraction, rest) = rest.strip_prefix(b".").map_or((&[][..], rest), split_digits);
+        let exponent = match rest {
+            [] => 0,
+            [b'e' | b'E', exponent @ ..] => std::str::from_utf8(exponent).ok()?.parse().ok()?,
+            _ => return None,
+        };
+        (whole.len() + fraction.len() > 0).then_some(Self { negative, whole, fraction, exponent })
+    }
+
+    /// How many of its digits lie after the point. Negative if zeros follow them.
+    pub fn scale(&self) -> i64 {
+        self.fraction.len() as i64 - i64::from(self.exponent)
+    }
+
+    /// The number times 10^`scale`, rounded half away from zero.
+    fn unscaled(&self, scale: u8) -> Option<i128> {
+        let count = (self.whole.len() + self.fraction.len()) as i64;
+        let kept = count - (self.scale() - i64::from(scale));
+        let mut digits = self.whole.iter().chain(self.fraction).map(|digit| i128::from(digit - b'0'));
+        let mut kept_digits = digits.by_ref().take(kept.max(0) as usize);
+        let mut value = kept_digits.try_fold(0_i128, |value, digit| value.checked_mul(10)?.checked_add(digit))?;
+        if kept >= 0 && digits.next().is_some_and(|digit| digit >= 5) {
+            value = value.checked_add(1)?;
+        }
+        if kept > count && value != 0 {
+            value = value.checked_mul(10_i128.checked_pow(u32::try_from(kept - count).ok()?)?)?;
+        }
+        Some(if self.negative { -value } else { value })
+    }
+}
+
+pub(super) fn decimal(input: &[u8], precision: u8, scale: u8) -> Result<i128> {
+    let ty = ColumnType::Numeric { precision, scale };
+    let unscaled = Spelling::read(input).ok_or_else(|| not_a(ty, input))?.unscaled(scale);
+    unscaled.filter(|unscaled| unscaled.abs() < 10_i128.pow(precision.into())).ok_or_else(|| out_of_range(ty, input))
+}
+
+/// A `NUMERIC` that is bound for no column, such as a parameter, and so keeps its own scale.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Decimal {
+    pub unscaled: i128,
+    pub scale: u8,
+}
+
+impl Decimal {
+    /// Digits of the fraction beyond the 38 that fit are rounded off.
+    pub fn from_text(input: &[u8]) -> Result<Self> {
+        let spelling = Spelling::read(input).ok_or_else(|| not_a(ANY_NUMERIC, input))?;
+        let significant = spelling.whole.iter().chain(spelling.fraction).skip_while(|&&digit| digit == b'0').count();
+        let room = i64::from(MAX_DIGITS) - (significant as i64 - spelling.scale()).max(0);
+        let scale = spelling.scale().min(room).max(0) as u8;
+        Ok(Self { unscaled: decimal(input, MAX_DIGITS, scale)?, scale })
+    }
+
+    pub fn from_binary(input: &[u8]) -> Result<Self> {
+        Self::from_text(binary_as_text(input, &mut Vec::new())?)
+    }
+}
+
+/// Spells out a binary `NUMERIC`: a count, a weight, a sign, a scale, then digits in base 10,000.
+pub(super) fn binary_as_text<'a>(input: &[u8], out: &'a mut Vec<u8>) -> Result<&'a [u8]> {
+    let broken = || not_binary(ANY_NUMERIC, input);
+    let ([count, weight, sign, scale, groups @ ..], []) = input.as_chunks::<2>() else { return Err(broken()) };
+    if groups.len() != usize::from(u16::from_be_bytes(*count)) {
+        return Err(broken());
+    }
+    out.clear();
+    match u16::from_be_bytes(*sign) {
+        0 => out.push(b'0'),
+        0x4000 => out.extend_from_slice(b"-0"),
+        0xc000 => return Err(out_of_range(ANY_NUMERIC, b"NaN")),
+        0xd000 | 0xf000 => return Err(out_of_range(ANY_NUMERIC, b"Infinity")),
+        _ => return Err(broken()),
+    }
+    for &group in groups {
+        let group = Some(u16::from_be_bytes(group)).filter(|&group| group < 10_000).ok_or_else(broken)?;
+        out.extend([group / 1000, group / 100 % 10, group / 10 % 10, group % 10].map(|digit| b'0' + digit as u8));
+    }
+    // Zeros are added or dropped at the end until the spelling has the scale that was declared.
+    let mut exponent = 4 * (i32::from(i16::from_be_bytes(*weight)) + 1 - groups.len() as i32);
+    let wanted = -i32::from(u16::from_be_bytes(*scale).min(MAX_DIGITS.into()));
+    while exponent < wanted && out.len() > 2 && out.pop_if(|digit| *digit == b'0').is_some() {
+        exponent += 1;
+    }
+    let zeros = (exponent - wanted).clamp(0, 2 * i32::from(MAX_DIGITS));
+    out.resize(out.len() + zeros as usize, b'0');
+    write!(out, "e{}", exponent - zeros)?;
+    Ok(out)
+}
