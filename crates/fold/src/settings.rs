@@ -8,7 +8,7 @@ const MIB: u64 = 1 << 20;
 const DAY: Duration = Duration::from_secs(86_400);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
+#[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// How often the steward looks at the cluster.
     pub tick: Duration,
@@ -50,8 +50,7 @@ pub struct Settings {
     pub job_timeout: Duration,
     /// How many bytes of rows a job sorts at once.
     pub slice_bytes: u64,
-    /// A block of a file ends at this many rows or bytes.
-    pub block_rows: usize,
+    /// A block ends early, and its file with it, at this many plain bytes.
     pub block_bytes: u64,
     /// How long readers are given to warm a big job's output before it is swapped in.
     pub warm_time: Duration,
@@ -108,8 +107,7 @@ impl Default for Settings {
             big_jobs_per_runner: 3,
             job_timeout: Duration::from_secs(120),
             slice_bytes: 256 * MIB,
-            block_rows: 65_536,
-            block_bytes: 32 * MIB,
+            block_bytes: 256 * MIB,
             warm_time: Duration::from_millis(1500),
             index_wait: Duration::from_secs(20),
             marker_lifetime: 8 * DAY,

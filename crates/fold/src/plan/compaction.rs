@@ -19,8 +19,7 @@ use silt_core::{ColumnId, Datum, FileId, Schema};
 
 use crate::Settings;
 
-/// A job reads a block of each input at once, so this bounds its memory.
-const MOST_INPUTS: usize = 16;
+const MOST_INPUTS: usize = 24;
 /// A job reads at most this many files' worth of live bytes, so that it ends soon.
 const MOST_OUTPUTS: u64 = 8;
 
@@ -29,8 +28,9 @@ const MOST_OUTPUTS: u64 = 8;
 pub struct Candidate<'a> {
     pub id: FileId,
     pub size_bytes: u64,
+    pub block_bytes: u64,
     pub dead_share: f64,
-    /// Its bounds on the first column of the sort order. Null where none is known.
+    /// Its bounds on the first column of the sort order. Both are null unless both are known.
     pub min: Datum<'a>,
     pub max: Datum<'a>,
 }
@@ -41,15 +41,23 @@ impl<'a> Candidate<'a> {
             let (stats, ty) = (file.columns.iter().find(|stats| stats.id == *id)?, schema.column(*id)?.ty);
             Some((stats.ty.widen(stats.min.as_datum(), ty), stats.ty.widen(stats.max.as_datum(), ty)))
         };
-        let (min, max) = schema.order_by.first().and_then(bounds).unwrap_or((Datum::Null, Datum::Null));
+        let bounds = schema.order_by.first().and_then(bounds).filter(|(min, max)| !min.is_null() && !max.is_null());
+        let (min, max) = bounds.unwrap_or((Datum::Null, Datum::Null));
         // Markers are live entries: a file of many markers and one dead row is not worth rewriting.
         let entries = u64::from(file.rows) + u64::from(file.index.markers);
         let dead_share = f64::from(dead) / entries.max(1) as f64;
-        Self { id: file.id, size_bytes: file.size_bytes().max(file.index.size_bytes), dead_share, min, max }
+        let size_bytes = file.size_bytes() + file.index.size_bytes;
+        Self { id: file.id, size_bytes, block_bytes: file.block_bytes, dead_share, min, max }
     }
 
     pub fn live_bytes(&self) -> u64 {
         (self.size_bytes as f64 * (1.0 - self.dead_share)) as u64
+    }
+
+    /// Whether two such files would fit in one. Very wide rows fill a file's only block before they fill the file.
+    pub fn is_small(&self, file_bytes: u64, settings: &Settings) -> bool {
+        let live_block_bytes = (self.block_bytes as f64 * (1.0 - self.dead_share)) as u64;
+        self.live_bytes() < file_bytes / 2 && live_block_bytes < settings.block_bytes / 2
     }
 
     /// Files that only touch, as the consecutive outputs of one job do, do not overlap.
@@ -71,21 +79,22 @@ pub fn file_bytes(tablet_bytes: u64, settings: &Settings) -> u64 {
 pub fn choose(files: &[Candidate<'_>], file_bytes: u64, settings: &Settings) -> Vec<FileId> {
     let mut files = files.to_vec();
     files.sort_by(Candidate::by_range);
-    let (small, big): (Vec<_>, Vec<_>) = files.iter().partition(|file| file.live_bytes() < file_bytes / 2);
+    let (small, big): (Vec<_>, Vec<_>) = files.iter().partition(|file| file.is_small(file_bytes, settings));
     let inputs = mostly_dead(&files, settings)
         .or_else(|| small_and_alike(&small, file_bytes, settings))
         .or_else(|| overlapping_and_alike(&big, settings));
-    one_job(inputs.unwrap_or_default(), file_bytes)
+    one_job(inputs.unwrap_or_default(), file_bytes, settings)
 }
 
-/// As many of the first of `files` as one job should read.
-pub fn one_job<'a>(files: impl IntoIterator<Item = Candidate<'a>>, file_bytes: u64) -> Vec<FileId> {
-    let mut bytes = 0;
-    let has_room = |file: &Candidate<'_>| {
-        bytes += file.live_bytes();
-        bytes < file_bytes * MOST_OUTPUTS
+/// As many of the first of `files` as one job should read. It holds a block of each at once.
+pub fn one_job<'a>(files: impl IntoIterator<Item = Candidate<'a>>, file_bytes: u64, settings: &Settings) -> Vec<FileId> {
+    let (mut count, mut bytes, mut memory) = (0, 0, 0);
+    let fits = |file: &Candidate<'_>| {
+        (count, bytes, memory) = (count + 1, bytes + file.live_bytes(), memory + file.block_bytes);
+        // Fewer than two would merge nothing, and be chosen again for ever.
+        count <= 2 || (count <= MOST_INPUTS && bytes <= file_bytes * MOST_OUTPUTS && memory <= settings.slice_bytes)
     };
-    files.into_iter().take(MOST_INPUTS).take_while_inclusive(has_room).map(|file| file.id).collect()
+    files.into_iter().take_while(fits).map(|file| file.id).collect()
 }
 
 /// Files that are nearly due come along, which makes for fewer jobs and fewer, narrower files.
@@ -129,7 +138,7 @@ mod tests {
     fn chosen(files: impl IntoIterator<Item = (u64, f64, i64, i64)>) -> Vec<u32> {
         let candidate = |((size_bytes, dead_share, min, max), serial)| {
             let id = FileId { job: JobId(1), serial };
-            Candidate { id, size_bytes, dead_share, min: Datum::Int(min), max: Datum::Int(max) }
+            Candidate { id, size_bytes, block_bytes: 1, dead_share, min: Datum::Int(min), max: Datum::Int(max) }
         };
         let files = files.into_iter().zip(0..).map(candidate).collect_vec();
         choose(&files, FULL, &Settings::default()).iter().map(|id| id.serial).sorted().collect()

@@ -137,17 +137,19 @@ impl Situation<'_> {
         if may_fold && let Some(reason) = self.reason_to_fold(tablet, figures, open.is_empty(), heavy_bytes) {
             // After a failure the files stay out, so that one bad object cannot keep the delta from folding.
             let takes_files = base_bytes <= self.settings.small_tablet_bytes && figures.folds == Record::Good;
-            let files = if takes_files { compaction::one_job(free.drain(..), file_bytes) } else { Vec::new() };
+            let files = compaction::one_job(free.iter().copied().filter(|_| takes_files), file_bytes, self.settings);
+            free.retain(|file| !files.contains(&file.id));
             wanted.push(order(reason, true, files));
         }
+        let fits_one_file = base_bytes <= file_bytes / 2 && free.iter().all(|file| file.is_small(file_bytes, self.settings));
         let is_held = figures.is_awaited || open.iter().any(|order| order.reason == Reason::Checkpoint);
         if !is_held && figures.compactions != Record::Resting {
             let (reason, files) = if tablet.split.is_some() {
                 // Nothing else is compacted meanwhile, or there might never be a moment with no job open.
                 let straddles = |file: &Candidate<'_>| straddles(tablet, file.id);
-                (Reason::Split, compaction::one_job(free.into_iter().filter(straddles), file_bytes))
-            } else if !figures.has_delta && free.len() > 1 && base_bytes <= file_bytes / 2 {
-                (Reason::Upkeep, compaction::one_job(free, file_bytes))
+                (Reason::Split, compaction::one_job(free.into_iter().filter(straddles), file_bytes, self.settings))
+            } else if !figures.has_delta && free.len() > 1 && fits_one_file {
+                (Reason::Upkeep, compaction::one_job(free, file_bytes, self.settings))
             } else {
                 (Reason::Upkeep, compaction::choose(&free, file_bytes, self.settings))
             };

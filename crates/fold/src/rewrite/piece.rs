@@ -1,0 +1,129 @@
+//! The live rows of one input block, in the order of the output.
+//!
+//! Each row gets a *sort key*: bytes that compare as its `order_by` columns do, nulls last, followed by its key. So
+//! one comparison serves every type, no two rows tie, and the key index finds its keys already encoded.
+
+use std::cmp::Ordering;
+
+use silt_core::{Class, Datum, Schema, key};
+use silt_part::Vector;
+
+pub struct Piece {
+    /// In the job's schema. They may still hold dead rows, which no entry names.
+    pub(super) vectors: Vec<Vector>,
+    /// The live rows, sorted.
+    pub(super) entries: Vec<Entry>,
+    sort_keys: Vec<u8>,
+    rows: Vec<Row>,
+}
+
+/// A row on its way to the output. Most comparisons end at the prefix, and never touch the piece.
+#[derive(Clone, Copy)]
+pub(super) struct Entry {
+    prefix: [u64; 2],
+    /// Which piece, in the numbering of whoever holds the entry.
+    pub piece: u32,
+    pub row: u32,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Row {
+    start: usize,
+    order_len: u32,
+    key_len: u32,
+    plain_bytes: u32,
+}
+
+impl Piece {
+    /// About what a job needs for each row that it holds, beyond the row's values.
+    pub const BYTES_PER_ROW: u64 = 96;
+
+    /// `live` lists the rows to keep, in rising order.
+    pub fn new(schema: &Schema, mut vectors: Vec<Vector>, mut live: Vec<u32>) -> Self {
+        // An output block holds on to the pieces that it draws from, so they must not be mostly waste.
+        if live.len() < vectors[0].len() / 2 {
+            vectors = vectors.iter().map(|vector| vector.take(&live)).collect();
+            live = (0..live.len() as u32).collect();
+        }
+        let (sort_keys, mut rows) = sort_keys(schema, &vectors, &live);
+        measure(&vectors, &live, &mut rows);
+        let mut piece = Self { vectors, entries: Vec::new(), sort_keys, rows };
+        let mut entries: Vec<_> = live.iter().map(|&row| Entry::new(piece.sort_key(row), row)).collect();
+        entries.sort_unstable_by(|a, b| a.compare(b, || (&piece, &piece)));
+        piece.entries = entries;
+        piece
+    }
+
+    pub(super) fn sort_key(&self, row: u32) -> &[u8] {
+        let row = self.rows[row as usize];
+        &self.sort_keys[row.start..][..row.order_len as usize + row.key_len as usize]
+    }
+
+    pub(super) fn key(&self, row: u32) -> &[u8] {
+        &self.sort_key(row)[self.rows[row as usize].order_len as usize..]
+    }
+
+    /// The size of the row's values, with no dictionary or narrowing.
+    pub(super) fn plain_bytes(&self, row: u32) -> u64 {
+        self.rows[row as usize].plain_bytes.into()
+    }
+}
+
+impl Entry {
+    fn new(sort_key: &[u8], row: u32) -> Self {
+        let (mut prefix, len) = ([0; 16], sort_key.len().min(16));
+        prefix[..len].copy_from_slice(&sort_key[..len]);
+        let prefix = u128::from_be_bytes(prefix);
+        Self { prefix: [(prefix >> 64) as u64, prefix as u64], piece: 0, row }
+    }
+
+    pub fn of_piece(self, piece: u32) -> Self {
+        Self { piece, ..self }
+    }
+
+    #[inline]
+    pub fn compare<'a>(&self, other: &Self, pieces: impl FnOnce() -> (&'a Piece, &'a Piece)) -> Ordering {
+        self.prefix.cmp(&other.prefix).then_with(|| {
+            let (ours, theirs) = pieces();
+            ours.sort_key(self.row).cmp(theirs.sort_key(other.row))
+        })
+    }
+}
+
+fn sort_keys(schema: &Schema, vectors: &[Vector], live: &[u32]) -> (Vec<u8>, Vec<Row>) {
+    let key: Vec<_> = schema.key.iter().filter_map(|&id| Some(&vectors[schema.index_of(id)?])).collect();
+    // Ties go by key anyway, so an order that only begins the key adds nothing.
+    let order_by = if schema.key.starts_with(&schema.order_by) { &[][..] } else { &schema.order_by };
+    let order_by = order_by.iter().filter_map(|&id| schema.index_of(id));
+    let order_by: Vec<_> = order_by.map(|index| (&vectors[index], schema.columns[index].nullable)).collect();
+
+    let (mut bytes, mut rows) = (Vec::with_capacity(live.len() * 24), vec![Row::default(); vectors[0].len()]);
+    for row in live.iter().map(|&row| row as usize) {
+        let start = bytes.len();
+        for &(vector, nullable) in &order_by {
+            let datum = vector.get(row);
+            if nullable {
+                bytes.push(datum.is_null().into());
+            }
+            if !datum.is_null() {
+                // The empty value after it makes text end in a terminator.
+                key::encode([datum, Datum::Bytes(b"")].into_iter(), &mut bytes);
+            }
+        }
+        let key_start = bytes.len();
+        key::encode(key.iter().map(|vector| vector.get(row)), &mut bytes);
+        let (order_len, key_len) = ((key_start - start) as u32, (bytes.len() - key_start) as u32);
+        rows[row] = Row { start, order_len, key_len, plain_bytes: 8 * vectors.len() as u32 };
+    }
+    (bytes, rows)
+}
+
+fn measure(vectors: &[Vector], live: &[u32], rows: &mut [Row]) {
+    for vector in vectors.iter().filter(|vector| vector.class() == Class::Bytes) {
+        for row in live.iter().map(|&row| row as usize) {
+            if let Datum::Bytes(bytes) = vector.get(row) {
+                rows[row].plain_bytes = rows[row].plain_bytes.saturating_add(bytes.len() as u32);
+            }
+        }
+    }
+}
