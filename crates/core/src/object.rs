@@ -41,6 +41,11 @@ impl ObjectName {
         Self(format!("{:016x}", epoch.0).into())
     }
 
+    /// The folder of this epoch's packs and manifests.
+    pub fn checkpoints_prefix(epoch: Epoch) -> Self {
+        Self(format!("{}/checkpoints", Self::epoch_prefix(epoch)).into())
+    }
+
     pub fn new(epoch: Epoch, publisher: Publisher, run: u64, serial: u32, extension: &str) -> Self {
         let (folder, number) = match publisher {
             Publisher::Job(job) => ("jobs", job.0),

@@ -1,1 +1,40 @@
-//! Planning and running rewrites; checkpoints; garbage collection.
+//! Rewriting parts, and everything else that keeps a cluster tidy.
+//!
+//! ```text
+//! steward (in the log's leader)                    runner (on a delta node)
+//!   plan ── BeginJobs at a ──── "run this job" ──▶   read the rows that are live at a
+//!   cut, raise the horizon,                          sort, write files, indexes and bitmaps
+//!   collect garbage, place tablets  ◀── done ─────   AnnounceOutput, wait for replicas, Swap at b
+//! ```
+//!
+//! Neither keeps anything that matters: all of it is in the catalog, and the ledger checks every step. So either may
+//! crash, pause or run twice. Read [`plan`] for the decisions, [`runner`] for a job, and [`rewrite`] for its inner loop.
+
+pub mod plan;
+pub mod rewrite;
+pub mod runner;
+mod settings;
+pub mod steward;
+
+use std::sync::Arc;
+
+use silt_core::NodeName;
+use silt_delta::DeltaClient;
+use silt_host::Host;
+use silt_log::LogClient;
+use silt_store::Store;
+
+pub use self::runner::serve_jobs;
+pub use self::settings::Settings;
+pub use self::steward::steward;
+
+/// All that a steward or a runner can reach. Cheap to clone.
+#[derive(Clone)]
+pub struct Context {
+    pub name: NodeName,
+    pub host: Host,
+    pub log: LogClient,
+    pub delta: DeltaClient,
+    pub store: Store,
+    pub settings: Arc<Settings>,
+}

@@ -11,14 +11,17 @@ const DAY: Duration = Duration::from_secs(86_400);
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// How often the steward looks at the cluster.
+    #[serde(rename = "tick_ms", with = "millis")]
     pub tick: Duration,
 
     /// A tablet with this many live bytes in its delta makes a fair file, and folds once `fold_interval` has passed.
     pub fair_fold_bytes: u64,
+    #[serde(rename = "fold_interval_ms", with = "millis")]
     pub fold_interval: Duration,
     /// With this many, it folds at once.
     pub full_fold_bytes: u64,
     /// Whatever has waited about this long is folded, however little it is.
+    #[serde(rename = "oldest_delta_ms", with = "millis")]
     pub oldest_delta: Duration,
     /// Past this share of its budget, a delta node's heaviest tablets fold at once.
     pub pressure_share: f64,
@@ -33,6 +36,8 @@ pub struct Settings {
     /// Files grow with their tablet, from the first of these sizes to the second.
     pub least_file_bytes: u64,
     pub most_file_bytes: u64,
+    /// A file also ends at this many keys, since all of them are sorted in memory for its index.
+    pub file_keys: u64,
     /// A tablet this small is rewritten whole by every fold.
     pub small_tablet_bytes: u64,
 
@@ -40,6 +45,7 @@ pub struct Settings {
     pub busy_changes_per_second: f64,
     pub big_tablet_rows: u64,
     /// How long a tablet's rate of change is measured for.
+    #[serde(rename = "rate_window_ms", with = "millis")]
     pub rate_window: Duration,
     pub most_tablets: u32,
 
@@ -47,33 +53,44 @@ pub struct Settings {
     /// How many folds, and how many compactions, of those may read more than `fair_fold_bytes`.
     pub big_jobs_per_runner: usize,
     /// A job is given this long, and a second more for each MiB that it reads.
+    #[serde(rename = "job_timeout_ms", with = "millis")]
     pub job_timeout: Duration,
     /// How many bytes of rows a job sorts at once.
     pub slice_bytes: u64,
     /// A block ends early, and its file with it, at this many plain bytes.
     pub block_bytes: u64,
     /// How long readers are given to warm a big job's output before it is swapped in.
+    #[serde(rename = "warm_time_ms", with = "millis")]
     pub warm_time: Duration,
     /// How long a swap waits for a replica to fetch the new key indexes.
+    #[serde(rename = "index_wait_ms", with = "millis")]
     pub index_wait: Duration,
     /// How long the version of a deleted key is remembered.
+    #[serde(rename = "marker_lifetime_ms", with = "millis")]
     pub marker_lifetime: Duration,
 
+    #[serde(rename = "cut_interval_ms", with = "millis")]
     pub cut_interval: Duration,
     /// A log that has used this share of its budget is cut at once.
     pub cut_share: f64,
     /// How far the horizon trails the log, which covers a snapshot until its pin has been reported.
+    #[serde(rename = "horizon_lag_ms", with = "millis")]
     pub horizon_lag: Duration,
     /// How long a query node's pin can hold the horizon back: with room to spare, and past `pressure_share`.
+    #[serde(rename = "longest_pin_ms", with = "millis")]
     pub longest_pin: Duration,
+    #[serde(rename = "promised_pin_ms", with = "millis")]
     pub promised_pin: Duration,
     /// Past this share of a delta node's budget, pins last only for `horizon_lag`.
     pub unpin_share: f64,
+    #[serde(rename = "collect_interval_ms", with = "millis")]
     pub collect_interval: Duration,
     /// How often the whole bucket is listed for objects that nobody published.
+    #[serde(rename = "sweep_interval_ms", with = "millis")]
     pub sweep_interval: Duration,
 
     /// A delta node that has been down this long is lost, and its tablets are given to others.
+    #[serde(rename = "lost_after_ms", with = "millis")]
     pub lost_after: Duration,
     /// How many tablets may be catching up on one delta node.
     pub moves_per_node: usize,
@@ -96,6 +113,7 @@ impl Default for Settings {
             fan_in: 6,
             least_file_bytes: 64 * MIB,
             most_file_bytes: 256 * MIB,
+            file_keys: 4 << 20,
             small_tablet_bytes: 16 * MIB,
 
             busy_changes_per_second: 50_000.0,
@@ -124,5 +142,17 @@ impl Default for Settings {
             lost_after: Duration::from_secs(60),
             moves_per_node: 256,
         }
+    }
+}
+
+mod millis {
+    use super::*;
+
+    pub fn serialize<S: serde::Serializer>(duration: &Duration, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_u64(duration.as_millis() as u64)
+    }
+
+    pub fn deserialize<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Duration, D::Error> {
+        u64::deserialize(from).map(Duration::from_millis)
     }
 }

@@ -13,12 +13,12 @@ use bytes::Bytes;
 use futures::future::join_all;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use silt_core::catalog::{Catalog, Job, JobOutput, MemberState, Table};
+use silt_core::catalog::{Catalog, Job, JobOutput, Member, MemberState, Table};
 use silt_core::{ColumnId, Error, KeyHash, Lsn, Result, TableId, TabletId};
 use silt_host::Host;
 
 use self::replicas::Replicas;
-use crate::messages::{AwaitIndexes, Describe, Inputs, Locate, Markers, Question, Stats};
+use crate::messages::{Ask, AwaitIndexes, Describe, Inputs, Locate, Markers, Question, Reached, Stats};
 use crate::{Fetched, JobInput, Location, TabletStats, TabletView, Want};
 
 const MARKERS_PER_REQUEST: u64 = 1 << 16;
@@ -117,9 +117,29 @@ impl DeltaClient {
     /// Figures for every tablet of the catalog, which must be that of `at`. Those that no replica answered for, when
     /// asked once, are left out.
     pub async fn stats(&self, catalog: &Catalog, at: Lsn) -> BTreeMap<TabletId, TabletStats> {
-        let questions = catalog.tablets.keys().map(|&tablet| (tablet, Stats)).collect_vec();
+        self.stats_of(catalog, catalog.tablets.keys().copied().collect(), at).await
+    }
+
+    /// The same, for only some tablets.
+    pub async fn stats_of(
+        &self,
+        catalog: &Catalog,
+        tablets: Vec<TabletId>,
+        at: Lsn,
+    ) -> BTreeMap<TabletId, TabletStats> {
+        let questions = tablets.into_iter().map(|tablet| (tablet, Stats)).collect_vec();
         let answers = self.replicas.ask(catalog, at, &questions).await;
         questions.iter().zip(answers).filter_map(|((tablet, _), answer)| Some((*tablet, answer.ok()?))).collect()
+    }
+
+    /// Those of the tablets that this one node has applied up to `at`. None, unless it says so within `timeout`.
+    pub async fn reached(&self, node: &Member, tablets: Vec<TabletId>, at: Lsn, timeout: Duration) -> Vec<TabletId> {
+        if tablets.is_empty() {
+            return tablets;
+        }
+        let request = Ask { at, questions: tablets.iter().map(|&tablet| (tablet, Reached)).collect() };
+        let answers = self.replicas.host.rpc.call(&node.rpc, &request, timeout).await.unwrap_or_default();
+        tablets.into_iter().zip(answers).filter(|(_, answer)| answer.is_ok()).map(|(tablet, _)| tablet).collect()
     }
 
     /// Waits, for at most `timeout`, until every replica that is up has the indexes of a job's output. Says whether

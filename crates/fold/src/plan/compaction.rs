@@ -22,6 +22,8 @@ use crate::Settings;
 const MOST_INPUTS: usize = 24;
 /// A job reads at most this many files' worth of live bytes, so that it ends soon.
 const MOST_OUTPUTS: u64 = 8;
+/// About the memory that a job needs for one marker.
+const MARKER_BYTES: u64 = 128;
 
 /// A file as the planner sees it.
 #[derive(Clone, Copy, Debug)]
@@ -29,6 +31,9 @@ pub struct Candidate<'a> {
     pub id: FileId,
     pub size_bytes: u64,
     pub block_bytes: u64,
+    /// Its rows and markers, and its markers alone.
+    pub keys: u64,
+    pub markers: u64,
     pub dead_share: f64,
     /// Its bounds on the first column of the sort order. Both are null unless both are known.
     pub min: Datum<'a>,
@@ -44,20 +49,22 @@ impl<'a> Candidate<'a> {
         let bounds = schema.order_by.first().and_then(bounds).filter(|(min, max)| !min.is_null() && !max.is_null());
         let (min, max) = bounds.unwrap_or((Datum::Null, Datum::Null));
         // Markers are live entries: a file of many markers and one dead row is not worth rewriting.
-        let entries = u64::from(file.rows) + u64::from(file.index.markers);
-        let dead_share = f64::from(dead) / entries.max(1) as f64;
+        let markers = u64::from(file.index.markers);
+        let keys = u64::from(file.rows) + markers;
+        let dead_share = f64::from(dead) / keys.max(1) as f64;
         let size_bytes = file.size_bytes() + file.index.size_bytes;
-        Self { id: file.id, size_bytes, block_bytes: file.block_bytes, dead_share, min, max }
+        Self { id: file.id, size_bytes, block_bytes: file.block_bytes, keys, markers, dead_share, min, max }
     }
 
     pub fn live_bytes(&self) -> u64 {
         (self.size_bytes as f64 * (1.0 - self.dead_share)) as u64
     }
 
-    /// Whether two such files would fit in one. Very wide rows fill a file's only block before they fill the file.
+    /// Whether two such files would fit in one. Wide rows and narrow ones each end a file short of its bytes.
     pub fn is_small(&self, file_bytes: u64, settings: &Settings) -> bool {
-        let live_block_bytes = (self.block_bytes as f64 * (1.0 - self.dead_share)) as u64;
-        self.live_bytes() < file_bytes / 2 && live_block_bytes < settings.block_bytes / 2
+        let limits =
+            [(self.size_bytes, file_bytes), (self.block_bytes, settings.block_bytes), (self.keys, settings.file_keys)];
+        limits.iter().all(|&(has, limit)| has as f64 * (1.0 - self.dead_share) < limit as f64 / 2.0)
     }
 
     /// Files that only touch, as the consecutive outputs of one job do, do not overlap.
@@ -87,10 +94,15 @@ pub fn choose(files: &[Candidate<'_>], file_bytes: u64, settings: &Settings) -> 
 }
 
 /// As many of the first of `files` as one job should read. It holds a block of each at once.
-pub fn one_job<'a>(files: impl IntoIterator<Item = Candidate<'a>>, file_bytes: u64, settings: &Settings) -> Vec<FileId> {
+pub fn one_job<'a>(
+    files: impl IntoIterator<Item = Candidate<'a>>,
+    file_bytes: u64,
+    settings: &Settings,
+) -> Vec<FileId> {
     let (mut count, mut bytes, mut memory) = (0, 0, 0);
     let fits = |file: &Candidate<'_>| {
-        (count, bytes, memory) = (count + 1, bytes + file.live_bytes(), memory + file.block_bytes);
+        (count, bytes) = (count + 1, bytes + file.live_bytes());
+        memory += file.block_bytes + file.markers * MARKER_BYTES;
         // Fewer than two would merge nothing, and be chosen again for ever.
         count <= 2 || (count <= MOST_INPUTS && bytes <= file_bytes * MOST_OUTPUTS && memory <= settings.slice_bytes)
     };
@@ -110,17 +122,20 @@ fn mostly_dead<'a>(files: &[Candidate<'a>], settings: &Settings) -> Option<Vec<C
 fn small_and_alike<'a>(small: &[Candidate<'a>], file_bytes: u64, settings: &Settings) -> Option<Vec<Candidate<'a>>> {
     let tier = |file: &Candidate<'_>| (file_bytes / 2 / file.live_bytes().max(1)).max(1).ilog(settings.fan_in as u64);
     let members = |of: u32| small.iter().filter(|file| tier(file) == of).copied().collect_vec();
-    small.iter().map(tier).sorted().dedup().rev().map(members).find(|members| members.len() >= settings.fan_in)
+    small.iter().map(tier).sorted().rev().dedup().map(members).find(|members| members.len() >= settings.fan_in)
 }
 
 fn overlapping_and_alike<'a>(big: &[Candidate<'a>], settings: &Settings) -> Option<Vec<Candidate<'a>>> {
     // A file's width is how many files end within it, which needs no notion of distance between values.
     let ending_by = |value: Datum<'_>| big.partition_point(|file| file.max.total_cmp(value).is_le());
-    let tier = |file: &Candidate<'_>| ending_by(file.max).saturating_sub(ending_by(file.min)).checked_ilog(settings.fan_in);
+    let tier =
+        |file: &Candidate<'_>| ending_by(file.max).saturating_sub(ending_by(file.min)).checked_ilog(settings.fan_in);
     let tiers = big.iter().filter_map(|file| Some((tier(file)?, *file))).sorted_by_key(|(tier, _)| *tier).collect_vec();
     let deepest = |tier: &[(u32, Candidate<'a>)]| {
         // They are in the order of their ends, so the later files that overlap one all hold its last value.
-        let pile = |first: usize| tier[first..].iter().map(|(_, file)| *file).filter(move |file| file.overlaps(&tier[first].1));
+        let pile = |first: usize| {
+            tier[first..].iter().map(|(_, file)| *file).filter(move |file| file.overlaps(&tier[first].1))
+        };
         pile((0..tier.len()).max_by_key(|&first| pile(first).count()).unwrap_or(0)).collect_vec()
     };
     tiers.chunk_by(|a, b| a.0 == b.0).rev().map(deepest).find(|pile| pile.len() >= settings.fan_in)
@@ -138,7 +153,16 @@ mod tests {
     fn chosen(files: impl IntoIterator<Item = (u64, f64, i64, i64)>) -> Vec<u32> {
         let candidate = |((size_bytes, dead_share, min, max), serial)| {
             let id = FileId { job: JobId(1), serial };
-            Candidate { id, size_bytes, block_bytes: 1, dead_share, min: Datum::Int(min), max: Datum::Int(max) }
+            Candidate {
+                id,
+                size_bytes,
+                block_bytes: 1,
+                keys: 1,
+                markers: 0,
+                dead_share,
+                min: Datum::Int(min),
+                max: Datum::Int(max),
+            }
         };
         let files = files.into_iter().zip(0..).map(candidate).collect_vec();
         choose(&files, FULL, &Settings::default()).iter().map(|id| id.serial).sorted().collect()

@@ -29,7 +29,12 @@ pub fn retired(catalog: &Catalog) -> Option<(Vec<ObjectName>, Lsn)> {
 }
 
 /// The orphans among `listed`, judged by the catalog at `lsn` and the objects that its checkpoint needs.
-pub fn orphans(listed: Vec<ObjectName>, catalog: &Catalog, lsn: Lsn, checkpoint: &[ObjectName]) -> Vec<ObjectName> {
+pub fn orphans(
+    listed: Vec<ObjectName>,
+    catalog: &Catalog,
+    lsn: Lsn,
+    checkpoint: &BTreeSet<ObjectName>,
+) -> Vec<ObjectName> {
     let mut needed = referred_to_after(catalog, Lsn::ZERO);
     needed.extend(checkpoint.iter().chain(catalog.checkpoint.as_ref().map(|checkpoint| &checkpoint.manifest)));
     let can_never_be_published = |name: &ObjectName| match name.publisher() {
@@ -83,6 +88,6 @@ mod tests {
         let cuts = [3, 5, 10, 15, 20, 30].map(|cut| object(Publisher::Checkpoint { cut: Lsn(cut) }));
         let [surviving, superseded, _manifest, abandoned, _open, _future] = cuts.clone();
         let listed = [closed.clone(), future, ObjectName::cluster()].into_iter().chain(cuts).collect();
-        assert_eq!(orphans(listed, &catalog, Lsn(25), &[surviving]), [closed, superseded, abandoned]);
+        assert_eq!(orphans(listed, &catalog, Lsn(25), &[surviving].into()), [closed, superseded, abandoned]);
     }
 }

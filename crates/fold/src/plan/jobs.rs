@@ -26,8 +26,9 @@ pub struct Figures {
     /// All that such a fold would free, and the part of that which is live rows.
     pub delta_bytes: u64,
     pub live_bytes: u64,
-    /// How long the oldest of it has waited.
+    /// How long the oldest of it has waited, and how long it is since a fold began.
     pub waited: Duration,
+    pub since_fold: Duration,
     /// The dead rows of each file that has more than its published bitmap says.
     pub dead: BTreeMap<FileId, u32>,
     /// A `CHECKPOINT` is waiting for this tablet.
@@ -141,13 +142,15 @@ impl Situation<'_> {
             free.retain(|file| !files.contains(&file.id));
             wanted.push(order(reason, true, files));
         }
-        let fits_one_file = base_bytes <= file_bytes / 2 && free.iter().all(|file| file.is_small(file_bytes, self.settings));
+        let fits_one_file =
+            base_bytes <= file_bytes / 2 && free.iter().all(|file| file.is_small(file_bytes, self.settings));
         let is_held = figures.is_awaited || open.iter().any(|order| order.reason == Reason::Checkpoint);
         if !is_held && figures.compactions != Record::Resting {
             let (reason, files) = if tablet.split.is_some() {
                 // Nothing else is compacted meanwhile, or there might never be a moment with no job open.
                 let straddles = |file: &Candidate<'_>| straddles(tablet, file.id);
-                (Reason::Split, compaction::one_job(free.into_iter().filter(straddles), file_bytes, self.settings))
+                // A job holds an unfinished file for each cell, so it is given less to read.
+                (Reason::Split, compaction::one_job(free.into_iter().filter(straddles), file_bytes / 4, self.settings))
             } else if !figures.has_delta && free.len() > 1 && fits_one_file {
                 (Reason::Upkeep, compaction::one_job(free, file_bytes, self.settings))
             } else {
@@ -162,13 +165,17 @@ impl Situation<'_> {
         let settings = self.settings;
         // Tablets that were first written together should not all come of age together.
         let patience = settings.oldest_delta.mul_f64(1.0 - f64::from(tablet.id.0 % 256) / 1024.0);
-        let is_fair = figures.live_bytes >= settings.fair_fold_bytes && figures.waited >= settings.fold_interval;
+        let is_fair = figures.live_bytes >= settings.fair_fold_bytes && figures.since_fold >= settings.fold_interval;
         match () {
             // A fold publishes no bitmap for another job's inputs, so it can vouch for the tablet only when alone.
             () if figures.is_awaited && is_alone => Some(Reason::Checkpoint),
             () if !self.catalog.folding => None,
-            () if figures.has_delta && heavy.is_some_and(|heavy| figures.delta_bytes >= heavy) => Some(Reason::Pressure),
-            () if figures.has_delta && (is_fair || figures.live_bytes >= settings.full_fold_bytes) => Some(Reason::Size),
+            () if figures.has_delta && heavy.is_some_and(|heavy| figures.delta_bytes >= heavy) => {
+                Some(Reason::Pressure)
+            }
+            () if figures.has_delta && (is_fair || figures.live_bytes >= settings.full_fold_bytes) => {
+                Some(Reason::Size)
+            }
             () if tablet.split.as_ref().is_some_and(|split| tablet.folded_through < split.begun) => Some(Reason::Split),
             () if figures.has_delta && figures.waited >= patience => Some(Reason::Age),
             () => None,

@@ -15,7 +15,7 @@ use silt_core::{NodeName, TabletId};
 
 use crate::Settings;
 
-const REPLICAS: usize = 2;
+pub const REPLICAS: usize = 2;
 
 /// The delta nodes that tablets may stay on. Any other is draining or lost.
 #[derive(Debug, Default)]

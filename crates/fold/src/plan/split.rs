@@ -18,7 +18,12 @@ const MOST_PIECES: u32 = 8;
 const FEWEST_TABLETS: u32 = 4;
 
 /// The cells that a tablet should be split into, if it should.
-pub fn cells(hashes: HashRange, live_rows: u64, changes_per_second: f64, settings: &Settings) -> Option<Vec<HashRange>> {
+pub fn cells(
+    hashes: HashRange,
+    live_rows: u64,
+    changes_per_second: f64,
+    settings: &Settings,
+) -> Option<Vec<HashRange>> {
     // How many tablets the table would have if all were as wide as this one.
     let tablets = (u64::MAX as f64 / (hashes.last.0 - hashes.first.0) as f64).round() as u32;
     let is_enough = |pieces: u32| {

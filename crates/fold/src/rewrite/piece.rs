@@ -35,9 +35,6 @@ struct Row {
 }
 
 impl Piece {
-    /// About what a job needs for each row that it holds, beyond the row's values.
-    pub const BYTES_PER_ROW: u64 = 96;
-
     /// `live` lists the rows to keep, in rising order.
     pub fn new(schema: &Schema, mut vectors: Vec<Vector>, mut live: Vec<u32>) -> Self {
         // An output block holds on to the pieces that it draws from, so they must not be mostly waste.
@@ -52,6 +49,12 @@ impl Piece {
         entries.sort_unstable_by(|a, b| a.compare(b, || (&piece, &piece)));
         piece.entries = entries;
         piece
+    }
+
+    /// The memory that it holds, and that merging it will take.
+    pub fn size_bytes(&self) -> u64 {
+        let keys = self.sort_keys.len() + size_of_val(&self.rows[..]) + 2 * size_of_val(&self.entries[..]);
+        (keys + self.vectors.iter().map(Vector::size_bytes).sum::<usize>()) as u64
     }
 
     pub(super) fn sort_key(&self, row: u32) -> &[u8] {

@@ -1,0 +1,130 @@
+//! A file that is being written, and the keys for its index.
+//!
+//! Rows come in the order of the file, and the index needs them in the order of their keys. So keys are gathered as
+//! they come, and sorted at the end.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use silt_core::catalog::File;
+use silt_core::{Datum, Error, Extent, FileId, HashRange, ObjectName, Position, Result, Schema};
+use silt_delta::Marker;
+use silt_part::index::{Entry, IndexWriter};
+use silt_part::{BLOCK_ROWS, EncodedBlock, FileWriter};
+
+use super::merge::Block;
+
+pub(super) struct Draft {
+    schema: Arc<Schema>,
+    hashes: HashRange,
+    parquet: Box<FileWriter>,
+    block_bytes: u64,
+    rows_are_ended: bool,
+    key_bytes: Vec<u8>,
+    keys: Vec<Key>,
+}
+
+struct Key {
+    /// Its first bytes, which settle most comparisons.
+    prefix: u64,
+    bytes: std::ops::Range<usize>,
+    entry: Entry,
+}
+
+impl Draft {
+    pub fn new(schema: Arc<Schema>, hashes: HashRange) -> Result<Self> {
+        let parquet = Box::new(FileWriter::new(&schema)?);
+        Ok(Self { schema, hashes, parquet, block_bytes: 0, rows_are_ended: false, key_bytes: vec![], keys: vec![] })
+    }
+
+    pub fn keys(&self) -> u64 {
+        self.keys.len() as u64
+    }
+
+    pub fn has_room_for_rows(&self, file_bytes: u64, file_keys: u64) -> bool {
+        !self.rows_are_ended && self.parquet.size_bytes() < file_bytes && self.keys() < file_keys
+    }
+
+    /// From now on it takes only markers.
+    pub fn end_rows(&mut self) {
+        self.rows_are_ended = true;
+    }
+
+    pub fn append(&mut self, encoded: EncodedBlock, block: &Block) -> Result<()> {
+        let version_column = self.schema.version_column.and_then(|id| self.schema.index_of(id));
+        for (&(piece, row), position) in block.picks.iter().zip(self.parquet.rows()..) {
+            let piece = &block.pieces[piece as usize];
+            let version = match version_column.map(|index| piece.vectors[index].get(row as usize)) {
+                None => 0,
+                Some(Datum::Int(version)) => version,
+                Some(other) => return Err(Error::corrupt(format!("a row has the version {other:?}"))),
+            };
+            self.push(piece.key(row), Entry::Row { position: Position(position), version });
+        }
+        self.block_bytes = self.block_bytes.max(block.plain_bytes);
+        self.rows_are_ended = block.picks.len() < BLOCK_ROWS as usize;
+        self.parquet.append(encoded)
+    }
+
+    pub fn add_marker(&mut self, marker: &Marker) {
+        self.push(&marker.key, Entry::Marker { version: marker.version, deleted_at: marker.deleted_at });
+    }
+
+    fn push(&mut self, key: &[u8], entry: Entry) {
+        let (mut prefix, start, len) = ([0; 8], self.key_bytes.len(), key.len().min(8));
+        prefix[..len].copy_from_slice(&key[..len]);
+        self.key_bytes.extend_from_slice(key);
+        self.keys.push(Key { prefix: u64::from_be_bytes(prefix), bytes: start..start + key.len(), entry });
+    }
+
+    /// What the catalog should say of the file, and the objects to put.
+    pub fn finish(
+        mut self,
+        id: FileId,
+        parquet: ObjectName,
+        index: ObjectName,
+    ) -> Result<(File, Vec<(ObjectName, Bytes)>)> {
+        let (index_bytes, index) = self.index()?.finish(index);
+        let mut objects = vec![(index.object.clone(), index_bytes)];
+        let Self { hashes, block_bytes, .. } = self;
+        let mut file = File {
+            id,
+            hashes,
+            rows: 0,
+            block_bytes,
+            footer: None,
+            footer_checksum: 0,
+            index,
+            columns: vec![],
+            bitmap: None,
+        };
+        if self.parquet.rows() > 0 {
+            let written = self.parquet.finish()?;
+            file.footer = Some(Extent { object: parquet.clone(), bytes: written.footer });
+            (file.rows, file.footer_checksum, file.columns) = (written.rows, written.footer_checksum, written.columns);
+            objects.push((parquet, written.bytes));
+        }
+        Ok((file, objects))
+    }
+
+    fn index(&mut self) -> Result<IndexWriter> {
+        let bytes = |key: &Key| &self.key_bytes[key.bytes.clone()];
+        // A live row came after any deletion of its key, and so has at least its version.
+        let rank = |key: &Key| match key.entry {
+            Entry::Row { .. } => None,
+            Entry::Marker { version, deleted_at } => Some(Reverse((version, deleted_at))),
+        };
+        self.keys.sort_unstable_by(|a, b| {
+            a.prefix.cmp(&b.prefix).then_with(|| bytes(a).cmp(bytes(b))).then_with(|| rank(a).cmp(&rank(b)))
+        });
+        let mut writer = IndexWriter::default();
+        for same in self.keys.chunk_by(|a, b| a.prefix == b.prefix && bytes(a) == bytes(b)) {
+            if same.get(1).is_some_and(|second| rank(second).is_none()) {
+                return Err(Error::internal(format!("the key {:02x?} has two live rows", bytes(&same[0]))));
+            }
+            writer.push(bytes(&same[0]), same[0].entry)?;
+        }
+        Ok(writer)
+    }
+}

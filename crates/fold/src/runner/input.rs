@@ -1,0 +1,205 @@
+//! A job's inputs, as they were when it began and in the schema that it writes.
+//!
+//! The delta says how many rows of each part were dead at `begun`. Whatever is then read, from the delta or the store,
+//! must add up to exactly that many, or the job fails (I7).
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use itertools::Itertools;
+use roaring::RoaringBitmap;
+use silt_core::catalog::{Catalog, File, Job};
+use silt_core::{ColumnId, ColumnType, Error, Extent, PartId, Result, Schema};
+use silt_delta::{ChunkView, Fetched, Marker, TabletView, Want};
+use silt_part::index::{Entry, IndexReader};
+use silt_part::{BLOCK_ROWS, DeleteBitmap, FileLayout, Vector};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::Context;
+use crate::rewrite::{Piece, Run};
+
+/// How many blocks of each file are on their way from the store.
+const READ_AHEAD: usize = 2;
+const CHUNKS_AT_ONCE: usize = 4;
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub(super) struct Inputs {
+    pub context: Context,
+    pub job: Arc<Job>,
+    pub view: Arc<TabletView>,
+    files: Arc<[Arc<File>]>,
+}
+
+impl Inputs {
+    /// Also returns the markers that the job takes from the delta.
+    pub async fn open(context: &Context, catalog: &Catalog, job: &Arc<Job>) -> Result<(Self, Vec<Marker>)> {
+        let input = context.delta.job_input(catalog, job).await?;
+        let files = job.files.iter().map(|id| catalog.tablets[&job.tablet].files[id].clone()).collect();
+        Ok((Self { context: context.clone(), job: job.clone(), view: Arc::new(input.view), files }, input.markers))
+    }
+
+    pub fn files(&self) -> &[Arc<File>] {
+        &self.files
+    }
+
+    pub fn live_rows(&self) -> u64 {
+        let in_files = self.files.iter().map(|file| file.rows - self.view.dead_in(file));
+        in_files.chain(self.view.chunks.iter().map(|chunk| chunk.rows - chunk.dead)).map(u64::from).sum()
+    }
+
+    /// A run for each file that has a live row.
+    pub async fn file_runs(&self) -> Result<Vec<Run>> {
+        let live = self.files.iter().filter(|file| self.view.dead_in(file) < file.rows);
+        futures::future::try_join_all(live.map(|file| self.file_run(file)).collect_vec()).await
+    }
+
+    /// The chunks that have a live row, oldest first.
+    pub fn chunk_pieces(&self) -> BoxStream<'static, Result<Piece>> {
+        let live = self.view.chunks.iter().filter(|chunk| chunk.dead < chunk.rows);
+        let reads = live.map(|chunk| self.clone().chunk_piece(chunk.clone())).collect_vec();
+        stream::iter(reads).buffered(CHUNKS_AT_ONCE).boxed()
+    }
+
+    /// The markers in a file's index that have not expired.
+    pub async fn markers_of(&self, file: &File) -> Result<Vec<Marker>> {
+        if file.index.markers == 0 {
+            return Ok(Vec::new());
+        }
+        let Context { host, store, settings, .. } = &self.context;
+        let oldest = self.job.begun_at.0.saturating_sub(settings.marker_lifetime.as_millis() as u64);
+        let index =
+            store.get_extent(&Extent { object: file.index.object.clone(), bytes: 0..file.index.size_bytes }).await?;
+        let read = move || {
+            let mut markers = Vec::new();
+            IndexReader::from_bytes(index)?.for_each(|key, entry| match entry {
+                Entry::Marker { version, deleted_at } if deleted_at.0 >= oldest => {
+                    markers.push(Marker { key: Bytes::copy_from_slice(key), version, deleted_at });
+                }
+                _ => {}
+            })?;
+            Ok(markers)
+        };
+        host.cores.background(read).await
+    }
+
+    /// The file's published bitmap, and then the tombstones that only the delta has.
+    pub async fn dead_in_file(&self, file: &File) -> Result<RoaringBitmap> {
+        let part = PartId::File(file.id);
+        let published = match &file.bitmap {
+            Some(bitmap) => {
+                DeleteBitmap::decode(&self.context.store.get_extent(&bitmap.extent).await?, part, bitmap)?.dead
+            }
+            None => RoaringBitmap::new(),
+        };
+        self.add_tombstones(part, file.rows, published, self.view.dead_in(file)).await
+    }
+
+    /// Brings a part's first tombstones up to its first `count`.
+    async fn add_tombstones(
+        &self,
+        part: PartId,
+        rows: u32,
+        mut dead: RoaringBitmap,
+        count: u32,
+    ) -> Result<RoaringBitmap> {
+        if dead.len() < count.into() {
+            match self.fetch(Want::Tombstones { part, dead: dead.len() as u32..count }).await? {
+                Fetched::Tombstones(positions) => dead.extend(positions.iter().map(|position| position.0)),
+                _ => return Err(Error::retry(format!("the tombstones of {part} have left the delta"))),
+            }
+        }
+        if dead.len() != u64::from(count) || dead.max() >= Some(rows) {
+            return Err(Error::corrupt(format!("{part} should have {count} of {rows} rows dead, not {}", dead.len())));
+        }
+        Ok(dead)
+    }
+
+    async fn fetch(&self, want: Want) -> Result<Fetched> {
+        // Replicas may have moved since the job began.
+        let catalog = self.context.log.latest().catalog;
+        let mut answers = self.context.delta.fetch(&catalog, self.job.begun, vec![(self.job.tablet, want)]).await?;
+        answers.pop().ok_or_else(|| Error::corrupt("the delta left a request unanswered"))
+    }
+
+    async fn chunk_piece(self, chunk: ChunkView) -> Result<Piece> {
+        let schema = self.job.schema.clone();
+        let columns = chunk.columns.iter().copied().filter(|(id, _)| schema.column(*id).is_some()).collect_vec();
+        let ids = columns.iter().map(|&(id, _)| id).collect();
+        let rows = self.fetch(Want::Rows { chunk: chunk.id, columns: ids, rows: 0..chunk.rows });
+        let dead = self.add_tombstones(PartId::Chunk(chunk.id), chunk.rows, RoaringBitmap::new(), chunk.dead);
+        let (Fetched::Rows(encoded), dead) = futures::try_join!(rows, dead)? else {
+            return Err(Error::retry(format!("{} has left the delta", chunk.id)));
+        };
+        let decode = move || {
+            let vectors = encoded.iter().map(|bytes| Vector::decode(bytes)).try_collect()?;
+            piece(&schema, &columns, vectors, 0..chunk.rows, &dead)
+        };
+        self.context.host.cores.background(decode).await
+    }
+
+    async fn file_run(&self, file: &File) -> Result<Run> {
+        let (store, cores, schema) =
+            (self.context.store.clone(), self.context.host.cores.clone(), self.job.schema.clone());
+        let footer =
+            file.footer.clone().ok_or_else(|| Error::corrupt(format!("{} has rows and no footer", file.id)))?;
+        let (footer_bytes, dead) = futures::try_join!(store.get_extent(&footer), self.dead_in_file(file))?;
+        let (layout, dead) = (Arc::new(FileLayout::parse(footer_bytes, file.footer_checksum)?), Arc::new(dead));
+
+        let columns = schema.columns.iter().filter_map(|column| Some((column.id, layout.column_type(column.id)?)));
+        let columns: Arc<[_]> = columns.collect();
+        let blocks = (0..layout.blocks()).filter_map(|block| {
+            let rows = block * BLOCK_ROWS..block * BLOCK_ROWS + layout.block_rows(block);
+            let ranges = columns.iter().filter_map(|&(id, _)| layout.byte_range(block, id));
+            let extents = ranges.map(|bytes| Extent { object: footer.object.clone(), bytes }).collect_vec();
+            (!dead.contains_range(rows.clone())).then_some((block, rows, extents))
+        });
+        let blocks = blocks.collect_vec();
+        let count = blocks.len() as u32;
+
+        // Each read is a task, so that it goes on while the merge attends to other runs.
+        let reads = stream::iter(blocks).map(move |(block, rows, extents)| {
+            let store = store.clone();
+            AbortOnDropHandle::new(tokio::spawn(async move {
+                Ok::<_, Error>((block, rows, store.get_extents(&extents).await?))
+            }))
+        });
+        let pieces = reads.buffered(READ_AHEAD).map(|read| read.map_err(Error::internal)?).and_then(
+            move |(block, rows, bytes)| {
+                let (cores, schema, layout) = (cores.clone(), schema.clone(), layout.clone());
+                let (columns, dead) = (columns.clone(), dead.clone());
+                let decode = move || {
+                    let vectors = columns.iter().zip(bytes).map(|(&(id, _), bytes)| layout.decode(block, id, bytes));
+                    piece(&schema, &columns, vectors.try_collect()?, rows, &dead)
+                };
+                async move { cores.background(decode).await }
+            },
+        );
+        Ok(Run { pieces: pieces.boxed(), count })
+    }
+}
+
+/// Brings the `rows` of a part, stored as these `columns`, to the schema.
+fn piece(
+    schema: &Schema,
+    columns: &[(ColumnId, ColumnType)],
+    vectors: Vec<Vector>,
+    rows: std::ops::Range<u32>,
+    dead: &RoaringBitmap,
+) -> Result<Piece> {
+    let fits =
+        |(vector, (_, ty)): (&Vector, &(_, ColumnType))| vector.len() == rows.len() && vector.class() == ty.class();
+    if vectors.len() != columns.len() || !vectors.iter().zip(columns).all(fits) {
+        return Err(Error::corrupt("a block is not of the shape that its part claims"));
+    }
+    let vectors = schema.columns.iter().map(|column| match columns.iter().position(|(id, _)| *id == column.id) {
+        Some(index) => vectors[index].widen(columns[index].1, column.ty),
+        None => Vector::constant(column.ty.class(), column.backfill.as_datum(), rows.len()),
+    });
+    let mut live = RoaringBitmap::new();
+    live.insert_range(rows.clone());
+    live -= dead;
+    Ok(Piece::new(schema, vectors.collect(), live.iter().map(|position| position - rows.start).collect()))
+}

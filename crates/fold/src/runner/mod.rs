@@ -1,0 +1,104 @@
+//! Running one job, from the entry that began it to the entry that swaps it in.
+//!
+//! A job reads its inputs as they were at `begun`, and pays no heed to what happens afterwards: the rows that die
+//! meanwhile are carried over by the delta, when it applies the swap. A job that fails, or whose caller goes away,
+//! just stops. What it uploaded is swept up later.
+
+mod bitmaps;
+mod input;
+
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use serde::{Deserialize, Serialize};
+use silt_core::catalog::{Catalog, Job, JobOutput, Role};
+use silt_core::{Error, JobId, Result};
+use silt_host::rpc::{Request, Routes};
+use silt_log::Maintenance;
+
+use self::input::Inputs;
+use crate::Context;
+use crate::rewrite::{Rewrite, Run};
+
+/// Answered once the job is swapped in.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RunJob {
+    pub job: JobId,
+    /// The size at which files end.
+    pub file_bytes: u64,
+    /// Publish every tombstone, and do not wait for readers to warm the output.
+    pub is_thorough: bool,
+}
+
+impl Request for RunJob {
+    const METHOD: &'static str = "fold.run_job";
+    type Reply = ();
+}
+
+/// Makes this node a runner.
+pub fn serve_jobs(context: &Context, routes: &mut Routes) {
+    routes.on(&Context { store: context.store.background(), ..context.clone() }, run);
+}
+
+async fn run(context: Context, request: RunJob) -> Result<()> {
+    let Context { log, delta, settings, .. } = &context;
+    let catalog = log.snapshot().await?.catalog;
+    let job = catalog.jobs.get(&request.job).ok_or_else(|| Error::retry(format!("job {} is closed", request.job)))?;
+    let output = Arc::new(write_output(&context, &catalog, job, request).await?);
+    log.propose(Maintenance::AnnounceOutput { job: job.id, output: output.clone() }).await?;
+
+    // Both waits are courtesies. A replica that still lacks an index falls behind until it has it.
+    let written_bytes: u64 = output.files.iter().map(|file| file.size_bytes() + file.index.size_bytes).sum();
+    let catalog = log.latest().catalog;
+    let has_readers = catalog.members_with(Role::Query).next().is_some();
+    let readers_warm = async {
+        if has_readers && !request.is_thorough && written_bytes >= settings.least_dead_bytes {
+            tokio::time::sleep(settings.warm_time).await;
+        }
+    };
+    futures::join!(delta.await_indexes(&catalog, job, &output, settings.index_wait), readers_warm);
+    log.propose(Maintenance::Swap { job: job.id }).await?;
+
+    let kind = if job.folds_delta { "fold" } else { "compaction" };
+    let rows = output.files.iter().map(|file| u64::from(file.rows)).sum();
+    metrics::counter!("silt_fold_rows_written_total", "kind" => kind).increment(rows);
+    metrics::counter!("silt_fold_bytes_written_total", "kind" => kind).increment(written_bytes);
+    Ok(())
+}
+
+/// Reads the job's inputs and uploads what is to replace them. `catalog` is any in which the job is open.
+pub async fn write_output(context: &Context, catalog: &Catalog, job: &Arc<Job>, request: RunJob) -> Result<JobOutput> {
+    let Context { host, store, settings, .. } = context;
+    let (inputs, delta_markers) = Inputs::open(context, catalog, job).await?;
+
+    let files = async {
+        let mut rewrite =
+            Rewrite::new(job.clone(), catalog.epoch, request.file_bytes, host, store.clone(), settings.clone());
+        let mut runs = inputs.file_runs().await?;
+        // Chunks are sorted a slice at a time, into files that overlap. Compaction can merge those at its leisure.
+        let (mut chunks, mut slice_bytes) = (inputs.chunk_pieces(), 0);
+        while let Some(piece) = chunks.try_next().await? {
+            if slice_bytes >= settings.slice_bytes {
+                rewrite.merge(std::mem::take(&mut runs)).await?;
+                slice_bytes = 0;
+            }
+            slice_bytes += piece.size_bytes();
+            runs.push(Run::of([piece]));
+        }
+        if !runs.is_empty() {
+            rewrite.merge(runs).await?;
+        }
+        rewrite.add_markers(delta_markers).await?;
+        for file in inputs.files() {
+            rewrite.add_markers(inputs.markers_of(file).await?).await?;
+        }
+        rewrite.finish().await
+    };
+    let (files, bitmaps) = futures::try_join!(files, bitmaps::publish(&inputs, catalog, request.is_thorough))?;
+
+    let (rows_in, rows_out) = (inputs.live_rows(), files.iter().map(|file| u64::from(file.rows)).sum::<u64>());
+    if rows_in != rows_out {
+        return Err(Error::internal(format!("job {} read {rows_in} live rows, and wrote {rows_out}", job.id)));
+    }
+    Ok(JobOutput { files, bitmaps })
+}

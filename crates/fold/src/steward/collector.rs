@@ -1,0 +1,71 @@
+//! Deleting what [`garbage`] names.
+
+use std::collections::BTreeSet;
+
+use silt_core::{Lsn, ObjectName, Result};
+use silt_delta::checkpoint::Manifest;
+use silt_log::Maintenance;
+use tokio::time::{Instant, sleep};
+
+use super::{Chores, note_failure};
+use crate::Context;
+use crate::plan::garbage;
+
+pub(super) async fn run(context: &Context, chores: &Chores) {
+    let mut swept = Swept::default();
+    loop {
+        sleep(context.settings.collect_interval).await;
+        if let Err(error) = collect(context, chores, &mut swept).await {
+            note_failure("garbage", &error);
+        }
+    }
+}
+
+#[derive(Default)]
+struct Swept {
+    /// When the whole bucket last was.
+    everything: Option<Instant>,
+    /// The checkpoint that was the latest when the packs last were.
+    packs: Option<Lsn>,
+}
+
+async fn collect(context: &Context, chores: &Chores, swept: &mut Swept) -> Result<()> {
+    if let Some(through) = collect_retired(context).await? {
+        chores.propose(context, Maintenance::ForgetRetired { through }).await?;
+    }
+    let catalog = context.log.latest().catalog;
+    let cut = catalog.checkpoint.as_ref().map(|checkpoint| checkpoint.cut);
+    if swept.everything.is_none_or(|at| at.elapsed() >= context.settings.sweep_interval) {
+        sweep(context, &ObjectName::epoch_prefix(catalog.epoch)).await?;
+        swept.everything = Some(Instant::now());
+    } else if swept.packs != cut {
+        sweep(context, &ObjectName::checkpoints_prefix(catalog.epoch)).await?;
+    }
+    swept.packs = cut;
+    Ok(())
+}
+
+/// Deletes the retired objects that nothing needs, and returns the LSN through which they may be forgotten.
+pub async fn collect_retired(context: &Context) -> Result<Option<Lsn>> {
+    let Some((garbage, through)) = garbage::retired(&context.log.latest().catalog) else { return Ok(None) };
+    delete(context, &garbage, "retired").await?;
+    Ok(Some(through))
+}
+
+/// Deletes the objects below `prefix` that were never published, and the packs and manifests that are superseded.
+pub async fn sweep(context: &Context, prefix: &ObjectName) -> Result<()> {
+    let listed = context.store.list(prefix).await?.into_iter().map(|listed| listed.name).collect();
+    // After the listing, so that the catalog knows of every job and cut that wrote what was listed.
+    let snapshot = context.log.snapshot().await?;
+    let needed = match &snapshot.catalog.checkpoint {
+        Some(checkpoint) => Manifest::read(&context.store, checkpoint).await?.objects(),
+        None => BTreeSet::new(),
+    };
+    delete(context, &garbage::orphans(listed, &snapshot.catalog, snapshot.lsn, &needed), "orphan").await
+}
+
+async fn delete(context: &Context, garbage: &[ObjectName], kind: &'static str) -> Result<()> {
+    context.store.delete(garbage).await?;
+    metrics::counter!("silt_objects_collected_total", "kind" => kind).increment(garbage.len() as u64);
+    Ok(())
+}

@@ -1,0 +1,41 @@
+//! Checkpoints, which let the log be truncated and retired objects be deleted.
+
+use silt_core::Result;
+use silt_log::Maintenance;
+use tokio::time::{Instant, sleep};
+
+use super::{Chores, backoff, note_failure};
+use crate::Context;
+
+pub(super) async fn run(context: &Context, chores: &Chores) {
+    let (mut last_cut, mut failures) = (Instant::now(), 0);
+    loop {
+        sleep(backoff(failures, &context.settings)).await;
+        let started = Instant::now();
+        match cut_if_due(context, chores, last_cut).await {
+            Ok(true) => (last_cut, failures) = (started, 0),
+            Ok(false) => failures = 0,
+            Err(error) => {
+                note_failure("cut", &error);
+                failures += 1;
+            }
+        }
+    }
+}
+
+async fn cut_if_due(context: &Context, chores: &Chores, last_cut: Instant) -> Result<bool> {
+    let Context { log, delta, store, settings, .. } = context;
+    let (reports, catalog) = (log.reports().await?, log.snapshot().await?.catalog);
+    let has_news = catalog.checkpoint.as_ref().is_none_or(|checkpoint| checkpoint.cut < chores.last_news(reports.lsn));
+    // An open cut that is not ours will never be finished, and holds back the horizon until another replaces it.
+    let is_due = last_cut.elapsed() >= settings.cut_interval || reports.log_pressure >= settings.cut_share;
+    if !(has_news && is_due || catalog.open_cut.is_some()) {
+        return Ok(false);
+    }
+    let started = Instant::now();
+    let cut = chores.propose(context, Maintenance::Cut).await?;
+    let checkpoint = silt_delta::checkpoint::write(delta, store, log.ledger_at_cut(cut).await?).await?;
+    chores.propose(context, Maintenance::FinishCheckpoint(checkpoint)).await?;
+    metrics::histogram!("silt_checkpoint_seconds").record(started.elapsed());
+    Ok(true)
+}

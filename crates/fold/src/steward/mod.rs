@@ -1,0 +1,118 @@
+//! The steward: five loops, in the process of the log's leader, that act on the [plans](crate::plan).
+//!
+//! They do not wait for each other, so a store that is away, or a delta that lags, holds up only what needs it. None
+//! keeps state that the next leader would miss.
+
+mod collector;
+mod cuts;
+mod horizon;
+mod placement;
+mod rewrites;
+mod watched;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use silt_core::{Error, Lsn, Result};
+use silt_host::rpc::Routes;
+use silt_log::{FoldEverything, Maintenance};
+use tokio::sync::watch;
+
+pub use self::collector::{collect_retired, sweep};
+use crate::{Context, Settings};
+
+/// Answers `CHECKPOINT` on `routes`. The future does the steward's work whenever `leading` is true.
+pub fn steward(
+    context: Context,
+    mut leading: watch::Receiver<bool>,
+    routes: &mut Routes,
+) -> impl Future<Output = ()> + Send + use<> {
+    let demand = Demand::default();
+    routes.on(&(demand.clone(), leading.clone()), fold_everything);
+    let context = Context { store: context.store.background(), ..context };
+    async move {
+        while leading.wait_for(|&leading| leading).await.is_ok() {
+            tracing::info!(node = %context.name, "the steward starts");
+            let chores = Chores::default();
+            let work = async {
+                futures::join!(
+                    rewrites::run(&context, &demand),
+                    cuts::run(&context, &chores),
+                    horizon::run(&context, &chores),
+                    collector::run(&context, &chores),
+                    placement::run(&context),
+                )
+            };
+            tokio::select! {
+                biased;
+                _ = leading.wait_for(|&leading| !leading) => {}
+                _ = work => {}
+            }
+        }
+    }
+}
+
+/// How far `CHECKPOINT`s want everything folded, and how far it is.
+#[derive(Clone, Default)]
+struct Demand {
+    wanted: watch::Sender<Option<Lsn>>,
+    progress: watch::Sender<Progress>,
+}
+
+#[derive(Clone, Default, PartialEq)]
+struct Progress {
+    folded_through: Option<Lsn>,
+    /// Why it has long got no further.
+    stuck: Option<Error>,
+}
+
+async fn fold_everything((demand, leading): (Demand, watch::Receiver<bool>), request: FoldEverything) -> Result<bool> {
+    if !*leading.borrow() {
+        return Err(Error::retry("this log node does not lead"));
+    }
+    let through = Some(request.through);
+    demand.wanted.send_if_modified(|wanted| std::mem::replace(wanted, through.max(*wanted)) < through);
+    let mut progress = demand.progress.subscribe();
+    let is_done = |progress: &Progress| progress.folded_through >= through;
+    let is_done = tokio::time::timeout(FoldEverything::MAX_WAIT, progress.wait_for(is_done)).await.is_ok();
+    match &progress.borrow().stuck {
+        Some(error) if !is_done => Err(error.clone().context("CHECKPOINT")),
+        _ => Ok(is_done),
+    }
+}
+
+/// The entries that the steward wrote only to tidy up after others.
+///
+/// A cut is an entry, and so is the raising of the horizon. If each called for another, the log would never rest.
+#[derive(Default)]
+struct Chores(Mutex<BTreeSet<Lsn>>);
+
+impl Chores {
+    async fn propose(&self, context: &Context, command: Maintenance) -> Result<Lsn> {
+        let lsn = context.log.propose(command).await?.lsn;
+        self.0.lock().insert(lsn);
+        Ok(lsn)
+    }
+
+    /// The last entry, up to `lsn`, that was not a chore.
+    fn last_news(&self, mut lsn: Lsn) -> Lsn {
+        let mut chores = self.0.lock();
+        while chores.contains(&lsn) {
+            lsn.0 -= 1;
+        }
+        *chores = chores.split_off(&lsn);
+        lsn
+    }
+}
+
+/// How long to leave something alone that has failed this many times in a row.
+fn backoff(failures: u32, settings: &Settings) -> Duration {
+    settings.tick * (1 << failures.saturating_sub(1).min(5))
+}
+
+/// Every failure of a loop's round ends here. The next round starts afresh.
+fn note_failure(duty: &'static str, error: &Error) {
+    metrics::counter!("silt_steward_failures_total", "duty" => duty).increment(1);
+    tracing::warn!(duty, %error, "the steward will try again");
+}

@@ -1,0 +1,134 @@
+//! What the steward has seen of one tablet. Losing it delays a fold, and nothing more.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use silt_core::catalog::{File, Tablet};
+use silt_core::{Error, Lsn, UnixMillis};
+use silt_delta::TabletStats;
+use silt_log::Snapshot;
+use tokio::time::Instant;
+
+use super::backoff;
+use crate::Settings;
+use crate::plan::jobs::{Figures, Order, Reason, Record};
+
+pub(super) struct Watched {
+    /// The tablet and its figures, both as of `seen`.
+    tablet: Arc<Tablet>,
+    stats: TabletStats,
+    seen: Lsn,
+    /// Every write up to here is wholly in the store.
+    pub clean_through: Option<Lsn>,
+    last_fold: Instant,
+    rate: Rate,
+    folds: Failures,
+    compactions: Failures,
+}
+
+struct Rate {
+    since: Instant,
+    rows: u64,
+    /// Over the last whole window.
+    per_second: f64,
+}
+
+#[derive(Default)]
+struct Failures {
+    count: u32,
+    last: Option<(Instant, Error)>,
+}
+
+impl Watched {
+    pub fn new(tablet: Arc<Tablet>, stats: TabletStats, seen: Lsn) -> Self {
+        let (last_fold, rate) = (Instant::now(), Rate { since: Instant::now(), rows: 0, per_second: 0.0 });
+        let (folds, compactions) = Default::default();
+        Self { tablet, stats, seen, clean_through: None, last_fold, rate, folds, compactions }
+    }
+
+    /// Whether nothing has happened to it since its figures were taken. An idle tablet is never asked again.
+    pub fn is_current(&self, snapshot: &Snapshot) -> bool {
+        snapshot.catalog.tablets.get(&self.tablet.id).is_some_and(|tablet| Arc::ptr_eq(tablet, &self.tablet))
+            && snapshot.last_write(self.tablet.table) <= self.seen
+    }
+
+    pub fn update(&mut self, tablet: Arc<Tablet>, stats: TabletStats, seen: Lsn) {
+        self.rate.rows += stats.chunk_rows.saturating_sub(self.stats.chunk_rows);
+        (self.tablet, self.stats, self.seen) = (tablet, stats, seen);
+    }
+
+    /// Notes that its figures are still those of `lsn`.
+    pub fn confirm(&mut self, lsn: Lsn, settings: &Settings) {
+        if !self.has_delta() {
+            self.clean_through = Some(lsn);
+            self.last_fold = Instant::now();
+        }
+        let window = self.rate.since.elapsed();
+        if window >= settings.rate_window {
+            self.rate =
+                Rate { since: Instant::now(), rows: 0, per_second: self.rate.rows as f64 / window.as_secs_f64() };
+        }
+    }
+
+    pub fn job_began(&mut self, order: &Order) {
+        if order.plan.folds_delta {
+            self.last_fold = Instant::now();
+        }
+    }
+
+    pub fn job_ended(&mut self, order: &Order, begun: Lsn, outcome: Result<(), Error>) {
+        if outcome.is_ok() && order.reason == Reason::Checkpoint {
+            self.clean_through = self.clean_through.max(Some(begun));
+        }
+        let failures = if order.plan.folds_delta { &mut self.folds } else { &mut self.compactions };
+        *failures = match outcome {
+            Ok(()) => Failures::default(),
+            Err(error) => Failures { count: failures.count + 1, last: Some((Instant::now(), error)) },
+        };
+    }
+
+    /// Why its last fold failed, if it did.
+    pub fn trouble(&self) -> Option<&Error> {
+        self.folds.last.as_ref().map(|(_, error)| error)
+    }
+
+    pub fn changes_per_second(&self) -> f64 {
+        self.rate.per_second
+    }
+
+    pub fn live_rows(&self) -> u64 {
+        let in_files = self.tablet.files.values().map(|file| u64::from(file.rows - self.dead_in(file)));
+        in_files.sum::<u64>() + self.stats.chunk_rows - self.stats.chunk_dead
+    }
+
+    pub fn figures(&self, now: UnixMillis, wanted: Option<Lsn>, settings: &Settings) -> Figures {
+        let stats = &self.stats;
+        let live_share = (stats.chunk_rows - stats.chunk_dead) as f64 / stats.chunk_rows.max(1) as f64;
+        let record = |failures: &Failures| match &failures.last {
+            None => Record::Good,
+            Some((at, _)) if at.elapsed() < backoff(failures.count, settings) => Record::Resting,
+            Some(_) => Record::Failed,
+        };
+        Figures {
+            has_delta: self.has_delta(),
+            delta_bytes: stats.delta_bytes,
+            live_bytes: (stats.chunk_bytes as f64 * live_share) as u64,
+            waited: Duration::from_millis(stats.unfolded_since.map_or(0, |since| now.0.saturating_sub(since.0))),
+            since_fold: self.last_fold.elapsed(),
+            dead: stats.file_dead.iter().copied().collect(),
+            is_awaited: self.clean_through < wanted,
+            folds: record(&self.folds),
+            compactions: record(&self.compactions),
+        }
+    }
+
+    fn dead_in(&self, file: &File) -> u32 {
+        let found = self.stats.file_dead.binary_search_by_key(&file.id, |&(id, _)| id);
+        found.map_or(0, |index| self.stats.file_dead[index].1).max(file.published_dead())
+    }
+
+    fn has_delta(&self) -> bool {
+        let has_tombstones = || self.tablet.files.values().any(|file| self.dead_in(file) > file.published_dead());
+        self.stats.chunk_rows > 0 || self.stats.markers > 0 || has_tombstones()
+    }
+}
