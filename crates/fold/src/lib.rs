@@ -26,7 +26,7 @@ use silt_store::Store;
 
 pub use self::runner::serve_jobs;
 pub use self::settings::Settings;
-pub use self::steward::steward;
+pub use self::steward::Steward;
 
 /// All that a steward or a runner can reach. Cheap to clone.
 #[derive(Clone)]

@@ -22,22 +22,30 @@ use tokio::sync::watch;
 pub use self::collector::{collect_retired, sweep};
 use crate::{Context, Settings};
 
-/// Answers `CHECKPOINT` on `routes`. The future does the steward's work whenever `leading` is true.
-pub fn steward(
-    context: Context,
-    mut leading: watch::Receiver<bool>,
-    routes: &mut Routes,
-) -> impl Future<Output = ()> + Send + use<> {
-    let demand = Demand::default();
-    routes.on(&(demand.clone(), leading.clone()), fold_everything);
-    let context = Context { store: context.store.background(), ..context };
-    async move {
-        while leading.wait_for(|&leading| leading).await.is_ok() {
+/// Every log node has one. It works only while its node leads.
+#[derive(Clone)]
+pub struct Steward {
+    leading: watch::Receiver<bool>,
+    demand: Demand,
+}
+
+impl Steward {
+    /// Answers `CHECKPOINT` on `routes`.
+    pub fn new(leading: watch::Receiver<bool>, routes: &mut Routes) -> Self {
+        let steward = Self { leading, demand: Demand::default() };
+        routes.on(&steward, Self::fold_everything);
+        steward
+    }
+
+    /// Returns only when the log node has stopped.
+    pub async fn run(mut self, context: Context) {
+        let context = Context { store: context.store.background(), ..context };
+        while self.leading.wait_for(|&leading| leading).await.is_ok() {
             tracing::info!(node = %context.name, "the steward starts");
             let chores = Chores::default();
             let work = async {
                 futures::join!(
-                    rewrites::run(&context, &demand),
+                    rewrites::run(&context, &self.demand),
                     cuts::run(&context, &chores),
                     horizon::run(&context, &chores),
                     collector::run(&context, &chores),
@@ -46,9 +54,24 @@ pub fn steward(
             };
             tokio::select! {
                 biased;
-                _ = leading.wait_for(|&leading| !leading) => {}
+                _ = self.leading.wait_for(|&leading| !leading) => {}
                 _ = work => {}
             }
+        }
+    }
+
+    async fn fold_everything(self, request: FoldEverything) -> Result<bool> {
+        if !*self.leading.borrow() {
+            return Err(Error::retry("this log node does not lead"));
+        }
+        let through = Some(request.through);
+        self.demand.wanted.send_if_modified(|wanted| std::mem::replace(wanted, through.max(*wanted)) < through);
+        let mut progress = self.demand.progress.subscribe();
+        let is_done = |progress: &Progress| progress.folded_through >= through;
+        let is_done = tokio::time::timeout(FoldEverything::MAX_WAIT, progress.wait_for(is_done)).await.is_ok();
+        match &progress.borrow().stuck {
+            Some(error) if !is_done => Err(error.clone().context("CHECKPOINT")),
+            _ => Ok(is_done),
         }
     }
 }
@@ -65,21 +88,6 @@ struct Progress {
     folded_through: Option<Lsn>,
     /// Why it has long got no further.
     stuck: Option<Error>,
-}
-
-async fn fold_everything((demand, leading): (Demand, watch::Receiver<bool>), request: FoldEverything) -> Result<bool> {
-    if !*leading.borrow() {
-        return Err(Error::retry("this log node does not lead"));
-    }
-    let through = Some(request.through);
-    demand.wanted.send_if_modified(|wanted| std::mem::replace(wanted, through.max(*wanted)) < through);
-    let mut progress = demand.progress.subscribe();
-    let is_done = |progress: &Progress| progress.folded_through >= through;
-    let is_done = tokio::time::timeout(FoldEverything::MAX_WAIT, progress.wait_for(is_done)).await.is_ok();
-    match &progress.borrow().stuck {
-        Some(error) if !is_done => Err(error.clone().context("CHECKPOINT")),
-        _ => Ok(is_done),
-    }
 }
 
 /// The entries that the steward wrote only to tidy up after others.
