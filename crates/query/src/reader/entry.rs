@@ -1,0 +1,118 @@
+//! What the node's one cache holds, and under which keys.
+//!
+//! A key always means the same value. So a thing that grows has its length in its key, and [`super::prefixes`]
+//! remembers which length is there.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::Serialize;
+use silt_core::{ColumnId, Epoch, Error, PartId, Result};
+use silt_part::{FileLayout, Vector};
+use silt_store::Cached;
+
+use super::tombstones::{Flat, Tombstones};
+
+pub(super) type Cache = silt_store::Cache<Key, Entry>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize)]
+pub(super) struct Key {
+    pub epoch: Epoch,
+    pub part: PartId,
+    pub item: Item,
+    /// Rows of a vector, or tombstones.
+    pub length: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize)]
+pub(super) enum Item {
+    Footer,
+    Vector { block: u32, column: ColumnId },
+    Tombstones,
+}
+
+#[derive(Clone)]
+pub(super) enum Entry {
+    Footer(Arc<Footer>),
+    /// In the type that it was written as.
+    Vector(Arc<Vector>),
+    Tombstones(Arc<Tombstones>),
+}
+
+/// A file's footer, and the rest of the file too if it is small.
+pub struct Footer {
+    pub layout: FileLayout,
+    checksum: u32,
+    /// The end of the object.
+    bytes: Bytes,
+    /// Where in `bytes` the footer starts: zero, unless they are the whole object.
+    start: usize,
+}
+
+impl Footer {
+    pub(super) fn parse(bytes: Bytes, start: usize, checksum: u32) -> Result<Self> {
+        let footer = bytes.slice(start.min(bytes.len())..);
+        Ok(Self { layout: FileLayout::parse(footer, checksum)?, checksum, bytes, start })
+    }
+
+    pub(super) fn whole_file(&self) -> Option<&Bytes> {
+        (self.start > 0).then_some(&self.bytes)
+    }
+}
+
+impl Entry {
+    pub fn into_footer(self) -> Arc<Footer> {
+        let Self::Footer(footer) = self else { unreachable!("a footer's key holds a footer") };
+        footer
+    }
+
+    pub fn into_vector(self) -> Arc<Vector> {
+        let Self::Vector(vector) = self else { unreachable!("a vector's key holds a vector") };
+        vector
+    }
+
+    pub fn into_tombstones(self) -> Arc<Tombstones> {
+        let Self::Tombstones(tombstones) = self else { unreachable!("the key of tombstones holds tombstones") };
+        tombstones
+    }
+}
+
+const FOOTER: u8 = 0;
+const VECTOR: u8 = 1;
+const TOMBSTONES: u8 = 2;
+
+impl Cached for Entry {
+    fn weight_bytes(&self) -> usize {
+        match self {
+            Self::Footer(footer) => footer.layout.size_bytes() + footer.bytes.len(),
+            Self::Vector(vector) => vector.size_bytes(),
+            Self::Tombstones(tombstones) => tombstones.size_bytes(),
+        }
+    }
+
+    fn encode(&self, out: &mut Vec<u8>) {
+        let written = match self {
+            Self::Footer(footer) => postcard::to_io(&(FOOTER, &footer.bytes, footer.start, footer.checksum), out),
+            Self::Tombstones(tombstones) => postcard::to_io(&(TOMBSTONES, Flat::from(&**tombstones)), out),
+            Self::Vector(vector) => {
+                out.push(VECTOR);
+                return vector.encode(out);
+            }
+        };
+        written.expect("writing to memory cannot fail");
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self> {
+        Ok(match bytes.split_first() {
+            Some((&FOOTER, rest)) => {
+                let (bytes, start, checksum) = postcard::from_bytes(rest).map_err(Error::corrupt)?;
+                Self::Footer(Arc::new(Footer::parse(bytes, start, checksum)?))
+            }
+            Some((&VECTOR, rest)) => Self::Vector(Arc::new(Vector::decode(rest)?)),
+            Some((&TOMBSTONES, rest)) => {
+                Self::Tombstones(Arc::new(postcard::from_bytes::<Flat>(rest).map_err(Error::corrupt)?.into()))
+            }
+            _ => return Err(Error::corrupt("a cache entry of no known kind")),
+        })
+    }
+}

@@ -1,0 +1,117 @@
+//! Rows by key: the delta's key index says where they are, and only those blocks are read.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join;
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use silt_core::catalog::Table;
+use silt_core::{Column, Error, PartId, Result, TableId, Value};
+use silt_part::BLOCK_ROWS;
+
+use super::{BlockId, Part, ReadSnapshot, Reader, Reading, Traffic};
+
+/// A block of every column can be tens of megabytes.
+const BLOCKS_AT_ONCE: usize = 16;
+/// Up to this many rows of a chunk are fetched one by one, so that a node that only writes does not cache the delta.
+const FEW_ROWS: usize = 64;
+
+/// The keys that were found in one part.
+pub struct Found {
+    pub part: Arc<Part>,
+    /// Each one's position and its index among the keys, by position.
+    pub rows: Vec<(u32, usize)>,
+}
+
+impl Reader {
+    /// The live row of each encoded key, in the snapshot's schema.
+    pub async fn rows_by_key(
+        &self,
+        snapshot: &ReadSnapshot,
+        table: TableId,
+        keys: &[Bytes],
+    ) -> Result<Vec<Option<Vec<Value>>>> {
+        let table = snapshot.table(table)?;
+        let reading = self.reading(snapshot.lsn(), Traffic::default());
+        let found = self.locate(snapshot, table, keys).await?;
+        let mut reads = Vec::new();
+        for Found { part, rows } in &found {
+            for rows in rows.chunk_by(|a, b| a.0 / BLOCK_ROWS == b.0 / BLOCK_ROWS) {
+                reads.push(reading.rows_of_block(part, rows, &table.schema.columns));
+            }
+        }
+        let mut reads = stream::iter(reads).buffer_unordered(BLOCKS_AT_ONCE);
+        let mut rows = vec![None; keys.len()];
+        while let Some(read) = reads.try_next().await? {
+            read.into_iter().for_each(|(key, row)| rows[key] = Some(row));
+        }
+        Ok(rows)
+    }
+
+    /// Where the live rows of these keys are.
+    pub async fn locate(&self, snapshot: &ReadSnapshot, table: &Table, keys: &[Bytes]) -> Result<Vec<Found>> {
+        let located = self.0.delta.locate(snapshot.catalog(), table.id, keys, snapshot.lsn());
+        let (locations, view) = try_join(located, self.describe(snapshot, table, &[])).await?;
+        let mut by_part = BTreeMap::<PartId, Vec<_>>::new();
+        for (key, (part, position)) in locations.into_iter().enumerate().filter_map(|(key, found)| Some((key, found?)))
+        {
+            by_part.entry(part).or_default().push((position.0, key));
+        }
+        let mut found = Vec::new();
+        for part in view.parts() {
+            if let Some(rows) = by_part.get(&part.id())
+                && let Some(part) = part.to_part().filter(|part| rows.iter().all(|row| row.0 < part.rows))
+            {
+                found.push(Found { part: Arc::new(part), rows: rows.iter().copied().sorted().collect() });
+            }
+        }
+        if found.len() < by_part.len() {
+            self.forget(table.id);
+            return Err(Error::retry(format!("a key of {} was found outside the parts of {snapshot:?}", table.name)));
+        }
+        self.0.residents.touch(snapshot.lsn(), found.iter().map(|found| &*found.part));
+        Ok(found)
+    }
+}
+
+impl Reading {
+    async fn rows_of_block(
+        &self,
+        part: &Arc<Part>,
+        rows: &[(u32, usize)],
+        columns: &[Column],
+    ) -> Result<Vec<(usize, Vec<Value>)>> {
+        let block = rows[0].0 / BLOCK_ROWS;
+        let id = BlockId { part: part.clone(), block, rows: part.block_rows(block), footer: self.footer(part).await? };
+        let is_cached =
+            |column: &Column| self.reader.0.prefixes.peek(&self.cell_key(&(id.clone(), column.id))).is_some();
+        if id.footer.is_none() && rows.len() <= FEW_ROWS && !columns.iter().all(is_cached) {
+            return self.rows_of_chunk(&id, rows, columns).await;
+        }
+        let vectors = self.vectors(&[id], columns).await?.remove(0);
+        let row = |position: u32| {
+            vectors.iter().map(|vector| vector.get((position % BLOCK_ROWS) as usize).to_value()).collect()
+        };
+        Ok(rows.iter().map(|&(position, key)| (key, row(position))).collect())
+    }
+
+    async fn rows_of_chunk(
+        &self,
+        id: &BlockId,
+        rows: &[(u32, usize)],
+        columns: &[Column],
+    ) -> Result<Vec<(usize, Vec<Value>)>> {
+        let written = columns.iter().filter(|column| id.written_as(column.id).is_some()).collect_vec();
+        let cells = rows.iter().cartesian_product(&written);
+        let pieces =
+            cells.map(|(&(position, _), column)| (id.part.clone(), column.id, position..position + 1)).collect();
+        let mut fetched = self.fetch_rows(pieces).await?.into_iter();
+        let mut value = |column: &Column| match id.written_as(column.id) {
+            Some(ty) => ty.widen(fetched.next().expect("it was asked for").get(0), column.ty).to_value(),
+            None => column.backfill.clone(),
+        };
+        Ok(rows.iter().map(|&(_, key)| (key, columns.iter().map(&mut value).collect())).collect())
+    }
+}

@@ -1,0 +1,246 @@
+//! Cached prefixes of things that only grow: a chunk's columns, and a part's tombstones.
+//!
+//! Every query may want a different length. A longer prefix serves a shorter want, and a query that wants more than
+//! is held *or on its way* fetches only the rest, without waiting for the fetches before it:
+//!
+//! ```text
+//! held 100     A wants 120: fetches 100..120     B wants 110: waits for A     C wants 130: fetches 120..130
+//! ```
+//!
+//! So each byte crosses the network once, however many queries run. As in the cache, a fetch belongs to no one query:
+//! any waiter drives it, and it is dropped with the last of them.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, WeakShared, join_all, try_join_all};
+use parking_lot::Mutex;
+use silt_core::{Error, PartId, Result};
+
+use super::entry::{Cache, Entry, Item, Key};
+
+pub(super) struct Prefixes {
+    cache: Cache,
+    tips: Mutex<HashMap<(PartId, Item), Tip>>,
+}
+
+#[derive(Default)]
+struct Tip {
+    /// The longest prefix that was put in the cache, which may have dropped it since.
+    held: Option<Key>,
+    /// The longest that was asked for: its length, the load that brings it, and its place in that load.
+    arriving: Option<(u32, WeakShared<Load>, usize)>,
+}
+
+type Load = BoxFuture<'static, Result<Arc<[Entry]>>>;
+
+/// A prefix that is here, or soon will be.
+#[derive(Clone)]
+pub(super) struct Prefix {
+    pub length: u32,
+    source: Source,
+}
+
+#[derive(Clone)]
+enum Source {
+    Here(Entry),
+    Arriving(Shared<Load>, usize),
+}
+
+impl Prefix {
+    pub async fn entry(self) -> Result<Entry> {
+        match self.source {
+            Source::Here(entry) => Ok(entry),
+            Source::Arriving(load, index) => Ok(load.await?[index].clone()),
+        }
+    }
+}
+
+/// What is lacking of one wanted prefix: all that comes after `before`.
+pub(super) struct Gap {
+    /// Its index among the wants.
+    pub want: usize,
+    pub before: Option<Prefix>,
+}
+
+impl Prefixes {
+    pub fn new(cache: Cache) -> Arc<Self> {
+        Arc::new(Self { cache, tips: Mutex::default() })
+    }
+
+    /// For each key, a prefix of at least its length. `fill` is called at most once, and returns for each gap the
+    /// prefix of exactly the wanted length.
+    pub async fn get<F>(self: &Arc<Self>, wants: &[Key], fill: impl FnOnce(Vec<Gap>) -> F) -> Result<Vec<Entry>>
+    where
+        F: Future<Output = Result<Vec<Entry>>> + Send + 'static,
+    {
+        let held = self.held(wants).await;
+        let prefixes = match held.iter().zip(wants).all(|(held, want)| covers(held.as_ref(), want)) {
+            true => held.into_iter().flatten().collect(),
+            false => self.claim(wants, held, fill),
+        };
+        try_join_all(prefixes.into_iter().map(Prefix::entry)).await
+    }
+
+    /// The prefix in memory, if it is long enough.
+    pub fn peek(&self, want: &Key) -> Option<Entry> {
+        let held = self.tips.lock().get(&(want.part, want.item))?.held?;
+        self.cache.get(&held).filter(|_| held.length >= want.length)
+    }
+
+    pub fn retain(&self, keep: impl Fn(PartId) -> bool) {
+        self.tips.lock().retain(|&(part, _), _| keep(part));
+    }
+
+    /// What the cache has of each, in memory or on disk.
+    async fn held(&self, wants: &[Key]) -> Vec<Option<Prefix>> {
+        let keys: Vec<_> = {
+            let tips = self.tips.lock();
+            wants.iter().map(|want| tips.get(&(want.part, want.item))?.held).collect()
+        };
+        let read = async |key: Option<Key>| {
+            let entry = self.cache.get_or_fetch(key?, async || Err(Error::retry("it has left the cache"))).await;
+            Some(Prefix { length: key?.length, source: Source::Here(entry.ok()?) })
+        };
+        join_all(keys.into_iter().map(read)).await
+    }
+
+    fn claim<F>(
+        self: &Arc<Self>,
+        wants: &[Key],
+        held: Vec<Option<Prefix>>,
+        fill: impl FnOnce(Vec<Gap>) -> F,
+    ) -> Vec<Prefix>
+    where
+        F: Future<Output = Result<Vec<Entry>>> + Send + 'static,
+    {
+        let mut tips = self.tips.lock();
+        let longest = |(want, held): (&Key, Option<Prefix>)| {
+            let newer = tips.get(&(want.part, want.item)).into_iter().flat_map(|tip| self.candidates(tip));
+            newer.chain(held).max_by_key(|prefix| prefix.length)
+        };
+        let mut found: Vec<_> = wants.iter().zip(held).map(longest).collect();
+        let lacking: Vec<_> = (0..wants.len()).filter(|&want| !covers(found[want].as_ref(), &wants[want])).collect();
+        if !lacking.is_empty() {
+            let filled = fill(lacking.iter().map(|&want| Gap { want, before: found[want].take() }).collect());
+            let keys = lacking.iter().map(|&want| wants[want]).collect();
+            let load = self.clone().settle(keys, filled).boxed().shared();
+            for (index, want) in lacking.into_iter().enumerate() {
+                let Key { part, item, length, .. } = wants[want];
+                let weak = load.downgrade().expect("it has not been polled");
+                tips.entry((part, item)).or_default().arriving = Some((length, weak, index));
+                found[want] = Some(Prefix { length, source: Source::Arriving(load.clone(), index) });
+            }
+        }
+        found.into_iter().flatten().collect()
+    }
+
+    fn candidates(&self, tip: &Tip) -> impl Iterator<Item = Prefix> + use<> {
+        let arriving = tip.arriving.as_ref().and_then(|(length, load, index)| {
+            Some(Prefix { length: *length, source: Source::Arriving(load.upgrade()?, *index) })
+        });
+        let held =
+            tip.held.and_then(|key| Some(Prefix { length: key.length, source: Source::Here(self.cache.get(&key)?) }));
+        arriving.into_iter().chain(held)
+    }
+
+    /// Puts the outcome of a load in the cache, in place of what it extends.
+    async fn settle(
+        self: Arc<Self>,
+        keys: Vec<Key>,
+        filled: impl Future<Output = Result<Vec<Entry>>>,
+    ) -> Result<Arc<[Entry]>> {
+        let entries = filled.await;
+        for (key, entry) in keys.iter().zip(entries.iter().flatten()) {
+            self.cache.insert(*key, entry.clone());
+        }
+        let mut tips = self.tips.lock();
+        for key in keys {
+            let tip = tips.entry((key.part, key.item)).or_default();
+            tip.arriving.take_if(|(length, ..)| *length == key.length);
+            match tip.held {
+                _ if entries.is_err() => {}
+                Some(held) if held.length > key.length && self.cache.contains(&held) => self.cache.remove(&key),
+                _ => tip.held.replace(key).filter(|old| *old != key).iter().for_each(|old| self.cache.remove(old)),
+            }
+        }
+        Ok(entries?.into())
+    }
+}
+
+fn covers(prefix: Option<&Prefix>, want: &Key) -> bool {
+    prefix.is_some_and(|prefix| prefix.length >= want.length)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+    use std::time::Duration;
+
+    use silt_core::{ChunkId, Class, ColumnId, Datum, Epoch, TabletId};
+    use silt_part::Vector;
+
+    use super::*;
+
+    /// A column whose row `i` is `i`, a second away.
+    struct Column {
+        prefixes: Arc<Prefixes>,
+        fetched: Arc<Mutex<Vec<Range<u32>>>>,
+    }
+
+    impl Column {
+        fn new(cache_bytes: u64) -> Self {
+            Self { prefixes: Prefixes::new(Cache::in_memory(cache_bytes)), fetched: Arc::default() }
+        }
+
+        async fn read(&self, length: u32, fails: bool) -> Result<()> {
+            let part = PartId::Chunk(ChunkId { tablet: TabletId(1), serial: 1 });
+            let key = Key { epoch: Epoch(1), part, item: Item::Vector { block: 0, column: ColumnId(1) }, length };
+            let fetched = self.fetched.clone();
+            let fill = async move |mut gaps: Vec<Gap>| {
+                let before = gaps.remove(0).before;
+                let rows = before.as_ref().map_or(0, |before| before.length)..length;
+                fetched.lock().push(rows.clone());
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                let mut vector = Vector::from_datums(Class::Int, rows.map(|row| Datum::Int(row.into())));
+                if let Some(before) = before {
+                    vector = Vector::concat(&[&*before.entry().await?.into_vector(), &vector]);
+                }
+                if fails { Err(Error::retry("away")) } else { Ok(vec![Entry::Vector(Arc::new(vector))]) }
+            };
+            let vector = self.prefixes.get(&[key], fill).await?.remove(0).into_vector();
+            assert!(vector.iter().take(length as usize).eq((0..length).map(|row| Datum::Int(row.into()))));
+            Ok(())
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn each_row_is_fetched_once_and_nobody_queues() {
+        let column = Column::new(1 << 20);
+        column.read(100, false).await.unwrap();
+        let started = tokio::time::Instant::now();
+        try_join_all([120, 110, 130, 90, 130].map(|length| column.read(length, false))).await.unwrap();
+        assert_eq!(started.elapsed(), Duration::from_secs(1));
+        column.read(125, false).await.unwrap();
+        assert_eq!(*column.fetched.lock(), [0..100, 100..120, 120..130]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_fetch_that_fails_or_is_abandoned_leaves_what_was_held() {
+        let column = Column::new(1 << 20);
+        column.read(100, false).await.unwrap();
+        column.read(120, true).await.unwrap_err();
+        tokio::time::timeout(Duration::from_millis(1), column.read(130, false)).await.unwrap_err();
+        column.read(110, false).await.unwrap();
+        assert_eq!(*column.fetched.lock(), [0..100, 100..120, 100..130, 100..110]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn what_the_cache_has_dropped_is_fetched_from_its_start() {
+        let column = Column::new(0);
+        column.read(100, false).await.unwrap();
+        column.read(50, false).await.unwrap();
+        assert_eq!(*column.fetched.lock(), [0..100, 0..50]);
+    }
+}

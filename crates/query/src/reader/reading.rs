@@ -1,0 +1,198 @@
+//! Reads at one snapshot: footers, masks and vectors, from the cache, the store or the delta.
+//!
+//! Each call takes many things and makes few requests. Whatever comes back is checked against the counts that the
+//! snapshot gave, so something missing or short fails the read (I7).
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use datafusion::physical_plan::metrics::Count;
+use futures::future::{try_join, try_join_all};
+use itertools::{Either, Itertools};
+use metrics::counter;
+use silt_core::{Column, ColumnId, ColumnType, Error, ErrorKind, Extent, Lsn, Result, TabletId};
+use silt_delta::{Fetched, Want};
+use silt_part::Vector;
+use silt_store::Store;
+
+use super::Reader;
+use super::entry::{Entry, Footer, Item, Key};
+use super::parts::{Origin, Part};
+
+/// A file of up to this size comes whole with its footer: more bytes, but one request.
+const SMALL_FILE_BYTES: u64 = 2 << 20;
+
+/// Where a scan's bytes came from. A thing that another query was already fetching counts as a hit.
+#[derive(Clone, Default)]
+pub struct Traffic {
+    pub cache_hits: Count,
+    pub cache_misses: Count,
+    pub store_bytes: Count,
+    pub delta_bytes: Count,
+}
+
+/// One block of a part, with what it takes to fetch it.
+#[derive(Clone)]
+pub struct BlockId {
+    pub part: Arc<Part>,
+    pub block: u32,
+    pub rows: u32,
+    /// For a block of a file.
+    pub footer: Option<Arc<Footer>>,
+}
+
+impl BlockId {
+    /// The type that a column was written as, if it was.
+    pub(super) fn written_as(&self, column: ColumnId) -> Option<ColumnType> {
+        match &self.part.origin {
+            Origin::Chunk { columns } => columns.iter().find(|&&(id, _)| id == column).map(|&(_, ty)| ty),
+            Origin::File { .. } => self.footer().layout.column_type(column),
+        }
+    }
+
+    fn footer(&self) -> &Footer {
+        self.footer.as_ref().expect("a file's columns are read through its footer")
+    }
+}
+
+/// One column of one block.
+pub(super) type Cell = (BlockId, ColumnId);
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Reading {
+    pub(super) reader: Reader,
+    pub(super) store: Store,
+    pub(super) at: Lsn,
+    pub(super) traffic: Traffic,
+}
+
+impl Reading {
+    /// A chunk has none.
+    pub async fn footer(&self, part: &Part) -> Result<Option<Arc<Footer>>> {
+        let Origin::File { footer, checksum, .. } = &part.origin else { return Ok(None) };
+        let key = self.key(part, Item::Footer, 0);
+        if let Some(entry) = self.reader.0.cache.get(&key) {
+            return Ok(Some(entry.into_footer()));
+        }
+        let (this, mut extent, checksum, rows) = (self.clone(), footer.clone(), *checksum, part.rows);
+        let fetch = async move || {
+            let start = if extent.bytes.end <= SMALL_FILE_BYTES { std::mem::take(&mut extent.bytes.start) } else { 0 };
+            let footer = Footer::parse(this.read_store(&[extent]).await?.remove(0), start as usize, checksum)?;
+            if (0..footer.layout.blocks()).map(|block| footer.layout.block_rows(block)).sum::<u32>() != rows {
+                return Err(Error::corrupt("its footer and the catalog disagree on its rows"));
+            }
+            Ok(Entry::Footer(Arc::new(footer)))
+        };
+        let entry = self.reader.0.cache.get_or_fetch(key, fetch).await;
+        Ok(Some(entry.map_err(|error| error.context(part.id))?.into_footer()))
+    }
+
+    /// For each block, a vector of each column in its present type.
+    pub async fn vectors(&self, blocks: &[BlockId], columns: &[Column]) -> Result<Vec<Vec<Arc<Vector>>>> {
+        let cells =
+            blocks.iter().cartesian_product(columns).filter(|(block, column)| block.written_as(column.id).is_some());
+        let (in_files, in_chunks): (Vec<_>, Vec<_>) = cells.partition_map(|(block, column)| match block.part.origin {
+            Origin::File { .. } => Either::Left((block.clone(), column.id)),
+            Origin::Chunk { .. } => Either::Right((block.clone(), column.id)),
+        });
+        let (wanted, missed) = (in_files.len() + in_chunks.len(), Count::new());
+        let (in_files, in_chunks) =
+            try_join(self.file_vectors(in_files, missed.clone()), self.chunk_vectors(in_chunks, &missed)).await?;
+        self.traffic.cache_hits.add(wanted - missed.value());
+        self.traffic.cache_misses.add(missed.value());
+
+        let (mut in_files, mut in_chunks) = (in_files.into_iter(), in_chunks.into_iter());
+        let mut present = |block: &BlockId, column: &Column| {
+            let Some(written_as) = block.written_as(column.id) else {
+                return Arc::new(Vector::constant(column.ty.class(), column.backfill.as_datum(), block.rows as usize));
+            };
+            let found = if block.footer.is_some() { in_files.next() } else { in_chunks.next() };
+            let vector = found.expect("it was asked for").into_vector();
+            if written_as.is_held_like(column.ty) { vector } else { Arc::new(vector.widen(written_as, column.ty)) }
+        };
+        Ok(blocks.iter().map(|block| columns.iter().map(|column| present(block, column)).collect()).collect())
+    }
+
+    async fn file_vectors(&self, cells: Vec<Cell>, missed: Count) -> Result<Vec<Entry>> {
+        let keys = cells.iter().map(|cell| self.cell_key(cell)).collect_vec();
+        let this = self.clone();
+        let fetch = async move |absent: Vec<Key>| {
+            missed.add(absent.len());
+            let mut absent = absent.into_iter().peekable();
+            let cells = cells.into_iter().filter(|cell| absent.next_if_eq(&this.cell_key(cell)).is_some()).collect();
+            this.decode_from_store(cells).await
+        };
+        self.reader.0.cache.get_or_fetch_many(&keys, fetch).await
+    }
+
+    async fn decode_from_store(&self, cells: Vec<Cell>) -> Result<Vec<Entry>> {
+        let extent = |(block, column): &Cell| {
+            let Origin::File { footer, .. } = &block.part.origin else { unreachable!("only files are in the store") };
+            let bytes = block.footer().layout.byte_range(block.block, *column).expect("it was written");
+            Extent { object: footer.object.clone(), bytes }
+        };
+        let remote = cells.iter().filter(|(block, _)| block.footer().whole_file().is_none());
+        let mut fetched = self.read_store(&remote.map(extent).collect_vec()).await?.into_iter();
+        let mut decode = move |cell: &Cell| {
+            let (block, column) = cell;
+            let bytes = match block.footer().whole_file() {
+                Some(whole) => {
+                    let clamp = |offset: u64| whole.len().min(offset as usize);
+                    let range = extent(cell).bytes;
+                    whole.slice(clamp(range.start)..clamp(range.end))
+                }
+                None => fetched.next().expect("it was asked for"),
+            };
+            let vector = block.footer().layout.decode(block.block, *column, bytes);
+            Ok(Entry::Vector(Arc::new(vector.map_err(|error| error.context(block.part.id))?)))
+        };
+        self.reader.0.cores.foreground(move || cells.iter().map(&mut decode).collect()).await
+    }
+
+    pub(super) async fn read_store(&self, extents: &[Extent]) -> Result<Vec<Bytes>> {
+        let size_bytes: u64 = extents.iter().map(Extent::size_bytes).sum();
+        self.traffic.store_bytes.add(size_bytes as usize);
+        counter!("silt_scan_store_bytes_total").increment(size_bytes);
+        self.store.get_extents(extents).await.map_err(|error| match error.kind {
+            // The object is missing because it was collected, not because it was lost.
+            ErrorKind::Corrupt if self.reader.latest_catalog().horizon > self.at => self.too_old(),
+            _ => error,
+        })
+    }
+
+    pub(super) async fn read_delta(&self, wants: Vec<(TabletId, Want)>) -> Result<Vec<Fetched>> {
+        const WANTS_PER_CALL: usize = 256;
+        let log = &self.reader.0.log;
+        let mut latest = log.latest();
+        // A worker may not have heard yet of a tablet that its coordinator knows.
+        if latest.lsn < self.at && wants.iter().any(|(tablet, _)| !latest.catalog.tablets.contains_key(tablet)) {
+            latest = log.snapshot().await?;
+        }
+        let catalog = latest.catalog;
+        let calls =
+            wants.chunks(WANTS_PER_CALL).map(|wants| self.reader.0.delta.fetch(&catalog, self.at, wants.to_vec()));
+        let fetched = try_join_all(calls).await?.into_iter().flatten().collect_vec();
+        let size = |fetched: &Fetched| match fetched {
+            Fetched::Rows(vectors) => vectors.iter().map(Bytes::len).sum(),
+            Fetched::Tombstones(positions) => size_of_val(&positions[..]),
+            Fetched::Gone => 0,
+        };
+        let size_bytes: usize = fetched.iter().map(size).sum();
+        self.traffic.delta_bytes.add(size_bytes);
+        counter!("silt_scan_delta_bytes_total").increment(size_bytes as u64);
+        Ok(fetched)
+    }
+
+    pub(super) fn too_old(&self) -> Error {
+        Error::retry(format!("the snapshot at {} is too old", self.at))
+    }
+
+    pub(super) fn key(&self, part: &Part, item: Item, length: u32) -> Key {
+        Key { epoch: self.reader.0.epoch, part: part.id, item, length }
+    }
+
+    pub(super) fn cell_key(&self, (block, column): &Cell) -> Key {
+        self.key(&block.part, Item::Vector { block: block.block, column: *column }, block.rows)
+    }
+}

@@ -1,0 +1,60 @@
+//! Which parts this node has read, so that their memory is freed when they retire.
+//!
+//! The cache would evict them in the end. But a hot table's chunks are read hard for twenty seconds and then never
+//! again, so they would first push out colder files that are still wanted, and then be written to disk for nothing.
+
+use std::collections::{HashMap, HashSet};
+
+use parking_lot::Mutex;
+use silt_core::catalog::Catalog;
+use silt_core::{Lsn, PartId, TabletId};
+
+use super::Part;
+
+/// The catalog does not say when the delta compacts a chunk away, so one that sits unread for this many sweeps goes.
+const MAX_IDLE_SWEEPS: u32 = 720;
+
+#[derive(Default)]
+pub(super) struct Residents(Mutex<HashMap<PartId, Resident>>);
+
+struct Resident {
+    tablet: TabletId,
+    /// The first snapshot that it was read at. A fold that began later has taken it, if it is a chunk.
+    alive_at: Lsn,
+    idle_sweeps: u32,
+}
+
+impl Residents {
+    pub fn touch<'a>(&self, at: Lsn, parts: impl Iterator<Item = &'a Part>) {
+        let mut residents = self.0.lock();
+        for part in parts {
+            let resident =
+                residents.entry(part.id).or_insert(Resident { tablet: part.tablet, alive_at: at, idle_sweeps: 0 });
+            (resident.tablet, resident.idle_sweeps) = (part.tablet, 0);
+        }
+    }
+
+    /// Forgets and returns the retired parts that nobody has read since the last sweep.
+    pub fn sweep(&self, catalog: &Catalog) -> HashSet<PartId> {
+        let mut residents = self.0.lock();
+        let is_gone = |&part: &PartId, resident: &mut Resident| {
+            resident.idle_sweeps = resident.idle_sweeps.saturating_add(1);
+            resident.idle_sweeps > 1 && resident.is_retired(part, catalog)
+        };
+        residents.extract_if(is_gone).map(|(part, _)| part).collect()
+    }
+}
+
+impl Resident {
+    fn is_retired(&self, part: PartId, catalog: &Catalog) -> bool {
+        let tablet = catalog.tablets.get(&self.tablet);
+        match (part, tablet) {
+            (PartId::File(file), _) if catalog.jobs.contains_key(&file.job) => false,
+            (PartId::File(file), Some(tablet)) => !tablet.files.contains_key(&file),
+            (PartId::Chunk(_), Some(tablet)) => {
+                self.alive_at < tablet.folded_through || self.idle_sweeps > MAX_IDLE_SWEEPS
+            }
+            (_, None) => true,
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! What the delta has gained since this node last looked: more rows of chunks, and more tombstones.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use datafusion::physical_plan::metrics::Count;
+use futures::future::{try_join, try_join_all};
+use itertools::Itertools;
+use silt_core::{ColumnId, Error, PartId, Result, TabletId};
+use silt_delta::{Fetched, Want};
+use silt_part::{DeleteBitmap, Vector};
+
+use super::entry::{Entry, Item};
+use super::parts::Part;
+use super::prefixes::{Gap, Prefix};
+use super::reading::{Cell, Reading};
+use super::tombstones::{Masks, Tombstones};
+
+impl Reading {
+    /// Each vector has at least its block's rows.
+    pub(super) async fn chunk_vectors(&self, cells: Vec<Cell>, missed: &Count) -> Result<Vec<Entry>> {
+        let keys = cells.iter().map(|cell| self.cell_key(cell)).collect_vec();
+        let fill = |gaps: Vec<Gap>| {
+            missed.add(gaps.len());
+            self.clone().extend_vectors(gaps.into_iter().map(|gap| (cells[gap.want].clone(), gap.before)).collect())
+        };
+        self.reader.0.prefixes.get(&keys, fill).await
+    }
+
+    async fn extend_vectors(self, gaps: Vec<(Cell, Option<Prefix>)>) -> Result<Vec<Entry>> {
+        let lacking = |((block, column), before): &(Cell, Option<Prefix>)| {
+            (block.part.clone(), *column, before.as_ref().map_or(0, |before| before.length)..block.rows)
+        };
+        let tails = self.fetch_rows(gaps.iter().map(lacking).collect()).await?;
+        let mut extended = Vec::with_capacity(gaps.len());
+        for ((_, before), tail) in gaps.into_iter().zip(tails) {
+            extended.push(Entry::Vector(Arc::new(match before {
+                Some(before) => Vector::concat(&[&*before.entry().await?.into_vector(), &tail]),
+                None => tail,
+            })));
+        }
+        Ok(extended)
+    }
+
+    /// Those rows of that column of that chunk, for each. Neighbours that differ only in the column are one want.
+    pub(super) async fn fetch_rows(&self, pieces: Vec<(Arc<Part>, ColumnId, Range<u32>)>) -> Result<Vec<Vector>> {
+        let want = |group: &[(Arc<Part>, ColumnId, Range<u32>)]| {
+            let (part, _, rows) = &group[0];
+            let PartId::Chunk(chunk) = part.id else { unreachable!("only chunks have rows in the delta") };
+            (
+                part.tablet,
+                Want::Rows { chunk, columns: group.iter().map(|piece| piece.1).collect(), rows: rows.clone() },
+            )
+        };
+        let wants = pieces.chunk_by(|a, b| (a.0.id, &a.2) == (b.0.id, &b.2)).map(want).collect();
+        let mut encoded = self.read_delta(wants).await?.into_iter().flat_map(|fetched| match fetched {
+            Fetched::Rows(vectors) => vectors,
+            Fetched::Tombstones(_) | Fetched::Gone => Vec::new(),
+        });
+        let decode =
+            |(part, _, rows): (Arc<Part>, _, Range<u32>)| match encoded.next().map(|bytes| Vector::decode(&bytes)) {
+                Some(Ok(vector)) if vector.len() == rows.len() => Ok(vector),
+                Some(Err(error)) => Err(error.context(part.id)),
+                _ => Err(Error::corrupt(format!("the delta did not send rows {rows:?} of {}", part.id))),
+            };
+        pieces.into_iter().map(decode).collect()
+    }
+
+    /// The live rows of each part, which are exactly `rows - dead`.
+    pub async fn masks(&self, parts: &[Arc<Part>]) -> Result<Vec<Masks>> {
+        let with_dead = parts.iter().filter(|part| part.dead > 0).collect_vec();
+        let keys = with_dead.iter().map(|part| self.key(part, Item::Tombstones, part.dead)).collect_vec();
+        let fill = |gaps: Vec<Gap>| {
+            self.clone()
+                .extend_tombstones(gaps.into_iter().map(|gap| (with_dead[gap.want].clone(), gap.before)).collect())
+        };
+        let mut kept = self.reader.0.prefixes.get(&keys, fill).await?.into_iter();
+        let masks = parts.iter().map(|part| {
+            let masks = match part.dead {
+                0 => Some(Masks::all_live()),
+                dead => kept.next().expect("it was asked for").into_tombstones().masks_at(dead),
+            };
+            async move {
+                match masks {
+                    Some(masks) => Ok(masks),
+                    // What is kept starts from a bitmap that is newer than this snapshot.
+                    None => Ok(self.tombstones_afresh(part).await?.masks_at(part.dead).expect("it ends at that count")),
+                }
+            }
+        });
+        try_join_all(masks.collect_vec()).await
+    }
+
+    async fn extend_tombstones(self, gaps: Vec<(Arc<Part>, Option<Prefix>)>) -> Result<Vec<Entry>> {
+        let from = |(part, before): &(Arc<Part>, Option<Prefix>)| {
+            before.as_ref().map_or(published(part), |before| before.length)
+        };
+        let lacking = gaps.iter().map(|gap| (&*gap.0, from(gap))).collect_vec();
+        let start = async |(part, before): &(Arc<Part>, Option<Prefix>)| match before {
+            Some(before) => Ok(before.clone().entry().await?.into_tombstones()),
+            None => self.published_tombstones(part).await.map(Arc::new),
+        };
+        let (starts, tails) = try_join(try_join_all(gaps.iter().map(start)), self.fetch_tombstones(&lacking)).await?;
+        let finish = async |part: &Part, start: Arc<Tombstones>, tail: Option<Vec<u32>>| {
+            let tombstones = match tail {
+                Some(tail) => start.extended(&tail, part.rows).map_err(|error| error.context(part.id))?,
+                None => self.tombstones_afresh(part).await?,
+            };
+            Ok(Entry::Tombstones(Arc::new(tombstones)))
+        };
+        let finished = itertools::izip!(&gaps, starts, tails).map(|((part, _), start, tail)| finish(part, start, tail));
+        try_join_all(finished.collect_vec()).await
+    }
+
+    /// From the snapshot's own bitmap on, whatever the cache holds.
+    async fn tombstones_afresh(&self, part: &Part) -> Result<Tombstones> {
+        let lacking = [(part, published(part))];
+        let (start, mut tail) = try_join(self.published_tombstones(part), self.fetch_tombstones(&lacking)).await?;
+        let tail = tail.remove(0).ok_or_else(|| self.too_old())?;
+        start.extended(&tail, part.rows).map_err(|error| error.context(part.id))
+    }
+
+    async fn published_tombstones(&self, part: &Part) -> Result<Tombstones> {
+        let Some(bitmap) = part.bitmap() else { return Tombstones::from_bitmap([], part.rows) };
+        let bytes = self.read_store(std::slice::from_ref(&bitmap.extent)).await?.remove(0);
+        Tombstones::from_bitmap(DeleteBitmap::decode(&bytes, part.id, bitmap)?.dead, part.rows)
+    }
+
+    /// Each part's tombstones from that count to the snapshot's. `None` where the first have left the delta.
+    async fn fetch_tombstones(&self, lacking: &[(&Part, u32)]) -> Result<Vec<Option<Vec<u32>>>> {
+        let want = |&(part, from): &(&Part, u32)| -> Option<(TabletId, Want)> {
+            (from < part.dead).then_some((part.tablet, Want::Tombstones { part: part.id, dead: from..part.dead }))
+        };
+        let mut fetched = self.read_delta(lacking.iter().filter_map(want).collect()).await?.into_iter();
+        let tail = |&(part, from): &(&Part, u32)| {
+            if from == part.dead {
+                return Ok(Some(Vec::new()));
+            }
+            match (from < part.dead).then(|| fetched.next()).flatten() {
+                Some(Fetched::Tombstones(positions)) if positions.len() == (from..part.dead).len() => {
+                    Ok(Some(positions.into_iter().map(|position| position.0).collect()))
+                }
+                Some(Fetched::Gone) => Ok(None),
+                _ => Err(Error::corrupt(format!(
+                    "the delta did not send tombstones {from}..{} of {}",
+                    part.dead, part.id
+                ))),
+            }
+        };
+        lacking.iter().map(tail).collect()
+    }
+}
+
+fn published(part: &Part) -> u32 {
+    part.bitmap().map_or(0, |bitmap| bitmap.dead)
+}

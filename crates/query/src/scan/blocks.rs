@@ -1,0 +1,177 @@
+//! The first half of a scan: from slices of parts to a stream of [`Block`]s for each partition.
+//!
+//! A cold scan waits twice, however many files and columns it has: once for all footers and tombstones, and once for
+//! each window of blocks that it reads ahead. A warm one waits only for what the delta has gained.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use datafusion::arrow::array::BooleanBufferBuilder;
+use datafusion::arrow::buffer::BooleanBuffer;
+use datafusion::common::runtime::SpawnedTask;
+use futures::future::{BoxFuture, try_join, try_join_all};
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use silt_core::{Class, Error, Result};
+use silt_part::{BLOCK_ROWS, Vector};
+
+use super::condition::Span;
+use super::counters::ScanCounters;
+use super::spec::{Rows, ScanSpec, Slice};
+use crate::reader::{BlockId, Footer, Masks, Reading};
+
+/// About how much is asked for at once, and how many such batches each partition keeps on their way.
+const BATCH_BYTES: u64 = 4 << 20;
+const BATCHES_AHEAD: usize = 8;
+
+/// Some columns of one block at one snapshot, still in their narrow codes.
+pub struct Block {
+    pub id: BlockId,
+    /// One for each column of the scan, in the column's present type. A vector may go on past `id.rows`, if a later
+    /// snapshot has extended an open chunk: those rows must be ignored.
+    pub vectors: Vec<Arc<Vector>>,
+    /// Which of the first `id.rows` rows belong to the scan. `None` means all. At least one does.
+    pub live: Option<BooleanBuffer>,
+}
+
+/// A block that could not be ruled out.
+#[derive(Clone)]
+pub(super) struct Wanted {
+    id: BlockId,
+    live: Option<BooleanBuffer>,
+    /// A guess at the memory that its vectors take.
+    size_bytes: u64,
+}
+
+/// Each partition's blocks.
+pub(super) type Dealt = Arc<[Vec<Wanted>]>;
+
+/// Finds the blocks to read, with their masks, and deals each partition an even run of them.
+pub(super) async fn survey(spec: &ScanSpec, reading: &Reading, counters: &ScanCounters) -> Result<Dealt> {
+    // A count of rows needs nothing from a file but its tombstones.
+    let footer =
+        async |slice: &Slice| if spec.columns.is_empty() { Ok(None) } else { reading.footer(&slice.part).await };
+    let masked = spec.slices.iter().filter(|slice| matches!(slice.rows, Rows::LiveIn(_)));
+    let masked: Vec<_> = masked.map(|slice| slice.part.clone()).collect();
+    let (footers, masks) = try_join(try_join_all(spec.slices.iter().map(footer)), reading.masks(&masked)).await?;
+
+    let (mut wanted, mut masks) = (Vec::new(), masks.into_iter());
+    counters.parts_pruned.add(spec.parts_pruned);
+    for (slice, footer) in spec.slices.iter().zip(footers) {
+        let candidates = match &slice.rows {
+            Rows::LiveIn(ranges) => live_blocks(slice, ranges, &masks.next().expect("it was asked for")),
+            Rows::At(positions) => picked_blocks(slice, positions),
+        };
+        let before = wanted.len();
+        for Candidate { block, live, dead } in candidates {
+            let id =
+                BlockId { part: slice.part.clone(), block, rows: slice.part.block_rows(block), footer: footer.clone() };
+            if footer.as_ref().is_some_and(|footer| !may_match(spec, footer, block)) {
+                counters.blocks_pruned.add(1);
+                continue;
+            }
+            counters.dead_rows_skipped.add(dead);
+            if live.as_ref().is_none_or(|live| live.count_set_bits() > 0) {
+                wanted.push(Wanted { size_bytes: guess_size(spec, &id), id, live });
+            }
+        }
+        if wanted.len() > before { &counters.parts_read } else { &counters.parts_pruned }.add(1);
+    }
+    Ok(deal(wanted, spec.partitions))
+}
+
+struct Candidate {
+    block: u32,
+    live: Option<BooleanBuffer>,
+    dead: usize,
+}
+
+fn live_blocks(slice: &Slice, ranges: &[Range<u32>], masks: &Masks) -> Vec<Candidate> {
+    let candidate = |range: &Range<u32>, block: u32| {
+        let (first, rows) = (block * BLOCK_ROWS, slice.part.block_rows(block));
+        let inside = range.start.saturating_sub(first)..(range.end - first).min(rows);
+        let mut live = masks.block(block, rows);
+        if inside.len() < rows as usize {
+            let inside = BooleanBuffer::collect_bool(rows as usize, |row| inside.contains(&(row as u32)));
+            live = Some(live.map_or(inside.clone(), |live| &live & &inside));
+        }
+        let dead = live.as_ref().map_or(0, |live| inside.len() - live.count_set_bits());
+        Candidate { block, live, dead }
+    };
+    let blocks = |range: &Range<u32>| range.start / BLOCK_ROWS..range.end.div_ceil(BLOCK_ROWS);
+    ranges.iter().flat_map(|range| blocks(range).map(move |block| candidate(range, block))).collect()
+}
+
+fn picked_blocks(slice: &Slice, positions: &[u32]) -> Vec<Candidate> {
+    let candidate = |positions: &[u32]| {
+        let block = positions[0] / BLOCK_ROWS;
+        let mut live = BooleanBufferBuilder::new(0);
+        live.append_n(slice.part.block_rows(block) as usize, false);
+        positions.iter().for_each(|position| live.set_bit((position % BLOCK_ROWS) as usize, true));
+        Candidate { block, live: Some(live.finish()), dead: 0 }
+    };
+    positions.chunk_by(|a, b| a / BLOCK_ROWS == b / BLOCK_ROWS).map(candidate).collect()
+}
+
+/// A column that the file lacks was already judged, with the whole file, by its backfill.
+fn may_match(spec: &ScanSpec, footer: &Footer, block: u32) -> bool {
+    spec.condition.may_hold(&|id| {
+        let column = spec.columns.iter().find(|column| column.id == id)?;
+        Some(Span::of_block(column, footer.layout.column_type(id)?, footer.layout.bounds(block, id)?))
+    })
+}
+
+fn guess_size(spec: &ScanSpec, id: &BlockId) -> u64 {
+    let size = |column: &silt_core::Column| match &id.footer {
+        Some(footer) => footer.layout.byte_range(id.block, column.id).map_or(0, |bytes| 2 * (bytes.end - bytes.start)),
+        None if column.ty.class() == Class::Bytes => 16 * u64::from(id.rows),
+        None => 0,
+    };
+    spec.columns.iter().map(|column| size(column).max(2 * u64::from(id.rows))).sum()
+}
+
+/// Neighbours stay together, so that their reads can be joined.
+fn deal(wanted: Vec<Wanted>, partitions: usize) -> Dealt {
+    let total: u64 = wanted.iter().map(|block| u64::from(block.id.rows)).sum();
+    let (mut dealt, mut rows_before) = (vec![Vec::new(); partitions], 0);
+    for block in wanted {
+        let rows = u64::from(block.id.rows);
+        dealt[((rows_before + rows / 2) * partitions as u64 / total) as usize].push(block);
+        rows_before += rows;
+    }
+    dealt.into()
+}
+
+/// One partition's blocks, in order.
+pub(super) fn read(spec: Arc<ScanSpec>, reading: Reading, wanted: Vec<Wanted>) -> BoxStream<'static, Result<Block>> {
+    let mut wanted = wanted.into_iter().peekable();
+    let batches = std::iter::from_fn(move || {
+        let mut batch = vec![wanted.next()?];
+        let mut size_bytes = batch[0].size_bytes;
+        while let Some(block) = wanted.next_if(|block| size_bytes + block.size_bytes <= BATCH_BYTES) {
+            size_bytes += block.size_bytes;
+            batch.push(block);
+        }
+        Some(batch)
+    });
+    let load = move |batch: Vec<Wanted>| {
+        let (spec, reading) = (spec.clone(), reading.clone());
+        let load = async move {
+            let (ids, masks): (Vec<_>, Vec<_>) = batch.into_iter().map(|block| (block.id, block.live)).unzip();
+            let vectors = reading.vectors(&ids, &spec.columns).await?;
+            let blocks =
+                itertools::izip!(ids, vectors, masks).map(|(id, vectors, live)| Ok(Block { id, vectors, live }));
+            Ok::<_, Error>(stream::iter(blocks))
+        };
+        unattended(load.boxed())
+    };
+    stream::iter(batches).map(load).buffered(BATCHES_AHEAD).try_flatten().boxed()
+}
+
+/// Lets a read go on while its consumer is busy or stalled. One that the cache can answer needs no task.
+async fn unattended<T: Send + 'static>(mut read: BoxFuture<'static, Result<T>>) -> Result<T> {
+    match (&mut read).now_or_never() {
+        Some(result) => result,
+        None => SpawnedTask::spawn(read).join_unwind().await.map_err(Error::retry)?,
+    }
+}

@@ -1,0 +1,253 @@
+//! What a query's filters say about where its rows cannot be.
+//!
+//! A [`Condition`] is weaker than the filters that it came from: every row that passes them meets it. So it may rule
+//! out parts and blocks by their bounds, or name the only keys that can match, and the filters still run afterwards.
+
+use std::cmp::Ordering;
+use std::ops::Bound::{self, Excluded, Included, Unbounded};
+
+use bytes::Bytes;
+use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
+use datafusion::scalar::ScalarValue;
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use silt_core::{Column, ColumnId, ColumnType, Datum, Schema, Value, key};
+use silt_part::Bounds;
+
+use crate::reader::PartView;
+
+/// Past this many keys, a scan is likely to be cheaper than finding each of them.
+const MAX_KEYS: usize = 1024;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Condition {
+    /// With no members, it is always met.
+    All(Vec<Condition>),
+    Any(Vec<Condition>),
+    /// The value is not null, and lies between these.
+    Within(ColumnId, Bound<Value>, Bound<Value>),
+    IsNull(ColumnId),
+}
+
+const ALWAYS: Condition = Condition::All(Vec::new());
+
+/// What is known of one column of some rows, in the column's present type. A null bound is unknown.
+#[derive(Clone, Copy, Debug)]
+pub struct Span<'a> {
+    pub min: Datum<'a>,
+    pub max: Datum<'a>,
+    pub has_nulls: bool,
+    pub has_values: bool,
+}
+
+impl<'a> Span<'a> {
+    pub fn of_part(column: &'a Column, part: PartView<'a>) -> Option<Self> {
+        if !part.was_written_with(column.id) {
+            return Some(Self::of_backfill(column));
+        }
+        let stats = part.stats(column.id)?;
+        let has_values = part.is_open() || stats.nulls < part.rows();
+        Some(Self::widened(column, stats.ty, [&stats.min, &stats.max], stats.nulls > 0, has_values))
+    }
+
+    pub fn of_block(column: &Column, written_as: ColumnType, bounds: &'a Bounds) -> Self {
+        Self::widened(column, written_as, [&bounds.min, &bounds.max], bounds.nulls > 0, bounds.nulls < bounds.rows)
+    }
+
+    fn of_backfill(column: &'a Column) -> Self {
+        let value = column.backfill.as_datum();
+        Self { min: value, max: value, has_nulls: value.is_null(), has_values: !value.is_null() }
+    }
+
+    fn widened(column: &Column, from: ColumnType, bounds: [&'a Value; 2], has_nulls: bool, has_values: bool) -> Self {
+        let [min, max] = bounds.map(|bound| from.widen(bound.as_datum(), column.ty));
+        Self { min, max, has_nulls, has_values }
+    }
+}
+
+impl Condition {
+    pub fn from_filters(filters: &[Expr], schema: &Schema) -> Self {
+        let known = filters.iter().map(|filter| Self::from_expr(filter, schema)).filter(|known| *known != ALWAYS);
+        Self::All(known.collect())
+    }
+
+    fn from_expr(expr: &Expr, schema: &Schema) -> Self {
+        let translated = || match expr {
+            Expr::BinaryExpr(BinaryExpr { left, op, right }) => match op {
+                Operator::And => Some(Self::All(vec![Self::from_expr(left, schema), Self::from_expr(right, schema)])),
+                Operator::Or => Some(Self::Any(vec![Self::from_expr(left, schema), Self::from_expr(right, schema)])),
+                _ => Self::compare(left, *op, right, schema).or_else(|| Self::compare(right, op.swap()?, left, schema)),
+            },
+            Expr::InList(list) if !list.negated => {
+                let equals = list.list.iter().map(|item| Self::compare(&list.expr, Operator::Eq, item, schema));
+                equals.collect::<Option<_>>().map(Self::Any)
+            }
+            Expr::IsNull(inner) => Some(Self::IsNull(column_of(inner, schema)?.id)),
+            Expr::IsNotNull(inner) => Some(Self::Within(column_of(inner, schema)?.id, Unbounded, Unbounded)),
+            _ => None,
+        };
+        translated().unwrap_or(ALWAYS)
+    }
+
+    fn compare(left: &Expr, op: Operator, right: &Expr, schema: &Schema) -> Option<Self> {
+        let (column, literal) = (column_of(left, schema)?, right.as_literal()?);
+        let value = (literal.data_type() == silt_part::arrow_type(column.ty)).then(|| value_of(literal))??;
+        let (low, high) = match op {
+            Operator::Eq => (Included(value.clone()), Included(value)),
+            Operator::Lt => (Unbounded, Excluded(value)),
+            Operator::LtEq => (Unbounded, Included(value)),
+            Operator::Gt => (Excluded(value), Unbounded),
+            Operator::GtEq => (Included(value), Unbounded),
+            _ => return None,
+        };
+        Some(Self::Within(column.id, low, high))
+    }
+
+    /// Whether rows whose columns have these spans could meet it. `span` gives `None` for what it does not know.
+    pub fn may_hold<'a>(&self, span: &impl Fn(ColumnId) -> Option<Span<'a>>) -> bool {
+        match self {
+            Self::All(all) => all.iter().all(|member| member.may_hold(span)),
+            Self::Any(any) => any.iter().any(|member| member.may_hold(span)),
+            Self::IsNull(column) => span(*column).is_none_or(|span| span.has_nulls),
+            Self::Within(column, low, high) => span(*column).is_none_or(|span| {
+                span.has_values && reaches(span.max, low, Ordering::Greater) && reaches(span.min, high, Ordering::Less)
+            }),
+        }
+    }
+
+    pub fn is_always_met(&self) -> bool {
+        *self == ALWAYS
+    }
+
+    /// The columns that it speaks of.
+    pub fn columns(&self) -> Vec<ColumnId> {
+        match self {
+            Self::All(members) | Self::Any(members) => {
+                members.iter().flat_map(Self::columns).sorted().dedup().collect()
+            }
+            Self::Within(column, ..) | Self::IsNull(column) => vec![*column],
+        }
+    }
+
+    /// The only keys whose rows can meet it, if they are few.
+    pub fn keys(&self, schema: &Schema) -> Option<Vec<Bytes>> {
+        let choices: Vec<_> = schema.key.iter().map(|&column| self.values_of(column)).collect::<Option<_>>()?;
+        let count = choices.iter().try_fold(1_usize, |count, values| count.checked_mul(values.len()))?;
+        let encode = |values: Vec<&Value>| {
+            let mut key = Vec::new();
+            key::encode(values.iter().map(|value| value.as_datum()), &mut key);
+            Bytes::from(key)
+        };
+        (count <= MAX_KEYS)
+            .then(|| choices.into_iter().multi_cartesian_product().map(encode).sorted().dedup().collect())
+    }
+
+    /// The only values that it allows in `column`, if it lists them.
+    fn values_of(&self, column: ColumnId) -> Option<Vec<&Value>> {
+        match self {
+            Self::All(all) => all.iter().filter_map(|member| member.values_of(column)).min_by_key(Vec::len),
+            Self::Any(any) => {
+                Some(any.iter().map(|member| member.values_of(column)).collect::<Option<Vec<_>>>()?.concat())
+            }
+            Self::Within(id, Included(low), Included(high)) if *id == column && low == high => Some(vec![low]),
+            Self::Within(..) | Self::IsNull(_) => None,
+        }
+    }
+}
+
+/// Whether `extreme` may lie on the `inside` of `bound`.
+fn reaches(extreme: Datum<'_>, bound: &Bound<Value>, inside: Ordering) -> bool {
+    match bound {
+        _ if extreme.is_null() => true,
+        Included(value) => extreme.total_cmp(value.as_datum()) != inside.reverse(),
+        Excluded(value) => extreme.total_cmp(value.as_datum()) == inside,
+        Unbounded => true,
+    }
+}
+
+fn column_of<'a>(expr: &Expr, schema: &'a Schema) -> Option<&'a Column> {
+    schema.column_named(&expr.try_as_col()?.name)
+}
+
+fn value_of(literal: &ScalarValue) -> Option<Value> {
+    use ScalarValue::*;
+    // SQL and the total order of the bounds disagree about zeros and NaNs.
+    let float = |float: f64| (float != 0.0 && !float.is_nan()).then_some(Value::Float(float));
+    let bytes = |bytes: &[u8]| Some(Value::Bytes(Bytes::copy_from_slice(bytes)));
+    match literal {
+        Boolean(Some(boolean)) => Some(Value::Int(i64::from(*boolean))),
+        Int16(Some(int)) => Some(Value::Int(i64::from(*int))),
+        Int32(Some(int)) | Date32(Some(int)) => Some(Value::Int(i64::from(*int))),
+        Int64(Some(int)) | TimestampMicrosecond(Some(int), _) => Some(Value::Int(*int)),
+        Float32(Some(real)) => float(f64::from(*real)),
+        Float64(Some(double)) => float(*double),
+        Decimal128(Some(decimal), ..) => Some(Value::Decimal(*decimal)),
+        Utf8(Some(text)) | Utf8View(Some(text)) => bytes(text.as_bytes()),
+        Binary(Some(binary)) | BinaryView(Some(binary)) | FixedSizeBinary(_, Some(binary)) => bytes(binary),
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use datafusion::logical_expr::{binary_expr, col, lit};
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn schema() -> Schema {
+        Schema::new(&[("a", ColumnType::BigInt), ("b", ColumnType::BigInt), ("v", ColumnType::BigInt)], 2)
+    }
+
+    fn key_of(a: i64, b: i64) -> Bytes {
+        let mut key = Vec::new();
+        key::encode([Datum::Int(a), Datum::Int(b)].into_iter(), &mut key);
+        key.into()
+    }
+
+    proptest! {
+        /// Over bounds with no gaps, a comparison is ruled out exactly when no value passes it.
+        #[test]
+        fn a_comparison_prunes_all_that_it_may_and_no_more(
+            min in -3_i64..3, width in 0_i64..3, literal in -4_i64..6, op in 0_usize..5, swapped: bool,
+        ) {
+            use Operator::*;
+            let (op, passes): (_, fn(Ordering) -> bool) = [
+                (Eq, Ordering::is_eq as fn(_) -> _),
+                (Lt, Ordering::is_lt),
+                (LtEq, Ordering::is_le),
+                (Gt, Ordering::is_gt),
+                (GtEq, Ordering::is_ge),
+            ][op];
+            let (left, right) = if swapped { (lit(literal), col("v")) } else { (col("v"), lit(literal)) };
+            let order = |value: i64| if swapped { literal.cmp(&value) } else { value.cmp(&literal) };
+            let span = Span { min: Datum::Int(min), max: Datum::Int(min + width), has_nulls: true, has_values: true };
+            let condition = Condition::from_filters(&[binary_expr(left, op, right)], &schema());
+            prop_assert_eq!(condition.may_hold(&|_| Some(span)), (min..=min + width).map(order).any(passes));
+        }
+    }
+
+    #[test]
+    fn bounds_are_read_under_the_present_schema() {
+        let mut column = Column::new(ColumnId(1), "v", ColumnType::Numeric { precision: 12, scale: 2 });
+        let at_least = |cents| Condition::Within(ColumnId(1), Included(Value::Decimal(cents)), Unbounded);
+        let bounds = Bounds { min: Value::Null, max: Value::Int(7), nulls: 0, rows: 10 };
+        let widened = Span::of_block(&column, ColumnType::Int, &bounds);
+        assert!(at_least(700).may_hold(&|_| Some(widened)) && !at_least(701).may_hold(&|_| Some(widened)));
+
+        column.backfill = Value::Decimal(900);
+        let added_later = Span::of_backfill(&column);
+        assert!(at_least(900).may_hold(&|_| Some(added_later)));
+        assert!(!Condition::IsNull(ColumnId(1)).may_hold(&|_| Some(added_later)));
+    }
+
+    #[test]
+    fn keys_are_listed_only_when_every_key_column_is() {
+        let keys = |filter: Expr| Condition::from_filters(&[filter], &schema()).keys(&schema());
+        let a_in = || col("a").in_list(vec![lit(2_i64), lit(1_i64), lit(2_i64)], false);
+        assert_eq!(keys(a_in().and(col("b").eq(lit(5_i64)))), Some(vec![key_of(1, 5), key_of(2, 5)]));
+        assert_eq!(keys(a_in()), None);
+        assert_eq!(keys(a_in().and(col("b").eq(lit(5_i64)).or(col("v").eq(lit(5_i64))))), None);
+        assert_eq!(keys(a_in().and(col("b").eq(lit(5_i64)).or(col("b").eq(col("v"))))), None);
+    }
+}

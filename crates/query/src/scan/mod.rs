@@ -1,0 +1,28 @@
+//! The scan leaf: rows minus bitmap, with no merging and no comparing of keys (I5).
+//!
+//! ```text
+//! table      filters → condition → the parts that it cannot rule out, or the places of its keys → a spec
+//! blocks     spec → footers and masks → the blocks that it cannot rule out → narrow vectors and a live mask
+//! exec       blocks → Arrow batches of their live rows
+//! ```
+//!
+//! The first step runs on the coordinator and the others wherever the spec is sent. An operator that can work on
+//! narrow codes skips the last, by taking [`ScanExec::blocks`] from its child.
+
+mod blocks;
+mod condition;
+mod counters;
+mod exec;
+mod lease;
+mod spec;
+mod table;
+
+pub use self::blocks::Block;
+pub use self::exec::ScanExec;
+pub use self::lease::Lease;
+pub use self::spec::{Rows, SMALL_TABLE_ROWS, ScanSpec, Slice};
+pub use self::table::SiltTable;
+
+fn to_datafusion(error: silt_core::Error) -> datafusion::error::DataFusionError {
+    datafusion::error::DataFusionError::External(Box::new(error))
+}

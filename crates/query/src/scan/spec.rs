@@ -1,0 +1,83 @@
+//! Everything that a node needs to run a scan, in a form that can be sent to it.
+//!
+//! It names no catalog. A snapshot of a part is two counts, and the spec carries them, so a worker that has not heard
+//! of the latest swap, or has heard of a later one, reads the same rows.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use silt_core::{Column, Lsn, TableId};
+
+use super::condition::Condition;
+use crate::reader::Part;
+
+/// A table of up to this many rows is read whole by each node that needs it. A bigger one is spread over the nodes.
+pub const SMALL_TABLE_ROWS: u64 = 1 << 21;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ScanSpec {
+    pub table: TableId,
+    pub table_name: String,
+    /// The rows in all of the table's parts, dead or alive, pruned or not. Zero for a look-up by key.
+    pub table_rows: u64,
+    pub at: Lsn,
+    pub columns: Vec<Column>,
+    pub condition: Condition,
+    /// At most one for each part.
+    pub slices: Vec<Slice>,
+    /// How many parts the planner ruled out.
+    pub parts_pruned: usize,
+    pub partitions: usize,
+}
+
+/// Some rows of one part.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Slice {
+    pub part: Arc<Part>,
+    pub rows: Rows,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Rows {
+    /// Those that are live in these ranges of positions, which are neither empty nor overlapping.
+    LiveIn(Vec<Range<u32>>),
+    /// Those at these rising positions, which the key index says are live.
+    At(Vec<u32>),
+}
+
+impl Slice {
+    pub fn whole(part: &Arc<Part>) -> Self {
+        Self { part: part.clone(), rows: Rows::LiveIn(std::iter::once(0..part.rows).collect()) }
+    }
+
+    /// How many rows it visits, dead or alive.
+    pub fn rows_visited(&self) -> u64 {
+        match &self.rows {
+            Rows::LiveIn(ranges) => ranges.iter().map(|range| range.len() as u64).sum(),
+            Rows::At(positions) => positions.len() as u64,
+        }
+    }
+
+    /// Exact for a whole part, and for listed positions.
+    pub fn live_rows(&self) -> u64 {
+        match &self.rows {
+            Rows::LiveIn(_) => self.rows_visited() * u64::from(self.part.live_rows()) / u64::from(self.part.rows),
+            Rows::At(_) => self.rows_visited(),
+        }
+    }
+}
+
+impl ScanSpec {
+    pub fn rows_visited(&self) -> u64 {
+        self.slices.iter().map(Slice::rows_visited).sum()
+    }
+
+    pub fn is_of_big_table(&self) -> bool {
+        self.table_rows > SMALL_TABLE_ROWS
+    }
+
+    pub fn is_lookup(&self) -> bool {
+        self.slices.iter().all(|slice| matches!(slice.rows, Rows::At(_)))
+    }
+}
