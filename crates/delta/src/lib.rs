@@ -1,10 +1,15 @@
-//! The delta: recent writes, indexed by key.
+//! The delta: recent writes, indexed by key, and everything that keeps them.
+//!
+//! Read `tablet` first: the pure core, which turns the log into rows and tombstones. Then `messages` for what readers
+//! see of it, [`DeltaNode`] for the shell that runs many tablets, [`checkpoint`] for how they reach the store and come
+//! back, and [`DeltaClient`].
 
 pub mod checkpoint;
 mod client;
 mod messages;
 mod node;
 mod settings;
+mod tablet;
 
 pub use self::client::{ClientSettings, DeltaClient};
 pub use self::messages::{ChunkView, Fetched, JobInput, Location, Marker, TabletStats, TabletView, Want};

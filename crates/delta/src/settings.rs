@@ -63,6 +63,6 @@ pub struct Rules {
 
 impl Default for Rules {
     fn default() -> Self {
-        Self { chunk_rows: 1 << 16, chunk_bytes: 32 << 20, compact_dead_rows: 2048, compact_live_rows: 1 << 17 }
+        Self { chunk_rows: 1 << 16, chunk_bytes: 32 << 20, compact_dead_rows: 1024, compact_live_rows: 1 << 17 }
     }
 }

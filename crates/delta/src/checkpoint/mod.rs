@@ -1,25 +1,98 @@
-#![allow(unused)]
-use crate::DeltaClient;
+//! Checkpoints: the whole database as of one LSN, in the bucket, so that the log before it can go.
+//!
+//! ```text
+//! manifest ─┬─ the ledger at the cut: catalog, and so files; the sources' sequences
+//!           └─ for each tablet, a header and the pieces of its streams ──▶ packs of this cut, and of earlier ones
+//! ```
+//!
+//! One replica of each tablet adds what is new to packs that many tablets share, so objects follow the bytes written,
+//! not tables × time. [`pieces`] decides what is written again, [`pack`] writes it, and [`rebuild`] reads it back.
+
+pub(crate) mod pack;
+mod pieces;
+pub(crate) mod rebuild;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
 use silt_core::catalog::Checkpoint;
-use silt_core::{ObjectName, Result};
+use silt_core::envelope::Format;
+use silt_core::object::Publisher;
+use silt_core::{Error, ObjectName, Result, TabletId};
 use silt_log::LedgerAtCut;
 use silt_store::Store;
 
+use self::pack::Pack;
+use self::pieces::Piece;
+use crate::DeltaClient;
+use crate::tablet::image::{Header, Stream};
+
+const FORMAT: Format = Format { name: "a checkpoint's manifest", magic: *b"SMAN", version: 1 };
+
 /// Has the replicas write packs for an open cut, and writes the manifest. The caller then proposes `FinishCheckpoint`.
 pub async fn write(delta: &DeltaClient, store: &Store, ledger: LedgerAtCut) -> Result<Checkpoint> {
-    todo!()
+    let (host, catalog, cut) = (&delta.replicas.host, ledger.catalog.clone(), ledger.cut);
+    let questions = catalog.tablets.keys().map(|&tablet| (tablet, Pack { previous: catalog.checkpoint.clone() }));
+    let stored = delta.ask_all(&catalog, cut, questions.collect()).await?;
+    let manifest = Manifest { ledger, tablets: catalog.tablets.keys().copied().zip(stored).collect() };
+    let bytes = host.cores.foreground(move || manifest.encode()).await;
+    let name = ObjectName::new(catalog.epoch, Publisher::Checkpoint { cut }, host.random.next_u64(), 0, "manifest");
+    store.put(&name, bytes.into()).await?;
+    Ok(Checkpoint { cut, manifest: name })
 }
 
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Manifest {
     pub ledger: LedgerAtCut,
+    tablets: BTreeMap<TabletId, StoredTablet>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StoredTablet {
+    header: Header,
+    /// For each of the header's streams, in order and with no gaps.
+    pieces: Vec<Vec<Piece>>,
 }
 
 impl Manifest {
     pub async fn read(store: &Store, checkpoint: &Checkpoint) -> Result<Self> {
-        todo!()
+        Self::decode(&store.get(&checkpoint.manifest).await?, checkpoint)
     }
+
     /// Every object that recovery from it needs, but for the manifest itself: packs, and the catalog's files.
-    pub fn objects(&self) -> std::collections::BTreeSet<ObjectName> {
-        todo!()
+    pub fn objects(&self) -> BTreeSet<ObjectName> {
+        let files = self.ledger.catalog.tablets.values().flat_map(|tablet| tablet.files.values());
+        let announced = || self.ledger.catalog.jobs.values().filter_map(|job| job.output.as_ref());
+        let bitmaps = announced().flat_map(|output| &output.bitmaps).map(|(_, bitmap)| &bitmap.extent.object);
+        let files = files.chain(announced().flat_map(|output| &output.files)).flat_map(|file| file.objects());
+        let packs = self.streams().flat_map(|(_, pieces)| pieces).map(|piece| &piece.extent.object);
+        files.chain(bitmaps).chain(packs).cloned().collect()
+    }
+
+    fn streams(&self) -> impl Iterator<Item = (Stream, &[Piece])> {
+        let streams = self.tablets.values().flat_map(|stored| stored.header.streams.iter().zip(&stored.pieces));
+        streams.map(|((stream, _), pieces)| (*stream, &pieces[..]))
+    }
+
+    /// Compressed, because thousands of tables repeat the same few pack names and columns.
+    fn encode(&self) -> Vec<u8> {
+        let plain = postcard::to_stdvec(self).expect("writing to memory cannot fail");
+        let mut out = Vec::new();
+        FORMAT.wrap(&mut out, |out| out.extend(lz4_flex::compress_prepend_size(&plain)));
+        out
+    }
+
+    fn decode(bytes: &[u8], checkpoint: &Checkpoint) -> Result<Self> {
+        let corrupt = |why: &dyn std::fmt::Display| Error::corrupt(format!("{}: {why}", checkpoint.manifest));
+        let compressed = FORMAT.payload(bytes).map_err(|error| corrupt(&error))?;
+        let (size, block) = lz4_flex::block::uncompressed_size(compressed).map_err(|error| corrupt(&error))?;
+        // No block expands more than this, so a false size cannot ask for much memory.
+        let plain = lz4_flex::decompress(block, size.min(256 * block.len())).map_err(|error| corrupt(&error))?;
+        let manifest: Self = postcard::from_bytes(&plain).map_err(|error| corrupt(&error))?;
+        let is_whole = manifest.tablets.keys().eq(manifest.ledger.catalog.tablets.keys());
+        if manifest.ledger.cut != checkpoint.cut || !is_whole {
+            return Err(corrupt(&"it is not the manifest of this cut"));
+        }
+        Ok(manifest)
     }
 }

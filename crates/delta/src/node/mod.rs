@@ -1,11 +1,45 @@
-#![allow(unused)]
-use crate::Settings;
-use silt_core::catalog::{Catalog, Member};
-use silt_core::{Lsn, Result};
-use silt_host::{Host, rpc::Routes};
-use silt_log::{Feed, LogClient, Report};
+//! A delta node: the thin shell around its tablets.
+//!
+//! ```text
+//! log ──▶ follower ──▶ a queue for each tablet (slot) ──▶ workers ──▶ tablets ◀── reads (serve)
+//!            └──▶ indexes, fetched ahead of their swap                   ▲
+//!                                      upkeep: count, release, spill ────┘
+//! ```
+//!
+//! Its disk is only a cache. There is one way to recover from anything, be it a start, a truncated log, a newly placed
+//! tablet or a damaged file: rebuild from the last checkpoint, and follow the log from there ([`catch_up`]).
+
+mod catch_up;
+mod follower;
+mod indexes;
+mod serve;
+mod slot;
+mod spill;
+mod staged;
+mod upkeep;
+mod workers;
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use silt_core::catalog::{self, Catalog, Member, MemberState};
+use silt_core::{Epoch, Error, Lsn, NodeName, Result, TabletId};
+use silt_host::Host;
+use silt_host::rpc::Routes;
+use silt_log::{DeltaReport, Feed, LogClient, Report};
 use silt_store::Store;
-use std::{convert::Infallible, sync::Arc};
+use tokio::sync::watch;
+
+use self::indexes::Indexes;
+pub(crate) use self::slot::Slot;
+use self::spill::Scratch;
+use self::staged::Staging;
+use self::workers::Workers;
+use crate::Settings;
+use crate::tablet::Tablet;
 
 /// What a delta node needs of the log. A test can stand in for it.
 pub trait LogFeed: Send + Sync + 'static {
@@ -21,16 +55,18 @@ impl LogFeed for LogClient {
     fn catalog(&self) -> Arc<Catalog> {
         self.latest().catalog
     }
+
     async fn follow(&self, after: Lsn) -> Result<Feed> {
         self.follow(after).await
     }
+
     async fn keep_reporting(&self, report: impl FnMut() -> Report + Send) -> Infallible {
         self.keep_reporting(report).await
     }
 }
 
 #[derive(Clone)]
-pub struct DeltaNode {}
+pub struct DeltaNode(Arc<Node>);
 
 impl DeltaNode {
     /// Adds the node's handlers to `routes`. The future does the rest, and dropping it is a crash.
@@ -42,14 +78,132 @@ impl DeltaNode {
         settings: Settings,
         routes: &mut Routes,
     ) -> (Self, impl Future<Output = Infallible> + Send + use<L>) {
-        (Self {}, std::future::pending())
+        let node = Arc::new(Node::new(host, store, member.name.clone(), log.catalog().epoch, settings));
+        serve::add_routes(&node, routes);
+        let handle = Self(node.clone());
+        let running = async move {
+            let scratch = node.scratch.clone();
+            node.host.cores.foreground(move || scratch.remove_leftovers()).await;
+            let report = || {
+                let Status { is_up, report } = node.status.lock().clone();
+                let state = if is_up { MemberState::Up } else { MemberState::Starting };
+                Report { delta: Some(report), ..Report::new(Member { state, ..member.clone() }) }
+            };
+            tokio::select! {
+                biased;
+                never = log.keep_reporting(report) => never,
+                never = node.workers.run(&node.host.cores) => never,
+                never = upkeep::run(&node) => never,
+                never = catch_up::follow_for_ever(&node, &log) => never,
+            }
+        };
+        (handle, running)
     }
+
     /// Whether it has caught up with the log, for every tablet that is placed on it.
     pub fn is_up(&self) -> bool {
-        todo!()
+        self.0.status.lock().is_up
     }
-    /// Every tablet that it holds has applied this much.
+
+    /// Every tablet that it holds had applied this much at the last upkeep.
     pub fn applied(&self) -> Lsn {
-        todo!()
+        self.0.status.lock().report.applied
+    }
+}
+
+pub(crate) struct Node {
+    pub host: Host,
+    pub store: Store,
+    pub epoch: Epoch,
+    pub settings: Settings,
+    pub indexes: Indexes,
+    name: NodeName,
+    scratch: Arc<Scratch>,
+    staging: Staging,
+    workers: Arc<Workers>,
+    served: watch::Sender<Served>,
+    /// Those that are still being rebuilt too.
+    slots: Mutex<Vec<Weak<Slot>>>,
+    status: Mutex<Status>,
+}
+
+/// What readers see. It changes as a whole, so a slot found here has been given all its work up to `through`.
+struct Served {
+    through: Lsn,
+    /// Retired ones too, until the horizon passes them.
+    slots: BTreeMap<TabletId, Arc<Slot>>,
+    /// Nothing older is needed, by a snapshot or by the open cut.
+    horizon: Lsn,
+    /// The node is up once it has applied this much. Unknown while any tablet that is placed on it is missing.
+    up_at: Option<Lsn>,
+}
+
+impl Served {
+    const NOTHING: Self = Self { through: Lsn::ZERO, slots: BTreeMap::new(), horizon: Lsn::ZERO, up_at: None };
+}
+
+#[derive(Clone)]
+struct Status {
+    is_up: bool,
+    report: DeltaReport,
+}
+
+impl Node {
+    fn new(host: &Host, store: Store, name: NodeName, epoch: Epoch, settings: Settings) -> Self {
+        let scratch = Arc::new(Scratch::new(host, settings.spill_cache_bytes));
+        let report = DeltaReport {
+            applied: Lsn::ZERO,
+            budget_bytes: settings.budget_bytes,
+            used_bytes: 0,
+            heaviest: Vec::new(),
+        };
+        Self {
+            host: host.clone(),
+            indexes: Indexes::new(host, store.clone(), &settings),
+            staging: Staging::new(scratch.clone(), settings.staged_memory_bytes),
+            workers: Arc::new(Workers::new(settings.queue_bytes)),
+            served: watch::Sender::new(Served::NOTHING),
+            slots: Mutex::default(),
+            status: Mutex::new(Status { is_up: false, report }),
+            store,
+            name,
+            epoch,
+            scratch,
+            settings,
+        }
+    }
+
+    /// Without a tablet, the slot waits for its parent's split to bring one.
+    pub fn new_slot(&self, entry: &catalog::Tablet, tablet: Option<Tablet>) -> Arc<Slot> {
+        let slot = Arc::new(Slot::new(entry.id, entry.table, tablet));
+        self.slots.lock().push(Arc::downgrade(&slot));
+        slot
+    }
+
+    /// Waits until these tablets have applied `at`.
+    pub async fn reach(&self, at: Lsn, tablets: Vec<TabletId>) -> Result<Vec<Result<Arc<Slot>>>> {
+        let reaching = async {
+            let absent = |id| Error::retry(format!("{} does not hold tablet {id}", self.name));
+            let mut slots: Vec<_> = {
+                let mut served = self.served.subscribe();
+                let served = served.wait_for(|served| served.through >= at).await.expect("the node has the sender");
+                tablets.iter().map(|id| served.slots.get(id).cloned().ok_or_else(|| absent(id))).collect()
+            };
+            for entry in &mut slots {
+                if let Ok(slot) = entry
+                    && let Err(error) = slot.reach(at).await
+                {
+                    *entry = Err(error);
+                }
+            }
+            slots
+        };
+        let reached = tokio::time::timeout(Duration::from_millis(self.settings.read_wait_ms), reaching).await;
+        reached.map_err(|_| Error::retry(format!("{} has yet to apply LSN {at}", self.name)))
+    }
+
+    /// Before trying the log or the store again.
+    pub async fn pause(&self) {
+        tokio::time::sleep(self.host.random.jitter(Duration::from_millis(self.settings.retry_interval_ms))).await;
     }
 }

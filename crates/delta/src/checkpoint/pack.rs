@@ -1,0 +1,148 @@
+//! A replica's share of a checkpoint.
+//!
+//! A pack is pieces end to end, each in its own envelope, and only the manifest knows where they are. Busy tablets and
+//! quiet ones get different packs: a busy tablet's pieces are folded within the minute, and then its pack can go whole.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::{FutureExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use silt_core::catalog::Checkpoint;
+use silt_core::envelope::Format;
+use silt_core::object::Publisher;
+use silt_core::{Error, Extent, Lsn, ObjectName, Result};
+use silt_host::rpc::Lane;
+use silt_store::Store;
+
+use super::pieces::{self, Piece};
+use super::{Manifest, StoredTablet};
+use crate::messages::{Ask, Question};
+use crate::node::{Node, Slot};
+use crate::tablet::image::{Items, Stream};
+
+const FORMAT: Format = Format { name: "a piece of a pack", magic: *b"SPAK", version: 1 };
+/// A tablet is busy if it has this many new rows and tombstones.
+const BUSY_ITEMS: u64 = 1 << 16;
+const UPLOADS_AT_ONCE: usize = 8;
+
+/// Asked at a cut.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Pack {
+    pub previous: Option<Checkpoint>,
+}
+
+impl Question for Pack {
+    const METHOD: &'static str = "delta.pack";
+    const LANE: Lane = Lane::Bulk;
+    type Answer = StoredTablet;
+}
+
+/// A piece to be written, and where in the reply it goes.
+struct Planned {
+    answer: usize,
+    stream_index: usize,
+    slot: Arc<Slot>,
+    stream: Stream,
+    items: Range<u64>,
+    busy: bool,
+}
+
+pub async fn write(node: Arc<Node>, ask: Ask<Pack>) -> Result<Vec<Result<StoredTablet>>> {
+    let cut = ask.at;
+    let slots = node.reach(cut, ask.questions.iter().map(|(tablet, _)| *tablet).collect()).await?;
+    let previous = match ask.questions.first().and_then(|(_, pack)| pack.previous.clone()) {
+        Some(checkpoint) => Some((node.store.get(&checkpoint.manifest).await?, checkpoint)),
+        None => None,
+    };
+    let planning = node.host.cores.foreground(move || {
+        let previous = previous.map(|(bytes, checkpoint)| Manifest::decode(&bytes, &checkpoint)).transpose()?;
+        Ok::<_, Error>(plan(cut, slots, previous.as_ref()))
+    });
+    let (mut answers, planned) = planning.await?;
+
+    let run = node.host.random.next_u64();
+    let packs = stream::try_unfold((node, 0, planned), move |(node, serial, mut planned)| async move {
+        if planned.is_empty() {
+            return Ok::<_, Error>(None);
+        }
+        let name = ObjectName::new(node.epoch, Publisher::Checkpoint { cut }, run, serial, "pack");
+        let pack_bytes = node.settings.pack_bytes;
+        let (pack, planned) = node.host.cores.foreground(move || (fill(cut, &mut planned, pack_bytes), planned)).await;
+        Ok(Some((upload(node.store.clone(), name, pack?).boxed(), (node, serial + 1, planned))))
+    });
+    let written: Vec<_> = packs.try_buffered(UPLOADS_AT_ONCE).try_concat().boxed().await?;
+    for (planned, piece) in written {
+        if let Ok(stored) = &mut answers[planned.answer] {
+            let pieces = &mut stored.pieces[planned.stream_index];
+            pieces.insert(pieces.partition_point(|other| other.items.start < piece.items.start), piece);
+        }
+    }
+    Ok(answers)
+}
+
+fn plan(
+    cut: Lsn,
+    slots: Vec<Result<Arc<Slot>>>,
+    previous: Option<&Manifest>,
+) -> (Vec<Result<StoredTablet>>, VecDeque<Planned>) {
+    let old: BTreeMap<_, _> = previous.into_iter().flat_map(Manifest::streams).collect();
+    let mostly_dead = pieces::mostly_dead(old.values().copied().flatten());
+    let mut planned = Vec::new();
+    let answers = Vec::from_iter(slots.into_iter().enumerate().map(|(answer, slot)| {
+        let slot = slot?;
+        let header = slot.read(|tablet| tablet.header(cut).cloned())?;
+        let plans = header
+            .streams
+            .iter()
+            .map(|(stream, needed)| pieces::plan(needed, old.get(stream).copied().unwrap_or_default(), &mostly_dead));
+        let (kept, new): (Vec<_>, Vec<_>) = plans.unzip();
+        let busy = new.iter().flatten().map(|items| items.end - items.start).sum::<u64>() >= BUSY_ITEMS;
+        for (stream_index, ((stream, _), new)) in header.streams.iter().zip(new).enumerate() {
+            let plan = |items| Planned { answer, stream_index, slot: slot.clone(), stream: *stream, items, busy };
+            planned.extend(new.into_iter().map(plan));
+        }
+        Ok(StoredTablet { header, pieces: kept })
+    }));
+    planned.sort_by_key(|planned| planned.busy);
+    (answers, planned.into())
+}
+
+struct Filled {
+    bytes: Vec<u8>,
+    pieces: Vec<(Planned, Range<u64>)>,
+}
+
+/// Takes one pack's worth off the front.
+fn fill(cut: Lsn, planned: &mut VecDeque<Planned>, pack_bytes: u64) -> Result<Filled> {
+    let (mut pack, busy) = (Filled { bytes: Vec::new(), pieces: Vec::new() }, planned[0].busy);
+    while let Some(next) = planned.pop_front_if(|next| next.busy == busy && pack.bytes.len() as u64 <= pack_bytes) {
+        let excerpt = next.slot.read(|tablet| tablet.excerpt(cut, next.stream, next.items.clone()))?;
+        let items = next.slot.check_disk(excerpt.load())?;
+        let start = pack.bytes.len() as u64;
+        pack.bytes.extend(FORMAT.encode(&(next.stream, &next.items, items)));
+        pack.pieces.push((next, start..pack.bytes.len() as u64));
+    }
+    Ok(pack)
+}
+
+async fn upload(store: Store, name: ObjectName, pack: Filled) -> Result<Vec<(Planned, Piece)>> {
+    let pack_bytes = pack.bytes.len() as u64;
+    store.put(&name, pack.bytes.into()).await?;
+    metrics::counter!("silt_delta_packs_total").increment(1);
+    metrics::counter!("silt_delta_pack_bytes_total").increment(pack_bytes);
+    let pieces = pack.pieces.into_iter().map(|(planned, bytes)| {
+        let piece = Piece { items: planned.items.clone(), extent: Extent { object: name.clone(), bytes }, pack_bytes };
+        (planned, piece)
+    });
+    Ok(pieces.collect())
+}
+
+/// Reads the piece that the manifest names, and refuses any other.
+pub(super) fn decode(bytes: &[u8], stream: Stream, piece: &Piece) -> Result<Items> {
+    match FORMAT.decode::<(Stream, Range<u64>, Items)>(bytes).map_err(|error| error.context(&piece.extent.object))? {
+        (found, range, items) if found == stream && range == piece.items => Ok(items),
+        _ => Err(Error::corrupt(format!("{} does not hold {stream:?} where it should", piece.extent.object))),
+    }
+}

@@ -1,0 +1,124 @@
+//! Tablets from a checkpoint. They come back as they were at the cut, and the log's tail does the rest (I3).
+//!
+//! Pieces are read some tens of megabytes at a time, into tablets that the node's upkeep can already spill. So a delta
+//! far bigger than memory can be rebuilt.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use silt_core::catalog::{self, Catalog, Checkpoint};
+use silt_core::{Extent, PartId, Result, TabletId};
+use silt_part::DeleteBitmap;
+
+use super::pieces::Piece;
+use super::{Manifest, pack};
+use crate::node::{Node, Slot};
+use crate::tablet::Tablet;
+use crate::tablet::image::Stream;
+
+const READS_AT_ONCE: usize = 4;
+
+/// One stream of one tablet.
+struct Wanted {
+    slot: Arc<Slot>,
+    stream: Stream,
+    first_item: u64,
+    pieces: Vec<Piece>,
+}
+
+/// The catalog at the cut, and those of its tablets that `holds` picks.
+pub async fn rebuild(
+    node: &Arc<Node>,
+    checkpoint: &Checkpoint,
+    holds: impl Fn(&catalog::Tablet) -> bool,
+) -> Result<(Catalog, BTreeMap<TabletId, Arc<Slot>>)> {
+    let (bytes, of) = (read(node, || node.store.get(&checkpoint.manifest)).await?, checkpoint.clone());
+    let Manifest { ledger, mut tablets } = node.host.cores.foreground(move || Manifest::decode(&bytes, &of)).await?;
+    let held = ledger.catalog.tablets.values().filter(|tablet| holds(tablet)).collect_vec();
+
+    let files = held.iter().flat_map(|tablet| tablet.files.values()).collect_vec();
+    let downloads = files.iter().map(|file| node.indexes.want(&file.index)).collect_vec();
+    let extents = files.iter().filter_map(|file| Some(file.bitmap.as_ref()?.extent.clone())).collect_vec();
+    let mut bitmaps = read(node, || node.store.get_extents(&extents)).await?.into_iter();
+    let mut opened = BTreeMap::new();
+    for (file, download) in files.iter().zip(&downloads) {
+        let published = match &file.bitmap {
+            Some(bitmap) => {
+                DeleteBitmap::decode(&bitmaps.next().unwrap_or_default(), PartId::File(file.id), bitmap)?.dead
+            }
+            None => Default::default(),
+        };
+        opened.insert(file.id, (download.finished().await?, published));
+    }
+
+    let (mut slots, mut wanted) = (Vec::new(), Vec::new());
+    for entry in held {
+        let stored = tablets.remove(&entry.id).expect("a manifest has every tablet of its catalog");
+        let file = |id| opened.remove(&id).expect("every file was opened");
+        let tablet = Tablet::restore(&ledger.catalog, ledger.cut, entry, &stored.header, node.settings.rules, file);
+        let slot = node.new_slot(entry, Some(tablet));
+        for ((stream, items), pieces) in stored.header.streams.iter().zip(stored.pieces) {
+            wanted.push(Wanted { slot: slot.clone(), stream: *stream, first_item: items.start, pieces });
+        }
+        slots.push((slot, stored.header));
+    }
+
+    // No stream depends on another, so they may come back in any order.
+    let loads = batches(wanted, node.settings.pack_bytes).into_iter().map(|batch| load(node, batch)).collect_vec();
+    stream::iter(loads).buffer_unordered(READS_AT_ONCE).try_collect::<()>().await?;
+
+    let rebuilt = slots.iter().map(|(slot, _)| (slot.id, slot.clone())).collect();
+    let slots = Arc::new(parking_lot::Mutex::new(slots));
+    let finishing = (0..node.host.cores.background_threads()).map(|_| {
+        let slots = slots.clone();
+        let mut next = std::iter::from_fn(move || slots.lock().pop());
+        node.host
+            .cores
+            .foreground(move || next.try_for_each(|(slot, header)| slot.update(|it| it.finish_restoring(&header))))
+    });
+    try_join_all(finishing.collect_vec()).await?;
+    Ok((Catalog::clone(&ledger.catalog), rebuilt))
+}
+
+fn batches(wanted: Vec<Wanted>, batch_bytes: u64) -> Vec<Vec<Wanted>> {
+    let (mut batches, mut bytes) = (vec![Vec::new()], 0);
+    for next in wanted {
+        if bytes > batch_bytes {
+            batches.push(Vec::new());
+            bytes = 0;
+        }
+        bytes += next.pieces.iter().map(|piece| piece.extent.size_bytes()).sum::<u64>();
+        batches.last_mut().expect("there is one").push(next);
+    }
+    batches
+}
+
+async fn load(node: &Node, batch: Vec<Wanted>) -> Result<()> {
+    let extents: Vec<Extent> =
+        batch.iter().flat_map(|wanted| &wanted.pieces).map(|piece| piece.extent.clone()).collect();
+    let found: Vec<Bytes> = read(node, || node.store.get_extents(&extents)).await?;
+    let restoring = node.host.cores.foreground(move || {
+        let mut found = found.iter();
+        batch.into_iter().try_for_each(|Wanted { slot, stream, first_item, pieces }| {
+            let skip = pieces.first().map_or(0, |piece| first_item.saturating_sub(piece.items.start));
+            let items = pieces.iter().zip(&mut found).map(|(piece, bytes)| pack::decode(bytes, stream, piece));
+            let items = items.collect::<Result<_>>()?;
+            slot.update(|tablet| tablet.restore_stream(stream, skip as usize, items))
+        })
+    });
+    restoring.await
+}
+
+/// Waits out an outage of the store, so that it does not cost what has been read so far.
+async fn read<T, F: Future<Output = Result<T>>>(node: &Node, attempt: impl Fn() -> F) -> Result<T> {
+    loop {
+        match attempt().await {
+            Err(error) if error.is_retry() => node.pause().await,
+            outcome => return outcome,
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! Following the log, and getting back in step with it.
+//!
+//! One follower feeds the tablets that readers see. When it finds that a tablet is missing, because that was newly
+//! placed here or has failed, a second follower rebuilds it from the checkpoint and runs after the first. Once the
+//! second is close, the first stands still, lets it draw level, and adopts its tablets. The others never stop.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use silt_core::{Error, Lsn, Result};
+use silt_log::Feed;
+use tokio::time::Instant;
+
+use super::follower::{Follower, Scope};
+use super::{LogFeed, Node, Served};
+
+/// A follower is close once it takes less than this to get to where the first one just was.
+const CLOSE: Duration = Duration::from_millis(50);
+/// How often to look for tablets that have failed.
+const FAILURE_CHECK: Duration = Duration::from_millis(500);
+
+pub async fn follow_for_ever(node: &Arc<Node>, log: &impl LogFeed) -> Infallible {
+    loop {
+        let Err(error) = follow(node, log).await;
+        tracing::warn!(%error, "rebuilding every tablet from the last checkpoint");
+        node.served.send_replace(Served::NOTHING);
+        node.pause().await;
+    }
+}
+
+async fn follow(node: &Arc<Node>, log: &impl LogFeed) -> Result<Infallible> {
+    let mut follower = Follower::start(node, Scope::Placed, log.catalog().checkpoint.as_ref()).await?;
+    let mut chase: Option<BoxFuture<'_, Result<Follower>>> = None;
+    let (mut up_at, mut checked) = (None, Instant::now());
+    loop {
+        if chase.is_none() && (std::mem::take(&mut follower.placement_changed) || checked.elapsed() >= FAILURE_CHECK) {
+            checked = Instant::now();
+            chase = scope_of_missing(&follower).map(|scope| run_after(node, log, scope).boxed());
+        }
+        up_at = up_at.filter(|_| chase.is_none());
+        publish(node, &mut follower, up_at);
+
+        let is_chased = chase.is_some();
+        let (feed, chaser) = beside(&mut chase, log.follow(follower.through)).await;
+        let chaser = match feed {
+            Ok(Feed::Records { records, through, committed }) => {
+                up_at = up_at.or(Some(committed)).filter(|_| !is_chased);
+                // The chaser may be waiting in line for room too, so it must go on being polled.
+                let ((), later) = beside(&mut chase, follower.advance(records, through)).await;
+                chaser.or(later)
+            }
+            Ok(Feed::Truncated) => return Err(truncated(follower.through)),
+            Err(error) => {
+                tracing::debug!(%error, "cannot follow the log");
+                node.pause().await;
+                chaser
+            }
+        };
+        if let Some(chaser) = chaser {
+            publish(node, &mut follower, None);
+            match async { run_to(log, chaser?, follower.through).await }.await {
+                Ok(chaser) => {
+                    follower.adopt(chaser);
+                    follower.placement_changed = true;
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot rebuild the missing tablets yet");
+                    checked = Instant::now();
+                    chase = scope_of_missing(&follower)
+                        .map(|scope| node.pause().then(move |()| run_after(node, log, scope)).boxed());
+                }
+            }
+        }
+    }
+}
+
+/// Runs `main` to its end, and `side` meanwhile. If that ends too, it is taken, and its outcome returned.
+async fn beside<T, S>(side: &mut Option<BoxFuture<'_, S>>, main: impl Future<Output = T>) -> (T, Option<S>) {
+    let mut main = std::pin::pin!(main);
+    let Some(running) = side else { return (main.await, None) };
+    tokio::select! {
+        biased;
+        outcome = running => {
+            *side = None;
+            (main.await, Some(outcome))
+        }
+        output = &mut main => (output, None),
+    }
+}
+
+fn scope_of_missing(follower: &Follower) -> Option<Scope> {
+    let mut ranges = BTreeMap::<_, Vec<_>>::new();
+    follower.missing().for_each(|tablet| ranges.entry(tablet.table).or_default().push(tablet.hashes));
+    (!ranges.is_empty()).then_some(Scope::Ranges(ranges))
+}
+
+/// Shows readers how far the follower has got.
+fn publish(node: &Node, follower: &mut Follower, up_at: Option<Lsn>) {
+    let catalog = &follower.catalog;
+    node.served.send_modify(|served| {
+        served.slots.extend(follower.unpublished.drain(..).map(|slot| (slot.id, slot)));
+        served.horizon = catalog.open_cut.map_or(catalog.horizon, |cut| cut.min(catalog.horizon));
+        (served.through, served.up_at) = (follower.through, up_at);
+    });
+}
+
+/// Rebuilds some tablets, and brings them close behind the first follower.
+async fn run_after(node: &Arc<Node>, log: &impl LogFeed, scope: Scope) -> Result<Follower> {
+    let mut chaser = Follower::start(node, scope, log.catalog().checkpoint.as_ref()).await?;
+    let mut served = node.served.subscribe();
+    loop {
+        let ahead = served.wait_for(|served| served.through >= chaser.through).await;
+        let target = ahead.map(|served| served.through).expect("the node has the sender");
+        let began = Instant::now();
+        chaser = run_to(log, chaser, target).await?;
+        if began.elapsed() < CLOSE {
+            return Ok(chaser);
+        }
+    }
+}
+
+async fn run_to(log: &impl LogFeed, mut follower: Follower, target: Lsn) -> Result<Follower> {
+    while follower.through < target {
+        match log.follow(follower.through).await? {
+            Feed::Records { records, through, .. } => follower.advance(records, through.min(target)).await,
+            Feed::Truncated => return Err(truncated(follower.through)),
+        }
+    }
+    Ok(follower)
+}
+
+fn truncated(after: Lsn) -> Error {
+    Error::retry(format!("the log no longer has what follows LSN {after}"))
+}

@@ -1,0 +1,245 @@
+//! Reads the log for some tablets, and deals its steps out to their slots. It keeps its own catalog, as of the last
+//! record that it read, and does no work per row.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use silt_core::catalog::{self, Catalog, Checkpoint, Edit, Job};
+use silt_core::{HashRange, JobId, Lsn, Result, TableId, TabletId, UnixMillis};
+use silt_log::{Record, StagingId, Step};
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::Node;
+use super::indexes::Download;
+use super::slot::{Event, Slot, Work};
+use super::staged::StagedBatch;
+use crate::checkpoint::rebuild::rebuild;
+use crate::tablet::Tablet;
+
+/// Which tablets a follower holds.
+#[derive(Clone)]
+pub enum Scope {
+    /// Those that the catalog places on this node.
+    Placed,
+    /// Those that overlap these ranges: some wanted tablets, and their ancestors and descendants.
+    Ranges(BTreeMap<TableId, Vec<HashRange>>),
+}
+
+impl Scope {
+    fn holds(&self, node: &Node, tablet: &catalog::Tablet) -> bool {
+        let overlaps = |range: &HashRange| range.first <= tablet.hashes.last && tablet.hashes.first <= range.last;
+        match self {
+            Self::Placed => tablet.replicas.contains(&node.name),
+            Self::Ranges(ranges) => ranges.get(&tablet.table).is_some_and(|ranges| ranges.iter().any(overlaps)),
+        }
+    }
+}
+
+pub struct Follower {
+    node: Arc<Node>,
+    scope: Scope,
+    pub catalog: Catalog,
+    pub through: Lsn,
+    /// Of tablets that are in the catalog.
+    pub slots: BTreeMap<TabletId, Arc<Slot>>,
+    /// Slots that readers have yet to be shown.
+    pub unpublished: Vec<Arc<Slot>>,
+    /// Whether a tablet may have come into scope that has no slot.
+    pub placement_changed: bool,
+    /// Of every table, because a tablet may be adopted between a piece and its commit.
+    staged: BTreeMap<StagingId, Vec<Arc<StagedBatch>>>,
+    /// Keeps indexes from being swept before their swap.
+    announced: BTreeMap<JobId, Vec<Arc<Download>>>,
+}
+
+/// The entry being dealt out, and what the feed has made ready so far.
+struct Dealing {
+    lsn: Lsn,
+    at: UnixMillis,
+    room: Arc<OwnedSemaphorePermit>,
+    ready: Vec<Arc<Slot>>,
+    bytes: usize,
+}
+
+impl Dealing {
+    fn give(&mut self, slot: &Arc<Slot>, event: Event) {
+        if slot.push(Work { lsn: self.lsn, at: self.at, event, _room: self.room.clone() }) {
+            self.ready.push(slot.clone());
+        }
+    }
+}
+
+/// A follower may be dropped in the middle of a feed, and slots that it marked as scheduled must still be run.
+struct ScheduleOnDrop<'a>(&'a Node, Dealing);
+
+impl Drop for ScheduleOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.workers.schedule(std::mem::take(&mut self.1.ready), self.1.bytes);
+    }
+}
+
+impl Follower {
+    /// Starts from a checkpoint, or without one from the log's beginning.
+    pub async fn start(node: &Arc<Node>, scope: Scope, checkpoint: Option<&Checkpoint>) -> Result<Self> {
+        let (catalog, slots) = match checkpoint {
+            Some(checkpoint) => rebuild(node, checkpoint, |tablet| scope.holds(node, tablet)).await?,
+            None => (Catalog::new(node.epoch), BTreeMap::new()),
+        };
+        let mut follower = Self {
+            node: node.clone(),
+            scope,
+            catalog,
+            through: checkpoint.map_or(Lsn::ZERO, |checkpoint| checkpoint.cut),
+            unpublished: slots.values().cloned().collect(),
+            slots,
+            placement_changed: false,
+            staged: BTreeMap::new(),
+            announced: BTreeMap::new(),
+        };
+        follower.fetch_announced();
+        Ok(follower)
+    }
+
+    /// Those in scope that have no working slot.
+    pub fn missing(&self) -> impl Iterator<Item = &Arc<catalog::Tablet>> {
+        let in_scope = self.catalog.tablets.values().filter(|tablet| self.scope.holds(&self.node, tablet));
+        in_scope.filter(|tablet| self.slots.get(&tablet.id).is_none_or(|slot| slot.has_failed()))
+    }
+
+    /// Takes the tablets that it lacks from a follower that is at the same LSN.
+    pub fn adopt(&mut self, mut other: Self) {
+        assert_eq!(self.through, other.through, "a tablet must not miss or repeat a step");
+        for slot in Vec::from_iter(self.missing().filter_map(|tablet| other.slots.remove(&tablet.id))) {
+            self.unpublished.push(slot.clone());
+            self.slots.insert(slot.id, slot);
+        }
+        self.fetch_announced();
+    }
+
+    /// Deals out the records that follow its own LSN, which are all those up to `through`.
+    pub async fn advance(&mut self, records: Vec<Record>, through: Lsn) {
+        let steps = records.iter().flat_map(|record| &record.steps);
+        let bytes = steps.map(|step| if let Step::Write(batch) = step { batch.size_bytes() } else { 64 }).sum();
+        let node = self.node.clone();
+        let room = Arc::new(node.workers.make_room(bytes).await);
+        let dealing = Dealing { lsn: self.through, at: UnixMillis::ZERO, room, ready: Vec::new(), bytes };
+        let ScheduleOnDrop(_, dealing) = &mut ScheduleOnDrop(&node, dealing);
+        for Record { lsn, at, steps } in records.into_iter().take_while(|record| record.lsn <= through) {
+            (dealing.lsn, dealing.at) = (lsn, at);
+            for step in steps {
+                self.step(dealing, step).await;
+            }
+        }
+        self.through = self.through.max(through);
+    }
+
+    async fn step(&mut self, dealing: &mut Dealing, step: Step) {
+        match step {
+            Step::Write(batch) => {
+                // Most batches are a row or two, which concern few of the table's tablets.
+                let table = &self.catalog.tables[&batch.table];
+                let is_few = batch.len() < table.tablets.len();
+                for (id, slot) in table.tablets.values().filter_map(|id| self.slots.get_key_value(id)) {
+                    if !is_few || batch.hashes.iter().any(|hash| table.tablet_of(hash) == *id) {
+                        dealing.give(slot, Event::Write(batch.clone()));
+                    }
+                }
+            }
+            Step::Stage { id, batch } => {
+                let batch = self.node.staging.keep(&self.node.host.cores, batch).await;
+                self.staged.entry(id).or_default().push(Arc::new(batch));
+            }
+            Step::CommitStaged { id, table, void } => {
+                let void = (!void.is_empty()).then(|| Arc::new(void.into_iter().collect()));
+                for batch in self.staged.remove(&id).unwrap_or_default() {
+                    dealing.bytes += batch.size_bytes();
+                    self.give_table(dealing, table, &Event::WriteStaged { batch, void: void.clone() });
+                }
+            }
+            Step::AbortStaged { id } => drop(self.staged.remove(&id)),
+            Step::Edit(edit) => self.edit(dealing, &edit),
+        }
+    }
+
+    fn edit(&mut self, dealing: &mut Dealing, edit: &Edit) {
+        let before = self.catalog.clone();
+        self.catalog.apply(dealing.lsn, edit);
+        match edit {
+            Edit::CreateTable { table, .. } | Edit::TruncateTable { table } | Edit::DropTable { table } => {
+                let old = before.tables.get(table).into_iter().flat_map(|table| table.tablets.values());
+                old.for_each(|&tablet| self.retire(dealing, tablet, Event::Retire));
+                self.create_tablets(dealing.lsn, *table);
+            }
+            Edit::AlterTable { table, schema, .. } => self.give_table(dealing, *table, &Event::Alter(schema.clone())),
+            Edit::BeginJob(job) => self.give(dealing, job.tablet, Event::BeginJob(job.clone())),
+            Edit::AbortJob { job } => self.give(dealing, before.jobs[job].tablet, Event::AbortJob(*job)),
+            Edit::Swap { job } => {
+                let job = before.jobs[job].clone();
+                self.give(dealing, job.tablet, Event::Swap { indexes: self.indexes_of(&job), job });
+            }
+            Edit::BeginSplit { tablet, cells } => self.give(dealing, *tablet, Event::BeginSplit(cells.clone())),
+            Edit::FinishSplit { tablet } if self.slots.contains_key(tablet) => {
+                let children = self.catalog.tablets.range(before.next.tablet..);
+                let children = Vec::from_iter(children.map(|(_, child)| self.node.new_slot(child, None)));
+                children.iter().for_each(|child| self.add(child.clone()));
+                self.retire(dealing, *tablet, Event::FinishSplit { children });
+            }
+            Edit::PlaceTablet { tablet, .. } => {
+                self.placement_changed = true;
+                if !self.scope.holds(&self.node, &self.catalog.tablets[tablet]) {
+                    self.retire(dealing, *tablet, Event::Retire);
+                }
+            }
+            Edit::Cut => self.slots.values().for_each(|slot| dealing.give(slot, Event::Cut)),
+            Edit::AnnounceOutput { job, .. } => {
+                self.announced.insert(*job, self.indexes_of(&self.catalog.jobs[job]));
+            }
+            _ => {}
+        }
+        if self.catalog.jobs.len() < before.jobs.len() {
+            self.announced.retain(|job, _| self.catalog.jobs.contains_key(job));
+        }
+    }
+
+    fn create_tablets(&mut self, lsn: Lsn, table: TableId) {
+        let Some(table) = self.catalog.tables.get(&table).cloned() else { return };
+        for id in table.tablets.values() {
+            let entry = &self.catalog.tablets[id];
+            if self.scope.holds(&self.node, entry) {
+                let tablet = Tablet::new(*id, entry.hashes, lsn, table.schema.clone(), self.node.settings.rules);
+                self.add(self.node.new_slot(entry, Some(tablet)));
+            }
+        }
+    }
+
+    fn add(&mut self, slot: Arc<Slot>) {
+        self.unpublished.push(slot.clone());
+        self.slots.insert(slot.id, slot);
+    }
+
+    fn retire(&mut self, dealing: &mut Dealing, tablet: TabletId, last: Event) {
+        if let Some(slot) = self.slots.remove(&tablet) {
+            dealing.give(&slot, last);
+        }
+    }
+
+    fn give(&self, dealing: &mut Dealing, tablet: TabletId, event: Event) {
+        if let Some(slot) = self.slots.get(&tablet) {
+            dealing.give(slot, event);
+        }
+    }
+
+    fn give_table(&self, dealing: &mut Dealing, table: TableId, event: &Event) {
+        self.catalog.tables[&table].tablets.values().for_each(|&tablet| self.give(dealing, tablet, event.clone()));
+    }
+
+    fn fetch_announced(&mut self) {
+        self.announced = self.catalog.jobs.values().map(|job| (job.id, self.indexes_of(job))).collect();
+    }
+
+    /// Starts fetching the indexes of a job's output, if it is for one of this follower's tablets.
+    fn indexes_of(&self, job: &Job) -> Vec<Arc<Download>> {
+        let output = job.output.iter().filter(|_| self.slots.contains_key(&job.tablet));
+        output.flat_map(|output| &output.files).map(|file| self.node.indexes.want(&file.index)).collect()
+    }
+}

@@ -1,0 +1,210 @@
+//! The key indexes of this node's files: whole on local disk, and their hot pages in one bounded cache.
+//!
+//! A local copy is never trusted. It is checked from end to end before use, so one from an earlier run is kept if it is
+//! intact, and each page is checked again whenever it is read.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use silt_core::catalog::KeyIndex;
+use silt_core::{Error, ErrorKind, Extent, Result};
+use silt_host::{Host, disk};
+use silt_part::index::{IndexReader, Page, Source};
+use silt_store::Store;
+use tokio::sync::{Semaphore, SetOnce};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::Settings;
+
+const PREFIX: &str = "index-";
+const DOWNLOADS_AT_ONCE: usize = 16;
+const READ_BYTES: u64 = 16 << 20;
+const TYPICAL_PAGE_BYTES: u64 = 2 << 10;
+
+pub struct Indexes {
+    shared: Arc<Shared>,
+    /// By the name of the local file.
+    downloads: Mutex<BTreeMap<String, Arc<Download>>>,
+    swept_leftovers: AtomicBool,
+}
+
+struct Shared {
+    host: Host,
+    store: Store,
+    retry_interval: Duration,
+    turns: Semaphore,
+    pages: Arc<Pages>,
+    next_id: AtomicU64,
+}
+
+/// By the id of an open index, and the page's offset.
+type Pages = Cache<(u64, u64), Arc<Page>, PageBytes>;
+
+#[derive(Clone)]
+struct PageBytes;
+
+impl Weighter<(u64, u64), Arc<Page>> for PageBytes {
+    fn weight(&self, _: &(u64, u64), page: &Arc<Page>) -> u64 {
+        page.size_bytes() as u64 + 128
+    }
+}
+
+/// An index that is on its way to the disk, or there.
+pub struct Download {
+    outcome: Arc<SetOnce<Result<Arc<IndexReader>>>>,
+    damaged: Arc<AtomicBool>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Download {
+    pub fn outcome(&self) -> Option<Result<Arc<IndexReader>>> {
+        self.outcome.get().cloned()
+    }
+
+    /// It waits out an outage. It fails if the object is gone or bad.
+    pub async fn finished(&self) -> Result<Arc<IndexReader>> {
+        self.outcome.wait().await.clone()
+    }
+
+    fn is_sound(&self) -> bool {
+        !self.damaged.load(Ordering::Relaxed) && self.outcome.get().is_none_or(Result::is_ok)
+    }
+
+    fn is_read(&self) -> bool {
+        matches!(self.outcome.get(), Some(Ok(reader)) if Arc::strong_count(reader) > 1)
+    }
+}
+
+impl Indexes {
+    pub fn new(host: &Host, store: Store, settings: &Settings) -> Self {
+        let expected_pages = (settings.index_cache_bytes / TYPICAL_PAGE_BYTES).max(1) as usize;
+        let shared = Shared {
+            host: host.clone(),
+            store,
+            retry_interval: Duration::from_millis(settings.retry_interval_ms),
+            turns: Semaphore::new(DOWNLOADS_AT_ONCE),
+            pages: Arc::new(Cache::with_weighter(expected_pages, settings.index_cache_bytes, PageBytes)),
+            next_id: AtomicU64::new(0),
+        };
+        Self { shared: Arc::new(shared), downloads: Mutex::default(), swept_leftovers: AtomicBool::new(false) }
+    }
+
+    /// Starts fetching it, unless that is done or under way. It stays for as long as the download or its reader is held.
+    pub fn want(&self, index: &KeyIndex) -> Arc<Download> {
+        let name = format!("{PREFIX}{}", index.object.as_str().replace('/', "_"));
+        let mut downloads = self.downloads.lock();
+        if let Some(download) = downloads.get(&name).filter(|download| download.is_sound()) {
+            return download.clone();
+        }
+        let (outcome, damaged) = (Arc::new(SetOnce::new()), Arc::default());
+        let copy = LocalCopy { shared: self.shared.clone(), name: name.clone(), index: index.clone(), damaged };
+        let (damaged, done) = (copy.damaged.clone(), outcome.clone());
+        let task = tokio::spawn(async move { drop(done.set(Arc::new(copy).obtain().await.map(Arc::new))) });
+        let download = Arc::new(Download { outcome, damaged, _task: AbortOnDropHandle::new(task) });
+        downloads.insert(name, download.clone());
+        download
+    }
+
+    /// Removes the files that nobody holds. It blocks. Racing a new download is harmless: an open file stays readable.
+    pub fn sweep(&self) {
+        let disk = &self.shared.host.disk;
+        let is_first = !self.swept_leftovers.swap(true, Ordering::Relaxed);
+        let mut unused = BTreeSet::from_iter(if is_first { disk.list().unwrap_or_default() } else { Vec::new() });
+        self.downloads.lock().retain(|name, download| {
+            let is_held = Arc::strong_count(download) > 1 || download.is_read();
+            if is_held {
+                unused.remove(name)
+            } else {
+                unused.insert(name.clone())
+            };
+            is_held
+        });
+        for name in unused.iter().filter(|name| name.starts_with(PREFIX)) {
+            if let Err(error) = disk.remove(name) {
+                tracing::warn!(name, %error, "cannot remove an index");
+            }
+        }
+    }
+
+    pub fn cached_bytes(&self) -> u64 {
+        self.shared.pages.weight()
+    }
+}
+
+struct LocalCopy {
+    shared: Arc<Shared>,
+    name: String,
+    index: KeyIndex,
+    damaged: Arc<AtomicBool>,
+}
+
+impl LocalCopy {
+    async fn obtain(self: Arc<Self>) -> Result<IndexReader> {
+        let Shared { host, turns, retry_interval, .. } = &*self.shared;
+        let _turn = turns.acquire().await;
+        let this = self.clone();
+        let reuse = move || this.open(this.shared.host.disk.open(&this.name).ok()??).ok();
+        if let Some(reader) = host.cores.foreground(reuse).await {
+            return Ok(reader);
+        }
+        loop {
+            match self.download().await {
+                Err(error) if error.kind != ErrorKind::Corrupt => {
+                    tracing::warn!(object = %self.index.object, %error, "cannot fetch an index yet");
+                    tokio::time::sleep(host.random.jitter(*retry_interval)).await;
+                }
+                outcome => return outcome.map_err(|error| error.context(&self.index.object)),
+            }
+        }
+    }
+
+    async fn download(self: &Arc<Self>) -> Result<IndexReader> {
+        let (Shared { host, store, .. }, KeyIndex { object, size_bytes, .. }) = (&*self.shared, &self.index);
+        let this = self.clone();
+        let file = host.cores.foreground(move || this.shared.host.disk.create(&this.name)).await?;
+        for start in (0..*size_bytes).step_by(READ_BYTES as usize) {
+            let extent = Extent { object: object.clone(), bytes: start..(start + READ_BYTES).min(*size_bytes) };
+            let (bytes, file) = (store.get_extent(&extent).await?, file.clone());
+            host.cores.foreground(move || file.write_at(start, &bytes)).await?;
+        }
+        metrics::counter!("silt_delta_index_fetched_bytes_total").increment(*size_bytes);
+        let this = self.clone();
+        host.cores.foreground(move || this.open(file)).await
+    }
+
+    fn open(&self, file: Arc<dyn disk::File>) -> Result<IndexReader> {
+        let id = self.shared.next_id.fetch_add(1, Ordering::Relaxed);
+        let source = OnDisk { file, id, pages: self.shared.pages.clone(), damaged: self.damaged.clone() };
+        let reader = IndexReader::open(source, self.index.size_bytes)?;
+        reader.verify().map(|()| reader)
+    }
+}
+
+struct OnDisk {
+    file: Arc<dyn disk::File>,
+    id: u64,
+    pages: Arc<Pages>,
+    damaged: Arc<AtomicBool>,
+}
+
+impl Source for OnDisk {
+    fn read(&self, bytes: Range<u64>) -> Result<Bytes> {
+        self.file.read_at(bytes.start, (bytes.end - bytes.start) as usize).map(Bytes::from).map_err(Error::corrupt)
+    }
+
+    fn cached(&self, offset: u64, load: &dyn Fn() -> Result<Arc<Page>>) -> Result<Arc<Page>> {
+        if let Some(page) = self.pages.get(&(self.id, offset)) {
+            return Ok(page);
+        }
+        let page = load().inspect_err(|_| self.damaged.store(true, Ordering::Relaxed))?;
+        self.pages.insert((self.id, offset), page.clone());
+        Ok(page)
+    }
+}

@@ -1,0 +1,87 @@
+//! Answering readers: wait until each tablet has reached the LSN, then ask it, off the async threads.
+
+use std::sync::Arc;
+
+use silt_core::{Lsn, Result};
+use silt_host::rpc::Routes;
+
+use super::{Node, Slot};
+use crate::Want;
+use crate::checkpoint::pack;
+use crate::messages::{Ask, AwaitIndexes, Describe, Inputs, Locate, Markers, Question, Reached, Stats};
+
+pub fn add_routes(node: &Arc<Node>, routes: &mut Routes) {
+    routes.on(node, answer::<Describe>);
+    routes.on(node, answer::<Want>);
+    routes.on(node, answer::<Locate>);
+    routes.on(node, answer::<Inputs>);
+    routes.on(node, answer::<Markers>);
+    routes.on(node, answer::<Stats>);
+    routes.on(node, reached);
+    routes.on(node, await_indexes);
+    routes.on(node, pack::write);
+}
+
+trait Read: Question {
+    fn read(&self, slot: &Slot, at: Lsn) -> Result<Self::Answer>;
+}
+
+async fn answer<Q: Read>(node: Arc<Node>, Ask { at, questions }: Ask<Q>) -> Result<Vec<Result<Q::Answer>>> {
+    let slots = node.reach(at, questions.iter().map(|(tablet, _)| *tablet).collect()).await?;
+    let answering = node.host.cores.foreground(move || {
+        let answers =
+            Vec::from_iter(slots.into_iter().zip(questions).map(|(slot, (_, asked))| asked.read(&*slot?, at)));
+        let sent_bytes = postcard::experimental::serialized_size(&answers).unwrap_or(0);
+        metrics::counter!("silt_delta_sent_bytes_total", "method" => Q::METHOD).increment(sent_bytes as u64);
+        answers
+    });
+    Ok(answering.await)
+}
+
+async fn reached(node: Arc<Node>, ask: Ask<Reached>) -> Result<Vec<Result<()>>> {
+    let slots = node.reach(ask.at, ask.questions.iter().map(|(tablet, _)| *tablet).collect()).await?;
+    Ok(slots.into_iter().map(|slot| slot.map(drop)).collect())
+}
+
+async fn await_indexes(node: Arc<Node>, AwaitIndexes(indexes): AwaitIndexes) -> Result<()> {
+    for download in Vec::from_iter(indexes.iter().map(|index| node.indexes.want(index))) {
+        download.finished().await?;
+    }
+    Ok(())
+}
+
+impl Read for Describe {
+    fn read(&self, slot: &Slot, at: Lsn) -> Result<Self::Answer> {
+        slot.read(|tablet| tablet.describe(at, &self.bounded))
+    }
+}
+
+impl Read for Want {
+    fn read(&self, slot: &Slot, at: Lsn) -> Result<Self::Answer> {
+        slot.check_disk(slot.read(|tablet| tablet.fetch(at, self))?.load())
+    }
+}
+
+impl Read for Locate {
+    fn read(&self, slot: &Slot, at: Lsn) -> Result<Self::Answer> {
+        slot.read(|tablet| tablet.locate(at, &self.keys))
+    }
+}
+
+impl Read for Inputs {
+    fn read(&self, slot: &Slot, _: Lsn) -> Result<Self::Answer> {
+        slot.read(|tablet| tablet.job_input(self.0))
+    }
+}
+
+impl Read for Markers {
+    fn read(&self, slot: &Slot, _: Lsn) -> Result<Self::Answer> {
+        slot.read(|tablet| tablet.markers(self.0.clone()))
+    }
+}
+
+impl Read for Stats {
+    fn read(&self, slot: &Slot, at: Lsn) -> Result<Self::Answer> {
+        slot.read(|tablet| tablet.stats(at))
+    }
+}

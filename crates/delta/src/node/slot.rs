@@ -1,0 +1,299 @@
+//! One tablet, its lock, and the work that is waiting for it.
+//!
+//! Each tablet has its own queue, so a big commit or a missing index holds up only the tablets that it touches. An
+//! empty queue means "as far as the follower has got": an idle tablet is never told that time has passed.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, RwLock};
+use silt_core::catalog::Job;
+use silt_core::change::Batch;
+use silt_core::{Error, ErrorKind, HashRange, JobId, Lsn, Result, Schema, TableId, TabletId, UnixMillis};
+use tokio::sync::{Notify, OwnedSemaphorePermit};
+
+use super::indexes::Download;
+use super::staged::StagedBatch;
+use crate::tablet::{Tablet, Usage, Void};
+
+/// A worker gives other tablets a turn after this many bytes of work.
+const TURN_BYTES: usize = 1 << 20;
+
+pub struct Work {
+    pub lsn: Lsn,
+    pub at: UnixMillis,
+    pub event: Event,
+    /// Its feed's share of the bound on what is queued.
+    pub _room: Arc<OwnedSemaphorePermit>,
+}
+
+/// A step of the log, as it concerns one tablet.
+#[derive(Clone)]
+pub enum Event {
+    Write(Batch),
+    WriteStaged { batch: Arc<StagedBatch>, void: Option<Arc<Void>> },
+    Alter(Arc<Schema>),
+    BeginJob(Arc<Job>),
+    AbortJob(JobId),
+    Swap { job: Arc<Job>, indexes: Vec<Arc<Download>> },
+    BeginSplit(Vec<HashRange>),
+    FinishSplit { children: Vec<Arc<Slot>> },
+    Cut,
+    Retire,
+}
+
+impl Event {
+    /// Roughly how much work it is.
+    pub fn size_bytes(&self) -> usize {
+        match self {
+            Self::Write(batch) => batch.size_bytes(),
+            Self::WriteStaged { batch, .. } => batch.size_bytes(),
+            Self::BeginJob(_) | Self::Swap { .. } | Self::FinishSplit { .. } => TURN_BYTES,
+            _ => 64,
+        }
+    }
+}
+
+pub struct Slot {
+    pub id: TabletId,
+    pub table: TableId,
+    tablet: RwLock<Option<Tablet>>,
+    inbox: Mutex<Inbox>,
+    progress: Notify,
+}
+
+struct Inbox {
+    queue: VecDeque<Work>,
+    /// The LSN of the work that a worker has taken off the queue.
+    applying: Option<Lsn>,
+    /// Whether someone will run it, or is doing so. Whoever sets this must see to that.
+    scheduled: bool,
+    failed: Option<Error>,
+    /// The LSN of its last work, and the last horizon that it was told of.
+    changed_at: Lsn,
+    released_to: Lsn,
+    /// Absent if the tablet has changed since it was counted.
+    usage: Option<Usage>,
+}
+
+/// Why a worker has stopped running a slot.
+pub enum Stop {
+    Idle,
+    /// It has more to do, after the others have had a turn.
+    Yield,
+    AwaitIndex(Arc<Download>),
+    /// These have now got their tablets, and need running.
+    Split(Vec<Arc<Slot>>),
+}
+
+impl Slot {
+    pub fn new(id: TabletId, table: TableId, tablet: Option<Tablet>) -> Self {
+        let inbox = Inbox {
+            queue: VecDeque::new(),
+            applying: tablet.is_none().then_some(Lsn::ZERO),
+            scheduled: tablet.is_none(),
+            failed: None,
+            changed_at: Lsn::ZERO,
+            released_to: Lsn::ZERO,
+            usage: None,
+        };
+        Self { id, table, tablet: RwLock::new(tablet), inbox: Mutex::new(inbox), progress: Notify::new() }
+    }
+
+    /// Says whether the caller must now schedule it.
+    #[must_use]
+    pub fn push(&self, work: Work) -> bool {
+        let mut inbox = self.inbox.lock();
+        if let Some(error) = inbox.failed.clone() {
+            drop(inbox);
+            work.abandon(&error);
+            return false;
+        }
+        inbox.queue.push_back(work);
+        !std::mem::replace(&mut inbox.scheduled, true)
+    }
+
+    /// Applies queued work for one turn.
+    pub fn run(&self) -> Stop {
+        let mut spent = 0;
+        let stop = loop {
+            let work = match self.next_work(spent) {
+                Ok(work) => work,
+                Err(stop) => break stop,
+            };
+            spent += work.event.size_bytes();
+            if let Err(error) = self.apply(&work) {
+                work.abandon(&error);
+                self.fail(error.context(format_args!("applying LSN {}", work.lsn)));
+            } else if let Event::FinishSplit { children } = work.event {
+                break Stop::Split(children);
+            }
+        };
+        self.progress.notify_waiters();
+        stop
+    }
+
+    fn next_work(&self, spent: usize) -> Result<Work, Stop> {
+        let mut inbox = self.inbox.lock();
+        if let Some(done) = inbox.applying.take() {
+            (inbox.changed_at, inbox.usage) = (done, None);
+            // It may have been told of a horizon that it had yet to reach.
+            inbox.released_to = inbox.released_to.min(done);
+        }
+        let Some(next) = inbox.queue.front() else {
+            inbox.scheduled = false;
+            return Err(Stop::Idle);
+        };
+        if let Event::Swap { indexes, .. } = &next.event
+            && let Some(missing) = indexes.iter().find(|index| index.outcome().is_none())
+        {
+            return Err(Stop::AwaitIndex(missing.clone()));
+        } else if spent >= TURN_BYTES {
+            return Err(Stop::Yield);
+        }
+        inbox.applying = Some(next.lsn);
+        Ok(inbox.queue.pop_front().expect("it has a front"))
+    }
+
+    fn apply(&self, work: &Work) -> Result<()> {
+        let Work { lsn, at, .. } = *work;
+        let always = |change: &dyn Fn(&mut Tablet)| self.lock_for(|tablet| Ok(change(tablet)));
+        match &work.event {
+            Event::Write(batch) => self.lock_for(|tablet| tablet.write(lsn, at, batch, None)),
+            Event::WriteStaged { batch, void } => {
+                let batch = batch.load()?;
+                self.lock_for(|tablet| tablet.write(lsn, at, &batch, void.as_deref()))
+            }
+            Event::Alter(schema) => always(&|tablet| tablet.alter(schema.clone())),
+            Event::BeginJob(job) => always(&|tablet| tablet.begin_job(job)),
+            Event::AbortJob(job) => always(&|tablet| tablet.abort_job(*job)),
+            Event::Swap { job, indexes } => {
+                let indexes = indexes.iter().filter_map(|index| index.outcome()).collect::<Result<_>>()?;
+                self.lock_for(|tablet| tablet.swap(lsn, job, indexes))
+            }
+            Event::BeginSplit(cells) => always(&|tablet| tablet.begin_split(cells)),
+            Event::FinishSplit { children } => {
+                let ids = Vec::from_iter(children.iter().map(|child| child.id));
+                let tablets = self.lock_for(|tablet| tablet.finish_split(lsn, &ids))?;
+                for (child, tablet) in children.iter().zip(tablets) {
+                    *child.tablet.write() = Some(tablet);
+                    child.inbox.lock().applying = Some(lsn);
+                }
+                Ok(())
+            }
+            Event::Cut => always(&|tablet| tablet.cut(lsn)),
+            Event::Retire => always(&|tablet| tablet.retire(lsn)),
+        }
+    }
+
+    /// A tablet that is left half changed is taken away before any reader can see it.
+    fn lock_for<T>(&self, change: impl FnOnce(&mut Tablet) -> Result<T>) -> Result<T> {
+        let mut tablet = self.tablet.write();
+        change(tablet.as_mut().ok_or_else(|| self.being_rebuilt())?).inspect_err(|_| *tablet = None)
+    }
+
+    /// Changes the tablet apart from the log's steps. It blocks.
+    pub fn update<T>(&self, change: impl FnOnce(&mut Tablet) -> Result<T>) -> Result<T> {
+        let outcome = self.lock_for(change);
+        self.inbox.lock().usage = None;
+        outcome
+    }
+
+    /// It blocks, for as long as one piece of work may take.
+    pub fn read<T>(&self, read: impl FnOnce(&Tablet) -> Result<T>) -> Result<T> {
+        let outcome = self.tablet.read().as_ref().ok_or_else(|| self.being_rebuilt()).and_then(read);
+        self.check_disk(outcome)
+    }
+
+    /// If a read met a damaged local file, gives the tablet up. The other replica can answer meanwhile.
+    pub fn check_disk<T>(&self, outcome: Result<T>) -> Result<T> {
+        match outcome {
+            Err(error) if error.kind == ErrorKind::Corrupt => {
+                self.fail(error);
+                Err(self.being_rebuilt())
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn fail(&self, error: Error) {
+        let abandoned = {
+            let mut inbox = self.inbox.lock();
+            if inbox.failed.is_some() {
+                return;
+            }
+            inbox.failed = Some(error.clone());
+            std::mem::take(&mut inbox.queue)
+        };
+        tracing::error!(tablet = %self.id, %error, "giving up a tablet, to rebuild it");
+        metrics::counter!("silt_delta_tablet_failures_total").increment(1);
+        abandoned.iter().for_each(|work| work.abandon(&error));
+        self.progress.notify_waiters();
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.inbox.lock().failed.is_some()
+    }
+
+    /// The first LSN that it has been given but has not wholly applied.
+    pub fn pending(&self) -> Result<Option<Lsn>> {
+        let inbox = self.inbox.lock();
+        match &inbox.failed {
+            Some(error) => Err(Error::retry(format!("{}: {error}", self.being_rebuilt()))),
+            None => Ok(inbox.applying.or_else(|| Some(inbox.queue.front()?.lsn))),
+        }
+    }
+
+    /// It must have been given all its work up to `at`.
+    pub async fn reach(&self, at: Lsn) -> Result<()> {
+        loop {
+            let progress = self.progress.notified();
+            if self.pending()?.is_none_or(|pending| pending > at) {
+                return Ok(());
+            }
+            progress.await;
+        }
+    }
+
+    /// Frees what the horizon has passed, and counts what is left. It takes no lock on a tablet that is idle. Nothing
+    /// is returned once the tablet is spent.
+    pub fn tidy(&self, horizon: Lsn) -> Option<Usage> {
+        let (must_release, usage) = {
+            let mut inbox = self.inbox.lock();
+            let must_release = inbox.released_to < horizon && inbox.released_to <= inbox.changed_at;
+            if must_release {
+                inbox.released_to = horizon;
+            }
+            // Any change from here on clears this again.
+            let usage = inbox.usage.filter(|_| !must_release);
+            inbox.usage.get_or_insert_default();
+            (must_release, usage)
+        };
+        if usage.is_some() {
+            return usage;
+        }
+        let count = |tablet: &Tablet| (!tablet.is_spent()).then(|| tablet.usage());
+        let usage = if must_release {
+            self.lock_for(|tablet| Ok(count(tablet.release(horizon))))
+        } else {
+            self.read(|tablet| Ok(count(tablet)))
+        };
+        let usage = usage.unwrap_or(Some(Usage::default()));
+        let mut inbox = self.inbox.lock();
+        inbox.usage = inbox.usage.and(usage);
+        usage
+    }
+
+    fn being_rebuilt(&self) -> Error {
+        Error::retry(format!("tablet {} is being rebuilt", self.id))
+    }
+}
+
+impl Work {
+    /// The children of a split that will never be applied must not wait for it.
+    fn abandon(&self, error: &Error) {
+        if let Event::FinishSplit { children } = &self.event {
+            children.iter().for_each(|child| child.fail(error.clone()));
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! Local files for what does not fit in memory. None outlives its owner, and none is trusted after a restart.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use silt_core::{Error, Result};
+use silt_host::{Disk, Host};
+use silt_part::Vector;
+
+use crate::tablet::SpilledColumns;
+
+const PREFIX: &str = "spill-";
+/// The cache divides itself into shards by this, and a shard must have room for the widest column.
+const TYPICAL_COLUMN_BYTES: u64 = 1 << 20;
+
+/// Every call blocks.
+pub struct Scratch {
+    disk: Arc<dyn Disk>,
+    next_id: AtomicU64,
+    /// Columns that were read back, by file and number. A partial update of a spilled row needs all of its chunk's.
+    columns: Cache<(u64, usize), Vector, VectorBytes>,
+}
+
+#[derive(Clone)]
+struct VectorBytes;
+
+impl Weighter<(u64, usize), Vector> for VectorBytes {
+    fn weight(&self, _: &(u64, usize), vector: &Vector) -> u64 {
+        vector.size_bytes() as u64
+    }
+}
+
+impl Scratch {
+    pub fn new(host: &Host, cache_bytes: u64) -> Self {
+        let columns =
+            Cache::with_weighter((cache_bytes / TYPICAL_COLUMN_BYTES).max(1) as usize, cache_bytes, VectorBytes);
+        Self { disk: host.disk.clone(), next_id: AtomicU64::new(host.random.next_u64() >> 1), columns }
+    }
+
+    pub fn remove_leftovers(&self) {
+        let names = self.disk.list().unwrap_or_default();
+        names.iter().filter(|name| name.starts_with(PREFIX)).for_each(|name| self.remove(name));
+    }
+
+    /// The bytes must carry their own checksums.
+    pub fn write(self: &Arc<Self>, bytes: &[u8]) -> Result<SpillFile> {
+        let file = SpillFile { scratch: self.clone(), id: self.next_id.fetch_add(1, Ordering::Relaxed) };
+        self.disk.create(&file.name())?.write_at(0, bytes)?;
+        metrics::counter!("silt_delta_spilled_bytes_total").increment(bytes.len() as u64);
+        Ok(file)
+    }
+
+    pub fn write_chunk(self: &Arc<Self>, vectors: &[Vector]) -> Result<Arc<dyn SpilledColumns>> {
+        let (mut bytes, mut columns) = (Vec::new(), Vec::new());
+        for vector in vectors {
+            let start = bytes.len() as u64;
+            vector.encode(&mut bytes);
+            columns.push(start..bytes.len() as u64);
+        }
+        Ok(Arc::new(SpilledChunk { file: self.write(&bytes)?, columns }))
+    }
+
+    fn remove(&self, name: &str) {
+        if let Err(error) = self.disk.remove(name) {
+            tracing::warn!(name, %error, "cannot remove a spill file");
+        }
+    }
+}
+
+/// It is opened for each read, because there may be many thousands.
+pub struct SpillFile {
+    scratch: Arc<Scratch>,
+    id: u64,
+}
+
+impl SpillFile {
+    pub fn read(&self, bytes: Range<u64>) -> Result<Vec<u8>> {
+        let lost = |why: &dyn std::fmt::Display| Error::corrupt(format!("{}: {why}", self.name()));
+        let file = self.scratch.disk.open(&self.name()).map_err(|error| lost(&error))?.ok_or_else(|| lost(&"gone"))?;
+        file.read_at(bytes.start, (bytes.end - bytes.start) as usize).map_err(|error| lost(&error))
+    }
+
+    fn name(&self) -> String {
+        format!("{PREFIX}{:016x}", self.id)
+    }
+}
+
+impl Drop for SpillFile {
+    fn drop(&mut self) {
+        self.scratch.remove(&self.name());
+    }
+}
+
+struct SpilledChunk {
+    file: SpillFile,
+    columns: Vec<Range<u64>>,
+}
+
+impl SpilledColumns for SpilledChunk {
+    fn read(&self, column: usize) -> Result<Vector> {
+        let load = || Vector::decode(&self.file.read(self.columns[column].clone())?);
+        self.file.scratch.columns.get_or_insert_with(&(self.file.id, column), load)
+    }
+}
+
+impl Drop for SpilledChunk {
+    fn drop(&mut self) {
+        (0..self.columns.len()).for_each(|column| drop(self.file.scratch.columns.remove(&(self.file.id, column))));
+    }
+}

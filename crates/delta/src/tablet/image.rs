@@ -1,0 +1,224 @@
+//! A tablet at a cut, and how to get it back.
+//!
+//! All that is big in a tablet is a [`Stream`] that only grows: a chunk's rows, a part's tombstones, and so on. So its
+//! state at a cut is a small [`Header`], which says how much of each stream there was. Noting that is all that apply
+//! does at a cut. The streams are copied out afterwards, and only what earlier checkpoints lack.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+use silt_core::catalog::{self, Catalog};
+use silt_core::{
+    ChunkId, Error, FileId, HashRange, JobId, KeyHash, Lsn, PartId, Position, Result, TabletId, UnixMillis,
+};
+use silt_part::Vector;
+use silt_part::index::IndexReader;
+
+use super::Tablet;
+use super::chunk::{Chunk, Shape, Slice};
+use super::files::BaseFile;
+use super::keys::{self, Markers, Place};
+use super::rewrite::Inputs;
+use super::tombstones::Tombstones;
+use crate::{Marker, Rules};
+
+/// Names do not depend on which tablet has the part, so the children of a split find their parent's pieces.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Stream {
+    Rows(ChunkId),
+    Tombstones(PartId),
+    Markers(TabletId),
+    Died(JobId),
+}
+
+/// Some of a stream.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Items {
+    /// An encoded vector for each column.
+    Rows(Vec<Bytes>),
+    Tombstones(Vec<Position>),
+    Markers(Vec<Marker>),
+    Died(Vec<Bytes>),
+}
+
+/// [`Items`], but for the work that needs no lock.
+pub enum Excerpt {
+    Rows(Vec<Slice>),
+    Ready(Items),
+}
+
+impl Excerpt {
+    pub fn load(self) -> Result<Items> {
+        match self {
+            Self::Rows(slices) => Slice::encode_all(slices).map(Items::Rows),
+            Self::Ready(items) => Ok(items),
+        }
+    }
+}
+
+/// With the catalog of the cut and the streams, this is the whole tablet.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Header {
+    next_serial: u64,
+    chunks: Vec<ChunkHeader>,
+    jobs: Vec<(JobId, Inputs)>,
+    first_marker: u64,
+    unfolded_since: Option<UnixMillis>,
+    /// The items that are needed, of each stream that has any.
+    pub streams: Vec<(Stream, Range<u64>)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct ChunkHeader {
+    id: ChunkId,
+    hashes: HashRange,
+    shape: Shape,
+    open: bool,
+}
+
+/// Rows and tombstones stay in the tablet until the cut is closed. Markers and jobs may not, so it keeps their lists.
+pub struct Image {
+    pub cut: Lsn,
+    header: Header,
+    markers: imbl::Vector<Marker>,
+    died: BTreeMap<JobId, imbl::Vector<Bytes>>,
+}
+
+impl Tablet {
+    pub fn cut(&mut self, cut: Lsn) {
+        let (mut chunks, mut streams) = (Vec::new(), vec![(Stream::Markers(self.id), self.markers.numbers())]);
+        for chunk in self.chunks.values().filter(|chunk| chunk.life.is_alive()) {
+            let (id, hashes, shape, open) = (chunk.id, chunk.hashes, chunk.shape.clone(), chunk.is_open());
+            chunks.push(ChunkHeader { id, hashes, shape, open });
+            streams.push((Stream::Rows(id), 0..chunk.rows.now().into()));
+            streams.push((Stream::Tombstones(PartId::Chunk(id)), 0..chunk.tombstones.count().into()));
+        }
+        for (&id, base) in self.files.iter().filter(|(_, base)| base.life.is_alive()) {
+            let unpublished = base.published.now().into()..base.tombstones.count().into();
+            streams.push((Stream::Tombstones(PartId::File(id)), unpublished));
+        }
+        streams.extend(self.jobs.iter().map(|(&id, job)| (Stream::Died(id), 0..job.died.len() as u64)));
+        streams.retain(|(_, items)| !items.is_empty());
+        let header = Header {
+            next_serial: self.next_serial,
+            chunks,
+            jobs: self.jobs.iter().map(|(&id, job)| (id, job.inputs.clone())).collect(),
+            first_marker: self.markers.numbers().start,
+            unfolded_since: self.unfolded_since,
+            streams,
+        };
+        let died = self.jobs.iter().map(|(&id, job)| (id, job.died.clone())).collect();
+        self.image = Some(Image { cut, header, markers: self.markers.list().clone(), died });
+    }
+
+    pub fn header(&self, cut: Lsn) -> Result<&Header> {
+        Ok(&self.image(cut)?.header)
+    }
+
+    /// Some of the items that the header of this cut needs.
+    pub fn excerpt(&self, cut: Lsn, stream: Stream, items: Range<u64>) -> Result<Excerpt> {
+        let (image, narrow) = (self.image(cut)?, items.start as u32..items.end as u32);
+        let excerpt = match stream {
+            Stream::Rows(id) => self.chunk(id).map(|chunk| {
+                Excerpt::Rows((0..chunk.shape.len()).map(|column| chunk.slice(column, narrow.clone())).collect())
+            }),
+            Stream::Tombstones(part) => {
+                let positions = self.tombstones(part).and_then(|tombstones| tombstones.get(narrow));
+                positions.map(|positions| Excerpt::Ready(Items::Tombstones(positions.to_vec())))
+            }
+            Stream::Markers(_) => {
+                keys::excerpt(&image.markers, image.header.first_marker, items).map(Items::Markers).map(Excerpt::Ready)
+            }
+            Stream::Died(job) => {
+                image.died.get(&job).and_then(|died| keys::excerpt(died, 0, items)).map(Items::Died).map(Excerpt::Ready)
+            }
+        };
+        excerpt.ok_or_else(|| Error::retry(format!("tablet {} no longer has {stream:?}", self.id)))
+    }
+
+    fn image(&self, cut: Lsn) -> Result<&Image> {
+        let image = self.image.as_ref().filter(|image| image.cut == cut);
+        image.ok_or_else(|| Error::retry(format!("tablet {} has no image at cut {cut}", self.id)))
+    }
+
+    /// A tablet with all its parts, but none of its streams: [`Self::restore_stream`] each in the header's order, then
+    /// [`Self::finish_restoring`]. `file` gives the index and the published tombstones of each of the tablet's files.
+    pub fn restore(
+        catalog: &Catalog,
+        cut: Lsn,
+        entry: &catalog::Tablet,
+        header: &Header,
+        rules: Rules,
+        mut file: impl FnMut(FileId) -> (Arc<IndexReader>, RoaringBitmap),
+    ) -> Self {
+        let mut tablet = Self::new(entry.id, entry.hashes, cut, catalog.tables[&entry.table].schema.clone(), rules);
+        (tablet.next_serial, tablet.unfolded_since) = (header.next_serial, header.unfolded_since);
+        tablet.markers = Markers::new(header.first_marker, []);
+        let open_in = |cell| header.chunks.iter().find(|chunk| chunk.open && chunk.hashes == cell);
+        tablet.cells = entry.cells().iter().map(|&cell| (cell, open_in(cell).map(|chunk| chunk.id.serial))).collect();
+        for ChunkHeader { id, hashes, shape, .. } in &header.chunks {
+            tablet.chunks.insert(id.serial, Chunk::open(*id, *hashes, cut, shape.clone()));
+        }
+        for (&id, entry) in &entry.files {
+            let (index, published) = file(id);
+            tablet.files.insert(id, BaseFile::new(entry.clone(), index, cut, Tombstones::after(published)));
+        }
+        for (job, inputs) in &header.jobs {
+            tablet.open_job(&catalog.jobs[job], inputs.clone());
+        }
+        tablet
+    }
+
+    /// `pieces` follow one another, and the first `skip` of their items are not needed.
+    pub fn restore_stream(&mut self, stream: Stream, mut skip: usize, pieces: Vec<Items>) -> Result<()> {
+        let mut rows = Vec::new();
+        for piece in pieces {
+            let skip = std::mem::take(&mut skip);
+            match (stream, piece) {
+                (Stream::Rows(_), Items::Rows(columns)) => {
+                    rows.push(columns.iter().map(|bytes| Vector::decode(bytes)).collect::<Result<Vec<_>>>()?);
+                }
+                (Stream::Tombstones(part), Items::Tombstones(positions)) => {
+                    let tombstones = match part {
+                        PartId::Chunk(id) => &mut self.chunk_mut(id.serial).tombstones,
+                        PartId::File(id) => &mut self.file_mut(id).tombstones,
+                    };
+                    positions.into_iter().skip(skip).try_for_each(|position| tombstones.push(Lsn::ZERO, position))?;
+                }
+                (Stream::Markers(_), Items::Markers(markers)) => {
+                    markers.into_iter().skip(skip).for_each(|marker| self.markers.push(marker));
+                }
+                (Stream::Died(job), Items::Died(keys)) => {
+                    let job = self.jobs.get_mut(&job).expect("the header has its jobs");
+                    keys.into_iter().for_each(|key| job.note_death(key));
+                }
+                _ => return Err(Error::corrupt(format!("a piece of {stream:?} holds something else"))),
+            }
+        }
+        if let (Stream::Rows(id), Some(first)) = (stream, rows.first()) {
+            let column = |index| Vector::concat(&Vec::from_iter(rows.iter().map(|piece| &piece[index])));
+            let vectors = if rows.len() == 1 { first.clone() } else { (0..first.len()).map(column).collect() };
+            let (open, schema) = (self.cells.iter().any(|&(_, open)| open == Some(id.serial)), self.schema.clone());
+            self.chunk_mut(id.serial).refill(vectors, open, &schema);
+        }
+        Ok(())
+    }
+
+    /// Builds the key map, and checks that the tablet is now what the header said.
+    pub fn finish_restoring(&mut self, header: &Header) -> Result<()> {
+        for (&serial, chunk) in &self.chunks {
+            for position in (0..chunk.rows.now()).map(Position).filter(|&row| !chunk.tombstones.contains(row)) {
+                self.keys.update(KeyHash::of(chunk.keys.get(position)), None, Some(Place::new(serial, position)));
+            }
+        }
+        self.cut(self.life.born);
+        match self.image.take() {
+            Some(image) if image.header == *header => Ok(()),
+            _ => Err(Error::corrupt(format!("the packs of tablet {} do not match its header", self.id))),
+        }
+    }
+}

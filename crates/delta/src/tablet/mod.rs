@@ -1,0 +1,197 @@
+//! One tablet, as a pure function of the log (I3).
+//!
+//! A [`Tablet`] takes the log's steps in order, as calls, and has no clock, queue or lock. Everything in it either only
+//! grows or has a [`Lifetime`], so it can answer for any LSN from its horizon on while it goes on applying.
+//!
+//! ```text
+//! upsert k1=a k2=b      chunk c1.0: k1=a k2=b
+//! fold begins           c1.0 is sealed, and taken
+//! upsert k1=c           chunk c1.1: k1=c      tombstone (c1.0, 0); the job notes that k1 died
+//! swap                  file f1.0: k1=a k2=b  tombstone (f1.0, 0), found through the file's index; c1.0 retires
+//! ```
+//!
+//! Read [`write`] first, then [`rewrite`], [`read`] and [`image`]. An error from a call that changes the tablet leaves
+//! it half changed: the caller must drop it, and rebuild.
+
+mod chunk;
+mod files;
+mod growth;
+pub mod image;
+mod keys;
+mod read;
+mod rewrite;
+#[cfg(test)]
+mod tests;
+mod tombstones;
+mod write;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use silt_core::{FileId, HashRange, JobId, Lsn, Schema, TabletId, UnixMillis};
+use silt_part::Vector;
+
+pub use self::chunk::SpilledColumns;
+use self::chunk::{Chunk, Shape};
+use self::files::BaseFile;
+use self::growth::Lifetime;
+use self::image::Image;
+use self::keys::{KeyMap, Markers};
+use self::rewrite::OpenJob;
+pub use self::write::Void;
+use crate::Rules;
+
+pub struct Tablet {
+    id: TabletId,
+    hashes: HashRange,
+    rules: Rules,
+    /// The LSNs that it can answer for. The horizon moves its start.
+    life: Lifetime,
+    schema: Arc<Schema>,
+    shape: Shape,
+    /// The ranges that no new chunk may straddle, each with the serial of its open chunk.
+    cells: Vec<(HashRange, Option<u64>)>,
+    /// By serial. Children of a split go on from their parent's, so serials rise with birth.
+    chunks: BTreeMap<u64, Chunk>,
+    next_serial: u64,
+    keys: KeyMap,
+    markers: Markers,
+    files: BTreeMap<FileId, BaseFile>,
+    jobs: BTreeMap<JobId, OpenJob>,
+    unfolded_since: Option<UnixMillis>,
+    /// How it stood at the last cut.
+    image: Option<Image>,
+}
+
+/// Where the bytes are. Spilled chunks count too.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    /// What the latest snapshot needs,
+    pub delta_bytes: u64,
+    /// of which this much is columns.
+    pub chunk_bytes: u64,
+    /// What only older snapshots need.
+    pub retained_bytes: u64,
+    /// Of all these, the sealed chunks that are in memory.
+    pub spillable_bytes: u64,
+}
+
+/// A sealed chunk that is in memory.
+pub struct Spillable {
+    pub serial: u64,
+    pub life: (Lsn, Option<Lsn>),
+    pub size_bytes: u64,
+    pub vectors: Arc<[Vector]>,
+}
+
+impl Tablet {
+    pub fn new(id: TabletId, hashes: HashRange, born: Lsn, schema: Arc<Schema>, rules: Rules) -> Self {
+        assert!(rules.chunk_rows <= silt_part::BLOCK_ROWS, "a chunk is at most a block");
+        Self {
+            id,
+            hashes,
+            rules,
+            life: Lifetime::from(born),
+            shape: shape_of(&schema),
+            schema,
+            cells: vec![(hashes, None)],
+            chunks: BTreeMap::new(),
+            next_serial: 0,
+            keys: KeyMap::default(),
+            markers: Markers::default(),
+            files: BTreeMap::new(),
+            jobs: BTreeMap::new(),
+            unfolded_since: None,
+            image: None,
+        }
+    }
+
+    pub fn alter(&mut self, schema: Arc<Schema>) {
+        let shape = shape_of(&schema);
+        if shape != self.shape {
+            self.seal_open_chunks();
+        }
+        (self.schema, self.shape) = (schema, shape);
+    }
+
+    /// Ends its life here: it was dropped, truncated, split or placed elsewhere. Older snapshots are still served.
+    pub fn retire(&mut self, lsn: Lsn) {
+        self.seal_open_chunks();
+        self.chunks.values_mut().filter(|chunk| chunk.life.is_alive()).for_each(|chunk| drop(chunk.retire(lsn)));
+        self.files.values_mut().filter(|file| file.life.is_alive()).for_each(|file| file.life.retired = Some(lsn));
+        (self.keys, self.markers, self.jobs) = Default::default();
+        self.life.retired = Some(lsn);
+    }
+
+    /// Frees what only snapshots before `horizon` need. Replicas do this at different times, so nothing that
+    /// applying the log decides may depend on it.
+    pub fn release(&mut self, horizon: Lsn) -> &Self {
+        self.life.born = self.life.born.max(horizon);
+        self.image.take_if(|image| image.cut < horizon);
+        self.chunks.retain(|_, chunk| {
+            chunk.rows.settle(horizon);
+            chunk.tombstones.release(horizon, 0);
+            !chunk.life.ended_by(horizon)
+        });
+        self.files.retain(|_, file| {
+            file.tombstones.release(horizon, file.published.settle(horizon));
+            !file.life.ended_by(horizon)
+        });
+        self
+    }
+
+    /// Whether it has retired, and the horizon has passed that.
+    pub fn is_spent(&self) -> bool {
+        self.life.ended_by(self.life.born)
+    }
+
+    pub fn usage(&self) -> Usage {
+        let mut usage = Usage { delta_bytes: self.keys.size_bytes() + self.markers.size_bytes(), ..Usage::default() };
+        let mut count = |life: Lifetime, (current, history): (u64, u64)| {
+            *(if life.is_alive() { &mut usage.delta_bytes } else { &mut usage.retained_bytes }) += current;
+            usage.retained_bytes += history;
+        };
+        for file in self.files.values() {
+            count(file.life, file.tombstones.size_bytes(file.published.now()));
+        }
+        for chunk in self.chunks.values() {
+            count(chunk.life, (chunk.body_bytes() + chunk.keys.size_bytes(), chunk.rows.size_bytes()));
+            count(chunk.life, chunk.tombstones.size_bytes(0));
+            usage.chunk_bytes += if chunk.life.is_alive() { chunk.body_bytes() } else { 0 };
+            usage.spillable_bytes += chunk.spillable().map_or(0, |_| chunk.body_bytes());
+        }
+        usage.delta_bytes += self.jobs.values().map(OpenJob::size_bytes).sum::<u64>();
+        usage
+    }
+
+    pub fn spillable(&self) -> impl Iterator<Item = Spillable> {
+        self.chunks.iter().filter_map(|(&serial, chunk)| {
+            let (life, vectors) = ((chunk.life.born, chunk.life.retired), chunk.spillable()?.clone());
+            Some(Spillable { serial, life, size_bytes: chunk.body_bytes(), vectors })
+        })
+    }
+
+    pub fn spill(&mut self, serial: u64, spilled: Arc<dyn SpilledColumns>) {
+        if let Some(chunk) = self.chunks.get_mut(&serial) {
+            chunk.spill(spilled);
+        }
+    }
+
+    fn seal_open_chunks(&mut self) {
+        for serial in self.cells.iter_mut().filter_map(|(_, open)| open.take()) {
+            self.chunks.get_mut(&serial).expect("an open chunk exists").seal();
+        }
+    }
+
+    fn chunk_mut(&mut self, serial: u64) -> &mut Chunk {
+        self.chunks.get_mut(&serial).expect("a chunk that is alive exists")
+    }
+
+    fn file_mut(&mut self, id: FileId) -> &mut BaseFile {
+        self.files.get_mut(&id).expect("a file that is alive exists")
+    }
+}
+
+fn shape_of(schema: &Schema) -> Shape {
+    schema.columns.iter().map(|column| (column.id, column.ty)).collect()
+}

@@ -1,0 +1,170 @@
+//! What a tablet tells readers. The caller has waited until it applied `at`; it may be well past it, or in the middle
+//! of a later entry. What it cannot answer exactly, it refuses (I7).
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use hashbrown::HashMap;
+use silt_core::error::SqlState;
+use silt_core::{ChunkId, ColumnId, Error, FileId, JobId, KeyHash, Lsn, PartId, Result};
+
+use super::chunk::{Chunk, Slice};
+use super::files::{self, Probe};
+use super::tombstones::Tombstones;
+use super::{Tablet, keys};
+use crate::{ChunkView, Fetched, Location, Marker, TabletStats, TabletView, Want};
+
+/// The answer to a [`Want`], but for the work that needs no lock.
+pub enum Found {
+    Rows(Vec<Slice>),
+    Ready(Fetched),
+}
+
+impl Found {
+    pub fn load(self) -> Result<Fetched> {
+        match self {
+            Self::Rows(slices) => Slice::encode_all(slices).map(Fetched::Rows),
+            Self::Ready(fetched) => Ok(fetched),
+        }
+    }
+}
+
+impl Tablet {
+    pub fn describe(&self, at: Lsn, bounded: &[ColumnId]) -> Result<TabletView> {
+        self.check(at)?;
+        let chunks =
+            self.chunks_at(at).map(|chunk| view(chunk, chunk.rows.at(at), chunk.tombstones.count_at(at), bounded));
+        Ok(TabletView { tablet: self.id, chunks: chunks.collect(), file_dead: self.file_dead(at) })
+    }
+
+    pub fn stats(&self, at: Lsn) -> Result<TabletStats> {
+        self.check(at)?;
+        let (usage, markers) = (self.usage(), self.markers.numbers());
+        Ok(TabletStats {
+            chunk_rows: self.chunks_at(at).map(|chunk| u64::from(chunk.rows.at(at))).sum(),
+            chunk_dead: self.chunks_at(at).map(|chunk| u64::from(chunk.tombstones.count_at(at))).sum(),
+            file_dead: self.file_dead(at),
+            markers: markers.end - markers.start,
+            delta_bytes: usage.delta_bytes,
+            chunk_bytes: usage.chunk_bytes,
+            retained_bytes: usage.retained_bytes,
+            unfolded_since: self.unfolded_since.filter(|_| usage.delta_bytes > 0),
+        })
+    }
+
+    /// Rows and tombstones never change, so whichever it still holds are right, whatever `at` is.
+    pub fn fetch(&self, at: Lsn, want: &Want) -> Result<Found> {
+        let absent = || Error::retry(format!("the snapshot is too old, or tablet {} never had {want:?}", self.id));
+        match want {
+            Want::Rows { chunk, columns, rows } => {
+                let has_rows = |chunk: &&Chunk| rows.start <= rows.end && rows.end <= chunk.rows.now();
+                let chunk = self.chunk(*chunk).filter(has_rows).ok_or_else(absent)?;
+                let slices = columns.iter().map(|&id| Some(chunk.slice(chunk.index_of(id)?, rows.clone())));
+                slices.collect::<Option<_>>().map(Found::Rows).ok_or_else(absent)
+            }
+            Want::Tombstones { part, dead } => {
+                let tombstones = self.tombstones(*part).ok_or_else(absent)?;
+                if dead.start < tombstones.held().start {
+                    // To an older snapshot, the bitmap that took their place may be unknown.
+                    return self.check(at).map(|()| Found::Ready(Fetched::Gone));
+                }
+                let positions = tombstones.get(dead.clone()).ok_or_else(absent)?;
+                Ok(Found::Ready(Fetched::Tombstones(positions.to_vec())))
+            }
+        }
+    }
+
+    /// The key map knows only the present. A row that was live at `at` and no longer is has a later tombstone, or lies
+    /// in a part that has retired since; so only those need searching, and for a fresh snapshot they are few.
+    pub fn locate(&self, at: Lsn, keys: &[Bytes]) -> Result<Vec<Option<Location>>> {
+        self.check(at)?;
+        let mut found: HashMap<&[u8], Option<Location>> = HashMap::with_capacity(keys.len());
+        let mut probes = Vec::new();
+        for key in keys {
+            let hash = KeyHash::of(key);
+            let now =
+                self.keys.get(hash, key, &self.chunks).map(|place| (&self.chunks[&place.serial()], place.position()));
+            let then = now.filter(|(chunk, position)| chunk.life.contains(at) && position.0 < chunk.rows.at(at));
+            found.insert(key, then.map(|(chunk, position)| (PartId::Chunk(chunk.id), position)));
+            probes.extend(then.is_none().then(|| Probe::new(key, hash)));
+        }
+        files::probe(self.files.values(), at, &mut probes)?;
+        found.extend(probes.iter().map(|probe| (probe.key, probe.live.map(|(file, row)| (PartId::File(file), row)))));
+
+        let unsettled = probes.iter().any(|probe| probe.live.is_none());
+        for chunk in self.chunks_at(at).filter(|_| unsettled) {
+            let (rows, is_dead) = (chunk.rows.at(at), chunk.tombstones.dead_at(at));
+            let mut visit = |position, key: &[u8]| {
+                if let Some(location) = found.get_mut(key).filter(|_| !is_dead(position)) {
+                    *location = Some((PartId::Chunk(chunk.id), position));
+                }
+            };
+            if chunk.life.is_alive() {
+                let died_since = chunk.tombstones.since(at).iter().filter(|position| position.0 < rows);
+                died_since.for_each(|&position| visit(position, chunk.keys.get(position)));
+            } else {
+                chunk.for_each_key(rows, &self.schema, visit)?;
+            }
+        }
+        Ok(keys.iter().map(|key| found[&key[..]]).collect())
+    }
+
+    /// The tablet as an open job found it, and the numbers of the markers that it took.
+    pub fn job_input(&self, job: JobId) -> Result<(TabletView, Range<u64>)> {
+        let inputs = &self.jobs.get(&job).ok_or_else(job_closed)?.inputs;
+        let chunks = inputs.chunks.iter().map(|(serial, dead)| (&self.chunks[serial], *dead));
+        let chunks = chunks.map(|(chunk, dead)| view(chunk, chunk.rows.now(), dead, &[])).collect();
+        let markers = self.markers.numbers().start.min(inputs.markers_end)..inputs.markers_end;
+        Ok((TabletView { tablet: self.id, chunks, file_dead: inputs.file_dead.clone() }, markers))
+    }
+
+    pub fn markers(&self, numbers: Range<u64>) -> Result<Vec<Marker>> {
+        keys::excerpt(self.markers.list(), self.markers.numbers().start, numbers).ok_or_else(job_closed)
+    }
+
+    pub(super) fn chunk(&self, id: ChunkId) -> Option<&Chunk> {
+        self.chunks.get(&id.serial).filter(|chunk| chunk.id == id)
+    }
+
+    pub(super) fn tombstones(&self, part: PartId) -> Option<&Tombstones> {
+        match part {
+            PartId::Chunk(id) => Some(&self.chunk(id)?.tombstones),
+            PartId::File(id) => Some(&self.files.get(&id)?.tombstones),
+        }
+    }
+
+    pub fn check(&self, at: Lsn) -> Result<()> {
+        if at < self.life.born {
+            return Err(Error::retry(format!("the snapshot is too old: {at} is before {}", self.life.born)));
+        } else if self.life.ended_by(at) {
+            return Err(Error::retry(format!("tablet {} is no longer here at {at}", self.id)));
+        }
+        Ok(())
+    }
+
+    fn chunks_at(&self, at: Lsn) -> impl Iterator<Item = &Chunk> {
+        self.chunks.values().filter(move |chunk| chunk.life.contains(at))
+    }
+
+    fn file_dead(&self, at: Lsn) -> Vec<(FileId, u32)> {
+        let alive = self.files.iter().filter(|(_, base)| base.life.contains(at));
+        let dead = alive.map(|(&id, base)| (id, base.tombstones.count_at(at), base.published.at(at)));
+        dead.filter(|(_, dead, published)| dead > published).map(|(id, dead, _)| (id, dead)).collect()
+    }
+}
+
+fn view(chunk: &Chunk, rows: u32, dead: u32, bounded: &[ColumnId]) -> ChunkView {
+    ChunkView {
+        id: chunk.id,
+        hashes: chunk.hashes,
+        columns: chunk.shape.clone(),
+        rows,
+        dead,
+        sealed: !chunk.is_open() && rows == chunk.rows.now(),
+        stats: bounded.iter().filter_map(|&id| chunk.stats(id)).collect(),
+    }
+}
+
+fn job_closed() -> Error {
+    Error::invalid(SqlState::OUT_OF_SEQUENCE, "the job is no longer open")
+}

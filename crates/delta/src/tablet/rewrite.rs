@@ -1,0 +1,165 @@
+//! Folds, compactions and splits, as a tablet sees them. They commute with writes (I6).
+//!
+//! A job copies the rows that are live when it begins. Writes go on killing those rows where they are, and the tablet
+//! notes their keys. The swap looks each up in the new files' indexes, and kills the copy too.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use silt_core::catalog::Job;
+use silt_core::{Error, FileId, HashRange, JobId, KeyHash, Lsn, Result, TabletId};
+use silt_part::index::IndexReader;
+
+use super::Tablet;
+use super::files::{self, BaseFile, Probe};
+use super::keys::Markers;
+use super::tombstones::Tombstones;
+
+/// How a job found the tablet. It is kept, and not worked out again, because a replica that was rebuilt from a later
+/// cut knows nothing else of that LSN.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Inputs {
+    /// Those that it took, by serial, with their dead rows.
+    pub chunks: Vec<(u64, u32)>,
+    /// Of every file that had dead rows, taken or not.
+    pub file_dead: Vec<(FileId, u32)>,
+    /// It took the markers before this number.
+    pub markers_end: u64,
+    pub live_rows: u64,
+}
+
+pub struct OpenJob {
+    pub inputs: Inputs,
+    /// The keys of its input rows that have died since it began.
+    pub died: imbl::Vector<Bytes>,
+    died_bytes: u64,
+}
+
+impl OpenJob {
+    pub fn note_death(&mut self, key: Bytes) {
+        self.died_bytes += (size_of::<Bytes>() + key.len()) as u64;
+        self.died.push_back(key);
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.died_bytes
+    }
+}
+
+impl Tablet {
+    pub fn begin_job(&mut self, job: &Job) {
+        let mut inputs = Inputs { chunks: Vec::new(), file_dead: Vec::new(), markers_end: 0, live_rows: 0 };
+        if job.folds_delta {
+            self.seal_open_chunks();
+            inputs.markers_end = self.markers.numbers().end;
+            for (&serial, chunk) in self.chunks.iter().filter(|(_, chunk)| chunk.life.is_alive()) {
+                inputs.chunks.push((serial, chunk.tombstones.count()));
+                inputs.live_rows += u64::from(chunk.rows.now() - chunk.tombstones.count());
+            }
+        }
+        for (&id, base) in self.files.iter().filter(|(_, base)| base.life.is_alive()) {
+            let dead = base.tombstones.count();
+            inputs.file_dead.extend((dead > 0).then_some((id, dead)));
+            inputs.live_rows += if job.files.contains(&id) { u64::from(base.file.rows - dead) } else { 0 };
+        }
+        self.open_job(job, inputs);
+    }
+
+    pub(super) fn open_job(&mut self, job: &Job, inputs: Inputs) {
+        inputs.chunks.iter().for_each(|&(serial, _)| self.chunk_mut(serial).job = Some(job.id));
+        job.files.iter().for_each(|&file| self.file_mut(file).job = Some(job.id));
+        self.jobs.insert(job.id, OpenJob { inputs, died: imbl::Vector::new(), died_bytes: 0 });
+    }
+
+    pub fn abort_job(&mut self, job: JobId) {
+        self.jobs.remove(&job);
+        let chunks = self.chunks.values_mut().map(|chunk| &mut chunk.job);
+        for taken_by in chunks.chain(self.files.values_mut().map(|file| &mut file.job)) {
+            *taken_by = taken_by.filter(|&other| other != job);
+        }
+    }
+
+    /// Puts the job's announced output in the place of its inputs. `indexes` are those of its files, in order.
+    pub fn swap(&mut self, lsn: Lsn, job: &Job, indexes: Vec<Arc<IndexReader>>) -> Result<()> {
+        let wrong = |what: String| Error::internal(format!("the swap of job {}: {what}", job.id));
+        let output = job.output.as_ref().expect("output is announced before its swap");
+        let OpenJob { inputs, died, .. } = self.jobs.remove(&job.id).expect("only an open job is swapped");
+        let rows_out: u64 = output.files.iter().map(|file| u64::from(file.rows)).sum();
+        if rows_out != inputs.live_rows {
+            return Err(wrong(format!("{} live rows went in, and {rows_out} came out", inputs.live_rows)));
+        }
+
+        let born = output.files.iter().zip(indexes);
+        let born =
+            Vec::from_iter(born.map(|(file, index)| BaseFile::new(file.clone(), index, lsn, Tombstones::none())));
+        let mut probes = Vec::from_iter(died.iter().map(|key| Probe::new(key, KeyHash::of(key))));
+        probes.sort_unstable_by_key(|probe| probe.key);
+        files::probe(born.iter(), lsn, &mut probes)?;
+        self.files.extend(born.into_iter().map(|base| (base.file.id, base)));
+        for probe in probes {
+            let (file, position) = probe.live.ok_or_else(|| wrong("a row that went in did not come out".into()))?;
+            self.file_mut(file).tombstones.push(lsn, position)?;
+        }
+
+        for &file in &job.files {
+            self.file_mut(file).life.retired = Some(lsn);
+        }
+        inputs.chunks.iter().for_each(|&(serial, _)| drop(self.chunk_mut(serial).retire(lsn)));
+        if let Some(&(last, _)) = inputs.chunks.last() {
+            self.keys.keep_from(last + 1);
+        }
+        for (file, bitmap) in &output.bitmaps {
+            // As in the catalog: the file may have been rewritten since, or have a later bitmap.
+            let Some(base) = self.files.get_mut(file).filter(|base| base.life.is_alive()) else { continue };
+            if bitmap.dead > base.tombstones.count() {
+                return Err(wrong(format!("the bitmap of {file} has rows that never died")));
+            } else if bitmap.dead > base.published.now() {
+                base.published.rise(lsn, bitmap.dead);
+            }
+        }
+        if job.folds_delta {
+            self.markers.keep_from(inputs.markers_end);
+            self.unfolded_since = self.unfolded_since.map(|since| since.max(job.begun_at));
+        }
+        if self.usage().delta_bytes == 0 {
+            self.unfolded_since = None;
+        }
+        Ok(())
+    }
+
+    pub fn begin_split(&mut self, cells: &[HashRange]) {
+        self.seal_open_chunks();
+        self.cells = cells.iter().map(|&cell| (cell, None)).collect();
+    }
+
+    /// Hands each part to the child whose cell it lies in, and retires. `children` has an id for each cell.
+    pub fn finish_split(&mut self, lsn: Lsn, children: &[TabletId]) -> Result<Vec<Tablet>> {
+        self.seal_open_chunks();
+        let child = |(&id, &(cell, _)): (&TabletId, &(HashRange, _))| {
+            let markers = self.markers.list().iter().filter(|marker| cell.contains(KeyHash::of(&marker.key)));
+            Tablet {
+                next_serial: self.next_serial,
+                unfolded_since: self.unfolded_since,
+                markers: Markers::new(0, markers.cloned()),
+                ..Tablet::new(id, cell, lsn, self.schema.clone(), self.rules)
+            }
+        };
+        let mut children = Vec::from_iter(children.iter().zip(&self.cells).map(child));
+        let heir = |hashes: HashRange| {
+            let found = self.cells.iter().position(|(cell, _)| cell.covers(hashes));
+            found.ok_or_else(|| Error::internal(format!("a part straddles the split of tablet {}", self.id)))
+        };
+        for (&serial, chunk) in self.chunks.iter().filter(|(_, chunk)| chunk.life.is_alive()) {
+            children[heir(chunk.hashes)?].chunks.insert(serial, chunk.clone());
+        }
+        for (&id, base) in self.files.iter().filter(|(_, base)| base.life.is_alive()) {
+            children[heir(base.file.hashes)?].files.insert(id, base.clone());
+        }
+        for (hash, place) in self.keys.iter() {
+            children[heir(HashRange { first: hash, last: hash })?].keys.update(hash, None, Some(place));
+        }
+        self.retire(lsn);
+        Ok(children)
+    }
+}
