@@ -1,0 +1,143 @@
+//! The command line of `silt bench`.
+
+use std::path::PathBuf;
+
+use anyhow::ensure;
+
+use crate::cluster::ClusterArgs;
+use crate::plan::{Driver, Plan, Side, Size};
+use crate::workload::SECOND;
+
+#[derive(Clone, Debug, clap::Args)]
+#[group(id = "bench")]
+pub struct Args {
+    #[arg(long, value_enum, default_value = "quick")]
+    pub size: Size,
+    /// A side run, instead of the headline
+    #[arg(long, value_enum)]
+    pub run: Option<Side>,
+    /// [default: a new one]
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// Also write the report here
+    #[arg(long, value_name = "FILE")]
+    pub json: Option<PathBuf>,
+    /// Whether queries may use cached partial results; both makes two runs
+    #[arg(long, value_enum, default_value = "on")]
+    pub reuse: Reuse,
+    /// Then repeat the run until the highest rate that passes is found
+    #[arg(long, value_enum, conflicts_with_all = ["run", "connect", "dir"])]
+    pub search: Option<Rate>,
+    /// Replay only one answer in so many
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    pub check_one_in: Option<u32>,
+    /// Stop after the preload
+    #[arg(long, conflicts_with_all = ["skip_load", "record", "search"])]
+    pub load_only: bool,
+    /// How many COPYs the preload keeps going
+    #[arg(long, value_name = "N", default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..))]
+    pub load_connections: u16,
+
+    /// Preloaded orders. Business time changes pace so that they span as many days
+    #[arg(long, value_name = "N", help_heading = ALTER, value_parser = clap::value_parser!(u64).range(1000..))]
+    pub orders: Option<u64>,
+    /// Changes a second
+    #[arg(long, value_name = "N", help_heading = ALTER, value_parser = clap::value_parser!(u32).range(10..))]
+    pub rate: Option<u32>,
+    /// Dashboards a second; 0 also stops the bursts
+    #[arg(long, value_name = "RATE", help_heading = ALTER)]
+    pub dashboards: Option<f64>,
+    #[arg(long, value_name = "N", help_heading = ALTER, value_parser = clap::value_parser!(u32).range(1..=10_000))]
+    pub sources: Option<u32>,
+    #[arg(long, value_name = "N", help_heading = ALTER, value_parser = clap::value_parser!(u32).range(4..=10_000))]
+    pub tables: Option<u32>,
+    #[arg(long, value_name = "SECONDS", help_heading = ALTER)]
+    pub warm_up: Option<u32>,
+    #[arg(long, value_name = "SECONDS", help_heading = ALTER, value_parser = clap::value_parser!(u32).range(1..))]
+    pub measure: Option<u32>,
+    /// The query nodes in each phase of the elastic run
+    #[arg(long, value_name = "N,…", help_heading = ALTER, value_delimiter = ',', default_value = "2,8,24,2")]
+    pub fleets: Vec<u32>,
+
+    /// The query nodes of a running cluster, instead of starting one. PGUSER and PGPASSWORD are honoured
+    #[arg(long, value_name = "HOST:PORT,…", help_heading = REMOTE, value_delimiter = ',')]
+    pub connect: Vec<String>,
+    /// The preload is already there, from --load-only with the same seed
+    #[arg(long, help_heading = REMOTE, requires = "seed")]
+    pub skip_load: bool,
+    /// Which of several drivers this is, for --load-only or --record
+    #[arg(long, value_name = "K/N", help_heading = REMOTE, requires_all = ["connect", "seed"])]
+    pub driver: Option<Driver>,
+    /// Drive a loaded cluster, and save what was seen for --judge
+    #[arg(long, value_name = "FILE", help_heading = REMOTE, requires_all = ["connect", "seed", "start_at"], conflicts_with = "run")]
+    pub record: Option<PathBuf>,
+    /// When all the drivers begin
+    #[arg(long, value_name = "UNIX_SECONDS", help_heading = REMOTE, requires = "record")]
+    pub start_at: Option<u64>,
+    /// How far apart the drivers' clocks may be
+    #[arg(long, value_name = "MS", help_heading = REMOTE, default_value_t = 2)]
+    pub clock_error_ms: u64,
+    /// Check and report on the drivers' records; with --connect, compare the tables too
+    #[arg(long, value_name = "FILE", help_heading = REMOTE, num_args = 1..)]
+    pub judge: Vec<PathBuf>,
+    /// Hand the workload to another program, through files in this folder
+    #[arg(long, hide = true)]
+    pub feed: Option<PathBuf>,
+
+    #[command(flatten)]
+    pub cluster: ClusterArgs,
+}
+
+const ALTER: &str = "Departures from the size";
+const REMOTE: &str = "Many machines";
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Reuse {
+    On,
+    Off,
+    Both,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Rate {
+    Dashboards,
+    Stream,
+}
+
+impl Args {
+    pub fn plan(&self) -> anyhow::Result<Plan> {
+        ensure!(
+            self.driver.is_none() || self.load_only || self.record.is_some(),
+            "--driver needs --load-only or --record"
+        );
+        ensure!(self.dashboards.is_none_or(|rate| (0.0..1e5).contains(&rate)), "--dashboards must be a rate");
+        ensure!(self.fleets.iter().all(|&nodes| nodes > 0), "--fleets needs a query node in each phase");
+        let is_fresh_each_time = self.connect.is_empty() && self.cluster.dir.is_none();
+        ensure!(self.reuse != Reuse::Both || is_fresh_each_time, "--reuse both needs two fresh clusters of its own");
+        let needs_own_cluster = self.run.is_some_and(|side| !matches!(side, Side::Purge));
+        ensure!(!needs_own_cluster || self.connect.is_empty(), "this side run must start its own cluster");
+
+        // A seed of 32 bits is easy to copy, and survives any reader of JSON.
+        let mut plan = Plan::new(self.size, self.seed.unwrap_or_else(|| rand::random::<u32>().into()));
+        plan.reuse_aggregates = self.reuse != Reuse::Off;
+        plan.check_one_in = self.check_one_in.unwrap_or(plan.check_one_in);
+        let mut defined = plan.clone();
+
+        plan.resize(
+            self.orders.unwrap_or(plan.shape.orders),
+            self.rate.map_or(plan.shape.changes_per_second, f64::from),
+        );
+        if let Some(side) = self.run {
+            plan.turn_into(side);
+            defined.turn_into(side);
+        }
+        plan.shape.sources = self.sources.unwrap_or(plan.shape.sources);
+        plan.shape.tables = self.tables.unwrap_or(plan.shape.tables);
+        plan.dashboards_per_second = self.dashboards.unwrap_or(plan.dashboards_per_second);
+        plan.bursts &= plan.dashboards_per_second > 0.0;
+        plan.warm_up = self.warm_up.map_or(plan.warm_up, |seconds| u64::from(seconds) * SECOND);
+        plan.measured = self.measure.map_or(plan.measured, |seconds| u64::from(seconds) * SECOND);
+        plan.altered = plan != defined || self.cluster.query_nodes.is_some() || !self.cluster.up.is_empty();
+        Ok(plan)
+    }
+}

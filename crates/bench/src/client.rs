@@ -1,0 +1,211 @@
+//! A PostgreSQL client that pipelines.
+//!
+//! Requests are queued, sent in one write, and their replies read together. That is how a source's transaction,
+//! with its several `COPY`s, takes one round trip; the usual drivers stop and wait at each `COPY`.
+
+use std::time::Duration;
+use std::{fmt, io};
+
+use bytes::BytesMut;
+use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
+use postgres_protocol::message::backend::{DataRowBody, ErrorResponseBody, Message};
+use postgres_protocol::message::frontend;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_postgres::fallible_iterator::FallibleIterator;
+
+use crate::workload::text::{Row, Rows};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
+const COPY_MESSAGE_BYTES: usize = 1 << 20;
+
+#[derive(Debug)]
+pub enum Failure {
+    /// The server said no.
+    Refused { sqlstate: String, message: String },
+    /// What became of the request is unknown.
+    Broken(io::Error),
+}
+
+impl Failure {
+    pub fn silence() -> Failure {
+        Failure::Broken(io::Error::new(io::ErrorKind::TimedOut, "the node does not answer"))
+    }
+
+    pub fn sqlstate(&self) -> &str {
+        match self {
+            Failure::Refused { sqlstate, .. } => sqlstate,
+            Failure::Broken(_) => "08006",
+        }
+    }
+
+    /// Whether the same request may succeed if it is sent again.
+    pub fn is_transient(&self) -> bool {
+        matches!(self.sqlstate(), "53000" | "53300" | "40001" | "40003" | "57P01" | "57P03" | "08006")
+    }
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Failure::Refused { sqlstate, message } => write!(f, "{message} ({sqlstate})"),
+            Failure::Broken(error) => write!(f, "the connection failed: {error}"),
+        }
+    }
+}
+
+impl std::error::Error for Failure {}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Failure {
+        Failure::Broken(error)
+    }
+}
+
+pub struct Connection {
+    socket: TcpStream,
+    input: BytesMut,
+    output: BytesMut,
+    unanswered: usize,
+    /// Whether the session is outside any transaction, with nothing in flight.
+    idle: bool,
+}
+
+impl Connection {
+    /// Connects as `PGUSER` to `PGDATABASE`, both `silt` by default, with `PGPASSWORD` if one is asked for.
+    pub async fn open(address: &str) -> Result<Connection, Failure> {
+        let open = async {
+            let socket = TcpStream::connect(address).await?;
+            socket.set_nodelay(true)?;
+            let (input, output) = (BytesMut::new(), BytesMut::new());
+            let mut connection = Connection { socket, input, output, unanswered: 1, idle: false };
+            connection.log_in().await?;
+            connection.replies(|_, _| {}).await?;
+            Ok(connection)
+        };
+        tokio::time::timeout(CONNECT_TIMEOUT, open).await.unwrap_or_else(|_| Err(Failure::silence()))
+    }
+
+    async fn log_in(&mut self) -> Result<(), Failure> {
+        let setting = |name| std::env::var(name).unwrap_or_else(|_| "silt".to_owned());
+        let (user, database) = (setting("PGUSER"), setting("PGDATABASE"));
+        frontend::startup_message([("user", &*user), ("database", &*database)], &mut self.output)?;
+        let password = std::env::var("PGPASSWORD").unwrap_or_default();
+        let mut scram = None;
+        loop {
+            self.flush().await?;
+            match (self.next_message().await?, &mut scram) {
+                (Message::AuthenticationOk, _) => return Ok(()),
+                (Message::ErrorResponse(body), _) => return Err(refusal(&body)),
+                (Message::AuthenticationCleartextPassword, _) => {
+                    frontend::password_message(password.as_bytes(), &mut self.output)?;
+                }
+                (Message::AuthenticationSasl(_), scram) => {
+                    let scram = scram.insert(ScramSha256::new(password.as_bytes(), ChannelBinding::unsupported()));
+                    frontend::sasl_initial_response(SCRAM_SHA_256, scram.message(), &mut self.output)?;
+                }
+                (Message::AuthenticationSaslContinue(body), Some(scram)) => {
+                    scram.update(body.data())?;
+                    frontend::sasl_response(scram.message(), &mut self.output)?;
+                }
+                (Message::AuthenticationSaslFinal(body), Some(scram)) => scram.finish(body.data())?,
+                _ => return Err(io::Error::other("the server wants an unknown kind of login").into()),
+            }
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.idle
+    }
+
+    /// Queues one or more statements.
+    pub fn queue(&mut self, sql: &str) {
+        frontend::query(sql, &mut self.output).expect("the workload's SQL has no zero bytes");
+        self.unanswered += 1;
+        self.idle = false;
+    }
+
+    pub fn queue_copy(&mut self, rows: &Rows) {
+        self.queue(&rows.copy_statement());
+        self.queue_copy_data(&rows.text);
+        self.queue_copy_done();
+    }
+
+    pub fn queue_copy_data(&mut self, text: &[u8]) {
+        for piece in text.chunks(COPY_MESSAGE_BYTES) {
+            frontend::CopyData::new(piece).expect("a piece fits a message").write(&mut self.output);
+        }
+    }
+
+    pub fn queue_copy_done(&mut self) {
+        frontend::copy_done(&mut self.output);
+    }
+
+    pub async fn flush(&mut self) -> Result<(), Failure> {
+        Ok(self.socket.write_all_buf(&mut self.output).await?)
+    }
+
+    /// Sends what is queued and reads all its replies. Each row is passed as a line of text, with the number of the
+    /// result that it belongs to. Fails with the first error, if there was any.
+    pub async fn replies(&mut self, mut on_row: impl FnMut(usize, &[u8])) -> Result<(), Failure> {
+        self.flush().await?;
+        let (mut results, mut line, mut outcome) = (0, Vec::new(), Ok(()));
+        while self.unanswered > 0 {
+            match self.next_message().await {
+                Ok(Message::RowDescription(_)) => results += 1,
+                Ok(Message::DataRow(body)) => {
+                    write_line(&body, &mut line)?;
+                    on_row(results.max(1) - 1, &line);
+                }
+                Ok(Message::ErrorResponse(body)) => outcome = outcome.and(Err(refusal(&body))),
+                Ok(Message::ReadyForQuery(body)) => {
+                    self.unanswered -= 1;
+                    self.idle = self.unanswered == 0 && body.status() == b'I';
+                }
+                Ok(_) => {}
+                Err(broken) => return outcome.and(Err(broken)),
+            }
+        }
+        outcome
+    }
+
+    /// Runs statements, and returns the cells of their rows.
+    pub async fn query(&mut self, sql: &str) -> Result<Vec<Vec<String>>, Failure> {
+        let mut rows = Vec::new();
+        self.queue(sql);
+        let cells =
+            |line: &[u8]| String::from_utf8_lossy(&line[..line.len() - 1]).split('\t').map(str::to_owned).collect();
+        self.replies(|_, line| rows.push(cells(line))).await?;
+        Ok(rows)
+    }
+
+    async fn next_message(&mut self) -> Result<Message, Failure> {
+        loop {
+            if let Some(message) = Message::parse(&mut self.input)? {
+                return Ok(message);
+            }
+            self.input.reserve(32 << 10);
+            if self.socket.read_buf(&mut self.input).await? == 0 {
+                return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
+            }
+        }
+    }
+}
+
+fn write_line(body: &DataRowBody, line: &mut Vec<u8>) -> io::Result<()> {
+    line.clear();
+    let (row, mut cells) = (&mut Row(line), body.ranges());
+    while let Some(cell) = cells.next()? {
+        row.received(cell.map(|range| &body.buffer()[range]));
+    }
+    row.end();
+    Ok(())
+}
+
+fn refusal(body: &ErrorResponseBody) -> Failure {
+    let field = |kind: u8| {
+        let found = body.fields().find(|field| Ok(field.type_() == kind)).ok().flatten();
+        found.map(|field| String::from_utf8_lossy(field.value_bytes()).into_owned()).unwrap_or_default()
+    };
+    Failure::Refused { sqlstate: field(b'C'), message: field(b'M') }
+}

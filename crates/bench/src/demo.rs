@@ -1,0 +1,92 @@
+//! `silt demo`: a cluster with a small live stream, to be poked at until Ctrl-C.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use tokio::time::Instant;
+
+use crate::cluster::{Cluster, ClusterArgs};
+use crate::cores::Cores;
+use crate::drive::{Run, preload};
+use crate::fleet::Fleet;
+use crate::history::NEVER;
+use crate::plan::{Driver, Plan, Size};
+use crate::workload::{SECOND, Workload};
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct DemoArgs {
+    /// Changes a second
+    #[arg(long, value_name = "N", default_value_t = 800, value_parser = clap::value_parser!(u32).range(10..))]
+    rate: u32,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+pub fn demo(args: DemoArgs) -> anyhow::Result<()> {
+    let outcome = crate::until_interrupted(&Cores::default(), show(args))?;
+    println!("\nThe cluster has stopped.");
+    outcome.unwrap_or(Ok(()))
+}
+
+async fn show(args: DemoArgs) -> anyhow::Result<()> {
+    let mut plan = Plan { dashboards_per_second: 1.0, ..Plan::new(Size::Smoke, rand::random()) };
+    plan.resize(plan.shape.orders, args.rate.into());
+    println!("Starting 3 log, 2 delta and {} query nodes on the S3 emulator", args.cluster.query_nodes.unwrap_or(2));
+    let cluster = Cluster::new(&args.cluster, 2, Cores::default())?;
+    cluster.up(&[]).await?;
+    let advice = things_to_try(&cluster)?;
+
+    println!("Loading {} orders and a million players", plan.shape.orders);
+    let workload = Arc::new(Workload::new(plan.shape.clone()));
+    let fleet = Arc::new(Fleet::new(cluster.last_status().sql_addresses(), Duration::from_secs(3)));
+    preload::load(&workload, &fleet, Driver::ONLY, 2).await?;
+    println!("{advice}");
+
+    let run = Run::new(plan, workload, fleet, Instant::now(), NEVER);
+    let report = async {
+        loop {
+            run.sleep_until(run.now() + 3 * SECOND).await;
+            let nodes = cluster.status().await?;
+            run.fleet.set(nodes.sql_addresses());
+            let absent = nodes.nodes.iter().filter(|node| node.state != "up");
+            let absent: String = absent.map(|node| format!(" | {} is {}", node.name, node.state)).collect();
+            println!("{}{absent}", run.progress_line());
+            run.history.lock().forget();
+        }
+    };
+    tokio::select! {
+        () = run.drive(Driver::ONLY) => Ok(()),
+        failed = report => failed,
+    }
+}
+
+fn things_to_try(cluster: &Cluster) -> anyhow::Result<String> {
+    let status = cluster.last_status();
+    let query = status.nodes.iter().find(|node| node.sql.is_some()).context("there is no query node")?;
+    let (host, port) = query.sql.as_deref().and_then(|address| address.rsplit_once(':')).unwrap_or_default();
+    let victim = status.victim("delta")?;
+    let (silt, dir, name, pid) = (cluster.silt.display(), cluster.dir.display(), &victim.name, victim.pid.unwrap_or(0));
+    Ok(format!(
+        "
+Orders are streaming in. In another terminal:
+
+  psql -h {host} -p {port} -U silt silt
+
+Watch them change:
+  SELECT status, count(*), sum(amount_cents) FROM orders GROUP BY 1 ORDER BY 1 \\watch 1
+  SELECT title, sum(amount_cents) FROM orders JOIN games USING (game_id) GROUP BY 1 ORDER BY 2 DESC LIMIT 5;
+See the delta being folded into Parquet:
+  SELECT * FROM silt.tables WHERE name = 'orders' \\watch 1
+Kill a node, and bring it back:
+  kill -9 {pid}
+  {silt} start --dir {dir} {name}
+Add query nodes:
+  {silt} scale --dir {dir} 4
+  {silt} status --dir {dir}
+
+The first node's metrics are at http://{}/metrics. Ctrl-C stops everything.
+",
+        query.http
+    ))
+}

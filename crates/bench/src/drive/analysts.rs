@@ -1,0 +1,113 @@
+//! The analysts: dashboards whose tiles run at once, on all the query nodes.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tokio::task::JoinSet;
+
+use super::{Run, back_off};
+use crate::client::Failure;
+use crate::fleet::Node;
+use crate::history::{Answer, Wait};
+use crate::plan::{Driver, Side};
+use crate::workload::tiles::{Analysts, Load, Tile};
+use crate::workload::{Micros, Sequence};
+
+/// A tile that has taken this long has failed.
+const DEADLINE: Duration = Duration::from_secs(60);
+
+pub async fn run(run: Arc<Run>, driver: Driver) {
+    let (plan, mut loads) = (&run.plan, JoinSet::new());
+    let rate = plan.dashboards_per_second / f64::from(driver.of);
+    for mut load in Analysts::new(&run.workload, driver.index).arrivals(rate, plan.bursts && driver.index == 0) {
+        if load.due >= run.end() {
+            break;
+        }
+        if plan.side == Some(Side::Calm) {
+            load.tiles.retain(Tile::sums_a_long_window);
+        }
+        run.sleep_until(load.due).await;
+        if !load.tiles.is_empty() {
+            run.note_lateness(load.due);
+            loads.spawn(run.clone().show(load));
+        }
+        while loads.try_join_next().is_some() {}
+    }
+    loads.join_all().await;
+}
+
+impl Run {
+    /// Runs the tiles of a load, and returns whether all of them were answered.
+    pub async fn show(self: Arc<Run>, load: Load) -> bool {
+        let first_turn = rand::random::<u32>() as usize;
+        let (run, due) = (&*self, load.due);
+        let ask = |(turn, &tile)| async move {
+            let answered = tokio::time::timeout(DEADLINE, run.ask(tile, due, turn)).await;
+            answered.inspect_err(|_| run.note_failure("tile", &Failure::silence())).ok().flatten()
+        };
+        let replies = futures::future::join_all((first_turn..).zip(&load.tiles).map(ask)).await;
+        let finished = replies.into_iter().try_fold(load.due, |last, received| Some(last.max(received?)));
+        if load.is_dashboard {
+            let wait = Wait { due, finished };
+            self.history.lock().waits.push(wait);
+            self.recent.lock().dashboards.push(wait.length());
+        }
+        finished.is_some()
+    }
+
+    /// Returns when the answer came, if one did.
+    async fn ask(&self, tile: Tile, due: Micros, turn: usize) -> Option<Micros> {
+        let _connection = self.tile_connections.acquire().await.ok()?;
+        for attempt in 0.. {
+            let node = self.fleet.pick(turn + attempt);
+            match node.guard(self.ask_node(&node, tile, due)).await {
+                Ok(answer) => {
+                    let received = answer.received;
+                    self.history.lock().answers.push(answer);
+                    return Some(received);
+                }
+                Err(failure) => {
+                    self.note_failure("tile", &failure);
+                    if !failure.is_transient() {
+                        break;
+                    }
+                }
+            }
+            back_off(attempt).await;
+        }
+        None
+    }
+
+    async fn ask_node(&self, node: &Node, tile: Tile, due: Micros) -> Result<Answer, Failure> {
+        let mut connection = node.borrow_connection().await?;
+        // Connections are shared, and `calm` turns reuse off half-way, so the setting goes with the tile.
+        if !self.reuse_aggregates.load(Relaxed) {
+            connection.queue("SET silt.reuse_aggregates = off");
+        }
+        connection
+            .queue(&format!("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; {PROGRESS}; {}; COMMIT", tile.sql()));
+        let (mut progress, mut rows) = (Vec::new(), Vec::new());
+        let sent = self.now();
+        connection.replies(|result, line| [&mut progress, &mut rows][result.min(1)].extend_from_slice(line)).await?;
+        let received = self.now();
+        node.give_back(connection);
+        let claims = parse_claims(&progress, self.plan.shape.sources).unwrap_or_default();
+        let rows = String::from_utf8_lossy(&rows).into_owned();
+        Ok(Answer { tile, node: node.address.clone(), due, sent, received, claims, rows })
+    }
+}
+
+pub const PROGRESS: &str = "SELECT source_id, seq FROM progress";
+
+/// `None` unless there is exactly one row for each source.
+pub fn parse_claims(lines: &[u8], sources: u32) -> Option<Vec<Sequence>> {
+    let mut claims = vec![None; sources as usize];
+    for line in str::from_utf8(lines).ok()?.lines() {
+        let (source, sequence) = line.split_once('\t')?;
+        if claims.get_mut(source.parse::<usize>().ok()?)?.replace(sequence.parse().ok()?).is_some() {
+            return None;
+        }
+    }
+    claims.into_iter().collect()
+}

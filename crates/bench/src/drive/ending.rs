@@ -1,0 +1,34 @@
+//! Reads every table in full, once the stream has stopped.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+
+use super::analysts::{PROGRESS, parse_claims};
+use super::preload::in_parallel;
+use crate::check::tables::{self, Digest, Ending};
+use crate::client::Connection;
+use crate::fleet::Fleet;
+use crate::workload::Workload;
+
+const CONNECTIONS: usize = 16;
+
+pub async fn read(workload: &Workload, fleet: &Arc<Fleet>) -> anyhow::Result<Ending> {
+    let progress: String = fleet.query(PROGRESS).await?.iter().map(|cells| cells.join("\t") + "\n").collect();
+    let claims = parse_claims(progress.as_bytes(), workload.shape.sources).unwrap_or_default();
+    let digest = |turn, query: String| {
+        let fleet = fleet.clone();
+        async move {
+            let sql = &query;
+            let read = |mut connection: Connection| async move {
+                let mut digest = Digest::default();
+                connection.queue(sql);
+                connection.replies(|_, line| digest.add(line)).await.map(|()| digest)
+            };
+            let digest = fleet.persist(turn, read).await?;
+            Ok((query, digest))
+        }
+    };
+    let digests = in_parallel(tables::queries(workload, &claims), CONNECTIONS, digest).await;
+    Ok(Ending { claims, digests: digests.context("reading the tables at the end")?.into_iter().collect() })
+}

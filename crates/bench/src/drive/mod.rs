@@ -1,0 +1,134 @@
+//! The load: sources and analysts, each on a schedule of its own.
+//!
+//! It is open-loop. What is due does not depend on how the database is doing, and everything is timed from when it
+//! was due, so a stall is charged to all the work that it delayed.
+
+mod analysts;
+pub mod ending;
+pub mod preload;
+mod stream;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use crate::client::Failure;
+use crate::fleet::Fleet;
+use crate::history::{Errors, History};
+use crate::plan::{Driver, Plan};
+use crate::report::Latency;
+use crate::workload::{Micros, Workload};
+
+/// Fifty analysts with eight tiles each, and a burst. Tiles beyond that wait their turn, on the clock.
+const TILE_CONNECTIONS: usize = 450;
+
+/// What the clients of one run share.
+pub struct Run {
+    pub plan: Plan,
+    pub workload: Arc<Workload>,
+    pub fleet: Arc<Fleet>,
+    pub history: Mutex<History>,
+    pub reuse_aggregates: AtomicBool,
+    pub changes_acknowledged: AtomicU64,
+    /// When the latest transaction to be acknowledged more than half a second late was.
+    pub last_late_write: AtomicU64,
+    recent: Mutex<Recent>,
+    tile_connections: Semaphore,
+    began: Instant,
+    /// Nothing falls due from here on.
+    end: AtomicU64,
+}
+
+/// What has happened since the last line of progress.
+#[derive(Default)]
+struct Recent {
+    since: Micros,
+    changes: u64,
+    acknowledgments: Vec<Micros>,
+    dashboards: Vec<Micros>,
+    errors: u64,
+}
+
+impl Run {
+    pub fn new(plan: Plan, workload: Arc<Workload>, fleet: Arc<Fleet>, began: Instant, end: Micros) -> Arc<Run> {
+        let writes = vec![Vec::new(); plan.shape.sources as usize];
+        Arc::new(Run {
+            reuse_aggregates: AtomicBool::new(plan.reuse_aggregates),
+            plan,
+            workload,
+            fleet,
+            history: Mutex::new(History { writes, ..History::default() }),
+            changes_acknowledged: AtomicU64::new(0),
+            last_late_write: AtomicU64::new(0),
+            recent: Mutex::default(),
+            tile_connections: Semaphore::new(TILE_CONNECTIONS),
+            began,
+            end: AtomicU64::new(end),
+        })
+    }
+
+    /// Runs a driver's sources and analysts until the end, and until what they have in flight is settled.
+    pub async fn drive(self: &Arc<Run>, driver: Driver) {
+        let mut clients = JoinSet::new();
+        for source in (0..self.plan.shape.sources).filter(|&source| driver.takes(source.into())) {
+            clients.spawn(stream::run_source(self.clone(), source));
+        }
+        clients.spawn(analysts::run(self.clone(), driver));
+        clients.join_all().await;
+    }
+
+    pub fn now(&self) -> Micros {
+        self.began.elapsed().as_micros() as Micros
+    }
+
+    pub fn end(&self) -> Micros {
+        self.end.load(Relaxed)
+    }
+
+    pub fn end_at(&self, end: Micros) {
+        self.end.store(end, Relaxed);
+    }
+
+    pub async fn sleep_until(&self, at: Micros) {
+        tokio::time::sleep_until(self.began + Duration::from_micros(at)).await;
+    }
+
+    /// Rates and waits since this was last called.
+    pub fn progress_line(&self) -> String {
+        let now = self.now();
+        let recent = std::mem::replace(&mut *self.recent.lock(), Recent { since: now, ..Recent::default() });
+        let seconds = (now - recent.since).max(1) as f64 / 1e6;
+        let (acks, waits) = (Latency::of(recent.acknowledgments), Latency::of(recent.dashboards));
+        format!(
+            "{:5.0} s {:7.0} changes/s, acknowledged p50 {:4.0} p99 {:4.0} ms | {:4.1} dashboards/s, p50 {:4.0} worst {:4.0} ms{}",
+            now as f64 / 1e6,
+            recent.changes as f64 / seconds,
+            acks.p50_ms,
+            acks.p99_ms,
+            waits.count as f64 / seconds,
+            waits.p50_ms,
+            waits.worst_ms,
+            if recent.errors > 0 { format!(" | {} errors", recent.errors) } else { String::new() },
+        )
+    }
+
+    fn note_lateness(&self, due: Micros) {
+        self.history.lock().lateness.push(self.now().saturating_sub(due).try_into().unwrap_or(u32::MAX));
+    }
+
+    fn note_failure(&self, what: &str, failure: &Failure) {
+        self.recent.lock().errors += 1;
+        let first = || Errors { count: 0, first_at: self.now(), first_message: failure.to_string() };
+        self.history.lock().errors.entry(format!("{what} {}", failure.sqlstate())).or_insert_with(first).count += 1;
+    }
+}
+
+/// Waits before another attempt: briefly at first, since there may be another node, and never for long.
+async fn back_off(attempt: usize) {
+    tokio::time::sleep(Duration::from_millis(5 << attempt.min(5))).await;
+}

@@ -1,0 +1,130 @@
+//! The query nodes, as a load balancer would see them: which exist, and which answer.
+//!
+//! A paused node takes requests and says nothing. Timing requests out would also abandon those that are merely
+//! slow, so instead each node is probed, and one that fails its probe loses its requests to the others.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::client::{Connection, Failure};
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// How long work outside the measurement goes on retrying.
+const PERSISTENCE: Duration = Duration::from_secs(300);
+
+pub struct Fleet {
+    nodes: RwLock<Vec<(Arc<Node>, AbortOnDropHandle<()>)>>,
+    /// How long a node may take over a probe.
+    patience: Duration,
+}
+
+pub struct Node {
+    pub address: String,
+    answers: watch::Sender<bool>,
+    spare: Mutex<Vec<Connection>>,
+}
+
+impl Fleet {
+    pub fn new(addresses: Vec<String>, patience: Duration) -> Fleet {
+        assert!(!addresses.is_empty(), "a cluster has a query node");
+        let fleet = Fleet { nodes: RwLock::default(), patience };
+        fleet.set(addresses);
+        fleet
+    }
+
+    pub fn set(&self, addresses: Vec<String>) {
+        if addresses.is_empty() {
+            return;
+        }
+        let mut nodes = self.nodes.write();
+        nodes.retain(|(node, _)| addresses.contains(&node.address));
+        for address in addresses {
+            if nodes.iter().all(|(node, _)| node.address != address) {
+                let node = Arc::new(Node { address, answers: watch::Sender::new(true), spare: Mutex::default() });
+                nodes.push((node.clone(), AbortOnDropHandle::new(tokio::spawn(node.probe(self.patience)))));
+            }
+        }
+    }
+
+    /// The node for a client's `turn`. Turns are spread evenly over the nodes that answer.
+    pub fn pick(&self, turn: usize) -> Arc<Node> {
+        let nodes = self.nodes.read();
+        let answering: Vec<_> = nodes.iter().filter(|(node, _)| *node.answers.borrow()).collect();
+        answering.get(turn % answering.len().max(1)).copied().unwrap_or(&nodes[turn % nodes.len()]).0.clone()
+    }
+
+    /// Does work that is safe to repeat, going round the nodes until it succeeds or fails for good.
+    pub async fn persist<T, Work>(&self, mut turn: usize, work: impl Fn(Connection) -> Work) -> Result<T, Failure>
+    where
+        Work: Future<Output = Result<T, Failure>>,
+    {
+        let mut first_failure = None;
+        loop {
+            let node = self.pick(turn);
+            match node.guard(async { work(Connection::open(&node.address).await?).await }).await {
+                Err(failure)
+                    if failure.is_transient()
+                        && first_failure.get_or_insert_with(Instant::now).elapsed() < PERSISTENCE =>
+                {
+                    sleep(Duration::from_millis(500)).await;
+                    turn += 1;
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Runs a statement that is safe to repeat.
+    pub async fn query(&self, sql: &str) -> Result<Vec<Vec<String>>, Failure> {
+        self.persist(0, |mut connection| async move { connection.query(sql).await }).await
+    }
+}
+
+impl Node {
+    /// Gives up on `work` if the node stops answering.
+    pub async fn guard<T>(&self, work: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
+        let mut answers = self.answers.subscribe();
+        tokio::select! {
+            outcome = work => outcome,
+            _ = answers.wait_for(|answers| !answers) => Err(Failure::silence()),
+        }
+    }
+
+    pub async fn borrow_connection(&self) -> Result<Connection, Failure> {
+        let spare = self.spare.lock().pop();
+        match spare {
+            Some(connection) => Ok(connection),
+            None => Connection::open(&self.address).await,
+        }
+    }
+
+    pub fn give_back(&self, connection: Connection) {
+        if connection.is_idle() {
+            self.spare.lock().push(connection);
+        }
+    }
+
+    async fn probe(self: Arc<Node>, patience: Duration) {
+        let mut kept = None;
+        loop {
+            let ask = async {
+                let mut connection = match kept.take() {
+                    Some(connection) => connection,
+                    None => Connection::open(&self.address).await?,
+                };
+                connection.query(";").await.map(|_| connection)
+            };
+            kept = timeout(patience, ask).await.ok().and_then(Result::ok);
+            self.answers.send_if_modified(|answers| std::mem::replace(answers, kept.is_some()) != kept.is_some());
+            if kept.is_none() {
+                self.spare.lock().clear();
+            }
+            sleep(PROBE_INTERVAL).await;
+        }
+    }
+}

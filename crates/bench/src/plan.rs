@@ -1,0 +1,160 @@
+//! What a run is made of: the sizes, and what each side run changes in them.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::workload::{Micros, SECOND, Shape};
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Size {
+    /// 200,000 orders for 25 s; fits two cores
+    Smoke,
+    /// 100 million orders for 4 minutes
+    Quick,
+    /// 100 million orders for 30 minutes
+    Full,
+    /// 2 billion orders for 8 minutes, on many machines
+    Large,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Side {
+    /// The caches hold a quarter of the table
+    Cold,
+    /// Query nodes come and go
+    Elastic,
+    /// Nothing is folded until the delta is at its budget
+    BigDelta,
+    /// Counts the objects that 2,000 busy tables make
+    ManyTables,
+    /// Few changes, at the real pace of business
+    Calm,
+    /// Adds statements that delete and update by predicate
+    Purge,
+    /// Nodes are killed and paused, and the store goes away
+    Failure,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    pub size: Size,
+    pub side: Option<Side>,
+    /// Whether any option departs from the definition of the size.
+    pub altered: bool,
+    pub shape: Shape,
+    pub warm_up: Micros,
+    pub measured: Micros,
+    pub dashboards_per_second: f64,
+    pub bursts: bool,
+    pub reuse_aggregates: bool,
+    /// One answer in this many is replayed.
+    pub check_one_in: u32,
+    /// For `big-delta`: the versions that the delta must hold.
+    pub delta_versions: u64,
+}
+
+impl Size {
+    pub fn shape(self, seed: u64) -> Shape {
+        let stand_in = Shape {
+            seed,
+            orders: 100_000_000,
+            changes_per_second: 400_000.0,
+            orders_share: 0.9,
+            sources: 800,
+            tables: 2000,
+            speed: 1000.0,
+            purges: false,
+        };
+        match self {
+            Size::Smoke => Shape { orders: 200_000, changes_per_second: 800.0, sources: 8, tables: 50, ..stand_in },
+            Size::Quick | Size::Full => stand_in,
+            Size::Large => Shape { orders: 2_000_000_000, speed: 50.0, ..stand_in },
+        }
+    }
+}
+
+impl Plan {
+    pub fn new(size: Size, seed: u64) -> Plan {
+        let (warm_up, measured) = match size {
+            Size::Smoke => (5, 20),
+            Size::Quick => (60, 180),
+            Size::Full => (600, 1200),
+            Size::Large => (180, 300),
+        };
+        Plan {
+            size,
+            side: None,
+            altered: false,
+            shape: size.shape(seed),
+            warm_up: warm_up * SECOND,
+            measured: measured * SECOND,
+            dashboards_per_second: if size == Size::Smoke { 2.0 } else { 5.0 },
+            bursts: size != Size::Smoke,
+            reuse_aggregates: true,
+            check_one_in: if size == Size::Large { 100 } else { 1 },
+            delta_versions: 0,
+        }
+    }
+
+    /// Changes the preload and the stream's rate. Business time changes pace to match, so that the preload still spans
+    /// as many days, and each window covers the same share of it.
+    pub fn resize(&mut self, orders: u64, changes_per_second: f64) {
+        let shape = &mut self.shape;
+        shape.speed *= (changes_per_second / shape.changes_per_second) * (shape.orders as f64 / orders as f64);
+        (shape.orders, shape.changes_per_second) = (orders, changes_per_second);
+    }
+
+    pub fn turn_into(&mut self, side: Side) {
+        self.side = Some(side);
+        let shape = &mut self.shape;
+        match side {
+            Side::Cold | Side::ManyTables | Side::Failure => {}
+            Side::Elastic if self.size == Size::Smoke => self.measured = 60 * SECOND,
+            Side::Elastic => self.measured = self.measured.max(4 * 180 * SECOND),
+            Side::BigDelta => self.delta_versions = std::mem::take(&mut shape.orders),
+            Side::Calm => {
+                (shape.changes_per_second, shape.speed) = (shape.changes_per_second / 1000.0, shape.speed / 1000.0);
+                (shape.orders_share, shape.sources) = (1.0, 8);
+            }
+            Side::Purge => {
+                shape.purges = true;
+                // A hundred statements must meet a fold, and a quarter of the time has none.
+                self.measured = self.measured.max(if self.size == Size::Smoke { 0 } else { 400 * SECOND });
+            }
+        }
+    }
+
+    pub fn measured_period(&self) -> Range<Micros> {
+        self.warm_up..self.warm_up + self.measured
+    }
+}
+
+/// Which of several drivers this one is. Each takes every `of`th source, and its share of the analysts.
+#[derive(Clone, Copy, Debug)]
+pub struct Driver {
+    /// From 0.
+    pub index: u32,
+    pub of: u32,
+}
+
+impl Driver {
+    pub const ONLY: Driver = Driver { index: 0, of: 1 };
+
+    pub fn takes(self, number: u64) -> bool {
+        number % u64::from(self.of) == u64::from(self.index)
+    }
+}
+
+impl std::str::FromStr for Driver {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Driver, Self::Err> {
+        match text.split_once('/').map(|(number, of)| (number.parse::<u32>(), of.parse())) {
+            Some((Ok(number), Ok(of))) if (1..=of).contains(&number) => Ok(Driver { index: number - 1, of }),
+            _ => Err("the second of four drivers is 2/4"),
+        }
+    }
+}

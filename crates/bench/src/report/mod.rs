@@ -1,0 +1,225 @@
+//! The figures of a run, and its verdicts.
+
+mod print;
+mod rules;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::Serialize;
+
+use crate::check::{Findings, Violation};
+use crate::cluster::Counters;
+use crate::drive::preload::Loaded;
+use crate::history::{Errors, History, NEVER};
+use crate::plan::{Plan, Size};
+use crate::watch::Observations;
+use crate::workload::tiles::{Kind, Window};
+use crate::workload::{Micros, Workload};
+pub use rules::{ACK_LIMIT, Verdict};
+
+const ROLES: [&str; 3] = ["log", "delta", "query"];
+/// A driver that is later than this at the 99th percentile has bent the measurement.
+const LATENESS_LIMIT_MS: f64 = 50.0;
+/// S3 Standard's dollars for a thousand requests. Deletes are free.
+const WRITE_PRICE: f64 = 0.005;
+const READ_PRICE: f64 = 0.0004;
+const VIOLATIONS_KEPT: usize = 20;
+
+/// Everything that is known about a run once it has ended.
+pub struct Evidence<'a> {
+    pub plan: &'a Plan,
+    pub workload: &'a Workload,
+    pub history: &'a History,
+    pub observations: &'a Observations,
+    /// When a fault or the budget was meant to stop the stream.
+    pub excused: Vec<Range<Micros>>,
+}
+
+/// In JSON, an infinite wait is `null`.
+#[derive(Serialize)]
+pub struct Report {
+    /// The three rules held.
+    pub valid: bool,
+    pub answers_checked: usize,
+    pub dashboard_p99_ms: f64,
+    pub ack_p99_ms: f64,
+    pub changes_per_second: f64,
+    pub plan: Plan,
+    pub rules: Vec<Verdict>,
+    /// The headline's targets, or a side run's.
+    pub targets: Vec<Verdict>,
+    pub dashboards: Latency,
+    pub tiles_by_window: BTreeMap<Window, Latency>,
+    pub tiles_by_kind: BTreeMap<Kind, BTreeMap<Window, Latency>>,
+    pub acknowledgments: Latency,
+    pub driver_kept_up: bool,
+    pub driver_lateness: Latency,
+    pub preload: Option<Loaded>,
+    pub roles: BTreeMap<String, Usage>,
+    /// Of all the nodes together.
+    pub peak_memory_bytes: u64,
+    /// Over loopback, whoever sent them.
+    pub network_bytes: u64,
+    pub store: Option<StoreUsage>,
+    pub errors: BTreeMap<String, Errors>,
+    pub violations_found: usize,
+    pub violations: Vec<Violation>,
+    /// What `--search` found.
+    pub highest_dashboards_per_second: Option<f64>,
+    pub highest_changes_per_second: Option<f64>,
+    /// The second run of `--reuse both`.
+    pub without_reuse: Option<Box<Report>>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Latency {
+    pub count: usize,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub worst_ms: f64,
+}
+
+#[derive(Serialize)]
+pub struct Usage {
+    pub cores: f64,
+    pub peak_memory_bytes: u64,
+    /// How much each of the role's counters grew.
+    pub counters: Counters,
+}
+
+#[derive(Serialize)]
+pub struct StoreUsage {
+    pub counters: Counters,
+    pub dollars_an_hour: f64,
+    /// Bytes uploaded, for each byte of the stream's text.
+    pub write_amplification: f64,
+}
+
+impl Latency {
+    /// Percentiles are by nearest rank, so each is a wait that someone had.
+    pub fn of(waits: impl IntoIterator<Item = Micros>) -> Latency {
+        let mut waits = Vec::from_iter(waits);
+        waits.sort_unstable();
+        let ms = |percent: usize| match waits.get((waits.len() * percent).div_ceil(100).wrapping_sub(1)) {
+            Some(&NEVER) => f64::INFINITY,
+            wait => wait.map_or(0.0, |&wait| wait as f64 / 1e3),
+        };
+        Latency { count: waits.len(), p50_ms: ms(50), p99_ms: ms(99), worst_ms: ms(100) }
+    }
+}
+
+impl Evidence<'_> {
+    pub fn dashboards(&self, due: Range<Micros>) -> Latency {
+        Latency::of(self.history.waits.iter().filter(|wait| due.contains(&wait.due)).map(|wait| wait.length()))
+    }
+
+    pub fn acknowledgments(&self, period: Range<Micros>) -> Latency {
+        Latency::of(self.history.all_writes().filter_map(|(source, sequence, write)| {
+            let due = self.workload.due(source, sequence);
+            period.contains(&due).then(|| write.acknowledged.map_or(NEVER, |at| at.saturating_sub(due)))
+        }))
+    }
+
+    fn tiles<Key: Ord>(&self, key: impl Fn(Kind, Window) -> Key) -> BTreeMap<Key, Latency> {
+        let mut waits: BTreeMap<Key, Vec<Micros>> = BTreeMap::new();
+        for answer in self.history.answers.iter().filter(|answer| self.plan.measured_period().contains(&answer.due)) {
+            waits.entry(key(answer.tile.kind, answer.tile.window)).or_default().push(answer.received - answer.due);
+        }
+        waits.into_iter().map(|(key, waits)| (key, Latency::of(waits))).collect()
+    }
+
+    fn changes_per_second(&self) -> f64 {
+        let period = self.plan.measured_period();
+        let writes =
+            self.history.all_writes().filter(|(.., write)| write.acknowledged.is_some_and(|at| period.contains(&at)));
+        writes.fold(0.0, |sum, (.., write)| sum + f64::from(write.changes)) / (self.plan.measured as f64 / 1e6)
+    }
+
+    fn roles(&self) -> BTreeMap<String, Usage> {
+        let samples = &self.observations.machine;
+        let Some((first, last)) = samples.first().zip(samples.last()) else { return BTreeMap::new() };
+        let usage = |role: &String| Usage {
+            cores: self.observations.cpu_seconds(role, first.at, last.at) / ((last.at - first.at) as f64 / 1e6),
+            peak_memory_bytes: self.observations.peak_memory(role, first.at, last.at),
+            counters: self.observations.metrics_growth(role),
+        };
+        last.cpu_seconds.keys().map(|role| (role.clone(), usage(role))).collect()
+    }
+
+    fn store(&self) -> Option<StoreUsage> {
+        let (counters, seconds) = (self.observations.store_growth(), self.observations.data_seconds());
+        let dollars = ((counters.get("puts")? + counters.get("lists")?) * WRITE_PRICE
+            + counters.get("gets")? * READ_PRICE)
+            / 1000.0;
+        let acknowledged = self.history.all_writes().filter(|(.., write)| write.acknowledged.is_some());
+        let bytes_a_change =
+            self.history.stream_bytes as f64 / acknowledged.map(|(.., write)| f64::from(write.changes)).sum::<f64>();
+        let write_amplification =
+            counters.get("bytes_written")? / (self.changes_per_second() * seconds * bytes_a_change);
+        Some(StoreUsage { counters, dollars_an_hour: dollars / seconds * 3600.0, write_amplification })
+    }
+}
+
+impl Report {
+    pub fn new(evidence: &Evidence, mut findings: Findings) -> Report {
+        let Evidence { plan, history, observations, .. } = evidence;
+        let mut rules = vec![rules::answers_are_right(history, &findings), rules::stream_is_held(evidence)];
+        if plan.size == Size::Full && plan.side.is_none() {
+            rules.push(rules::is_steady(evidence));
+        }
+        let (dashboards, acknowledgments) =
+            (evidence.dashboards(plan.measured_period()), evidence.acknowledgments(plan.measured_period()));
+        let driver_lateness = Latency::of(history.lateness.iter().map(|&late| late.into()));
+        let mut tiles_by_kind: BTreeMap<Kind, BTreeMap<Window, Latency>> = BTreeMap::new();
+        for ((kind, window), latency) in evidence.tiles(|kind, window| (kind, window)) {
+            tiles_by_kind.entry(kind).or_default().insert(window, latency);
+        }
+        let of_nodes =
+            observations.machine.iter().map(|at| ROLES.iter().filter_map(|&role| at.memory_bytes.get(role)).sum());
+        let peak_memory_bytes = of_nodes.max().unwrap_or(0);
+        let loopback = |sample: Option<&crate::watch::MachineSample>| sample.map_or(0, |sample| sample.loopback_bytes);
+        let violations_found = findings.violations.len();
+        findings.violations.truncate(VIOLATIONS_KEPT);
+        Report {
+            valid: rules.iter().all(|rule| rule.passed),
+            answers_checked: findings.answers_checked,
+            dashboard_p99_ms: dashboards.p99_ms,
+            ack_p99_ms: acknowledgments.p99_ms,
+            changes_per_second: evidence.changes_per_second(),
+            plan: (*plan).clone(),
+            rules,
+            targets: if plan.side.is_none() { rules::headline(dashboards, peak_memory_bytes) } else { Vec::new() },
+            dashboards,
+            tiles_by_window: evidence.tiles(|_, window| window),
+            tiles_by_kind,
+            acknowledgments,
+            driver_kept_up: driver_lateness.p99_ms < LATENESS_LIMIT_MS,
+            driver_lateness,
+            preload: None,
+            roles: evidence.roles(),
+            peak_memory_bytes,
+            network_bytes: loopback(observations.machine.last()).saturating_sub(loopback(observations.machine.first())),
+            store: evidence.store(),
+            errors: history.errors.clone(),
+            violations_found,
+            violations: findings.violations,
+            highest_dashboards_per_second: None,
+            highest_changes_per_second: None,
+            without_reuse: None,
+        }
+    }
+
+    /// Rule 1, in every run that the report covers.
+    pub fn answers_are_right(&self) -> bool {
+        self.rules[0].passed && self.without_reuse.as_ref().is_none_or(|other| other.answers_are_right())
+    }
+
+    /// What a search asks of each rate: rules 1 and 2, and the headline's wait.
+    pub fn sustains_its_rates(&self) -> bool {
+        self.rules[..2].iter().all(|rule| rule.passed) && self.dashboard_p99_ms < rules::DASHBOARD_TARGET_MS
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,106 @@
+//! The report, for people.
+
+use std::fmt::{self, Display, Formatter};
+
+use super::{Latency, Report};
+use crate::drive::preload::Loaded;
+use crate::plan::Plan;
+
+const VIOLATIONS_SHOWN: usize = 5;
+
+pub fn bytes(bytes: f64) -> String {
+    let mib = bytes / f64::from(1 << 20);
+    if mib < 1024.0 { format!("{mib:.1} MiB") } else { format!("{:.1} GiB", mib / 1024.0) }
+}
+
+fn name(value: impl clap::ValueEnum) -> String {
+    value.to_possible_value().map(|value| value.get_name().to_owned()).unwrap_or_default()
+}
+
+impl Display for Plan {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        let side = self.side.map(|side| format!(", {}", name(side))).unwrap_or_default();
+        let altered = if self.altered { " (altered by options)" } else { "" };
+        writeln!(f, "Lanternfall {}{side}{altered}, seed {}", name(self.size), self.shape.seed)?;
+        write!(
+            f,
+            "{} orders; {} changes a second from {} sources; {} dashboards a second; {} s + {} s; reuse {}",
+            self.shape.orders,
+            self.shape.changes_per_second,
+            self.shape.sources,
+            self.dashboards_per_second,
+            self.warm_up / 1_000_000,
+            self.measured / 1_000_000,
+            if self.reuse_aggregates { "on" } else { "off" },
+        )
+    }
+}
+
+impl Display for Loaded {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        let Loaded { orders, orders_seconds, orders_per_second, tables_seconds, checkpoint_seconds } = self;
+        write!(f, "{orders} orders in {orders_seconds:.1} s, {orders_per_second:.0} a second; ")?;
+        write!(f, "the other tables took {tables_seconds:.1} s, and the checkpoint {checkpoint_seconds:.1} s")
+    }
+}
+
+impl Display for Latency {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        write!(f, "{:>9} {:>8.0} {:>8.0} {:>8.0}", self.count, self.p50_ms, self.p99_ms, self.worst_ms)
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        writeln!(f, "\n{}\n\n{:18}{:>9} {:>8} {:>8} {:>8}", self.plan, "", "count", "p50 ms", "p99 ms", "worst ms")?;
+        writeln!(f, "{:18}{}", "dashboards", self.dashboards)?;
+        for (window, latency) in &self.tiles_by_window {
+            writeln!(f, "{:18}{latency}", format!("  tiles: {window:?}").to_lowercase())?;
+        }
+        writeln!(f, "{:18}{}", "acknowledgments", self.acknowledgments)?;
+        writeln!(f, "{:18}{}\n", "driver's lateness", self.driver_lateness)?;
+        self.print_usage(f)?;
+        for (what, errors) in &self.errors {
+            let seconds = errors.first_at as f64 / 1e6;
+            writeln!(
+                f,
+                "{:18}{} of {what}, first at {seconds:.1} s: {}",
+                "errors", errors.count, errors.first_message
+            )?;
+        }
+        writeln!(f)?;
+        for violation in self.violations.iter().take(VIOLATIONS_SHOWN) {
+            writeln!(f, "{:?}: {}\n", violation.fault, violation.detail)?;
+        }
+        for verdict in self.rules.iter().chain(&self.targets) {
+            writeln!(f, "{}  {}: {}", if verdict.passed { "pass" } else { "FAIL" }, verdict.name, verdict.detail)?;
+        }
+        if !self.driver_kept_up {
+            writeln!(f, "\nThe driver did not keep up, so some of these waits are its own.")?;
+        }
+        writeln!(f, "\nThe run {}.", if self.valid { "counts" } else { "does not count" })
+    }
+}
+
+impl Report {
+    fn print_usage(&self, f: &mut Formatter) -> fmt::Result {
+        writeln!(f, "{:18}{:.0} changes a second", "stream", self.changes_per_second)?;
+        if let Some(loaded) = &self.preload {
+            writeln!(f, "{:18}{loaded}", "preload")?;
+        }
+        for (role, usage) in &self.roles {
+            writeln!(f, "{role:18}{:.2} cores, {} at most", usage.cores, bytes(usage.peak_memory_bytes as f64))?;
+        }
+        if self.peak_memory_bytes > 0 {
+            writeln!(f, "{:18}{} over loopback", "network", bytes(self.network_bytes as f64))?;
+        }
+        let Some(store) = &self.store else { return Ok(()) };
+        let [gets, puts, lists, deletes, read, written] =
+            ["gets", "puts", "lists", "deletes", "bytes_read", "bytes_written"]
+                .map(|name| store.counters.get(name).unwrap_or(&0.0));
+        let cost = store.dollars_an_hour;
+        writeln!(f, "{:18}{gets} GET, {puts} PUT, {lists} LIST, {deletes} DELETE: ${cost:.2} an hour", "object store")?;
+        let (read, written, amplification) = (bytes(*read), bytes(*written), store.write_amplification);
+        writeln!(f, "{:18}{read} read, {written} written: {amplification:.2} times the stream's text", "")
+    }
+}

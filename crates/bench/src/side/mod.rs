@@ -1,0 +1,152 @@
+//! The side runs. Each is a script that acts while the usual load runs, and then says how to judge what happened.
+
+mod big_delta;
+mod calm;
+mod elastic;
+mod failure;
+mod purge;
+
+use std::ops::Range;
+
+use anyhow::Context;
+use nix::sys::signal::Signal;
+
+use crate::cluster::{Cluster, NodeStatus};
+use crate::drive::Run;
+use crate::fleet::Fleet;
+use crate::plan::{Plan, Side};
+use crate::report::{Evidence, Verdict};
+use crate::watch::Tables;
+use crate::workload::Micros;
+
+/// The wait that dashboards must stay under when the cluster is at a disadvantage.
+const RELAXED_TARGET_MS: f64 = 3000.0;
+
+type Judge = Box<dyn FnOnce(&Evidence) -> Vec<Verdict> + Send>;
+
+/// What a script leaves behind.
+#[derive(Default)]
+pub struct Script {
+    /// When rule 2 does not apply.
+    pub excused: Vec<Range<Micros>>,
+    pub judge: Option<Judge>,
+}
+
+impl Script {
+    fn judged_by(judge: impl FnOnce(&Evidence) -> Vec<Verdict> + Send + 'static) -> Script {
+        Script { excused: Vec::new(), judge: Some(Box::new(judge)) }
+    }
+
+    pub fn failed(error: anyhow::Error) -> Script {
+        Script::judged_by(move |_| vec![Verdict::new("The side run was carried out", false, format!("{error:#}"))])
+    }
+}
+
+pub fn cluster_options(plan: &Plan) -> Vec<String> {
+    match plan.side {
+        Some(Side::BigDelta) => vec!["--delta-budget".to_owned(), big_delta::budget_bytes(plan).to_string()],
+        _ => Vec::new(),
+    }
+}
+
+/// Whether the script, not the clock, decides when the run is over.
+pub fn ends_by_itself(plan: &Plan) -> bool {
+    matches!(plan.side, Some(Side::BigDelta | Side::Failure))
+}
+
+/// What a side run does between the preload and the stream.
+pub async fn prepare(plan: &Plan, fleet: &Fleet, cluster: Option<&Cluster>) -> anyhow::Result<()> {
+    match (plan.side, cluster) {
+        (Some(Side::BigDelta), _) => set_folding(fleet, "off").await,
+        (Some(Side::Cold), Some(cluster)) => {
+            let query_nodes = cluster.last_status().sql_addresses().len() as u64;
+            let cache_bytes = Tables::read(fleet).await?.orders_base_bytes / 4 / query_nodes;
+            eprintln!("Restarting with {cache_bytes} bytes of cache on each query node");
+            cluster.down().await?;
+            cluster.up(&["--cache-size".to_owned(), cache_bytes.to_string()]).await
+        }
+        _ => Ok(()),
+    }
+}
+
+pub async fn perform(run: &std::sync::Arc<Run>, cluster: Option<&Cluster>, fleets: &[u32]) -> anyhow::Result<Script> {
+    let cluster = cluster.context("it needs a cluster of its own");
+    match run.plan.side {
+        None => Ok(Script::default()),
+        Some(Side::Cold) => Ok(Script::judged_by(judge_cold)),
+        Some(Side::ManyTables) => Ok(Script::judged_by(judge_many_tables)),
+        Some(Side::Calm) => Ok(calm::perform(run).await),
+        Some(Side::Purge) => purge::perform(run).await,
+        Some(Side::BigDelta) => big_delta::perform(run, cluster?).await,
+        Some(Side::Elastic) => elastic::perform(run, cluster?, fleets).await,
+        Some(Side::Failure) => failure::perform(run, cluster?).await,
+    }
+}
+
+fn judge_cold(evidence: &Evidence) -> Vec<Verdict> {
+    let p99 = evidence.dashboards(evidence.plan.measured_period()).p99_ms;
+    vec![Verdict::new("Dashboard p99 under 3 s", p99 < RELAXED_TARGET_MS, format!("{p99:.0} ms"))]
+}
+
+fn judge_many_tables(evidence: &Evidence) -> Vec<Verdict> {
+    let (grown, seconds) = (evidence.observations.store_growth(), evidence.observations.data_seconds());
+    let under = |what: &str, counter: &str, limit: f64| {
+        let hourly = grown.get(counter).unwrap_or(&f64::NAN) / seconds * 3600.0;
+        Verdict::new(format!("Under {limit} {what} an hour"), hourly < limit, format!("{hourly:.0}"))
+    };
+    vec![under("objects created", "objects_created", 36_000.0), under("PUT requests", "puts", 360_000.0)]
+}
+
+async fn set_folding(fleet: &Fleet, state: &str) -> anyhow::Result<()> {
+    fleet.query(&format!("ALTER SYSTEM SET folding = {state}")).await.context("switching folding")?;
+    Ok(())
+}
+
+fn announce(run: &Run, event: impl std::fmt::Display) -> Micros {
+    eprintln!("{:5.0} s -- {event}", run.now() as f64 / 1e6);
+    run.now()
+}
+
+/// Kills a node, and starts it again after a while. Returns when it was killed.
+async fn kill_for(run: &Run, cluster: &Cluster, node: &NodeStatus, length: Micros) -> anyhow::Result<Micros> {
+    let began = announce(run, format!("killing {}", node.name));
+    node.signal(Signal::SIGKILL)?;
+    run.sleep_until(began + length).await;
+    cluster.start(&node.name).await?;
+    cluster.wait_until_all_are_up().await?;
+    announce(run, format!("{} is back", node.name));
+    Ok(began)
+}
+
+/// Pauses a node for a while. Returns when it was paused.
+async fn pause_for(run: &Run, cluster: &Cluster, node: &NodeStatus, length: Micros) -> anyhow::Result<Micros> {
+    /// Wakes the node even if the run is interrupted.
+    struct Paused<'a>(&'a NodeStatus);
+    impl Drop for Paused<'_> {
+        fn drop(&mut self) {
+            let _ = self.0.signal(Signal::SIGCONT);
+        }
+    }
+    let (began, paused) = (announce(run, format!("pausing {}", node.name)), Paused(node));
+    node.signal(Signal::SIGSTOP)?;
+    run.sleep_until(began + length).await;
+    drop(paused);
+    cluster.wait_until_all_are_up().await?;
+    announce(run, format!("{} is back", node.name));
+    Ok(began)
+}
+
+/// Waits until no write has been late for three seconds. False if that has not happened after `patience`.
+async fn stream_catches_up(run: &Run, patience: Micros) -> bool {
+    use std::sync::atomic::Ordering::Relaxed;
+    const CALM: Micros = 3 * crate::workload::SECOND;
+    let deadline = run.now() + patience;
+    while run.now() < deadline {
+        let (since, changes) = (run.now(), run.changes_acknowledged.load(Relaxed));
+        run.sleep_until(since + CALM).await;
+        if run.last_late_write.load(Relaxed) < since && run.changes_acknowledged.load(Relaxed) > changes {
+            return true;
+        }
+    }
+    false
+}

@@ -1,0 +1,213 @@
+//! What the analysts ask, and when. The SQL itself, and which tiles make a dashboard, are read from `dashboards.sql`.
+
+use std::collections::HashMap;
+use std::sync::LazyLock;
+
+use serde::de::IntoDeserializer;
+use serde::{Deserialize, Serialize};
+
+use super::orders::{COUNTRIES, PLATFORMS, any_game, any_player};
+use super::small::FIRST_NUMBERED;
+use super::text::{self, table_name, timestamp_literal};
+use super::{BusinessTime, DAY, Dice, HOUR, Micros, Purpose, SECOND, Workload};
+
+const ANALYSTS: usize = 50;
+const BURST_TILES: usize = 50;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    Totals,
+    ByStatus,
+    Timeline,
+    ByMarket,
+    TopGames,
+    ByCategory,
+    ByTier,
+    TopPlayers,
+    Buyers,
+    Refunds,
+    Coupons,
+    Stuck,
+    Latest,
+    OnePlayer,
+    OneOrder,
+    SmallTable,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Window {
+    /// One order, or one small table.
+    Rows,
+    Hour,
+    Day,
+    Week,
+    All,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Filter {
+    Everything,
+    Game(u8),
+    Countries([u8; 3]),
+    Platform { platform: u8, least_cents: u32 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Tile {
+    pub kind: Kind,
+    pub window: Window,
+    pub filter: Filter,
+    /// The business time that the window counts back from.
+    pub now: BusinessTime,
+    /// The player, order or table that it asks about, if its kind asks about one.
+    pub subject: u64,
+}
+
+/// Tiles that arrive together: a dashboard, or a burst.
+#[derive(Clone, Debug, Serialize)]
+pub struct Load {
+    pub due: Micros,
+    pub is_dashboard: bool,
+    pub tiles: Vec<Tile>,
+}
+
+struct Catalogue {
+    dashboards: Vec<Vec<(Kind, Window)>>,
+    templates: HashMap<Kind, String>,
+}
+
+static CATALOGUE: LazyLock<Catalogue> = LazyLock::new(|| {
+    fn named<T: for<'a> Deserialize<'a>>(name: &str) -> T {
+        let parsed: Result<T, serde::de::value::Error> = T::deserialize(name.into_deserializer());
+        parsed.expect("dashboards.sql names only known tiles and windows")
+    }
+    let file = include_str!("dashboards.sql");
+    let tile =
+        |word: &str| word.split_once('/').map_or_else(|| (named(word), Window::Rows), |(k, w)| (named(k), named(w)));
+    let lists = file.lines().filter_map(|line| line.strip_prefix("-- dashboard ")?.split_once(':'));
+    let templates = file.split("-- tile ").skip(1).filter_map(|section| section.split_once('\n'));
+    Catalogue {
+        dashboards: lists.map(|(_, list)| list.split_whitespace().map(tile).collect()).collect(),
+        templates: templates
+            .map(|(name, sql)| (named(name), sql.trim().trim_end_matches(';').replace('\n', " ")))
+            .collect(),
+    }
+});
+
+impl Filter {
+    fn draw(dice: &mut Dice) -> Filter {
+        match dice.below(4) {
+            0 => Filter::Everything,
+            1 => Filter::Game(any_game(dice)),
+            2 => Filter::Countries(std::array::from_fn(|_| dice.zipf(COUNTRIES) as u8)),
+            _ => Filter::Platform { platform: dice.below(PLATFORMS.into()) as u8, least_cents: dice.cents() },
+        }
+    }
+
+    fn sql(self) -> String {
+        match self {
+            Filter::Everything => "TRUE".to_owned(),
+            Filter::Game(game) => format!("game_id = {game}"),
+            Filter::Countries(countries) => format!("country IN ('{}')", countries.map(text::country).join("', '")),
+            Filter::Platform { platform, least_cents } => {
+                format!("platform = '{}' AND amount_cents >= {least_cents}", text::PLATFORMS[usize::from(platform)])
+            }
+        }
+    }
+}
+
+impl Tile {
+    /// The earliest `created_at` in the window, if it has a start.
+    pub fn since(&self) -> Option<BusinessTime> {
+        match self.window {
+            Window::Hour => Some(self.now - HOUR),
+            Window::Day => Some(self.now - DAY),
+            Window::Week => Some(self.now - 7 * DAY),
+            Window::Rows | Window::All => None,
+        }
+    }
+
+    /// Whether it covers a week or more, and only counts and sums.
+    pub fn sums_a_long_window(&self) -> bool {
+        self.window >= Window::Week
+            && matches!(self.kind, Kind::Totals | Kind::ByStatus | Kind::Timeline | Kind::ByMarket)
+    }
+
+    pub fn sql(&self) -> String {
+        let window = match self.since() {
+            Some(since) => format!("created_at >= {} AND {}", timestamp_literal(since), self.filter.sql()),
+            None => self.filter.sql(),
+        };
+        CATALOGUE.templates[&self.kind]
+            .replace("{window}", &window)
+            .replace("{a_day_ago}", &timestamp_literal(self.now - DAY))
+            .replace("{any_player}", &self.subject.to_string())
+            .replace("{any_order}", &self.subject.to_string())
+            .replace("{any_small_table}", &table_name(self.subject as u32))
+    }
+}
+
+/// The analysts, and the filter that each last used.
+pub struct Analysts<'a> {
+    workload: &'a Workload,
+    dice: Dice,
+    last_filters: [Filter; ANALYSTS],
+}
+
+impl<'a> Analysts<'a> {
+    /// Each driver has a `group` of its own.
+    pub fn new(workload: &Workload, group: u32) -> Analysts<'_> {
+        let mut dice = workload.dice(Purpose::Analysts, group.into(), 0);
+        Analysts { workload, last_filters: std::array::from_fn(|_| Filter::draw(&mut dice)), dice }
+    }
+
+    /// Dashboards as a Poisson process, and a burst in the middle of each minute.
+    pub fn arrivals(mut self, per_second: f64, bursts: bool) -> impl Iterator<Item = Load> + use<'a> {
+        let gap =
+            move |dice: &mut Dice| (per_second > 0.0).then(|| (-(1.0 - dice.unit()).ln() / per_second * 1e6) as Micros);
+        let (mut dashboard, mut burst) = (gap(&mut self.dice), bursts.then_some(30 * SECOND));
+        std::iter::from_fn(move || match (dashboard, burst) {
+            (Some(due), _) if burst.is_none_or(|burst| due < burst) => {
+                dashboard = gap(&mut self.dice).map(|gap| due + gap);
+                Some(self.dashboard(due))
+            }
+            _ => burst.replace(burst? + 60 * SECOND).map(|due| self.burst(due)),
+        })
+    }
+
+    fn dashboard(&mut self, due: Micros) -> Load {
+        let analyst = self.dice.below(ANALYSTS as u64) as usize;
+        if self.dice.one_in(2) {
+            self.last_filters[analyst] = Filter::draw(&mut self.dice);
+        }
+        let filter = self.last_filters[analyst];
+        let layout = &CATALOGUE.dashboards[self.dice.below(CATALOGUE.dashboards.len() as u64) as usize];
+        let tiles = layout.iter().map(|&(kind, window)| self.tile(kind, window, filter, due)).collect();
+        Load { due, is_dashboard: true, tiles }
+    }
+
+    /// Fifty tiles at once, from any dashboards, each with a filter of its own.
+    fn burst(&mut self, due: Micros) -> Load {
+        let all = CATALOGUE.dashboards.concat();
+        let tile = |_| {
+            let ((kind, window), filter) = (self.dice.pick(&all), Filter::draw(&mut self.dice));
+            self.tile(kind, window, filter, due)
+        };
+        Load { due, is_dashboard: false, tiles: (0..BURST_TILES).map(tile).collect() }
+    }
+
+    pub fn tile(&mut self, kind: Kind, window: Window, filter: Filter, due: Micros) -> Tile {
+        let subject = match kind {
+            Kind::OnePlayer => any_player(&mut self.dice).into(),
+            Kind::OneOrder => self.dice.below(self.workload.moment(due)),
+            Kind::SmallTable => {
+                u64::from(FIRST_NUMBERED) + self.dice.below((self.workload.shape.tables - FIRST_NUMBERED).into())
+            }
+            _ => 0,
+        };
+        Tile { kind, window, filter, now: self.workload.business_time(due), subject }
+    }
+}
