@@ -1,0 +1,346 @@
+//! Values on their way to a client, in PostgreSQL's text and binary forms.
+//!
+//! A [`Printer`] casts a column to the Arrow type of its [`PgType`] once. After that, writing a value cannot fail, so
+//! a row is never left half written.
+
+use std::io::Write;
+
+use bytes::BufMut;
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, StringViewArray};
+use datafusion::arrow::buffer::NullBuffer;
+use datafusion::arrow::compute::{CastOptions, cast_with_options};
+use datafusion::arrow::datatypes::{
+    DataType, Date32Type, Decimal128Type, DurationMicrosecondType, Float32Type, Float64Type, Int16Type, Int32Type,
+    Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, Time64NanosecondType, TimeUnit,
+    TimestampMicrosecondType,
+};
+use datafusion::arrow::error::ArrowError;
+use datafusion::arrow::util::display::ArrayFormatter;
+use silt_core::error::SqlState;
+use silt_core::{ColumnType, Error, Result};
+
+use super::{BaseType, PgType, TimeZone};
+
+const MICROS_PER_DAY: i64 = 86_400_000_000;
+/// PostgreSQL's binary dates count from the year 2000.
+pub(super) const DAYS_TO_2000: i32 = 10_957;
+
+pub struct Printer {
+    ty: PgType,
+    values: ArrayRef,
+    nulls: Option<NullBuffer>,
+    zone: TimeZone,
+    /// Of an array.
+    items: Option<Box<Printer>>,
+}
+
+impl Printer {
+    pub fn new(ty: PgType, values: &ArrayRef, zone: &TimeZone) -> Result<Self> {
+        let values = conform(values, ty).map_err(|error| Error::invalid(SqlState::OUT_OF_RANGE, error))?;
+        let items = match ty.is_array {
+            true => Some(Box::new(Self::new(ty.base.into(), values.as_list::<i32>().values(), zone)?)),
+            false => None,
+        };
+        Ok(Self { ty, nulls: values.logical_nulls(), values, zone: zone.clone(), items })
+    }
+
+    pub fn is_null(&self, row: usize) -> bool {
+        self.nulls.as_ref().is_some_and(|nulls| nulls.is_null(row))
+    }
+
+    /// Appends a value that is not null.
+    pub fn text(&self, row: usize, out: &mut Vec<u8>) {
+        use ColumnType::*;
+        if let Some(items) = &self.items {
+            return items.array_text(self.items_of(row), out);
+        }
+        let values = &self.values;
+        match self.ty.base {
+            BaseType::Column(Boolean) => out.push(if values.as_boolean().value(row) { b't' } else { b'f' }),
+            BaseType::Column(SmallInt) => integer(values.as_primitive::<Int16Type>().value(row), out),
+            BaseType::Column(Int) => integer(values.as_primitive::<Int32Type>().value(row), out),
+            BaseType::Column(BigInt) | BaseType::Oid => integer(values.as_primitive::<Int64Type>().value(row), out),
+            BaseType::Column(Real) => float(values.as_primitive::<Float32Type>().value(row), 1e6, out),
+            BaseType::Column(Double) => float(values.as_primitive::<Float64Type>().value(row), 1e15, out),
+            BaseType::Column(Numeric { scale, .. }) => {
+                decimal(values.as_primitive::<Decimal128Type>().value(row), scale, out);
+            }
+            BaseType::Column(Text | Varchar { .. } | Json | Jsonb) => {
+                out.put_slice(values.as_string_view().value(row).as_bytes());
+            }
+            BaseType::Column(Bytea) => {
+                out.put_slice(b"\\x");
+                hex(values.as_binary_view().value(row), out);
+            }
+            BaseType::Column(Uuid) => {
+                let bytes = values.as_fixed_size_binary().value(row);
+                for group in [0..4, 4..6, 6..8, 8..10] {
+                    hex(&bytes[group], out);
+                    out.push(b'-');
+                }
+                hex(&bytes[10..], out);
+            }
+            BaseType::Column(Date) => match values.as_primitive::<Date32Type>().value(row) {
+                i32::MAX => out.put_slice(b"infinity"),
+                i32::MIN => out.put_slice(b"-infinity"),
+                days => {
+                    let era = date(days.into(), out);
+                    out.put_slice(era);
+                }
+            },
+            BaseType::Column(Timestamp) => timestamp(self.micros(row), None, out),
+            BaseType::Column(TimestampTz) => timestamp(self.micros(row), Some(&self.zone), out),
+            BaseType::Time => clock(values.as_primitive::<Time64NanosecondType>().value(row) as u64 / 1000, out),
+            BaseType::Interval => interval(self.interval(row), out),
+        }
+    }
+
+    /// Appends a value that is not null.
+    pub fn binary(&self, row: usize, out: &mut Vec<u8>) {
+        use ColumnType::*;
+        if let Some(items) = &self.items {
+            return items.array_binary(self.items_of(row), out);
+        }
+        let values = &self.values;
+        match self.ty.base {
+            BaseType::Column(Boolean) => out.push(values.as_boolean().value(row).into()),
+            BaseType::Column(SmallInt) => out.put_i16(values.as_primitive::<Int16Type>().value(row)),
+            BaseType::Column(Int) => out.put_i32(values.as_primitive::<Int32Type>().value(row)),
+            BaseType::Column(BigInt) => out.put_i64(values.as_primitive::<Int64Type>().value(row)),
+            BaseType::Oid => out.put_u32(values.as_primitive::<Int64Type>().value(row) as u32),
+            BaseType::Column(Real) => out.put_f32(values.as_primitive::<Float32Type>().value(row)),
+            BaseType::Column(Double) => out.put_f64(values.as_primitive::<Float64Type>().value(row)),
+            BaseType::Column(Numeric { scale, .. }) => {
+                decimal_binary(values.as_primitive::<Decimal128Type>().value(row), scale, out);
+            }
+            BaseType::Column(Text | Varchar { .. } | Json) => self.text(row, out),
+            BaseType::Column(Jsonb) => {
+                out.push(1);
+                self.text(row, out);
+            }
+            BaseType::Column(Bytea) => out.put_slice(values.as_binary_view().value(row)),
+            BaseType::Column(Uuid) => out.put_slice(values.as_fixed_size_binary().value(row)),
+            BaseType::Column(Date) => out.put_i32(match values.as_primitive::<Date32Type>().value(row) {
+                i32::MAX => i32::MAX,
+                days => days.saturating_sub(DAYS_TO_2000),
+            }),
+            BaseType::Column(Timestamp | TimestampTz) => out.put_i64(match self.micros(row) {
+                i64::MAX => i64::MAX,
+                micros => micros.saturating_sub(i64::from(DAYS_TO_2000) * MICROS_PER_DAY),
+            }),
+            BaseType::Time => out.put_i64(values.as_primitive::<Time64NanosecondType>().value(row) / 1000),
+            BaseType::Interval => {
+                let Interval { months, days, micros } = self.interval(row);
+                out.put_i64(micros);
+                out.put_i32(days);
+                out.put_i32(months);
+            }
+        }
+    }
+
+    /// Appends a value after its length, or a length of -1 for null: a field of a row, a binary `COPY` or an array.
+    pub fn field(&self, row: usize, binary: bool, out: &mut Vec<u8>) {
+        out.put_i32(-1);
+        if !self.is_null(row) {
+            let start = out.len();
+            if binary { self.binary(row, out) } else { self.text(row, out) }
+            let length = (out.len() - start) as u32;
+            out[start - 4..start].copy_from_slice(&length.to_be_bytes());
+        }
+    }
+
+    fn micros(&self, row: usize) -> i64 {
+        self.values.as_primitive::<TimestampMicrosecondType>().value(row)
+    }
+
+    fn interval(&self, row: usize) -> Interval {
+        if let Some(durations) = self.values.as_primitive_opt::<DurationMicrosecondType>() {
+            let micros = durations.value(row);
+            return Interval { months: 0, days: (micros / MICROS_PER_DAY) as i32, micros: micros % MICROS_PER_DAY };
+        }
+        let IntervalMonthDayNano { months, days, nanoseconds } =
+            self.values.as_primitive::<IntervalMonthDayNanoType>().value(row);
+        Interval { months, days, micros: nanoseconds / 1000 }
+    }
+
+    fn items_of(&self, row: usize) -> std::ops::Range<usize> {
+        let offsets = self.values.as_list::<i32>().value_offsets();
+        offsets[row] as usize..offsets[row + 1] as usize
+    }
+
+    fn array_text(&self, rows: std::ops::Range<usize>, out: &mut Vec<u8>) {
+        out.push(b'{');
+        for row in rows.clone() {
+            if row > rows.start {
+                out.push(b',');
+            }
+            if self.is_null(row) {
+                out.put_slice(b"NULL");
+                continue;
+            }
+            let start = out.len();
+            self.text(row, out);
+            let item = &out[start..];
+            let is_special = |byte: &u8| b"{},\"\\".contains(byte) || byte.is_ascii_whitespace();
+            if item.is_empty() || item.eq_ignore_ascii_case(b"null") || item.iter().any(is_special) {
+                let item = out.split_off(start);
+                out.push(b'"');
+                for byte in item {
+                    out.extend(matches!(byte, b'"' | b'\\').then_some(b'\\').into_iter().chain([byte]));
+                }
+                out.push(b'"');
+            }
+        }
+        out.push(b'}');
+    }
+
+    fn array_binary(&self, rows: std::ops::Range<usize>, out: &mut Vec<u8>) {
+        let dimensions = i32::from(!rows.is_empty());
+        out.put_i32(dimensions);
+        out.put_i32(rows.clone().any(|row| self.is_null(row)).into());
+        out.put_u32(self.ty.oid());
+        if dimensions > 0 {
+            out.put_i32(rows.len() as i32);
+            out.put_i32(1);
+        }
+        rows.for_each(|row| self.field(row, true, out));
+    }
+}
+
+fn conform(values: &ArrayRef, ty: PgType) -> Result<ArrayRef, ArrowError> {
+    let strict = CastOptions { safe: false, ..CastOptions::default() };
+    match values.data_type() {
+        DataType::Duration(_) => cast_with_options(values, &DataType::Duration(TimeUnit::Microsecond), &strict),
+        // PostgreSQL has nothing like Arrow's structs and maps.
+        nested if nested.is_nested() && !ty.is_array => {
+            let formatter = ArrayFormatter::try_new(values, &strict.format_options)?;
+            let text = |row| values.is_valid(row).then(|| formatter.value(row).try_to_string()).transpose();
+            Ok(std::sync::Arc::new((0..values.len()).map(text).collect::<Result<StringViewArray, _>>()?))
+        }
+        _ => cast_with_options(values, &ty.arrow(), &strict),
+    }
+}
+
+fn put(out: &mut Vec<u8>, text: std::fmt::Arguments<'_>) {
+    out.write_fmt(text).expect("a vector grows");
+}
+
+fn integer(value: impl itoa::Integer, out: &mut Vec<u8>) {
+    out.put_slice(itoa::Buffer::new().format(value).as_bytes());
+}
+
+fn hex(bytes: &[u8], out: &mut Vec<u8>) {
+    out.extend(bytes.iter().flat_map(|byte| [byte >> 4, byte & 15]).map(|digit| b"0123456789abcdef"[digit as usize]));
+}
+
+/// The shortest digits that read back as the same value.
+fn float<F: Into<f64> + Copy + std::fmt::Display + std::fmt::LowerExp>(value: F, plain_below: f64, out: &mut Vec<u8>) {
+    let wide: f64 = value.into();
+    if wide.is_infinite() {
+        out.put_slice(if wide < 0.0 { b"-Infinity" } else { b"Infinity" });
+    } else if wide.is_nan() || wide == 0.0 || (f64::from(1e-4_f32)..plain_below).contains(&wide.abs()) {
+        put(out, format_args!("{value}"));
+    } else {
+        let text = format!("{value:e}");
+        let (digits, exponent) = text.split_once('e').unwrap_or((&text, "0"));
+        put(out, format_args!("{digits}e{:+03}", exponent.parse::<i32>().unwrap_or(0)));
+    }
+}
+
+fn decimal(unscaled: i128, scale: u8, out: &mut Vec<u8>) {
+    let unit = 10_u128.pow(scale.into());
+    out.extend((unscaled < 0).then_some(b'-'));
+    integer(unscaled.unsigned_abs() / unit, out);
+    if scale > 0 {
+        put(out, format_args!(".{:01$}", unscaled.unsigned_abs() % unit, usize::from(scale)));
+    }
+}
+
+/// Digits in base 10,000, aligned on the decimal point, with no zeros at either end.
+fn decimal_binary(unscaled: i128, scale: u8, out: &mut Vec<u8>) {
+    let mut rest = unscaled.unsigned_abs();
+    let mut digits = Vec::with_capacity(11);
+    let odd_places = u32::from(scale % 4);
+    if odd_places > 0 {
+        digits.push((rest % 10_u128.pow(odd_places) * 10_u128.pow(4 - odd_places)) as u16);
+        rest /= 10_u128.pow(odd_places);
+    }
+    while rest > 0 {
+        digits.push((rest % 10_000) as u16);
+        rest /= 10_000;
+    }
+    let weight = digits.len() as i16 - i16::from(scale.div_ceil(4)) - 1;
+    let digits = &digits[digits.iter().take_while(|&&digit| digit == 0).count()..];
+    out.put_u16(digits.len() as u16);
+    out.put_i16(if digits.is_empty() { 0 } else { weight });
+    out.put_u16(if unscaled < 0 { 0x4000 } else { 0 });
+    out.put_u16(scale.into());
+    digits.iter().rev().for_each(|&digit| out.put_u16(digit));
+}
+
+/// Returns the era, which comes after any time and offset.
+fn date(days: i64, out: &mut Vec<u8>) -> &'static [u8] {
+    use chrono::Datelike;
+    // The calendar repeats every 400 years, which brings any day within chrono's range.
+    const DAYS_PER_CYCLE: i64 = 146_097;
+    let day = chrono::NaiveDate::default() + chrono::Days::new(days.rem_euclid(DAYS_PER_CYCLE) as u64);
+    let year = i64::from(day.year()) + 400 * days.div_euclid(DAYS_PER_CYCLE);
+    put(out, format_args!("{:04}-{:02}-{:02}", if year > 0 { year } else { 1 - year }, day.month(), day.day()));
+    if year > 0 { b"" } else { b" BC" }
+}
+
+fn clock(micros: u64, out: &mut Vec<u8>) {
+    let (seconds, fraction) = (micros / 1_000_000, micros % 1_000_000);
+    put(out, format_args!("{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60));
+    if fraction > 0 {
+        put(out, format_args!(".{fraction:06}"));
+        while out.pop_if(|digit| *digit == b'0').is_some() {}
+    }
+}
+
+fn timestamp(micros: i64, zone: Option<&TimeZone>, out: &mut Vec<u8>) {
+    if matches!(micros, i64::MIN | i64::MAX) {
+        return out.put_slice(if micros < 0 { b"-infinity" } else { b"infinity" });
+    }
+    let offset = zone.map(|zone| zone.offset_seconds(micros));
+    let local = micros.saturating_add(i64::from(offset.unwrap_or(0)) * 1_000_000);
+    let era = date(local.div_euclid(MICROS_PER_DAY), out);
+    out.push(b' ');
+    clock(local.rem_euclid(MICROS_PER_DAY) as u64, out);
+    if let Some(offset) = offset {
+        let seconds = offset.unsigned_abs();
+        put(out, format_args!("{}{:02}", if offset < 0 { '-' } else { '+' }, seconds / 3600));
+        if seconds % 3600 > 0 {
+            put(out, format_args!(":{:02}", seconds / 60 % 60));
+        }
+        if seconds % 60 > 0 {
+            put(out, format_args!(":{:02}", seconds % 60));
+        }
+    }
+    out.put_slice(era);
+}
+
+struct Interval {
+    months: i32,
+    days: i32,
+    micros: i64,
+}
+
+/// As `1 year 2 mons -3 days +04:05:06`: a part that follows a negative one always shows its sign.
+fn interval(Interval { months, days, micros }: Interval, out: &mut Vec<u8>) {
+    let start = out.len();
+    let mut plus = "";
+    for (count, unit) in [(months / 12, "year"), (months % 12, "mon"), (days, "day")] {
+        if count != 0 {
+            let (sign, plural) = (if count > 0 { plus } else { "" }, if count == 1 { "" } else { "s" });
+            put(out, format_args!("{sign}{count} {unit}{plural} "));
+            plus = if count < 0 { "+" } else { "" };
+        }
+    }
+    if micros != 0 || out.len() == start {
+        out.put_slice(if micros < 0 { "-" } else { plus }.as_bytes());
+        clock(micros.unsigned_abs(), out);
+    } else {
+        out.pop();
+    }
+}
