@@ -3,27 +3,21 @@
 //! A table holds only [`ColumnType`]s, but a query can also take and return intervals, times and arrays. Each
 //! [`PgType`] has one Arrow type that stands for it, and any other Arrow type is cast to the nearest of those.
 
+pub(crate) mod convert;
+pub mod input;
 pub mod output;
+mod parameter;
 mod zone;
 
 use std::fmt;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use datafusion::arrow::datatypes::{DataType, Field, IntervalUnit, TimeUnit};
 use silt_core::ColumnType;
 
+pub use self::convert::convert;
+pub use self::parameter::Parameter;
 pub use self::zone::TimeZone;
-
-/// A `$n`, as the client sent it.
-#[derive(Clone, Debug)]
-pub struct Parameter {
-    /// Declared by the client, or inferred. Without a type it is like a quoted literal, and takes that of its place.
-    pub ty: Option<PgType>,
-    pub binary: bool,
-    /// `None` is null.
-    pub bytes: Option<Bytes>,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct PgType {

@@ -1,0 +1,161 @@
+//! Arithmetic that fails rather than wrap, and divides decimals to a useful number of places.
+//!
+//! DataFusion's own operators can check for overflow too, but lose that flag when they are folded as constants or
+//! sent to a worker. A function keeps its name.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{ArrayRef, AsArray, Datum, Decimal128Array, IntervalMonthDayNanoArray};
+use datafusion::arrow::compute::kernels::numeric;
+use datafusion::arrow::datatypes::{
+    DataType, Decimal128Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, i256,
+};
+use datafusion::arrow::error::ArrowError;
+use datafusion::logical_expr::ScalarUDF;
+use datafusion::physical_expr_common::datum::apply;
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+
+use super::{Call, Function, Nulls, Shared};
+use crate::error::from_datafusion;
+
+/// The places that a quotient or an average gets, which is what PostgreSQL gives to one of ordinary size.
+pub(crate) const QUOTIENT_SCALE: i8 = 16;
+const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
+
+pub(crate) static CHECKED_ADD: Shared = Shared::new(|| checked("checked_add", numeric::add));
+pub(crate) static CHECKED_SUB: Shared = Shared::new(|| checked("checked_sub", numeric::sub));
+pub(crate) static CHECKED_MUL: Shared = Shared::new(|| checked("checked_mul", numeric::mul));
+
+/// Arrow divides floats by zero without complaint.
+pub(crate) static FLOAT_DIV: Shared = Shared::new(|| {
+    Function::udf("float_div", Nulls::IfAnyArgumentIs, same_type, |call| {
+        let (dividends, divisors) = (call.array(0)?, call.array_as(1, &DataType::Float64)?);
+        let mut divisors = divisors.as_primitive::<Float64Type>().iter().enumerate();
+        if divisors.any(|(row, divisor)| divisor == Some(0.0) && dividends.is_valid(row)) {
+            return Err(division_by_zero());
+        }
+        operate(call, numeric::div)
+    })
+});
+
+/// Arrow keeps only four more places than the dividend has, and truncates.
+pub(crate) static NUMERIC_DIV: Shared = Shared::new(|| {
+    let returns = |types: &[&DataType]| rounded_type(types, |dividend, _| dividend);
+    Function::udf("numeric_div", Nulls::IfAnyArgumentIs, returns, |call| {
+        decimals(call, |[dividend, divisor], [left, right, result]| {
+            quotient(dividend, divisor, result + right - left)
+        })
+    })
+});
+
+/// For products whose exact scale would leave little room before the point, such as that of two quotients.
+pub(crate) static NUMERIC_MUL: Shared = Shared::new(|| {
+    let returns = |types: &[&DataType]| rounded_type(types, i8::max);
+    Function::udf("numeric_mul", Nulls::IfAnyArgumentIs, returns, |call| {
+        decimals(call, |[a, b], [left, right, result]| {
+            rounded(i256::from_i128(a) * i256::from_i128(b), power_of_ten(left + right - result)?)
+        })
+    })
+});
+
+pub(crate) static INTERVAL_MUL: Shared = Shared::new(|| scale_interval("interval_mul", |part, by| part * by));
+pub(crate) static INTERVAL_DIV: Shared = Shared::new(|| scale_interval("interval_div", |part, by| part / by));
+
+pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
+    [&CHECKED_ADD, &CHECKED_SUB, &CHECKED_MUL, &FLOAT_DIV, &NUMERIC_DIV, &NUMERIC_MUL, &INTERVAL_MUL, &INTERVAL_DIV]
+        .map(|function| Arc::clone(function))
+        .into()
+}
+
+type Kernel = fn(&dyn Datum, &dyn Datum) -> Result<ArrayRef, ArrowError>;
+
+fn checked(name: &'static str, kernel: Kernel) -> Arc<ScalarUDF> {
+    Function::udf(name, Nulls::IfAnyArgumentIs, same_type, move |call| operate(call, kernel))
+}
+
+fn same_type(types: &[&DataType]) -> Option<DataType> {
+    matches!(types, [left, right] if left == right && left.is_numeric()).then(|| types[0].clone())
+}
+
+fn operate(call: &Call, kernel: Kernel) -> Result<ArrayRef> {
+    let result = apply(&call.arguments.args[0], &call.arguments.args[1], kernel);
+    result.and_then(|result| result.into_array(call.rows)).map_err(from_datafusion)
+}
+
+/// The scale of an integer or a decimal.
+pub(crate) fn exact_scale(ty: &DataType) -> Option<i8> {
+    match ty {
+        DataType::Decimal128(_, scale) => Some((*scale).max(0)),
+        _ => ty.is_integer().then_some(0),
+    }
+}
+
+fn rounded_type(types: &[&DataType], scale: fn(i8, i8) -> i8) -> Option<DataType> {
+    let [left, right] = types else { return None };
+    Some(DataType::Decimal128(38, scale(exact_scale(left)?, exact_scale(right)?).max(QUOTIENT_SCALE)))
+}
+
+/// Applies `operation` to each pair of unscaled values. It is also told the scales of the two, and of its result.
+fn decimals(call: &Call, operation: impl Fn([i128; 2], [i8; 3]) -> Result<i128>) -> Result<ArrayRef> {
+    let scale = |ty| exact_scale(ty).unwrap_or(0);
+    let fields = &call.arguments.arg_fields;
+    let scales = [scale(fields[0].data_type()), scale(fields[1].data_type()), scale(call.result_type())];
+    let left = call.array_as(0, &DataType::Decimal128(38, scales[0]))?;
+    let right = call.array_as(1, &DataType::Decimal128(38, scales[1]))?;
+    let pairs = left.as_primitive::<Decimal128Type>().iter().zip(right.as_primitive::<Decimal128Type>());
+    let results = pairs.map(|(a, b)| a.zip(b).map(|pair| operation(pair.into(), scales)).transpose());
+    Ok(Arc::new(results.collect::<Result<Decimal128Array>>()?.with_data_type(call.result_type().clone())))
+}
+
+/// `dividend × 10^shift / divisor`, rounded half away from zero.
+pub(super) fn quotient(dividend: i128, divisor: i128, shift: i8) -> Result<i128> {
+    if divisor == 0 {
+        return Err(division_by_zero());
+    }
+    let shifted = i256::from_i128(dividend).checked_mul(power_of_ten(shift)?).ok_or_else(overflow)?;
+    rounded(shifted, i256::from_i128(divisor))
+}
+
+fn rounded(dividend: i256, divisor: i256) -> Result<i128> {
+    let half = divisor.wrapping_abs() / i256::from_i128(2) * dividend.signum();
+    let result = dividend.checked_add(half).and_then(|nudged| (nudged / divisor).to_i128());
+    result.filter(|result| result.unsigned_abs() < 10_u128.pow(38)).ok_or_else(overflow)
+}
+
+fn power_of_ten(exponent: i8) -> Result<i256> {
+    u32::try_from(exponent).ok().and_then(|exponent| i256::from_i128(10).checked_pow(exponent)).ok_or_else(overflow)
+}
+
+/// A fraction of a month becomes days, and a fraction of a day becomes time.
+fn scale_interval(name: &'static str, scale: fn(f64, f64) -> f64) -> Arc<ScalarUDF> {
+    let scaled = move |interval: IntervalMonthDayNano, by: f64| {
+        let months = scale(interval.months.into(), by);
+        let days = scale(interval.days.into(), by) + months.fract() * 30.0;
+        let micros = (scale((interval.nanoseconds / 1000) as f64, by) + days.fract() * 86_400e6).round();
+        if !(months.abs() < 2e9 && days.abs() < 2e9 && micros.abs() < 9e15) {
+            return Err(Error::invalid(SqlState::OUT_OF_RANGE, "interval out of range"));
+        }
+        Ok(IntervalMonthDayNano::new(months as i32, days as i32, micros as i64 * 1000))
+    };
+    Function::udf(
+        name,
+        Nulls::IfAnyArgumentIs,
+        |types| (types.len() == 2).then_some(INTERVAL),
+        move |call| {
+            let (intervals, factors) = (call.array_as(0, &INTERVAL)?, call.array_as(1, &DataType::Float64)?);
+            let intervals = intervals.as_primitive::<IntervalMonthDayNanoType>();
+            let pairs = intervals.iter().zip(factors.as_primitive::<Float64Type>());
+            let results = pairs.map(|(interval, by)| interval.zip(by).map(|(a, b)| scaled(a, b)).transpose());
+            Ok(Arc::new(results.collect::<Result<IntervalMonthDayNanoArray>>()?))
+        },
+    )
+}
+
+pub(super) fn overflow() -> Error {
+    Error::invalid(SqlState::OUT_OF_RANGE, "numeric value out of range: it needs more than 38 digits")
+}
+
+fn division_by_zero() -> Error {
+    Error::invalid(SqlState::DIVISION_BY_ZERO, "division by zero")
+}

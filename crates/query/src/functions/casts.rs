@@ -1,0 +1,77 @@
+//! Casts, as functions, for where PostgreSQL's differ from Arrow's. [`crate::types::convert`] does the work.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{ArrayRef, AsArray, StringViewArray, TimestampMicrosecondArray};
+use datafusion::arrow::datatypes::{DataType, TimestampMicrosecondType};
+use datafusion::logical_expr::ScalarUDF;
+use silt_core::{ColumnType, Result};
+use silt_part::arrow_type;
+
+use super::arithmetic::QUOTIENT_SCALE;
+use super::{Call, Function, Nulls, Shared};
+use crate::types::{PgType, TimeZone, convert};
+
+/// `pg_cast(value, NULL::target)`.
+pub(crate) static PG_CAST: Shared = Shared::new(|| {
+    let returns = |types: &[&DataType]| (types.len() == 2).then(|| types[1].clone());
+    Function::udf("pg_cast", Nulls::IfFirstArgumentIs, returns, cast_to_result)
+});
+
+pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
+    let text = |types: &[&DataType]| (types.len() == 1).then_some(DataType::Utf8View);
+    let to_json = |name, ty: ColumnType| {
+        Function::udf(name, Nulls::IfFirstArgumentIs, text, move |call| {
+            convert(&call.array(0)?, ty.into(), &call.zone()?)
+        })
+    };
+    vec![
+        Arc::clone(&PG_CAST),
+        to_json("json", ColumnType::Json),
+        to_json("jsonb", ColumnType::Jsonb),
+        Function::udf("numeric", Nulls::IfFirstArgumentIs, any_numeric, cast_to_result),
+        Function::udf("timezone", Nulls::IfAnyArgumentIs, other_timestamp, at_time_zone),
+        Function::udf("pg_typeof", Nulls::Whenever, text, |call| {
+            let name = PgType::of(call.arguments.arg_fields[0].data_type()).to_string();
+            Ok(Arc::new(StringViewArray::from_iter_values(std::iter::repeat_n(name, call.rows))))
+        }),
+    ]
+}
+
+fn cast_to_result(call: &Call) -> Result<ArrayRef> {
+    call.array_as(0, call.result_type())
+}
+
+/// `::numeric` keeps the scale of an exact number. All values of a column share one scale, so others get a fixed one.
+fn any_numeric(types: &[&DataType]) -> Option<DataType> {
+    match types {
+        [ty @ DataType::Decimal128(..)] => Some((*ty).clone()),
+        [ty] if ty.is_integer() => Some(DataType::Decimal128(20, 0)),
+        [_] => Some(DataType::Decimal128(38, QUOTIENT_SCALE)),
+        _ => None,
+    }
+}
+
+/// `AT TIME ZONE` turns a local time into an instant, and an instant into a local time.
+fn other_timestamp(types: &[&DataType]) -> Option<DataType> {
+    match types {
+        [_, DataType::Timestamp(_, None)] => Some(arrow_type(ColumnType::TimestampTz)),
+        [_, _] => Some(arrow_type(ColumnType::Timestamp)),
+        _ => None,
+    }
+}
+
+fn at_time_zone(call: &Call) -> Result<ArrayRef> {
+    let to_local = matches!(call.result_type(), DataType::Timestamp(_, None));
+    let times = call.array_as(1, &arrow_type(if to_local { ColumnType::TimestampTz } else { ColumnType::Timestamp }))?;
+    let names = call.array_as(0, &DataType::Utf8View)?;
+    let mut last = ("UTC", TimeZone::utc());
+    let moved = names.as_string_view().iter().zip(times.as_primitive::<TimestampMicrosecondType>()).map(|pair| {
+        let (Some(name), Some(micros)) = pair else { return Ok(None) };
+        if name != last.0 {
+            last = (name, TimeZone::parse(name)?);
+        }
+        Ok(Some(if to_local { last.1.to_local(micros) } else { last.1.from_local(micros) }))
+    });
+    Ok(Arc::new(moved.collect::<Result<TimestampMicrosecondArray>>()?.with_data_type(call.result_type().clone())))
+}

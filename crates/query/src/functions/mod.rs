@@ -1,0 +1,150 @@
+//! The functions that Silt adds to DataFusion's, or puts in their place.
+//!
+//! None has state, so a worker finds each by its name alone. The time zone comes from the task's configuration.
+
+pub(crate) mod arithmetic;
+pub(crate) mod casts;
+pub(crate) mod guards;
+pub(crate) mod json;
+mod sum;
+
+use std::fmt;
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use datafusion::arrow::array::ArrayRef;
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
+use datafusion::common::{Result as DataFusionResult, ScalarValue, internal_err};
+use datafusion::logical_expr::{
+    AggregateUDF, ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+};
+use silt_core::Result;
+use silt_core::error::SqlState;
+
+use crate::error::{from_datafusion, to_datafusion};
+use crate::types::TimeZone;
+
+pub(crate) fn scalar_functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
+    [arithmetic::all(), casts::all(), guards::all(), json::all()].into_iter().flatten()
+}
+
+pub(crate) fn aggregate_functions() -> [Arc<AggregateUDF>; 2] {
+    sum::all()
+}
+
+/// A scalar function made of two closures.
+pub(crate) struct Function {
+    name: &'static str,
+    signature: Signature,
+    nulls: Nulls,
+    /// The type of the result, or `None` if it does not take such arguments.
+    returns: Box<dyn Fn(&[&DataType]) -> Option<DataType> + Send + Sync>,
+    body: Box<dyn Fn(&Call) -> Result<ArrayRef> + Send + Sync>,
+}
+
+/// When a result can be null.
+#[derive(Clone, Copy)]
+pub(crate) enum Nulls {
+    IfAnyArgumentIs,
+    IfFirstArgumentIs,
+    Whenever,
+}
+
+impl Function {
+    pub(crate) fn udf(
+        name: &'static str,
+        nulls: Nulls,
+        returns: impl Fn(&[&DataType]) -> Option<DataType> + Send + Sync + 'static,
+        body: impl Fn(&Call) -> Result<ArrayRef> + Send + Sync + 'static,
+    ) -> Arc<ScalarUDF> {
+        let signature = Signature::variadic_any(Volatility::Immutable);
+        Arc::new(Self { name, signature, nulls, returns: Box::new(returns), body: Box::new(body) }.into())
+    }
+}
+
+/// The arguments for one batch.
+pub(crate) struct Call {
+    arguments: ScalarFunctionArgs,
+    /// One, if all the arguments are constants.
+    rows: usize,
+}
+
+impl Call {
+    /// An argument, with a value for each row.
+    pub(crate) fn array(&self, index: usize) -> Result<ArrayRef> {
+        self.arguments.args[index].to_array(self.rows).map_err(from_datafusion)
+    }
+
+    /// An argument, cast to this type.
+    pub(crate) fn array_as(&self, index: usize, ty: &DataType) -> Result<ArrayRef> {
+        crate::types::convert::cast(&self.array(index)?, ty, &self.zone()?)
+    }
+
+    fn result_type(&self) -> &DataType {
+        self.arguments.return_field.data_type()
+    }
+
+    fn zone(&self) -> Result<TimeZone> {
+        self.arguments.config_options.execution.time_zone.as_deref().map_or(Ok(TimeZone::utc()), TimeZone::parse)
+    }
+}
+
+impl ScalarUDFImpl for Function {
+    fn name(&self) -> &str {
+        self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, _: &[DataType]) -> DataFusionResult<DataType> {
+        internal_err!("return_field_from_args is used instead")
+    }
+
+    fn return_field_from_args(&self, arguments: ReturnFieldArgs) -> DataFusionResult<FieldRef> {
+        let fields = arguments.arg_fields;
+        let types: Vec<_> = fields.iter().map(|field| field.data_type()).collect();
+        let Some(ty) = (self.returns)(&types) else {
+            let types: Vec<_> = types.iter().map(|ty| crate::types::PgType::of(ty).to_string()).collect();
+            let message = format!("function {}({}) does not exist", self.name, types.join(", "));
+            return Err(to_datafusion(silt_core::Error::invalid(SqlState::UNDEFINED_FUNCTION, message)));
+        };
+        let nullable = match self.nulls {
+            Nulls::IfAnyArgumentIs => fields.iter().any(|field| field.is_nullable()),
+            Nulls::IfFirstArgumentIs => fields.first().is_none_or(|field| field.is_nullable()),
+            Nulls::Whenever => true,
+        };
+        Ok(Arc::new(Field::new(self.name, ty, nullable)))
+    }
+
+    fn invoke_with_args(&self, arguments: ScalarFunctionArgs) -> DataFusionResult<ColumnarValue> {
+        let is_constant = arguments.args.iter().all(|argument| matches!(argument, ColumnarValue::Scalar(_)));
+        let rows = if is_constant { 1 } else { arguments.number_rows };
+        let result = (self.body)(&Call { arguments, rows }).map_err(to_datafusion)?;
+        Ok(if is_constant { ScalarValue::try_from_array(&result, 0)?.into() } else { result.into() })
+    }
+}
+
+impl PartialEq for Function {
+    fn eq(&self, other: &Self) -> bool {
+        self.name == other.name
+    }
+}
+
+impl Eq for Function {}
+
+impl Hash for Function {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.name.hash(state);
+    }
+}
+
+impl fmt::Debug for Function {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name)
+    }
+}
+
+/// A function that the planner calls directly, built once.
+pub(crate) type Shared = std::sync::LazyLock<Arc<ScalarUDF>>;

@@ -1,0 +1,214 @@
+//! PostgreSQL's casts, for the pairs of types where Arrow's differ.
+//!
+//! | from, to | Arrow | here |
+//! |---|---|---|
+//! | text, anything | its own spellings | those of `COPY` and of results |
+//! | fraction, integer | truncates | rounds |
+//! | instant, local time | in UTC | in the session's zone |
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{
+    Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, ListArray, StringViewArray, StringViewBuilder,
+};
+use datafusion::arrow::buffer::OffsetBuffer;
+use datafusion::arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
+use datafusion::arrow::compute::{CastOptions, cast_with_options};
+use datafusion::arrow::datatypes::{
+    DataType, DurationMicrosecondType, Field, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
+    IntervalUnit, TimeUnit, TimestampMicrosecondType,
+};
+use silt_core::error::SqlState;
+use silt_core::{ColumnType, Datum, Error, Result};
+use silt_part::VectorBuilder;
+
+use super::output::Printer;
+use super::{BaseType, PgType, TimeZone, input};
+use crate::error::from_arrow;
+
+const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
+
+/// Casts as an assignment to a column does. The result is of type `to.arrow()`.
+pub fn convert(values: &ArrayRef, to: PgType, zone: &TimeZone) -> Result<ArrayRef> {
+    match to.as_column() {
+        // These are text to Arrow, but not all text is one of them.
+        Some(ColumnType::Json | ColumnType::Jsonb | ColumnType::Varchar { max_chars: Some(_) }) => {
+            parse(cast(values, &DataType::Utf8View, zone)?.as_string_view(), to, zone)
+        }
+        _ => cast(values, &to.arrow(), zone),
+    }
+}
+
+/// Whether [`cast`] does anything that Arrow would not.
+pub(crate) fn differs_from_arrow(from: &DataType, to: &DataType, zone: &TimeZone) -> bool {
+    Route::between(from, to, zone).is_some()
+}
+
+pub(crate) fn cast(values: &ArrayRef, to: &DataType, zone: &TimeZone) -> Result<ArrayRef> {
+    let near = match Route::between(values.data_type(), to, zone) {
+        None => Arc::clone(values),
+        Some(Route::Parse) => parse(plain(values, &DataType::Utf8View)?.as_string_view(), PgType::of(to), zone)?,
+        Some(Route::Print) => print(values, zone)?,
+        Some(Route::ThroughText) => parse(print(values, zone)?.as_string_view(), PgType::of(to), zone)?,
+        Some(Route::RoundFloat) => {
+            let floats = plain(values, &DataType::Float64)?;
+            Arc::new(floats.as_primitive::<Float64Type>().unary::<_, Float64Type>(f64::round_ties_even))
+        }
+        Some(Route::RoundDecimal) => plain(values, &DataType::Decimal128(38, 0))?,
+        Some(Route::ToLocal) => shift(values, |micros| zone.to_local(micros))?,
+        Some(Route::FromLocal) => shift(values, |micros| zone.from_local(micros))?,
+        Some(Route::Flatten) => {
+            let intervals = plain(values, &DataType::Interval(IntervalUnit::MonthDayNano))?;
+            let intervals = intervals.as_primitive::<IntervalMonthDayNanoType>();
+            Arc::new(intervals.unary::<_, DurationMicrosecondType>(|interval| {
+                let days = i64::from(interval.months) * 30 + i64::from(interval.days);
+                days.saturating_mul(86_400_000_000).saturating_add(interval.nanoseconds / 1000)
+            }))
+        }
+    };
+    match to {
+        // By now the numbers are instants. Arrow would take them for local times in the type's zone.
+        DataType::Timestamp(_, Some(label)) if *near.data_type() == TIMESTAMP => {
+            let instants = near.as_primitive::<TimestampMicrosecondType>().clone().with_timezone(Arc::clone(label));
+            plain(&(Arc::new(instants) as ArrayRef), to)
+        }
+        _ => plain(&near, to),
+    }
+}
+
+enum Route {
+    Parse,
+    Print,
+    ThroughText,
+    RoundFloat,
+    RoundDecimal,
+    ToLocal,
+    FromLocal,
+    /// An interval as one length of time, with 30 days to a month, which is how intervals compare.
+    Flatten,
+}
+
+impl Route {
+    fn between(from: &DataType, to: &DataType, zone: &TimeZone) -> Option<Self> {
+        use DataType::*;
+        Some(match (from, to) {
+            (Null | Dictionary(..), _) | (_, Null | Dictionary(..)) => return None,
+            _ if from.is_string() && !to.is_string() => Self::Parse,
+            _ if to.is_string() && !from.is_string() => Self::Print,
+            _ if from.is_floating() && to.is_decimal() => Self::ThroughText,
+            _ if from.is_floating() && to.is_integer() => Self::RoundFloat,
+            _ if from.is_decimal() && to.is_integer() => Self::RoundDecimal,
+            (Interval(_), Duration(_)) => Self::Flatten,
+            _ if zone.is_utc() => return None,
+            (Timestamp(_, Some(_)), Timestamp(_, None) | Date32 | Time64(_)) => Self::ToLocal,
+            (Timestamp(_, None) | Date32, Timestamp(_, Some(_))) => Self::FromLocal,
+            _ => return None,
+        })
+    }
+}
+
+/// Arrow's cast, with errors instead of nulls.
+pub(crate) fn plain(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    let strict = CastOptions { safe: false, ..CastOptions::default() };
+    cast_with_options(values, to, &strict).map_err(|error| from_arrow(&error))
+}
+
+fn shift(values: &ArrayRef, by: impl Fn(i64) -> i64) -> Result<ArrayRef> {
+    let micros = plain(values, &TIMESTAMP)?;
+    Ok(Arc::new(micros.as_primitive::<TimestampMicrosecondType>().unary::<_, TimestampMicrosecondType>(by)))
+}
+
+fn print(values: &ArrayRef, zone: &TimeZone) -> Result<ArrayRef> {
+    if *values.data_type() == DataType::Boolean {
+        // A cast spells them out, though results do not.
+        return plain(values, &DataType::Utf8View);
+    }
+    let printer = Printer::new(PgType::of(values.data_type()), values, zone)?;
+    let mut texts = StringViewBuilder::with_capacity(values.len());
+    let mut text = Vec::new();
+    for row in 0..values.len() {
+        text.clear();
+        texts.append_option((!printer.is_null(row)).then(|| {
+            printer.text(row, &mut text);
+            String::from_utf8_lossy(&text)
+        }));
+    }
+    Ok(Arc::new(texts.finish()))
+}
+
+fn parse(texts: &StringViewArray, to: PgType, zone: &TimeZone) -> Result<ArrayRef> {
+    if to.is_array {
+        let arrays = texts.iter().map(|text| text.map_or(Ok(Vec::new()), array_items)).collect::<Result<Vec<_>>>()?;
+        let items = parse(&arrays.iter().flatten().map(Option::as_deref).collect(), to.base.into(), zone)?;
+        let field = Arc::new(Field::new_list_field(items.data_type().clone(), true));
+        let offsets = OffsetBuffer::from_lengths(arrays.iter().map(Vec::len));
+        return Ok(Arc::new(ListArray::new(field, offsets, items, texts.nulls().cloned())));
+    }
+    match to.base {
+        BaseType::Column(ty) => {
+            let mut values = VectorBuilder::new(ty.class());
+            let mut scratch = Vec::new();
+            for text in texts {
+                values.push(text.map_or(Ok(Datum::Null), |text| input::text(ty, text.as_bytes(), zone, &mut scratch))?);
+            }
+            values.finish().to_arrow(ty)
+        }
+        BaseType::Interval => {
+            let intervals = texts.iter().map(|text| text.map(interval).transpose());
+            Ok(Arc::new(intervals.collect::<Result<IntervalMonthDayNanoArray>>()?))
+        }
+        BaseType::Time | BaseType::Oid => plain(&(Arc::new(texts.clone()) as ArrayRef), &to.arrow()),
+    }
+}
+
+/// Arrow reads `1 day 2 hours`. This adds `02:00:00`, `mons` and `ago`, which PostgreSQL itself prints.
+fn interval(text: &str) -> Result<IntervalMonthDayNano> {
+    let invalid = || Error::invalid(SqlState::INVALID_DATETIME, format!("\"{text}\" is not an INTERVAL"));
+    let lower = text.trim().to_lowercase();
+    let (amount, is_past) = lower.strip_suffix("ago").map_or((&*lower, false), |amount| (amount, true));
+    let spell = |word: &str| {
+        let sign = if word.starts_with('-') { "-" } else { "" };
+        match word.trim_start_matches(['+', '-']).split(':').collect::<Vec<_>>()[..] {
+            [hours, minutes] => format!("{sign}{hours} hours {sign}{minutes} minutes"),
+            [hours, minutes, seconds] => format!("{sign}{hours} hours {sign}{minutes} minutes {sign}{seconds} seconds"),
+            _ => word.trim_start_matches('+').to_owned(),
+        }
+    };
+    let mut spelled = amount.split_whitespace().map(spell).collect::<Vec<_>>().join(" ");
+    if spelled.ends_with(|last: char| last.is_ascii_digit()) {
+        spelled.push_str(" seconds");
+    }
+    let interval = parse_interval_month_day_nano(&spelled).map_err(|_| invalid())?;
+    if is_past { interval.checked_neg().ok_or_else(invalid) } else { Ok(interval) }
+}
+
+/// The items of `{1,"a b",NULL}`.
+pub(crate) fn array_items(text: &str) -> Result<Vec<Option<String>>> {
+    let malformed = || Error::invalid(SqlState::INVALID_TEXT, format!("\"{text}\" is not an array of one dimension"));
+    let inside = text.trim().strip_prefix('{').and_then(|text| text.strip_suffix('}')).ok_or_else(malformed)?;
+    let mut items = Vec::new();
+    let mut rest = inside.trim();
+    while !rest.is_empty() {
+        if let Some(quoted) = rest.strip_prefix('"') {
+            let mut letters = quoted.chars();
+            let mut item = String::new();
+            loop {
+                match letters.next().ok_or_else(malformed)? {
+                    '"' => break,
+                    '\\' => item.extend(letters.next()),
+                    letter => item.push(letter),
+                }
+            }
+            items.push(Some(item));
+            rest = letters.as_str().trim_start();
+        } else {
+            let item;
+            (item, rest) = rest.split_at(rest.find([',', '{', '"']).unwrap_or(rest.len()));
+            items.push(Some(item.trim()).filter(|item| !item.eq_ignore_ascii_case("null")).map(str::to_owned));
+        }
+        if !rest.is_empty() {
+            rest = rest.strip_prefix(',').ok_or_else(malformed)?.trim_start();
+        }
+    }
+    Ok(items)
+}

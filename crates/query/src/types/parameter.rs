@@ -1,0 +1,96 @@
+//! The values of `$1`, `$2` and so on.
+//!
+//! A query gets each as a literal, so that it is planned, pruned and folded exactly as if the client had written the
+//! value out. A binary parameter is first spelled as text, which loses nothing.
+
+use std::borrow::Cow;
+
+use bytes::{Buf, Bytes, TryGetError};
+use silt_core::error::SqlState;
+use silt_core::{ColumnType, Datum, Error, Result};
+use silt_part::VectorBuilder;
+
+use super::output::Printer;
+use super::{BaseType, PgType, TimeZone, input};
+
+/// A `$n`, as the client sent it.
+#[derive(Clone, Debug)]
+pub struct Parameter {
+    /// Declared by the client, or inferred. Without a type it is like a quoted literal, and takes that of its place.
+    pub ty: Option<PgType>,
+    pub binary: bool,
+    /// `None` is null.
+    pub bytes: Option<Bytes>,
+}
+
+impl Parameter {
+    /// A parameter whose value is not known yet, for describing a statement.
+    pub fn unbound(ty: Option<PgType>) -> Self {
+        Self { ty, binary: false, bytes: None }
+    }
+
+    pub fn text(&self, zone: &TimeZone) -> Result<Option<Cow<'_, str>>> {
+        let Some(bytes) = &self.bytes else { return Ok(None) };
+        match self.ty.filter(|_| self.binary) {
+            Some(ty) if ty.is_array => spell_array(ty.base, bytes, zone).map(|text| Some(text.into())),
+            Some(ty) => spell(ty.base, bytes, zone).map(|text| Some(text.into())),
+            None => match std::str::from_utf8(bytes) {
+                Ok(text) if !text.contains('\0') => Ok(Some(text.into())),
+                _ => Err(Error::invalid(SqlState::INVALID_ENCODING, "a parameter is not UTF-8, or has a zero byte")),
+            },
+        }
+    }
+}
+
+fn spell(base: BaseType, mut bytes: &[u8], zone: &TimeZone) -> Result<String> {
+    let mut scratch = Vec::new();
+    let (ty, datum) = match (base, bytes.len()) {
+        (BaseType::Column(ColumnType::Numeric { .. }), _) => {
+            let input::Decimal { unscaled, scale } = input::Decimal::from_binary(bytes)?;
+            (ColumnType::Numeric { precision: 38, scale }, Datum::Decimal(unscaled))
+        }
+        (BaseType::Column(ty), _) => (ty, input::binary(ty, bytes, &mut scratch)?),
+        (BaseType::Oid, 4) => return Ok(bytes.get_u32().to_string()),
+        (BaseType::Time, 8) => {
+            let (micros, second) = (bytes.get_u64(), 1_000_000);
+            let (minutes, micros) = (micros / (60 * second), micros % (60 * second));
+            return Ok(format!("{:02}:{:02}:{:02}.{:06}", minutes / 60, minutes % 60, micros / second, micros % second));
+        }
+        (BaseType::Interval, 16) => {
+            let (micros, days, months) = (bytes.get_i64(), bytes.get_i32(), bytes.get_i32());
+            return Ok(format!("{months} months {days} days {micros} microseconds"));
+        }
+        _ => return Err(malformed()),
+    };
+    let mut value = VectorBuilder::new(ty.class());
+    value.push(datum);
+    let mut text = Vec::new();
+    Printer::new(ty.into(), &value.finish().to_arrow(ty)?, zone)?.text(0, &mut text);
+    String::from_utf8(text).map_err(|_| malformed())
+}
+
+/// A count of dimensions, a flag, the items' type, each dimension's length and lower bound, then the items.
+fn spell_array(base: BaseType, mut bytes: &[u8], zone: &TimeZone) -> Result<String> {
+    let short = |_: TryGetError| malformed();
+    let header_bytes = match bytes.try_get_i32().map_err(short)? {
+        0 => 8,
+        1 => 16,
+        _ => return Err(Error::unsupported("arrays of several dimensions are not supported")),
+    };
+    bytes = bytes.get(header_bytes..).ok_or_else(malformed)?;
+    let mut items = Vec::new();
+    while !bytes.is_empty() {
+        items.push(match usize::try_from(bytes.try_get_i32().map_err(short)?) {
+            Ok(length) => {
+                let item = spell(base, bytes.split_off(..length).ok_or_else(malformed)?, zone)?;
+                format!("\"{}\"", item.replace('\\', "\\\\").replace('"', "\\\""))
+            }
+            Err(_) => "NULL".to_owned(),
+        });
+    }
+    Ok(format!("{{{}}}", items.join(",")))
+}
+
+fn malformed() -> Error {
+    Error::invalid(SqlState::INVALID_BINARY, "a binary parameter is malformed")
+}
