@@ -162,7 +162,7 @@ fn parse(texts: &StringViewArray, to: PgType, zone: &TimeZone) -> Result<ArrayRe
 }
 
 /// Arrow reads `1 day 2 hours`. This adds `02:00:00`, `mons` and `ago`, which PostgreSQL itself prints.
-fn interval(text: &str) -> Result<IntervalMonthDayNano> {
+pub(crate) fn interval(text: &str) -> Result<IntervalMonthDayNano> {
     let invalid = || Error::invalid(SqlState::INVALID_DATETIME, format!("\"{text}\" is not an INTERVAL"));
     let lower = text.trim().to_lowercase();
     let (amount, is_past) = lower.strip_suffix("ago").map_or((&*lower, false), |amount| (amount, true));

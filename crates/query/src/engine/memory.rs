@@ -1,0 +1,132 @@
+//! The memory that queries hold in sorts, joins and aggregates.
+//!
+//! Of the node's budget, one query may take half, and all large queries together seven eighths. The rest is kept for
+//! queries that hold little, so no number of large ones can fail a small one. An operator that is refused spills if
+//! it can, and otherwise fails its query with `53200`.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use datafusion::common::{Result as DataFusionResult, resources_datafusion_err};
+use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryLimit, MemoryPool, MemoryReservation};
+use datafusion::execution::object_store::{DefaultObjectStoreRegistry, ObjectStoreRegistry};
+use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
+use silt_core::Result;
+
+use super::EngineSettings;
+use crate::error::from_datafusion;
+
+pub(super) struct Memory {
+    node: Arc<Budget>,
+    /// What the queries' environments share: the spill folder.
+    shared: RuntimeEnv,
+}
+
+#[derive(Debug)]
+struct Budget {
+    limit_bytes: usize,
+    used_bytes: AtomicUsize,
+}
+
+impl Memory {
+    pub(super) fn new(settings: &EngineSettings) -> Result<Self> {
+        let mut disk = DiskManagerBuilder::default().with_max_temp_directory_size(settings.spill_bytes);
+        if let Some(folder) = &settings.spill_folder {
+            // A crash leaves its files behind.
+            std::fs::remove_dir_all(folder).ok();
+            std::fs::create_dir_all(folder)?;
+            disk.set_mode(DiskManagerMode::Directories(vec![folder.clone()]));
+        }
+        // The default registry can read any local file.
+        let stores = DefaultObjectStoreRegistry::new();
+        stores.deregister_store(&"file://".parse().map_err(silt_core::Error::internal)?).map_err(from_datafusion)?;
+        let shared = RuntimeEnvBuilder::new().with_disk_manager_builder(disk).with_object_store_registry(Arc::new(stores));
+        let node = Arc::new(Budget { limit_bytes: settings.memory_bytes, used_bytes: AtomicUsize::new(0) });
+        Ok(Self { node, shared: shared.build().map_err(from_datafusion)? })
+    }
+
+    pub(super) fn for_query(&self) -> Arc<RuntimeEnv> {
+        let share = Share { node: Arc::clone(&self.node), used_bytes: 0.into(), spillers: 0.into() };
+        Arc::new(RuntimeEnv { memory_pool: Arc::new(share), ..self.shared.clone() })
+    }
+}
+
+/// One query's part of the budget.
+#[derive(Debug)]
+struct Share {
+    node: Arc<Budget>,
+    used_bytes: AtomicUsize,
+    /// How many of its operators can spill.
+    spillers: AtomicUsize,
+}
+
+impl Share {
+    fn limit_bytes(&self) -> usize {
+        self.node.limit_bytes / 2
+    }
+
+    /// Whether the totals, which already include what is asked for, are within bounds.
+    fn allows(&self, reservation: &MemoryReservation, additional: usize) -> bool {
+        let (query, node) = (self.used_bytes.load(Relaxed), self.node.used_bytes.load(Relaxed));
+        let is_small = query <= self.node.limit_bytes / 128;
+        let node_limit = if is_small { self.node.limit_bytes } else { self.node.limit_bytes / 8 * 7 };
+        // Operators that can spill do so early, largest first. That leaves room for those that cannot, and for
+        // merging what was spilled.
+        let is_tight = query > self.limit_bytes() / 2 || node > node_limit / 4 * 3;
+        let fair_bytes = query.min(self.limit_bytes() / 2) / self.spillers.load(Relaxed).max(1);
+        let should_spill =
+            reservation.consumer().can_spill() && !is_small && is_tight && reservation.size() > 0 && reservation.size() + additional > fair_bytes;
+        query <= self.limit_bytes() && node <= node_limit && !should_spill
+    }
+}
+
+impl MemoryPool for Share {
+    fn name(&self) -> &str {
+        "query"
+    }
+
+    fn register(&self, consumer: &MemoryConsumer) {
+        self.spillers.fetch_add(consumer.can_spill().into(), Relaxed);
+    }
+
+    fn unregister(&self, consumer: &MemoryConsumer) {
+        self.spillers.fetch_sub(consumer.can_spill().into(), Relaxed);
+    }
+
+    fn grow(&self, _: &MemoryReservation, additional: usize) {
+        self.used_bytes.fetch_add(additional, Relaxed);
+        self.node.used_bytes.fetch_add(additional, Relaxed);
+    }
+
+    fn shrink(&self, _: &MemoryReservation, freed: usize) {
+        self.used_bytes.fetch_sub(freed, Relaxed);
+        self.node.used_bytes.fetch_sub(freed, Relaxed);
+    }
+
+    fn try_grow(&self, reservation: &MemoryReservation, additional: usize) -> DataFusionResult<()> {
+        self.grow(reservation, additional);
+        if self.allows(reservation, additional) {
+            return Ok(());
+        }
+        self.shrink(reservation, additional);
+        Err(resources_datafusion_err!("out of memory in {}: {self}", reservation.consumer().name()))
+    }
+
+    fn reserved(&self) -> usize {
+        self.used_bytes.load(Relaxed)
+    }
+
+    fn memory_limit(&self) -> MemoryLimit {
+        MemoryLimit::Finite(self.limit_bytes())
+    }
+}
+
+impl fmt::Display for Share {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [query, limit, node, budget] =
+            [self.reserved(), self.limit_bytes(), self.node.used_bytes.load(Relaxed), self.node.limit_bytes].map(|bytes| bytes >> 20);
+        write!(f, "the query holds {query} of its {limit} MiB, and all queries {node} of the node's {budget} MiB")
+    }
+}

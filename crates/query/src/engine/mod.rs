@@ -1,0 +1,242 @@
+//! Runs SQL at one snapshot.
+//!
+//! A query is one task on the engine's own threads, so that it can neither stall the network nor outlive its
+//! [`Rows`], and a panic in it fails only that query. It goes through:
+//!
+//! 1. the [planner](crate::planner), which gives a logical plan with PostgreSQL's meaning;
+//! 2. [`subqueries`], which runs its scalar subqueries and puts their values in their place;
+//! 3. DataFusion's optimiser;
+//! 4. [`Execution::stream`], the one place where a plan is turned into rows.
+
+mod activity;
+mod execution;
+mod memory;
+mod rows;
+mod session;
+mod subqueries;
+mod threads;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use datafusion::arrow::datatypes::{Field, Schema as ArrowSchema, SchemaRef};
+use datafusion::catalog::TableProvider;
+use datafusion::execution::SessionState;
+use datafusion::sql::sqlparser::ast;
+use serde::{Deserialize, Serialize};
+use silt_core::catalog::Catalog;
+use silt_core::{Result, Schema};
+use silt_delta::DeltaClient;
+use silt_log::LogClient;
+
+use self::activity::Activity;
+use self::execution::Execution;
+use self::memory::Memory;
+pub use self::rows::Rows;
+use self::threads::Threads;
+use crate::planner::{self, Relations, ResultColumn, Wanted};
+use crate::reader::{ReadSnapshot, Reader};
+use crate::system;
+use crate::types::{Parameter, PgType, TimeZone};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct EngineSettings {
+    /// What all queries together may hold in sorts, joins and aggregates. One query may take half.
+    pub memory_bytes: usize,
+    /// Where they go past that. Without it, the system's temporary folder.
+    pub spill_folder: Option<PathBuf>,
+    pub spill_bytes: u64,
+    /// How many cores queries use. Zero means all that the process may.
+    pub threads: usize,
+    /// A query that reads more rows than this runs on threads apart from the small ones.
+    pub small_query_rows: usize,
+}
+
+impl Default for EngineSettings {
+    fn default() -> Self {
+        Self { memory_bytes: 4 << 30, spill_folder: None, spill_bytes: 32 << 30, threads: 0, small_query_rows: 1 << 20 }
+    }
+}
+
+/// The part of a session that its queries can see.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct QuerySettings {
+    pub time_zone: TimeZone,
+    pub reuse_aggregates: bool,
+    /// The number that the client knows its connection by.
+    pub connection: i32,
+    /// Every setting as `SHOW` shows it, by its name in lower case. Only planning reads them, so workers get none.
+    #[serde(skip)]
+    pub variables: Arc<BTreeMap<String, String>>,
+}
+
+impl Default for QuerySettings {
+    fn default() -> Self {
+        Self { time_zone: TimeZone::utc(), reuse_aggregates: true, connection: 0, variables: Arc::default() }
+    }
+}
+
+#[derive(Clone)]
+pub struct Query {
+    pub sql: Sql,
+    pub parameters: Vec<Parameter>,
+    pub settings: Arc<QuerySettings>,
+    /// Without one, the query takes a fresh snapshot.
+    pub scope: Option<Scope>,
+}
+
+#[derive(Clone)]
+pub enum Sql {
+    Text(Arc<str>),
+    /// From [`crate::parse`], which bounds its depth.
+    Parsed(Box<ast::Statement>),
+}
+
+impl From<&str> for Sql {
+    fn from(text: &str) -> Self {
+        Self::Text(text.into())
+    }
+}
+
+impl From<ast::Statement> for Sql {
+    fn from(statement: ast::Statement) -> Self {
+        Self::Parsed(Box::new(statement))
+    }
+}
+
+/// What a query reads.
+#[derive(Clone)]
+pub struct Scope {
+    pub snapshot: ReadSnapshot,
+    /// Where names are looked up: the snapshot's own, or a transaction's after its DDL.
+    pub catalog: Arc<Catalog>,
+    /// Read in place of the tables of these names, inside views too.
+    pub substitutes: Vec<(String, Arc<dyn TableProvider>)>,
+}
+
+impl Scope {
+    pub fn at(snapshot: ReadSnapshot) -> Self {
+        Self { catalog: Arc::clone(snapshot.catalog()), snapshot, substitutes: Vec::new() }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Description {
+    pub parameters: Vec<PgType>,
+    pub columns: Vec<ResultColumn>,
+    /// The tables and views in its own text.
+    pub relations: BTreeSet<String>,
+    /// Those, and the ones behind its views.
+    pub tables: BTreeSet<String>,
+}
+
+/// The Arrow form of a table's rows.
+pub fn arrow_schema(schema: &Schema) -> SchemaRef {
+    let fields = schema.columns.iter().map(|column| Field::new(&column.name, silt_part::arrow_type(column.ty), column.nullable));
+    Arc::new(ArrowSchema::new(fields.collect::<Vec<_>>()))
+}
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Engine(Arc<Shared>);
+
+struct Shared {
+    reader: Reader,
+    log: LogClient,
+    delta: DeltaClient,
+    settings: EngineSettings,
+    /// Built once. Each query takes a copy.
+    session: SessionState,
+    memory: Memory,
+    threads: Threads,
+    activity: Activity,
+}
+
+impl Engine {
+    pub fn new(reader: Reader, log: LogClient, delta: DeltaClient, settings: EngineSettings) -> Result<Self> {
+        let (memory, threads) = (Memory::new(&settings)?, Threads::start(settings.threads)?);
+        let session = session::build(threads.count(), memory.for_query());
+        Ok(Self(Arc::new(Shared { reader, log, delta, settings, session, memory, threads, activity: Activity::default() })))
+    }
+
+    pub fn reader(&self) -> &Reader {
+        &self.0.reader
+    }
+
+    pub fn log(&self) -> &LogClient {
+        &self.0.log
+    }
+
+    pub(crate) fn delta(&self) -> &DeltaClient {
+        &self.0.delta
+    }
+
+    pub(crate) fn activity(&self) -> &Activity {
+        &self.0.activity
+    }
+
+    /// How long queries have lately waited for a core: the signal to scale by. It falls to zero when none come.
+    pub fn queue_delay(&self) -> Duration {
+        self.0.threads.queue_delay()
+    }
+
+    /// DataFusion, set up as these settings ask. A worker builds the same for its share of a query.
+    pub fn session(&self, settings: &Arc<QuerySettings>) -> SessionState {
+        session::with_settings(&self.0.session, settings)
+    }
+
+    /// Returns once the query is planned and its columns are known. Dropping the future or the rows stops it.
+    pub async fn run(&self, query: Query) -> Result<Rows> {
+        let engine = self.clone();
+        Rows::from_task(&self.0.threads, async move |output| {
+            let _listed = engine.0.activity.list(&query);
+            let (syntax, wanted, scope) = engine.open(query.sql, query.scope).await?;
+            let state = engine.session(&query.settings);
+            let (plan, columns) = {
+                let relations = Relations::new(&engine, &state, &query.settings, scope.as_ref());
+                planner::plan(syntax, &query.parameters, &relations)?
+            };
+            let execution = Execution::new(engine, state);
+            match wanted {
+                Wanted::Rows => execution.send_rows(plan, output.begin(columns)).await,
+                _ => execution.send_plan(plan, wanted, output.begin(plan_columns())).await,
+            }
+        })
+        .await
+    }
+
+    /// Only the types of the query's parameters are used, and they may be missing.
+    pub async fn describe(&self, query: Query) -> Result<Description> {
+        let engine = self.clone();
+        let task = self.0.threads.spawn_small(async move {
+            let (syntax, wanted, scope) = engine.open(query.sql, query.scope).await?;
+            let state = engine.session(&query.settings);
+            let relations = Relations::new(&engine, &state, &query.settings, scope.as_ref());
+            let (parameters, columns) = planner::describe_parameters(syntax, &query.parameters, &relations)?;
+            let columns = if wanted == Wanted::Rows { columns } else { plan_columns() };
+            let named = relations.into_named();
+            Ok(Description { parameters, columns, relations: named.directly, tables: named.all })
+        });
+        task.await
+    }
+
+    async fn open(&self, sql: Sql, scope: Option<Scope>) -> Result<(Box<ast::Query>, Wanted, Option<Scope>)> {
+        let statement = match sql {
+            Sql::Text(text) => system::parse(&text)?,
+            Sql::Parsed(statement) => *statement,
+        };
+        let (syntax, wanted) = planner::query_of(statement)?;
+        let scope = match scope {
+            None if planner::names_a_relation(&syntax) => Some(Scope::at(self.0.reader.snapshot().await?)),
+            scope => scope,
+        };
+        Ok((syntax, wanted, scope))
+    }
+}
+
+fn plan_columns() -> Vec<ResultColumn> {
+    vec![ResultColumn { name: "QUERY PLAN".to_owned(), ty: PgType::TEXT }]
+}

@@ -1,0 +1,52 @@
+//! How DataFusion is set up.
+
+use std::sync::Arc;
+
+use datafusion::execution::runtime_env::RuntimeEnv;
+use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder, SessionStateDefaults};
+use datafusion::logical_expr::planner::ExprPlanner;
+use datafusion::prelude::SessionConfig;
+
+use super::QuerySettings;
+use crate::functions;
+use crate::planner::Operators;
+
+/// The state that all queries start from. It has no catalog, file formats or table factories.
+pub(super) fn build(threads: usize, runtime: Arc<RuntimeEnv>) -> SessionState {
+    let mut config =
+        SessionConfig::new().with_target_partitions(threads).with_create_default_catalog_and_schema(false);
+    let options = config.options_mut();
+    // They lose rows when column names repeat (DataFusion #25262, #25264 and #25296).
+    options.optimizer.enable_dynamic_filter_pushdown = false;
+    options.optimizer.enable_join_dynamic_filter_pushdown = false;
+    options.optimizer.enable_topk_dynamic_filter_pushdown = false;
+    options.optimizer.enable_aggregate_dynamic_filter_pushdown = false;
+    options.sql_parser.parse_float_as_decimal = true;
+
+    let mut planners: Vec<Arc<dyn ExprPlanner>> = vec![Arc::new(Operators)];
+    planners.extend(SessionStateDefaults::default_expr_planners());
+    let mut state = SessionStateBuilder::new()
+        .with_config(config)
+        .with_runtime_env(runtime)
+        .with_expr_planners(planners)
+        .with_scalar_functions(SessionStateDefaults::default_scalar_functions())
+        .with_higher_order_functions(SessionStateDefaults::default_higher_order_functions())
+        .with_aggregate_functions(SessionStateDefaults::default_aggregate_functions())
+        .with_window_functions(SessionStateDefaults::default_window_functions())
+        .with_table_function_list(SessionStateDefaults::default_table_functions())
+        .build();
+    functions::scalar_functions().for_each(|function| drop(state.register_udf(function)));
+    functions::aggregate_functions().into_iter().for_each(|function| drop(state.register_udaf(function)));
+    state
+}
+
+/// Scans and optimiser rules find the settings among the configuration's extensions.
+pub(super) fn with_settings(base: &SessionState, settings: &Arc<QuerySettings>) -> SessionState {
+    let mut state = base.clone();
+    state.config_mut().set_extension(Arc::clone(settings));
+    if !settings.time_zone.is_utc() {
+        state.config_mut().options_mut().execution.time_zone = Some(settings.time_zone.name().to_owned());
+    }
+    state.mark_start_execution();
+    state
+}

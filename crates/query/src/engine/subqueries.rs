@@ -1,0 +1,95 @@
+//! Scalar subqueries that do not refer to the outer query are run first, and replaced by their values.
+//!
+//! They read the same tables at the same snapshot, so the answer is the same. But the optimiser can then prune by the
+//! value, and no worker needs another's result: datafusion-distributed does not carry one (its #471).
+
+use std::collections::HashMap;
+
+use datafusion::common::ScalarValue;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::{Expr, LogicalPlan, Subquery, lit};
+use futures::future::{BoxFuture, FutureExt};
+use futures::{StreamExt, TryStreamExt, stream};
+use silt_core::Result;
+use tokio::sync::mpsc;
+
+use super::execution::Execution;
+use crate::error::from_datafusion;
+use crate::functions::guards::more_than_one_row;
+
+const MAX_AT_ONCE: usize = 8;
+
+/// Subqueries are told apart by address: two with the same text may differ, as `(SELECT random())` does.
+fn address(query: &Subquery) -> usize {
+    std::sync::Arc::as_ptr(&query.subquery).addr()
+}
+
+pub(super) fn evaluate(plan: LogicalPlan, execution: &Execution) -> BoxFuture<'_, Result<LogicalPlan>> {
+    async move {
+        let queries = independent(&plan).map_err(from_datafusion)?;
+        if queries.is_empty() {
+            return Ok(plan);
+        }
+        let runs: Vec<_> = queries.iter().map(|(&address, query)| value_of(query, execution).map(move |value| Ok((address, value?)))).collect();
+        let values: Result<HashMap<_, _>> = stream::iter(runs).buffer_unordered(MAX_AT_ONCE).try_collect().await;
+        substitute(plan, &values?).map_err(from_datafusion)
+    }
+    .boxed()
+}
+
+/// The outermost ones. Those inside them are found when they are run.
+fn independent(plan: &LogicalPlan) -> datafusion::common::Result<HashMap<usize, Subquery>> {
+    let mut queries = HashMap::new();
+    plan.apply_with_subqueries(|node| {
+        if matches!(node, LogicalPlan::Subquery(query) if queries.contains_key(&address(query))) {
+            return Ok(TreeNodeRecursion::Jump);
+        }
+        node.apply_expressions(|root| {
+            root.apply(|expr| {
+                if let Expr::ScalarSubquery(query) = expr
+                    && query.outer_ref_columns.is_empty()
+                {
+                    queries.insert(address(query), query.clone());
+                }
+                Ok(TreeNodeRecursion::Continue)
+            })
+        })
+    })?;
+    Ok(queries)
+}
+
+fn value_of<'a>(query: &Subquery, execution: &'a Execution) -> BoxFuture<'a, Result<ScalarValue>> {
+    let plan = LogicalPlan::clone(&query.subquery);
+    async move {
+        let null = ScalarValue::try_new_null(plan.schema().field(0).data_type()).map_err(from_datafusion)?;
+        let (sender, mut batches) = mpsc::channel(1);
+        let only_row = async {
+            let Some(batch): Option<datafusion::arrow::array::RecordBatch> = batches.recv().await else { return Ok(null) };
+            if batch.num_rows() > 1 || batches.recv().await.is_some() {
+                return Err(more_than_one_row());
+            }
+            ScalarValue::try_from_array(batch.column(0), 0).map_err(from_datafusion)
+        };
+        Ok(tokio::try_join!(execution.send_rows(plan, sender), only_row)?.1)
+    }
+    .boxed()
+}
+
+fn substitute(plan: LogicalPlan, values: &HashMap<usize, ScalarValue>) -> datafusion::common::Result<LogicalPlan> {
+    let substituted = plan.transform_down_with_subqueries(|node| {
+        let names = NamePreserver::new(&node);
+        node.map_expressions(|root| {
+            let name = names.save(&root);
+            let substituted = root.transform_up(|expr| match &expr {
+                Expr::ScalarSubquery(query) if let Some(value) = values.get(&address(query)) => {
+                    Ok(Transformed::yes(lit(value.clone())))
+                }
+                _ => Ok(Transformed::no(expr)),
+            })?;
+            Ok(substituted.update_data(|expr| name.restore(expr)))
+        })
+    })?;
+    // A subquery that said it could not be null may have had no row.
+    Ok(substituted.data.transform_up_with_subqueries(|node| node.recompute_schema().map(Transformed::yes))?.data)
+}

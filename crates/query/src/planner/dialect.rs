@@ -1,0 +1,270 @@
+//! PostgreSQL's spellings that DataFusion lacks, or reads with another meaning, respelled in the syntax tree.
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    self, BinaryOperator, CharacterLength, DataType, ExactNumberInfo, Expr, LimitClause, Select, SelectItem, SetExpr,
+    SetOperator, SetQuantifier, TableAlias, TableAliasColumnDef, TableFactor, TimezoneInfo, UnaryOperator, Value,
+    VisitMut, VisitorMut,
+};
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+
+use super::names;
+use super::syntax::{
+    arguments, call, cast, data_type, flow, last_name, literal, null, number, outcome, quoted, string, string_in, take,
+};
+use crate::QuerySettings;
+use crate::types::convert::array_items;
+use crate::types::input::Decimal;
+
+pub(super) fn respell(query: &mut ast::Query, settings: &QuerySettings, now: &str) -> Result<()> {
+    outcome(query.visit(&mut Dialect { settings, now }))
+}
+
+struct Dialect<'a> {
+    settings: &'a QuerySettings,
+    /// The text of a `TIMESTAMPTZ`.
+    now: &'a str,
+}
+
+impl VisitorMut for Dialect<'_> {
+    type Break = Error;
+
+    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
+        flow(respell_query(query))
+    }
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
+        if select.into.is_some() {
+            return ControlFlow::Break(Error::unsupported("SELECT INTO is not supported; use CREATE TABLE AS"));
+        }
+        names::name_columns(select);
+        for item in &mut select.projection {
+            if let SelectItem::ExprWithAlias { expr, .. } = item {
+                narrow(expr);
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        // The one column of `generate_series(1, 9) g` is called `g`.
+        let (function, alias) = match factor {
+            TableFactor::Table { name, args: Some(_), alias, .. } => {
+                name.0.drain(..name.0.len() - 1);
+                (last_name(name), alias)
+            }
+            TableFactor::UNNEST { array_exprs, alias, .. } if array_exprs.len() == 1 => ("unnest".to_owned(), alias),
+            _ => return ControlFlow::Continue(()),
+        };
+        let alias = alias.get_or_insert(TableAlias { explicit: true, name: quoted(function), columns: vec![], at: None });
+        if alias.columns.is_empty() {
+            alias.columns.push(TableAliasColumnDef { name: alias.name.clone(), data_type: None });
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        flow(self.respell(expr).map(|respelled| {
+            if let Some(respelled) = respelled {
+                *expr = respelled;
+            }
+        }))
+    }
+}
+
+impl Dialect<'_> {
+    /// Changes `expr` in place, or returns what to put there.
+    fn respell(&self, expr: &mut Expr) -> Result<Option<Expr>> {
+        use BinaryOperator::*;
+        Ok(match expr {
+            Expr::Value(value) => respell_literal(&mut value.value)?,
+            Expr::BinaryOp { left, op: Plus | Minus | Multiply | Divide | Modulo, right } => {
+                [left, right].into_iter().for_each(|operand| narrow(operand));
+                None
+            }
+            Expr::Case { conditions, else_result, .. } => {
+                conditions.iter_mut().map(|when| &mut when.result).chain(else_result.as_deref_mut()).for_each(narrow);
+                None
+            }
+            Expr::Array(array) => {
+                array.elem.iter_mut().for_each(narrow);
+                None
+            }
+            Expr::Cast { expr, data_type, .. } => respell_cast(expr, data_type)?,
+            Expr::TypedString(typed) => {
+                let mut text = Expr::Value(typed.value.clone());
+                respell_cast(&mut text, &mut typed.data_type)?
+            }
+            Expr::Interval(interval) if interval.leading_field.is_none() => {
+                string_in(&interval.value).map(|text| data_type("interval").map(|ty| cast(string(text), ty))).transpose()?
+            }
+            Expr::AtTimeZone { timestamp, time_zone } => Some(call("timezone", [take(time_zone), take(timestamp)])),
+            Expr::AnyOp { left, compare_op: Eq, right, .. } => as_list(left, right, false)?,
+            Expr::AllOp { left, compare_op: NotEq, right } => as_list(left, right, true)?,
+            // Text always compares by its bytes.
+            Expr::Collate { expr, collation } if ["C", "POSIX", "default"].contains(&&*last_name(collation)) => {
+                Some(take(expr))
+            }
+            Expr::Function(function) => self.respell_call(function)?,
+            _ => None,
+        })
+    }
+
+    fn respell_call(&self, function: &mut ast::Function) -> Result<Option<Expr>> {
+        function.name.0.drain(..function.name.0.len() - 1);
+        let now = || cast(string(self.now), DataType::Timestamp(None, TimezoneInfo::Tz));
+        let variable = |name: &str| self.settings.variables.get(&name.to_lowercase()).map(string);
+        Ok(match &*last_name(&function.name) {
+            // They become constants here, so that all workers agree on them.
+            "now" | "current_timestamp" | "statement_timestamp" | "transaction_timestamp" | "clock_timestamp" => {
+                Some(now())
+            }
+            "localtimestamp" => Some(cast(now(), DataType::Timestamp(None, TimezoneInfo::None))),
+            "current_date" => Some(cast(now(), DataType::Date)),
+            "current_user" | "session_user" | "user" | "current_role" => variable("session_authorization"),
+            "current_database" | "current_catalog" => Some(string(crate::DATABASE)),
+            "current_schema" => Some(string("public")),
+            "pg_backend_pid" => Some(cast(number(self.settings.connection), DataType::Int(None))),
+            "version" => {
+                let (postgres, silt) = (crate::POSTGRES_VERSION, env!("CARGO_PKG_VERSION"));
+                Some(string(format!("PostgreSQL {postgres} (Silt {silt})")))
+            }
+            "current_setting" => match &arguments(function).map(|name| string_in(name)).collect::<Vec<_>>()[..] {
+                [Some(name)] => Some(variable(name).ok_or_else(|| {
+                    Error::invalid(SqlState::UNDEFINED_OBJECT, format!("unrecognized configuration parameter \"{name}\""))
+                })?),
+                [Some(name), _] => Some(variable(name).unwrap_or_else(null)),
+                _ => None,
+            },
+            "gen_random_uuid" => Some(cast(call("uuid", []), DataType::Uuid)),
+            // DataFusion's returns an array.
+            "generate_series" => Some(call("unnest", [Expr::Function(function.clone())])),
+            "mod" => match &mut arguments(function).collect::<Vec<_>>()[..] {
+                [left, right] => Some(Expr::BinaryOp {
+                    left: take(left).into(),
+                    op: BinaryOperator::Modulo,
+                    right: take(right).into(),
+                }),
+                _ => None,
+            },
+            "coalesce" | "nullif" | "greatest" | "least" | "abs" | "pg_typeof" => {
+                arguments(function).for_each(narrow);
+                None
+            }
+            _ => None,
+        })
+    }
+}
+
+fn respell_query(query: &mut ast::Query) -> Result<()> {
+    if !query.locks.is_empty() {
+        return Err(Error::unsupported("rows cannot be locked: FOR UPDATE and FOR SHARE are not supported"));
+    }
+    if let Some(fetch) = query.fetch.take_if(|fetch| !fetch.with_ties && !fetch.percent) {
+        let offset = match query.limit_clause.take() {
+            Some(LimitClause::LimitOffset { offset, .. }) => offset,
+            _ => None,
+        };
+        let limit = Some(fetch.quantity.unwrap_or_else(|| number(1)));
+        query.limit_clause = Some(LimitClause::LimitOffset { limit, offset, limit_by: vec![] });
+    }
+    let mut bodies = vec![&mut *query.body];
+    while let Some(body) = bodies.pop() {
+        match body {
+            // DataFusion plans these as semi and anti joins, which do not count copies.
+            SetExpr::SetOperation {
+                op: op @ (SetOperator::Intersect | SetOperator::Except),
+                set_quantifier: SetQuantifier::All,
+                ..
+            } => return Err(Error::unsupported(format!("{op} ALL is not supported"))),
+            SetExpr::SetOperation { left, right, .. } => bodies.extend([&mut **left, &mut **right]),
+            SetExpr::Values(values) => values.rows.iter_mut().flat_map(|row| row.iter_mut()).for_each(narrow),
+            SetExpr::Select(_) | SetExpr::Query(_) | SetExpr::Table(_) => {}
+            _ => return Err(Error::unsupported("a query cannot contain a write")),
+        }
+    }
+    Ok(())
+}
+
+/// A small integer is an `INT` in PostgreSQL, and a `BIGINT` in DataFusion. This is applied only where the type
+/// shows, because elsewhere (`ORDER BY 1`, `lag(x, 2)`) DataFusion wants a bare number.
+fn narrow(expr: &mut Expr) {
+    let (sign, digits) = match &*expr {
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr } => (-1, literal(expr)),
+        expr => (1, literal(expr)),
+    };
+    if let Some(Value::Number(digits, _)) = digits
+        && digits.parse::<i64>().is_ok_and(|value| i32::try_from(sign * value).is_ok())
+    {
+        *expr = cast(take(expr), DataType::Int(None));
+    }
+}
+
+fn respell_literal(value: &mut Value) -> Result<Option<Expr>> {
+    Ok(match value {
+        Value::EscapedStringLiteral(text) | Value::UnicodeStringLiteral(text) => Some(string(std::mem::take(text))),
+        Value::DollarQuotedString(dollars) => Some(string(std::mem::take(&mut dollars.value))),
+        // 2^63 is left alone, because with a minus before it, it is a BIGINT.
+        Value::Number(digits, _) if !digits.parse::<u64>().is_ok_and(|value| value <= 1 << 63) => {
+            let digits = digits.replace('_', "");
+            let is_extreme = digits.parse::<f64>().is_ok_and(|value| value != 0.0 && !(1e-20..1e38).contains(&value));
+            Some(if is_extreme { cast(string(digits), DataType::DoublePrecision) } else { numeric(&digits)? })
+        }
+        _ => None,
+    })
+}
+
+/// A `NUMERIC` of just the precision and scale that this number has.
+fn numeric(text: &str) -> Result<Expr> {
+    let Decimal { unscaled, scale } = Decimal::from_text(text.as_bytes())?;
+    let precision = (unscaled.unsigned_abs().checked_ilog10().unwrap_or(0) + 1).max(scale.into());
+    Ok(cast(string(text), DataType::Numeric(ExactNumberInfo::PrecisionAndScale(precision.into(), scale.into()))))
+}
+
+/// Casts to types that Arrow cannot tell from others become calls.
+fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<Expr>> {
+    if let DataType::Custom(name, _) = ty
+        && name.0.len() > 1
+    {
+        *ty = data_type(&last_name(name))?;
+    }
+    Ok(match ty {
+        DataType::JSON => Some(call("json", [take(expr)])),
+        DataType::JSONB => Some(call("jsonb", [take(expr)])),
+        DataType::Numeric(ExactNumberInfo::None) | DataType::Decimal(ExactNumberInfo::None) => {
+            Some(string_in(expr).map(numeric).transpose()?.unwrap_or_else(|| call("numeric", [take(expr)])))
+        }
+        DataType::Varchar(Some(CharacterLength::IntegerLength { length, .. }))
+        | DataType::CharacterVarying(Some(CharacterLength::IntegerLength { length, .. })) => {
+            Some(call("left", [cast(take(expr), DataType::Text), number(length)]))
+        }
+        _ => None,
+    })
+}
+
+/// `x = ANY('{1,2}')` is `x IN ('1', '2')`, whose items take the type of `x`, and by which scans can prune.
+fn as_list(left: &mut Expr, array: &Expr, negated: bool) -> Result<Option<Expr>> {
+    let list = match array {
+        Expr::Array(array) => array.elem.clone(),
+        Expr::Cast { expr, data_type: DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item_type, _)), .. }
+            if let Some(text) = string_in(expr) =>
+        {
+            let typed = |item: Option<String>| {
+                let (mut item, mut ty) = (item.map_or_else(null, string), (**item_type).clone());
+                Ok(respell_cast(&mut item, &mut ty)?.unwrap_or_else(|| cast(item, ty)))
+            };
+            array_items(text)?.into_iter().map(typed).collect::<Result<_>>()?
+        }
+        _ if let Some(text) = string_in(array) => {
+            array_items(text)?.into_iter().map(|item| item.map_or_else(null, string)).collect()
+        }
+        _ if literal(array) == Some(&Value::Null) => vec![null()],
+        _ => return Ok(None),
+    };
+    Ok(Some(match list.is_empty() {
+        true => Expr::value(Value::Boolean(negated)),
+        false => Expr::InList { expr: take(left).into(), list, negated },
+    }))
+}

@@ -1,0 +1,100 @@
+//! From SQL text to a logical plan that means what PostgreSQL would mean.
+//!
+//! DataFusion does the planning. The passes around it close the gaps, in this order:
+//!
+//! | on the syntax tree | |
+//! |---|---|
+//! | [`parse`](mod@parse) | bounds how deep the tree can be |
+//! | [`parameters`] | puts values in place of `$n` |
+//! | [`dialect`] and [`names`] | respell what DataFusion reads differently, and name the columns |
+//! | [`using`] | turns `USING` into `ON` |
+//!
+//! | on the plan | |
+//! |---|---|
+//! | [`relations`] | finds the tables and views that it names, and no others |
+//! | [`allow`] | refuses all but reading |
+//! | [`operands`] | gives literals the types of their neighbours, before DataFusion's coercion |
+//! | [`strict`] | swaps in checked arithmetic and PostgreSQL's casts, after it |
+
+mod allow;
+mod dialect;
+mod names;
+mod operands;
+mod origin;
+mod parameters;
+mod parse;
+mod relations;
+mod strict;
+mod syntax;
+mod using;
+
+use datafusion::common::Column;
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::sql::sqlparser::ast;
+use silt_core::{Error, Result};
+
+pub(crate) use self::operands::{Operators, TypeNames};
+pub(crate) use self::parameters::describe as describe_parameters;
+pub use self::parse::parse;
+pub(crate) use self::relations::{Named, Relations, names_a_relation};
+use crate::error::from_datafusion;
+use crate::types::{Parameter, PgType};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ResultColumn {
+    pub name: String,
+    pub ty: PgType,
+}
+
+/// What a statement wants of its query.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Wanted {
+    Rows,
+    Plan,
+    /// The plan, after running it.
+    PlanWithMetrics,
+}
+
+/// The only statements that reach DataFusion: a query, alone or after `EXPLAIN`.
+pub(crate) fn query_of(statement: ast::Statement) -> Result<(Box<ast::Query>, Wanted)> {
+    match statement {
+        ast::Statement::Query(query) => Ok((query, Wanted::Rows)),
+        ast::Statement::Explain { statement, analyze, options, .. } => {
+            let ast::Statement::Query(query) = *statement else {
+                return Err(Error::unsupported("only a query can be explained"));
+            };
+            let analyzes = |option: &ast::UtilityOption| {
+                let is_off = |value: &ast::Expr| ["false", "off", "0"].contains(&&*value.to_string().to_lowercase());
+                option.name.value.eq_ignore_ascii_case("analyze") && !option.arg.as_ref().is_some_and(is_off)
+            };
+            let analyze = analyze || options.iter().flatten().any(analyzes);
+            Ok((query, if analyze { Wanted::PlanWithMetrics } else { Wanted::Plan }))
+        }
+        _ => Err(Error::unsupported("this statement is not supported")),
+    }
+}
+
+/// Plans a query up to, but not including, the optimiser.
+pub(crate) fn plan(
+    mut query: Box<ast::Query>,
+    parameters: &[Parameter],
+    relations: &Relations<'_>,
+) -> Result<(LogicalPlan, Vec<ResultColumn>)> {
+    parameters::bind(&mut query, parameters, &relations.settings.time_zone)?;
+    analyse(relations.plan(query)?, relations)
+}
+
+fn analyse(plan: LogicalPlan, relations: &Relations<'_>) -> Result<(LogicalPlan, Vec<ResultColumn>)> {
+    let state: &SessionState = relations.state;
+    allow::check(&plan)?;
+    let plan = operands::align_all(plan, relations.catalog()).map_err(from_datafusion)?;
+    let plan = state.analyzer().execute_and_check(plan, state.config_options(), |_, _| {}).map_err(from_datafusion)?;
+    let columns = plan.schema().iter().map(|(table, field)| ResultColumn {
+        name: names::shown(field.name()).to_owned(),
+        ty: origin::text_type(&plan, &Column::from((table, field)), relations.catalog())
+            .map_or_else(|| PgType::of(field.data_type()), PgType::from),
+    });
+    let columns = columns.collect();
+    Ok((strict::apply(plan, &relations.settings.time_zone).map_err(from_datafusion)?, columns))
+}

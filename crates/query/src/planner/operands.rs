@@ -1,0 +1,303 @@
+//! The types that operands take, where PostgreSQL and DataFusion choose differently.
+//!
+//! | operands | DataFusion | PostgreSQL, and so Silt |
+//! |---|---|---|
+//! | anything and a quoted literal | text, or an error | the literal is read as the other's type |
+//! | a float and a decimal | a decimal, which can overflow | a float |
+//! | a date and a timestamp | nanoseconds, which end in 2262 | microseconds |
+//! | two intervals, compared | months, then days, then time | their whole lengths |
+//! | a date plus an interval | a date | a timestamp |
+//!
+//! Operators are settled while the plan is built, since their result types matter to what is built on them. Lists
+//! of operands (`IN`, `CASE`, `UNION` and the like) are settled in one pass afterwards.
+
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::functions_aggregate::expr_fn::{count, max};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr, TypePlanner};
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{
+    BinaryExpr, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, Union, cast, lit,
+};
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo, TimezoneInfo};
+use silt_core::ColumnType;
+use silt_core::catalog::Catalog;
+use silt_part::arrow_type;
+
+use super::origin;
+use super::syntax::last_name;
+use crate::error::to_datafusion;
+use crate::functions::arithmetic::{INTERVAL_DIV, INTERVAL_MUL, NUMERIC_DIV, NUMERIC_MUL, exact_scale};
+use crate::functions::{guards, json};
+use crate::types::{BaseType, PgType, TimeZone, input};
+
+/// Past this, the exact scale of a product leaves too few of 38 digits before the point.
+const MAX_PRODUCT_SCALE: i8 = 20;
+
+/// The Arrow types of PostgreSQL's type names.
+#[derive(Debug)]
+pub(crate) struct TypeNames;
+
+impl TypePlanner for TypeNames {
+    fn plan_type_field(&self, name: &ast::DataType) -> Result<Option<FieldRef>> {
+        use ast::DataType::*;
+        let ty = match name {
+            Uuid => ColumnType::Uuid,
+            Timestamp(_, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone) => ColumnType::TimestampTz,
+            Timestamp(..) => ColumnType::Timestamp,
+            Float(ExactNumberInfo::Precision(..=24)) => ColumnType::Real,
+            Float(_) => ColumnType::Double,
+            Numeric(ExactNumberInfo::None) => ColumnType::Numeric { precision: 38, scale: 16 },
+            JSON | JSONB | Character(_) | CharacterVarying(_) => ColumnType::Text,
+            Regclass => ColumnType::BigInt,
+            Custom(name, _) => match &*last_name(name) {
+                "name" | "bpchar" | "char" => ColumnType::Text,
+                "oid" | "regtype" | "regproc" | "regnamespace" | "regrole" => ColumnType::BigInt,
+                _ => return Ok(None),
+            },
+            _ => return Ok(None),
+        };
+        Ok(Some(Arc::new(Field::new("", arrow_type(ty), true))))
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Operators;
+
+impl ExprPlanner for Operators {
+    fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+        use BinaryOperator::*;
+        let RawBinaryExpr { op, mut left, mut right } = raw;
+        let function = match op {
+            Eq | NotEq | Lt | LtEq | Gt | GtEq => align(vec![&mut left, &mut right], schema, Use::Compared).map(|()| None)?,
+            Plus | Minus | Multiply | Divide | Modulo => arithmetic(&op, &mut left, &mut right, schema)?,
+            Arrow => Some(&json::MEMBER),
+            LongArrow => Some(&json::MEMBER_TEXT),
+            _ => None,
+        };
+        Ok(match function {
+            Some(function) => PlannerResult::Planned(function.call(vec![left, right])),
+            None => PlannerResult::Original(RawBinaryExpr { op, left, right }),
+        })
+    }
+}
+
+/// Casts the operands, and returns the function to use if DataFusion's operator will not do.
+fn arithmetic(
+    op: &BinaryOperator,
+    left: &mut Expr,
+    right: &mut Expr,
+    schema: &DFSchema,
+) -> Result<Option<&'static crate::functions::Shared>> {
+    use BinaryOperator::*;
+    let (Ok(a), Ok(b)) = (left.get_type(schema), right.get_type(schema)) else { return Ok(None) };
+    match op {
+        Multiply | Divide if is_interval(&a) => return Ok(Some(if *op == Multiply { &INTERVAL_MUL } else { &INTERVAL_DIV })),
+        Multiply if is_interval(&b) => {
+            std::mem::swap(left, right);
+            return Ok(Some(&INTERVAL_MUL));
+        }
+        Plus if a.is_temporal() && quoted(right).is_some() => cast_to(right, PgType::from(BaseType::Interval).arrow()),
+        Plus | Minus if a == DataType::Date32 && is_interval(&b) => cast_to(left, arrow_type(ColumnType::Timestamp)),
+        Plus if b == DataType::Date32 && is_interval(&a) => cast_to(right, arrow_type(ColumnType::Timestamp)),
+        _ => align(vec![left, right], schema, Use::Computed)?,
+    }
+    let (Ok(a), Ok(b)) = (left.get_type(schema), right.get_type(schema)) else { return Ok(None) };
+    Ok(match (op, exact_scale(&a).zip(exact_scale(&b))) {
+        (Divide, Some(_)) if a.is_decimal() || b.is_decimal() => Some(&NUMERIC_DIV),
+        (Multiply, Some((a, b))) if a + b > MAX_PRODUCT_SCALE => Some(&NUMERIC_MUL),
+        _ => None,
+    })
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Use {
+    Compared,
+    Computed,
+    /// One of them is the result.
+    Chosen,
+}
+
+/// Casts those of the operands for which DataFusion would choose badly, and leaves the rest to it.
+fn align(operands: Vec<&mut Expr>, schema: &DFSchema, usage: Use) -> Result<()> {
+    let mut operands: Vec<_> =
+        operands.into_iter().filter_map(|operand| Some((operand.get_type(schema).ok()?, operand))).collect();
+    let known: Vec<_> = operands.iter().filter(|(_, operand)| quoted(operand).is_none()).map(|(ty, _)| ty.clone()).collect();
+    if usage == Use::Compared && known.contains(&DataType::Date32) {
+        for (ty, operand) in operands.iter_mut().filter(|(_, operand)| is_midnight(operand, schema)) {
+            // Casting the constant, not the column, lets a scan prune by it.
+            *ty = DataType::Date32;
+            cast_to(operand, DataType::Date32);
+        }
+    }
+    let known: Vec<_> = operands.iter().filter(|(_, operand)| quoted(operand).is_none()).map(|(ty, _)| ty.clone()).collect();
+    for (ty, operand) in operands {
+        if let Some(target) = target(&ty, quoted(operand), &known, usage)?.filter(|target| *target != ty) {
+            cast_to(operand, target);
+        }
+    }
+    Ok(())
+}
+
+/// The type that an operand should have among others of the `known` types.
+fn target(ty: &DataType, quoted: Option<&str>, known: &[DataType], usage: Use) -> Result<Option<DataType>> {
+    use DataType::*;
+    let any = |test: fn(&DataType) -> bool| known.iter().any(test);
+    let ty = match quoted {
+        None => ty,
+        Some(text) => match known.iter().find(|ty| !ty.is_null()) {
+            Some(Decimal128(..)) => {
+                let scale = input::Decimal::from_text(text.as_bytes()).map_err(to_datafusion)?.scale;
+                return Ok(Some(Decimal128((text.len() as u8).saturating_add(scale).clamp(20, 38), scale as i8)));
+            }
+            Some(other) if !other.is_string() && !matches!(other, Dictionary(..)) => other,
+            _ => return Ok(None),
+        },
+    };
+    Ok(Some(match ty {
+        Decimal128(..) if usage == Use::Chosen && !any(|ty| *ty == Float64) && any(|ty| *ty == Float32) => Float32,
+        Decimal128(..) if any(DataType::is_floating) => Float64,
+        Float32 if usage != Use::Chosen && any(|ty| exact_scale(ty).is_some()) => Float64,
+        // Ranks are unsigned, and would make decimals of the integers beside them.
+        UInt64 => Int64,
+        Date32 | Timestamp(..) if any(|ty| matches!(ty, Timestamp(_, Some(_)))) => arrow_type(ColumnType::TimestampTz),
+        Date32 | Timestamp(..) if any(|ty| matches!(ty, Timestamp(..))) => arrow_type(ColumnType::Timestamp),
+        Interval(_) | Duration(_) if usage == Use::Compared => Duration(TimeUnit::Microsecond),
+        Duration(_) if quoted.is_some() => PgType::from(BaseType::Interval).arrow(),
+        _ => ty.clone(),
+    }))
+}
+
+/// Whether it is a date plus or minus whole days.
+fn is_midnight(expr: &Expr, schema: &DFSchema) -> bool {
+    let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Plus | Operator::Minus, right }) = expr else { return false };
+    let is_whole_days = match &**right {
+        Expr::Literal(ScalarValue::IntervalMonthDayNano(Some(interval)), _) => interval.nanoseconds == 0,
+        Expr::Cast(cast) => quoted(&cast.expr).is_some_and(|text| {
+            crate::types::convert::interval(text).is_ok_and(|interval| interval.nanoseconds == 0)
+        }),
+        _ => false,
+    };
+    is_whole_days && matches!(&**left, Expr::Cast(cast) if cast.expr.get_type(schema).ok() == Some(DataType::Date32))
+}
+
+fn is_interval(ty: &DataType) -> bool {
+    matches!(ty, DataType::Interval(_) | DataType::Duration(_))
+}
+
+fn quoted(expr: &Expr) -> Option<&str> {
+    if let Expr::Literal(ScalarValue::Utf8(text), _) = expr { text.as_deref() } else { None }
+}
+
+fn cast_to(expr: &mut Expr, ty: DataType) {
+    *expr = cast(std::mem::take(expr), ty);
+}
+
+pub(super) fn align_all(plan: LogicalPlan, catalog: Option<&Catalog>) -> Result<LogicalPlan> {
+    let aligned = plan.transform_up_with_subqueries(|node| {
+        if let LogicalPlan::Union(union) = node {
+            return align_union(union).map(Transformed::yes);
+        }
+        let (inputs, names): (Vec<_>, _) = (node.inputs().into_iter().cloned().collect(), NamePreserver::new(&node));
+        let schema = merge_schema(&node.inputs());
+        node.map_expressions(|root| {
+            let name = names.save(&root);
+            let aligned = root.transform_up(|mut expr| {
+                normalise_jsonb(&mut expr, &inputs, catalog)?;
+                align_list(&mut expr, &schema)?;
+                aggregate_correlated(expr).map(Transformed::yes)
+            })?;
+            Ok(aligned.update_data(|expr| name.restore(expr)))
+        })
+    })?;
+    Ok(aligned.data)
+}
+
+fn align_list(expr: &mut Expr, schema: &DFSchema) -> Result<()> {
+    match expr {
+        Expr::InList(within) => align([&mut *within.expr].into_iter().chain(&mut within.list).collect(), schema, Use::Compared),
+        Expr::Between(range) => align(vec![&mut range.expr, &mut range.low, &mut range.high], schema, Use::Compared),
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::IsDistinctFrom | Operator::IsNotDistinctFrom, right }) => {
+            align(vec![left, right], schema, Use::Compared)
+        }
+        Expr::Case(case) => {
+            let (whens, thens): (Vec<_>, Vec<_>) =
+                case.when_then_expr.iter_mut().map(|(when, then)| (&mut **when, &mut **then)).unzip();
+            if let Some(subject) = &mut case.expr {
+                align([&mut **subject].into_iter().chain(whens).collect(), schema, Use::Compared)?;
+            }
+            align(thens.into_iter().chain(case.else_expr.as_deref_mut()).collect(), schema, Use::Chosen)
+        }
+        Expr::ScalarFunction(call) if ["coalesce", "nullif", "greatest", "least"].contains(&call.name()) => {
+            align(call.args.iter_mut().collect(), schema, Use::Chosen)
+        }
+        Expr::ScalarFunction(call) if call.name() == "date_trunc" => {
+            let dates = call.args.iter_mut().filter(|argument| argument.get_type(schema).ok() == Some(DataType::Date32));
+            dates.for_each(|date| cast_to(date, arrow_type(ColumnType::TimestampTz)));
+            Ok(())
+        }
+        _ => Ok(()),
+    }
+}
+
+fn align_union(union: Union) -> Result<LogicalPlan> {
+    let mut rows: Vec<Vec<Expr>> =
+        union.inputs.iter().map(|input| input.schema().columns().into_iter().map(Expr::Column).collect()).collect();
+    for index in 0..union.schema.fields().len() {
+        let known: Vec<_> = union.inputs.iter().map(|input| input.schema().field(index).data_type().clone()).collect();
+        for (row, ty) in rows.iter_mut().zip(&known) {
+            if let Some(target) = target(ty, None, &known, Use::Chosen)?.filter(|target| target != ty) {
+                let (table, name) = row[index].qualified_name();
+                row[index] = cast(row[index].clone(), target).alias_qualified(table, name);
+            }
+        }
+    }
+    let project = |(input, row): (Arc<LogicalPlan>, Vec<Expr>)| match row.iter().all(|expr| matches!(expr, Expr::Column(_))) {
+        true => Ok(input),
+        false => LogicalPlanBuilder::from(input).project(row)?.build().map(Arc::new),
+    };
+    let inputs = union.inputs.into_iter().zip(rows).map(project).collect::<Result<_>>()?;
+    Ok(LogicalPlan::Union(Union { inputs, schema: union.schema }))
+}
+
+/// `JSONB` is compared as its normal text, so a literal beside it must be in that form too.
+fn normalise_jsonb(expr: &mut Expr, inputs: &[LogicalPlan], catalog: Option<&Catalog>) -> Result<()> {
+    let operands: Vec<&mut Expr> = match expr {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq | Operator::NotEq, right }) => vec![left, right],
+        Expr::InList(within) => [&mut *within.expr].into_iter().chain(&mut within.list).collect(),
+        _ => return Ok(()),
+    };
+    let is_jsonb = |operand: &Expr| inputs.iter().any(|input| origin::of_expr(operand, input, catalog) == Some(ColumnType::Jsonb));
+    if operands.iter().any(|operand| quoted(operand).is_some()) && operands.iter().any(|operand| is_jsonb(operand)) {
+        for operand in operands {
+            let Some(text) = quoted(operand) else { continue };
+            let mut normal = Vec::new();
+            let parsed = input::text(ColumnType::Jsonb, text.as_bytes(), &TimeZone::utc(), &mut normal);
+            if let silt_core::Datum::Bytes(normal) = parsed.map_err(to_datafusion)? {
+                *operand = lit(String::from_utf8_lossy(normal).into_owned());
+            }
+        }
+    }
+    Ok(())
+}
+
+/// DataFusion runs a correlated scalar subquery only if it is an aggregate. So `(SELECT v FROM …)` becomes
+/// `only_row((SELECT max(v) FROM …), (SELECT count(*) FROM …))`.
+fn aggregate_correlated(expr: Expr) -> Result<Expr> {
+    let Expr::ScalarSubquery(query) = &expr else { return Ok(expr) };
+    let LogicalPlan::Projection(projection) = &*query.subquery else { return Ok(expr) };
+    if query.outer_ref_columns.is_empty() || projection.input.max_rows().is_some_and(|rows| rows <= 1) {
+        return Ok(expr);
+    }
+    let over_rows = |aggregate: Expr| -> Result<Expr> {
+        let rows = LogicalPlanBuilder::from(Arc::clone(&projection.input));
+        let subquery = Arc::new(rows.aggregate(Vec::<Expr>::new(), [aggregate])?.build()?);
+        Ok(Expr::ScalarSubquery(Subquery { subquery, ..query.clone() }))
+    };
+    let value = projection.expr[0].clone().unalias();
+    Ok(guards::ONLY_ROW.call(vec![over_rows(max(value))?, over_rows(count(lit(1)))?]))
+}

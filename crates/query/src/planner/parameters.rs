@@ -1,0 +1,150 @@
+//! Putting values in place of `$n`, and finding the types of those that the client left open.
+
+use std::collections::HashSet;
+use std::ops::ControlFlow;
+
+use datafusion::arrow::datatypes::DataType as ArrowType;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::{self as logical, LogicalPlan};
+use datafusion::sql::planner::{PlannerContext, SqlToRel};
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr, Value, visit_expressions_mut};
+use silt_core::error::SqlState;
+use silt_core::{ColumnType, Error, Result};
+
+use super::syntax::{cast, data_type, flow, literal, null, outcome, string, take};
+use super::{Relations, ResultColumn};
+use crate::error::from_datafusion;
+use crate::types::{Parameter, PgType, TimeZone};
+
+/// The protocol counts parameters in 16 bits.
+const MAX_PARAMETERS: usize = u16::MAX as usize;
+
+pub(super) fn bind(query: &mut ast::Query, parameters: &[Parameter], zone: &TimeZone) -> Result<()> {
+    for_each_placeholder(query, |index, expr| {
+        let parameter = parameters.get(index).ok_or_else(|| undefined(&format!("${}", index + 1)))?;
+        *expr = typed(parameter.text(zone)?.map_or_else(null, string), parameter.ty)?;
+        Ok(())
+    })
+}
+
+/// The types of a query's parameters, and its result columns. A parameter that nothing gives a type is text.
+pub(crate) fn describe(
+    query: Box<ast::Query>,
+    declared: &[Parameter],
+    relations: &Relations<'_>,
+) -> Result<(Vec<PgType>, Vec<ResultColumn>)> {
+    let mut types: Vec<_> = declared.iter().map(|parameter| parameter.ty).collect();
+    infer(query.clone(), &mut types, relations)?;
+    let types: Vec<_> = types.into_iter().map(|ty| ty.unwrap_or(PgType::TEXT)).collect();
+    let mut query = query;
+    for_each_placeholder(&mut query, |index, expr| {
+        // Text is bound as a bare literal, which may take another type. So does a placeholder.
+        if !is_text(types[index]) {
+            *expr = typed(null(), Some(types[index]))?;
+        }
+        Ok(())
+    })?;
+    Ok((types, super::analyse(relations.plan(query)?, relations)?.1))
+}
+
+fn infer(mut query: Box<ast::Query>, types: &mut Vec<Option<PgType>>, relations: &Relations<'_>) -> Result<()> {
+    for_each_placeholder(&mut query, |index, _| {
+        types.resize(types.len().max(index + 1), None);
+        Ok(())
+    })?;
+    let mut arrays = HashSet::new();
+    outcome(visit_expressions_mut(&mut query, |expr| {
+        match expr {
+            Expr::Cast { expr, data_type, .. } if let Some(index) = index_of(expr) => {
+                types[index] = types[index].or_else(|| named_type(data_type, relations));
+            }
+            // An array takes its type from what is looked for in it.
+            Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. }
+            | Expr::AllOp { left, compare_op: BinaryOperator::NotEq, right }
+                if let Some(index) = index_of(right).filter(|&index| types[index].is_none()) =>
+            {
+                arrays.insert(index);
+                *expr = Expr::InList { expr: take(left).into(), list: vec![take(right)], negated: false };
+            }
+            _ => {}
+        }
+        ControlFlow::Continue(())
+    }))?;
+    if types.iter().all(Option::is_some) {
+        return Ok(());
+    }
+    for_each_placeholder(&mut query, |index, expr| {
+        if types[index].is_some_and(|ty| !is_text(ty)) {
+            *expr = typed(null(), types[index])?;
+        }
+        Ok(())
+    })?;
+    let plan = relations.plan(query)?;
+    super::allow::check(&plan)?;
+    let mut note = |node: &LogicalPlan, expr: &logical::Expr| {
+        let logical::Expr::Placeholder(placeholder) = expr else { return };
+        let Some(index) = index_in(&placeholder.id).filter(|&index| index < types.len()) else { return };
+        let counts_rows = matches!(node, LogicalPlan::Limit(_)).then_some(&ArrowType::Int64);
+        let inferred = placeholder.field.as_ref().map(|field| field.data_type()).or(counts_rows);
+        let inferred = inferred.filter(|ty| !ty.is_null()).map(PgType::of);
+        let inferred = inferred.map(|ty| PgType { is_array: ty.is_array || arrays.contains(&index), ..ty });
+        types[index] = types[index].or(inferred);
+    };
+    plan.apply_with_subqueries(|node| {
+        node.apply_expressions(|root| {
+            root.apply(|expr| {
+                note(node, expr);
+                Ok(TreeNodeRecursion::Continue)
+            })
+        })
+    })
+    .map_err(from_datafusion)?;
+    Ok(())
+}
+
+fn named_type(name: &ast::DataType, relations: &Relations<'_>) -> Option<PgType> {
+    match name {
+        ast::DataType::JSON => Some(ColumnType::Json.into()),
+        ast::DataType::JSONB => Some(ColumnType::Jsonb.into()),
+        _ => {
+            let (schema, mut context) = (datafusion::common::DFSchema::empty(), PlannerContext::new());
+            match SqlToRel::new(relations).sql_to_expr(cast(null(), name.clone()), &schema, &mut context).ok()? {
+                logical::Expr::Cast(cast) => Some(PgType::of(cast.field.data_type())),
+                _ => None,
+            }
+        }
+    }
+}
+
+/// Drivers declare text for strings that are meant as dates or UUIDs, so it is left as open as a quoted literal.
+fn is_text(ty: PgType) -> bool {
+    matches!(ty.as_column(), Some(ColumnType::Text | ColumnType::Varchar { .. }))
+}
+
+fn typed(value: Expr, ty: Option<PgType>) -> Result<Expr> {
+    Ok(match ty.filter(|&ty| !is_text(ty)) {
+        Some(ty) => cast(value, data_type(&ty.to_string())?),
+        None => value,
+    })
+}
+
+fn for_each_placeholder(query: &mut ast::Query, mut visit: impl FnMut(usize, &mut Expr) -> Result<()>) -> Result<()> {
+    outcome(visit_expressions_mut(query, |expr| match expr {
+        Expr::Value(ast::ValueWithSpan { value: Value::Placeholder(name), .. }) => {
+            flow(index_in(name).ok_or_else(|| undefined(name)).and_then(|index| visit(index, expr)))
+        }
+        _ => ControlFlow::Continue(()),
+    }))
+}
+
+fn index_of(expr: &Expr) -> Option<usize> {
+    if let Value::Placeholder(name) = literal(expr)? { index_in(name) } else { None }
+}
+
+fn index_in(name: &str) -> Option<usize> {
+    name.strip_prefix('$')?.parse::<usize>().ok()?.checked_sub(1).filter(|&index| index < MAX_PARAMETERS)
+}
+
+fn undefined(name: &str) -> Error {
+    Error::invalid(SqlState::UNDEFINED_PARAMETER, format!("there is no parameter {name}"))
+}

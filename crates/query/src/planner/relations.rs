@@ -1,0 +1,233 @@
+//! What the names in a query mean.
+//!
+//! A name is looked up when the planner meets it, so a query costs the same among 2,000 tables as among two. Nothing
+//! else can be found: no name means a file or a URL, and the only table functions count.
+
+use std::cell::RefCell;
+use std::collections::{BTreeSet, HashMap};
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::{DataType, SchemaRef};
+use datafusion::catalog::view::ViewTable;
+use datafusion::catalog::{TableFunctionArgs, TableProvider};
+use datafusion::common::config::ConfigOptions;
+use datafusion::common::{DFSchema, Result as DataFusionResult, TableReference};
+use datafusion::datasource::cte_worktable::CteWorkTable;
+use datafusion::datasource::provider_as_source;
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, TypePlanner};
+use datafusion::logical_expr::simplify::SimplifyContext;
+use datafusion::logical_expr::{
+    AggregateUDF, Expr, ExprSchemable, HigherOrderUDF, LogicalPlan, ScalarUDF, TableSource, WindowUDF, cast, lit,
+};
+use datafusion::optimizer::simplify_expressions::ExprSimplifier;
+use datafusion::sql::planner::{SqlToRel, object_name_to_table_reference};
+use datafusion::sql::sqlparser::ast::{self, Visit, Visitor};
+use silt_core::catalog::{Catalog, Relation};
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+
+use super::{TypeNames, allow, dialect, parse, query_of, using};
+use crate::error::{from_datafusion, to_datafusion};
+use crate::{Engine, QuerySettings, Scope, system};
+
+const MAX_VIEW_DEPTH: usize = 64;
+
+/// The tables and views of the catalog that a query reads.
+#[derive(Clone, Debug, Default)]
+pub struct Named {
+    /// Those in its own text.
+    pub directly: BTreeSet<String>,
+    /// Those, and the ones behind its views.
+    pub all: BTreeSet<String>,
+}
+
+pub(crate) struct Relations<'a> {
+    engine: &'a Engine,
+    pub(super) state: &'a SessionState,
+    pub(super) settings: &'a Arc<QuerySettings>,
+    /// Absent if the query names no relation.
+    scope: Option<&'a Scope>,
+    now: String,
+    found: RefCell<HashMap<String, Arc<dyn TableProvider>>>,
+    /// The views that are being planned, outermost first.
+    open_views: RefCell<Vec<String>>,
+    named: RefCell<Named>,
+}
+
+impl<'a> Relations<'a> {
+    pub(crate) fn new(
+        engine: &'a Engine,
+        state: &'a SessionState,
+        settings: &'a Arc<QuerySettings>,
+        scope: Option<&'a Scope>,
+    ) -> Self {
+        let now = chrono::Utc::now().format("%F %T%.6f+00").to_string();
+        let (found, open_views, named) = Default::default();
+        Self { engine, state, settings, scope, now, found, open_views, named }
+    }
+
+    pub(crate) fn into_named(self) -> Named {
+        self.named.into_inner()
+    }
+
+    pub(super) fn catalog(&self) -> Option<&Catalog> {
+        self.scope.map(|scope| &*scope.catalog)
+    }
+
+    /// DataFusion's first plan of a query or a view.
+    pub(super) fn plan(&self, mut query: Box<ast::Query>) -> Result<LogicalPlan> {
+        dialect::respell(&mut query, self.settings, &self.now)?;
+        using::spell_out(&mut query, self)?;
+        SqlToRel::new(self).sql_statement_to_plan(ast::Statement::Query(query)).map_err(from_datafusion)
+    }
+
+    pub(super) fn column_names(&self, name: &ast::ObjectName) -> Option<Vec<String>> {
+        let table = self.find(&object_name_to_table_reference(name.clone(), true).ok()?).ok()?;
+        Some(table.schema().fields().iter().map(|field| field.name().clone()).collect())
+    }
+
+    fn find(&self, name: &TableReference) -> Result<Arc<dyn TableProvider>> {
+        let missing = || Error::invalid(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"));
+        let scope = self.scope.filter(|_| name.catalog().is_none_or(|name| name == crate::DATABASE)).ok_or_else(missing)?;
+        let system = |schema| system::table(schema, name.table(), self.engine, scope, self.settings);
+        match name.schema() {
+            None => self.user_relation(name.table(), scope)?.or_else(|| system("pg_catalog")),
+            Some("public") => self.user_relation(name.table(), scope)?,
+            Some(schema) => system(schema),
+        }
+        .ok_or_else(missing)
+    }
+
+    fn user_relation(&self, name: &str, scope: &Scope) -> Result<Option<Arc<dyn TableProvider>>> {
+        let substitute = scope.substitutes.iter().find(|(substituted, _)| substituted == name);
+        let known = substitute.map(|(_, table)| Arc::clone(table)).or_else(|| self.found.borrow().get(name).cloned());
+        let relation = match (known, scope.catalog.names.get(name)) {
+            (Some(relation), _) => relation,
+            (None, Some(Relation::Table(id))) => self.engine.reader().table(&scope.snapshot, *id)?,
+            (None, Some(Relation::View(view))) => self.view(name, &view.query)?,
+            (None, None) => return Ok(None),
+        };
+        self.found.borrow_mut().insert(name.to_owned(), Arc::clone(&relation));
+        let mut named = self.named.borrow_mut();
+        named.all.insert(name.to_owned());
+        if self.open_views.borrow().is_empty() {
+            named.directly.insert(name.to_owned());
+        }
+        Ok(Some(relation))
+    }
+
+    fn view(&self, name: &str, sql: &str) -> Result<Arc<dyn TableProvider>> {
+        if self.open_views.borrow().len() >= MAX_VIEW_DEPTH || self.open_views.borrow().iter().any(|open| open == name) {
+            return Err(Error::invalid(SqlState::TOO_COMPLEX, format!("view \"{name}\" is recursive, or too deep")));
+        }
+        self.open_views.borrow_mut().push(name.to_owned());
+        let plan = parse(sql).and_then(query_of).and_then(|(query, _)| self.plan(query));
+        self.open_views.borrow_mut().pop();
+        let plan = plan.map_err(|error| error.context(format_args!("view \"{name}\"")))?;
+        allow::check(&plan)?;
+        Ok(Arc::new(ViewTable::new(plan, None)))
+    }
+
+    /// The argument of a table function, as the literal that it must be.
+    fn constant(&self, argument: Expr) -> DataFusionResult<Expr> {
+        let context = SimplifyContext::builder().with_config_options(Arc::clone(self.state.config_options())).build();
+        let (simplifier, nothing) = (ExprSimplifier::new(context), DFSchema::empty());
+        let argument = match argument.get_type(&nothing)? {
+            // While a statement is described, any number will do.
+            DataType::Null => lit(1_i64),
+            ty if ty.is_integer() => cast(argument, DataType::Int64),
+            DataType::Timestamp(_, zone) => {
+                cast(argument, DataType::Timestamp(datafusion::arrow::datatypes::TimeUnit::Nanosecond, zone))
+            }
+            _ => argument,
+        };
+        let argument = super::strict::apply_to(simplifier.coerce(argument, &nothing)?, &nothing, &self.settings.time_zone)?;
+        simplifier.simplify(argument)
+    }
+}
+
+/// Whether a query needs a snapshot. `SELECT 1` does not, so it is answered even when the log has no leader.
+pub(crate) fn names_a_relation(query: &ast::Query) -> bool {
+    struct Finder;
+    impl Visitor for Finder {
+        type Break = ();
+
+        fn pre_visit_table_factor(&mut self, factor: &ast::TableFactor) -> ControlFlow<()> {
+            match factor {
+                ast::TableFactor::Table { args: None, .. } => ControlFlow::Break(()),
+                _ => ControlFlow::Continue(()),
+            }
+        }
+    }
+    query.visit(&mut Finder).is_break()
+}
+
+impl ContextProvider for Relations<'_> {
+    fn get_table_source(&self, name: TableReference) -> DataFusionResult<Arc<dyn TableSource>> {
+        self.find(&name).map(provider_as_source).map_err(to_datafusion)
+    }
+
+    fn get_table_function_source(&self, name: &str, arguments: Vec<Expr>) -> DataFusionResult<Arc<dyn TableSource>> {
+        let name = name.to_lowercase();
+        let function = self.state.table_functions().get(&name).filter(|_| ["generate_series", "range"].contains(&&*name));
+        let function = function.ok_or_else(|| {
+            to_datafusion(Error::invalid(SqlState::UNDEFINED_FUNCTION, format!("function {name} does not exist")))
+        })?;
+        let arguments = arguments.into_iter().map(|argument| self.constant(argument)).collect::<DataFusionResult<Vec<_>>>()?;
+        function.create_table_provider_with_args(TableFunctionArgs::new(&arguments, self.state)).map(provider_as_source)
+    }
+
+    fn create_cte_work_table(&self, name: &str, schema: SchemaRef) -> DataFusionResult<Arc<dyn TableSource>> {
+        Ok(provider_as_source(Arc::new(CteWorkTable::new(name, schema))))
+    }
+
+    fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
+        self.state.expr_planners()
+    }
+
+    fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {
+        Some(Arc::new(TypeNames))
+    }
+
+    fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
+        self.state.scalar_functions().get(name).cloned().or_else(|| system::function(name, self.scope))
+    }
+
+    fn get_higher_order_meta(&self, name: &str) -> Option<Arc<HigherOrderUDF>> {
+        self.state.higher_order_functions().get(name).cloned()
+    }
+
+    fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
+        self.state.aggregate_functions().get(name).cloned()
+    }
+
+    fn get_window_meta(&self, name: &str) -> Option<Arc<WindowUDF>> {
+        self.state.window_functions().get(name).cloned()
+    }
+
+    fn get_variable_type(&self, _: &[String]) -> Option<DataType> {
+        None
+    }
+
+    fn options(&self) -> &ConfigOptions {
+        self.state.config_options()
+    }
+
+    fn udf_names(&self) -> Vec<String> {
+        self.state.scalar_functions().keys().cloned().collect()
+    }
+
+    fn higher_order_function_names(&self) -> Vec<String> {
+        self.state.higher_order_functions().keys().cloned().collect()
+    }
+
+    fn udaf_names(&self) -> Vec<String> {
+        self.state.aggregate_functions().keys().cloned().collect()
+    }
+
+    fn udwf_names(&self) -> Vec<String> {
+        self.state.window_functions().keys().cloned().collect()
+    }
+}

@@ -1,0 +1,111 @@
+//! The last pass before the optimiser, once every operand has its type. It replaces what would wrap, ignore the
+//! session's time zone, cast as PostgreSQL does not, or build a value too large for memory.
+//!
+//! No expression changes its type here, so the plan's schemas stay true.
+
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::functions::expr_fn::{abs, octet_length};
+use datafusion::logical_expr::expr::ScalarFunction;
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, cast, lit};
+
+use crate::error::to_datafusion;
+use crate::functions::arithmetic::{CHECKED_ADD, CHECKED_MUL, CHECKED_SUB, FLOAT_DIV};
+use crate::functions::casts::PG_CAST;
+use crate::functions::guards::WITHIN_MEMORY;
+use crate::types::{TimeZone, convert};
+
+pub(super) fn apply(plan: LogicalPlan, zone: &TimeZone) -> Result<LogicalPlan> {
+    let strict = plan.transform_up_with_subqueries(|node| {
+        let (schema, names) = (merge_schema(&node.inputs()), NamePreserver::new(&node));
+        node.map_expressions(|root| {
+            let name = names.save(&root);
+            Ok(Transformed::yes(name.restore(apply_to(root, &schema, zone)?)))
+        })
+    })?;
+    Ok(strict.data)
+}
+
+pub(super) fn apply_to(root: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
+    Ok(root.transform_up(|expr| replace(expr, schema, zone).map(Transformed::yes))?.data)
+}
+
+fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
+    use Operator::*;
+    Ok(match expr {
+        Expr::BinaryExpr(BinaryExpr { left, op: op @ (Plus | Minus | Multiply | Divide), right }) => {
+            let (a, b) = (left.get_type(schema)?, right.get_type(schema)?);
+            match op {
+                Plus if a.is_integer() && a == b => CHECKED_ADD.call(vec![*left, *right]),
+                Minus if a.is_integer() && a == b => CHECKED_SUB.call(vec![*left, *right]),
+                Multiply if a.is_integer() && a == b => CHECKED_MUL.call(vec![*left, *right]),
+                Divide if a.is_floating() && a == b => FLOAT_DIV.call(vec![*left, *right]),
+                _ if matches!((&a, &b), (DataType::Interval(_), _) | (_, DataType::Interval(_))) => {
+                    in_zone(Expr::BinaryExpr(BinaryExpr { left, op, right }), schema, zone)?
+                }
+                _ => Expr::BinaryExpr(BinaryExpr { left, op, right }),
+            }
+        }
+        Expr::Negative(operand) => match operand.get_type(schema)? {
+            ty if ty.is_integer() => CHECKED_SUB.call(vec![lit(ScalarValue::new_zero(&ty)?), *operand]),
+            _ => Expr::Negative(operand),
+        },
+        Expr::Cast(cast) => {
+            let to = cast.field.data_type();
+            match *cast.expr {
+                _ if !convert::differs_from_arrow(&cast.expr.get_type(schema)?, to, zone) => Expr::Cast(cast),
+                // At once, so that a bad literal is an error even if no row reaches it.
+                Expr::Literal(value, _) => {
+                    let converted = convert::cast(&value.to_array()?, to, zone).map_err(to_datafusion)?;
+                    lit(ScalarValue::try_from_array(&converted, 0)?)
+                }
+                value => PG_CAST.call(vec![value, lit(ScalarValue::try_new_null(to)?)]),
+            }
+        }
+        Expr::ScalarFunction(call) => in_zone(Expr::ScalarFunction(bounded(call, schema)?), schema, zone)?,
+        other => other,
+    })
+}
+
+/// Arrow's functions use the zone in a timestamp's type, which for a `TIMESTAMPTZ` is always UTC. Relabelling the
+/// operands, and the result back again, moves no data.
+fn in_zone(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
+    if zone.is_utc() {
+        return Ok(expr);
+    }
+    let ty = expr.get_type(schema)?;
+    let zoned = expr.map_children(|operand| {
+        Ok(match operand.get_type(schema)? {
+            DataType::Timestamp(unit, Some(_)) => {
+                Transformed::yes(cast(operand, DataType::Timestamp(unit, Some(Arc::from(zone.name())))))
+            }
+            _ => Transformed::no(operand),
+        })
+    })?;
+    zoned.data.cast_to(&ty, schema)
+}
+
+/// Guards the functions that allocate as much as an argument tells them to.
+fn bounded(mut call: ScalarFunction, schema: &DFSchema) -> Result<ScalarFunction> {
+    const ITEM_BYTES: f64 = 16.0;
+    let float = |expr: &Expr| cast(expr.clone(), DataType::Float64);
+    let is_integer = |expr: &Expr| expr.get_type(schema).is_ok_and(|ty| ty.is_integer());
+    let (guarded, bytes) = match (call.name(), &call.args[..]) {
+        ("repeat", [text, times]) => (1, float(&octet_length(text.clone())) * float(times)),
+        ("lpad" | "rpad", [_, length, ..]) => (1, float(length)),
+        ("array_repeat" | "array_resize", [_, length, ..]) => (1, float(length) * lit(ITEM_BYTES)),
+        ("range" | "generate_series", [stop]) if is_integer(stop) => (0, float(stop) * lit(ITEM_BYTES)),
+        ("range" | "generate_series", [start, stop, step @ ..]) if is_integer(stop) => {
+            let step = step.first().map_or(lit(1.0), float);
+            (1, abs((float(stop) - float(start)) / step) * lit(ITEM_BYTES))
+        }
+        _ => return Ok(call),
+    };
+    call.args[guarded] = WITHIN_MEMORY.call(vec![call.args[guarded].clone(), bytes]);
+    Ok(call)
+}
