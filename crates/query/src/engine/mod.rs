@@ -38,7 +38,6 @@ pub use self::rows::Rows;
 use self::threads::Threads;
 use crate::planner::{self, Relations, ResultColumn, Wanted};
 use crate::reader::{ReadSnapshot, Reader};
-use crate::system;
 use crate::types::{Parameter, PgType, TimeZone};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -225,7 +224,7 @@ impl Engine {
 
     async fn open(&self, sql: Sql, scope: Option<Scope>) -> Result<(Box<ast::Query>, Wanted, Option<Scope>)> {
         let statement = match sql {
-            Sql::Text(text) => system::parse(&text)?,
+            Sql::Text(text) => planner::parse(&text)?,
             Sql::Parsed(statement) => *statement,
         };
         let (syntax, wanted) = planner::query_of(statement)?;

@@ -16,7 +16,7 @@ use datafusion::arrow::array::ArrayRef;
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::{Result as DataFusionResult, ScalarValue, internal_err};
 use datafusion::logical_expr::{
-    AggregateUDF, ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+    AggregateUDF, ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility,
 };
 use silt_core::Result;
 use silt_core::error::SqlState;
@@ -57,7 +57,7 @@ impl Function {
         returns: impl Fn(&[&DataType]) -> Option<DataType> + Send + Sync + 'static,
         body: impl Fn(&Call) -> Result<ArrayRef> + Send + Sync + 'static,
     ) -> Arc<ScalarUDF> {
-        let signature = Signature::variadic_any(Volatility::Immutable);
+        let signature = Signature::one_of(vec![TypeSignature::VariadicAny, TypeSignature::Nullary], Volatility::Immutable);
         Arc::new(Self { name, signature, nulls, returns: Box::new(returns), body: Box::new(body) }.into())
     }
 }
@@ -80,7 +80,15 @@ impl Call {
         crate::types::convert::cast(&self.array(index)?, ty, &self.zone()?)
     }
 
-    fn result_type(&self) -> &DataType {
+    pub(crate) fn argument_count(&self) -> usize {
+        self.arguments.args.len()
+    }
+
+    pub(crate) fn rows(&self) -> usize {
+        self.rows
+    }
+
+    pub(crate) fn result_type(&self) -> &DataType {
         self.arguments.return_field.data_type()
     }
 

@@ -14,7 +14,7 @@ use super::names;
 use super::syntax::{
     arguments, call, cast, data_type, flow, last_name, literal, null, number, outcome, quoted, string, string_in, take,
 };
-use crate::QuerySettings;
+use crate::{QuerySettings, system};
 use crate::types::convert::array_items;
 use crate::types::input::Decimal;
 
@@ -39,6 +39,7 @@ impl VisitorMut for Dialect<'_> {
         if select.into.is_some() {
             return ControlFlow::Break(Error::unsupported("SELECT INTO is not supported; use CREATE TABLE AS"));
         }
+        system::skip_if_empty(select);
         names::name_columns(select);
         for item in &mut select.projection {
             if let SelectItem::ExprWithAlias { expr, .. } = item {
@@ -82,6 +83,16 @@ impl Dialect<'_> {
             Expr::Value(value) => respell_literal(&mut value.value)?,
             Expr::BinaryOp { left, op: Plus | Minus | Multiply | Divide | Modulo, right } => {
                 [left, right].into_iter().for_each(|operand| narrow(operand));
+                None
+            }
+            Expr::BinaryOp { op, .. } if let PGCustomBinaryOperator(name) = op => {
+                // psql writes `OPERATOR(pg_catalog.~)`.
+                *op = match name.last().map(String::as_str) {
+                    Some("~") => PGRegexMatch,
+                    Some("!~") => PGRegexNotMatch,
+                    Some("=") => Eq,
+                    _ => return Ok(None),
+                };
                 None
             }
             Expr::Case { conditions, else_result, .. } => {
@@ -170,6 +181,11 @@ fn respell_query(query: &mut ast::Query) -> Result<()> {
         let limit = Some(fetch.quantity.unwrap_or_else(|| number(1)));
         query.limit_clause = Some(LimitClause::LimitOffset { limit, offset, limit_by: vec![] });
     }
+    if let SetExpr::Select(select) = &mut *query.body
+        && system::skip_if_empty(select)
+    {
+        query.order_by = None;
+    }
     let mut bodies = vec![&mut *query.body];
     while let Some(body) = bodies.pop() {
         match body {
@@ -231,6 +247,8 @@ fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<Expr>> {
         *ty = data_type(&last_name(name))?;
     }
     Ok(match ty {
+        DataType::Regclass => Some(call("regclass", [take(expr)])),
+        DataType::Custom(name, _) if last_name(name) == "regtype" => Some(call("regtype", [take(expr)])),
         DataType::JSON => Some(call("json", [take(expr)])),
         DataType::JSONB => Some(call("jsonb", [take(expr)])),
         DataType::Numeric(ExactNumberInfo::None) | DataType::Decimal(ExactNumberInfo::None) => {

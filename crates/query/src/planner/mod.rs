@@ -18,14 +18,14 @@
 
 mod allow;
 mod dialect;
-mod names;
+pub(crate) mod names;
 mod operands;
 mod origin;
 mod parameters;
 mod parse;
 mod relations;
 mod strict;
-mod syntax;
+pub(crate) mod syntax;
 mod using;
 
 use datafusion::common::Column;
@@ -37,7 +37,7 @@ use silt_core::{Error, Result};
 pub(crate) use self::operands::{Operators, TypeNames};
 pub(crate) use self::parameters::describe as describe_parameters;
 pub use self::parse::parse;
-pub(crate) use self::relations::{Named, Relations, names_a_relation};
+pub(crate) use self::relations::{Relations, names_a_relation};
 use crate::error::from_datafusion;
 use crate::types::{Parameter, PgType};
 

@@ -41,7 +41,7 @@ pub(super) fn name_columns(select: &mut Select) {
 }
 
 /// `None` for a wildcard.
-pub(super) fn of_item(item: &SelectItem) -> Option<String> {
+pub(crate) fn of_item(item: &SelectItem) -> Option<String> {
     match item {
         SelectItem::UnnamedExpr(expr) => Some(of_expr(expr).unwrap_or_else(|| NAMELESS.to_owned())),
         SelectItem::ExprWithAlias { alias, .. } => Some(name_of(alias)),

@@ -53,10 +53,9 @@ impl TypePlanner for TypeNames {
             Float(_) => ColumnType::Double,
             Numeric(ExactNumberInfo::None) => ColumnType::Numeric { precision: 38, scale: 16 },
             JSON | JSONB | Character(_) | CharacterVarying(_) => ColumnType::Text,
-            Regclass => ColumnType::BigInt,
             Custom(name, _) => match &*last_name(name) {
                 "name" | "bpchar" | "char" => ColumnType::Text,
-                "oid" | "regtype" | "regproc" | "regnamespace" | "regrole" => ColumnType::BigInt,
+                "oid" | "regproc" | "regnamespace" | "regrole" => ColumnType::BigInt,
                 _ => return Ok(None),
             },
             _ => return Ok(None),

@@ -22,11 +22,7 @@ const MAX_TEXT_BYTES: usize = 16 << 20;
 pub fn parse(sql: &str) -> Result<Statement> {
     let tokens = tokens(sql)?;
     let mut parser = Parser::new(&PostgreSqlDialect {}).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);
-    only(parser.parse_statements())
-}
-
-pub(crate) fn only(parsed: Result<Vec<Statement>, ParserError>) -> Result<Statement> {
-    match parsed.map(<[_; 1]>::try_from) {
+    match parser.parse_statements().map(<[_; 1]>::try_from) {
         Ok(Ok([statement])) => Ok(statement),
         Ok(Err(_)) => Err(syntax_error("expected one statement")),
         Err(ParserError::RecursionLimitExceeded) => Err(too_complex()),

@@ -91,11 +91,12 @@ impl<'a> Relations<'a> {
     fn find(&self, name: &TableReference) -> Result<Arc<dyn TableProvider>> {
         let missing = || Error::invalid(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"));
         let scope = self.scope.filter(|_| name.catalog().is_none_or(|name| name == crate::DATABASE)).ok_or_else(missing)?;
-        let system = |schema| system::table(schema, name.table(), self.engine, scope, self.settings);
+        let system_view = |schema| system::view(schema, name.table()).map(|sql| self.view(&format!("{schema}.{}", name.table()), sql));
         match name.schema() {
-            None => self.user_relation(name.table(), scope)?.or_else(|| system("pg_catalog")),
+            None => self.user_relation(name.table(), scope).transpose().or_else(|| system_view("pg_catalog")).transpose()?,
             Some("public") => self.user_relation(name.table(), scope)?,
-            Some(schema) => system(schema),
+            Some("silt") => system::table(name.table(), self.engine, scope, self.settings),
+            Some(schema) => system_view(schema).transpose()?,
         }
         .ok_or_else(missing)
     }
@@ -192,7 +193,10 @@ impl ContextProvider for Relations<'_> {
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
-        self.state.scalar_functions().get(name).cloned().or_else(|| system::function(name, self.scope))
+        self.state.scalar_functions().get(name).cloned().or_else(|| {
+            let latest = || self.engine.log().latest().catalog;
+            system::function(name, self.scope.map_or_else(latest, |scope| Arc::clone(&scope.catalog)))
+        })
     }
 
     fn get_higher_order_meta(&self, name: &str) -> Option<Arc<HigherOrderUDF>> {

@@ -92,6 +92,11 @@ impl From<ColumnType> for PgType {
 impl PgType {
     pub const TEXT: Self = Self { base: BaseType::Column(ColumnType::Text), is_array: false };
 
+    /// Every type but the arrays.
+    pub fn bases() -> impl Iterator<Item = Self> {
+        ENTRIES.iter().map(|entry| entry.base.into())
+    }
+
     pub fn from_oid(oid: u32) -> Option<Self> {
         // "char", name and bpchar, and their arrays, are text by other names.
         let oid = match oid {

@@ -1,0 +1,167 @@
+//! The functions that clients call on PostgreSQL's catalogs, and the OIDs that they take.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{ArrayRef, AsArray, Int64Array, StringViewArray};
+use datafusion::arrow::datatypes::{DataType, Int64Type};
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::ScalarUDF;
+use itertools::Itertools;
+use silt_core::catalog::{Catalog, Relation, Table};
+use silt_core::error::SqlState;
+use silt_core::{ColumnType, Error, Result, TableId};
+
+use crate::error::from_datafusion;
+use crate::functions::{Call, Function, Nulls};
+use crate::types::PgType;
+
+/// PostgreSQL keeps the OIDs below this for itself.
+const FIRST_OID: i64 = 16_384;
+const FIRST_VIEW_OID: i64 = 1 << 30;
+
+pub(super) fn table_oid(table: TableId) -> i64 {
+    FIRST_OID + 2 * i64::from(table.0)
+}
+
+pub(super) fn key_oid(table: TableId) -> i64 {
+    table_oid(table) + 1
+}
+
+/// Views have no ids, only names.
+pub(super) fn view_oid(name: &str) -> i64 {
+    FIRST_VIEW_OID + (xxhash_rust::xxh3::xxh3_64(name.as_bytes()) % FIRST_VIEW_OID as u64) as i64
+}
+
+/// The table of this OID, or whose key it is.
+fn table_of(catalog: &Catalog, oid: i64) -> Option<&Arc<Table>> {
+    catalog.tables.get(&TableId(u32::try_from(oid.checked_sub(FIRST_OID)?).ok()? / 2))
+}
+
+fn view_of(catalog: &Catalog, oid: i64) -> Option<(&String, &str)> {
+    catalog.names.iter().find_map(|(name, relation)| match relation {
+        Relation::View(view) if view_oid(name) == oid => Some((name, &*view.query)),
+        _ => None,
+    })
+}
+
+fn oid_of(catalog: &Catalog, name: &str) -> Option<i64> {
+    let name = name.strip_prefix("public.").unwrap_or(name);
+    let exact = name.strip_prefix('"').and_then(|name| name.strip_suffix('"'));
+    let name = exact.map_or_else(|| name.to_lowercase(), str::to_owned);
+    match catalog.names.get(&name) {
+        Some(Relation::Table(id)) => Some(table_oid(*id)),
+        Some(Relation::View(_)) => Some(view_oid(&name)),
+        // The catalogs themselves are not listed, but clients compare with their OIDs.
+        None if name.starts_with("pg_") => Some(0),
+        None => name.parse().ok(),
+    }
+}
+
+fn key_columns(table: &Table) -> String {
+    table.schema.key.iter().filter_map(|&id| table.schema.column(id)).map(|column| &column.name).join(", ")
+}
+
+/// These read one catalog, so unlike other functions they are made for each query.
+pub(crate) fn function(name: &str, catalog: Arc<Catalog>) -> Option<Arc<ScalarUDF>> {
+    let (yes, nothing) = (ScalarValue::from(true), ScalarValue::Utf8View(None));
+    Some(match name {
+        "pg_table_is_visible" | "pg_type_is_visible" | "pg_function_is_visible" => constant("is_visible", yes),
+        "has_table_privilege" | "has_schema_privilege" | "has_database_privilege" | "has_column_privilege"
+        | "has_any_column_privilege" | "pg_has_role" => constant("has_privilege", yes),
+        "pg_is_in_recovery" => constant("pg_is_in_recovery", false.into()),
+        "obj_description" | "col_description" | "shobj_description" | "pg_get_partkeydef" | "pg_get_serial_sequence" => {
+            constant("no_description", nothing)
+        }
+        "pg_get_userbyid" => constant("pg_get_userbyid", "silt".into()),
+        "pg_encoding_to_char" => constant("pg_encoding_to_char", "UTF8".into()),
+        "pg_get_expr" => text("pg_get_expr", |call| call.array_as(0, &DataType::Utf8View)),
+        "format_type" => text("format_type", format_type),
+        "pg_get_constraintdef" => by_oid("pg_get_constraintdef", move |oid| {
+            Some(format!("PRIMARY KEY ({})", key_columns(table_of(&catalog, oid)?)))
+        }),
+        "pg_get_indexdef" => by_oid("pg_get_indexdef", move |oid| {
+            let table = table_of(&catalog, oid)?;
+            Some(format!("CREATE UNIQUE INDEX {0}_pkey ON public.{0} USING hash ({1})", table.name, key_columns(table)))
+        }),
+        "pg_get_viewdef" => by_oid("pg_get_viewdef", move |oid| Some(view_of(&catalog, oid)?.1.to_owned())),
+        "pg_size_pretty" => by_oid("pg_size_pretty", |bytes| {
+            let unit = (0..4).take_while(|&unit| bytes >> (10 * unit) >= 10 * 1024).count();
+            Some(format!("{} {}", (bytes as f64 / (1_u64 << (10 * unit)) as f64).round(), ["bytes", "kB", "MB", "GB", "TB"][unit]))
+        }),
+        "pg_table_size" | "pg_relation_size" | "pg_total_relation_size" => {
+            Function::udf("pg_table_size", Nulls::Whenever, |_| Some(DataType::Int64), move |call| {
+                let size = |table: &Arc<Table>| {
+                    catalog.tablets_of(table).flat_map(|tablet| tablet.files.values()).map(|file| file.size_bytes() as i64).sum()
+                };
+                let sizes = oids(call, &catalog, true)?.into_iter().map(|oid| Some(table_of(&catalog, oid?).map_or(0, size)));
+                Ok(Arc::new(sizes.collect::<Int64Array>()))
+            })
+        }
+        "to_regclass" => text("to_regclass", move |call| Ok(relation_names(&oids(call, &catalog, false)?, &catalog))),
+        // `::regclass` gives the OID of a name, or the name of an OID. Likewise `::regtype`.
+        "regclass" => Function::udf("regclass", Nulls::Whenever, other_form, move |call| {
+            let oids = oids(call, &catalog, true)?;
+            Ok(if call.result_type().is_string() { relation_names(&oids, &catalog) } else { Arc::new(oids) })
+        }),
+        "regtype" | "to_regtype" => Function::udf("regtype", Nulls::Whenever, other_form, |call| {
+            if call.result_type().is_string() {
+                return format_type(call);
+            }
+            let oid = |name| PgType::bases().find(|ty| [ty.name(), ty.sql_name()].contains(&name)).map(|ty| i64::from(ty.oid()));
+            let names = call.array_as(0, &DataType::Utf8View)?;
+            Ok(Arc::new(names.as_string_view().iter().map(|name| oid(name?)).collect::<Int64Array>()))
+        }),
+        _ => return None,
+    })
+}
+
+fn other_form(types: &[&DataType]) -> Option<DataType> {
+    Some(if types.first()?.is_string() { DataType::Int64 } else { DataType::Utf8View })
+}
+
+/// The first argument, which holds names or OIDs.
+fn oids(call: &Call, catalog: &Catalog, must_exist: bool) -> Result<Int64Array> {
+    let names = call.array_as(0, &DataType::Utf8View)?;
+    let oid = |name: &str| match oid_of(catalog, name) {
+        None if must_exist => Err(Error::invalid(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"))),
+        oid => Ok(oid),
+    };
+    names.as_string_view().iter().map(|name| name.map_or(Ok(None), oid)).collect()
+}
+
+fn relation_names(oids: &Int64Array, catalog: &Catalog) -> ArrayRef {
+    let name = |oid| table_of(catalog, oid).map(|table| &table.name).or_else(|| Some(view_of(catalog, oid)?.0));
+    Arc::new(oids.iter().map(|oid| name(oid?)).collect::<StringViewArray>())
+}
+
+fn format_type(call: &Call) -> Result<ArrayRef> {
+    let oids = call.array_as(0, &DataType::Int64)?;
+    let modifiers = (call.argument_count() > 1).then(|| call.array_as(1, &DataType::Int64)).transpose()?;
+    let mut modifiers = modifiers.iter().flat_map(|modifiers| modifiers.as_primitive::<Int64Type>());
+    let names = oids.as_primitive::<Int64Type>().iter().map(|oid| {
+        let modifier = modifiers.next().flatten().filter(|&modifier| modifier >= 4).map(|modifier| modifier - 4);
+        let ty = PgType::from_oid(u32::try_from(oid?).ok()?)?;
+        Some(match (ty.as_column(), modifier) {
+            (Some(ColumnType::Numeric { .. }), Some(packed)) => format!("{ty}({},{})", packed >> 16, packed & 0xffff),
+            (Some(ColumnType::Varchar { .. }), Some(max_chars)) => format!("{ty}({max_chars})"),
+            _ => ty.to_string(),
+        })
+    });
+    Ok(Arc::new(names.collect::<StringViewArray>()))
+}
+
+fn constant(name: &'static str, value: ScalarValue) -> Arc<ScalarUDF> {
+    let ty = value.data_type();
+    Function::udf(name, Nulls::Whenever, move |_| Some(ty.clone()), move |call| value.to_array_of_size(call.rows()).map_err(from_datafusion))
+}
+
+fn text(name: &'static str, body: impl Fn(&Call) -> Result<ArrayRef> + Send + Sync + 'static) -> Arc<ScalarUDF> {
+    Function::udf(name, Nulls::Whenever, |types| (!types.is_empty()).then_some(DataType::Utf8View), body)
+}
+
+fn by_oid(name: &'static str, describe: impl Fn(i64) -> Option<String> + Send + Sync + 'static) -> Arc<ScalarUDF> {
+    text(name, move |call| {
+        let oids = call.array_as(0, &DataType::Int64)?;
+        Ok(Arc::new(oids.as_primitive::<Int64Type>().iter().map(|oid| describe(oid?)).collect::<StringViewArray>()))
+    })
+}

@@ -1,0 +1,277 @@
+//! The tables of schema `silt`. Each is a list of columns and a function that makes its rows when it is scanned.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use datafusion::arrow::array::{RecordBatch, new_empty_array};
+use datafusion::arrow::datatypes::{Field, Schema as ArrowSchema, SchemaRef};
+use datafusion::catalog::{MemTable, Session, TableProvider};
+use datafusion::common::{Result as DataFusionResult, ScalarValue};
+use datafusion::logical_expr::{Expr, TableType};
+use datafusion::physical_plan::ExecutionPlan;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use itertools::Itertools;
+use silt_core::ColumnType::{self, BigInt, Boolean, Double, Int, SmallInt, Text, TimestampTz};
+use silt_core::catalog::{Catalog, Relation, Table, Tablet};
+use silt_core::{Column, ColumnDefault, ColumnId, Result, TableId};
+use silt_part::{Vector, arrow_type};
+
+use super::functions::{key_oid, table_oid, view_oid};
+use crate::error::to_datafusion;
+use crate::types::convert::{cast, plain};
+use crate::types::{PgType, TimeZone};
+use crate::{Engine, Query, QuerySettings, Scope};
+
+type Row = Vec<ScalarValue>;
+type Fill = for<'a> fn(&'a Source) -> BoxFuture<'a, Result<Vec<Row>>>;
+
+macro_rules! row {
+    ($($value:expr),* $(,)?) => { vec![$(ScalarValue::from($value)),*] };
+}
+
+#[rustfmt::skip]
+const TABLES: [(&str, &[(&str, ColumnType)], Fill); 11] = [
+    ("nodes", &[("name", Text), ("role", Text), ("state", Text), ("leader", Boolean), ("rpc", Text), ("http", Text),
+        ("sql", Text)], |source| source.nodes().boxed()),
+    ("tables", &[("name", Text), ("live_rows", BigInt), ("dead_rows", BigInt), ("delta_bytes", BigInt),
+        ("base_bytes", BigInt), ("files", BigInt), ("tablets", BigInt)], |source| source.tables().boxed()),
+    ("tablets", &[("table_name", Text), ("tablet", BigInt), ("node", Text), ("files", BigInt),
+        ("folded_through", BigInt), ("splitting", Boolean)], |source| source.tablets().boxed()),
+    ("files", &[("table_name", Text), ("tablet", BigInt), ("file", Text), ("object", Text), ("rows", BigInt),
+        ("published_dead_rows", BigInt), ("size_bytes", BigInt), ("index_bytes", BigInt)],
+        |source| source.files().boxed()),
+    ("sources", &[("name", Text), ("sequence", BigInt)], |source| source.sources().boxed()),
+    ("jobs", &[("job", BigInt), ("kind", Text), ("table_name", Text), ("tablet", BigInt), ("node", Text),
+        ("input_files", BigInt), ("begun_lsn", BigInt), ("begun_at", TimestampTz)], |source| source.jobs().boxed()),
+    ("queries", &[("id", BigInt), ("connection", Int), ("elapsed_seconds", Double), ("query", Text)],
+        |source| source.queries().boxed()),
+    ("settings", &[("name", Text), ("value", Text)], |source| source.settings().boxed()),
+    ("relations", &[("oid", BigInt), ("name", Text), ("kind", Text), ("table_oid", BigInt), ("key", Text),
+        ("options", Text), ("definition", Text)], |source| source.relations().boxed()),
+    ("columns", &[("table_oid", BigInt), ("table_name", Text), ("position", SmallInt), ("name", Text),
+        ("type_oid", BigInt), ("type_modifier", Int), ("nullable", Boolean), ("default_value", Text),
+        ("key_position", SmallInt)], |source| source.columns().boxed()),
+    ("types", &[("oid", BigInt), ("name", Text), ("size_bytes", SmallInt), ("item_oid", BigInt), ("array_oid", BigInt)],
+        |source| source.types().boxed()),
+];
+
+pub(crate) fn table(name: &str, engine: &Engine, scope: &Scope, settings: &Arc<QuerySettings>) -> Option<Arc<dyn TableProvider>> {
+    let &(_, columns, fill) = TABLES.iter().find(|(known, ..)| *known == name)?;
+    let fields = columns.iter().map(|&(name, ty)| Field::new(name, arrow_type(ty), true)).collect_vec();
+    let source = Source { engine: engine.clone(), scope: scope.clone(), settings: Arc::clone(settings) };
+    Some(Arc::new(SystemTable { schema: Arc::new(ArrowSchema::new(fields)), fill, source }))
+}
+
+struct SystemTable {
+    schema: SchemaRef,
+    fill: Fill,
+    source: Source,
+}
+
+#[async_trait]
+impl TableProvider for SystemTable {
+    fn schema(&self) -> SchemaRef {
+        Arc::clone(&self.schema)
+    }
+
+    fn table_type(&self) -> TableType {
+        TableType::View
+    }
+
+    async fn scan(
+        &self,
+        state: &dyn Session,
+        projection: Option<&Vec<usize>>,
+        _: &[Expr],
+        _: Option<usize>,
+    ) -> DataFusionResult<Arc<dyn ExecutionPlan>> {
+        let rows = (self.fill)(&self.source).await.map_err(to_datafusion)?;
+        let columns = self.schema.fields().iter().enumerate().map(|(index, field)| match rows.is_empty() {
+            true => Ok(new_empty_array(field.data_type())),
+            false => {
+                let values = ScalarValue::iter_to_array(rows.iter().map(|row| row[index].clone()))?;
+                plain(&values, field.data_type()).map_err(to_datafusion)
+            }
+        });
+        let batch = RecordBatch::try_new(self.schema(), columns.collect::<DataFusionResult<_>>()?)?;
+        MemTable::try_new(self.schema(), vec![vec![batch]])?.scan(state, projection, &[], None).await
+    }
+}
+
+impl std::fmt::Debug for SystemTable {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("SystemTable")
+    }
+}
+
+struct Source {
+    engine: Engine,
+    scope: Scope,
+    settings: Arc<QuerySettings>,
+}
+
+impl Source {
+    /// What is stored. Names come from the scope's catalog instead, which has a transaction's own DDL.
+    fn stored(&self) -> &Catalog {
+        self.scope.snapshot.catalog()
+    }
+
+    fn name_of(&self, table: TableId) -> Option<&str> {
+        self.stored().tables.get(&table).map(|table| &*table.name)
+    }
+
+    async fn nodes(&self) -> Result<Vec<Row>> {
+        let leader = self.engine.log().leader();
+        let rows = self.stored().members.values().map(|node| {
+            let (name, leads) = (node.name.as_str(), leader.as_ref() == Some(&node.name));
+            row![name, node.role.as_str(), node.state.as_str(), leads, &*node.rpc, &*node.http, node.sql.as_deref()]
+        });
+        Ok(rows.collect())
+    }
+
+    /// A figure that depends on a tablet whose replicas are all away is null, not too low.
+    async fn tables(&self) -> Result<Vec<Row>> {
+        let catalog = self.stored();
+        let stats = self.engine.delta().stats(catalog, self.scope.snapshot.lsn()).await;
+        let counts = |tablet: &Tablet| {
+            let stats = stats.get(&tablet.id)?;
+            let (mut rows, mut dead) = (stats.chunk_rows, stats.chunk_dead);
+            for file in tablet.files.values() {
+                let found = stats.file_dead.binary_search_by_key(&file.id, |&(id, _)| id);
+                rows += u64::from(file.rows);
+                dead += u64::from(found.map_or(file.published_dead(), |index| stats.file_dead[index].1));
+            }
+            Some([rows - dead, dead, stats.delta_bytes])
+        };
+        let rows = catalog.tables.values().map(|table| {
+            let counts = catalog.tablets_of(table).map(|tablet| counts(tablet)).collect_vec();
+            let [live, dead, delta_bytes] = [0, 1, 2].map(|n| counts.iter().map(|c| Some((*c)?[n])).sum::<Option<u64>>());
+            let files = catalog.tablets_of(table).flat_map(|tablet| tablet.files.values()).filter(|file| file.rows > 0);
+            let (base_bytes, files) = files.fold((0, 0_u64), |(bytes, count), file| (bytes + file.size_bytes(), count + 1));
+            row![&*table.name, live, dead, delta_bytes, base_bytes, files, table.tablets.len() as u64]
+        });
+        Ok(rows.collect())
+    }
+
+    async fn tablets(&self) -> Result<Vec<Row>> {
+        let rows = self.stored().tablets.values().flat_map(|tablet| {
+            let (table, files, splitting) = (self.name_of(tablet.table), tablet.files.len() as u64, tablet.split.is_some());
+            let row = move |node: &silt_core::NodeName| row![table, tablet.id.0, node.as_str(), files, tablet.folded_through.0, splitting];
+            tablet.replicas.iter().map(row)
+        });
+        Ok(rows.collect())
+    }
+
+    async fn files(&self) -> Result<Vec<Row>> {
+        let files = self.stored().tablets.values().flat_map(|tablet| tablet.files.values().map(move |file| (tablet, file)));
+        let rows = files.filter_map(|(tablet, file)| {
+            let (table, object) = (self.name_of(tablet.table), file.footer.as_ref()?.object.to_string());
+            let (dead, size_bytes) = (file.published_dead(), file.size_bytes());
+            Some(row![table, tablet.id.0, file.id.to_string(), object, file.rows, dead, size_bytes, file.index.size_bytes])
+        });
+        Ok(rows.collect())
+    }
+
+    async fn sources(&self) -> Result<Vec<Row>> {
+        Ok(self.engine.log().sources().await?.into_iter().map(|(name, sequence)| row![name, sequence]).collect())
+    }
+
+    async fn jobs(&self) -> Result<Vec<Row>> {
+        let rows = self.stored().jobs.values().map(|job| {
+            let table = self.stored().tablets.get(&job.tablet).and_then(|tablet| self.name_of(tablet.table));
+            let kind = if job.folds_delta { "fold" } else { "compaction" };
+            let (inputs, begun_micros) = (job.files.len() as u64, job.begun_at.0 as i64 * 1000);
+            row![job.id.0, kind, table, job.tablet.0, job.runner.as_str(), inputs, job.begun.0, begun_micros]
+        });
+        Ok(rows.collect())
+    }
+
+    async fn queries(&self) -> Result<Vec<Row>> {
+        let running = self.engine.activity().running();
+        let rows = running.iter().map(|query| row![query.id, query.connection, query.started.elapsed().as_secs_f64(), query.text.as_deref()]);
+        Ok(rows.collect())
+    }
+
+    async fn settings(&self) -> Result<Vec<Row>> {
+        Ok(self.settings.variables.iter().map(|(name, value)| row![&**name, &**value]).collect())
+    }
+
+    async fn types(&self) -> Result<Vec<Row>> {
+        let rows = PgType::bases().flat_map(|ty| {
+            let array = PgType { is_array: true, ..ty };
+            [
+                row![ty.oid(), ty.name(), ty.size_bytes(), 0_u32, array.oid()],
+                row![array.oid(), format!("_{}", ty.name()), array.size_bytes(), ty.oid(), 0_u32],
+            ]
+        });
+        Ok(rows.collect())
+    }
+
+    /// Tables, views, and each table's key, which PostgreSQL lists as an index.
+    async fn relations(&self) -> Result<Vec<Row>> {
+        let (catalog, none) = (&self.scope.catalog, None::<&str>);
+        let mut rows = Vec::new();
+        for table in catalog.tables.values() {
+            let (oid, schema) = (table_oid(table.id), &table.schema);
+            let key = schema.key.iter().filter_map(|&id| Some(schema.index_of(id)? + 1)).join(",");
+            let (key, key_name) = (format!("{{{key}}}"), format!("{}_pkey", table.name));
+            rows.push(row![oid, &*table.name, "table", oid, &*key, options(table), none]);
+            rows.push(row![key_oid(table.id), key_name, "key", oid, key, none, none]);
+        }
+        for (name, relation) in &catalog.names {
+            if let Relation::View(view) = relation {
+                rows.push(row![view_oid(name), &**name, "view", view_oid(name), none, none, &*view.query]);
+            }
+        }
+        Ok(rows)
+    }
+
+    async fn columns(&self) -> Result<Vec<Row>> {
+        let mut rows = Vec::new();
+        let mut add = |oid: i64, table: &str, at: usize, name: &str, ty: PgType, column: Option<(&Column, Option<usize>)>| {
+            let default = column.and_then(|(column, _)| default_text(column));
+            let (nullable, key) = column.map_or((true, None), |(column, key)| (column.nullable, key.map(|at| at as u64 + 1)));
+            rows.push(row![oid, table, at as u64 + 1, name, ty.oid(), ty.modifier(), nullable, default.as_deref(), key]);
+        };
+        for table in self.scope.catalog.tables.values() {
+            for (at, column) in table.schema.columns.iter().enumerate() {
+                let key = table.schema.key.iter().position(|&id| id == column.id);
+                add(table_oid(table.id), &table.name, at, &column.name, column.ty.into(), Some((column, key)));
+            }
+        }
+        for (name, relation) in &self.scope.catalog.names {
+            let Relation::View(view) = relation else { continue };
+            let (settings, scope) = (Arc::clone(&self.settings), Some(self.scope.clone()));
+            // A view that no longer plans has no columns to show.
+            let described = self.engine.describe(Query { sql: (*view.query).into(), parameters: vec![], settings, scope }).await;
+            for (at, column) in described.iter().flat_map(|view| &view.columns).enumerate() {
+                add(view_oid(name), name, at, &column.name, column.ty, None);
+            }
+        }
+        Ok(rows)
+    }
+}
+
+/// As the text of an array.
+fn options(table: &Table) -> String {
+    let schema = &table.schema;
+    let names = |ids: &[ColumnId]| {
+        ids.iter().filter_map(|&id| schema.column(id)).map(|column| column.name.replace('\\', "\\\\").replace('"', "\\\"")).join(", ")
+    };
+    let version = schema.version_column.map(|id| format!(",\"version_column={}\"", names(&[id])));
+    format!("{{\"order_by={}\"{}}}", names(&schema.order_by), version.unwrap_or_default())
+}
+
+fn default_text(column: &Column) -> Option<String> {
+    match &column.default {
+        ColumnDefault::Expression(sql) => Some(sql.clone()),
+        ColumnDefault::Constant(value) => {
+            let value = Vector::constant(column.ty.class(), value.as_datum(), 1).to_arrow(column.ty).ok()?;
+            let text = ScalarValue::try_from_array(&cast(&value, &arrow_type(Text), &TimeZone::utc()).ok()?, 0).ok()?;
+            let text = text.try_as_str()??;
+            let is_bare = value.data_type().is_numeric() || column.ty == Boolean;
+            Some(if is_bare { text.to_owned() } else { format!("'{}'", text.replace('\'', "''")) })
+        }
+    }
+}
