@@ -1,4 +1,22 @@
 //! Queries on DataFusion: catalog, scan leaf, routing and retry.
+//!
+//! Start at [`Engine`], which runs SQL at one snapshot. It plans with `planner`, and reads tables through a
+//! [`reader::Reader`].
 
+mod engine;
+pub mod error;
+mod functions;
+mod planner;
 pub mod reader;
 pub mod scan;
+mod system;
+pub mod types;
+
+pub use self::engine::{Description, Engine, EngineSettings, Query, QuerySettings, Rows, Scope, Sql, arrow_schema};
+pub use self::planner::{ResultColumn, parse};
+pub use self::types::{Parameter, PgType, TimeZone};
+
+/// The name of the one database.
+pub const DATABASE: &str = "silt";
+/// The version of PostgreSQL that clients are told, and whose behaviour Silt follows.
+pub const POSTGRES_VERSION: &str = "15.0";
