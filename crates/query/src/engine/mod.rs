@@ -198,7 +198,7 @@ impl Engine {
                 let relations = Relations::new(&engine, &state, &query.settings, scope.as_ref());
                 planner::plan(syntax, &query.parameters, &relations)?
             };
-            let execution = Execution::new(engine, state);
+            let execution = Execution::new(engine.clone(), state);
             match wanted {
                 Wanted::Rows => execution.send_rows(plan, output.begin(columns)).await,
                 _ => execution.send_plan(plan, wanted, output.begin(plan_columns())).await,

@@ -85,7 +85,7 @@ impl Dialect<'_> {
                 [left, right].into_iter().for_each(|operand| narrow(operand));
                 None
             }
-            Expr::BinaryOp { op, .. } if let PGCustomBinaryOperator(name) = op => {
+            Expr::BinaryOp { op, .. } if let PGCustomBinaryOperator(name) = &*op => {
                 // psql writes `OPERATOR(pg_catalog.~)`.
                 *op = match name.last().map(String::as_str) {
                     Some("~") => PGRegexMatch,

@@ -107,7 +107,7 @@ pub(crate) fn function(name: &str, catalog: Arc<Catalog>) -> Option<Arc<ScalarUD
             if call.result_type().is_string() {
                 return format_type(call);
             }
-            let oid = |name| PgType::bases().find(|ty| [ty.name(), ty.sql_name()].contains(&name)).map(|ty| i64::from(ty.oid()));
+            let oid = |name: &str| PgType::bases().find(|ty| [ty.name(), ty.sql_name()].contains(&name)).map(|ty| i64::from(ty.oid()));
             let names = call.array_as(0, &DataType::Utf8View)?;
             Ok(Arc::new(names.as_string_view().iter().map(|name| oid(name?)).collect::<Int64Array>()))
         }),
