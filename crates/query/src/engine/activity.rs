@@ -38,7 +38,9 @@ impl Activity {
         let mut listing = self.0.lock();
         listing.last_id += 1;
         let id = listing.last_id;
-        listing.running.insert(id, Running { id, connection: query.settings.connection, started: Instant::now(), text });
+        listing
+            .running
+            .insert(id, Running { id, connection: query.settings.connection, started: Instant::now(), text });
         metrics::gauge!("silt_queries_running").set(listing.running.len() as f64);
         Listed { activity: self, id }
     }

@@ -35,11 +35,17 @@ impl Execution {
         self.stream(&self.optimise(plan).await?, batches).await.map(drop)
     }
 
-    pub(super) async fn send_plan(&self, plan: LogicalPlan, wanted: Wanted, to: mpsc::Sender<RecordBatch>) -> Result<()> {
+    pub(super) async fn send_plan(
+        &self,
+        plan: LogicalPlan,
+        wanted: Wanted,
+        to: mpsc::Sender<RecordBatch>,
+    ) -> Result<()> {
         let plan = self.optimise(plan).await?;
         let text = if wanted == Wanted::PlanWithMetrics {
             let (batches, mut unwanted) = mpsc::channel(1);
-            let (ran, ()) = tokio::join!(self.stream(&plan, batches), async { while unwanted.recv().await.is_some() {} });
+            let (ran, ()) =
+                tokio::join!(self.stream(&plan, batches), async { while unwanted.recv().await.is_some() {} });
             DisplayableExecutionPlan::with_metrics(&*ran?).indent(false).to_string()
         } else {
             DisplayableExecutionPlan::new(&*self.physical(&plan).await?).indent(false).to_string()

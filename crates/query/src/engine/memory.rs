@@ -42,7 +42,8 @@ impl Memory {
         // The default registry can read any local file.
         let stores = DefaultObjectStoreRegistry::new();
         stores.deregister_store(&"file://".parse().map_err(silt_core::Error::internal)?).map_err(from_datafusion)?;
-        let shared = RuntimeEnvBuilder::new().with_disk_manager_builder(disk).with_object_store_registry(Arc::new(stores));
+        let shared =
+            RuntimeEnvBuilder::new().with_disk_manager_builder(disk).with_object_store_registry(Arc::new(stores));
         let node = Arc::new(Budget { limit_bytes: settings.memory_bytes, used_bytes: AtomicUsize::new(0) });
         Ok(Self { node, shared: shared.build().map_err(from_datafusion)? })
     }
@@ -76,8 +77,11 @@ impl Share {
         // merging what was spilled.
         let is_tight = query > self.limit_bytes() / 2 || node > node_limit / 4 * 3;
         let fair_bytes = query.min(self.limit_bytes() / 2) / self.spillers.load(Relaxed).max(1);
-        let should_spill =
-            reservation.consumer().can_spill() && !is_small && is_tight && reservation.size() > 0 && reservation.size() + additional > fair_bytes;
+        let should_spill = reservation.consumer().can_spill()
+            && !is_small
+            && is_tight
+            && reservation.size() > 0
+            && reservation.size() + additional > fair_bytes;
         query <= self.limit_bytes() && node <= node_limit && !should_spill
     }
 }
@@ -126,7 +130,8 @@ impl MemoryPool for Share {
 impl fmt::Display for Share {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let [query, limit, node, budget] =
-            [self.reserved(), self.limit_bytes(), self.node.used_bytes.load(Relaxed), self.node.limit_bytes].map(|bytes| bytes >> 20);
+            [self.reserved(), self.limit_bytes(), self.node.used_bytes.load(Relaxed), self.node.limit_bytes]
+                .map(|bytes| bytes >> 20);
         write!(f, "the query holds {query} of its {limit} MiB, and all queries {node} of the node's {budget} MiB")
     }
 }

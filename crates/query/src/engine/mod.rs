@@ -134,7 +134,8 @@ pub struct Description {
 
 /// The Arrow form of a table's rows.
 pub fn arrow_schema(schema: &Schema) -> SchemaRef {
-    let fields = schema.columns.iter().map(|column| Field::new(&column.name, silt_part::arrow_type(column.ty), column.nullable));
+    let fields =
+        schema.columns.iter().map(|column| Field::new(&column.name, silt_part::arrow_type(column.ty), column.nullable));
     Arc::new(ArrowSchema::new(fields.collect::<Vec<_>>()))
 }
 
@@ -158,7 +159,16 @@ impl Engine {
     pub fn new(reader: Reader, log: LogClient, delta: DeltaClient, settings: EngineSettings) -> Result<Self> {
         let (memory, threads) = (Memory::new(&settings)?, Threads::start(settings.threads)?);
         let session = session::build(threads.count(), memory.for_query());
-        Ok(Self(Arc::new(Shared { reader, log, delta, settings, session, memory, threads, activity: Activity::default() })))
+        Ok(Self(Arc::new(Shared {
+            reader,
+            log,
+            delta,
+            settings,
+            session,
+            memory,
+            threads,
+            activity: Activity::default(),
+        })))
     }
 
     pub fn reader(&self) -> &Reader {

@@ -13,8 +13,7 @@ use crate::planner::Operators;
 
 /// The state that all queries start from. It has no catalog, file formats or table factories.
 pub(super) fn build(threads: usize, runtime: Arc<RuntimeEnv>) -> SessionState {
-    let mut config =
-        SessionConfig::new().with_target_partitions(threads).with_create_default_catalog_and_schema(false);
+    let mut config = SessionConfig::new().with_target_partitions(threads).with_create_default_catalog_and_schema(false);
     let options = config.options_mut();
     // They lose rows when column names repeat (DataFusion #25262, #25264 and #25296).
     options.optimizer.enable_dynamic_filter_pushdown = false;

@@ -31,7 +31,10 @@ pub(super) fn evaluate(plan: LogicalPlan, execution: &Execution) -> BoxFuture<'_
         if queries.is_empty() {
             return Ok(plan);
         }
-        let runs: Vec<_> = queries.iter().map(|(&address, query)| value_of(query, execution).map(move |value| Ok((address, value?)))).collect();
+        let runs: Vec<_> = queries
+            .iter()
+            .map(|(&address, query)| value_of(query, execution).map(move |value| Ok((address, value?))))
+            .collect();
         let values: Result<HashMap<_, _>> = stream::iter(runs).buffer_unordered(MAX_AT_ONCE).try_collect().await;
         substitute(plan, &values?).map_err(from_datafusion)
     }
@@ -65,7 +68,9 @@ fn value_of<'a>(query: &Subquery, execution: &'a Execution) -> BoxFuture<'a, Res
         let null = ScalarValue::try_new_null(plan.schema().field(0).data_type()).map_err(from_datafusion)?;
         let (sender, mut batches) = mpsc::channel(1);
         let only_row = async {
-            let Some(batch): Option<datafusion::arrow::array::RecordBatch> = batches.recv().await else { return Ok(null) };
+            let Some(batch): Option<datafusion::arrow::array::RecordBatch> = batches.recv().await else {
+                return Ok(null);
+            };
             if batch.num_rows() > 1 || batches.recv().await.is_some() {
                 return Err(more_than_one_row());
             }

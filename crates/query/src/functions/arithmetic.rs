@@ -43,9 +43,7 @@ pub(crate) static FLOAT_DIV: Shared = Shared::new(|| {
 pub(crate) static NUMERIC_DIV: Shared = Shared::new(|| {
     let returns = |types: &[&DataType]| rounded_type(types, |dividend, _| dividend);
     Function::udf("numeric_div", Nulls::IfAnyArgumentIs, returns, |call| {
-        decimals(call, |[dividend, divisor], [left, right, result]| {
-            quotient(dividend, divisor, result + right - left)
-        })
+        decimals(call, |[dividend, divisor], [left, right, result]| quotient(dividend, divisor, result + right - left))
     })
 });
 

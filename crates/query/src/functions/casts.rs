@@ -63,7 +63,8 @@ fn other_timestamp(types: &[&DataType]) -> Option<DataType> {
 
 fn at_time_zone(call: &Call) -> Result<ArrayRef> {
     let to_local = matches!(call.result_type(), DataType::Timestamp(_, None));
-    let times = call.array_as(1, &arrow_type(if to_local { ColumnType::TimestampTz } else { ColumnType::Timestamp }))?;
+    let times =
+        call.array_as(1, &arrow_type(if to_local { ColumnType::TimestampTz } else { ColumnType::Timestamp }))?;
     let names = call.array_as(0, &DataType::Utf8View)?;
     let mut last = ("UTC", TimeZone::utc());
     let moved = names.as_string_view().iter().zip(times.as_primitive::<TimestampMicrosecondType>()).map(|pair| {

@@ -18,7 +18,9 @@ use datafusion::arrow::array::{
     Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Int64Array, ListArray, PrimitiveArray, UInt64Array,
 };
 use datafusion::arrow::buffer::{NullBuffer, OffsetBuffer};
-use datafusion::arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Field, FieldRef, Int64Type, UInt64Type};
+use datafusion::arrow::datatypes::{
+    ArrowPrimitiveType, DataType, Decimal128Type, Field, FieldRef, Int64Type, UInt64Type,
+};
 use datafusion::common::{Result, ScalarValue, plan_err};
 use datafusion::functions_aggregate::{average::avg_udaf, sum::sum_udaf};
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
@@ -174,7 +176,8 @@ impl Totals {
     fn result_of(&self, sums: &[i128], counts: &[u64]) -> Result<ArrayRef> {
         let totals = sums.iter().zip(counts).map(|(&sum, &count)| (count > 0).then_some((sum, count)));
         let Some(scale) = exact_scale(&self.result).filter(|_| self.result.is_decimal()) else {
-            let too_big = |_| to_datafusion(Error::invalid(SqlState::OUT_OF_RANGE, "the sum is out of range for BIGINT"));
+            let too_big =
+                |_| to_datafusion(Error::invalid(SqlState::OUT_OF_RANGE, "the sum is out of range for BIGINT"));
             let sums = totals.map(|total| total.map(|(sum, _)| i64::try_from(sum).map_err(too_big)).transpose());
             return Ok(Arc::new(sums.collect::<Result<Int64Array>>()?));
         };
@@ -266,7 +269,8 @@ impl Total {
         let (mut sum, mut count) = (Some(0_i128), 0_i64);
         match (values.as_primitive_opt::<Int64Type>(), &mut self.distinct) {
             (Some(integers), None) if integers.null_count() == 0 => {
-                (sum, count) = (Some(integers.values().iter().map(|&value| i128::from(value)).sum()), integers.len() as i64);
+                (sum, count) =
+                    (Some(integers.values().iter().map(|&value| i128::from(value)).sum()), integers.len() as i64);
             }
             (_, distinct) => for_each_value(values, |value| {
                 let Some(value) = value else { return };

@@ -14,9 +14,9 @@ use super::names;
 use super::syntax::{
     arguments, call, cast, data_type, flow, last_name, literal, null, number, outcome, quoted, string, string_in, take,
 };
-use crate::{QuerySettings, system};
 use crate::types::convert::array_items;
 use crate::types::input::Decimal;
+use crate::{QuerySettings, system};
 
 pub(super) fn respell(query: &mut ast::Query, settings: &QuerySettings, now: &str) -> Result<()> {
     outcome(query.visit(&mut Dialect { settings, now }))
@@ -59,7 +59,8 @@ impl VisitorMut for Dialect<'_> {
             TableFactor::UNNEST { array_exprs, alias, .. } if array_exprs.len() == 1 => ("unnest".to_owned(), alias),
             _ => return ControlFlow::Continue(()),
         };
-        let alias = alias.get_or_insert(TableAlias { explicit: true, name: quoted(function), columns: vec![], at: None });
+        let alias =
+            alias.get_or_insert(TableAlias { explicit: true, name: quoted(function), columns: vec![], at: None });
         if alias.columns.is_empty() {
             alias.columns.push(TableAliasColumnDef { name: alias.name.clone(), data_type: None });
         }
@@ -108,9 +109,9 @@ impl Dialect<'_> {
                 let mut text = Expr::Value(typed.value.clone());
                 respell_cast(&mut text, &mut typed.data_type)?
             }
-            Expr::Interval(interval) if interval.leading_field.is_none() => {
-                string_in(&interval.value).map(|text| data_type("interval").map(|ty| cast(string(text), ty))).transpose()?
-            }
+            Expr::Interval(interval) if interval.leading_field.is_none() => string_in(&interval.value)
+                .map(|text| data_type("interval").map(|ty| cast(string(text), ty)))
+                .transpose()?,
             Expr::AtTimeZone { timestamp, time_zone } => Some(call("timezone", [take(time_zone), take(timestamp)])),
             Expr::AnyOp { left, compare_op: Eq, right, .. } => as_list(left, right, false)?,
             Expr::AllOp { left, compare_op: NotEq, right } => as_list(left, right, true)?,
@@ -144,7 +145,10 @@ impl Dialect<'_> {
             }
             "current_setting" => match &arguments(function).map(|name| string_in(name)).collect::<Vec<_>>()[..] {
                 [Some(name)] => Some(variable(name).ok_or_else(|| {
-                    Error::invalid(SqlState::UNDEFINED_OBJECT, format!("unrecognized configuration parameter \"{name}\""))
+                    Error::invalid(
+                        SqlState::UNDEFINED_OBJECT,
+                        format!("unrecognized configuration parameter \"{name}\""),
+                    )
                 })?),
                 [Some(name), _] => Some(variable(name).unwrap_or_else(null)),
                 _ => None,

@@ -72,7 +72,9 @@ impl ExprPlanner for Operators {
         use BinaryOperator::*;
         let RawBinaryExpr { op, mut left, mut right } = raw;
         let function = match op {
-            Eq | NotEq | Lt | LtEq | Gt | GtEq => align(vec![&mut left, &mut right], schema, Use::Compared).map(|()| None)?,
+            Eq | NotEq | Lt | LtEq | Gt | GtEq => {
+                align(vec![&mut left, &mut right], schema, Use::Compared).map(|()| None)?
+            }
             Plus | Minus | Multiply | Divide | Modulo => arithmetic(&op, &mut left, &mut right, schema)?,
             Arrow => Some(&json::MEMBER),
             LongArrow => Some(&json::MEMBER_TEXT),
@@ -95,7 +97,9 @@ fn arithmetic(
     use BinaryOperator::*;
     let (Ok(a), Ok(b)) = (left.get_type(schema), right.get_type(schema)) else { return Ok(None) };
     match op {
-        Multiply | Divide if is_interval(&a) => return Ok(Some(if *op == Multiply { &INTERVAL_MUL } else { &INTERVAL_DIV })),
+        Multiply | Divide if is_interval(&a) => {
+            return Ok(Some(if *op == Multiply { &INTERVAL_MUL } else { &INTERVAL_DIV }));
+        }
         Multiply if is_interval(&b) => {
             std::mem::swap(left, right);
             return Ok(Some(&INTERVAL_MUL));
@@ -125,7 +129,8 @@ enum Use {
 fn align(operands: Vec<&mut Expr>, schema: &DFSchema, usage: Use) -> Result<()> {
     let mut operands: Vec<_> =
         operands.into_iter().filter_map(|operand| Some((operand.get_type(schema).ok()?, operand))).collect();
-    let known: Vec<_> = operands.iter().filter(|(_, operand)| quoted(operand).is_none()).map(|(ty, _)| ty.clone()).collect();
+    let known: Vec<_> =
+        operands.iter().filter(|(_, operand)| quoted(operand).is_none()).map(|(ty, _)| ty.clone()).collect();
     if usage == Use::Compared && known.contains(&DataType::Date32) {
         for (ty, operand) in operands.iter_mut().filter(|(_, operand)| is_midnight(operand, schema)) {
             // Casting the constant, not the column, lets a scan prune by it.
@@ -133,7 +138,8 @@ fn align(operands: Vec<&mut Expr>, schema: &DFSchema, usage: Use) -> Result<()> 
             cast_to(operand, DataType::Date32);
         }
     }
-    let known: Vec<_> = operands.iter().filter(|(_, operand)| quoted(operand).is_none()).map(|(ty, _)| ty.clone()).collect();
+    let known: Vec<_> =
+        operands.iter().filter(|(_, operand)| quoted(operand).is_none()).map(|(ty, _)| ty.clone()).collect();
     for (ty, operand) in operands {
         if let Some(target) = target(&ty, quoted(operand), &known, usage)?.filter(|target| *target != ty) {
             cast_to(operand, target);
@@ -176,9 +182,8 @@ fn is_midnight(expr: &Expr, schema: &DFSchema) -> bool {
     let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Plus | Operator::Minus, right }) = expr else { return false };
     let is_whole_days = match &**right {
         Expr::Literal(ScalarValue::IntervalMonthDayNano(Some(interval)), _) => interval.nanoseconds == 0,
-        Expr::Cast(cast) => quoted(&cast.expr).is_some_and(|text| {
-            crate::types::convert::interval(text).is_ok_and(|interval| interval.nanoseconds == 0)
-        }),
+        Expr::Cast(cast) => quoted(&cast.expr)
+            .is_some_and(|text| crate::types::convert::interval(text).is_ok_and(|interval| interval.nanoseconds == 0)),
         _ => false,
     };
     is_whole_days && matches!(&**left, Expr::Cast(cast) if cast.expr.get_type(schema).ok() == Some(DataType::Date32))
@@ -218,7 +223,9 @@ pub(super) fn align_all(plan: LogicalPlan, catalog: Option<&Catalog>) -> Result<
 
 fn align_list(expr: &mut Expr, schema: &DFSchema) -> Result<()> {
     match expr {
-        Expr::InList(within) => align([&mut *within.expr].into_iter().chain(&mut within.list).collect(), schema, Use::Compared),
+        Expr::InList(within) => {
+            align([&mut *within.expr].into_iter().chain(&mut within.list).collect(), schema, Use::Compared)
+        }
         Expr::Between(range) => align(vec![&mut range.expr, &mut range.low, &mut range.high], schema, Use::Compared),
         Expr::BinaryExpr(BinaryExpr { left, op: Operator::IsDistinctFrom | Operator::IsNotDistinctFrom, right }) => {
             align(vec![left, right], schema, Use::Compared)
@@ -235,7 +242,8 @@ fn align_list(expr: &mut Expr, schema: &DFSchema) -> Result<()> {
             align(call.args.iter_mut().collect(), schema, Use::Chosen)
         }
         Expr::ScalarFunction(call) if call.name() == "date_trunc" => {
-            let dates = call.args.iter_mut().filter(|argument| argument.get_type(schema).ok() == Some(DataType::Date32));
+            let dates =
+                call.args.iter_mut().filter(|argument| argument.get_type(schema).ok() == Some(DataType::Date32));
             dates.for_each(|date| cast_to(date, arrow_type(ColumnType::TimestampTz)));
             Ok(())
         }
@@ -255,10 +263,11 @@ fn align_union(union: Union) -> Result<LogicalPlan> {
             }
         }
     }
-    let project = |(input, row): (Arc<LogicalPlan>, Vec<Expr>)| match row.iter().all(|expr| matches!(expr, Expr::Column(_))) {
-        true => Ok(input),
-        false => LogicalPlanBuilder::from(input).project(row)?.build().map(Arc::new),
-    };
+    let project =
+        |(input, row): (Arc<LogicalPlan>, Vec<Expr>)| match row.iter().all(|expr| matches!(expr, Expr::Column(_))) {
+            true => Ok(input),
+            false => LogicalPlanBuilder::from(input).project(row)?.build().map(Arc::new),
+        };
     let inputs = union.inputs.into_iter().zip(rows).map(project).collect::<Result<_>>()?;
     Ok(LogicalPlan::Union(Union { inputs, schema: union.schema }))
 }
@@ -270,7 +279,8 @@ fn normalise_jsonb(expr: &mut Expr, inputs: &[LogicalPlan], catalog: Option<&Cat
         Expr::InList(within) => [&mut *within.expr].into_iter().chain(&mut within.list).collect(),
         _ => return Ok(()),
     };
-    let is_jsonb = |operand: &Expr| inputs.iter().any(|input| origin::of_expr(operand, input, catalog) == Some(ColumnType::Jsonb));
+    let is_jsonb =
+        |operand: &Expr| inputs.iter().any(|input| origin::of_expr(operand, input, catalog) == Some(ColumnType::Jsonb));
     if operands.iter().any(|operand| quoted(operand).is_some()) && operands.iter().any(|operand| is_jsonb(operand)) {
         for operand in operands {
             let Some(text) = quoted(operand) else { continue };

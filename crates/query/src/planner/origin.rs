@@ -32,15 +32,12 @@ pub(super) fn of_expr(expr: &Expr, input: &LogicalPlan, catalog: Option<&Catalog
     match expr {
         Expr::Column(column) => text_type(input, column, catalog),
         Expr::Alias(alias) => of_expr(&alias.expr, input, catalog),
-        Expr::ScalarSubquery(query) => {
-            text_type(&query.subquery, query.subquery.schema().columns().first()?, catalog)
-        }
+        Expr::ScalarSubquery(query) => text_type(&query.subquery, query.subquery.schema().columns().first()?, catalog),
         Expr::ScalarFunction(call) => match call.name() {
             "json" => Some(ColumnType::Json),
             "jsonb" => Some(ColumnType::Jsonb),
-            "json_member" | "coalesce" => {
-                of_expr(call.args.first()?, input, catalog).filter(|ty| matches!(ty, ColumnType::Json | ColumnType::Jsonb))
-            }
+            "json_member" | "coalesce" => of_expr(call.args.first()?, input, catalog)
+                .filter(|ty| matches!(ty, ColumnType::Json | ColumnType::Jsonb)),
             _ => None,
         },
         _ => None,

@@ -21,7 +21,8 @@ const MAX_TEXT_BYTES: usize = 16 << 20;
 /// Parses one statement.
 pub fn parse(sql: &str) -> Result<Statement> {
     let tokens = tokens(sql)?;
-    let mut parser = Parser::new(&PostgreSqlDialect {}).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);
+    let mut parser =
+        Parser::new(&PostgreSqlDialect {}).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);
     match parser.parse_statements().map(<[_; 1]>::try_from) {
         Ok(Ok([statement])) => Ok(statement),
         Ok(Err(_)) => Err(syntax_error("expected one statement")),

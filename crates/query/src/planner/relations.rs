@@ -90,10 +90,15 @@ impl<'a> Relations<'a> {
 
     fn find(&self, name: &TableReference) -> Result<Arc<dyn TableProvider>> {
         let missing = || Error::invalid(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"));
-        let scope = self.scope.filter(|_| name.catalog().is_none_or(|name| name == crate::DATABASE)).ok_or_else(missing)?;
-        let system_view = |schema| system::view(schema, name.table()).map(|sql| self.view(&format!("{schema}.{}", name.table()), sql));
+        let scope =
+            self.scope.filter(|_| name.catalog().is_none_or(|name| name == crate::DATABASE)).ok_or_else(missing)?;
+        let system_view = |schema| {
+            system::view(schema, name.table()).map(|sql| self.view(&format!("{schema}.{}", name.table()), sql))
+        };
         match name.schema() {
-            None => self.user_relation(name.table(), scope).transpose().or_else(|| system_view("pg_catalog")).transpose()?,
+            None => {
+                self.user_relation(name.table(), scope).transpose().or_else(|| system_view("pg_catalog")).transpose()?
+            }
             Some("public") => self.user_relation(name.table(), scope)?,
             Some("silt") => system::table(name.table(), self.engine, scope, self.settings),
             Some(schema) => system_view(schema).transpose()?,
@@ -120,7 +125,8 @@ impl<'a> Relations<'a> {
     }
 
     fn view(&self, name: &str, sql: &str) -> Result<Arc<dyn TableProvider>> {
-        if self.open_views.borrow().len() >= MAX_VIEW_DEPTH || self.open_views.borrow().iter().any(|open| open == name) {
+        if self.open_views.borrow().len() >= MAX_VIEW_DEPTH || self.open_views.borrow().iter().any(|open| open == name)
+        {
             return Err(Error::invalid(SqlState::TOO_COMPLEX, format!("view \"{name}\" is recursive, or too deep")));
         }
         self.open_views.borrow_mut().push(name.to_owned());
@@ -144,7 +150,8 @@ impl<'a> Relations<'a> {
             }
             _ => argument,
         };
-        let argument = super::strict::apply_to(simplifier.coerce(argument, &nothing)?, &nothing, &self.settings.time_zone)?;
+        let argument =
+            super::strict::apply_to(simplifier.coerce(argument, &nothing)?, &nothing, &self.settings.time_zone)?;
         simplifier.simplify(argument)
     }
 }
@@ -172,11 +179,13 @@ impl ContextProvider for Relations<'_> {
 
     fn get_table_function_source(&self, name: &str, arguments: Vec<Expr>) -> DataFusionResult<Arc<dyn TableSource>> {
         let name = name.to_lowercase();
-        let function = self.state.table_functions().get(&name).filter(|_| ["generate_series", "range"].contains(&&*name));
+        let function =
+            self.state.table_functions().get(&name).filter(|_| ["generate_series", "range"].contains(&&*name));
         let function = function.ok_or_else(|| {
             to_datafusion(Error::invalid(SqlState::UNDEFINED_FUNCTION, format!("function {name} does not exist")))
         })?;
-        let arguments = arguments.into_iter().map(|argument| self.constant(argument)).collect::<DataFusionResult<Vec<_>>>()?;
+        let arguments =
+            arguments.into_iter().map(|argument| self.constant(argument)).collect::<DataFusionResult<Vec<_>>>()?;
         function.create_table_provider_with_args(TableFunctionArgs::new(&arguments, self.state)).map(provider_as_source)
     }
 

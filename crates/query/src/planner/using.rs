@@ -36,11 +36,12 @@ impl VisitorMut for FindsUsing {
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
         fn merges(from: &mut TableWithJoins) -> bool {
-            let nested = |factor: &mut TableFactor| {
-                matches!(factor, TableFactor::NestedJoin { .. })
-            };
+            let nested = |factor: &mut TableFactor| matches!(factor, TableFactor::NestedJoin { .. });
             nested(&mut from.relation)
-                || from.joins.iter_mut().any(|join| nested(&mut join.relation) || merging(&mut join.join_operator).is_some())
+                || from
+                    .joins
+                    .iter_mut()
+                    .any(|join| nested(&mut join.relation) || merging(&mut join.join_operator).is_some())
         }
         if select.from.iter_mut().any(merges) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     }
@@ -177,7 +178,8 @@ impl Speller<'_> {
             let mut right = self.of_factor(&mut join.relation)?;
             let mut merged = Vec::new();
             if let Some((constraint, merge)) = merging(&mut join.join_operator) {
-                let shared = left.iter().map(|column| &column.name).filter(|&name| right.iter().any(|c| c.name == *name));
+                let shared =
+                    left.iter().map(|column| &column.name).filter(|&name| right.iter().any(|c| c.name == *name));
                 let names: Vec<_> = match constraint {
                     JoinConstraint::Using(names) => names.iter().map(last_name).collect(),
                     _ => shared.cloned().collect(),
@@ -189,7 +191,9 @@ impl Speller<'_> {
                     merged.push(Visible { name, expr: merge(ours, theirs), is_merged: true });
                 }
                 let all = conditions.into_iter().reduce(|all, next| binary(all, BinaryOperator::And, next));
-                *constraint = JoinConstraint::On(all.unwrap_or(Expr::value(datafusion::sql::sqlparser::ast::Value::Boolean(true))));
+                *constraint = JoinConstraint::On(
+                    all.unwrap_or(Expr::value(datafusion::sql::sqlparser::ast::Value::Boolean(true))),
+                );
             }
             left = [merged, left, right].concat();
         }
@@ -247,7 +251,9 @@ fn spell_items(items: &mut Vec<SelectItem>, columns: &[Visible]) {
     };
     for old in std::mem::take(items) {
         match &old {
-            SelectItem::Wildcard(_) => items.extend(columns.iter().map(|column| item(column.expr.clone(), &column.name))),
+            SelectItem::Wildcard(_) => {
+                items.extend(columns.iter().map(|column| item(column.expr.clone(), &column.name)))
+            }
             SelectItem::UnnamedExpr(Expr::Identifier(ident)) if let Some(expr) = merged(columns, &name_of(ident)) => {
                 items.push(item(expr, &name_of(ident)));
             }
@@ -260,7 +266,9 @@ fn take_named(columns: &mut Vec<Visible>, name: &str) -> Result<Expr> {
     let mut named = columns.extract_if(.., |column| column.name == name);
     match (named.next(), named.next()) {
         (Some(column), None) => Ok(column.expr),
-        (None, _) => Err(Error::invalid(SqlState::UNDEFINED_COLUMN, format!("column \"{name}\" of USING does not exist"))),
+        (None, _) => {
+            Err(Error::invalid(SqlState::UNDEFINED_COLUMN, format!("column \"{name}\" of USING does not exist")))
+        }
         _ => Err(Error::invalid(SqlState::AMBIGUOUS_COLUMN, format!("column \"{name}\" of USING is ambiguous"))),
     }
 }

@@ -66,12 +66,18 @@ pub(crate) fn function(name: &str, catalog: Arc<Catalog>) -> Option<Arc<ScalarUD
     let (yes, nothing) = (ScalarValue::from(true), ScalarValue::Utf8View(None));
     Some(match name {
         "pg_table_is_visible" | "pg_type_is_visible" | "pg_function_is_visible" => constant("is_visible", yes),
-        "has_table_privilege" | "has_schema_privilege" | "has_database_privilege" | "has_column_privilege"
-        | "has_any_column_privilege" | "pg_has_role" => constant("has_privilege", yes),
+        "has_table_privilege"
+        | "has_schema_privilege"
+        | "has_database_privilege"
+        | "has_column_privilege"
+        | "has_any_column_privilege"
+        | "pg_has_role" => constant("has_privilege", yes),
         "pg_is_in_recovery" => constant("pg_is_in_recovery", false.into()),
-        "obj_description" | "col_description" | "shobj_description" | "pg_get_partkeydef" | "pg_get_serial_sequence" => {
-            constant("no_description", nothing)
-        }
+        "obj_description"
+        | "col_description"
+        | "shobj_description"
+        | "pg_get_partkeydef"
+        | "pg_get_serial_sequence" => constant("no_description", nothing),
         "pg_get_userbyid" => constant("pg_get_userbyid", "silt".into()),
         "pg_encoding_to_char" => constant("pg_encoding_to_char", "UTF8".into()),
         "pg_get_expr" => text("pg_get_expr", |call| call.array_as(0, &DataType::Utf8View)),
@@ -86,17 +92,29 @@ pub(crate) fn function(name: &str, catalog: Arc<Catalog>) -> Option<Arc<ScalarUD
         "pg_get_viewdef" => by_oid("pg_get_viewdef", move |oid| Some(view_of(&catalog, oid)?.1.to_owned())),
         "pg_size_pretty" => by_oid("pg_size_pretty", |bytes| {
             let unit = (0..4).take_while(|&unit| bytes >> (10 * unit) >= 10 * 1024).count();
-            Some(format!("{} {}", (bytes as f64 / (1_u64 << (10 * unit)) as f64).round(), ["bytes", "kB", "MB", "GB", "TB"][unit]))
+            Some(format!(
+                "{} {}",
+                (bytes as f64 / (1_u64 << (10 * unit)) as f64).round(),
+                ["bytes", "kB", "MB", "GB", "TB"][unit]
+            ))
         }),
-        "pg_table_size" | "pg_relation_size" | "pg_total_relation_size" => {
-            Function::udf("pg_table_size", Nulls::Whenever, |_| Some(DataType::Int64), move |call| {
+        "pg_table_size" | "pg_relation_size" | "pg_total_relation_size" => Function::udf(
+            "pg_table_size",
+            Nulls::Whenever,
+            |_| Some(DataType::Int64),
+            move |call| {
                 let size = |table: &Arc<Table>| {
-                    catalog.tablets_of(table).flat_map(|tablet| tablet.files.values()).map(|file| file.size_bytes() as i64).sum()
+                    catalog
+                        .tablets_of(table)
+                        .flat_map(|tablet| tablet.files.values())
+                        .map(|file| file.size_bytes() as i64)
+                        .sum()
                 };
-                let sizes = oids(call, &catalog, true)?.into_iter().map(|oid| Some(table_of(&catalog, oid?).map_or(0, size)));
+                let oids = oids(call, &catalog, true)?;
+                let sizes = oids.iter().map(|oid| Some(table_of(&catalog, oid?).map_or(0, size)));
                 Ok(Arc::new(sizes.collect::<Int64Array>()))
-            })
-        }
+            },
+        ),
         "to_regclass" => text("to_regclass", move |call| Ok(relation_names(&oids(call, &catalog, false)?, &catalog))),
         // `::regclass` gives the OID of a name, or the name of an OID. Likewise `::regtype`.
         "regclass" => Function::udf("regclass", Nulls::Whenever, other_form, move |call| {
@@ -107,7 +125,9 @@ pub(crate) fn function(name: &str, catalog: Arc<Catalog>) -> Option<Arc<ScalarUD
             if call.result_type().is_string() {
                 return format_type(call);
             }
-            let oid = |name: &str| PgType::bases().find(|ty| [ty.name(), ty.sql_name()].contains(&name)).map(|ty| i64::from(ty.oid()));
+            let oid = |name: &str| {
+                PgType::bases().find(|ty| [ty.name(), ty.sql_name()].contains(&name)).map(|ty| i64::from(ty.oid()))
+            };
             let names = call.array_as(0, &DataType::Utf8View)?;
             Ok(Arc::new(names.as_string_view().iter().map(|name| oid(name?)).collect::<Int64Array>()))
         }),
@@ -123,7 +143,9 @@ fn other_form(types: &[&DataType]) -> Option<DataType> {
 fn oids(call: &Call, catalog: &Catalog, must_exist: bool) -> Result<Int64Array> {
     let names = call.array_as(0, &DataType::Utf8View)?;
     let oid = |name: &str| match oid_of(catalog, name) {
-        None if must_exist => Err(Error::invalid(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"))),
+        None if must_exist => {
+            Err(Error::invalid(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist")))
+        }
         oid => Ok(oid),
     };
     names.as_string_view().iter().map(|name| name.map_or(Ok(None), oid)).collect()
@@ -152,7 +174,12 @@ fn format_type(call: &Call) -> Result<ArrayRef> {
 
 fn constant(name: &'static str, value: ScalarValue) -> Arc<ScalarUDF> {
     let ty = value.data_type();
-    Function::udf(name, Nulls::Whenever, move |_| Some(ty.clone()), move |call| value.to_array_of_size(call.rows()).map_err(from_datafusion))
+    Function::udf(
+        name,
+        Nulls::Whenever,
+        move |_| Some(ty.clone()),
+        move |call| value.to_array_of_size(call.rows()).map_err(from_datafusion),
+    )
 }
 
 fn text(name: &'static str, body: impl Fn(&Call) -> Result<ArrayRef> + Send + Sync + 'static) -> Arc<ScalarUDF> {

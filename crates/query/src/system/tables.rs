@@ -56,7 +56,12 @@ const TABLES: [(&str, &[(&str, ColumnType)], Fill); 11] = [
         |source| source.types().boxed()),
 ];
 
-pub(crate) fn table(name: &str, engine: &Engine, scope: &Scope, settings: &Arc<QuerySettings>) -> Option<Arc<dyn TableProvider>> {
+pub(crate) fn table(
+    name: &str,
+    engine: &Engine,
+    scope: &Scope,
+    settings: &Arc<QuerySettings>,
+) -> Option<Arc<dyn TableProvider>> {
     let &(_, columns, fill) = TABLES.iter().find(|(known, ..)| *known == name)?;
     let fields = columns.iter().map(|&(name, ty)| Field::new(name, arrow_type(ty), true)).collect_vec();
     let source = Source { engine: engine.clone(), scope: scope.clone(), settings: Arc::clone(settings) };
@@ -146,9 +151,11 @@ impl Source {
         };
         let rows = catalog.tables.values().map(|table| {
             let counts = catalog.tablets_of(table).map(|tablet| counts(tablet)).collect_vec();
-            let [live, dead, delta_bytes] = [0, 1, 2].map(|n| counts.iter().map(|c| Some((*c)?[n])).sum::<Option<u64>>());
+            let [live, dead, delta_bytes] =
+                [0, 1, 2].map(|n| counts.iter().map(|c| Some((*c)?[n])).sum::<Option<u64>>());
             let files = catalog.tablets_of(table).flat_map(|tablet| tablet.files.values()).filter(|file| file.rows > 0);
-            let (base_bytes, files) = files.fold((0, 0_u64), |(bytes, count), file| (bytes + file.size_bytes(), count + 1));
+            let (base_bytes, files) =
+                files.fold((0, 0_u64), |(bytes, count), file| (bytes + file.size_bytes(), count + 1));
             row![&*table.name, live, dead, delta_bytes, base_bytes, files, table.tablets.len() as u64]
         });
         Ok(rows.collect())
@@ -156,19 +163,32 @@ impl Source {
 
     async fn tablets(&self) -> Result<Vec<Row>> {
         let rows = self.stored().tablets.values().flat_map(|tablet| {
-            let (table, files, splitting) = (self.name_of(tablet.table), tablet.files.len() as u64, tablet.split.is_some());
-            let row = move |node: &silt_core::NodeName| row![table, tablet.id.0, node.as_str(), files, tablet.folded_through.0, splitting];
+            let (table, files, splitting) =
+                (self.name_of(tablet.table), tablet.files.len() as u64, tablet.split.is_some());
+            let row = move |node: &silt_core::NodeName| {
+                row![table, tablet.id.0, node.as_str(), files, tablet.folded_through.0, splitting]
+            };
             tablet.replicas.iter().map(row)
         });
         Ok(rows.collect())
     }
 
     async fn files(&self) -> Result<Vec<Row>> {
-        let files = self.stored().tablets.values().flat_map(|tablet| tablet.files.values().map(move |file| (tablet, file)));
+        let files =
+            self.stored().tablets.values().flat_map(|tablet| tablet.files.values().map(move |file| (tablet, file)));
         let rows = files.filter_map(|(tablet, file)| {
             let (table, object) = (self.name_of(tablet.table), file.footer.as_ref()?.object.to_string());
             let (dead, size_bytes) = (file.published_dead(), file.size_bytes());
-            Some(row![table, tablet.id.0, file.id.to_string(), object, file.rows, dead, size_bytes, file.index.size_bytes])
+            Some(row![
+                table,
+                tablet.id.0,
+                file.id.to_string(),
+                object,
+                file.rows,
+                dead,
+                size_bytes,
+                file.index.size_bytes
+            ])
         });
         Ok(rows.collect())
     }
@@ -189,7 +209,9 @@ impl Source {
 
     async fn queries(&self) -> Result<Vec<Row>> {
         let running = self.engine.activity().running();
-        let rows = running.iter().map(|query| row![query.id, query.connection, query.started.elapsed().as_secs_f64(), query.text.as_deref()]);
+        let rows = running.iter().map(|query| {
+            row![query.id, query.connection, query.started.elapsed().as_secs_f64(), query.text.as_deref()]
+        });
         Ok(rows.collect())
     }
 
@@ -229,11 +251,23 @@ impl Source {
 
     async fn columns(&self) -> Result<Vec<Row>> {
         let mut rows = Vec::new();
-        let mut add = |oid: i64, table: &str, at: usize, name: &str, ty: PgType, column: Option<(&Column, Option<usize>)>| {
-            let default = column.and_then(|(column, _)| default_text(column));
-            let (nullable, key) = column.map_or((true, None), |(column, key)| (column.nullable, key.map(|at| at as u64 + 1)));
-            rows.push(row![oid, table, at as u64 + 1, name, ty.oid(), ty.modifier(), nullable, default.as_deref(), key]);
-        };
+        let mut add =
+            |oid: i64, table: &str, at: usize, name: &str, ty: PgType, column: Option<(&Column, Option<usize>)>| {
+                let default = column.and_then(|(column, _)| default_text(column));
+                let (nullable, key) =
+                    column.map_or((true, None), |(column, key)| (column.nullable, key.map(|at| at as u64 + 1)));
+                rows.push(row![
+                    oid,
+                    table,
+                    at as u64 + 1,
+                    name,
+                    ty.oid(),
+                    ty.modifier(),
+                    nullable,
+                    default.as_deref(),
+                    key
+                ]);
+            };
         for table in self.scope.catalog.tables.values() {
             for (at, column) in table.schema.columns.iter().enumerate() {
                 let key = table.schema.key.iter().position(|&id| id == column.id);
@@ -244,7 +278,8 @@ impl Source {
             let Relation::View(view) = relation else { continue };
             let (settings, scope) = (Arc::clone(&self.settings), Some(self.scope.clone()));
             // A view that no longer plans has no columns to show.
-            let described = self.engine.describe(Query { sql: (*view.query).into(), parameters: vec![], settings, scope }).await;
+            let described =
+                self.engine.describe(Query { sql: (*view.query).into(), parameters: vec![], settings, scope }).await;
             for (at, column) in described.iter().flat_map(|view| &view.columns).enumerate() {
                 add(view_oid(name), name, at, &column.name, column.ty, None);
             }
@@ -257,7 +292,10 @@ impl Source {
 fn options(table: &Table) -> String {
     let schema = &table.schema;
     let names = |ids: &[ColumnId]| {
-        ids.iter().filter_map(|&id| schema.column(id)).map(|column| column.name.replace('\\', "\\\\").replace('"', "\\\"")).join(", ")
+        ids.iter()
+            .filter_map(|&id| schema.column(id))
+            .map(|column| column.name.replace('\\', "\\\\").replace('"', "\\\""))
+            .join(", ")
     };
     let version = schema.version_column.map(|id| format!(",\"version_column={}\"", names(&[id])));
     format!("{{\"order_by={}\"{}}}", names(&schema.order_by), version.unwrap_or_default())

@@ -143,7 +143,11 @@ impl Printer {
         out.put_i32(-1);
         if !self.is_null(row) {
             let start = out.len();
-            if binary { self.binary(row, out) } else { self.text(row, out) }
+            if binary {
+                self.binary(row, out)
+            } else {
+                self.text(row, out)
+            }
             let length = (out.len() - start) as u32;
             out[start - 4..start].copy_from_slice(&length.to_be_bytes());
         }

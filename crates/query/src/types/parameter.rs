@@ -54,7 +54,13 @@ fn spell(base: BaseType, mut bytes: &[u8], zone: &TimeZone) -> Result<String> {
         (BaseType::Time, 8) => {
             let (micros, second) = (bytes.get_u64(), 1_000_000);
             let (minutes, micros) = (micros / (60 * second), micros % (60 * second));
-            return Ok(format!("{:02}:{:02}:{:02}.{:06}", minutes / 60, minutes % 60, micros / second, micros % second));
+            return Ok(format!(
+                "{:02}:{:02}:{:02}.{:06}",
+                minutes / 60,
+                minutes % 60,
+                micros / second,
+                micros % second
+            ));
         }
         (BaseType::Interval, 16) => {
             let (micros, days, months) = (bytes.get_i64(), bytes.get_i32(), bytes.get_i32());
