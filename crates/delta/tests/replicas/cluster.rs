@@ -1,0 +1,165 @@
+//! Real delta nodes on simulated machines, behind a log that is only a ledger and a list of its records.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use object_store::memory::InMemory;
+use silt_core::catalog::{Catalog, Member, MemberState, Role};
+use silt_core::{Epoch, Lsn, ObjectName, Result};
+use silt_delta::checkpoint::{self, Manifest};
+use silt_delta::{ClientSettings, DeltaClient, DeltaNode, LogFeed, Settings};
+use silt_host::simulated::{MemoryDisk, Serving, World};
+use silt_log::{Accepted, Feed, Ledger, LedgerAtCut, Maintenance, Outcome, Record, Report, Transaction};
+use silt_store::Store;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+pub struct LogState {
+    pub ledger: Ledger,
+    records: Vec<Record>,
+    truncated_through: Lsn,
+    reports: BTreeMap<String, Report>,
+}
+
+#[derive(Clone)]
+struct Log(watch::Sender<LogState>);
+
+impl LogFeed for Log {
+    fn catalog(&self) -> Arc<Catalog> {
+        self.0.borrow().ledger.catalog().clone()
+    }
+
+    async fn follow(&self, after: Lsn) -> Result<Feed> {
+        let mut log = self.0.subscribe();
+        let _ = timeout(Duration::from_millis(200), log.wait_for(|log| log.ledger.lsn() > after)).await;
+        sleep(Duration::from_millis(1)).await;
+        let log = log.borrow();
+        if after < log.truncated_through {
+            return Ok(Feed::Truncated);
+        }
+        let records = Vec::from_iter(log.records.iter().skip(after.0 as usize).take(7).cloned());
+        let through = records.last().map_or(after, |record| record.lsn);
+        Ok(Feed::Records { records, through, committed: log.ledger.lsn() })
+    }
+
+    async fn keep_reporting(&self, mut report: impl FnMut() -> Report + Send) -> Infallible {
+        loop {
+            let report = report();
+            self.0.send_modify(|log| drop(log.reports.insert(report.member.name.to_string(), report)));
+            sleep(Duration::from_millis(100)).await;
+        }
+    }
+}
+
+pub struct Running {
+    pub disk: MemoryDisk,
+    pub node: DeltaNode,
+    _serving: Serving,
+    _task: AbortOnDropHandle<Infallible>,
+}
+
+pub struct Cluster {
+    pub world: World,
+    pub store: Store,
+    pub client: DeltaClient,
+    pub nodes: BTreeMap<&'static str, Running>,
+    settings: Settings,
+    log: Log,
+}
+
+impl Cluster {
+    pub fn start(seed: u64, names: &[&'static str], settings: Settings) -> Self {
+        let world = World::new(seed);
+        let store = Store::new(Arc::new(InMemory::new()), world.random.clone());
+        let client = DeltaClient::new(&world.host("reader", &world.disk()), ClientSettings::default());
+        let (ledger, reports) = (Ledger::new(Epoch(1)), BTreeMap::new());
+        let log = Log(watch::Sender::new(LogState { ledger, records: vec![], truncated_through: Lsn::ZERO, reports }));
+        let mut cluster = Self { world, store, client, nodes: BTreeMap::new(), settings, log };
+        for name in names {
+            cluster.propose(Maintenance::PutMember(member(name))).unwrap();
+            cluster.run(name, cluster.world.disk());
+        }
+        cluster
+    }
+
+    /// In place of any node of that name.
+    pub fn run(&mut self, name: &'static str, disk: MemoryDisk) {
+        self.nodes.remove(name);
+        let host = self.world.host(name, &disk);
+        let mut routes = host.rpc.routes();
+        let (store, log, settings) = (self.store.clone(), self.log.clone(), self.settings.clone());
+        let (node, running) = DeltaNode::start(&host, store, log, member(name), settings, &mut routes);
+        let (_serving, _task) = (self.world.network.serve(name, routes), AbortOnDropHandle::new(tokio::spawn(running)));
+        self.nodes.insert(name, Running { disk, node, _serving, _task });
+    }
+
+    pub fn append<T>(&self, decide: impl FnOnce(&mut Ledger) -> (T, Record)) -> T {
+        let mut outcome = None;
+        self.log.0.send_modify(|log| {
+            let (decided, record) = decide(&mut log.ledger);
+            log.records.push(record);
+            outcome = Some(decided);
+        });
+        outcome.unwrap()
+    }
+
+    pub fn commit(&self, transaction: Transaction) {
+        let outcome = self.append(|ledger| ledger.commit(transaction));
+        assert!(matches!(outcome, Ok(Outcome::Committed(_))), "{outcome:?}");
+    }
+
+    pub fn propose(&self, command: Maintenance) -> Result<Accepted> {
+        self.append(|ledger| ledger.propose(command))
+    }
+
+    pub fn lsn(&self) -> Lsn {
+        self.log.0.borrow().ledger.lsn()
+    }
+
+    pub fn catalog(&self) -> Arc<Catalog> {
+        self.log.catalog()
+    }
+
+    pub fn used_bytes(&self, name: &str) -> u64 {
+        self.log.0.borrow().reports[name].delta.as_ref().unwrap().used_bytes
+    }
+
+    pub fn cut(&self) -> LedgerAtCut {
+        self.propose(Maintenance::Cut).unwrap();
+        self.log.0.borrow().ledger.at_cut()
+    }
+
+    /// Finishes the checkpoint, truncates the log, and deletes every pack that is no longer needed.
+    pub async fn checkpoint(&self, ledger: LedgerAtCut) -> Result<()> {
+        let checkpoint = checkpoint::write(&self.client, &self.store, ledger).await?;
+        self.propose(Maintenance::FinishCheckpoint(checkpoint.clone())).unwrap();
+        self.log.0.send_modify(|log| log.truncated_through = checkpoint.cut);
+        let needed = Manifest::read(&self.store, &checkpoint).await?.objects();
+        self.store.delete(&Vec::from_iter(self.packs().await.into_iter().filter(|pack| !needed.contains(pack)))).await
+    }
+
+    pub async fn packs(&self) -> Vec<ObjectName> {
+        let listed = self.store.list(&ObjectName::epoch_prefix(Epoch(1))).await.unwrap();
+        listed.into_iter().map(|object| object.name).filter(|name| name.as_str().ends_with(".pack")).collect()
+    }
+
+    /// Waits until every node is up, has applied the whole log, and has said so.
+    pub async fn settle(&self) {
+        let is_settled = |running: &Running| running.node.is_up() && running.node.applied() == self.lsn();
+        for _ in 0..100 {
+            sleep(Duration::from_millis(300)).await;
+            if self.nodes.values().all(is_settled) {
+                return sleep(Duration::from_millis(300)).await;
+            }
+        }
+        panic!("the nodes never caught up");
+    }
+}
+
+pub fn member(name: &str) -> Member {
+    let (role, state) = (Role::Delta, MemberState::Up);
+    Member { name: name.into(), role, state, rpc: name.into(), http: String::new(), sql: None }
+}
