@@ -1,0 +1,195 @@
+//! What a local cluster consists of, and the command line and ports of each of its processes.
+//!
+//! From the first port P, query node n answers SQL at P + n - 1. From P + 500, each process has two ports, for RPC and
+//! HTTP: the emulator, then the log nodes, room for the delta nodes, and the query nodes.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, TryLockError};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use serde::{Deserialize, Serialize};
+use silt_core::catalog::Role;
+use silt_emulator::{BUCKET, KEY};
+use silt_host::Disk;
+use silt_host::disk::Folder;
+
+use super::daemon::Daemon;
+use crate::process::POLL_INTERVAL;
+use crate::size;
+
+const LOG_NODES: u16 = 3;
+pub const MOST_DELTA_NODES: u16 = 16;
+pub const MOST_QUERY_NODES: u16 = 230;
+const FIRST_INNER_PORT: u16 = 500;
+
+const FILE: &str = "cluster.json";
+const LOCK_WAIT: Duration = Duration::from_secs(300);
+/// Query nodes that share a machine share half of its memory for their caches, and take no more than this each.
+const MOST_CACHE_MEMORY_BYTES: u64 = 6 << 30;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    #[serde(skip)]
+    pub dir: PathBuf,
+    pub port: u16,
+    pub query_nodes: u16,
+    pub delta_nodes: u16,
+    /// `local`, `emulator` or an `s3://` URL.
+    pub store: String,
+    /// Where that URL points: the endpoint and region. Secrets are not kept.
+    pub store_variables: BTreeMap<String, String>,
+    pub calm_emulator: bool,
+    pub delta_budget_bytes: Option<u64>,
+    pub cache_bytes: Option<u64>,
+    pub overrides: Vec<String>,
+}
+
+impl Plan {
+    pub fn load(dir: &Path) -> Result<Self> {
+        Self::find(dir)?.with_context(|| no_cluster(dir))
+    }
+
+    pub fn find(dir: &Path) -> Result<Option<Self>> {
+        let path = dir.join(FILE);
+        if !path.try_exists()? {
+            return Ok(None);
+        }
+        let plan = serde_json::from_slice(&fs::read(&path)?).with_context(|| path.display().to_string())?;
+        Ok(Some(Self { dir: std::path::absolute(dir)?, ..plan }))
+    }
+
+    pub fn save(&self) -> Result<()> {
+        Ok(Folder::open(&self.dir)?.replace(FILE, &serde_json::to_vec_pretty(self)?)?)
+    }
+
+    /// Commands that change the plan take turns.
+    pub async fn lock(dir: &Path) -> Result<File> {
+        let file = File::open(dir).with_context(|| no_cluster(dir))?;
+        let deadline = tokio::time::Instant::now() + LOCK_WAIT;
+        loop {
+            match file.try_lock() {
+                Ok(()) => return Ok(file),
+                Err(TryLockError::Error(error)) => return Err(error.into()),
+                Err(_) if tokio::time::Instant::now() > deadline => bail!("another command is changing this cluster"),
+                Err(_) => tokio::time::sleep(POLL_INTERVAL).await,
+            }
+        }
+    }
+
+    pub fn daemons(&self) -> Vec<Daemon> {
+        self.emulator().into_iter().chain(self.all_nodes()).collect()
+    }
+
+    pub fn all_nodes(&self) -> Vec<Daemon> {
+        [Role::Log, Role::Delta, Role::Query].into_iter().flat_map(|role| self.nodes(role)).collect()
+    }
+
+    pub fn nodes(&self, role: Role) -> Vec<Daemon> {
+        let count = match role {
+            Role::Log => LOG_NODES,
+            Role::Delta => self.delta_nodes,
+            Role::Query => self.query_nodes,
+        };
+        (1..=count).map(|number| self.node(role, number)).collect()
+    }
+
+    pub fn emulator(&self) -> Option<Daemon> {
+        (self.store == "emulator").then(|| {
+            let mut daemon = self.daemon("emulator".into(), None, 0);
+            daemon
+                .arguments
+                .extend([format!("--dir={}", daemon.folder.display()), format!("--listen={}", daemon.http)]);
+            daemon.arguments.extend(self.calm_emulator.then(|| "--calm".into()));
+            daemon
+        })
+    }
+
+    fn node(&self, role: Role, number: u16) -> Daemon {
+        let slot = match role {
+            Role::Log => number,
+            Role::Delta => LOG_NODES + number,
+            Role::Query => LOG_NODES + MOST_DELTA_NODES + number,
+        };
+        let mut daemon = self.daemon(format!("{}-{number}", role.as_str()), Some(role), slot);
+        daemon.sql = (role == Role::Query).then(|| self.address(number - 1));
+        let join = Vec::from_iter((1..=LOG_NODES).map(|slot| self.inner_addresses(slot).0));
+        let (store, variables) = self.store_and_variables();
+        let cache_memory = MOST_CACHE_MEMORY_BYTES.min(size::memory_bytes() / 2 / u64::from(self.query_nodes));
+        let flags = [
+            ("role", Some(role.as_str().to_owned())),
+            ("name", Some(daemon.name.clone())),
+            ("join", Some(join.join(","))),
+            ("listen", Some(daemon.rpc.clone())),
+            ("advertise", Some(daemon.rpc.clone())),
+            ("http-listen", Some(daemon.http.clone())),
+            ("sql-listen", daemon.sql.clone()),
+            ("data-dir", Some(daemon.folder.display().to_string())),
+            ("store", Some(store)),
+            ("delta-budget", self.delta_budget_bytes.map(|bytes| bytes.to_string())),
+            ("cache-size", self.cache_bytes.map(|bytes| bytes.to_string())),
+            ("cache-memory", (role == Role::Query).then(|| cache_memory.to_string())),
+            ("set", (!self.overrides.is_empty()).then(|| self.overrides.join(","))),
+        ];
+        daemon.arguments.extend(flags.into_iter().filter_map(|(flag, value)| Some(format!("--{flag}={}", value?))));
+        daemon.variables = variables;
+        daemon
+    }
+
+    fn daemon(&self, name: String, role: Option<Role>, slot: u16) -> Daemon {
+        let (rpc, http) = self.inner_addresses(slot);
+        let pid_file = self.dir.join("run").join(format!("{name}.pid"));
+        let command = if role.is_some() { "node" } else { "emulator" };
+        let arguments = vec![command.into(), format!("--pid-file={}", pid_file.display())];
+        Daemon {
+            folder: self.dir.join(&name),
+            name,
+            role,
+            rpc,
+            http,
+            sql: None,
+            pid_file,
+            arguments,
+            variables: vec![],
+        }
+    }
+
+    /// A variable without a value is one that the node must not inherit.
+    fn store_and_variables(&self) -> (String, Vec<(String, Option<String>)>) {
+        match self.store.as_str() {
+            "local" => (self.dir.join("store").display().to_string(), vec![]),
+            "emulator" => {
+                let inherited = std::env::vars_os().filter_map(|(name, _)| name.into_string().ok());
+                let foreign = inherited.filter(|name| name.starts_with("AWS_")).map(|name| (name, None));
+                let ours = [
+                    ("AWS_ENDPOINT_URL", format!("http://{}", self.inner_addresses(0).1)),
+                    ("AWS_ACCESS_KEY_ID", KEY.into()),
+                    ("AWS_SECRET_ACCESS_KEY", KEY.into()),
+                    ("NO_PROXY", "127.0.0.1".into()),
+                ];
+                (
+                    format!("s3://{BUCKET}"),
+                    foreign.chain(ours.map(|(name, value)| (name.into(), Some(value)))).collect(),
+                )
+            }
+            url => (
+                url.into(),
+                self.store_variables.iter().map(|(name, value)| (name.clone(), Some(value.clone()))).collect(),
+            ),
+        }
+    }
+
+    /// For RPC and HTTP.
+    fn inner_addresses(&self, slot: u16) -> (String, String) {
+        (self.address(FIRST_INNER_PORT + 2 * slot), self.address(FIRST_INNER_PORT + 2 * slot + 1))
+    }
+
+    fn address(&self, offset: u16) -> String {
+        format!("127.0.0.1:{}", self.port + offset)
+    }
+}
+
+fn no_cluster(dir: &Path) -> String {
+    format!("there is no cluster in {0}; `silt up --dir {0}` starts one", dir.display())
+}

@@ -1,0 +1,67 @@
+//! `silt status`. It asks each process itself, so it works whichever of them are down.
+
+use std::io::Write;
+
+use anyhow::Result;
+use futures::future::join_all;
+use nix::unistd::Pid;
+use serde_json::json;
+
+use super::Place;
+use super::daemon::{Daemon, Sighting};
+use super::plan::Plan;
+
+#[derive(clap::Args)]
+pub struct Status {
+    #[command(flatten)]
+    place: Place,
+    /// Print JSON, for scripts
+    #[arg(long, env = "SILT_JSON")]
+    json: bool,
+}
+
+impl Status {
+    pub async fn run(self) -> Result<()> {
+        let plan = Plan::load(&self.place.dir)?;
+        let daemons = plan.daemons();
+        let seen = Vec::from_iter(daemons.iter().zip(join_all(daemons.iter().map(Daemon::look)).await));
+        let text = if self.json { format!("{:#}\n", as_json(&plan, &seen)) } else { as_table(&seen) };
+        // The reader may be `head`, and gone.
+        std::io::stdout().write_all(text.as_bytes()).ok();
+        Ok(())
+    }
+}
+
+fn as_json(plan: &Plan, seen: &[(&Daemon, Sighting)]) -> serde_json::Value {
+    let (mut nodes, mut emulator) = (Vec::new(), None);
+    for (daemon, Sighting { pid, state, leader }) in seen {
+        let (pid, dir) = (pid.map(Pid::as_raw), daemon.folder.to_string_lossy());
+        match daemon.role {
+            Some(role) => nodes.push(json!({
+                "name": daemon.name, "role": role, "pid": pid, "state": state, "leader": leader,
+                "dir": dir, "rpc": daemon.rpc, "http": daemon.http, "sql": daemon.sql,
+            })),
+            None => {
+                emulator =
+                    Some(json!({ "pid": pid, "state": state, "dir": dir, "url": format!("http://{}", daemon.http) }))
+            }
+        }
+    }
+    json!({ "nodes": nodes, "emulator": emulator, "store": plan.store })
+}
+
+fn as_table(seen: &[(&Daemon, Sighting)]) -> String {
+    let line = |[name, state, pid, http, sql]: [&str; 5]| {
+        format!("{}\n", format!("{name:<10} {state:<18} {pid:>8}  {http:<16} {sql}").trim_end())
+    };
+    let rows = seen.iter().map(|(daemon, seen)| {
+        let state = match (seen.state.as_str(), seen.pid) {
+            ("down", Some(_)) => "down (no answer)".into(),
+            (state, _) if seen.leader => format!("{state} (leader)"),
+            (state, _) => state.into(),
+        };
+        let pid = seen.pid.map_or("-".into(), |pid| pid.to_string());
+        line([&daemon.name, &state, &pid, &daemon.http, daemon.sql.as_deref().unwrap_or("")])
+    });
+    line(["NAME", "STATE", "PID", "HTTP", "SQL"]) + &rows.collect::<String>()
+}

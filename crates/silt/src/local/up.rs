@@ -1,0 +1,180 @@
+//! `silt up`: make or amend the plan, start whatever of it is not running, and wait for SQL.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::try_join_all;
+use silt_core::catalog::{MemberState, Role};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::daemon::{self, Daemon};
+use super::plan::{MOST_DELTA_NODES, MOST_QUERY_NODES, Plan};
+use super::{Place, drain_to};
+use crate::process::{self, POLL_INTERVAL};
+use crate::settings::Settings;
+use crate::size;
+
+const USUAL_PORT: u16 = 5432;
+const PORTS: u16 = 1000;
+/// Long enough for delta nodes to rebuild a full delta from a slow store.
+const UP_TIMEOUT: Duration = Duration::from_secs(300);
+const SQL_TIMEOUT: Duration = Duration::from_secs(5);
+const STORE_VARIABLES: [&str; 4] = ["AWS_ENDPOINT_URL", "AWS_ENDPOINT", "AWS_REGION", "AWS_DEFAULT_REGION"];
+
+/// An option that is left out keeps the value that the cluster has.
+#[derive(clap::Args)]
+pub struct Up {
+    #[command(flatten)]
+    place: Place,
+    /// How many nodes answer SQL [default: 2]
+    #[arg(long, env = "SILT_QUERY_NODES", value_name = "N", value_parser = count(MOST_QUERY_NODES))]
+    query_nodes: Option<u16>,
+    /// How many nodes hold recent writes [default: 2]
+    #[arg(long, env = "SILT_DELTA_NODES", value_name = "N", value_parser = count(MOST_DELTA_NODES))]
+    delta_nodes: Option<u16>,
+    /// The first SQL port; every other port is among the next 999 [default: 5432, if it is free]
+    #[arg(long, env = "SILT_PORT", value_name = "P", value_parser = count(u16::MAX - PORTS + 1))]
+    port: Option<u16>,
+    /// Where tables live: local (a folder in --dir), emulator, or s3://bucket/prefix [default: local]
+    #[arg(long, env = "SILT_STORE", value_parser = parse_store)]
+    store: Option<String>,
+    /// Start the emulator with no latency, limits or errors
+    #[arg(long, env = "SILT_CALM")]
+    calm: bool,
+    /// How much a delta node may hold before writes are slowed, then refused; like 128MB or 2GiB [default: 8GiB]
+    #[arg(long, env = "SILT_DELTA_BUDGET", value_name = "SIZE", value_parser = size::parse)]
+    delta_budget: Option<u64>,
+    /// Each query node's cache, memory and disk together [default: by the machine's memory, up to 12GiB]
+    #[arg(long, env = "SILT_CACHE_SIZE", value_name = "SIZE", value_parser = size::parse)]
+    cache_size: Option<u64>,
+    #[arg(long, env = "SILT_SET", hide = true, value_delimiter = ',')]
+    set: Vec<String>,
+}
+
+fn count(most: u16) -> impl clap::builder::TypedValueParser<Value = u16> {
+    clap::value_parser!(u16).range(1..=i64::from(most))
+}
+
+fn parse_store(text: &str) -> Result<String, &'static str> {
+    let known = matches!(text, "local" | "emulator") || text.strip_prefix("s3://").is_some_and(|rest| !rest.is_empty());
+    if known { Ok(text.trim_end_matches('/').into()) } else { Err("expected local, emulator or s3://bucket/prefix") }
+}
+
+impl Up {
+    pub async fn run(self) -> Result<()> {
+        let dir = &self.place.dir;
+        Settings::default().with(&self.set)?;
+        std::fs::create_dir_all(dir).with_context(|| dir.display().to_string())?;
+        let _turn = Plan::lock(dir).await?;
+        let plan = match Plan::find(dir)? {
+            Some(old) => self.amend(&old).await?,
+            None => self.create().await?,
+        };
+        plan.save()?;
+
+        daemon::start_all(plan.emulator().as_slice()).await?;
+        daemon::start_all(&plan.all_nodes()).await?;
+        wait_until_up(&plan.all_nodes()).await?;
+        println!("Silt is up: 3 log, {} delta and {} query nodes. To connect:\n", plan.delta_nodes, plan.query_nodes);
+        println!("  psql -h 127.0.0.1 -p {} -U silt silt", plan.port);
+        Ok(())
+    }
+
+    async fn create(&self) -> Result<Plan> {
+        let mut plan = self.applied_to(Plan {
+            dir: std::path::absolute(&self.place.dir)?,
+            port: USUAL_PORT,
+            query_nodes: 2,
+            delta_nodes: 2,
+            store: "local".into(),
+            store_variables: <_>::default(),
+            calm_emulator: false,
+            delta_budget_bytes: None,
+            cache_bytes: None,
+            overrides: Vec::new(),
+        });
+        // A cluster cannot change its ports, so find out before anything is written.
+        while let Some(address) = first_taken(&plan).await {
+            ensure!(self.port.is_none() && plan.port < 30_000, "{address} is in use; choose another --port");
+            plan.port += PORTS;
+        }
+        Ok(plan)
+    }
+
+    async fn amend(&self, old: &Plan) -> Result<Plan> {
+        let new = self.applied_to(old.clone());
+        ensure!(new.port == old.port, "this cluster has --port {}, which cannot change", old.port);
+        ensure!(new.store == old.store, "this cluster has --store {}, which cannot change", old.store);
+        ensure!(
+            new.delta_nodes >= old.delta_nodes,
+            "this cluster has {} delta nodes, and cannot lose any",
+            old.delta_nodes
+        );
+        if new != (Plan { query_nodes: new.query_nodes, delta_nodes: new.delta_nodes, ..old.clone() }) {
+            eprintln!("note: nodes that are already running keep their old options until they are restarted");
+        }
+        drain_to(old, new.query_nodes).await?;
+        Ok(new)
+    }
+
+    fn applied_to(&self, mut plan: Plan) -> Plan {
+        plan.port = self.port.unwrap_or(plan.port);
+        plan.query_nodes = self.query_nodes.unwrap_or(plan.query_nodes);
+        plan.delta_nodes = self.delta_nodes.unwrap_or(plan.delta_nodes);
+        plan.store = self.store.clone().unwrap_or(plan.store);
+        plan.calm_emulator |= self.calm;
+        plan.delta_budget_bytes = self.delta_budget.or(plan.delta_budget_bytes);
+        plan.cache_bytes = self.cache_size.or(plan.cache_bytes);
+        if !self.set.is_empty() {
+            plan.overrides = self.set.clone();
+        }
+        if plan.store.starts_with("s3://") {
+            let present = STORE_VARIABLES.iter().filter_map(|&name| Some((name.into(), std::env::var(name).ok()?)));
+            plan.store_variables.extend(present);
+        }
+        plan
+    }
+}
+
+async fn first_taken(plan: &Plan) -> Option<String> {
+    let addresses = plan.daemons().into_iter().flat_map(|daemon| [daemon.sql, Some(daemon.rpc), Some(daemon.http)]);
+    for address in addresses.flatten() {
+        if process::listen_now(&address).await.is_err() {
+            return Some(address);
+        }
+    }
+    None
+}
+
+/// Until each of these is up and, if it is a query node, answers SQL. Fails as soon as one of them dies.
+pub async fn wait_until_up(nodes: &[Daemon]) -> Result<()> {
+    let deadline = Instant::now() + UP_TIMEOUT;
+    let wait = async |node: &Daemon| loop {
+        let seen = node.look().await;
+        if seen.pid.is_none() {
+            bail!(node.failure("has stopped"));
+        } else if seen.state == MemberState::Up && (node.role != Some(Role::Query) || answers_sql(node).await) {
+            return Ok(());
+        } else if Instant::now() > deadline {
+            bail!(node.failure(&format!("is not ready after {UP_TIMEOUT:?}")));
+        }
+        sleep(POLL_INTERVAL).await;
+    };
+    try_join_all(nodes.iter().map(wait)).await.map(drop)
+}
+
+async fn answers_sql(node: &Daemon) -> bool {
+    let url = format!("postgresql://silt@{}/silt", node.sql.as_deref().unwrap_or_default());
+    let ask = async {
+        let (client, connection) = tokio_postgres::connect(&url, tokio_postgres::NoTls).await?;
+        tokio::spawn(connection);
+        // This takes a snapshot, so it needs a leader.
+        client.simple_query("SELECT count(*) FROM silt.nodes").await
+    };
+    match timeout(SQL_TIMEOUT, ask).await {
+        Ok(Ok(_)) => true,
+        // To be asked for a password is an answer too.
+        Ok(Err(error)) => error.to_string().contains("configuration"),
+        Err(_) => false,
+    }
+}

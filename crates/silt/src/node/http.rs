@@ -1,0 +1,104 @@
+//! A node's HTTP port: `/healthz` (it runs), `/readyz` (it is up), `/status` and Prometheus `/metrics`.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::Result;
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::routing::get;
+use axum::{Json, Router};
+use metrics::gauge;
+use metrics_exporter_prometheus::{Matcher, PrometheusBuilder};
+use nix::sys::resource::{UsageWho, getrusage};
+use nix::sys::time::TimeValLike;
+use serde::{Deserialize, Serialize};
+use silt_core::NodeName;
+use silt_core::catalog::{Member, MemberState};
+use tokio::net::TcpListener;
+
+const SECONDS: [f64; 14] = [0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 10.0, 60.0];
+/// Samples pile up until they are counted, which must not depend on anyone scraping.
+const UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
+
+/// What `/status` answers.
+#[derive(Serialize, Deserialize)]
+pub struct Health {
+    pub name: NodeName,
+    pub pid: i32,
+    pub state: MemberState,
+    pub leader: bool,
+}
+
+/// A node's state, and whether it leads the log.
+type Probe = Box<dyn Fn() -> (MemberState, bool) + Send + Sync>;
+
+/// The node is starting until its role says how to ask.
+#[derive(Clone)]
+pub struct Vitals {
+    name: NodeName,
+    probe: Arc<OnceLock<Probe>>,
+}
+
+impl Vitals {
+    pub fn new(member: &Member) -> Self {
+        Self { name: member.name.clone(), probe: Arc::default() }
+    }
+
+    pub fn follow(&self, probe: impl Fn() -> (MemberState, bool) + Send + Sync + 'static) {
+        assert!(self.probe.set(Box::new(probe)).is_ok(), "a node has one role");
+    }
+
+    fn health(&self) -> Health {
+        let (state, leader) = self.probe.get().map_or((MemberState::Starting, false), |probe| probe());
+        Health { name: self.name.clone(), pid: std::process::id() as i32, state, leader }
+    }
+}
+
+/// Metrics are recorded from this call on.
+pub fn serve(listener: TcpListener, vitals: Vitals) -> Result<impl Future<Output = Result<()>>> {
+    let builder = PrometheusBuilder::new().set_buckets_for_metric(Matcher::Suffix("_seconds".into()), &SECONDS)?;
+    let recorder = builder.install_recorder()?;
+    let scraped = recorder.clone();
+    let metrics = |State(vitals): State<Vitals>| async move {
+        measure_process(&vitals.health());
+        ([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], scraped.render())
+    };
+    let router = Router::new()
+        .route("/healthz", get(async || "ok\n"))
+        .route("/readyz", get(ready))
+        .route("/status", get(async |State(vitals): State<Vitals>| Json(vitals.health())))
+        .route("/metrics", get(metrics))
+        .with_state(vitals);
+    let upkeep = async move {
+        loop {
+            tokio::time::sleep(UPKEEP_INTERVAL).await;
+            recorder.run_upkeep();
+        }
+    };
+    Ok(async move {
+        tokio::select! {
+            outcome = axum::serve(listener, router) => Ok(outcome?),
+            never = upkeep => never,
+        }
+    })
+}
+
+async fn ready(State(vitals): State<Vitals>) -> (StatusCode, String) {
+    let state = vitals.health().state;
+    let status = if state == MemberState::Up { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+    (status, format!("{}\n", state.as_str()))
+}
+
+fn measure_process(health: &Health) {
+    gauge!("silt_up").set(u8::from(health.state == MemberState::Up));
+    if let Ok(usage) = getrusage(UsageWho::RUSAGE_SELF) {
+        let busy = usage.user_time() + usage.system_time();
+        gauge!("process_cpu_seconds_total").set(busy.num_microseconds() as f64 / 1e6);
+    }
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let resident = status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.split_whitespace().next());
+    if let Some(kib) = resident.and_then(|kib| kib.parse::<f64>().ok()) {
+        gauge!("process_resident_memory_bytes").set(kib * 1024.0);
+    }
+}

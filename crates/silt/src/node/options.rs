@@ -1,0 +1,132 @@
+//! A node's flags, and the addresses and settings that follow from them.
+
+use std::net::IpAddr;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use silt_core::catalog::{Member, MemberState, Role};
+use silt_store::CacheSettings;
+use tokio::net::{TcpListener, UdpSocket};
+
+use crate::settings::Settings;
+use crate::{process, size};
+
+const POSTGRES_PORT: u16 = 5432;
+const HTTP_OFFSET: u16 = 100;
+const SQL_OFFSET: u16 = 200;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Log nodes order writes, delta nodes hold recent ones, and query nodes answer SQL
+    #[arg(long, env = "SILT_ROLE", value_parser = role_parser())]
+    pub role: Role,
+    /// The advertised addresses of all the log nodes; the same on every node
+    #[arg(long, env = "SILT_JOIN", value_name = "HOST:PORT,…", value_delimiter = ',', required = true)]
+    pub join: Vec<String>,
+    /// Where it listens for other nodes
+    #[arg(long, env = "SILT_LISTEN", value_name = "HOST:PORT", default_value = "127.0.0.1:5500")]
+    listen: String,
+    /// Where other nodes reach it [default: --listen, or for 0.0.0.0 this machine's address]
+    #[arg(long, env = "SILT_ADVERTISE", value_name = "HOST[:PORT]")]
+    advertise: Option<String>,
+    /// Its own folder
+    #[arg(long, env = "SILT_DATA_DIR", value_name = "FOLDER")]
+    pub data_dir: PathBuf,
+    /// s3://bucket/prefix, with the usual AWS_* variables, or a folder that all nodes share
+    #[arg(long, env = "SILT_STORE")]
+    pub store: String,
+    /// Unique in the cluster, and the same after a restart [default: its role and advertised address]
+    #[arg(long, env = "SILT_NAME")]
+    name: Option<String>,
+    /// For /healthz, /readyz and /metrics [default: the port of --listen, plus 100]
+    #[arg(long, env = "SILT_HTTP_LISTEN", value_name = "HOST:PORT")]
+    http_listen: Option<String>,
+    /// A query node's PostgreSQL port [default: 5432, or if that is taken the port of --listen, plus 200]
+    #[arg(long, env = "SILT_SQL_LISTEN", value_name = "HOST:PORT")]
+    sql_listen: Option<String>,
+    /// How much a delta node may hold before writes are slowed, then refused [default: 8GiB]
+    #[arg(long, env = "SILT_DELTA_BUDGET", value_name = "SIZE", value_parser = size::parse)]
+    delta_budget: Option<u64>,
+    /// A query node's cache, memory and disk together [default: twice --cache-memory]
+    #[arg(long, env = "SILT_CACHE_SIZE", value_name = "SIZE", value_parser = size::parse)]
+    cache_size: Option<u64>,
+    /// How much of that cache may be in memory [default: half of the machine's]
+    #[arg(long, env = "SILT_CACHE_MEMORY", value_name = "SIZE", value_parser = size::parse)]
+    cache_memory: Option<u64>,
+    /// Hold a lock on this file for as long as the process runs
+    #[arg(long, env = "SILT_PID_FILE", value_name = "FILE")]
+    pub pid_file: Option<PathBuf>,
+    #[arg(long, env = "SILT_SET", hide = true, value_delimiter = ',')]
+    set: Vec<String>,
+}
+
+fn role_parser() -> impl TypedValueParser<Value = Role> {
+    PossibleValuesParser::new([Role::Log, Role::Delta, Role::Query].map(Role::as_str))
+        .try_map(|name| serde_json::from_value(name.into()))
+}
+
+pub struct Sockets {
+    pub rpc: TcpListener,
+    pub http: TcpListener,
+    pub sql: Option<TcpListener>,
+}
+
+impl Options {
+    pub fn settings(&self) -> Result<Settings> {
+        let mut settings = Settings::default();
+        settings.delta.budget_bytes = self.delta_budget.unwrap_or(settings.delta.budget_bytes);
+        let most_memory = self.cache_memory.unwrap_or_else(|| size::memory_bytes() / 2);
+        let total = self.cache_size.unwrap_or(2 * most_memory);
+        settings.cache =
+            CacheSettings { memory_bytes: total.min(most_memory), disk_bytes: total.saturating_sub(most_memory) };
+        settings.with(&self.set)
+    }
+
+    /// Opens the node's ports, and says how others are to find them.
+    pub async fn bind(&self) -> Result<(Member, Sockets)> {
+        let rpc = process::listen(&self.listen).await?;
+        let local = rpc.local_addr()?;
+        let on_port = |port: u16| std::net::SocketAddr::new(local.ip(), port).to_string();
+        let beside = |offset: u16| on_port(local.port().checked_add(offset).unwrap_or(0));
+
+        let http = process::listen(self.http_listen.as_ref().unwrap_or(&beside(HTTP_OFFSET))).await?;
+        let sql = match (self.role, &self.sql_listen) {
+            (Role::Query, Some(address)) => Some(process::listen(address).await?),
+            (Role::Query, None) => match process::listen_now(&on_port(POSTGRES_PORT)).await {
+                Ok(listener) => Some(listener),
+                Err(_) => Some(process::listen(&beside(SQL_OFFSET)).await?),
+            },
+            (Role::Log | Role::Delta, _) => None,
+        };
+
+        let advertised = match &self.advertise {
+            Some(address) => address.clone(),
+            None if local.ip().is_unspecified() => host_of(self.outward_ip().await?),
+            None => self.listen.strip_suffix(":0").unwrap_or(&self.listen).to_owned(),
+        };
+        let with_port = advertised.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
+        let (host, port): (_, u16) = with_port.unwrap_or((&advertised, local.port()));
+        let address = |socket: &TcpListener| socket.local_addr().map(|local| format!("{host}:{}", local.port()));
+        let member = Member {
+            name: self.name.clone().unwrap_or(format!("{}-{host}:{port}", self.role.as_str())).as_str().into(),
+            role: self.role,
+            state: MemberState::Starting,
+            rpc: format!("{host}:{port}"),
+            http: address(&http)?,
+            sql: sql.as_ref().map(address).transpose()?,
+        };
+        Ok((member, Sockets { rpc, http, sql }))
+    }
+
+    /// The address that this machine would use to reach the log. Nothing is sent.
+    async fn outward_ip(&self) -> Result<IpAddr> {
+        let socket = UdpSocket::bind("0.0.0.0:0").await?;
+        socket.connect(&self.join[0]).await.context("cannot tell this machine's address; give --advertise")?;
+        Ok(socket.local_addr()?.ip())
+    }
+}
+
+fn host_of(ip: IpAddr) -> String {
+    if ip.is_ipv4() { ip.to_string() } else { format!("[{ip}]") }
+}

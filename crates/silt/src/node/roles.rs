@@ -1,0 +1,100 @@
+//! What runs in each role.
+//!
+//! ```text
+//! log     LogNode    + the steward, which plans folds while this node leads
+//! delta   DeltaNode  + the runner of those folds
+//! query   Reader ─▶ Engine ─▶ the PostgreSQL server
+//! ```
+//!
+//! When told to stop, a log or delta node just stops: all that it acknowledged is safe, and its peers take over as they
+//! would after a crash. A query node first finishes what its clients have begun.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Result, bail};
+use silt_core::catalog::{Member, MemberState, Role};
+use silt_delta::{DeltaClient, DeltaNode};
+use silt_fold::Steward;
+use silt_host::{Host, grpc};
+use silt_log::{LogClient, LogNode};
+use silt_store::Store;
+use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
+
+use super::Vitals;
+use crate::settings::Settings;
+
+pub struct Node {
+    pub host: Host,
+    pub store: Store,
+    pub member: Member,
+    pub join: Vec<String>,
+    pub folder: PathBuf,
+    pub settings: Settings,
+    pub vitals: Vitals,
+    pub stop: CancellationToken,
+}
+
+impl Node {
+    pub async fn run(self, rpc: TcpListener, sql: Option<TcpListener>) -> Result<()> {
+        match (self.member.role, sql) {
+            (_, Some(sql)) => self.query(rpc, sql).await,
+            (Role::Log, None) => self.stop.run_until_cancelled(self.log(rpc)).await.unwrap_or(Ok(())),
+            (_, None) => self.stop.run_until_cancelled(self.delta(rpc)).await.unwrap_or(Ok(())),
+        }
+    }
+
+    async fn log(&self, rpc: TcpListener) -> Result<()> {
+        let mut routes = self.host.rpc.routes();
+        let (host, store, settings) = (self.host.clone(), self.store.clone(), self.settings.log.clone());
+        let (node, running) =
+            LogNode::start(host, store, self.member.clone(), self.join.clone(), settings, &mut routes);
+        let steward = Steward::new(node.leading(), &mut routes);
+        self.vitals.follow(move || (node.state(), *node.leading().borrow()));
+        // The steward is a client of the log like any other, so it can connect only once the log is being served.
+        let stewarding = async { steward.run(self.fold_context(self.connect().await)).await };
+        tokio::select! {
+            _ = stewarding => bail!("the steward has stopped"),
+            outcome = running => Ok(outcome?),
+            outcome = grpc::serve(rpc, routes, <_>::default()) => Ok(outcome?),
+        }
+    }
+
+    async fn delta(&self, rpc: TcpListener) -> Result<()> {
+        let (log, mut routes) = (self.connect().await, self.host.rpc.routes());
+        silt_fold::serve_jobs(&self.fold_context(log.clone()), &mut routes);
+        let (store, settings) = (self.store.clone(), self.settings.delta.clone());
+        let (node, running) = DeltaNode::start(&self.host, store, log, self.member.clone(), settings, &mut routes);
+        self.vitals.follow(move || (if node.is_up() { MemberState::Up } else { MemberState::Starting }, false));
+        tokio::select! {
+            never = running => match never {},
+            outcome = grpc::serve(rpc, routes, <_>::default()) => Ok(outcome?),
+        }
+    }
+
+    async fn query(&self, _rpc: TcpListener, _sql: TcpListener) -> Result<()> {
+        let _ = &self.folder;
+        self.stop.cancelled().await;
+        Ok(())
+    }
+
+    fn fold_context(&self, log: LogClient) -> silt_fold::Context {
+        silt_fold::Context {
+            name: self.member.name.clone(),
+            host: self.host.clone(),
+            log,
+            delta: self.delta_client(),
+            store: self.store.background(),
+            settings: Arc::new(self.settings.fold.clone()),
+        }
+    }
+
+    fn delta_client(&self) -> DeltaClient {
+        DeltaClient::new(&self.host, self.settings.delta_client.clone())
+    }
+
+    async fn connect(&self) -> LogClient {
+        LogClient::connect(&self.host, &self.join, self.settings.log.clone()).await
+    }
+}

@@ -1,0 +1,84 @@
+//! What a Silt process sets up for itself: its runtime, limits, log, signals and sockets.
+
+use std::io::{ErrorKind, IsTerminal};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+use tracing_subscriber::EnvFilter;
+
+/// SQL is planned by recursion. This is only address space until a deep query uses it.
+const STACK_BYTES: usize = 32 << 20;
+const MOST_OPEN_FILES: u64 = 1 << 20;
+/// Hundreds of sources reconnect at the same moment when a node comes back.
+const BACKLOG: u32 = 4096;
+/// A process that was just killed keeps its ports and locks until the kernel has freed its memory.
+pub const PREDECESSOR_WAIT: Duration = Duration::from_secs(3);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const DEFAULT_LOG: &str = "warn,silt=info,s3s=off,openraft=off";
+
+pub fn run(main: impl Future<Output = Result<()>>) -> Result<()> {
+    // Both of rustls's providers get linked, and it panics rather than choose.
+    rustls::crypto::aws_lc_rs::default_provider().install_default().ok();
+    if let Ok((soft, hard)) = getrlimit(Resource::RLIMIT_NOFILE) {
+        setrlimit(Resource::RLIMIT_NOFILE, hard.min(MOST_OPEN_FILES).max(soft), hard).ok();
+    }
+    let filter = EnvFilter::try_from_env("SILT_LOG").unwrap_or_else(|_| DEFAULT_LOG.into());
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    log.with_ansi(std::io::stderr().is_terminal()).init();
+
+    let runtime = tokio::runtime::Builder::new_multi_thread().thread_stack_size(STACK_BYTES).enable_all().build()?;
+    let outcome = runtime.block_on(main);
+    // Everything is safe to crash, so nothing that is still running is worth waiting for.
+    runtime.shutdown_background();
+    outcome
+}
+
+/// For a node that holds state. After a panic that state cannot be trusted, but it can be rebuilt.
+pub fn exit_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        // These threads compute on their own copies, and hand the panic to whoever asked.
+        if std::thread::current().name() != Some("background") {
+            std::process::exit(101);
+        }
+    }));
+}
+
+/// Cancelled by SIGTERM or SIGINT.
+pub fn stop_signal() -> Result<CancellationToken> {
+    let stop = CancellationToken::new();
+    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+        let (mut signal, stop) = (signal(kind)?, stop.clone());
+        tokio::spawn(async move {
+            signal.recv().await;
+            stop.cancel();
+        });
+    }
+    Ok(stop)
+}
+
+pub async fn listen(address: &str) -> Result<TcpListener> {
+    let deadline = Instant::now() + PREDECESSOR_WAIT;
+    loop {
+        match listen_now(address).await {
+            Err(error) if error.kind() == ErrorKind::AddrInUse && Instant::now() < deadline => {
+                sleep(POLL_INTERVAL).await
+            }
+            outcome => return outcome.with_context(|| format!("cannot listen on {address}")),
+        }
+    }
+}
+
+pub async fn listen_now(address: &str) -> std::io::Result<TcpListener> {
+    let address = tokio::net::lookup_host(address).await?.next().ok_or(ErrorKind::AddrNotAvailable)?;
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
