@@ -233,10 +233,10 @@ pub(crate) fn if_present<T>(outcome: object_store::Result<T>) -> object_store::R
     }
 }
 
-/// The library has no error kind for this: these are S3's words for it, and its own.
+/// The library has no error kind for this: these are the words of S3, of its store in memory, and of its folder.
 fn starts_past_the_end(error: &object_store::Error) -> bool {
     let message = error.to_string();
-    message.contains("InvalidRange") || message.contains("Wanted range starting at")
+    ["InvalidRange", "Wanted range starting at", "Requested range was invalid"].iter().any(|it| message.contains(it))
 }
 
 fn missing(name: &ObjectName) -> Error {

@@ -1,0 +1,155 @@
+//! The emulator through a stock S3 client. The weather's own statistics are tested beside it.
+
+use std::path::Path;
+
+use futures::TryStreamExt;
+use futures::future::join_all;
+use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::multipart::MultipartStore;
+use object_store::{GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion};
+use serde_json::{Value, json};
+use silt_emulator::{BUCKET, Climate, Emulator, KEY};
+use tokio::net::TcpListener;
+use tokio::task::JoinHandle;
+
+struct Server {
+    url: String,
+    s3: AmazonS3,
+    serving: JoinHandle<()>,
+}
+
+impl Server {
+    async fn start(folder: &Path) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let serving = tokio::spawn(Emulator::open(folder, Climate::calm(), 0).unwrap().serve(listener));
+        Self { s3: client(&url, KEY), url, serving }
+    }
+
+    async fn control(&self, method: reqwest::Method, what: &str, body: Value) -> reqwest::Response {
+        let http = reqwest::Client::builder().no_proxy().build().unwrap();
+        http.request(method, format!("{}/_emulator/{what}", self.url)).json(&body).send().await.unwrap()
+    }
+
+    async fn faults(&self, faults: Value) -> u16 {
+        self.control(reqwest::Method::PUT, "faults", faults).await.status().as_u16()
+    }
+
+    async fn stats(&self) -> Value {
+        self.control(reqwest::Method::GET, "stats", Value::Null).await.json().await.unwrap()
+    }
+
+    async fn read(&self, key: &str) -> object_store::Result<bytes::Bytes> {
+        self.s3.get(&key.into()).await?.bytes().await
+    }
+}
+
+fn client(url: &str, secret: &str) -> AmazonS3 {
+    let builder = AmazonS3Builder::new().with_endpoint(url).with_allow_http(true).with_bucket_name(BUCKET);
+    let builder = builder.with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+    builder.with_access_key_id(KEY).with_secret_access_key(secret).build().unwrap()
+}
+
+#[tokio::test]
+async fn objects_and_uploads_outlive_the_server() {
+    let folder = tempfile::tempdir().unwrap();
+    let server = Server::start(folder.path()).await;
+    server.s3.put(&"kept".into(), "0123456789".into()).await.unwrap();
+    server.s3.put(&"kept/below it".into(), "gone".into()).await.unwrap();
+    server.s3.delete(&"kept/below it".into()).await.unwrap();
+    let (big, upload) = ("big".into(), server.s3.create_multipart(&"big".into()).await.unwrap());
+    let last = server.s3.put_part(&big, &upload, 1, "end".into()).await.unwrap();
+    assert!(Emulator::open(folder.path(), Climate::calm(), 0).is_err(), "two servers share a folder");
+    server.serving.abort();
+    server.serving.await.unwrap_err();
+    // Its connections are dropped a moment after it.
+    while Emulator::open(folder.path(), Climate::calm(), 0).is_err() {
+        tokio::task::yield_now().await;
+    }
+
+    let server = Server::start(folder.path()).await;
+    let small = server.s3.put_part(&big, &upload, 0, "small".into()).await.unwrap();
+    let refusal = server.s3.complete_multipart(&big, &upload, vec![small, last.clone()]).await.unwrap_err();
+    assert!(refusal.to_string().contains("EntityTooSmall"));
+    let first = server.s3.put_part(&big, &upload, 0, vec![b'.'; 5 << 20].into()).await.unwrap();
+    server.s3.complete_multipart(&big, &upload, vec![first, last]).await.unwrap();
+
+    let suffix = GetOptions { range: Some(GetRange::Suffix(5)), ..GetOptions::default() };
+    assert_eq!(server.s3.get_opts(&big, suffix).await.unwrap().bytes().await.unwrap(), "..end");
+    assert_eq!(server.s3.get_range(&"kept".into(), 7..99).await.unwrap(), "789");
+    let stats = server.stats().await;
+    assert_eq!([&stats["objects"], &stats["bytes_stored"]], [2, (5 << 20) + 13]);
+    assert_eq!(
+        [&stats["gets"], &stats["bytes_read"], &stats["puts"], &stats["bytes_written"]],
+        [2, 8, 4, (5 << 20) + 5]
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn of_racing_conditional_puts_exactly_one_wins() {
+    let folder = tempfile::tempdir().unwrap();
+    let server = Server::start(folder.path()).await;
+    for round in 0..10 {
+        let (key, mut mode) = (format!("prize{round}"), PutMode::Create);
+        for stage in 0..2 {
+            let path = key.as_str().into();
+            let race = (0..24).map(|racer| server.s3.put_opts(&path, vec![stage, racer].into(), mode.clone().into()));
+            let winners =
+                Vec::from_iter((0..).zip(join_all(race).await).filter_map(|(racer, put)| Some((racer, put.ok()?))));
+            assert_eq!(winners.len(), 1);
+            assert_eq!(server.read(&key).await.unwrap(), vec![stage, winners[0].0]);
+            mode = PutMode::Update(UpdateVersion { e_tag: winners[0].1.e_tag.clone(), version: None });
+        }
+    }
+}
+
+#[tokio::test]
+async fn listings_page_through_keys_and_folders() {
+    let folder = tempfile::tempdir().unwrap();
+    let server = Server::start(folder.path()).await;
+    for key in ["p", "p/a", "p/b/1", "p/b/2", "p/c", "p/d/1", "q/a"] {
+        server.s3.put(&key.into(), "".into()).await.unwrap();
+    }
+    assert_eq!(server.s3.list(Some(&"p".into())).try_collect::<Vec<_>>().await.unwrap().len(), 5);
+    let (mut found, mut page_token) = (Vec::new(), None);
+    while found.is_empty() || page_token.is_some() {
+        let options =
+            PaginatedListOptions { delimiter: Some("/".into()), max_keys: Some(1), page_token, ..<_>::default() };
+        let page = server.s3.list_paginated(Some("p/"), options).await.unwrap();
+        found.extend(page.result.objects.iter().map(|object| object.location.to_string()));
+        found.extend(page.result.common_prefixes.iter().map(|folder| format!("{folder}/")));
+        page_token = page.page_token;
+    }
+    assert_eq!(found, ["p/a", "p/b/", "p/c", "p/d/"]);
+}
+
+#[tokio::test]
+async fn faults_switch_on_and_off() {
+    let folder = tempfile::tempdir().unwrap();
+    let server = Server::start(folder.path()).await;
+    server.faults(json!({ "lost_reply_rate": 1 })).await;
+    assert!(server.s3.put(&"x".into(), "landed".into()).await.is_err());
+    for (faults, complaint) in [
+        (json!({ "outage": true }), "ServiceUnavailable"),
+        (json!({ "reads_per_second": 0 }), "SlowDown"),
+        (json!({ "error_rate": 1 }), "InternalError"),
+        (json!({ "cut_body_rate": 1 }), "error"),
+    ] {
+        assert_eq!(server.faults(faults).await, 200);
+        assert!(server.read("x").await.unwrap_err().to_string().contains(complaint));
+        assert_eq!(server.faults(json!({})).await, 200);
+        assert_eq!(server.read("x").await.unwrap(), "landed");
+    }
+    assert_eq!(server.stats().await["throttled"], 1);
+    assert_eq!(server.faults(json!({ "outrage": true })).await, 400);
+    assert!(client(&server.url, "wrong").get(&"x".into()).await.is_err());
+
+    // Only lower bounds, which no machine can be too slow for.
+    for faults in [json!({ "latency_factor": 20 }), json!({ "download_bytes_per_second": 20 })] {
+        server.faults(faults).await;
+        let start = std::time::Instant::now();
+        server.read("x").await.unwrap();
+        assert!(start.elapsed().as_millis() >= 250);
+    }
+}

@@ -1,0 +1,104 @@
+//! Every kind of store keeps the same contract, S3 even when much of what it is sent goes wrong.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
+use object_store::aws::AmazonS3Builder;
+use object_store::memory::InMemory;
+use silt_core::{ErrorKind, Extent, ObjectName};
+use silt_emulator::{BUCKET, Climate, Emulator, KEY};
+use silt_host::Random;
+use silt_store::{Race, Settings, Store};
+use tokio::net::TcpListener;
+
+/// Serves until the test's runtime ends.
+async fn s3(folder: &std::path::Path, climate: Climate) -> Store {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let builder = AmazonS3Builder::new()
+        .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+        .with_bucket_name(BUCKET)
+        .with_access_key_id(KEY)
+        .with_secret_access_key(KEY);
+    tokio::spawn(Emulator::open(folder, climate, 1).unwrap().serve(listener));
+    patient(Store::s3(builder, "a/prefix").unwrap())
+}
+
+/// A busy disk is not what is being tested.
+fn patient(store: Store) -> Store {
+    store.with_settings(Settings { attempt_timeout_ms: 60_000, request_timeout_ms: 240_000, ..Settings::default() })
+}
+
+fn pattern(size_bytes: u32) -> Bytes {
+    (0..size_bytes).map(|at| (at % 251) as u8).collect()
+}
+
+async fn keeps_the_contract(store: &Store) {
+    let name = |text: &str| ObjectName::from(text);
+    for (object, size_bytes) in [("d/empty", 0), ("d/e/small", 100), ("d/large", 20 << 20), ("dd/other", 1)] {
+        store.put(&name(object), pattern(size_bytes)).await.unwrap();
+        assert!(store.get(&name(object)).await.unwrap() == pattern(size_bytes));
+    }
+    let listed = async || {
+        Vec::from_iter(store.list(&name("d")).await.unwrap().iter().map(|it| format!("{} {}", it.name, it.size_bytes)))
+    };
+    assert_eq!(listed().await, ["d/e/small 100", "d/empty 0", "d/large 20971520"]);
+
+    let read = async |object, bytes| store.get_extent(&Extent { object: name(object), bytes }).await;
+    assert_eq!(read("d/e/small", 90..100).await.unwrap(), pattern(100).slice(90..));
+    for (object, bytes) in [("d/e/small", 90..101), ("d/e/small", 100..101), ("d/empty", 0..1), ("absent", 0..1)] {
+        assert_eq!(read(object, bytes).await.unwrap_err().kind, ErrorKind::Corrupt, "{object}");
+    }
+    assert_eq!(store.get(&name("absent")).await.unwrap_err().kind, ErrorKind::Corrupt);
+    assert_eq!(store.get_if_present(&name("absent")).await.unwrap(), None);
+
+    store.delete(&["d/e/small", "absent", "d/large"].map(name)).await.unwrap();
+    assert_eq!(listed().await, ["d/empty 0"]);
+    assert_eq!(store.list(&name("nowhere")).await.unwrap(), []);
+
+    for round in 0..10 {
+        let prize = name(&format!("race/{round}"));
+        let races = try_join_all((0..16).map(|racer| store.put_if_absent(&prize, vec![racer].into()))).await.unwrap();
+        let stored = store.get(&prize).await.unwrap();
+        for (racer, race) in (0..).zip(races) {
+            assert_eq!(race, if stored[0] == racer { Race::Won } else { Race::Lost(stored.clone()) });
+        }
+    }
+}
+
+#[tokio::test]
+async fn memory() {
+    keeps_the_contract(&Store::new(Arc::new(InMemory::new()), Random::seeded(0))).await;
+}
+
+#[tokio::test]
+async fn a_folder() {
+    let folder = tempfile::tempdir().unwrap();
+    keeps_the_contract(&patient(Store::open(folder.path().join("new").to_str().unwrap()).unwrap())).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn s3_that_fails_cuts_bodies_and_loses_replies() {
+    let folder = tempfile::tempdir().unwrap();
+    let stormy = Climate { error_rate: 0.15, cut_body_rate: 0.15, lost_reply_rate: 0.4, ..Climate::calm() };
+    let store = s3(folder.path(), stormy).await;
+    keeps_the_contract(&store).await;
+    // Enough uploads that some lose the reply to their completion.
+    let bytes = pattern(9 << 20);
+    for upload in 0..12 {
+        let name = ObjectName::from(format!("parts/{upload}").as_str());
+        store.put(&name, bytes.clone()).await.unwrap();
+        assert!(store.get(&name).await.unwrap() == bytes);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn s3_lists_and_deletes_more_than_a_page() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = s3(folder.path(), Climate::calm()).await.background();
+    let names = Vec::from_iter((0..1100).map(|number| ObjectName::from(format!("many/{number:04}").as_str())));
+    join_all(names.iter().map(|name| async { store.put(name, Bytes::new()).await.unwrap() })).await;
+    assert!(store.list(&"many".into()).await.unwrap().iter().map(|it| &it.name).eq(&names));
+    store.delete(&names).await.unwrap();
+    assert_eq!(store.list(&"many".into()).await.unwrap(), []);
+}

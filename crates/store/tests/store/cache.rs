@@ -1,0 +1,147 @@
+//! The cache never gives a wrong value, stays within its bounds, and fetches once for everyone.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use silt_core::{Error, Result};
+use silt_store::{Cache, CacheSettings, Cached};
+use tokio::time::sleep;
+
+const VALUE_BYTES: usize = 20_000;
+
+#[derive(Clone, PartialEq)]
+struct Value(Arc<[u8]>);
+
+impl Cached for Value {
+    fn weight_bytes(&self) -> usize {
+        self.0.len()
+    }
+
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(&self.0);
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self> {
+        Ok(Self(bytes.into()))
+    }
+}
+
+fn value(key: u32) -> Value {
+    Value(key.to_le_bytes().repeat(VALUE_BYTES / 4).into())
+}
+
+/// Reads through a cache, checks what it gets, and notes what had to be fetched.
+struct Reader {
+    cache: Cache<u32, Value>,
+    fetches: Arc<Mutex<Vec<Vec<u32>>>>,
+}
+
+impl Reader {
+    fn of(cache: Cache<u32, Value>) -> Self {
+        Self { cache, fetches: Arc::default() }
+    }
+
+    async fn open(folder: &Path, memory_bytes: u64, disk_bytes: u64) -> Self {
+        Self::of(Cache::open(folder, CacheSettings { memory_bytes, disk_bytes }).await)
+    }
+
+    async fn read(&self, keys: &[u32]) {
+        let fetches = self.fetches.clone();
+        let fetch = |keys: Vec<u32>| async move {
+            fetches.lock().push(keys.clone());
+            sleep(Duration::from_millis(1)).await;
+            Ok(keys.into_iter().map(value).collect())
+        };
+        let found = self.cache.get_or_fetch_many(keys, fetch).await.unwrap();
+        assert!(found == Vec::from_iter(keys.iter().copied().map(value)));
+    }
+
+    /// How many of these had to be fetched.
+    async fn misses(&self, keys: std::ops::Range<u32>) -> usize {
+        self.fetches.lock().clear();
+        for key in keys {
+            self.read(&[key]).await;
+        }
+        self.fetches.lock().len()
+    }
+
+    /// The disk drops writes that it has no time for, so on a busy machine it may take a few passes.
+    async fn fill(&self, keys: std::ops::Range<u32>) {
+        for _ in 0..100 {
+            if self.misses(keys.clone()).await == 0 {
+                return;
+            }
+        }
+        panic!("what was evicted never reached the disk");
+    }
+}
+
+fn files(folder: &Path) -> impl Iterator<Item = std::path::PathBuf> {
+    folder.read_dir().into_iter().flatten().map(|entry| entry.unwrap().path())
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_misses_share_a_fetch_even_with_no_room() {
+    for memory_bytes in [0, 1 << 20] {
+        let reader = Reader::of(Cache::in_memory(memory_bytes));
+        join_all([&[1, 2, 3][..], &[3, 4, 1], &[2], &[]].map(|keys| reader.read(keys))).await;
+        assert_eq!(*reader.fetches.lock(), [vec![1, 2, 3], vec![4]]);
+        assert_eq!(reader.cache.get(&4).is_some(), memory_bytes > 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_caller_that_stalls_gives_up_or_fails_holds_up_nobody() {
+    let reader = Reader::of(Cache::in_memory(1 << 20));
+    let mut stalled = Box::pin(reader.read(&[1]));
+    assert!((&mut stalled).now_or_never().is_none());
+    reader.read(&[1]).await;
+
+    assert!(reader.read(&[2]).now_or_never().is_none());
+    reader.read(&[2]).await;
+
+    assert!(reader.cache.get_or_fetch(3, || async { Err(Error::retry("away")) }).await.is_err());
+    reader.read(&[3]).await;
+    assert_eq!(*reader.fetches.lock(), [[1], [2], [2], [3]]);
+}
+
+#[tokio::test]
+async fn any_size_works_and_is_kept_to() {
+    for (memory_bytes, disk_bytes) in [(0, 0), (1000, 1000), (0, 1 << 20), (1 << 20, 0), (1 << 20, 2_000_000)] {
+        let folder = tempfile::tempdir().unwrap();
+        let reader = Reader::open(folder.path(), memory_bytes, disk_bytes).await;
+        reader.misses(0..300).await;
+        assert!(reader.misses(0..300).await > 100);
+        assert!(reader.cache.memory_bytes() <= memory_bytes);
+        assert!(files(folder.path()).map(|file| file.metadata().unwrap().len()).sum::<u64>() <= disk_bytes);
+    }
+}
+
+#[tokio::test]
+async fn the_disk_holds_what_memory_cannot_and_damage_is_only_a_miss() {
+    let folder = tempfile::tempdir().unwrap();
+    let reader = Reader::open(folder.path(), 200_000, 16 << 20).await;
+    // The first stride hits values; the second, headers too.
+    for stride in [9973, 7] {
+        reader.fill(0..100).await;
+        for file in files(folder.path()) {
+            let mut bytes = std::fs::read(&file).unwrap();
+            bytes.iter_mut().step_by(stride).for_each(|byte| *byte ^= 0x5a);
+            std::fs::write(file, bytes).unwrap();
+        }
+        assert!(reader.misses(0..100).await > 0);
+    }
+}
+
+#[tokio::test]
+async fn nothing_that_was_in_the_folder_is_believed() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("cache");
+    std::fs::write(&path, "not even a folder").unwrap();
+    Reader::open(&path, 0, 16 << 20).await.fill(0..20).await;
+    assert_eq!(Reader::open(&path, 0, 16 << 20).await.misses(0..20).await, 20);
+}
