@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Datum;
+use crate::{Class, Datum, Result, Value, varint};
 
 /// Appends the key made of these values, none of which may be null.
 pub fn encode<'a>(values: impl ExactSizeIterator<Item = Datum<'a>>, out: &mut Vec<u8>) {
@@ -29,6 +29,32 @@ pub fn encode<'a>(values: impl ExactSizeIterator<Item = Datum<'a>>, out: &mut Ve
             }
         }
     }
+}
+
+/// The values of a key whose columns are of these classes.
+pub fn decode(classes: &[Class], mut key: &[u8]) -> Result<Vec<Value>> {
+    let value = |(index, class): (usize, &Class)| {
+        Ok(match class {
+            Class::Int => Value::Int(i64::from_be_bytes(varint::take_array(&mut key)?) ^ i64::MIN),
+            Class::Decimal => Value::Decimal(i128::from_be_bytes(varint::take_array(&mut key)?) ^ i128::MIN),
+            Class::Float => {
+                let bits = u64::from_be_bytes(varint::take_array(&mut key)?);
+                Value::Float(f64::from_bits(if bits >> 63 == 1 { bits ^ 1 << 63 } else { !bits }))
+            }
+            Class::Bytes if index + 1 == classes.len() => Datum::Bytes(key).to_value(),
+            Class::Bytes => {
+                let mut bytes = Vec::new();
+                loop {
+                    let [byte] = varint::take_array(&mut key)?;
+                    if byte == 0 && varint::take_array(&mut key)? == [0] {
+                        break Value::Bytes(bytes.into());
+                    }
+                    bytes.push(byte);
+                }
+            }
+        })
+    };
+    classes.iter().enumerate().map(value).collect()
 }
 
 /// As in PostgreSQL, the two zeros are one key, and so are all NaNs.
@@ -98,6 +124,14 @@ mod tests {
         fn bytes_sort_as_keys_do(a in composite(), b in composite()) {
             let bytes = |k: &(Vec<u8>, i64, Vec<u8>)| key(&[Datum::Bytes(&k.0), Datum::Int(k.1), Datum::Bytes(&k.2)]);
             prop_assert_eq!(bytes(&a).cmp(&bytes(&b)), a.cmp(&b));
+        }
+
+        #[test]
+        fn a_key_comes_back((a, int, b) in composite(), float in -1e9..1e9, decimal: i128) {
+            use Datum::*;
+            let values = [Bytes(&a), Int(int), Float(float), Decimal(decimal), Bytes(&b)];
+            let classes = [Class::Bytes, Class::Int, Class::Float, Class::Decimal, Class::Bytes];
+            prop_assert_eq!(decode(&classes, &key(&values)).unwrap(), values.map(Datum::to_value));
         }
 
         #[test]
