@@ -1,1 +1,2 @@
 //! The PostgreSQL protocol and the write gateway.
+pub mod gateway;

@@ -1,0 +1,242 @@
+//! Committing, and what follows when a guard fails.
+//!
+//! The log answers a failed guard with the *suspects*: the keys that others may have written since they were read.
+//! Only those are read again, so each round is shorter than the last. If that is not enough, the next round runs under
+//! a hold, during which the log parks the tables' other writers. Guards alone keep it correct; a hold that runs out
+//! costs only another round, with a longer one.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use silt_core::{Error, Lsn, Result};
+use silt_log::{Conflict, Ddl, Guard, GuardKind, HoldId, Op, Outcome, Stager};
+use tokio::time::Instant;
+
+use super::run::{self, Basis, Keys, Repair, Run};
+use super::transaction::Step;
+use super::{Shared, Transaction};
+
+const SHORTEST_HOLD: Duration = Duration::from_millis(20);
+
+pub(super) enum Ending {
+    /// Some rows of a lone statement may no longer have qualified when they were checked again.
+    Committed {
+        rows_dropped: u64,
+    },
+    StartOver,
+}
+
+/// One statement's or transaction's struggle with other writers.
+pub(super) struct Contest {
+    losses: u32,
+    first_loss: Option<Instant>,
+    limit: Duration,
+    round_began: Instant,
+    hold: Option<HoldId>,
+}
+
+impl Contest {
+    pub fn new(shared: &Shared) -> Self {
+        let limit = Duration::from_millis(shared.settings.contest_ms);
+        Self { losses: 0, first_loss: None, limit, round_began: Instant::now(), hold: None }
+    }
+
+    /// Returns how long a hold the next round should have. A hold delays everyone, so the first retry does without.
+    fn lose(&mut self) -> Result<Option<Duration>> {
+        metrics::counter!("silt_gateway_conflicts_total").increment(1);
+        if self.first_loss.get_or_insert_with(Instant::now).elapsed() > self.limit {
+            return Err(Error::retry("other writers kept changing the same rows; nothing was written"));
+        }
+        self.losses += 1;
+        let needed = SHORTEST_HOLD.max(self.round_began.elapsed());
+        Ok((self.losses > 1).then(|| needed * (1 << (self.losses - 1).min(8))))
+    }
+}
+
+impl Transaction {
+    pub(super) async fn settle(&mut self, contest: &mut Contest) -> Result<Ending> {
+        let ending = self.contend(contest).await;
+        if !matches!(ending, Ok(Ending::StartOver))
+            && let Some(hold) = contest.hold.take()
+        {
+            self.shared.engine.log().release(hold).await;
+        }
+        ending
+    }
+
+    async fn contend(&mut self, contest: &mut Contest) -> Result<Ending> {
+        let (log, mut stager, mut rows_dropped) = (self.shared.engine.log().clone(), None, 0);
+        loop {
+            if self.steps.is_empty() && self.source.is_none() {
+                return Ok(Ending::Committed { rows_dropped });
+            }
+            let mut memory = self.shared.pools.working_memory();
+            let ops = self.ops(&mut stager, &mut memory).await?;
+            let (guarded, guards) = self.guards();
+            let transaction = silt_log::Transaction {
+                ops,
+                source: self.source.clone(),
+                guards: guards.clone(),
+                hold: contest.hold.take(),
+            };
+            self.commit_in_flight.store(true, Ordering::Release);
+            let outcome = log.commit(transaction).await?;
+            self.commit_in_flight.store(matches!(outcome, Outcome::Committed(_) | Outcome::Resent), Ordering::Release);
+            let (mut checked, mut conflicts) = match outcome {
+                Outcome::Committed(_) | Outcome::Resent => return Ok(Ending::Committed { rows_dropped }),
+                Outcome::Conflict { checked, conflicts } => (checked, conflicts),
+                Outcome::SchemaChanged(_) => {
+                    contest.lose()?;
+                    stager = None;
+                    self.runs_mut().for_each(|run| run.staged = None);
+                    self.refresh().await?;
+                    continue;
+                }
+            };
+            if let Some(duration) = contest.lose()? {
+                let hold = log.hold(guards, duration).await?;
+                (contest.hold, checked, conflicts) = (Some(hold.id), hold.checked, hold.conflicts);
+            }
+            contest.round_began = Instant::now();
+            self.refresh().await?;
+            // From the last, because a repair puts a new step after the one that it repairs.
+            for (guard, &step) in guarded.iter().enumerate().rev() {
+                match self.repair(step, conflicts.iter().find(|conflict| conflict.guard == guard), checked).await? {
+                    Some(dropped) => rows_dropped += dropped,
+                    None => return Ok(Ending::StartOver),
+                }
+            }
+            self.steps.retain(|step| !matches!(step, Step::Write(run) if run.is_spent()));
+        }
+    }
+
+    fn runs_mut(&mut self) -> impl Iterator<Item = &mut Run> {
+        self.steps.iter_mut().filter_map(|step| if let Step::Write(run) = step { Some(run) } else { None })
+    }
+
+    /// Stages the large runs that are not staged yet, and loads the others.
+    async fn ops(&mut self, stager: &mut Option<Stager>, memory: &mut super::buffer::Share) -> Result<Vec<Op>> {
+        let total_bytes = self.runs_mut().map(|run| run.size_bytes()).sum();
+        let Shared { engine, host, settings, .. } = &*self.shared;
+        let mut ops = Vec::with_capacity(self.steps.len());
+        for step in &mut self.steps {
+            let run = match step {
+                Step::Write(run) => run,
+                Step::Ddl(ddl, _) => {
+                    ops.push(ddl.clone().into());
+                    continue;
+                }
+            };
+            if run.size_bytes() <= settings.stage_bytes {
+                memory.grow(run.size_bytes())?;
+                for piece in &run.pieces {
+                    let batch = run.load(piece, &Keys::All, &host.cores).await?;
+                    ops.extend((!batch.is_empty()).then_some(Op::Write(batch)));
+                }
+                continue;
+            }
+            let id = match run.staged {
+                Some(id) if run.void_since_staged.len() <= settings.guard_keys => id,
+                _ => {
+                    let stager = stager.get_or_insert_with(|| engine.log().stager(total_bytes, self.source.clone()));
+                    let batches = stream::iter(0..run.pieces.len())
+                        .then(|index| run.load(&run.pieces[index], &Keys::All, &host.cores));
+                    let id = stager.stage(batches).await?;
+                    run.void_since_staged.clear();
+                    *run.staged.insert(id)
+                }
+            };
+            ops.push(Op::Staged { id, void: run.void_since_staged.clone() });
+        }
+        Ok(ops)
+    }
+
+    /// The guards, and the step that each is for.
+    fn guards(&self) -> (Vec<usize>, Vec<Guard>) {
+        let mut room = self.shared.settings.guard_keys;
+        let guard = |(index, step): (usize, &Step)| {
+            let Step::Write(run @ Run { basis: Some(basis), .. }) = step else { return None };
+            // Nobody else can write to a table that does not exist yet.
+            (!Ddl::is_alias(run.table.id)).then(|| {
+                let keys = room.checked_sub(run.len()).inspect(|&left| room = left).map(|_| run.live_hashes());
+                (index, Guard { table: run.table.id, since: basis.since, keys, kind: basis.repair.guard_kind() })
+            })
+        };
+        self.steps.iter().enumerate().filter_map(guard).unzip()
+    }
+
+    /// Makes a step's basis true as of `checked`. Returns how many rows that cost it, or `None` if it cannot be done.
+    async fn repair(&mut self, step: usize, conflict: Option<&Conflict>, checked: Lsn) -> Result<Option<u64>> {
+        let Step::Write(Run { basis: Some(basis), .. }) = &mut self.steps[step] else { return Ok(Some(0)) };
+        // A guard on hints can pass although its keys were written, which says nothing about a later LSN.
+        if conflict.is_some() || basis.repair.guard_kind() == GuardKind::Unchanged {
+            basis.since = basis.since.max(checked);
+        }
+        let Some(conflict) = conflict else { return Ok(Some(0)) };
+        let Basis { snapshot: first_read, repair, .. } = basis.clone();
+        let suspects = conflict.suspects.as_ref().map_or(Keys::All, |hashes| Keys::Only(hashes.iter().collect()));
+        let (now, shared) = (self.snapshot().await?, self.shared.clone());
+
+        let Step::Write(run) = &self.steps[step] else { return Ok(Some(0)) };
+        let (table, mut doubted) = (run.table.clone(), Run::new(&run.table, None));
+        if let Keys::All = suspects {
+            doubted = run.clone();
+        } else {
+            for piece in &run.pieces {
+                let batch = run.load(piece, &suspects, &shared.host.cores).await?;
+                if !batch.is_empty() {
+                    doubted.pieces.push(self.buffer.keep(&shared.host, batch).await?);
+                }
+            }
+        }
+        if doubted.pieces.is_empty() {
+            return Ok(Some(0));
+        }
+
+        let redone = match &repair {
+            Repair::Hint { missing } => self.hint(&doubted, &Keys::All, &[], *missing, step).await?,
+            Repair::Resolve(resolution) => {
+                self.resolve(resolution, &Keys::Only(doubted.live_hashes().iter().collect()), step).await?
+            }
+            Repair::Recheck(rewrite) => {
+                let mut redone = Run::new(&table, Some(Basis::new(&now, repair.clone())));
+                for piece in &doubted.pieces {
+                    let keys = run::keys_of(&doubted.load(piece, &Keys::All, &shared.host.cores).await?)?;
+                    let rows: Vec<_> = self.rows_after(0, &table, &now, &keys).await?.into_iter().flatten().collect();
+                    self.rewrite_rows(rewrite, &rows, None, &mut redone).await?;
+                }
+                redone
+            }
+            Repair::StartOver => return Ok(None),
+            Repair::Verify => {
+                for piece in &doubted.pieces {
+                    let keys = run::keys_of(&doubted.load(piece, &Keys::All, &shared.host.cores).await?)?;
+                    let rows_at = |snapshot| self.rows_after(step, &table, snapshot, &keys);
+                    let (before, after) = futures::try_join!(rows_at(&first_read), rows_at(&now))?;
+                    if before != after {
+                        let message = format!(
+                            "another transaction changed a row of {} that this one used; nothing was written",
+                            table.name
+                        );
+                        return Err(Error::retry(message));
+                    }
+                }
+                return Ok(Some(0));
+            }
+        };
+
+        let dropped = doubted.live_hashes().len().saturating_sub(redone.len());
+        if let Step::Write(run) = &mut self.steps[step] {
+            if let Keys::All = suspects {
+                run.pieces.clear();
+            } else {
+                for piece in &doubted.pieces {
+                    run.make_void(&doubted.load(piece, &Keys::All, &shared.host.cores).await?)?;
+                }
+            }
+        }
+        self.steps.insert(step + 1, Step::Write(redone));
+        Ok(Some(dropped as u64))
+    }
+}

@@ -1,0 +1,99 @@
+//! `COPY`'s binary format: a header, rows that are a count of fields and each field after its length, and a count of -1.
+
+use silt_core::Result;
+
+use super::Row;
+
+const SIGNATURE: &[u8; 11] = b"PGCOPY\n\xff\r\n\0";
+
+#[derive(Default)]
+pub(super) enum BinaryDecoder {
+    #[default]
+    Header,
+    Rows,
+    Ended,
+}
+
+impl BinaryDecoder {
+    /// Takes one row, or the header or trailer, if it is whole. Returns how many bytes that was.
+    pub fn take(&mut self, input: &[u8], is_last: bool, row: &mut Row) -> Result<usize> {
+        let rest = match self {
+            Self::Header => self.header(input, row)?,
+            Self::Rows => self.row(input, row)?,
+            Self::Ended if input.is_empty() => None,
+            Self::Ended => return Err(row.malformed(None, "there is data after the trailer")),
+        };
+        match rest {
+            Some(rest) => Ok(input.len() - rest.len()),
+            // As in PostgreSQL, the trailer may be left out.
+            None if is_last && (!input.is_empty() || matches!(self, Self::Header)) => {
+                Err(row.malformed(None, "the data ends too soon"))
+            }
+            None => Ok(0),
+        }
+    }
+
+    fn header<'a>(&mut self, mut input: &'a [u8], row: &Row) -> Result<Option<&'a [u8]>> {
+        let (Some(signature), Some(flags), Some(extension)) =
+            (take(&mut input), take::<4>(&mut input), take(&mut input))
+        else {
+            return Ok(None);
+        };
+        if &signature != SIGNATURE || flags[..2] != [0, 0] {
+            return Err(row.malformed(None, "this is not the header of a binary COPY"));
+        }
+        Ok(input.get(u32::from_be_bytes(extension) as usize..).inspect(|_| *self = Self::Rows))
+    }
+
+    fn row<'a>(&mut self, mut input: &'a [u8], row: &mut Row) -> Result<Option<&'a [u8]>> {
+        let count = match take(&mut input).map(i16::from_be_bytes) {
+            None => return Ok(None),
+            Some(-1) => {
+                *self = Self::Ended;
+                return Ok(Some(input));
+            }
+            Some(count) if count as usize == row.columns.len() => count as usize,
+            Some(count) => {
+                return Err(row.malformed(None, &format!("the row has {count} fields, not {}", row.columns.len())));
+            }
+        };
+        // First see that it is all there, so that no field is set twice.
+        let mut ahead = input;
+        for index in 0..count {
+            match field(&mut ahead) {
+                Field::Unfinished => return Ok(None),
+                Field::BadLength => return Err(row.malformed(Some(index), "the field's length is negative")),
+                Field::Value(_) => {}
+            }
+        }
+        for index in 0..count {
+            if let Field::Value(value) = field(&mut input) {
+                row.set(index, value, true)?;
+            }
+        }
+        row.end(count).map(|()| Some(input))
+    }
+}
+
+enum Field<'a> {
+    Value(Option<&'a [u8]>),
+    Unfinished,
+    BadLength,
+}
+
+#[inline]
+fn field<'a>(input: &mut &'a [u8]) -> Field<'a> {
+    match take(input).map(i32::from_be_bytes) {
+        None => Field::Unfinished,
+        Some(-1) => Field::Value(None),
+        Some(..-1) => Field::BadLength,
+        Some(len) => input.split_off(..len as usize).map_or(Field::Unfinished, |bytes| Field::Value(Some(bytes))),
+    }
+}
+
+#[inline]
+fn take<const N: usize>(input: &mut &[u8]) -> Option<[u8; N]> {
+    let (bytes, rest) = input.split_first_chunk()?;
+    *input = rest;
+    Some(*bytes)
+}

@@ -1,0 +1,225 @@
+//! `COPY`'s text and CSV formats.
+//!
+//! In both, a field is usually a plain piece of its line and is passed on as that. Only one with a backslash (text) or
+//! a quote (CSV) is spelled out in a buffer first.
+
+use std::sync::Arc;
+
+use memchr::{memchr, memchr3};
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+
+use super::Row;
+use super::statement::{CopyStatement, Format, Header};
+
+pub(super) struct DelimitedDecoder {
+    options: Arc<CopyStatement>,
+    /// For each field, its `FORCE_NULL` and `FORCE_NOT_NULL`. Empty if there are none.
+    forced: Vec<(bool, bool)>,
+    header: Header,
+    has_ended: bool,
+    /// How far the search for the line's end has got, so that a long line in small messages is searched only once.
+    searched: usize,
+    in_quotes: bool,
+    spelled: Vec<u8>,
+}
+
+impl DelimitedDecoder {
+    pub fn new(options: &Arc<CopyStatement>, row: &Row) -> Result<Self> {
+        let mut forced = Vec::new();
+        if !options.force_null.is_empty() || !options.force_not_null.is_empty() {
+            let names: Vec<_> = (0..row.columns.len()).map(|field| row.name_of(field).to_owned()).collect();
+            if let Some(name) = options
+                .force_null
+                .iter()
+                .chain(&options.force_not_null)
+                .find(|&name| name != "*" && !names.contains(name))
+            {
+                return Err(Error::invalid(
+                    SqlState::INVALID_COLUMN_REFERENCE,
+                    format!("column \"{name}\" is not copied"),
+                ));
+            }
+            let is_in = |list: &[String], name| list.iter().any(|listed| listed == "*" || listed == name);
+            forced.extend(
+                names.iter().map(|name| (is_in(&options.force_null, name), is_in(&options.force_not_null, name))),
+            );
+        }
+        let (options, header) = (options.clone(), options.header);
+        Ok(Self { options, forced, header, has_ended: false, searched: 0, in_quotes: false, spelled: Vec::new() })
+    }
+
+    /// Takes one line, if it is whole. Returns how many bytes that was.
+    pub fn take(&mut self, input: &[u8], is_last: bool, row: &mut Row) -> Result<usize> {
+        if self.has_ended || input.is_empty() {
+            return Ok(input.len());
+        }
+        let end =
+            if self.options.format == Format::Csv { self.end_of_csv_line(input) } else { self.end_of_text_line(input) };
+        let (line, taken) = match end {
+            Some(end) if input[..end].ends_with(b"\r") && !self.is_escaped(input, end - 1) => {
+                (&input[..end - 1], end + 1)
+            }
+            Some(end) => (&input[..end], end + 1),
+            None if is_last => (input, input.len()),
+            None => return Ok(0),
+        };
+        self.searched = 0;
+        match std::mem::replace(&mut self.header, Header::Absent) {
+            _ if line == b"\\." => self.has_ended = true,
+            Header::Absent => {
+                let fields = self.split(line, row, |row, field, value| row.set(field, value, false))?;
+                row.end(fields)?;
+            }
+            Header::Skip => {}
+            Header::Match => {
+                let wrong = |row: &Row| row.malformed(None, "the header does not name the columns that are copied");
+                let check = |row: &mut Row, field: usize, name: Option<&[u8]>| {
+                    let matches = field < row.columns.len() && name == Some(row.name_of(field).as_bytes());
+                    if matches { Ok(()) } else { Err(wrong(row)) }
+                };
+                if self.split(line, row, check)? < row.columns.len() {
+                    return Err(wrong(row));
+                }
+            }
+        }
+        Ok(taken)
+    }
+
+    fn is_escaped(&self, input: &[u8], at: usize) -> bool {
+        self.options.format == Format::Text
+            && input[..at].iter().rev().take_while(|&&byte| byte == b'\\').count() % 2 == 1
+    }
+
+    fn end_of_text_line(&mut self, input: &[u8]) -> Option<usize> {
+        loop {
+            let end = memchr(b'\n', &input[self.searched..]).map(|found| self.searched + found);
+            self.searched = end.map_or(input.len(), |end| end + 1);
+            if !self.is_escaped(input, end?) {
+                return end;
+            }
+        }
+    }
+
+    fn end_of_csv_line(&mut self, input: &[u8]) -> Option<usize> {
+        let CopyStatement { quote, escape, .. } = *self.options;
+        while let Some(found) = memchr3(b'\n', quote, escape, &input[self.searched..]) {
+            let at = self.searched + found;
+            self.searched = at;
+            match input[at] {
+                b'\n' if !self.in_quotes => return Some(at),
+                byte if byte == quote => self.in_quotes = !self.in_quotes,
+                // What it escapes may be in the next message.
+                byte if byte == escape && self.in_quotes => {
+                    self.searched += usize::from([quote, escape].contains(input.get(at + 1)?))
+                }
+                _ => {}
+            }
+            self.searched += 1;
+        }
+        self.searched = input.len();
+        None
+    }
+
+    /// Returns how many fields there were.
+    #[inline]
+    fn split(
+        &mut self,
+        mut line: &[u8],
+        row: &mut Row,
+        mut each: impl FnMut(&mut Row, usize, Option<&[u8]>) -> Result<()>,
+    ) -> Result<usize> {
+        let CopyStatement { format, delimiter, quote, escape, ref null, .. } = *self.options;
+        let special = if format == Format::Csv { quote } else { b'\\' };
+        for field in 0.. {
+            let mut len = find_either(line, delimiter, special);
+            let is_plain = line.get(len) != Some(&special);
+            if !is_plain {
+                self.spelled.clear();
+                len = match format {
+                    Format::Csv => unquote(line, delimiter, quote, escape, &mut self.spelled)
+                        .ok_or_else(|| row.malformed(None, "a quoted field never ends"))?,
+                    _ => unescape(line, delimiter, &mut self.spelled),
+                };
+            }
+            let (raw, rest) = line.split_at(len);
+            let value = if is_plain { raw } else { &self.spelled };
+            let is_null = match self.forced.get(field) {
+                Some((true, _)) if !is_plain => value == null.as_bytes(),
+                Some((_, true)) => false,
+                _ => raw == null.as_bytes(),
+            };
+            each(row, field, (!is_null).then_some(value))?;
+            let [_delimiter, rest @ ..] = rest else { return Ok(field + 1) };
+            line = rest;
+        }
+        unreachable!("a line ends")
+    }
+}
+
+/// The index of the first `a` or `b`, or else the length. Fields are too short to repay a call to `memchr2`.
+#[inline]
+fn find_either(bytes: &[u8], a: u8, b: u8) -> usize {
+    const ONES: u64 = u64::from_ne_bytes([1; 8]);
+    // Exact up to and including the first match, which is all that is used.
+    let matches = |word: u64, byte: u8| {
+        let zeroed = word ^ (ONES * u64::from(byte));
+        zeroed.wrapping_sub(ONES) & !zeroed & (ONES << 7)
+    };
+    let (words, tail) = bytes.as_chunks::<8>();
+    for (index, &word) in words.iter().enumerate() {
+        let word = u64::from_le_bytes(word);
+        let found = matches(word, a) | matches(word, b);
+        if found != 0 {
+            return 8 * index + found.trailing_zeros() as usize / 8;
+        }
+    }
+    8 * words.len() + tail.iter().take_while(|&&byte| byte != a && byte != b).count()
+}
+
+/// Spells out a line's first field, and returns its length in the line.
+fn unescape(line: &[u8], delimiter: u8, out: &mut Vec<u8>) -> usize {
+    let mut rest = line;
+    loop {
+        let plain;
+        (plain, rest) = rest.split_at(find_either(rest, delimiter, b'\\'));
+        out.extend_from_slice(plain);
+        let byte;
+        (byte, rest) = match *rest {
+            [b'\\', b'0'..=b'7', ..] => digits(&rest[1..], 8, 3),
+            [b'\\', b'x', digit, ..] if digit.is_ascii_hexdigit() => digits(&rest[2..], 16, 2),
+            [b'\\', letter, ref rest @ ..] => {
+                (memchr(letter, b"bfnrtv").map_or(letter, |index| b"\x08\x0c\n\r\t\x0b"[index]), rest)
+            }
+            [b'\\'] => return line.len(),
+            _ => return line.len() - rest.len(),
+        };
+        out.push(byte);
+    }
+}
+
+fn digits(text: &[u8], radix: u32, most: usize) -> (u8, &[u8]) {
+    let digits = text.iter().take(most).map_while(|&digit| char::from(digit).to_digit(radix));
+    let (value, count) = digits.fold((0, 0), |(value, count), digit| (value * radix + digit, count + 1));
+    (value as u8, &text[count..])
+}
+
+/// As [`unescape`], for CSV. Quotes may open and close anywhere in a field.
+fn unquote(line: &[u8], delimiter: u8, quote: u8, escape: u8, out: &mut Vec<u8>) -> Option<usize> {
+    let (mut rest, mut in_quotes) = (line, false);
+    loop {
+        let plain;
+        (plain, rest) = rest.split_at(find_either(rest, quote, if in_quotes { escape } else { delimiter }));
+        out.extend_from_slice(plain);
+        match *rest {
+            [first, second, ..] if in_quotes && first == escape && (second == quote || second == escape) => {
+                out.push(second);
+                rest = &rest[1..];
+            }
+            [byte, ..] if byte == quote => in_quotes = !in_quotes,
+            [byte, ..] if in_quotes => out.push(byte),
+            _ => return (!in_quotes).then_some(line.len() - rest.len()),
+        }
+        rest = &rest[1..];
+    }
+}

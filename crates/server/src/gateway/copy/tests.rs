@@ -1,0 +1,146 @@
+use proptest::prelude::*;
+use silt_core::ColumnType::{BigInt, Text};
+use silt_core::change::Action;
+use silt_core::{Class, Schema, TableId, Value, key, row};
+
+use super::*;
+
+/// A row of `t (id BIGINT PRIMARY KEY, a TEXT, b TEXT)`, or a delete.
+type Loaded = (i64, Option<[Option<String>; 2]>);
+
+fn load<'a>(rest_of_statement: &str, messages: impl IntoIterator<Item = &'a [u8]>) -> Result<Vec<Loaded>> {
+    let schema = Arc::new(Schema::new(&[("id", BigInt), ("a", Text), ("b", Text)], 1));
+    let table = Arc::new(Table { id: TableId(1), name: "t".into(), schema, tablets: Default::default() });
+    let statement = Arc::new(CopyStatement::parse(&format!("COPY t {rest_of_statement}"))?);
+    let settings = Settings { max_row_bytes: 1000, ..Settings::default() };
+    let mut loader = Loader::new(&statement, &table, &TimeZone::utc(), &settings)?;
+    for message in messages {
+        loader.push(message);
+        assert!(loader.load(false)?);
+    }
+    assert!(loader.load(true)?);
+    let batch = loader.row.writer.take_batch();
+    let read = |change: Result<(_, silt_core::change::Change<'_>)>| {
+        let (change, mut values) = (change?.1, Vec::new());
+        let [Value::Int(id)] = key::decode(&[Class::Int], change.key)?[..] else { panic!("the key is one integer") };
+        let Action::Upsert { row } = change.action else { return Ok((id, None)) };
+        row::decode(&table.schema, row, &mut values)?;
+        let text = |datum| if let Datum::Bytes(text) = datum { String::from_utf8(text.to_vec()).ok() } else { None };
+        Ok((id, Some([text(values[1]), text(values[2])])))
+    };
+    batch.iter().map(read).collect()
+}
+
+/// Also checks that it makes no difference where the messages end.
+fn load_whole(rest_of_statement: &str, data: &str) -> Result<Vec<Loaded>> {
+    let whole = load(rest_of_statement, [data.as_bytes()]);
+    assert_eq!(whole, load(rest_of_statement, data.as_bytes().chunks(1)));
+    whole
+}
+
+fn upsert(id: i64, a: Option<&str>, b: Option<&str>) -> Loaded {
+    (id, Some([a.map(str::to_owned), b.map(str::to_owned)]))
+}
+
+#[test]
+fn text_has_escapes_nulls_and_an_end_marker() {
+    let data = "1\t\\N\t\\\\N\r\n2\t\\101\\x41\\xg\\t\\\n\t\n\\.\nignored";
+    let expected = vec![upsert(1, None, Some("\\N")), upsert(2, Some("AAxg\t\n"), Some(""))];
+    assert_eq!(load_whole("FROM STDIN", data), Ok(expected));
+}
+
+#[test]
+fn csv_tells_a_quoted_empty_string_from_null() {
+    let data = "id,a,b\r\n1,,\"\"\n2,x\"y,\n\"\"z\"w,\\.";
+    let expected = vec![upsert(1, None, Some("")), upsert(2, Some("xy,\n\"zw"), Some("\\."))];
+    assert_eq!(load_whole("FROM STDIN (FORMAT csv, HEADER match)", data), Ok(expected));
+    let forced = "FROM STDIN WITH (FORMAT 'csv', FORCE_NOT_NULL (a), FORCE_NULL (b));";
+    assert_eq!(load_whole(forced, "1,,\"\"\n"), Ok(vec![upsert(1, Some(""), None)]));
+    let old = "from stdin with delimiter as '|' null 'nil' csv quote '''' escape E'\\\\'";
+    assert_eq!(load_whole(old, "1|nil|'\\'\\\\\\x|'\n"), Ok(vec![upsert(1, None, Some("'\\\\x|"))]));
+}
+
+#[test]
+fn deleted_rows_delete_their_keys() {
+    let loaded = load_whole("(b, _deleted, id) FROM STDIN", "x\tf\t1\n\\N\ttrue\t1\ny\t\\N\t2\n");
+    assert_eq!(loaded, Ok(vec![upsert(1, None, Some("x")), (1, None), upsert(2, None, Some("y"))]));
+}
+
+#[test]
+fn errors_name_the_table_column_and_row() {
+    let cases = [
+        ("FROM STDIN", "1\ta\tb\n12.5\ta\tb\n", "22P02", "t.id, row 2: \"12.5\" is not a BIGINT; nothing was written"),
+        ("FROM STDIN", "\\N\ta\tb\n", "23502", "t.id, row 1:"),
+        ("(id, _deleted) FROM STDIN", "\\N\tt\n", "23502", "t.id, row 1:"),
+        ("(id, _deleted) FROM STDIN", "1\tmaybe\n", "22P02", "t._deleted, row 1:"),
+        ("FROM STDIN", "1\ta\n", "22P04", "t.b, row 1:"),
+        ("FROM STDIN", "1\ta\tb\tc\n", "22P04", "t, row 1:"),
+        ("FROM STDIN", "1\t\\377\tb\n", "22021", "t.a, row 1:"),
+        ("FROM STDIN", &"1".repeat(6000), "54000", "t, row 1:"),
+        ("FROM STDIN CSV", "1,a,\"b\n", "22P04", "t, row 1:"),
+        ("FROM STDIN (FORMAT csv, HEADER match)", "id,b,a\n", "22P04", "t, row 1:"),
+        ("FROM STDIN BINARY", "PGCOPY", "22P04", "t, row 1:"),
+        ("(id, c) FROM STDIN", "", "42703", "column \"c\""),
+        ("FROM '/etc/passwd'", "", "42501", "COPY reads only"),
+        ("FROM STDIN (ON_ERROR ignore)", "", "0A000", "in this COPY"),
+    ];
+    for (statement, data, code, start) in cases {
+        let error = load_whole(statement, data).unwrap_err();
+        assert!(error.sql_state().as_str() == code && error.message.starts_with(start), "{statement}: {error:?}");
+    }
+}
+
+const FORMATS: [&str; 4] = ["text", "csv", "csv, ESCAPE '\\'", "binary"];
+
+fn spell(format: &str, rows: &[(i64, [Option<String>; 2])]) -> Vec<u8> {
+    let field = |text: &Option<String>| match (format, text) {
+        ("binary", None) => vec![0xff; 4],
+        ("binary", Some(text)) => [&(text.len() as u32).to_be_bytes(), text.as_bytes()].concat(),
+        ("text", None) => b"\t\\N".to_vec(),
+        ("text", Some(text)) => {
+            format!("\t{}", text.replace('\\', "\\\\").replace('\n', "\\n").replace('\r', "\\r").replace('\t', "\\t"))
+                .into()
+        }
+        (_, None) => b",".to_vec(),
+        ("csv", Some(text)) => format!(",\"{}\"", text.replace('"', "\"\"")).into(),
+        (_, Some(text)) => format!(",\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\"")).into(),
+    };
+    let row = |(id, [a, b]): &(i64, [Option<String>; 2])| match format {
+        "binary" => [vec![0, 3, 0, 0, 0, 8], id.to_be_bytes().to_vec(), field(a), field(b)].concat(),
+        _ => [id.to_string().into(), field(a), field(b), b"\n".to_vec()].concat(),
+    };
+    let rows: Vec<u8> = rows.iter().flat_map(row).collect();
+    if format == "binary" { [b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\x01x", &rows[..], b"\xff\xff"].concat() } else { rows }
+}
+
+fn rows() -> impl Strategy<Value = Vec<(i64, [Option<String>; 2])>> {
+    prop::collection::vec((any::<i64>(), prop::array::uniform2(prop::option::of("[aN.é,\"\\\\\t\r\n]{0,20}"))), 0..8)
+}
+
+proptest! {
+    #[test]
+    fn rows_come_back_wherever_messages_end(format in prop::sample::select(&FORMATS[..]), rows in rows(), size in 1_usize..40) {
+        let loaded = load(&format!("FROM STDIN (FORMAT {format})"), spell(format, &rows).chunks(size));
+        prop_assert_eq!(loaded, Ok(rows.into_iter().map(|(id, row)| (id, Some(row))).collect()));
+    }
+
+    #[test]
+    fn damaged_data_causes_no_panic(
+        format in prop::sample::select(&FORMATS[..]),
+        rows in rows(),
+        damage: Vec<(prop::sample::Index, u8)>,
+        end: prop::sample::Index,
+    ) {
+        let mut data = [spell(format, &rows), vec![b'\\']].concat();
+        damage.iter().take(3).for_each(|(at, byte)| *at.get_mut(&mut data) = *byte);
+        data.truncate(end.index(data.len()) + 1);
+        let statement = format!("FROM STDIN (FORMAT {format})");
+        prop_assert_eq!(load(&statement, data.chunks(3)), load(&statement, [&data[..]]));
+    }
+
+    #[test]
+    fn no_statement_causes_a_panic(text in "(FROM|STDIN|WITH|CSV|FORCE|NULL|HEADER|a|'b'|[(),;*]| ){0,20}") {
+        let _ = load(&text, []);
+        let _ = load(&format!("FROM STDIN {text}"), []);
+    }
+}

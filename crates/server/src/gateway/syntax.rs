@@ -1,0 +1,176 @@
+//! Reading names out of parsed statements, and putting together the queries that writes run.
+//!
+//! Those are built as trees, never as text: printing a tree and parsing it again does not always give it back.
+
+use std::sync::{Arc, LazyLock};
+
+use datafusion::sql::sqlparser::ast::{self, Expr, Ident, ObjectName, SelectItem, SetExpr, Statement, TableWithJoins};
+use quick_cache::sync::Cache;
+use silt_core::catalog::{Catalog, Relation, Table};
+use silt_core::error::SqlState;
+use silt_core::{Column, Error, Result};
+use silt_host::Cores;
+
+use super::copy::CopyStatement;
+
+/// Statements that clients send again and again, by their text.
+pub(super) struct Parsed {
+    statements: Cache<String, Arc<Statement>>,
+    copies: Cache<String, Arc<CopyStatement>>,
+}
+
+impl Parsed {
+    const MAX_CACHED_BYTES: usize = 2048;
+    /// Anything longer is parsed off the threads that serve connections.
+    const MAX_INLINE_BYTES: usize = 16 << 10;
+
+    pub fn new() -> Self {
+        Self { statements: Cache::new(1024), copies: Cache::new(8192) }
+    }
+
+    pub async fn statement(&self, sql: &str, cores: &Cores) -> Result<Arc<Statement>> {
+        if sql.len() > Self::MAX_INLINE_BYTES {
+            let sql = sql.to_owned();
+            cores.foreground(move || silt_query::parse(&sql).map(Arc::new)).await
+        } else if sql.len() <= Self::MAX_CACHED_BYTES && sql.contains('$') {
+            self.statements.get_or_insert_with(sql, || silt_query::parse(sql).map(Arc::new))
+        } else {
+            // Its values are in its text, so it will not come again.
+            silt_query::parse(sql).map(Arc::new)
+        }
+    }
+
+    pub fn copy(&self, sql: &str) -> Result<Arc<CopyStatement>> {
+        let parse = || CopyStatement::parse(sql).map(Arc::new);
+        if sql.len() <= Self::MAX_CACHED_BYTES { self.copies.get_or_insert_with(sql, parse) } else { parse() }
+    }
+}
+
+pub(super) fn refuse(is_used: bool, feature: impl std::fmt::Display) -> Result<()> {
+    if is_used { Err(unsupported(feature)) } else { Ok(()) }
+}
+
+pub(super) fn unsupported(feature: impl std::fmt::Display) -> Error {
+    Error::unsupported(format!("{feature} is not supported"))
+}
+
+pub(super) fn syntax_error(message: impl ToString) -> Error {
+    Error::invalid(SqlState::SYNTAX_ERROR, message)
+}
+
+/// Names that are not quoted are lower case.
+pub(super) fn name(ident: &Ident) -> String {
+    if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
+}
+
+pub(super) fn parts(object: &ObjectName) -> Vec<String> {
+    object.0.iter().filter_map(|part| part.as_ident().map(name)).collect()
+}
+
+/// The name of a user's table or view, all of which are in the schema `public`.
+pub(super) fn relation(object: &ObjectName) -> Result<String> {
+    match parts(object).iter().map(String::as_str).collect::<Vec<_>>()[..] {
+        [name] | ["public", name] | ["silt", "public", name] => Ok(name.to_owned()),
+        ["silt" | "pg_catalog" | "information_schema", _] => Err(Error::invalid(
+            SqlState::NOT_ALLOWED,
+            format!("{object} is in a system schema, which cannot be changed"),
+        )),
+        _ => Err(Error::invalid(SqlState::UNDEFINED_TABLE, format!("{object}: the only schema for tables is public"))),
+    }
+}
+
+pub(super) fn table(catalog: &Catalog, name: &str) -> Result<Arc<Table>> {
+    match catalog.names.get(name) {
+        Some(Relation::Table(id)) => Ok(catalog.tables[id].clone()),
+        Some(Relation::View(_)) => Err(unsupported(format_args!("writing to the view \"{name}\""))),
+        None => Err(Error::invalid(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"))),
+    }
+}
+
+/// A column's index.
+pub(super) fn column(table: &Table, name: &str) -> Result<usize> {
+    table.schema.columns.iter().position(|column| column.name == name).ok_or_else(|| {
+        let message = format!("column \"{name}\" of relation \"{}\" does not exist", table.name);
+        Error::invalid(SqlState::UNDEFINED_COLUMN, message)
+    })
+}
+
+pub(super) fn columns(table: &Table, names: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Vec<usize>> {
+    let mut indexes = Vec::new();
+    for name in names {
+        let (name, index) = (name.as_ref(), column(table, name.as_ref())?);
+        if indexes.contains(&index) {
+            let message = format!("column \"{name}\" of relation \"{}\" is given more than once", table.name);
+            return Err(Error::invalid(SqlState::DUPLICATE_COLUMN, message));
+        }
+        indexes.push(index);
+    }
+    Ok(indexes)
+}
+
+/// `SET a = x, (b, c) = (y, z)` as column indexes and expressions.
+pub(super) fn assignments<'a>(table: &Table, list: &'a [ast::Assignment]) -> Result<Vec<(usize, &'a Expr)>> {
+    let mut pairs = Vec::new();
+    for assignment in list {
+        match (&assignment.target, &assignment.value) {
+            (ast::AssignmentTarget::ColumnName(name), value) => pairs.push((name, value)),
+            (ast::AssignmentTarget::Tuple(names), Expr::Tuple(values)) if names.len() == values.len() => {
+                pairs.extend(names.iter().zip(values));
+            }
+            _ => return Err(unsupported("assigning several columns from anything but as many expressions")),
+        }
+    }
+    let indexes = columns(table, pairs.iter().map(|(name, _)| parts(name).join(".")))?;
+    Ok(indexes.into_iter().zip(pairs.into_iter().map(|(_, value)| value)).collect())
+}
+
+pub(super) fn is_default_keyword(expr: &Expr) -> bool {
+    matches!(expr, Expr::Identifier(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("default"))
+}
+
+/// Parses a stored default.
+pub(super) fn expression(sql: &str) -> Result<Expr> {
+    match select_of(&mut query(&format!("SELECT {sql}"))?).projection.pop() {
+        Some(SelectItem::UnnamedExpr(expr)) => Ok(expr),
+        _ => Err(Error::corrupt(format!("{sql} is not an expression"))),
+    }
+}
+
+pub(super) fn quoted(name: &str) -> Ident {
+    Ident::with_quote('"', name)
+}
+
+pub(super) fn field(relation: &str, column: &Column) -> Expr {
+    Expr::CompoundIdentifier(vec![quoted(relation), quoted(&column.name)])
+}
+
+/// Parses SQL of the gateway's own making.
+pub(super) fn query(sql: &str) -> Result<ast::Query> {
+    match silt_query::parse(sql)? {
+        Statement::Query(query) => Ok(*query),
+        _ => Err(Error::internal(format!("{sql} is not a query"))),
+    }
+}
+
+pub(super) fn select_of(query: &mut ast::Query) -> &mut ast::Select {
+    match &mut *query.body {
+        SetExpr::Select(select) => select,
+        _ => panic!("the gateway's own queries are plain SELECTs"),
+    }
+}
+
+/// `relation AS alias`, for a `FROM`.
+pub(super) fn from(relation: &str, alias: &str) -> Result<TableWithJoins> {
+    Ok(select_of(&mut query(&format!("SELECT 1 FROM {} AS {}", quoted(relation), quoted(alias)))?).from.remove(0))
+}
+
+pub(super) fn select(outputs: Vec<Expr>, from: Vec<TableWithJoins>, filter: Option<Expr>) -> ast::Query {
+    static BARE: LazyLock<ast::Query> = LazyLock::new(|| query("SELECT 1").expect("it is valid SQL"));
+    let mut query = BARE.clone();
+    let select = select_of(&mut query);
+    // The same expression may come twice, and DataFusion wants names to differ.
+    let item = |(index, expr)| SelectItem::ExprWithAlias { expr, alias: quoted(&format!("output {index}")) };
+    (select.projection, select.from, select.selection) =
+        (outputs.into_iter().enumerate().map(item).collect(), from, filter);
+    query
+}
