@@ -12,6 +12,7 @@ mod client;
 pub mod ddl;
 mod ledger;
 pub mod maintenance;
+mod messages;
 mod node;
 mod proposal;
 pub mod record;

@@ -123,8 +123,8 @@ impl Packer {
         Commit { ops: ops.collect(), source: transaction.source.clone(), guards: transaction.guards.clone() }
     }
 
-    pub fn size_bytes(&self) -> usize {
-        self.0.iter().map(Bytes::len).sum()
+    pub fn size_bytes(&self) -> u64 {
+        self.0.iter().map(|changes| changes.len() as u64).sum()
     }
 
     pub fn body(self) -> Bytes {

@@ -1,83 +1,179 @@
-#![allow(unused)]
-use crate::*;
-use silt_core::{catalog::Catalog, change::Batch, *};
+//! How every other part of Silt talks to the log.
+//!
+//! A client finds the leader, follows it when it changes, and resends what may have been lost. Its callers share round
+//! trips: concurrent snapshots share one read, and concurrent transactions one proposal.
+//!
+//! - [`link`]: knowing the leader, and getting one request to it
+//! - [`commit`]: joining transactions
+//! - [`stager`]: transactions too large for one entry
+
+mod commit;
+mod link;
+mod stager;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use silt_core::catalog::Catalog;
+use silt_core::{Error, Lsn, NodeName, Result};
 use silt_host::Host;
-use std::{sync::Arc, time::Duration};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use self::commit::Joiner;
+use self::link::Link;
+pub use self::stager::Stager;
+use self::stager::Stagings;
+use crate::messages::{GetCut, GetReports, GetSources, Read, ReleaseHold, Stretch, TakeHold};
+use crate::settings::ms;
+use crate::{
+    Accepted, Feed, FoldEverything, Guard, Hold, HoldId, LedgerAtCut, Maintenance, Report, Reports, Settings, Snapshot,
+};
+
+/// Callers past this many wait to join a queue.
+const QUEUE_LENGTH: usize = 4096;
+const MAX_FOLD_WAIT: Duration = Duration::from_secs(30 * 60);
+/// Packing or unpacking more than this would stall an async thread.
+const INLINE_BYTES: u64 = 256 << 10;
 
 /// Cheap to clone. Its tasks end with the last clone.
 #[derive(Clone)]
-pub struct LogClient {}
+pub struct LogClient(Arc<Parts>);
 
-pub struct Stager {}
-impl Stager {
-    pub async fn stage(&mut self, batches: impl futures::Stream<Item = Result<Batch>> + Send) -> Result<StagingId> {
-        todo!()
-    }
+struct Parts {
+    link: Arc<Link>,
+    readers: mpsc::Sender<oneshot::Sender<Result<Snapshot>>>,
+    joiner: Joiner,
+    stagings: Arc<Stagings>,
+    _tasks: JoinSet<()>,
 }
+
 impl LogClient {
     /// Waits until one of the log nodes at `join` answers, and enters its epoch.
     pub async fn connect(host: &Host, join: &[String], settings: Settings) -> Self {
-        todo!()
+        let link = Arc::new(Link::connect(host.clone(), join, settings).await);
+        let (readers, waiting) = mpsc::channel(QUEUE_LENGTH);
+        let (joiner, joining) = Joiner::start(link.clone());
+        let stagings = Arc::<Stagings>::default();
+        let mut tasks = JoinSet::new();
+        tasks.spawn(link.clone().watch_all(join.to_vec()));
+        tasks.spawn(share_reads(link.clone(), waiting));
+        tasks.spawn(joining);
+        tasks.spawn(stagings.clone().tend(link.clone()));
+        Self(Arc::new(Parts { link, readers, joiner, stagings, _tasks: tasks }))
     }
+
+    fn link(&self) -> &Link {
+        &self.0.link
+    }
+
     /// Sees everything that was acknowledged, or seen by anyone, before this call.
     pub async fn snapshot(&self) -> Result<Snapshot> {
-        todo!()
+        let (reader, read) = oneshot::channel();
+        let shared = async {
+            self.0.readers.send(reader).await.ok()?;
+            read.await.ok()
+        };
+        let result = timeout(self.link().patience(), shared).await.ok().flatten();
+        result.unwrap_or_else(|| Err(Error::retry("the log has no leader")))
     }
+
     /// The latest that this node has heard of. It may be stale.
     pub fn latest(&self) -> Snapshot {
-        todo!()
+        self.link().latest()
     }
+
     /// The latest catalog that this node has heard of, within milliseconds of each edit.
     pub fn watch(&self) -> watch::Receiver<Arc<Catalog>> {
-        todo!()
+        self.link().catalog.subscribe()
     }
+
     /// The leader's name, as far as this node knows.
     pub fn leader(&self) -> Option<NodeName> {
-        todo!()
+        self.link().leader.borrow().as_ref().map(|leader| leader.name.clone())
     }
+
     /// What comes after `after`. Waits a little if there is nothing yet.
     pub async fn follow(&self, after: Lsn) -> Result<Feed> {
-        todo!()
+        let Some(Stretch { entries, through, committed }) = self.link().follow(after).await? else {
+            return Ok(Feed::Truncated);
+        };
+        let size_bytes = entries.iter().map(|entry| entry.proposal.size_bytes()).sum();
+        let unpack = move || entries.iter().map(|it| it.proposal.record(it.lsn, it.at, &it.decisions)).collect();
+        let records: Result<_> = self.link().compute(size_bytes, unpack).await;
+        Ok(Feed::Records { records: records?, through, committed })
     }
-    /// Stages by itself whatever is too large for one entry.
-    pub async fn commit(&self, transaction: Transaction) -> Result<Outcome> {
-        todo!()
-    }
-    /// For a transaction that stages about `total_bytes` in all. With its `source`, a resend is never refused.
-    pub fn stager(&self, total_bytes: u64, source: Option<Source>) -> Stager {
-        todo!()
-    }
+
+    /// Parks other writes to the guards' tables for up to `duration`, once those in flight have landed.
     pub async fn hold(&self, guards: Vec<Guard>, duration: Duration) -> Result<Hold> {
-        todo!()
+        self.link().ask(&TakeHold { guards, duration_ms: duration.as_millis() as u64 }).await
     }
+
     /// Ends a hold that no commit will present.
     pub async fn release(&self, hold: HoldId) {
-        todo!()
+        // If this is lost, the hold runs out by itself.
+        self.link().try_leader(&ReleaseHold(hold)).await.ok();
     }
+
+    /// By the time that it returns, [`Self::watch`] may not yet show the edits.
     pub async fn propose(&self, command: Maintenance) -> Result<Accepted> {
-        todo!()
+        self.link().maintain(command).await
     }
+
     /// Each source's last committed sequence, by name.
     pub async fn sources(&self) -> Result<Vec<(String, u64)>> {
-        todo!()
+        self.link().ask(&GetSources).await
     }
-    /// Only for the open cut.
+
+    /// Only for the latest cut.
     pub async fn ledger_at_cut(&self, cut: Lsn) -> Result<LedgerAtCut> {
-        todo!()
+        self.link().ask(&GetCut(cut)).await
     }
+
+    /// Once it returns, the member is in the catalog as reported.
     pub async fn heartbeat(&self, report: Report) -> Result<()> {
-        todo!()
+        self.link().ask(&report).await
     }
+
     /// Sends heartbeats until it is dropped.
-    pub async fn keep_reporting(&self, report: impl FnMut() -> Report + Send) -> std::convert::Infallible {
-        todo!()
+    pub async fn keep_reporting(&self, mut report: impl FnMut() -> Report + Send) -> Infallible {
+        let settings = &self.link().settings;
+        let mut leader = self.link().leader.subscribe();
+        loop {
+            leader.mark_unchanged();
+            // No retry, and no long wait: the next one is fresher.
+            timeout(ms(settings.down_after_ms) / 2, self.link().try_leader(&report())).await.ok();
+            timeout(ms(settings.report_interval_ms), leader.changed()).await.ok();
+        }
     }
+
     pub async fn reports(&self) -> Result<Reports> {
-        todo!()
+        self.link().ask(&GetReports).await
     }
+
     /// `CHECKPOINT`.
     pub async fn fold_everything(&self) -> Result<()> {
-        todo!()
+        let (request, began) = (FoldEverything { through: self.snapshot().await?.lsn }, Instant::now());
+        while !self.link().ask(&request).await? {
+            if began.elapsed() > MAX_FOLD_WAIT {
+                return Err(Error::retry("the fold is taking too long; is the object store away?"));
+            }
+            sleep(link::RETRY_PAUSE).await;
+        }
+        Ok(())
+    }
+}
+
+/// Serves all who are waiting with one read. It starts after they asked, so whoever comes meanwhile waits for the next.
+async fn share_reads(link: Arc<Link>, mut waiting: mpsc::Receiver<oneshot::Sender<Result<Snapshot>>>) {
+    let mut readers = Vec::new();
+    while waiting.recv_many(&mut readers, QUEUE_LENGTH).await > 0 {
+        let snapshot = link.ask(&Read { known: link.known_lsn() }).await.map(|news| {
+            link.learn(news);
+            link.latest()
+        });
+        readers.drain(..).for_each(|reader| drop(reader.send(snapshot.clone())));
     }
 }

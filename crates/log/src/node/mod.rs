@@ -1,16 +1,79 @@
-#![allow(unused)]
-use crate::*;
+//! A log node: one voter of the Raft group.
+//!
+//! It starts in three steps: it finds its [`cluster`], reads its [`wal`], and goes through [`recovery`]. Only then does
+//! it run [`raft`] with its [`peers`], apply entries to its [`machine`], and answer clients: the feed and the catalog
+//! from any node, and the rest from the [`leader`].
+
+mod admission;
+mod cluster;
+mod history;
+mod leader;
+mod machine;
+mod members;
+mod peers;
+mod raft;
+mod recovery;
+mod turns;
+mod wal;
+
+use std::sync::{Arc, OnceLock};
+
+use futures::FutureExt;
 use futures::future::BoxFuture;
-use silt_core::{
-    catalog::{Member, MemberState},
-    *,
-};
-use silt_host::{Host, rpc::Routes};
-
+use openraft::async_runtime::WatchReceiver;
+use parking_lot::RwLock;
+use silt_core::catalog::{Member, MemberState};
+use silt_core::{Error, Lsn, Result};
+use silt_host::Host;
+use silt_host::rpc::Routes;
+use silt_store::Store;
 use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
+use self::cluster::Roll;
+use self::leader::Leadership;
+use self::machine::{Image, Machine};
+use self::peers::Peer;
+use self::raft::{Raft, Seat, seeded};
+use self::recovery::Floor;
+use self::wal::Wal;
+use crate::messages::{Follow, Leader, Stretch, View, Watch};
+use crate::settings::ms;
+use crate::{LogClient, Report, Settings};
+
+/// A handle on a running log node. Cheap to clone.
 #[derive(Clone)]
-pub struct LogNode {}
+pub struct LogNode(Arc<Node>);
+
+struct Node {
+    host: Host,
+    settings: Settings,
+    me: Member,
+    join: Vec<String>,
+    /// These three are set in turn as it starts.
+    roll: OnceLock<Roll>,
+    wal: OnceLock<Wal>,
+    voting: RwLock<Option<Arc<Voting>>>,
+    state: RwLock<MemberState>,
+    leading: watch::Sender<bool>,
+    stopped: CancellationToken,
+}
+
+/// What a node has once it has recovered.
+struct Voting {
+    host: Host,
+    settings: Settings,
+    roll: Roll,
+    seat: Seat,
+    raft: Raft,
+    machine: Machine,
+    floor: Floor,
+    /// The term and seat of the leader, if there is one.
+    leader: watch::Sender<Option<(u64, Seat)>>,
+    leadership: RwLock<Option<Arc<Leadership>>>,
+}
 
 impl LogNode {
     /// Serve `routes` and run the future. It ends only if the node must stop, and dropping it is a crash.
@@ -18,20 +81,201 @@ impl LogNode {
     /// `join` has the addresses of all the log nodes, with or without this one. The node sends its own heartbeats.
     pub fn start(
         host: Host,
-        store: silt_store::Store,
+        store: Store,
         me: Member,
         join: Vec<String>,
         settings: Settings,
         routes: &mut Routes,
     ) -> (Self, BoxFuture<'static, Result<()>>) {
-        todo!()
+        let (roll, wal, voting, leading, stopped) = Default::default();
+        let state = RwLock::new(MemberState::Starting);
+        let node = Arc::new(Node { host, settings, me, join, roll, wal, voting, state, leading, stopped });
+        routes.on(&node, recovery::answer);
+        routes.on(&node, |node, watch| async move { node.voting()?.watch(watch).await });
+        routes.on(&node, |node, follow| async move { node.voting()?.follow(follow).await });
+        peers::serve(&node, routes);
+        leader::serve(&node, routes);
+        let running = Running(node.clone());
+        (Self(node), async move { running.0.run(store).await }.boxed())
     }
+
     /// `Starting` until it has caught up, then `Up`.
     pub fn state(&self) -> MemberState {
-        todo!()
+        *self.0.state.read()
     }
+
     /// Whether this node believes that it leads.
     pub fn leading(&self) -> watch::Receiver<bool> {
-        todo!()
+        self.0.leading.subscribe()
     }
+}
+
+/// Silences the node when it is dropped, whoever still holds its routes.
+struct Running(Arc<Node>);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.stopped.cancel();
+        self.0.voting.write().take();
+        *self.0.state.write() = MemberState::Down;
+        self.0.leading.send_replace(false);
+    }
+}
+
+impl Node {
+    fn roll(&self) -> &Roll {
+        self.roll.get().expect("a node opens its roll first of all")
+    }
+
+    fn voting(&self) -> Result<Arc<Voting>> {
+        self.voting.read().clone().ok_or_else(not_ready)
+    }
+
+    async fn run(self: &Arc<Self>, store: Store) -> Result<()> {
+        let (voting, wal) = self.start_voting(&store).await?;
+        *self.voting.write() = Some(voting.clone());
+        let mut tasks = JoinSet::new();
+        tasks.spawn(wal.clone().keep_syncing());
+        tasks.spawn(wal.clone().keep_removing());
+        tasks.spawn(self.clone().catch_up(voting.clone(), wal));
+        tasks.spawn(self.clone().track_leader(voting.clone()));
+        tasks.spawn(self.clone().report());
+        tasks.spawn(voting.clone().truncate());
+        tasks.spawn(voting.keep_house());
+        tasks.join_next().await.expect("there are tasks").map_err(Error::internal)?
+    }
+
+    async fn start_voting(&self, store: &Store) -> Result<(Arc<Voting>, Wal)> {
+        let Self { host, settings, me, .. } = self;
+        let config = Arc::new(raft::config(settings)?);
+        let roll = Roll::open(host, &me.name).await?;
+        self.roll.get_or_init(|| roll.clone());
+        let cluster = self.find_cluster(store).await?;
+        let seat = cluster.seat_of(&me.name).ok_or_else(|| {
+            let voters: Vec<_> = cluster.voters.iter().map(|voter| voter.name.as_str()).collect();
+            Error::internal(format!("{} must take the name of the node that it replaces: one of {voters:?}", me.name))
+        })?;
+
+        let image = Image::load(host, &cluster).await?;
+        let wal = Wal::open(host, settings, image.last).await?;
+        self.wal.get_or_init(|| wal.clone());
+        let floor = self.recover(seat, cluster.voters.len(), &wal).await?;
+
+        let machine = Machine::new(host, settings, wal.clone(), cluster.voters.len(), image);
+        let claim = roll.claim(seat).filter(|claim| claim.address == me.rpc);
+        let peer = Peer {
+            rpc: host.rpc.clone(),
+            roll: roll.clone(),
+            wal: wal.clone(),
+            seat,
+            claim: claim.ok_or_else(|| Error::internal(format!("another node is also called {}", me.name)))?,
+            target: seat,
+            quick_timeout: ms(settings.election_timeout_ms) / 2,
+            stopped: self.stopped.clone(),
+        };
+        let raft = seeded(&host.random, Raft::new(seat, config, peer, wal.clone(), machine.clone())).await;
+        let voting = Voting {
+            host: host.clone(),
+            settings: settings.clone(),
+            roll,
+            seat,
+            raft: raft.map_err(Error::internal)?,
+            machine,
+            floor,
+            leader: watch::Sender::default(),
+            leadership: RwLock::default(),
+        };
+        Ok((Arc::new(voting), wal))
+    }
+
+    async fn catch_up(self: Arc<Self>, voting: Arc<Voting>, wal: Wal) -> Result<()> {
+        let floor = self.reach_floor(voting.seat, &wal, &voting.floor).await?;
+        voting.raft.runtime_config().elect(true);
+        let come_up = async {
+            voting.leader.subscribe().wait_for(Option::is_some).await.ok();
+            voting.machine.last_applied().wait_for(|applied| *applied >= floor).await.ok();
+            *self.state.write() = MemberState::Up;
+            tracing::info!("caught up");
+            Ok(())
+        };
+        futures::future::try_join(come_up, self.gossip(voting.seat)).await.map(drop)
+    }
+
+    /// Ends if Raft does, which is when a disk fails.
+    async fn track_leader(self: Arc<Self>, voting: Arc<Voting>) -> Result<()> {
+        let mut metrics = voting.raft.server_metrics();
+        loop {
+            let leader = {
+                let metrics = metrics.borrow_watched();
+                metrics.current_leader.map(|seat| (metrics.vote.leader_id.term, seat))
+            };
+            if leader != *voting.leader.borrow() {
+                tracing::info!(?leader, "the leader changed");
+                let own_term = leader.filter(|(_, seat)| *seat == voting.seat).map(|(term, _)| term);
+                *voting.leadership.write() = own_term.map(|term| Arc::new(Leadership::new(term)));
+                voting.leader.send_replace(leader);
+                self.leading.send_if_modified(|it| std::mem::replace(it, own_term.is_some()) != own_term.is_some());
+                metrics::gauge!("silt_log_leading").set(f64::from(own_term.is_some()));
+            }
+            if metrics.changed().await.is_err() {
+                let why = voting.raft.metrics().borrow_watched().running_state.clone();
+                return Err(Error::internal(format!("Raft has stopped: {why:?}")));
+            }
+        }
+    }
+
+    async fn report(self: Arc<Self>) -> Result<()> {
+        let client = LogClient::connect(&self.host, std::slice::from_ref(&self.me.rpc), self.settings.clone()).await;
+        match client.keep_reporting(|| Report::new(Member { state: *self.state.read(), ..self.me.clone() })).await {}
+    }
+}
+
+impl Voting {
+    async fn watch(&self, Watch { term, known }: Watch) -> Result<View> {
+        if let Some(known) = known {
+            let (mut leader, mut last_edit) = (self.leader.subscribe(), self.machine.last_edit());
+            tokio::select! {
+                biased;
+                _ = leader.wait_for(|leader| leader.is_some_and(|(latest, _)| latest > term)) => {}
+                _ = last_edit.wait_for(|last_edit| *last_edit > known) => {}
+                () = sleep(ms(self.settings.poll_wait_ms)) => {}
+            }
+        }
+        let cluster = self.roll.cluster().ok_or_else(not_ready)?;
+        let leader = self.leader.borrow().map(|(term, seat)| {
+            let voter = &cluster.voters[seat];
+            Leader { term, name: voter.name.clone(), address: voter.claim.address.clone() }
+        });
+        let addresses = cluster.voters.into_iter().map(|voter| voter.claim.address).collect();
+        Ok(View { epoch: cluster.epoch, leader, addresses, news: self.machine.applied().news(known) })
+    }
+
+    async fn follow(&self, Follow { after }: Follow) -> Result<Option<Stretch>> {
+        let mut applied = self.machine.last_applied();
+        timeout(ms(self.settings.poll_wait_ms), applied.wait_for(|applied| applied.index > after.0)).await.ok();
+        self.machine.stretch(after).await
+    }
+
+    /// After each checkpoint, saves the ledger at its cut and drops the entries before it.
+    async fn truncate(self: Arc<Self>) -> Result<()> {
+        loop {
+            sleep(ms(self.settings.report_interval_ms)).await;
+            let saved = Lsn(self.raft.metrics().borrow_watched().snapshot.map_or(0, |last| last.index));
+            let (unsaved, through) = {
+                let mut applied = self.machine.applied();
+                metrics::gauge!("silt_log_untruncated_bytes").set(applied.untruncated().log_bytes as f64);
+                metrics::gauge!("silt_log_lsn").set(applied.ledger().lsn().0 as f64);
+                let unsaved = applied.ledger().catalog().checkpoint.as_ref().is_some_and(|it| it.cut > saved);
+                (unsaved, applied.history.trim(saved, self.settings.slack_bytes, self.settings.log_budget_entries / 8))
+            };
+            if unsaved {
+                self.raft.trigger().snapshot().await.map_err(Error::internal)?;
+            }
+            self.raft.trigger().purge_log(through.0).await.map_err(Error::internal)?;
+        }
+    }
+}
+
+fn not_ready() -> Error {
+    Error::retry("this log node is still recovering")
 }

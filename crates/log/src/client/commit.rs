@@ -1,0 +1,179 @@
+//! Committing: transactions that arrive while a proposal is in flight go together in the next.
+//!
+//! Joining must not make one writer wait for another's table. So the leader never parks a joined proposal: it hands it
+//! back, naming the tables at fault, and for a moment transactions on those travel alone.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream;
+use parking_lot::Mutex;
+use silt_core::change::Batch;
+use silt_core::{Error, Result, SchemaVersion, TableId};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use super::link::{Link, unexpected};
+use super::{LogClient, QUEUE_LENGTH, Stager};
+use crate::messages::Passage;
+use crate::proposal::{Command, Packer, Reply};
+use crate::{Op, Outcome, Transaction};
+
+const ALONE_AFTER_BLOCKING: Duration = Duration::from_millis(100);
+const MAX_JOINED: usize = 1024;
+
+pub(super) struct Joiner {
+    queue: mpsc::Sender<Waiting>,
+    blocked_until: Mutex<BTreeMap<TableId, Instant>>,
+}
+
+struct Waiting {
+    transaction: Transaction,
+    since: Instant,
+    reply: oneshot::Sender<Joined>,
+}
+
+enum Joined {
+    Decided(Result<Outcome>),
+    Blocked(Transaction, Arc<[TableId]>),
+}
+
+impl LogClient {
+    /// Stages by itself whatever is too large for one entry.
+    pub async fn commit(&self, mut transaction: Transaction) -> Result<Outcome> {
+        let proposal_bytes = self.link().settings.proposal_bytes;
+        let size_bytes = size_bytes(&transaction);
+        let _stager = if size_bytes > proposal_bytes { Some(self.stage_writes(&mut transaction).await?) } else { None };
+        if size_bytes <= proposal_bytes / 4 && self.0.joiner.may_join(&transaction) {
+            match self.0.joiner.join(transaction).await {
+                Joined::Decided(outcome) => return outcome,
+                Joined::Blocked(returned, tables) => {
+                    self.0.joiner.note_blocked(&tables);
+                    transaction = returned;
+                }
+            }
+        }
+        let passage = Passage { hold: transaction.hold, ..Passage::default() };
+        match send(self.link(), [&transaction], passage).await? {
+            Ok(Reply::Commit(mut outcomes)) if outcomes.len() == 1 => outcomes.remove(0),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    /// Turns writes into stagings until the rest fit in one proposal.
+    async fn stage_writes(&self, transaction: &mut Transaction) -> Result<Stager> {
+        let mut stager = self.stager(size_bytes(transaction) as u64, transaction.source.clone());
+        stager.first =
+            transaction.ops.iter().find_map(|op| if let Op::Staged { id, .. } = op { Some(*id) } else { None });
+        let mut room_bytes = self.link().settings.proposal_bytes;
+        let mut ops = std::mem::take(&mut transaction.ops).into_iter().peekable();
+        while ops.peek().is_some() {
+            // Between two other ops, only the order within each table matters.
+            let mut runs = BTreeMap::<(TableId, SchemaVersion), Vec<Batch>>::new();
+            while let Some(Op::Write(batch)) = ops.next_if(|op| matches!(op, Op::Write(_))) {
+                runs.entry((batch.table, batch.schema)).or_default().push(batch);
+            }
+            for run in runs.into_values() {
+                if let Some(left) = room_bytes.checked_sub(run.iter().map(Batch::size_bytes).sum()) {
+                    room_bytes = left;
+                    transaction.ops.extend(run.into_iter().map(Op::Write));
+                } else {
+                    let id = stager.stage(stream::iter(run.into_iter().map(Ok))).await?;
+                    transaction.ops.push(Op::Staged { id, void: Vec::new() });
+                }
+            }
+            transaction.ops.extend(ops.next());
+        }
+        Ok(stager)
+    }
+}
+
+impl Joiner {
+    pub fn start(link: Arc<Link>) -> (Self, impl Future<Output = ()>) {
+        let (queue, mut waiting) = mpsc::channel::<Waiting>(QUEUE_LENGTH);
+        let joining = async move {
+            let mut in_flight = JoinSet::new();
+            while let Some(first) = waiting.recv().await {
+                while in_flight.len() >= link.settings.proposals_in_flight.max(1) {
+                    in_flight.join_next().await;
+                }
+                let (mut joined_bytes, mut joined) = (size_bytes(&first.transaction), vec![first]);
+                while joined_bytes < link.settings.proposal_bytes
+                    && joined.len() < MAX_JOINED
+                    && let Ok(next) = waiting.try_recv()
+                {
+                    joined_bytes += size_bytes(&next.transaction);
+                    joined.push(next);
+                }
+                in_flight.spawn(send_joined(link.clone(), joined));
+            }
+        };
+        (Self { queue, blocked_until: Mutex::default() }, joining)
+    }
+
+    fn may_join(&self, transaction: &Transaction) -> bool {
+        let mut blocked_until = self.blocked_until.lock();
+        blocked_until.retain(|_, until| Instant::now() < *until);
+        let may_wait = |op: &Op| match op {
+            Op::Write(batch) => blocked_until.contains_key(&batch.table),
+            Op::Staged { .. } => true,
+            Op::Ddl(_) => false,
+        };
+        transaction.hold.is_none() && !transaction.ops.iter().any(may_wait)
+    }
+
+    fn note_blocked(&self, tables: &[TableId]) {
+        let until = Instant::now() + ALONE_AFTER_BLOCKING;
+        self.blocked_until.lock().extend(tables.iter().map(|&table| (table, until)));
+    }
+
+    async fn join(&self, transaction: Transaction) -> Joined {
+        let (reply, joined) = oneshot::channel();
+        self.queue.send(Waiting { transaction, since: Instant::now(), reply }).await.ok();
+        joined.await.unwrap_or_else(|_| Joined::Decided(Err(Error::outcome_unknown("the node is stopping"))))
+    }
+}
+
+async fn send_joined(link: Arc<Link>, mut joined: Vec<Waiting>) {
+    // With no leader, each proposal ahead takes all of its patience. Those behind must not add theirs up.
+    for late in joined.extract_if(.., |waiting| waiting.since.elapsed() > link.patience()) {
+        late.reply.send(Joined::Decided(Err(Error::retry("the log has no leader")))).ok();
+    }
+    if joined.is_empty() {
+        return;
+    }
+    let passage = Passage { joined: true, ..Passage::default() };
+    let transactions: Vec<_> = joined.iter().map(|waiting| &waiting.transaction).collect();
+    let outcomes = match send(&link, transactions, passage).await {
+        Ok(Ok(Reply::Commit(outcomes))) => outcomes,
+        Ok(Err(tables)) => {
+            let tables = Arc::<[TableId]>::from(tables);
+            for Waiting { transaction, reply, .. } in joined {
+                reply.send(Joined::Blocked(transaction, tables.clone())).ok();
+            }
+            return;
+        }
+        Ok(other) => vec![Err(unexpected(&other)); joined.len()],
+        Err(error) => vec![Err(error); joined.len()],
+    };
+    for (waiting, outcome) in joined.into_iter().zip(outcomes) {
+        waiting.reply.send(Joined::Decided(outcome)).ok();
+    }
+}
+
+async fn send(
+    link: &Link,
+    transactions: impl IntoIterator<Item = &Transaction>,
+    passage: Passage,
+) -> Result<Result<Reply, Vec<TableId>>> {
+    let mut packer = Packer::default();
+    let commits = transactions.into_iter().map(|transaction| packer.commit(transaction)).collect();
+    let body = link.compute(packer.size_bytes(), || packer.body()).await;
+    link.propose(Command::Commit(commits), body, passage).await
+}
+
+fn size_bytes(transaction: &Transaction) -> usize {
+    transaction.ops.iter().map(|op| if let Op::Write(batch) = op { batch.size_bytes() } else { 0 }).sum()
+}

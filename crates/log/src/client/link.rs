@@ -1,0 +1,236 @@
+//! Knowing the leader, and getting a request to it.
+//!
+//! A paused leader breaks no connection, so waiting for it to fail would take a timeout. Instead a client keeps a long
+//! poll open to every log node. The moment that any of them knows a later leader, calls to the old one are abandoned.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use silt_core::catalog::Catalog;
+use silt_core::{Error, ErrorKind, Lsn, Result, TableId};
+use silt_host::Host;
+use silt_host::rpc::{CallError, Request};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::INLINE_BYTES;
+use crate::messages::{Follow, Leader, Passage, Propose, Proposed, Stretch, View, Watch};
+use crate::proposal::{Command, Header, Proposal, Reply};
+use crate::settings::ms;
+use crate::snapshot::News;
+use crate::{Accepted, Maintenance, Settings, Snapshot};
+
+pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// Time for an answer to arrive, beyond what the node may take on purpose.
+const CALL_MARGIN: Duration = Duration::from_secs(3);
+/// A proposal that the leader keeps putting off is given this many times the usual patience.
+const PATIENCE_WHEN_QUEUED: u32 = 6;
+
+pub(super) struct Link {
+    pub host: Host,
+    pub settings: Settings,
+    /// The leader of the highest term heard of.
+    pub leader: watch::Sender<Option<Leader>>,
+    pub catalog: watch::Sender<Arc<Catalog>>,
+    known: Mutex<Snapshot>,
+    addresses: Mutex<Vec<String>>,
+    /// The node to follow for a while in place of the leader, which could not be reached.
+    detour: Mutex<Option<(String, Instant)>>,
+}
+
+impl Link {
+    pub async fn connect(host: Host, join: &[String], settings: Settings) -> Self {
+        let greet = async |address: &String| loop {
+            let view = host.rpc.call(address, &Watch { term: 0, known: None }, CALL_MARGIN).await.map_err(Error::from);
+            match view.and_then(|view| host.rpc.enter_epoch(view.epoch).map(|()| view)) {
+                Ok(view) => return view,
+                Err(error) => tracing::debug!(%address, %error, "waiting for the log"),
+            }
+            sleep(host.random.jitter(5 * RETRY_PAUSE)).await;
+        };
+        let first = join.iter().map(greet).collect::<FuturesUnordered<_>>().next().await;
+        let View { epoch, leader, addresses, news } = first.expect("there is a log node to join");
+        let mut known = Snapshot::new(Lsn::ZERO, Arc::new(Catalog::new(epoch)), []);
+        known.advance(news);
+        Self {
+            host,
+            settings,
+            leader: watch::Sender::new(leader),
+            catalog: watch::Sender::new(known.catalog.clone()),
+            known: Mutex::new(known),
+            addresses: Mutex::new(addresses),
+            detour: Mutex::default(),
+        }
+    }
+
+    pub fn latest(&self) -> Snapshot {
+        self.known.lock().clone()
+    }
+
+    pub fn known_lsn(&self) -> Lsn {
+        self.known.lock().lsn
+    }
+
+    pub fn patience(&self) -> Duration {
+        ms(self.settings.request_timeout_ms)
+    }
+
+    pub fn learn(&self, news: News) {
+        let mut known = self.known.lock();
+        known.advance(news);
+        self.catalog.send_if_modified(|catalog| {
+            !Arc::ptr_eq(&std::mem::replace(catalog, known.catalog.clone()), &known.catalog)
+        });
+    }
+
+    /// Keeps one poll open to each log node, wherever it moves.
+    pub async fn watch_all(self: Arc<Self>, join: Vec<String>) {
+        let (mut polled, mut polls) = (BTreeSet::new(), FuturesUnordered::new());
+        loop {
+            let addresses = self.addresses.lock().clone();
+            let unpolled = addresses.into_iter().chain(join.iter().cloned()).filter(|it| polled.insert(it.clone()));
+            polls.extend(unpolled.map(|address| self.poll(address)));
+            polled.remove(&polls.next().await.expect("there is a log node to join"));
+        }
+    }
+
+    async fn poll(&self, address: String) -> String {
+        let term = self.leader.borrow().as_ref().map_or(0, |leader| leader.term);
+        let watch = Watch { term, known: Some(self.known_lsn()) };
+        match self.host.rpc.call(&address, &watch, ms(self.settings.poll_wait_ms) + CALL_MARGIN).await {
+            Ok(view) => {
+                self.learn(view.news);
+                if view.leader.as_ref().is_some_and(|leader| leader.term >= term) {
+                    *self.addresses.lock() = view.addresses;
+                }
+                self.leader.send_if_modified(|known| {
+                    let term = |leader: &Option<Leader>| leader.as_ref().map(|leader| leader.term);
+                    (term(&view.leader) > term(known)).then(|| *known = view.leader).is_some()
+                });
+            }
+            Err(_) => sleep(self.host.random.jitter(5 * RETRY_PAUSE)).await,
+        }
+        address
+    }
+
+    /// One attempt, abandoned if the leader changes.
+    pub async fn try_leader<R: Request>(&self, request: &R) -> Result<R::Reply, CallError> {
+        let longest_wait = 2 * ms(self.settings.max_admission_delay_ms);
+        self.try_leader_within(request, longest_wait + CALL_MARGIN).await
+    }
+
+    async fn try_leader_within<R: Request>(&self, request: &R, wait: Duration) -> Result<R::Reply, CallError> {
+        let mut leader = self.leader.subscribe();
+        let address = leader.borrow_and_update().as_ref().map(|leader| leader.address.clone());
+        let address = address.ok_or_else(|| CallError::NotSent("the log has no leader yet".into()))?;
+        tokio::select! {
+            biased;
+            reply = self.host.rpc.call(&address, request, wait) => reply,
+            _ = leader.changed() => Err(CallError::Lost("the log's leader changed".into())),
+        }
+    }
+
+    async fn pause(&self) {
+        timeout(self.host.random.jitter(RETRY_PAUSE), self.leader.subscribe().changed()).await.ok();
+    }
+
+    /// For requests that are safe to repeat.
+    pub async fn ask<R: Request>(&self, request: &R) -> Result<R::Reply> {
+        let began = Instant::now();
+        loop {
+            match self.try_leader(request).await.map_err(Error::from) {
+                Err(error) if error.is_retry() && began.elapsed() < self.patience() => self.pause().await,
+                result => return result,
+            }
+        }
+    }
+
+    /// Gets a command into the log at most once. The inner error has the tables that blocked a joined proposal.
+    pub async fn propose(
+        &self,
+        command: Command,
+        body: bytes::Bytes,
+        passage: Passage,
+    ) -> Result<Result<Reply, Vec<TableId>>> {
+        let id = u128::from(self.host.random.next_u64()) << 64 | u128::from(self.host.random.next_u64());
+        let mut header = Header { id, after: self.known_lsn(), command };
+        let mut request = Propose { proposal: Proposal::new(&header, body), passage, in_doubt: false };
+        let (began, mut patience) = (Instant::now(), self.patience());
+        loop {
+            let error = match self.try_leader(&request).await {
+                Ok(Proposed::Decided(Reply::Expired)) if request.in_doubt => {
+                    return Err(Error::outcome_unknown("the log was away for too long to tell whether this committed"));
+                }
+                Ok(Proposed::Decided(Reply::Expired)) => {
+                    // No other copy exists, so this one can be made young again.
+                    self.learn(self.ask(&crate::messages::Read { known: self.known_lsn() }).await?);
+                    header.after = self.known_lsn();
+                    request.proposal = Proposal::new(&header, request.proposal.body);
+                    Error::retry("this node has fallen behind the log")
+                }
+                Ok(Proposed::Decided(reply)) => return Ok(Ok(reply)),
+                Ok(Proposed::Blocked(tables)) if !request.in_doubt => return Ok(Err(tables)),
+                Ok(Proposed::Blocked(_) | Proposed::Later) => {
+                    patience = (began.elapsed() + self.patience()).min(PATIENCE_WHEN_QUEUED * self.patience());
+                    Error::retry("the log's leader is too busy")
+                }
+                Err(CallError::Lost(why)) => Error::outcome_unknown(why),
+                Err(error) => error.into(),
+            };
+            request.in_doubt |= error.kind == ErrorKind::OutcomeUnknown;
+            if began.elapsed() > patience || !(error.is_retry() || request.in_doubt) {
+                return Err(if request.in_doubt { Error::outcome_unknown(error) } else { error });
+            }
+            self.pause().await;
+        }
+    }
+
+    pub async fn maintain(&self, command: Maintenance) -> Result<Accepted> {
+        match self.propose(Command::Maintain(command), bytes::Bytes::new(), Passage::default()).await? {
+            Ok(Reply::Maintain(result)) => result,
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    /// From the leader, which learns of commits first, unless it cannot be reached.
+    pub async fn follow(&self, after: Lsn) -> Result<Option<Stretch>> {
+        let (request, began) = (Follow { after }, Instant::now());
+        let wait = ms(self.settings.poll_wait_ms) + CALL_MARGIN;
+        loop {
+            let detour = self.detour.lock().take_if(|(_, until)| Instant::now() < *until);
+            let leader = self.leader.borrow().clone();
+            let result = match &detour {
+                Some((address, _)) => self.host.rpc.call(address, &request, wait).await,
+                None => self.try_leader_within(&request, wait).await,
+            };
+            match result {
+                // A node that has nothing to say may itself be cut off, so then the leader is tried again.
+                Ok(stretch) => {
+                    *self.detour.lock() = detour.filter(|_| stretch.as_ref().is_some_and(|it| it.through > after));
+                    return Ok(stretch);
+                }
+                Err(error) if began.elapsed() > self.patience() => return Err(error.into()),
+                Err(_) if detour.is_some() || *self.leader.borrow() != leader => {}
+                Err(_) => {
+                    self.pause().await;
+                    let addresses = self.addresses.lock().clone();
+                    let other = addresses[self.host.random.next_u64() as usize % addresses.len()].clone();
+                    *self.detour.lock() = Some((other, Instant::now() + self.patience()));
+                }
+            }
+        }
+    }
+
+    /// Runs `work` here if it is small, or else where it stalls no one.
+    pub async fn compute<T: Send + 'static>(&self, size_bytes: u64, work: impl FnOnce() -> T + Send + 'static) -> T {
+        if size_bytes <= INLINE_BYTES { work() } else { self.host.cores.foreground(work).await }
+    }
+}
+
+pub(super) fn unexpected(reply: &Result<Reply, Vec<TableId>>) -> Error {
+    Error::outcome_unknown(format!("the log gave a reply of the wrong kind: {reply:?}"))
+}

@@ -1,0 +1,146 @@
+//! Transactions too large for one entry: their batches go ahead in pieces, and a small commit then names them.
+//!
+//! An open staging holds back the next checkpoint. So the client vouches for its stagings every second or so, and the
+//! leader aborts those that nobody vouches for.
+
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use silt_core::change::{Batch, BatchBuilder};
+use silt_core::error::SqlState;
+use silt_core::{Error, ErrorKind, Result};
+use tokio::sync::{Notify, mpsc};
+use tokio::time::timeout;
+
+use super::LogClient;
+use super::link::{Link, unexpected};
+use crate::messages::{Passage, TendStagings};
+use crate::proposal::{Command, Packer, Piece, Reply};
+use crate::settings::ms;
+use crate::{Source, StagingId};
+
+/// A piece this large is one enormous row, and would keep the log nodes from hearing one another.
+const MAX_PIECE_BYTES: u64 = 256 << 20;
+
+/// The stagings of one transaction. They stay open while it lives, and dropping it aborts those not committed.
+pub struct Stager {
+    client: LogClient,
+    total_bytes: u64,
+    source: Option<Source>,
+    pub(super) first: Option<StagingId>,
+    own: Vec<StagingId>,
+}
+
+/// The stagings of one client.
+#[derive(Default)]
+pub(super) struct Stagings {
+    kept: Mutex<BTreeSet<StagingId>>,
+    dropped: Mutex<Vec<StagingId>>,
+    changed: Notify,
+}
+
+impl LogClient {
+    /// For a transaction that stages about `total_bytes` in all. With its `source`, a resend is never refused.
+    pub fn stager(&self, total_bytes: u64, source: Option<Source>) -> Stager {
+        Stager { client: self.clone(), total_bytes, source, first: None, own: Vec::new() }
+    }
+}
+
+impl Stager {
+    /// Puts one or more batches, of one table and schema version, in the log for an [`Op::Staged`](crate::Op::Staged).
+    ///
+    /// Only a transaction's first staging can be refused for want of room.
+    pub async fn stage(&mut self, batches: impl Stream<Item = Result<Batch>> + Send) -> Result<StagingId> {
+        let link = self.client.link();
+        let staging = StagingId(link.host.random.next_u64());
+        let (first, total_bytes) = (*self.first.get_or_insert(staging), self.total_bytes);
+        self.own.push(staging);
+        self.client.0.stagings.kept.lock().insert(staging);
+
+        // The next piece is packed while this one is in flight.
+        let (packed, mut to_send) = mpsc::channel(1);
+        let pack = async move {
+            let piece_bytes = link.settings.proposal_bytes;
+            let mut batches = pin!(batches.map_ok(|it| stream::iter(split(it, piece_bytes))).try_flatten().peekable());
+            for number in 0.. {
+                let (mut packer, mut outlines) = (Packer::default(), Vec::new());
+                while packer.size_bytes() < piece_bytes as u64
+                    && let Some(batch) = batches.next().await
+                {
+                    outlines.push(packer.outline(&batch?));
+                }
+                if packer.size_bytes() > MAX_PIECE_BYTES {
+                    return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "a row is larger than 256 MiB"));
+                }
+                let body = link.compute(packer.size_bytes(), || packer.body()).await;
+                packed.send((Piece { staging, number, first, total_bytes, batches: outlines }, body)).await.ok();
+                if batches.as_mut().peek().await.is_none() {
+                    break;
+                }
+            }
+            Ok(())
+        };
+        let send = async {
+            while let Some((piece, body)) = to_send.recv().await {
+                let passage = Passage { source: self.source.clone(), ..Passage::default() };
+                match link.propose(Command::Stage(piece), body, passage).await? {
+                    Ok(Reply::Stage(result)) => result?,
+                    other => return Err(unexpected(&other)),
+                }
+            }
+            Ok(())
+        };
+        match futures::future::try_join(send, pack).await {
+            Ok(_) => Ok(staging),
+            // Whether or not the piece landed, nothing has been committed.
+            Err(error) if error.kind == ErrorKind::OutcomeUnknown => Err(Error::retry(error)),
+            Err(error) => Err(error),
+        }
+    }
+}
+
+impl Drop for Stager {
+    fn drop(&mut self) {
+        let stagings = &self.client.0.stagings;
+        for id in &self.own {
+            stagings.kept.lock().remove(id);
+        }
+        stagings.dropped.lock().append(&mut self.own);
+        stagings.changed.notify_one();
+    }
+}
+
+impl Stagings {
+    pub async fn tend(self: Arc<Self>, link: Arc<Link>) {
+        loop {
+            timeout(ms(link.settings.staging_idle_ms) / 5, self.changed.notified()).await.ok();
+            let keep: Vec<_> = self.kept.lock().iter().copied().collect();
+            let abort = std::mem::take(&mut *self.dropped.lock());
+            if !keep.is_empty() || !abort.is_empty() {
+                link.try_leader(&TendStagings { keep, abort }).await.ok();
+            }
+        }
+    }
+}
+
+/// Leaves a batch alone unless it is far too large, because cutting one takes work for each row.
+fn split(batch: Batch, piece_bytes: usize) -> Vec<Result<Batch>> {
+    if batch.size_bytes() <= 4 * piece_bytes {
+        return vec![Ok(batch)];
+    }
+    let (mut pieces, mut piece) = (Vec::new(), BatchBuilder::default());
+    for change in batch.iter() {
+        if piece.size_bytes() >= piece_bytes {
+            pieces.push(Ok(std::mem::take(&mut piece).finish(batch.table, batch.schema)));
+        }
+        match change {
+            Ok((_, change)) => piece.push(change),
+            Err(error) => return vec![Err(error)],
+        }
+    }
+    pieces.push(Ok(piece.finish(batch.table, batch.schema)));
+    pieces
+}

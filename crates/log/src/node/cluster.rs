@@ -1,0 +1,174 @@
+//! Which cluster this is, who its voters are, and where they are now.
+//!
+//! **Bootstrap** happens once. Each blank node marks its disk with a random id. When all have met and none knows of a
+//! cluster, each tries to put a record with those ids in the bucket, and takes the winner's. A record that names other
+//! disks belongs to an earlier cluster, whose log is lost: starting afresh would silently drop its data, so they refuse.
+//! After that a node reads the record from its own disk or from a peer, and never needs the bucket.
+//!
+//! **A voter is a seat,** known by name. A node that starts at a new address claims its seat with a higher generation.
+//! The others store the claim before they answer it, and from then on ignore the old address, in case it still lives.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use silt_core::envelope::Format;
+use silt_core::{Epoch, Error, NodeName, ObjectName, Result};
+use silt_host::Host;
+use silt_store::{Race, Store};
+
+use super::raft::Seat;
+use crate::Limits;
+
+const CLUSTER: Format = Format { name: "the cluster's record", magic: *b"SCLU", version: 1 };
+const IDENTITY: Format = Format { name: "the log node's identity", magic: *b"SIDN", version: 1 };
+const IDENTITY_FILE: &str = "identity";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Cluster {
+    pub epoch: Epoch,
+    pub limits: Limits,
+    /// By seat.
+    pub voters: Vec<Voter>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Voter {
+    pub name: NodeName,
+    first_disk: u64,
+    pub claim: Claim,
+}
+
+/// Of two claims to a seat, the greater holds.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Claim {
+    generation: u64,
+    pub address: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Identity {
+    pub name: NodeName,
+    pub disk: u64,
+    pub cluster: Option<Cluster>,
+}
+
+impl Cluster {
+    pub fn seat_of(&self, name: &NodeName) -> Option<Seat> {
+        self.voters.iter().position(|voter| voter.name == *name)
+    }
+
+    /// `founders` are all the log nodes, each with its address, and all blank.
+    pub async fn bootstrap(
+        host: &Host,
+        store: &Store,
+        founders: Vec<(String, Identity)>,
+        limits: Limits,
+    ) -> Result<Self> {
+        let voter = |(address, it): (String, Identity)| Voter {
+            name: it.name,
+            first_disk: it.disk,
+            claim: Claim { generation: 0, address },
+        };
+        let mut voters: Vec<_> = founders.into_iter().map(voter).collect();
+        voters.sort_by(|a, b| a.name.cmp(&b.name));
+        if let Some(twins) = voters.windows(2).find(|pair| pair[0].name == pair[1].name) {
+            return Err(Error::internal(format!("two log nodes are called {}", twins[0].name)));
+        }
+        let ours = Self { epoch: Epoch(host.random.next_u64()), limits, voters };
+        let Race::Lost(bytes) = store.put_if_absent(&ObjectName::cluster(), CLUSTER.encode(&ours).into()).await? else {
+            return Ok(ours);
+        };
+        let theirs: Self = CLUSTER.decode(&bytes)?;
+        let present = |voter: &&Voter| ours.voters.iter().any(|ours| ours.first_disk == voter.first_disk);
+        if 2 * theirs.voters.iter().filter(present).count() <= theirs.voters.len() {
+            return Err(Error::internal(
+                "the bucket already holds a cluster, but the log nodes' disks are empty: refusing to start. \
+                 Bring back their disks, or use an empty bucket",
+            ));
+        }
+        Ok(theirs)
+    }
+}
+
+/// This node's [`Identity`], kept on its disk.
+#[derive(Clone)]
+pub(super) struct Roll {
+    host: Host,
+    /// As on disk.
+    known: Arc<Mutex<Identity>>,
+    writing: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Roll {
+    pub async fn open(host: &Host, name: &NodeName) -> Result<Self> {
+        let (disk, blank) =
+            (host.disk.clone(), Identity { name: name.clone(), disk: host.random.next_u64(), cluster: None });
+        let open = move || -> Result<Identity> {
+            if let Some(Ok(identity)) = disk.read(IDENTITY_FILE)?.map(|bytes| IDENTITY.decode(&bytes)) {
+                return Ok(identity);
+            }
+            // Whatever else is here is kept: it is at worst an old copy, and may be the last.
+            disk.replace(IDENTITY_FILE, &IDENTITY.encode(&blank))?;
+            Ok(blank)
+        };
+        let identity = host.cores.foreground(open).await?;
+        if identity.name != *name {
+            return Err(Error::internal(format!("this is the disk of {}, not of {name}", identity.name)));
+        }
+        identity.cluster.iter().try_for_each(|cluster| host.rpc.enter_epoch(cluster.epoch))?;
+        Ok(Self { host: host.clone(), known: Arc::new(Mutex::new(identity)), writing: Arc::default() })
+    }
+
+    pub fn identity(&self) -> Identity {
+        self.known.lock().clone()
+    }
+
+    pub fn cluster(&self) -> Option<Cluster> {
+        self.known.lock().cluster.clone()
+    }
+
+    pub fn claim(&self, seat: Seat) -> Option<Claim> {
+        Some(self.known.lock().cluster.as_ref()?.voters.get(seat)?.claim.clone())
+    }
+
+    /// Joins the cluster, or takes its later claims.
+    pub async fn learn(&self, heard: &Cluster) -> Result<()> {
+        self.host.rpc.enter_epoch(heard.epoch)?;
+        self.update(|known| {
+            for (ours, theirs) in known.get_or_insert_with(|| heard.clone()).voters.iter_mut().zip(&heard.voters) {
+                ours.claim = ours.claim.clone().max(theirs.claim.clone());
+            }
+        })
+        .await
+    }
+
+    /// Outbids whoever else has the seat.
+    pub async fn take_seat(&self, seat: Seat, address: &str) -> Result<()> {
+        self.update(|known| {
+            let claim = known.as_mut().map(|cluster| &mut cluster.voters[seat].claim);
+            if let Some(claim) = claim.filter(|claim| claim.address != address) {
+                *claim = Claim { generation: claim.generation + 1, address: address.to_owned() };
+            }
+        })
+        .await
+    }
+
+    async fn update(&self, change: impl FnOnce(&mut Option<Cluster>)) -> Result<()> {
+        let writing = self.writing.clone().lock_owned().await;
+        let mut identity = self.identity();
+        change(&mut identity.cluster);
+        if identity == *self.known.lock() {
+            return Ok(());
+        }
+        // All in the closure, which runs to its end even if the caller is dropped.
+        let (disk, known) = (self.host.disk.clone(), self.known.clone());
+        let write = move || {
+            disk.replace(IDENTITY_FILE, &IDENTITY.encode(&identity))?;
+            *known.lock() = identity;
+            drop(writing);
+            Ok(())
+        };
+        self.host.cores.foreground(write).await
+    }
+}

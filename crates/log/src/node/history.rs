@@ -1,0 +1,120 @@
+//! What was decided for each entry that is still in the log. With the entries themselves, it makes the feed.
+//!
+//! It is only in memory: a restart rebuilds it by deciding again, from the checkpoint's cut. Its size follows the
+//! number of entries, which admission bounds.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use silt_core::catalog::Edit;
+use silt_core::{Lsn, UnixMillis};
+
+use crate::proposal::Decision;
+
+/// A client further behind than this gets the whole catalog.
+const MAX_EDITS: usize = 4096;
+
+pub(super) struct History {
+    /// It holds the entries after this.
+    start: Lsn,
+    before_start: Totals,
+    entries: VecDeque<Verdict>,
+    /// Every edit after `edits_start`.
+    edits: VecDeque<(Lsn, Edit)>,
+    edits_start: Lsn,
+}
+
+#[derive(Clone)]
+pub(super) struct Verdict {
+    pub at: UnixMillis,
+    pub decisions: Arc<[Decision]>,
+    /// Up to and including this entry.
+    totals: Totals,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Totals {
+    pub entries: u64,
+    pub log_bytes: u64,
+    /// What the batches will cost a delta node.
+    pub cost_bytes: u64,
+}
+
+impl History {
+    pub fn after(start: Lsn) -> Self {
+        let (before_start, entries, edits) = Default::default();
+        Self { start, before_start, entries, edits, edits_start: start }
+    }
+
+    fn end(&self) -> Lsn {
+        Lsn(self.start.0 + self.entries.len() as u64)
+    }
+
+    fn position(&self, after: Lsn) -> usize {
+        (after.clamp(self.start, self.end()).0 - self.start.0) as usize
+    }
+
+    fn totals_through(&self, lsn: Lsn) -> Totals {
+        self.position(lsn).checked_sub(1).map_or(self.before_start, |last| self.entries[last].totals)
+    }
+
+    /// Of the entries after `lsn`.
+    pub fn totals_after(&self, lsn: Lsn) -> Totals {
+        let (all, before) = (self.totals_through(self.end()), self.totals_through(lsn));
+        Totals {
+            entries: all.entries - before.entries,
+            log_bytes: all.log_bytes - before.log_bytes,
+            cost_bytes: all.cost_bytes - before.cost_bytes,
+        }
+    }
+
+    pub fn push(&mut self, at: UnixMillis, decisions: Vec<Decision>, log_bytes: u64, cost_bytes: u64) {
+        let (lsn, before) = (self.end().next(), self.totals_through(self.end()));
+        for decision in &decisions {
+            if let Decision::Edit(edit) = decision {
+                self.edits.push_back((lsn, edit.clone()));
+            }
+        }
+        if let Some((forgotten, _)) = self.edits.drain(..self.edits.len().saturating_sub(MAX_EDITS)).next_back() {
+            self.edits_start = forgotten;
+        }
+        let totals = Totals {
+            entries: before.entries + 1,
+            log_bytes: before.log_bytes + log_bytes,
+            cost_bytes: before.cost_bytes + cost_bytes,
+        };
+        self.entries.push_back(Verdict { at, decisions: decisions.into(), totals });
+    }
+
+    /// For the next entries, until they would unpack to `max_bytes`. `None` if they are gone.
+    pub fn verdicts_after(&self, lsn: Lsn, max_entries: usize, max_bytes: u64) -> Option<Vec<Verdict>> {
+        let before = self.totals_through(lsn);
+        let size_bytes = |it: &Totals| (it.cost_bytes - before.cost_bytes).max(it.log_bytes - before.log_bytes);
+        let next = self.entries.range(self.position(lsn)..).take(max_entries).enumerate();
+        let fitting = next.take_while(|(taken, verdict)| *taken == 0 || size_bytes(&verdict.totals) <= max_bytes);
+        (lsn >= self.start).then(|| fitting.map(|(_, verdict)| verdict.clone()).collect())
+    }
+
+    /// `None` if they are gone.
+    pub fn edits_after(&self, lsn: Lsn) -> Option<Vec<(Lsn, Edit)>> {
+        let seen = self.edits.partition_point(|(at, _)| *at <= lsn);
+        (lsn >= self.edits_start).then(|| self.edits.range(seen..).cloned().collect())
+    }
+
+    /// No edit is later than this.
+    pub fn last_edit(&self) -> Lsn {
+        self.edits.back().map_or(self.edits_start, |(lsn, _)| *lsn)
+    }
+
+    /// Forgets entries up to `cut`, but for the last that fit in the slack. Returns the last that it forgot.
+    pub fn trim(&mut self, cut: Lsn, slack_bytes: u64, slack_entries: u64) -> Lsn {
+        let (at_cut, cut) = (self.totals_through(cut), cut.min(self.end()));
+        while self.start < cut
+            && (at_cut.log_bytes - self.before_start.log_bytes > slack_bytes || cut.0 - self.start.0 > slack_entries)
+            && let Some(verdict) = self.entries.pop_front()
+        {
+            (self.start, self.before_start) = (self.start.next(), verdict.totals);
+        }
+        self.start
+    }
+}

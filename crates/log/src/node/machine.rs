@@ -1,0 +1,271 @@
+//! The [`Ledger`] as openraft's state machine.
+//!
+//! Raft's snapshot is always the ledger at the cut of a finished checkpoint. So a node that restarts from it, or is sent
+//! it, decides every later entry again, and can serve the feed from exactly where the bucket leaves off.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
+use openraft::{EntryPayload, RaftSnapshotBuilder};
+use parking_lot::{Mutex, MutexGuard};
+use serde::{Deserialize, Serialize};
+use silt_core::envelope::Format;
+use silt_core::{Error, Lsn, Result};
+use silt_host::Host;
+use tokio::sync::watch;
+
+use super::cluster::Cluster;
+use super::history::{History, Totals};
+use super::raft::{Entry, LogId, Types, genesis, snapshot_meta};
+use super::wal::Wal;
+use crate::messages::{Decided, Stretch};
+use crate::proposal::{Outline, Reply};
+use crate::snapshot::{CatalogNews, News};
+use crate::{Ledger, Settings};
+
+const IMAGE: Format = Format { name: "the ledger's snapshot", magic: *b"SLDG", version: 1 };
+const IMAGE_FILE: &str = "snapshot";
+const MAX_FEED_ENTRIES: usize = 4096;
+
+/// The ledger after one entry.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Image {
+    pub last: LogId,
+    pub ledger: Ledger,
+}
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub(super) struct Machine(Arc<Shared>);
+
+struct Shared {
+    host: Host,
+    wal: Wal,
+    voters: usize,
+    message_bytes: u64,
+    applied: Mutex<Applied>,
+    last_applied: watch::Sender<LogId>,
+    last_edit: watch::Sender<Lsn>,
+    /// The last entry of the image on disk. Held while that is written or read.
+    saved: tokio::sync::Mutex<LogId>,
+}
+
+pub(super) struct Applied {
+    pub now: Image,
+    pub history: History,
+    /// At the latest cut.
+    pub cut: Image,
+    /// At the cut of the latest finished checkpoint, until it has been saved.
+    checkpointed: Option<Image>,
+}
+
+impl Image {
+    /// What is on disk, or else the beginning of time.
+    pub async fn load(host: &Host, cluster: &Cluster) -> Result<Self> {
+        let (disk, ledger) = (host.disk.clone(), Ledger::with_limits(cluster.epoch, cluster.limits));
+        let load = move || {
+            match disk.read(IMAGE_FILE)?.map(|bytes| IMAGE.decode(&bytes)) {
+                Some(Ok(image)) => return Ok(image),
+                Some(Err(error)) => tracing::warn!(%error, "starting from nothing"),
+                None => {}
+            }
+            let image = Self { last: genesis(), ledger };
+            disk.replace(IMAGE_FILE, &IMAGE.encode(&image))?;
+            Ok(image)
+        };
+        host.cores.foreground(load).await
+    }
+}
+
+impl Applied {
+    fn at(image: Image) -> Self {
+        Self { history: History::after(image.ledger.lsn()), cut: image.clone(), now: image, checkpointed: None }
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.now.ledger
+    }
+
+    /// What only a checkpoint can free.
+    pub fn untruncated(&self) -> Totals {
+        self.history.totals_after(self.ledger().catalog().checkpoint.as_ref().map_or(Lsn::ZERO, |it| it.cut))
+    }
+
+    pub fn news(&self, known: Option<Lsn>) -> News {
+        let ledger = self.ledger();
+        let (catalog, since) = match known.and_then(|known| Some((self.history.edits_after(known)?, known))) {
+            Some((edits, known)) => (CatalogNews::Edits(edits), known),
+            None => (CatalogNews::Whole(ledger.catalog().clone()), Lsn::ZERO),
+        };
+        News { lsn: ledger.lsn(), catalog, last_writes: ledger.written_since(since) }
+    }
+
+    fn apply(&mut self, entry: Entry) -> Result<Option<Reply>> {
+        let ledger = &mut self.now.ledger;
+        assert_eq!(entry.log_id.index, ledger.lsn().next().0, "an LSN is a Raft index");
+        self.now.last = entry.log_id;
+        let EntryPayload::Normal(stamped) = entry.payload else {
+            ledger.skip();
+            self.history.push(ledger.now(), Vec::new(), 0, 0);
+            return Ok(None);
+        };
+        let (header, open_cut) = (stamped.proposal.header()?, ledger.catalog().open_cut);
+        let cost_bytes = header.command.outlines().map(Outline::cost_bytes).sum();
+        ledger.set_clock(stamped.at);
+        let (reply, decisions) = ledger.decide(header);
+        self.history.push(ledger.now(), decisions, stamped.proposal.size_bytes(), cost_bytes);
+        match ledger.catalog().open_cut {
+            same if same == open_cut => {}
+            Some(_) => self.cut = self.now.clone(),
+            None => self.checkpointed = Some(self.cut.clone()),
+        }
+        Ok(Some(reply))
+    }
+}
+
+impl Machine {
+    pub fn new(host: &Host, settings: &Settings, wal: Wal, voters: usize, image: Image) -> Self {
+        Self(Arc::new(Shared {
+            host: host.clone(),
+            wal,
+            voters,
+            message_bytes: settings.message_bytes,
+            last_applied: watch::Sender::new(image.last),
+            last_edit: watch::Sender::new(image.ledger.lsn()),
+            saved: tokio::sync::Mutex::new(image.last),
+            applied: Mutex::new(Applied::at(image)),
+        }))
+    }
+
+    pub fn applied(&self) -> MutexGuard<'_, Applied> {
+        self.0.applied.lock()
+    }
+
+    pub fn last_applied(&self) -> watch::Receiver<LogId> {
+        self.0.last_applied.subscribe()
+    }
+
+    pub fn last_edit(&self) -> watch::Receiver<Lsn> {
+        self.0.last_edit.subscribe()
+    }
+
+    /// The next entries of the feed, or `None` if they are gone.
+    pub async fn stretch(&self, after: Lsn) -> Result<Option<Stretch>> {
+        let (verdicts, committed) = {
+            let applied = self.applied();
+            (applied.history.verdicts_after(after, MAX_FEED_ENTRIES, self.0.message_bytes), applied.ledger().lsn())
+        };
+        let Some(verdicts) = verdicts else { return Ok(None) };
+        if verdicts.is_empty() {
+            return Ok(Some(Stretch { entries: Vec::new(), through: after, committed }));
+        }
+        let entries = self.0.wal.read(after.0 + 1..after.0 + 1 + verdicts.len() as u64, u64::MAX).await?;
+        let Some(through) = entries.last().map(|entry| Lsn(entry.log_id.index)) else { return Ok(None) };
+        let entries = entries.into_iter().zip(verdicts).filter_map(|(entry, verdict)| match entry.payload {
+            EntryPayload::Normal(stamped) if !verdict.decisions.is_empty() => {
+                let lsn = Lsn(entry.log_id.index);
+                Some(Decided { lsn, at: verdict.at, proposal: stamped.proposal, decisions: verdict.decisions })
+            }
+            _ => None,
+        });
+        Ok(Some(Stretch { entries: entries.collect(), through, committed }))
+    }
+
+    fn announce(&self, applied: &Applied) {
+        self.0.last_applied.send_replace(applied.now.last);
+        let last_edit = applied.history.last_edit();
+        self.0.last_edit.send_if_modified(|known| std::mem::replace(known, last_edit) != last_edit);
+    }
+
+    /// Unless a later one has been installed meanwhile.
+    async fn save(&self, last: LogId, bytes: Bytes) -> io::Result<()> {
+        let (mut saved, disk) = (self.0.saved.lock().await, self.0.host.disk.clone());
+        if last > *saved {
+            self.0.host.cores.foreground(move || disk.replace(IMAGE_FILE, &bytes)).await?;
+            *saved = last;
+        }
+        Ok(())
+    }
+}
+
+impl RaftStateMachine<Types> for Machine {
+    type SnapshotData = Bytes;
+    type SnapshotBuilder = Saver;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
+        let meta = snapshot_meta(self.applied().now.last, self.0.voters);
+        Ok((meta.last_log_id, meta.last_membership))
+    }
+
+    async fn apply<S>(&mut self, hollow: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        let hollow: Vec<_> = hollow.try_collect().await?;
+        let mut responders = hollow.into_iter().map(|(entry, responder)| (entry.log_id, responder)).peekable();
+        while let Some(start) = responders.peek().map(|(next, _)| next.index) {
+            let indexes = start..start + responders.len() as u64;
+            let entries = self.0.wal.read(indexes, self.0.message_bytes).await.map_err(io::Error::other)?;
+            if entries.is_empty() {
+                return Err(io::Error::other(Error::corrupt(format!("entry {start} is committed but missing"))));
+            }
+            for (entry, (log_id, responder)) in entries.into_iter().zip(&mut responders) {
+                assert_eq!(entry.log_id, log_id, "a committed entry never changes");
+                let reply = self.applied().apply(entry).map_err(io::Error::other)?;
+                responder.into_iter().zip([reply]).for_each(|(responder, reply)| responder.send(reply));
+            }
+            self.announce(&self.applied());
+        }
+        Ok(())
+    }
+
+    async fn try_create_snapshot_builder(&mut self, _force: bool) -> Option<Saver> {
+        let image = self.applied().checkpointed.take()?;
+        Some(Saver { machine: self.clone(), image })
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Saver {
+        unreachable!("openraft only calls try_create_snapshot_builder")
+    }
+
+    async fn install_snapshot(&mut self, _: &SnapshotMetaOf<Types>, bytes: Bytes) -> io::Result<()> {
+        let sent = bytes.clone();
+        let image: Image = self.0.host.cores.foreground(move || IMAGE.decode(&sent)).await.map_err(io::Error::other)?;
+        self.save(image.last, bytes).await?;
+        let mut applied = self.applied();
+        *applied = Applied::at(image);
+        self.announce(&applied);
+        Ok(())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, Bytes>>> {
+        let (saved, disk) = (self.0.saved.lock().await, self.0.host.disk.clone());
+        let read = move || {
+            let bytes = disk.read(IMAGE_FILE)?.unwrap_or_default();
+            IMAGE.payload(&bytes).map_err(io::Error::other)?;
+            io::Result::Ok(bytes)
+        };
+        let snapshot = self.0.host.cores.foreground(read).await?.into();
+        Ok(Some(openraft::Snapshot { meta: snapshot_meta(*saved, self.0.voters), snapshot }))
+    }
+}
+
+pub(super) struct Saver {
+    machine: Machine,
+    image: Image,
+}
+
+impl RaftSnapshotBuilder<Types> for Saver {
+    type SnapshotData = Bytes;
+
+    async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Bytes>> {
+        let (shared, image) = (&self.machine.0, self.image.clone());
+        let snapshot = Bytes::from(shared.host.cores.background(move || IMAGE.encode(&image)).await);
+        self.machine.save(self.image.last, snapshot.clone()).await?;
+        Ok(openraft::Snapshot { meta: snapshot_meta(self.image.last, shared.voters), snapshot })
+    }
+}

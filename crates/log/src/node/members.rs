@@ -1,0 +1,71 @@
+//! What the leader has heard from each member, and what follows from it. A new leader starts with nothing.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use silt_core::NodeName;
+use silt_core::catalog::{Catalog, Member, MemberState, Role};
+use tokio::time::Instant;
+
+use crate::{DeltaReport, Maintenance, Report};
+
+/// Query nodes come and go, and own nothing. One that has been silent for this long is forgotten.
+const FORGET_QUERY_NODE_AFTER: Duration = Duration::from_secs(600);
+
+pub(super) struct Members {
+    /// Silence counts only from here.
+    listening_since: Instant,
+    last_review: Instant,
+    heard: BTreeMap<NodeName, (Instant, Report)>,
+}
+
+impl Members {
+    pub fn new() -> Self {
+        Self { listening_since: Instant::now(), last_review: Instant::now(), heard: BTreeMap::new() }
+    }
+
+    pub fn hear(&mut self, report: Report) {
+        self.heard.insert(report.member.name.clone(), (Instant::now(), report));
+    }
+
+    pub fn forget(&mut self, name: &NodeName) {
+        self.heard.remove(name);
+    }
+
+    /// The latest report of each member that is not down, and whether there is one from them all.
+    pub fn reports(&self, catalog: &Catalog) -> (Vec<Report>, bool) {
+        let live = catalog.members.values().filter(|member| member.state != MemberState::Down);
+        let reports: Vec<_> = live.map(|member| Some(self.heard.get(&member.name)?.1.clone())).collect();
+        let complete = reports.iter().all(Option::is_some);
+        (reports.into_iter().flatten().collect(), complete)
+    }
+
+    /// The delta nodes whose budgets bind writers: those that are serving, or if none is, the last that were heard.
+    pub fn deltas(&self, down_after: Duration) -> impl Iterator<Item = &DeltaReport> {
+        let serving = move |(at, report): &(Instant, Report)| {
+            report.delta.is_some() && report.member.state == MemberState::Up && at.elapsed() < down_after
+        };
+        let any_serving = self.heard.values().any(serving);
+        self.heard.values().filter(move |heard| !any_serving || serving(heard)).filter_map(|it| it.1.delta.as_ref())
+    }
+
+    /// What the catalog should be told of members that have fallen silent.
+    pub fn review(&mut self, catalog: &Catalog, down_after: Duration) -> Vec<Maintenance> {
+        if std::mem::replace(&mut self.last_review, Instant::now()).elapsed() > down_after / 2 {
+            // It was this node that stood still.
+            self.listening_since = Instant::now();
+        }
+        let review = |member: &Member| {
+            let heard = self.heard.get(&member.name).map(|(at, _)| *at);
+            let silence = heard.map_or(self.listening_since, |at| at.max(self.listening_since)).elapsed();
+            if member.state != MemberState::Down {
+                (silence > down_after)
+                    .then(|| Maintenance::PutMember(Member { state: MemberState::Down, ..member.clone() }))
+            } else {
+                let forgotten = member.role == Role::Query && silence > FORGET_QUERY_NODE_AFTER;
+                forgotten.then(|| Maintenance::RemoveMember { name: member.name.clone() })
+            }
+        };
+        catalog.members.values().map(|member| &**member).filter_map(review).collect()
+    }
+}

@@ -1,0 +1,206 @@
+//! Raft's messages between log nodes, and the gates that [`recovery`](super::recovery) puts on them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, VoteRequest, VoteResponse};
+use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
+use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
+use serde::{Deserialize, Serialize};
+use silt_core::{Error, Result};
+use silt_host::Rpc;
+use silt_host::rpc::{Lane, Request, Routes};
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use super::cluster::{Claim, Roll};
+use super::raft::{LogId, Seat, Types, Vote, seeded};
+use super::wal::Wal;
+use super::{Node, Voting};
+use crate::messages::requests;
+
+const BULK_TIMEOUT: Duration = Duration::from_secs(3);
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(60);
+
+requests! {
+    Signed<Entries>: "log.raft.append" on Bulk -> Appended;
+    Signed<Pulse>: "log.raft.pulse" on Quick -> Appended;
+    Signed<Ballot>: "log.raft.vote" on Quick -> VoteResponse<Types>;
+    Signed<Install>: "log.raft.snapshot" on Bulk -> SnapshotResponse<Types>;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Signed<M> {
+    seat: Seat,
+    claim: Claim,
+    message: M,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Entries(AppendEntriesRequest<Types>);
+
+/// An append with no entries, which must not queue behind those with some.
+#[derive(Serialize, Deserialize)]
+struct Pulse(AppendEntriesRequest<Types>);
+
+#[derive(Serialize, Deserialize)]
+enum Appended {
+    Through(Option<LogId>),
+    Conflict(LogId),
+    HigherVote(Vote),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Ballot {
+    request: VoteRequest<Types>,
+    is_pre_vote: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Install {
+    vote: Vote,
+    meta: SnapshotMetaOf<Types>,
+    image: Bytes,
+}
+
+/// The way to the voter at `target`.
+#[derive(Clone)]
+pub(super) struct Peer {
+    pub rpc: Rpc,
+    pub roll: Roll,
+    pub wal: Wal,
+    pub seat: Seat,
+    pub claim: Claim,
+    pub target: Seat,
+    pub quick_timeout: Duration,
+    /// openraft's tasks outlive a crash by a moment. This keeps them quiet.
+    pub stopped: CancellationToken,
+}
+
+impl Peer {
+    async fn call<M>(&self, message: M, wait: Duration) -> Result<<Signed<M> as Request>::Reply, Unreachable<Types>>
+    where
+        Signed<M>: Request,
+    {
+        let call = async {
+            let theirs = self.roll.claim(self.target).ok_or_else(|| Error::internal("there is no such voter"))?;
+            let signed = Signed { seat: self.seat, claim: self.claim.clone(), message };
+            let reply = self.rpc.call(&theirs.address, &signed, wait).await?;
+            if self.roll.claim(self.target) == Some(theirs) { Ok(reply) } else { Err(replaced()) }
+        };
+        let result = self.stopped.run_until_cancelled(call).await;
+        result.unwrap_or_else(|| Err(Error::retry("this node has stopped"))).map_err(|error| Unreachable::new(&error))
+    }
+}
+
+impl RaftNetworkFactory<Types> for Peer {
+    type Network = Self;
+
+    async fn new_client(&mut self, target: Seat, _: &EmptyNode) -> Self {
+        Self { target, ..self.clone() }
+    }
+}
+
+impl RaftNetworkV2<Types> for Peer {
+    type SnapshotData = Bytes;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        let appended = match request.entries.is_empty() {
+            true => self.call(Pulse(request), self.quick_timeout).await?,
+            false => self.call(Entries(request), BULK_TIMEOUT).await?,
+        };
+        Ok(match appended {
+            Appended::Through(last) => {
+                // Clause 4: two followers' acknowledgments must not commit an entry that the leader could still lose.
+                let mut synced = self.wal.synced();
+                let synced = timeout(BULK_TIMEOUT, synced.wait_for(|synced| Some(*synced) >= last)).await;
+                synced.map_err(|error| Unreachable::new(&error))?.map_err(|error| Unreachable::new(&error))?;
+                Ok(last)
+            }
+            Appended::Conflict(log_id) => Err(AppendError::Conflict { log_id, hint: None }),
+            Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        })
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        Ok(self.call(Ballot { request, is_pre_vote: false }, self.quick_timeout).await?)
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        Ok(self.call(Ballot { request, is_pre_vote: true }, self.quick_timeout).await?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: SnapshotOf<Types, Bytes>,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let install = Install { vote, meta: snapshot.meta, image: snapshot.snapshot };
+        tokio::select! {
+            biased;
+            closed = cancel => Err(closed.into()),
+            reply = self.call(install, SNAPSHOT_TIMEOUT) => Ok(reply?),
+        }
+    }
+}
+
+pub(super) fn serve(node: &Arc<Node>, routes: &mut Routes) {
+    routes.on(node, |node, signed: Signed<Entries>| async move {
+        let (voting, Entries(request)) = open(&node, signed)?;
+        append(&voting, request).await
+    });
+    routes.on(node, |node, signed: Signed<Pulse>| async move {
+        let (voting, Pulse(request)) = open(&node, signed)?;
+        append(&voting, request).await
+    });
+    routes.on(node, |node, signed: Signed<Ballot>| async move {
+        let (voting, Ballot { request, is_pre_vote }) = open(&node, signed)?;
+        // Clause 3.
+        if request.last_log_id < Some(voting.floor.height()) {
+            return Err(Error::retry("the candidate may lack entries that this node has lost"));
+        }
+        let reply = if is_pre_vote { voting.raft.pre_vote(request).await } else { voting.raft.vote(request).await };
+        reply.map_err(Error::retry)
+    });
+    routes.on(node, |node, signed: Signed<Install>| async move {
+        let (voting, Install { vote, meta, image }) = open(&node, signed)?;
+        let install = voting.raft.install_full_snapshot(vote, openraft::Snapshot { meta, snapshot: image });
+        seeded(&node.host.random, install).await.map_err(Error::retry)
+    });
+}
+
+/// Clause 1: until it has recovered, a node is not [`Voting`].
+fn open<M>(node: &Node, signed: Signed<M>) -> Result<(Arc<Voting>, M)> {
+    let voting = node.voting()?;
+    let current = node.roll().claim(signed.seat) == Some(signed.claim);
+    if current { Ok((voting, signed.message)) } else { Err(replaced()) }
+}
+
+async fn append(voting: &Voting, request: AppendEntriesRequest<Types>) -> Result<Appended> {
+    Ok(match seeded(&voting.host.random, voting.raft.append_entries(request)).await.map_err(Error::retry)? {
+        Ok(last) => Appended::Through(last),
+        Err(AppendError::Conflict { log_id, .. }) => Appended::Conflict(log_id),
+        Err(AppendError::HigherVote(vote)) => Appended::HigherVote(vote),
+    })
+}
+
+fn replaced() -> Error {
+    Error::retry("another node has taken that seat")
+}

@@ -1,0 +1,89 @@
+//! How Silt sets up openraft: its types, and the settings that the recovery rule needs.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use openraft::impls::leader_id_std::LeaderId;
+use openraft::type_config::alias::{CommittedLeaderIdOf, EntryOf, LogIdOf, SnapshotMetaOf, VoteOf};
+use openraft::{EmptyNode, Membership, SnapshotPolicy, StoredMembership, TokioRuntime};
+use openraft_rt::deterministic_rng::DeterministicRng;
+use serde::{Deserialize, Serialize};
+use silt_core::{Error, Result, UnixMillis};
+use silt_host::Random;
+
+use super::machine::Machine;
+use crate::Settings;
+use crate::proposal::{Proposal, Reply};
+
+openraft::declare_raft_types!(
+    pub(super) Types:
+        D = Stamped,
+        R = Option<Reply>,
+        NodeId = Seat,
+        Node = EmptyNode,
+        LeaderId = LeaderId<u64, Seat>,
+        AsyncRuntime = DeterministicRng<TokioRuntime>,
+);
+
+/// A voter's index in the cluster's record. To Raft the voters never change: a replacement takes over a seat.
+pub(super) type Seat = usize;
+pub(super) type Raft = openraft::Raft<Types, Machine>;
+pub(super) type Entry = EntryOf<Types>;
+pub(super) type LogId = LogIdOf<Types>;
+pub(super) type Vote = VoteOf<Types>;
+
+/// A proposal, with the leader's clock.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Stamped {
+    pub at: UnixMillis,
+    pub proposal: Proposal,
+}
+
+impl fmt::Display for Stamped {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} bytes", self.proposal.size_bytes())
+    }
+}
+
+pub(super) fn log_id(term: u64, index: u64) -> LogId {
+    LogId::new(CommittedLeaderIdOf::<Types>::new(term), index)
+}
+
+/// Every node begins with a snapshot here, of an empty ledger and all the voters. So there is nothing to initialise.
+pub(super) fn genesis() -> LogId {
+    log_id(0, 0)
+}
+
+pub(super) fn snapshot_meta(last: LogId, voters: usize) -> SnapshotMetaOf<Types> {
+    let membership = Membership::new_with_defaults(vec![(0..voters).collect::<BTreeSet<_>>()], []);
+    let last_membership = StoredMembership::new(Some(genesis()), membership);
+    SnapshotMetaOf::<Types> { last_log_id: Some(last), last_membership }
+}
+
+/// Every call that may make openraft spawn a task or draw a timeout runs in here, so that a seed replays it.
+pub(super) fn seeded<F: Future>(random: &Random, call: F) -> impl Future<Output = F::Output> + use<F> {
+    DeterministicRng::<TokioRuntime>::scope(random.next_u64(), call)
+}
+
+pub(super) fn config(settings: &Settings) -> Result<openraft::Config> {
+    let config = openraft::Config {
+        heartbeat_interval: settings.raft_heartbeat_ms,
+        // A follower waits out the maximum, as the leader's lease, and then a time drawn between the two.
+        election_timeout_min: settings.election_timeout_ms / 2,
+        election_timeout_max: settings.election_timeout_ms,
+        enable_pre_vote: Some(true),
+        // A leader that can send but not hear must fall silent, or no other would be elected.
+        quorum_loss_probe_interval: Some(2 * settings.election_timeout_ms),
+        // These three are the recovery rule's. Elections are turned on at the floor.
+        enable_elect: false,
+        enable_leader_restore: Some(false),
+        allow_log_reversion: Some(true),
+        // Checkpoints alone decide when to snapshot and what to purge.
+        snapshot_policy: SnapshotPolicy::Never,
+        max_in_snapshot_log_to_keep: u64::MAX,
+        max_payload_entries: 4096,
+        backoff: Some("10ms 20ms ...200ms".into()),
+        ..openraft::Config::default()
+    };
+    config.validate().map_err(|error| Error::internal(error).context("the log's settings"))
+}

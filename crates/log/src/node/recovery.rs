@@ -1,0 +1,194 @@
+//! Every start is a recovery, because an old disk cannot be told from a good one by looking at it.
+//!
+//! Suppose that entry 9 was synced on A and B, and acknowledged. B comes back on yesterday's disk while A is away. If
+//! B simply rejoined, it and C would elect a leader that lacks entry 9. So a node that starts:
+//!
+//! 1. takes no part until *every* other voter has answered a fresh question with its term and last entry, unsynced ones
+//!    included. Nodes answer while they recover, so a cluster that lost power all at once comes back by itself;
+//! 2. stores the highest term, its own included, as one that it has already voted in;
+//! 3. takes the highest of those last entries as its [`Floor`]. Until its own synced log reaches it, it supports no
+//!    candidate below it, itself included, and keeps asking;
+//! 4. counts only replies to this run's requests, which unary calls give for free. As a leader it commits only what it
+//!    has synced itself (see [`peers`](super::peers)), and it never resumes leading after a restart.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
+use openraft::storage::RaftLogStorage;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use silt_core::{Error, Result};
+use silt_host::rpc::{Lane, Request};
+use silt_store::Store;
+use tokio::time::sleep;
+
+use super::cluster::{Cluster, Identity};
+use super::raft::{LogId, Seat, Vote, genesis};
+use super::wal::Wal;
+use super::{Node, not_ready};
+use crate::messages::requests;
+
+const ASK_TIMEOUT: Duration = Duration::from_secs(1);
+const ASK_PAUSE: Duration = Duration::from_millis(50);
+/// Once recovered, a node still asks now and then, to hear of nodes that have moved.
+const GOSSIP_PAUSE: Duration = Duration::from_secs(1);
+
+requests! {
+    Question: "log.recover" on Quick -> Answer;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Question {
+    nonce: u64,
+    cluster: Option<Cluster>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Answer {
+    nonce: u64,
+    identity: Identity,
+    address: String,
+    /// Its term and last entry, once it has read its disk.
+    standing: Option<(u64, LogId)>,
+}
+
+/// What the other voters last said that their logs end with. Only in memory, and empty once it has been reached.
+#[derive(Clone, Default)]
+pub(super) struct Floor(Arc<Mutex<BTreeMap<Seat, LogId>>>);
+
+impl Floor {
+    pub fn height(&self) -> LogId {
+        self.0.lock().values().copied().max().unwrap_or_else(genesis)
+    }
+}
+
+pub(super) async fn answer(node: Arc<Node>, question: Question) -> Result<Answer> {
+    let roll = node.roll.get().ok_or_else(not_ready)?;
+    if let Some(cluster) = question.cluster.filter(|cluster| cluster.seat_of(&node.me.name).is_some()) {
+        roll.learn(&cluster).await?;
+    }
+    let standing = node.wal.get().map(Wal::standing);
+    Ok(Answer { nonce: question.nonce, identity: roll.identity(), address: node.me.rpc.clone(), standing })
+}
+
+impl Node {
+    async fn ask(&self, address: &str) -> Option<Answer> {
+        let question = Question { nonce: self.host.random.next_u64(), cluster: self.roll().cluster() };
+        let answer = self.host.rpc.call(address, &question, ASK_TIMEOUT).await;
+        let answer = answer.inspect_err(|error| tracing::debug!(address, ?error, "no answer")).ok();
+        answer.filter(|answer| answer.nonce == question.nonce)
+    }
+
+    /// Learns the cluster from this disk or a peer, or else founds it.
+    pub(super) async fn find_cluster(&self, store: &Store) -> Result<Cluster> {
+        let roll = self.roll();
+        loop {
+            if let Some(cluster) = roll.cluster() {
+                return Ok(cluster);
+            }
+            let others = self.join.iter().filter(|address| **address != self.me.rpc);
+            let answers = join_all(others.map(|address| self.ask(address))).await;
+            if let Some(cluster) = answers.iter().flatten().find_map(|answer| answer.identity.cluster.as_ref()) {
+                roll.learn(cluster).await?;
+            } else if let Some(answers) = answers.into_iter().collect::<Option<Vec<_>>>() {
+                // By disk, because two addresses may lead to one node.
+                let all = answers.into_iter().map(|it| (it.address, it.identity));
+                let all = all.chain([(self.me.rpc.clone(), roll.identity())]);
+                let founders: BTreeMap<_, _> = all.map(|founder| (founder.1.disk, founder)).collect();
+                match Cluster::bootstrap(&self.host, store, founders.into_values().collect(), self.settings.ledger)
+                    .await
+                {
+                    Ok(cluster) => roll.learn(&cluster).await?,
+                    Err(error) if error.is_retry() => tracing::warn!(%error, "cannot bootstrap yet"),
+                    Err(error) => {
+                        // The others need this node's answer to come to the same end.
+                        sleep(2 * ASK_TIMEOUT).await;
+                        return Err(error);
+                    }
+                }
+            }
+            if roll.cluster().is_none() {
+                sleep(self.host.random.jitter(ASK_PAUSE)).await;
+            }
+        }
+    }
+
+    /// Asks everyone once, and yields the standing of each other voter that knows this node to hold its seat.
+    fn canvass(&self, seat: Seat) -> impl futures::Stream<Item = Result<Option<(Seat, u64, LogId)>>> {
+        let voters = self.roll().cluster().into_iter().flat_map(|cluster| cluster.voters);
+        let addresses: BTreeSet<_> = voters.map(|voter| voter.claim.address).chain(self.join.iter().cloned()).collect();
+        let ask = move |address: String| async move {
+            let Some(Answer { identity, address, standing, .. }) = self.ask(&address).await else { return Ok(None) };
+            let Some(theirs) = identity.cluster else { return Ok(None) };
+            self.roll().learn(&theirs).await?;
+            let holds = |seat: Seat, address: &str| self.roll().claim(seat).is_some_and(|it| it.address == address);
+            let peer = theirs.seat_of(&identity.name).filter(|&peer| peer != seat && holds(peer, &address));
+            let fenced = theirs.voters[seat].claim.address == self.me.rpc;
+            Ok(peer.filter(|_| fenced).zip(standing).map(|(peer, (term, last))| (peer, term, last)))
+        };
+        addresses.into_iter().filter(|address| *address != self.me.rpc).map(ask).collect::<FuturesUnordered<_>>()
+    }
+
+    /// Clauses 1 and 2.
+    pub(super) async fn recover(&self, seat: Seat, voters: usize, wal: &Wal) -> Result<Floor> {
+        let (floor, mut term) = (Floor::default(), wal.standing().0);
+        let heard_all = || floor.0.lock().len() == voters - 1;
+        loop {
+            self.roll().take_seat(seat, &self.me.rpc).await?;
+            let mut answers = self.canvass(seat);
+            while !heard_all()
+                && let Some(answer) = answers.next().await
+            {
+                if let Some((peer, their_term, last)) = answer? {
+                    term = term.max(their_term);
+                    floor.0.lock().insert(peer, last);
+                }
+            }
+            if heard_all() {
+                break;
+            }
+            sleep(self.host.random.jitter(ASK_PAUSE)).await;
+        }
+        // A vote for itself keeps it from voting again in that term, yet lets it follow that term's leader.
+        wal.clone().save_vote(&Vote::new(term, seat)).await?;
+        tracing::info!(term, floor = %floor.height(), own = %wal.standing().1, "heard from every voter");
+        Ok(floor)
+    }
+
+    /// Clause 3. A peer's newer answer replaces its older one, whose entry may since have been overwritten.
+    pub(super) async fn reach_floor(&self, seat: Seat, wal: &Wal, floor: &Floor) -> Result<LogId> {
+        let mut synced = wal.synced();
+        while *synced.borrow_and_update() < floor.height() {
+            let ask_again = async {
+                sleep(self.host.random.jitter(ASK_PAUSE)).await;
+                let mut answers = self.canvass(seat);
+                while let Some(answer) = answers.next().await {
+                    floor.0.lock().extend(answer?.map(|(peer, _, last)| (peer, last)));
+                }
+                Ok::<_, Error>(())
+            };
+            tokio::select! {
+                biased;
+                _ = synced.wait_for(|synced| *synced >= floor.height()) => {}
+                asked = ask_again => asked?,
+            }
+        }
+        let reached = floor.height();
+        floor.0.lock().clear();
+        Ok(reached)
+    }
+
+    /// Ends only if another node takes this one's seat.
+    pub(super) async fn gossip(&self, seat: Seat) -> Result<()> {
+        loop {
+            sleep(self.host.random.jitter(GOSSIP_PAUSE)).await;
+            self.canvass(seat).collect::<Vec<_>>().await.into_iter().try_for_each(|answer| answer.map(drop))?;
+            if let Some(claim) = self.roll().claim(seat).filter(|claim| claim.address != self.me.rpc) {
+                return Err(Error::internal(format!("{} has been replaced, at {}", self.me.name, claim.address)));
+            }
+        }
+    }
+}

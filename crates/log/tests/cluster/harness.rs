@@ -1,0 +1,195 @@
+//! A cluster to break, and a table to write to.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use object_store::memory::InMemory;
+use silt_core::catalog::{Checkpoint, Member, MemberState, Role};
+use silt_core::change::{Action, Batch, BatchBuilder, Change};
+use silt_core::{ColumnType, Lsn, ObjectName, Result, Schema, SchemaVersion, TableId};
+use silt_host::simulated::{MemoryDisk, Serving, World};
+use silt_log::{Ddl, Feed, LogClient, LogNode, Maintenance, Op, Outcome, Record, Settings, Step, Transaction};
+use silt_store::Store;
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+pub const TABLE: TableId = TableId(1);
+pub const OTHER_TABLE: TableId = TableId(2);
+
+pub struct Cluster {
+    pub world: World,
+    pub store: Store,
+    pub settings: Settings,
+    pub addresses: [String; 3],
+    pub disks: [MemoryDisk; 3],
+    pub nodes: [Option<Process>; 3],
+}
+
+pub struct Process {
+    pub node: LogNode,
+    pub task: AbortOnDropHandle<Result<()>>,
+    _serving: Serving,
+}
+
+/// So small that a test crosses every boundary.
+pub fn tiny() -> Settings {
+    let (segment_bytes, tail_bytes, message_bytes) = (600, 1000, 2000);
+    Settings { segment_bytes, tail_bytes, message_bytes, slack_bytes: 0, proposal_bytes: 4000, ..Settings::default() }
+}
+
+pub fn secs(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+pub fn member(name: &str, role: Role, rpc: &str) -> Member {
+    Member { name: name.into(), role, state: MemberState::Up, rpc: rpc.into(), http: String::new(), sql: None }
+}
+
+pub async fn eventually(what: &str, mut condition: impl FnMut() -> bool) {
+    let poll = async {
+        while !condition() {
+            sleep(Duration::from_millis(5)).await;
+        }
+    };
+    timeout(secs(30), poll).await.unwrap_or_else(|_| panic!("still waiting for {what}"));
+}
+
+impl Cluster {
+    /// Nothing runs yet.
+    pub fn blank(seed: u64, settings: Settings) -> Self {
+        let filter = tracing_subscriber::EnvFilter::try_from_default_env().unwrap_or_else(|_| "off".into());
+        tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init().ok();
+        let world = World::new(seed);
+        world.network.set_max_delay(Duration::from_millis(2));
+        Self {
+            store: Store::new(Arc::new(InMemory::new()), world.random.clone()),
+            settings,
+            addresses: [0, 1, 2].map(|index| format!("log-{index}:1")),
+            disks: [(); 3].map(|()| world.disk()),
+            nodes: Default::default(),
+            world,
+        }
+    }
+
+    /// Up, with two tables.
+    pub async fn start(seed: u64, settings: Settings) -> (Self, LogClient) {
+        let mut cluster = Self::blank(seed, settings);
+        (0..3).for_each(|index| cluster.run(index));
+        cluster.all_up().await;
+        let client = cluster.client("client").await;
+        for name in ["t", "other"] {
+            let create = Ddl::create_table(name, Schema::new(&[("k", ColumnType::BigInt)], 1), 1);
+            client.commit(Transaction::of([create.into()])).await.unwrap();
+        }
+        (cluster, client)
+    }
+
+    pub fn run(&mut self, index: usize) {
+        let address = &self.addresses[index];
+        let host = self.world.host(address, &self.disks[index]);
+        let (me, mut routes) = (member(&format!("log-{index}"), Role::Log, address), host.rpc.routes());
+        let (join, settings) = (self.addresses.to_vec(), self.settings.clone());
+        let (node, running) = LogNode::start(host, self.store.clone(), me, join, settings, &mut routes);
+        let task = AbortOnDropHandle::new(tokio::spawn(running));
+        self.nodes[index] = Some(Process { node, task, _serving: self.world.network.serve(address, routes) });
+    }
+
+    /// A power cut.
+    pub fn kill(&mut self, index: usize) {
+        self.nodes[index] = None;
+        self.disks[index] = self.disks[index].crash();
+    }
+
+    pub fn is_up(&self, index: usize) -> bool {
+        self.nodes[index].as_ref().is_some_and(|process| process.node.state() == MemberState::Up)
+    }
+
+    pub async fn all_up(&self) {
+        eventually("every node to be up", || (0..3).all(|index| self.is_up(index))).await;
+    }
+
+    pub fn leaders(&self) -> Vec<usize> {
+        (0..3).filter(|&index| self.nodes[index].as_ref().is_some_and(|it| *it.node.leading().borrow())).collect()
+    }
+
+    /// The leader, then the followers.
+    pub async fn roles(&self) -> [usize; 3] {
+        eventually("one leader", || self.leaders().len() == 1).await;
+        [0, 1, 2].map(|offset| (self.leaders()[0] + offset) % 3)
+    }
+
+    pub fn cut(&self, a: usize, b: usize) {
+        self.world.network.cut(&self.addresses[a], &self.addresses[b]);
+    }
+
+    pub async fn client(&self, address: &str) -> LogClient {
+        LogClient::connect(&self.world.host(address, &self.world.disk()), &self.addresses, self.settings.clone()).await
+    }
+
+    /// One that can reach only this node.
+    pub async fn client_of(&self, index: usize) -> LogClient {
+        let address = format!("client-of-{index}");
+        (0..3).filter(|&it| it != index).for_each(|other| self.world.network.cut(&address, &self.addresses[other]));
+        self.client(&address).await
+    }
+}
+
+pub fn batch(table: TableId, keys: impl IntoIterator<Item = u64>) -> Batch {
+    let mut builder = BatchBuilder::default();
+    for key in keys {
+        let key = key.to_be_bytes();
+        builder.push(Change { key: &key, version: None, action: Action::Upsert { row: &key } });
+    }
+    builder.finish(table, SchemaVersion::ZERO)
+}
+
+pub fn upsert(table: TableId, keys: impl IntoIterator<Item = u64>) -> Transaction {
+    Transaction::of([Op::Write(batch(table, keys))])
+}
+
+pub async fn write(client: &LogClient, key: u64) -> Lsn {
+    match client.commit(upsert(TABLE, [key])).await {
+        Ok(Outcome::Committed(lsn)) => lsn,
+        other => panic!("writing {key} gave {other:?}"),
+    }
+}
+
+pub async fn checkpoint(client: &LogClient) -> Result<Lsn> {
+    let cut = client.propose(Maintenance::Cut).await?.lsn;
+    client.propose(Maintenance::FinishCheckpoint(Checkpoint { cut, manifest: ObjectName::from("m") })).await?;
+    Ok(cut)
+}
+
+pub async fn records(client: &LogClient, mut after: Lsn, until: Lsn) -> Vec<Record> {
+    let mut all = Vec::new();
+    let follow = async {
+        while after < until {
+            let Feed::Records { records, through, .. } = client.follow(after).await.unwrap() else {
+                panic!("the log after {after} is gone")
+            };
+            all.extend(records.into_iter().filter(|record| record.lsn <= until));
+            after = through;
+        }
+    };
+    timeout(secs(120), follow).await.expect("the feed stopped short");
+    all
+}
+
+/// The keys that these records write, in order.
+pub fn keys(records: &[Record]) -> Vec<u64> {
+    let (mut written, mut staged) = (Vec::new(), Vec::new());
+    for step in records.iter().flat_map(|record| &record.steps) {
+        match step {
+            Step::Write(batch) => written.push(batch),
+            Step::Stage { id, batch } => staged.push((id, batch)),
+            Step::CommitStaged { id, .. } => written.extend(staged.iter().filter(|it| it.0 == id).map(|it| it.1)),
+            Step::Edit(_) | Step::AbortStaged { .. } => {}
+        }
+    }
+    let changes = written.into_iter().flat_map(Batch::iter);
+    changes.map(|change| u64::from_be_bytes(change.unwrap().1.key.try_into().unwrap())).collect()
+}
+
+pub async fn keys_after(client: &LogClient, after: Lsn) -> Vec<u64> {
+    keys(&records(client, after, client.snapshot().await.unwrap().lsn).await)
+}

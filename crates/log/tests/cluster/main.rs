@@ -1,0 +1,7 @@
+//! Three real log nodes on simulated machines, with time paused. Times here are simulated, and so exact.
+
+mod admission;
+mod harness;
+mod random_faults;
+mod recovery;
+mod serving;

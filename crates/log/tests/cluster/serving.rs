@@ -1,0 +1,146 @@
+//! What clients see of a cluster that is well.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::stream;
+use silt_core::catalog::{MemberState, Role};
+use silt_core::{ErrorKind, Lsn};
+use silt_host::Disk;
+use silt_log::{Guard, GuardKind, Maintenance, Op, Outcome, Report, Step, Transaction};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::harness::*;
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_transactions_share_entries_and_are_seen_at_once_elsewhere() {
+    let (cluster, client) = Cluster::start(1, tiny()).await;
+    let other = cluster.client("other").await;
+    let mut lsns = join_all((0..100).map(|key| write(&client, key))).await;
+    lsns.sort();
+    lsns.dedup();
+    assert!(lsns.len() < 10, "{lsns:?}");
+    let snapshot = other.snapshot().await.unwrap();
+    assert_eq!((snapshot.last_write(TABLE), snapshot.last_write(OTHER_TABLE)), (lsns[lsns.len() - 1], Lsn::ZERO));
+    assert_eq!(snapshot.catalog.tables, client.snapshot().await.unwrap().catalog.tables);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_replies_never_make_a_write_happen_twice() {
+    let (cluster, client) = Cluster::start(2, tiny()).await;
+    cluster.world.network.set_loss(0.2);
+    for key in 0..100 {
+        write(&client, key).await;
+    }
+    assert_eq!(keys_after(&client, Lsn::ZERO).await, Vec::from_iter(0..100));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_checkpoint_frees_the_disk() {
+    let (cluster, client) = Cluster::start(3, tiny()).await;
+    for key in 0..100 {
+        write(&client, key).await;
+    }
+    let segments =
+        |index: usize| cluster.disks[index].list().unwrap().iter().filter(|it| it.starts_with("wal")).count();
+    assert!(segments(0) > 10);
+    let cut = checkpoint(&client).await.unwrap();
+    assert_eq!(client.ledger_at_cut(cut).await.unwrap().catalog.open_cut, Some(cut));
+    eventually("the log to shrink", || (0..3).all(|index| segments(index) <= 2)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn cuts_find_their_way_between_large_transactions_that_always_overlap() {
+    let (_cluster, client) = Cluster::start(4, tiny()).await;
+    let load = async |writer: u64| {
+        for round in 0..10 {
+            let first = (writer * 10 + round) * 4000;
+            let ops = [batch(TABLE, first..first + 2000), batch(OTHER_TABLE, first + 2000..first + 4000)];
+            client.commit(Transaction::of(ops.map(Op::Write))).await.unwrap();
+        }
+    };
+    let cuts = async {
+        for _ in 0..5 {
+            sleep(Duration::from_millis(100)).await;
+            let began = Instant::now();
+            client.propose(Maintenance::Cut).await.unwrap();
+            assert!(began.elapsed() < secs(1));
+        }
+    };
+    tokio::join!(join_all((0..4).map(load)), cuts);
+    let mut keys = keys_after(&client, Lsn::ZERO).await;
+    keys.sort();
+    assert_eq!(keys, Vec::from_iter(0..160_000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_staging_lasts_as_long_as_its_stager_can_be_heard() {
+    let (cluster, client) = Cluster::start(5, tiny()).await;
+    let stage = async |key| {
+        let mut stager = client.stager(100, None);
+        let id = stager.stage(stream::iter([Ok(batch(TABLE, [key]))])).await.unwrap();
+        (stager, Transaction::of([Op::Staged { id, void: vec![] }]))
+    };
+    let (_kept, commit) = stage(1).await;
+    sleep(secs(60)).await;
+    client.commit(commit).await.unwrap();
+
+    let (dropped, commit) = stage(2).await;
+    drop(dropped);
+    sleep(secs(1)).await;
+    assert_eq!(client.commit(commit).await.unwrap_err().kind, ErrorKind::Retry);
+
+    let (_unheard, _) = stage(3).await;
+    cluster.world.network.isolate("client");
+    let other = cluster.client("other").await;
+    let end = other.propose(Maintenance::Cut).await.unwrap().lsn;
+    let records = records(&other, Lsn::ZERO, end).await;
+    assert_eq!(keys(&records), [1]);
+    assert_eq!(records.iter().flat_map(|it| &it.steps).filter(|it| matches!(it, Step::AbortStaged { .. })).count(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hold_parks_only_its_tables_and_only_until_it_is_presented_or_runs_out() {
+    let (_cluster, client) = Cluster::start(6, tiny()).await;
+    let guard = |since| Guard { table: TABLE, since, keys: None, kind: GuardKind::Unchanged };
+    let since = client.snapshot().await.unwrap().lsn;
+    write(&client, 1).await;
+    let hold = client.hold(vec![guard(since)], secs(4)).await.unwrap();
+    assert_eq!(hold.conflicts[0].suspects, Some(batch(TABLE, [1]).hashes));
+
+    let holder = async {
+        timeout(secs(1), client.commit(upsert(OTHER_TABLE, [2]))).await.unwrap().unwrap();
+        sleep(secs(2)).await;
+        let guarded = Transaction { guards: vec![guard(hold.checked)], hold: Some(hold.id), ..upsert(TABLE, [3]) };
+        assert!(matches!(client.commit(guarded).await, Ok(Outcome::Committed(_))));
+    };
+    timeout(secs(3), async { tokio::join!(write(&client, 4), holder) }).await.unwrap();
+
+    client.hold(vec![guard(since)], secs(1)).await.unwrap();
+    timeout(secs(2), write(&client, 5)).await.unwrap();
+    assert_eq!(keys_after(&client, Lsn::ZERO).await, [1, 2, 3, 4, 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_is_down_while_it_is_silent() {
+    let (cluster, client) = Cluster::start(7, tiny()).await;
+    let query = cluster.client("query").await;
+    let report = Report { oldest_pinned: Some(Lsn(3)), ..Report::new(member("query", Role::Query, "query")) };
+    let state = || client.watch().borrow().members.get(&report.member.name).map(|member| member.state);
+    let story = async {
+        sleep(secs(10)).await;
+        assert_eq!(state(), Some(MemberState::Up));
+        let reports = client.reports().await.unwrap();
+        assert!(reports.complete && reports.members.contains(&report));
+        cluster.world.network.isolate("query");
+        sleep(secs(2)).await;
+        assert_eq!(state(), Some(MemberState::Down));
+        cluster.world.network.heal();
+        sleep(secs(2)).await;
+        assert_eq!(state(), Some(MemberState::Up));
+    };
+    tokio::select! {
+        () = story => {}
+        never = query.keep_reporting(|| report.clone()) => match never {},
+    }
+}
