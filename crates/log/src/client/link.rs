@@ -3,7 +3,7 @@
 //! A paused leader breaks no connection, so waiting for it to fail would take a timeout. Instead a client keeps a long
 //! poll open to every log node. The moment that any of them knows a later leader, calls to the old one are abandoned.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,8 +38,8 @@ pub(super) struct Link {
     pub catalog: watch::Sender<Arc<Catalog>>,
     known: Mutex<Snapshot>,
     addresses: Mutex<Vec<String>>,
-    /// The node to follow for a while in place of the leader, which could not be reached.
-    detour: Mutex<Option<(String, Instant)>>,
+    /// The nodes whose last poll was answered: when, and how far they had got.
+    in_touch: Mutex<BTreeMap<String, (Instant, Lsn)>>,
 }
 
 impl Link {
@@ -63,7 +63,7 @@ impl Link {
             catalog: watch::Sender::new(known.catalog.clone()),
             known: Mutex::new(known),
             addresses: Mutex::new(addresses),
-            detour: Mutex::default(),
+            in_touch: Mutex::default(),
         }
     }
 
@@ -103,6 +103,7 @@ impl Link {
         let watch = Watch { term, known: Some(self.known_lsn()) };
         match self.host.rpc.call(&address, &watch, ms(self.settings.poll_wait_ms) + CALL_MARGIN).await {
             Ok(view) => {
+                self.in_touch.lock().insert(address.clone(), (Instant::now(), view.news.lsn));
                 self.learn(view.news);
                 if view.leader.as_ref().is_some_and(|leader| leader.term >= term) {
                     *self.addresses.lock() = view.addresses;
@@ -112,7 +113,10 @@ impl Link {
                     (term(&view.leader) > term(known)).then(|| *known = view.leader).is_some()
                 });
             }
-            Err(_) => sleep(self.host.random.jitter(5 * RETRY_PAUSE)).await,
+            Err(_) => {
+                self.in_touch.lock().remove(&address);
+                sleep(self.host.random.jitter(5 * RETRY_PAUSE)).await;
+            }
         }
         address
     }
@@ -196,33 +200,29 @@ impl Link {
         }
     }
 
-    /// From the leader, which learns of commits first, unless it cannot be reached.
+    /// From the leader, which learns of commits first, unless it is out of touch.
     pub async fn follow(&self, after: Lsn) -> Result<Option<Stretch>> {
         let (request, began) = (Follow { after }, Instant::now());
         let wait = ms(self.settings.poll_wait_ms) + CALL_MARGIN;
         loop {
-            let detour = self.detour.lock().take_if(|(_, until)| Instant::now() < *until);
-            let leader = self.leader.borrow().clone();
-            let result = match &detour {
-                Some((address, _)) => self.host.rpc.call(address, &request, wait).await,
+            let result = match self.stand_in() {
+                Some(address) => self.host.rpc.call(&address, &request, wait).await,
                 None => self.try_leader_within(&request, wait).await,
             };
             match result {
-                // A node that has nothing to say may itself be cut off, so then the leader is tried again.
-                Ok(stretch) => {
-                    *self.detour.lock() = detour.filter(|_| stretch.as_ref().is_some_and(|it| it.through > after));
-                    return Ok(stretch);
-                }
-                Err(error) if began.elapsed() > self.patience() => return Err(error.into()),
-                Err(_) if detour.is_some() || *self.leader.borrow() != leader => {}
-                Err(_) => {
-                    self.pause().await;
-                    let addresses = self.addresses.lock().clone();
-                    let other = addresses[self.host.random.next_u64() as usize % addresses.len()].clone();
-                    *self.detour.lock() = Some((other, Instant::now() + self.patience()));
-                }
+                Err(_) if began.elapsed() < self.patience() => self.pause().await,
+                result => return Ok(result?),
             }
         }
+    }
+
+    /// Of the nodes in touch, the one furthest ahead. `None` if the leader is among them.
+    fn stand_in(&self) -> Option<String> {
+        let leader = self.leader.borrow().as_ref().map(|leader| leader.address.clone());
+        let mut in_touch = self.in_touch.lock();
+        in_touch.retain(|_, (at, _)| at.elapsed() < 3 * ms(self.settings.poll_wait_ms));
+        let furthest = in_touch.iter().max_by_key(|(_, (_, lsn))| *lsn).map(|(address, _)| address.clone());
+        furthest.filter(|_| !leader.is_some_and(|leader| in_touch.contains_key(&leader)))
     }
 
     /// Runs `work` here if it is small, or else where it stalls no one.

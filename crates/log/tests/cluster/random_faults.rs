@@ -141,10 +141,10 @@ async fn run(seed: u64) -> Vec<Record> {
     }
     let feed = [seen.feed.take(), rest].concat();
     let written = keys(&feed);
-    let distinct: BTreeSet<_> = written.iter().collect();
+    let distinct: BTreeSet<_> = written.iter().copied().collect();
     assert_eq!(distinct.len(), written.len(), "a write happened twice");
     for (first, (count, outcome)) in seen.outcomes.take() {
-        let found = distinct.range(&first..&(first + count)).count() as u64;
+        let found = distinct.range(first..first + count).count() as u64;
         match outcome {
             Ok(Outcome::Committed(_)) => assert_eq!(found, count, "the acknowledged write {first} was lost"),
             Err(ErrorKind::Retry) => assert_eq!(found, 0, "the refused write {first} happened"),

@@ -104,7 +104,9 @@ impl Segments {
         let encode = |entry| {
             let start = buffer.len();
             buffer.extend_from_slice(&[0; LENGTH_BYTES]);
-            ENTRY.wrap(buffer, |out| drop(postcard::to_io(entry, out).expect("writing to memory cannot fail")));
+            ENTRY.wrap(buffer, |out| {
+                postcard::to_io(entry, out).expect("writing to memory cannot fail");
+            });
             let length = (buffer.len() - start - LENGTH_BYTES) as u32;
             buffer[start..][..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
             Place {
