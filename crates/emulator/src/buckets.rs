@@ -14,6 +14,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::SystemTime;
 
 use parking_lot::Mutex;
@@ -78,6 +79,7 @@ impl Drop for Draft {
 pub(crate) struct Buckets {
     root: PathBuf,
     index: Mutex<BTreeMap<String, Bucket>>,
+    created: AtomicU64,
     /// Conditions are atomic only within one process.
     _lock: File,
 }
@@ -99,7 +101,7 @@ impl Buckets {
             }
         }
         fs::create_dir(root.join(DRAFTS))?;
-        Ok(Self { root, index: Mutex::new(index), _lock: lock })
+        Ok(Self { root, index: Mutex::new(index), created: AtomicU64::new(0), _lock: lock })
     }
 
     pub fn names(&self) -> Vec<String> {
@@ -111,6 +113,11 @@ impl Buckets {
         let index = self.index.lock();
         let objects = index.iter().filter(|(name, _)| !name.starts_with('.')).flat_map(|(_, bucket)| bucket.values());
         objects.fold((0, 0), |(count, bytes), object| (count + 1, bytes + object.size_bytes))
+    }
+
+    /// How many objects have been made since the start. The parts of an upload are not objects.
+    pub fn created(&self) -> u64 {
+        self.created.load(Relaxed)
     }
 
     pub fn create_bucket(&self, name: &str) -> io::Result<()> {
@@ -163,6 +170,7 @@ impl Buckets {
                 |()| {
                     fs::rename(&draft.path, &path).map_err(failed)?;
                     objects.insert(object.key.clone(), Arc::new(object));
+                    self.created.fetch_add(u64::from(!bucket.starts_with('.')), Relaxed);
                     Ok(())
                 },
             )

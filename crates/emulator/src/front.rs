@@ -34,6 +34,7 @@ struct Stats {
     faults: u64,
     bytes_read: u64,
     bytes_written: u64,
+    objects_created: u64,
     objects: u64,
     bytes_stored: u64,
 }
@@ -121,7 +122,13 @@ impl Front {
         let (status, json) = match (head.method, head.uri.path()) {
             (Method::GET, "/_emulator/stats") => {
                 let (objects, bytes_stored) = self.buckets.totals();
-                (StatusCode::OK, serde_json::to_value(Stats { objects, bytes_stored, ..self.stats.lock().clone() })?)
+                let stats = Stats {
+                    objects_created: self.buckets.created(),
+                    objects,
+                    bytes_stored,
+                    ..self.stats.lock().clone()
+                };
+                (StatusCode::OK, serde_json::to_value(stats)?)
             }
             (Method::GET, "/_emulator/faults") => {
                 (StatusCode::OK, serde_json::to_value(self.weather.lock().present())?)
