@@ -1,0 +1,165 @@
+"""The peers, each set up as its own documents advise for a table that is upserted.
+
+All of them have local disks, one process, and the stream in large batches, which favours them.
+"""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from workload import as_text
+
+TILE_SECONDS = 60
+
+
+class DuckDb:
+    """Primary-key upserts. A batch is one transaction, and a tile reads `progress` in its own."""
+
+    frozen = False
+    batch_seconds = 0.1
+
+    def __init__(self, folder, threads):
+        import duckdb
+
+        self.database = duckdb.connect(str(folder / "peer.duckdb"), config={"threads": threads})
+
+    def create(self, tables):
+        self.tables = tables
+        for name, table in tables.items():
+            columns = ", ".join(f"{column} {kind}" for column, kind in table.columns.items())
+            self.database.execute(f"CREATE TABLE {name} ({columns})")
+
+    def rows(self, name, file):
+        columns = {**self.tables[name].columns, "_deleted": "BOOLEAN"}
+        return f"read_csv('{file}', delim='\t', nullstr='\\N', quote='', header=false, auto_detect=false, columns={columns})"
+
+    def load(self, files):
+        for name, file in files.items():
+            self.database.execute(f"INSERT INTO {name} SELECT * EXCLUDE (_deleted) FROM {self.rows(name, file)}")
+
+    def settle(self):
+        # Its guide says to add keys after a bulk load.
+        for name, table in self.tables.items():
+            self.database.execute(f"ALTER TABLE {name} ADD PRIMARY KEY ({', '.join(table.key)})")
+        self.database.execute("CHECKPOINT")
+
+    def apply(self, files, statements):
+        run = self.database.execute
+        run("BEGIN")
+        for statement in statements:
+            run(statement)
+        for name, file in files.items():
+            columns, key = self.tables[name].columns, ", ".join(self.tables[name].key)
+            updates = ", ".join(f"{column} = change.{column}" for column in columns if column not in self.tables[name].key)
+            run(f"CREATE OR REPLACE TEMP TABLE batch AS FROM {self.rows(name, file)}")
+            run(f"""
+                MERGE INTO {name}
+                USING (FROM batch WHERE rowid IN (SELECT max(rowid) FROM batch GROUP BY {key})) AS change USING ({key})
+                WHEN MATCHED AND _deleted THEN DELETE
+                WHEN MATCHED THEN UPDATE SET {updates}
+                WHEN NOT MATCHED AND NOT _deleted THEN INSERT VALUES ({", ".join(f"change.{c}" for c in columns)})
+            """)
+        run("COMMIT")
+
+    def query(self, sql):
+        """The snapshot's sequence for each source, and the rows."""
+        with self.database.cursor() as session:
+            session.execute("BEGIN")
+            claims = [sequence for (sequence,) in session.execute("SELECT seq FROM progress ORDER BY source_id").fetchall()]
+            return claims, as_text(session.execute(sql).fetchall())
+
+    def close(self):
+        self.database.close()
+
+
+class Ceiling(DuckDb):
+    """DuckDB on a sorted copy that never changes: no keys, no stream and no dead rows."""
+
+    frozen = True
+
+    def settle(self):
+        self.database.execute("CHECKPOINT")
+
+
+class ClickHouse:
+    """`ReplacingMergeTree`, read with `FINAL`. It has no snapshot across tables, so its tiles claim none."""
+
+    frozen = False
+    batch_seconds = 0.2  # As its asynchronous inserts are flushed.
+
+    TYPES = {"BIGINT": "Int64", "INT": "Int32", "TEXT": "String", "TIMESTAMP": "DateTime64(6, 'UTC')"}
+    FEW_VALUES = {"country", "platform", "payment_method", "currency", "status", "coupon", "category", "tier", "genre"}
+    SETTINGS = {
+        "final": 1,
+        "do_not_merge_across_partitions_select_final": 1,
+        "max_execution_time": TILE_SECONDS,
+        "session_timezone": "'UTC'",
+    }
+
+    def __init__(self, folder, threads):
+        import chdb
+
+        self.connect = lambda: chdb.connect(str(folder / "clickhouse"))
+        self.settings = {**self.SETTINGS, "max_threads": threads}
+        self.sessions, self.opened = threading.local(), []
+        self.writers = ThreadPoolExecutor(8)
+        self.batches = 0
+
+    def run(self, sql):
+        if not hasattr(self.sessions, "one"):
+            self.sessions.one = self.connect()
+            self.opened.append(self.sessions.one)
+            self.sessions.one.query("SET " + ", ".join(f"{name} = {value}" for name, value in self.settings.items()))
+        return self.sessions.one.query(sql, "TSV").bytes().decode()
+
+    def columns(self, name):
+        table = self.tables[name]
+        for column, kind in table.columns.items():
+            kind = f"Nullable({self.TYPES[kind]})" if column in table.nullable else self.TYPES[kind]
+            yield f"{column} LowCardinality({kind})" if column in self.FEW_VALUES else f"{column} {kind}"
+
+    def create(self, tables):
+        self.tables = tables
+        for name, table in tables.items():
+            columns, layout = ", ".join(self.columns(name)), f"ORDER BY ({', '.join(table.key)})"
+            if name == "orders":
+                # `created_at` never changes, so it may lead the key, and windows are pruned by it.
+                columns += ", INDEX by_id order_id TYPE minmax"
+                layout = "PARTITION BY toMonday(created_at) ORDER BY (created_at, order_id)"
+            self.run(f"""
+                CREATE TABLE {name} ({columns}, _deleted UInt8, _version UInt64)
+                ENGINE = ReplacingMergeTree(_version, _deleted) {layout}
+            """)
+
+    def load(self, files):
+        self.batches += 1
+
+        def insert(name):
+            structure = ", ".join([*self.columns(name), "_deleted UInt8"]).replace("'", "\\'")
+            self.run(f"""
+                INSERT INTO {name} SELECT *, bitShiftLeft(toUInt64({self.batches}), 32) + rowNumberInAllBlocks()
+                FROM file('{files[name]}', TSV, '{structure}') SETTINGS max_threads = 1, max_parsing_threads = 8
+            """)
+
+        list(self.writers.map(insert, files))
+
+    def settle(self):
+        for name in self.tables:
+            self.run(f"OPTIMIZE TABLE {name} FINAL SETTINGS max_execution_time = 0")
+
+    def apply(self, files, statements):
+        assert not statements, "only the headline is run against ClickHouse"
+        self.load(files)
+
+    def query(self, sql):
+        sql = sql.replace("SELECT *", "SELECT * EXCEPT (_deleted, _version)").replace("TIMESTAMP '", "'")
+        rows = [line.split("\t") for line in self.run(sql).splitlines()]
+        # Its sum of no rows is 0, where SQL's is null.
+        return None, as_text([["0", None, None]] if rows == [["0", "0", "0"]] else rows)
+
+    def close(self):
+        self.writers.shutdown()
+        for session in self.opened:
+            session.close()
+
+
+PEERS = {"clickhouse": ClickHouse, "duckdb": DuckDb, "ceiling": Ceiling}

@@ -1,0 +1,125 @@
+"""Runs the benchmark against one peer, and has `silt bench` judge it.
+
+    drive.py PEER REPORT.json SILT [options of `silt bench`]
+
+The schedule is open-loop, as Silt's is. The one difference is that a single writer takes all the transactions that
+have fallen due and applies them as one batch, since that is how both peers want to be written to.
+"""
+
+import json
+import os
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from databases import PEERS, TILE_SECONDS
+from workload import Workload
+
+SECOND = 1_000_000
+TICK = 250_000
+LARGEST_BATCH = 2 * SECOND
+CATCH_UP = 5 * SECOND
+TILES_AT_ONCE = 64
+LOADS_ASKED_AGAIN = 20
+
+
+class Run:
+    def __init__(self, workload, database):
+        self.workload, self.database = workload, database
+        self.sources = workload.plan["shape"]["sources"]
+        self.end = workload.plan["warm_up"] + workload.plan["measured"]
+        self.history = {"writes": [[] for _ in range(self.sources)], "answers": [], "waits": [], "lateness": []}
+        # The sequences that every table is at, or None during a batch. Each batch makes a new list.
+        self.settled = [0] * self.sources
+        self.began = time.monotonic()
+
+    def now(self):
+        return int((time.monotonic() - self.began) * SECOND)
+
+    def sleep_until(self, at):
+        time.sleep(max(0, at - self.now()) / SECOND)
+
+    def write(self, after, by):
+        transactions, files = self.workload.ask({"stream": [after, by]})
+        sent, self.settled = self.now(), None
+        self.database.apply(files, [one["purge"] for source in transactions for one in source if one["purge"]])
+        acknowledged = self.now()
+        for writes, new in zip(self.history["writes"], transactions):
+            writes += [{"changes": one["changes"], "sent": sent, "acknowledged": acknowledged} for one in new]
+        self.settled = [len(writes) for writes in self.history["writes"]]
+
+    def stream(self):
+        done = 0
+        while done < self.end and self.now() < self.end + CATCH_UP:
+            self.sleep_until(done + self.database.batch_seconds * SECOND)
+            by = min(self.now(), done + LARGEST_BATCH, self.end)
+            self.write(done, by)
+            done = by
+        usual = round(self.workload.plan["shape"]["changes_per_second"] * TICK / SECOND / self.sources)
+        for writes in self.history["writes"]:
+            writes += [{"changes": usual, "sent": None, "acknowledged": None}] * (self.end // TICK - len(writes))
+
+    def ask(self, tile, sql, due):
+        """Returns when the answer came, if it did in time. It is kept for checking if its snapshot is known."""
+        sent, settled = self.now(), self.settled
+        if sent > due + TILE_SECONDS * SECOND:
+            return None
+        try:
+            claims, rows = self.database.query(sql)
+        except Exception as error:
+            print(f"{sql}: {error}"[:400], file=sys.stderr)
+            return None
+        received = self.now()
+        if claims := claims or (settled is self.settled and settled):
+            times = {"due": due, "sent": sent, "received": received}
+            self.history["answers"].append({"tile": tile, "node": "peer", "claims": claims, "rows": rows, **times})
+        return received if received <= due + TILE_SECONDS * SECOND else None
+
+    def measure(self):
+        loads, asked = self.workload.loads(self.database.frozen), []
+        self.began = time.monotonic()
+        with ThreadPoolExecutor(1) as writer, ThreadPoolExecutor(TILES_AT_ONCE) as readers:
+            stream = writer.submit((lambda: None) if self.database.frozen else self.stream)
+            for load in loads:
+                self.sleep_until(load["due"])
+                self.history["lateness"].append(self.now() - load["due"])
+                asked.append([readers.submit(self.ask, *tile, load["due"]) for tile in load["tiles"]])
+            stream.result()
+        for load, tiles in zip(loads, asked):
+            if load["is_dashboard"]:
+                received = [tile.result() for tile in tiles]
+                self.history["waits"].append({"due": load["due"], "finished": None if None in received else max(received)})
+        # With the stream stopped, even a peer without snapshots can be checked.
+        for load in loads[-LOADS_ASKED_AGAIN:]:
+            for tile in load["tiles"]:
+                self.ask(*tile, self.now())
+
+
+def divide_cores():
+    """As `silt bench` does: 24 cores for the database, and the rest for the workload."""
+    cores = sorted(os.sched_getaffinity(0))
+    share = min(24, len(cores) * 3 // 4)
+    return (cores[:share], cores[share:]) if len(cores) >= 8 else (cores, cores)
+
+
+def main(peer, report_file, silt, *options):
+    theirs, ours = divide_cores()
+    with tempfile.TemporaryDirectory(prefix="silt-peer-") as folder, Workload(silt, options, folder, ours) as workload:
+        os.sched_setaffinity(0, theirs)
+        database = PEERS[peer](Path(folder), len(theirs))
+        print(f"Loading {peer}", file=sys.stderr)
+        workload.preload(database)
+        run = Run(workload, database)
+        print(f"Running {peer} for {run.end // SECOND} s", file=sys.stderr)
+        run.measure()
+        database.close()
+        report = workload.judge(run.history)
+    print(report.pop("text"))
+    Path(report_file).write_text(json.dumps(report, indent=2))
+    return report["exit_code"]
+
+
+if __name__ == "__main__":
+    sys.exit(main(*sys.argv[1:]))
