@@ -41,9 +41,16 @@ pub fn channel(address: &str) -> Result<Channel> {
         .connect_lazy())
 }
 
-#[derive(Default)]
 pub struct GrpcNetwork {
     channels: Mutex<HashMap<(String, Lane), Channel>>,
+    /// Connections are driven where the network was made, not by whichever busy threads first call a peer.
+    runtime: Option<tokio::runtime::Handle>,
+}
+
+impl Default for GrpcNetwork {
+    fn default() -> Self {
+        Self { channels: Mutex::default(), runtime: tokio::runtime::Handle::try_current().ok() }
+    }
 }
 
 impl GrpcNetwork {
@@ -51,7 +58,10 @@ impl GrpcNetwork {
         use std::collections::hash_map::Entry;
         Ok(match self.channels.lock().entry((address.to_owned(), lane)) {
             Entry::Occupied(known) => known.get().clone(),
-            Entry::Vacant(unknown) => unknown.insert(channel(address)?).clone(),
+            Entry::Vacant(unknown) => {
+                let _driven_there = self.runtime.as_ref().map(|runtime| runtime.enter());
+                unknown.insert(channel(address)?).clone()
+            }
         })
     }
 }

@@ -3,6 +3,7 @@
 //! Start at [`Engine`], which runs SQL at one snapshot. It plans with `planner`, and reads tables through a
 //! [`reader::Reader`].
 
+mod distributed;
 mod engine;
 pub mod error;
 mod functions;
@@ -12,6 +13,7 @@ pub mod scan;
 mod system;
 pub mod types;
 
+pub use self::distributed::{Distribute, Distribution};
 pub use self::engine::{Description, Engine, EngineSettings, Query, QuerySettings, Rows, Scope, Sql, arrow_schema};
 pub use self::planner::{ResultColumn, parse};
 pub use self::types::{Parameter, PgType, TimeZone};

@@ -14,9 +14,19 @@ use futures::TryStreamExt;
 use silt_core::{Error, Result};
 use tokio::sync::mpsc;
 
-use super::{Engine, subqueries};
+use super::{Engine, QuerySettings, subqueries};
+use crate::distributed::{self, Attempt, Distribute, Failure};
 use crate::error::from_datafusion;
 use crate::planner::Wanted;
+use crate::scan::Forecast;
+
+/// Each attempt but the last has lost a different worker.
+const MAX_ATTEMPTS: usize = 6;
+
+enum Physical {
+    Here(Arc<dyn ExecutionPlan>),
+    Spread(Attempt),
+}
 
 /// One query's state and memory, which its subqueries share.
 pub(super) struct Execution {
@@ -32,7 +42,7 @@ impl Execution {
     }
 
     pub(super) async fn send_rows(&self, plan: LogicalPlan, batches: mpsc::Sender<RecordBatch>) -> Result<()> {
-        self.stream(&self.optimise(plan).await?, batches).await.map(drop)
+        self.stream(&self.optimise(plan).await?, batches, false).await.map(drop)
     }
 
     pub(super) async fn send_plan(
@@ -42,13 +52,20 @@ impl Execution {
         to: mpsc::Sender<RecordBatch>,
     ) -> Result<()> {
         let plan = self.optimise(plan).await?;
-        let text = if wanted == Wanted::PlanWithMetrics {
+        let has_run = wanted == Wanted::PlanWithMetrics;
+        let physical = if has_run {
             let (batches, mut unwanted) = mpsc::channel(1);
-            let (ran, ()) =
-                tokio::join!(self.stream(&plan, batches), async { while unwanted.recv().await.is_some() {} });
-            DisplayableExecutionPlan::with_metrics(&*ran?).indent(false).to_string()
+            tokio::join!(self.stream(&plan, batches, true), async { while unwanted.recv().await.is_some() {} }).0?
         } else {
-            DisplayableExecutionPlan::new(&*self.physical(&plan).await?).indent(false).to_string()
+            match self.physical(&plan, self.distribute(), false).await? {
+                Physical::Here(physical) => physical,
+                Physical::Spread(attempt) => attempt.plan().clone(),
+            }
+        };
+        let text = match distributed::explain(&physical, has_run).await? {
+            Some(text) => text,
+            None if has_run => DisplayableExecutionPlan::with_metrics(&*physical).indent(false).to_string(),
+            None => DisplayableExecutionPlan::new(&*physical).indent(false).to_string(),
         };
         let lines: ArrayRef = Arc::new(StringViewArray::from_iter_values(text.lines()));
         to.send(RecordBatch::try_from_iter([("plan", lines)]).map_err(Error::internal)?).await.ok();
@@ -60,13 +77,54 @@ impl Execution {
         self.state.optimizer().optimize(plan, &self.state, |_, _| {}).map_err(from_datafusion)
     }
 
-    async fn physical(&self, plan: &LogicalPlan) -> Result<Arc<dyn ExecutionPlan>> {
-        self.state.query_planner().create_physical_plan(plan, &self.state).await.map_err(from_datafusion)
+    fn distribute(&self) -> Distribute {
+        self.state.config().get_extension::<QuerySettings>().map_or(Distribute::Never, |settings| settings.distribute)
+    }
+
+    async fn physical(&self, plan: &LogicalPlan, mode: Distribute, with_metrics: bool) -> Result<Physical> {
+        let (forecast, distribution) = (Forecast::of(plan).await?, self.engine.0.distribution.get());
+        let crew = distribution.and_then(|distribution| distribution.crew(&forecast, mode));
+        let mut state = self.state.clone();
+        forecast.configure(state.config_mut(), crew.as_ref().map_or(1, |crew| crew.size()));
+        let physical = state.query_planner().create_physical_plan(plan, &state).await.map_err(from_datafusion)?;
+        let Some((distribution, crew)) = distribution.zip(crew) else { return Ok(Physical::Here(physical)) };
+        let attempt = distribution.attempt(physical.clone(), crew, state, &self.context, with_metrics).await?;
+        Ok(attempt.map_or(Physical::Here(physical), Physical::Spread))
     }
 
     /// Runs an optimised plan until it ends or nobody listens, and returns what ran, with its metrics.
-    async fn stream(&self, plan: &LogicalPlan, batches: mpsc::Sender<RecordBatch>) -> Result<Arc<dyn ExecutionPlan>> {
-        let physical = self.physical(plan).await?;
+    async fn stream(
+        &self,
+        plan: &LogicalPlan,
+        batches: mpsc::Sender<RecordBatch>,
+        with_metrics: bool,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        let (mut mode, mut attempts) = (self.distribute(), 0);
+        loop {
+            let attempt = match self.physical(plan, mode, with_metrics).await? {
+                Physical::Here(physical) => return self.stream_here(physical, batches).await,
+                Physical::Spread(attempt) => attempt,
+            };
+            let (physical, pump) = (attempt.plan().clone(), attempt.pump(batches.clone()));
+            attempts += 1;
+            match attempt.oversee(self.engine.0.threads.run_large(pump)).await {
+                Ok(()) => return Ok(physical),
+                Err(Failure::LostWorker(_)) if attempts < MAX_ATTEMPTS => {}
+                Err(Failure::Passing(_)) if attempts == 1 => {}
+                Err(Failure::Unsendable(why)) => {
+                    tracing::warn!(%why, "running a query on one node, because it cannot be sent to others");
+                    mode = Distribute::Never;
+                }
+                Err(Failure::LostWorker(error) | Failure::Passing(error) | Failure::Final(error)) => return Err(error),
+            }
+        }
+    }
+
+    async fn stream_here(
+        &self,
+        physical: Arc<dyn ExecutionPlan>,
+        batches: mpsc::Sender<RecordBatch>,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
         let (running, context) = (Arc::clone(&physical), Arc::clone(&self.context));
         let pump = async move {
             let mut stream = execute_stream(running, context).map_err(from_datafusion)?;

@@ -18,6 +18,7 @@ use silt_core::Result;
 use super::EngineSettings;
 use crate::error::from_datafusion;
 
+#[derive(Clone)]
 pub(super) struct Memory {
     node: Arc<Budget>,
     /// What the queries' environments share: the spill folder.

@@ -18,7 +18,7 @@ mod threads;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use datafusion::arrow::datatypes::{Field, Schema as ArrowSchema, SchemaRef};
@@ -26,16 +26,20 @@ use datafusion::catalog::TableProvider;
 use datafusion::execution::SessionState;
 use datafusion::sql::sqlparser::ast;
 use serde::{Deserialize, Serialize};
-use silt_core::catalog::Catalog;
+use silt_core::catalog::{Catalog, Member};
 use silt_core::{Result, Schema};
 use silt_delta::DeltaClient;
+use silt_host::Host;
+use silt_host::rpc::Routes;
 use silt_log::LogClient;
 
 use self::activity::Activity;
 use self::execution::Execution;
 use self::memory::Memory;
 pub use self::rows::Rows;
+pub(crate) use self::session::Sessions;
 use self::threads::Threads;
+use crate::distributed::{Distribute, Distribution};
 use crate::planner::{self, Relations, ResultColumn, Wanted};
 use crate::reader::{ReadSnapshot, Reader};
 use crate::types::{Parameter, PgType, TimeZone};
@@ -65,6 +69,7 @@ impl Default for EngineSettings {
 pub struct QuerySettings {
     pub time_zone: TimeZone,
     pub reuse_aggregates: bool,
+    pub distribute: Distribute,
     /// The number that the client knows its connection by.
     pub connection: i32,
     /// Every setting as `SHOW` shows it, by its name in lower case. Only planning reads them, so workers get none.
@@ -74,7 +79,13 @@ pub struct QuerySettings {
 
 impl Default for QuerySettings {
     fn default() -> Self {
-        Self { time_zone: TimeZone::utc(), reuse_aggregates: true, connection: 0, variables: Arc::default() }
+        Self {
+            time_zone: TimeZone::utc(),
+            reuse_aggregates: true,
+            distribute: Distribute::Auto,
+            connection: 0,
+            variables: Arc::default(),
+        }
     }
 }
 
@@ -153,6 +164,8 @@ struct Shared {
     memory: Memory,
     threads: Threads,
     activity: Activity,
+    /// Without it, every query runs on this node alone.
+    distribution: OnceLock<Distribution>,
 }
 
 impl Engine {
@@ -168,7 +181,17 @@ impl Engine {
             memory,
             threads,
             activity: Activity::default(),
+            distribution: OnceLock::new(),
         })))
+    }
+
+    /// From now on, spreads big queries over the query nodes and takes its share of theirs. Call it on the runtime that
+    /// serves the network.
+    pub fn distribute(&self, host: &Host, me: Member, routes: &mut Routes) -> &Distribution {
+        let Shared { reader, memory, threads, distribution, .. } = &*self.0;
+        let sessions = Sessions::new(threads.count(), memory.clone());
+        distribution
+            .get_or_init(|| Distribution::new(host.clone(), me, reader.clone(), sessions, threads.for_tasks(), routes))
     }
 
     pub fn reader(&self) -> &Reader {

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
+use datafusion::config::ConfigOptions;
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder, SessionStateDefaults};
 use datafusion::logical_expr::planner::ExprPlanner;
 use datafusion::prelude::SessionConfig;
 
 use super::QuerySettings;
+use super::memory::Memory;
 use crate::functions;
 use crate::planner::Operators;
 
@@ -41,11 +43,37 @@ pub(super) fn build(threads: usize, runtime: Arc<RuntimeEnv>) -> SessionState {
 
 /// Scans and optimiser rules find the settings among the configuration's extensions.
 pub(super) fn with_settings(base: &SessionState, settings: &Arc<QuerySettings>) -> SessionState {
-    let mut state = base.clone();
+    apply(base.clone(), settings)
+}
+
+fn apply(mut state: SessionState, settings: &Arc<QuerySettings>) -> SessionState {
     state.config_mut().set_extension(Arc::clone(settings));
     if !settings.time_zone.is_utc() {
         state.config_mut().options_mut().execution.time_zone = Some(settings.time_zone.name().to_owned());
     }
     state.mark_start_execution();
     state
+}
+
+/// Makes the session in which a worker runs its task: the coordinator's, with memory of its own.
+pub(crate) struct Sessions {
+    threads: usize,
+    memory: Memory,
+}
+
+impl Sessions {
+    pub(super) fn new(threads: usize, memory: Memory) -> Self {
+        Self { threads, memory }
+    }
+
+    /// Of `config`, only the extensions are kept.
+    pub(crate) fn for_task(&self, mut config: SessionConfig, settings: &Arc<QuerySettings>) -> SessionState {
+        // A state's memory cannot be swapped, and rebuilding a copy registers its functions in a random order.
+        let mut state = build(self.threads, self.memory.for_query());
+        let extensions = std::mem::take(&mut config.options_mut().extensions);
+        *config.options_mut() = ConfigOptions::clone(state.config_options());
+        config.options_mut().extensions = extensions;
+        *state.config_mut() = config;
+        apply(state, settings)
+    }
 }

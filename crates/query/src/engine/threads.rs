@@ -14,6 +14,8 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::distributed::TaskThreads;
+
 /// Address space, not memory. Plans are walked recursively.
 const STACK_BYTES: usize = 128 << 20;
 /// Large queries that may start at once, for each thread. More would only share the same cores and hold more memory.
@@ -39,6 +41,11 @@ impl Threads {
 
     pub(super) fn count(&self) -> usize {
         self.large.runtime().metrics().num_workers()
+    }
+
+    /// For this node's share of other nodes' queries.
+    pub(super) fn for_tasks(&self) -> TaskThreads {
+        TaskThreads { planning: self.small.runtime().handle().clone(), running: self.large.runtime().handle().clone() }
     }
 
     pub(super) fn queue_delay(&self) -> Duration {

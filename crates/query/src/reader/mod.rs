@@ -136,8 +136,8 @@ impl Reader {
     }
 
     /// For reading files ahead of need, with a smaller share of the store.
-    pub fn reading_ahead(&self, traffic: Traffic) -> Reading {
-        Reading { store: self.0.store.background(), ..self.reading(self.0.log.latest().lsn, traffic) }
+    pub fn reading_ahead(&self, at: Lsn) -> Reading {
+        Reading { store: self.0.store.background(), ..self.reading(at, Traffic::default()) }
     }
 
     pub fn usage(&self) -> &Usage {
@@ -162,6 +162,7 @@ impl Reader {
     pub async fn sweep(&self) -> Infallible {
         loop {
             tokio::time::sleep(SWEEP_INTERVAL).await;
+            self.0.usage.sweep();
             let gone = self.0.residents.sweep(&self.latest_catalog());
             if !gone.is_empty() {
                 self.0.prefixes.retain(|part| !gone.contains(&part));
@@ -172,6 +173,10 @@ impl Reader {
 }
 
 impl Reading {
+    pub fn bytes_fetched(&self) -> u64 {
+        (self.traffic.store_bytes.value() + self.traffic.delta_bytes.value()) as u64
+    }
+
     /// Notes that these parts are in use, and are to be dropped from the cache once they retire.
     pub fn touch<'a>(&self, parts: impl Iterator<Item = &'a Part>) {
         self.reader.0.residents.touch(self.at, parts);

@@ -43,6 +43,12 @@ impl Part {
         Some(Self { id: PartId::File(file.id), tablet, rows: file.rows, dead, origin })
     }
 
+    #[cfg(test)]
+    pub fn made_up(job: u64, rows: u32) -> Self {
+        let id = PartId::File(silt_core::FileId { job: silt_core::JobId(job), serial: 0 });
+        Self { id, tablet: TabletId(1), rows, dead: 0, origin: Origin::Chunk { columns: Arc::new([]) } }
+    }
+
     pub fn live_rows(&self) -> u32 {
         self.rows.saturating_sub(self.dead)
     }

@@ -35,18 +35,20 @@ impl Usage {
         scanned.is_spread = is_spread;
     }
 
-    /// Forgets the rest.
+    pub fn of(&self, table: TableId) -> Option<TableUse> {
+        let tables = self.0.lock();
+        let scanned = tables.get(&table)?;
+        let columns = scanned.columns.iter().filter(|(_, used)| used.elapsed() < LATELY).map(|(&column, _)| column);
+        let used = TableUse { table, columns: columns.collect(), is_spread: scanned.is_spread };
+        (!used.columns.is_empty()).then_some(used)
+    }
+
     pub fn lately(&self) -> Vec<TableUse> {
-        let (now, mut tables) = (Instant::now(), self.0.lock());
-        tables.retain(|_, scanned| {
-            scanned.columns.retain(|_, used| now - *used < LATELY);
-            !scanned.columns.is_empty()
-        });
-        let table_use = |(&table, scanned): (&TableId, &Scanned)| TableUse {
-            table,
-            columns: scanned.columns.keys().copied().collect(),
-            is_spread: scanned.is_spread,
-        };
-        tables.iter().map(table_use).collect()
+        let tables: Vec<_> = self.0.lock().keys().copied().collect();
+        tables.into_iter().filter_map(|table| self.of(table)).collect()
+    }
+
+    pub(super) fn sweep(&self) {
+        self.0.lock().retain(|_, scanned| scanned.columns.values().any(|used| used.elapsed() < LATELY));
     }
 }

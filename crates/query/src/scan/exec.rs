@@ -26,9 +26,8 @@ use silt_part::arrow_type;
 
 use super::blocks::{self, Block, Dealt};
 use super::counters::ScanCounters;
-use super::lease::Lease;
 use super::spec::{ScanSpec, Slice};
-use super::to_datafusion;
+use crate::error::to_datafusion;
 use crate::reader::{ReadSnapshot, Reader, Reading};
 
 pub struct ScanExec {
@@ -53,10 +52,10 @@ struct Started {
 
 impl ScanExec {
     pub(super) fn planned(reader: Reader, spec: ScanSpec, pin: ReadSnapshot) -> Self {
-        Self { pin: Some(pin), ..Self::new(reader, spec, None) }
+        Self { pin: Some(pin), ..Self::new(reader, Arc::new(spec), None) }
     }
 
-    pub fn new(reader: Reader, spec: ScanSpec, share_of: Option<NodeName>) -> Self {
+    pub fn new(reader: Reader, spec: Arc<ScanSpec>, share_of: Option<NodeName>) -> Self {
         let properties = PlanProperties::new(
             EquivalenceProperties::new(arrow_schema_of(&spec.columns)),
             Partitioning::UnknownPartitioning(spec.partitions),
@@ -65,7 +64,7 @@ impl ScanExec {
         );
         Self {
             reader,
-            spec: Arc::new(spec),
+            spec,
             pin: None,
             share_of,
             properties: Arc::new(properties.with_scheduling_type(SchedulingType::Cooperative)),
@@ -74,7 +73,7 @@ impl ScanExec {
         }
     }
 
-    pub fn spec(&self) -> &ScanSpec {
+    pub fn spec(&self) -> &Arc<ScanSpec> {
         &self.spec
     }
 
@@ -88,20 +87,18 @@ impl ScanExec {
         let (table_name, columns, condition) =
             (self.spec.table_name.clone(), self.spec.columns.clone(), self.spec.condition.clone());
         let spec = ScanSpec { table, table_name, table_rows, at, columns, condition, slices, parts_pruned, partitions };
-        Self { pin: self.pin.clone(), ..Self::new(self.reader.clone(), spec, Some(node)) }
+        Self { pin: self.pin.clone(), ..Self::new(self.reader.clone(), Arc::new(spec), Some(node)) }
     }
 
     /// One partition's blocks, with a vector for each column of the schema. It yields to other tasks between them.
-    pub fn blocks(&self, partition: usize, context: &TaskContext) -> BoxStream<'static, Result<Block>> {
+    pub fn blocks(&self, partition: usize) -> BoxStream<'static, Result<Block>> {
         let Started { reading, counters, survey } = self.started.get_or_init(|| self.start()).clone();
         let (spec, table, reader, pin) = (self.spec.clone(), self.spec.table, self.reader.clone(), self.pin.clone());
-        let lease = context.session_config().get_extension::<Lease>();
         let blocks = survey.map_ok(move |dealt| blocks::read(spec, reading, dealt[partition].clone()));
         let paced = blocks.try_flatten_stream().and_then(move |block| {
             let _pinned = &pin;
             counters.blocks_read.add(1);
-            let wanted = lease.as_ref().map_or(Ok(()), |lease| lease.check());
-            tokio::task::yield_now().map(|()| wanted.map(|()| block))
+            tokio::task::yield_now().map(|()| Ok(block))
         });
         paced.inspect_err(move |_| reader.forget(table)).boxed()
     }
@@ -177,7 +174,7 @@ impl ExecutionPlan for ScanExec {
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> DataFusionResult<SendableRecordBatchStream> {
         let (spec, schema, batch_rows) = (self.spec.clone(), self.schema(), context.session_config().batch_size());
         let baseline = BaselineMetrics::new(&self.metrics, partition);
-        let batches = self.blocks(partition, &context).map_ok(move |block| {
+        let batches = self.blocks(partition).map_ok(move |block| {
             let (mut batches, baseline) = (batches(block, spec.clone(), schema.clone(), batch_rows), baseline.clone());
             stream::iter(std::iter::from_fn(move || {
                 let _timer = baseline.elapsed_compute().timer();

@@ -7,22 +7,19 @@
 //! ```
 //!
 //! The first step runs on the coordinator and the others wherever the spec is sent. An operator that can work on
-//! narrow codes skips the last, by taking [`ScanExec::blocks`] from its child.
+//! narrow codes skips the last, by taking [`ScanExec::blocks`] from its child. [`forecast`] takes the first step early,
+//! to size the plan.
 
 mod blocks;
 mod condition;
 mod counters;
 mod exec;
-mod lease;
+mod forecast;
 mod spec;
 mod table;
 
 pub use self::blocks::Block;
 pub use self::exec::ScanExec;
-pub use self::lease::Lease;
+pub use self::forecast::Forecast;
 pub use self::spec::{Rows, SMALL_TABLE_ROWS, ScanSpec, Slice};
 pub use self::table::SiltTable;
-
-fn to_datafusion(error: silt_core::Error) -> datafusion::error::DataFusionError {
-    datafusion::error::DataFusionError::External(Box::new(error))
-}

@@ -1,5 +1,6 @@
 //! A table at one snapshot, as DataFusion's planner sees it.
 
+use std::any::Any;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -8,13 +9,16 @@ use datafusion::catalog::{Session, TableProvider};
 use datafusion::error::Result as DataFusionResult;
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
-use silt_core::Result;
+use itertools::Itertools;
+use parking_lot::Mutex;
 use silt_core::catalog::Table;
+use silt_core::{Result, Value};
 
 use super::condition::{Condition, Span};
 use super::exec::{ScanExec, arrow_schema_of};
+use super::forecast::WillBeDivided;
 use super::spec::{Rows, ScanSpec, Slice};
-use super::to_datafusion;
+use crate::error::to_datafusion;
 use crate::reader::{Found, PartView, ReadSnapshot, Reader};
 
 /// A partition is a task, and in most plans a hash table. It is not worth having for fewer rows than this.
@@ -26,15 +30,47 @@ pub struct SiltTable {
     snapshot: ReadSnapshot,
     table: Arc<Table>,
     schema: SchemaRef,
+    /// The scans that were [foreseen](Self::foresee), so that planning them asks nothing again.
+    foreseen: Mutex<Vec<Arc<ScanSpec>>>,
 }
 
 impl SiltTable {
     pub fn new(reader: Reader, snapshot: ReadSnapshot, table: Arc<Table>) -> Self {
-        Self { reader, snapshot, schema: arrow_schema_of(&table.schema.columns), table }
+        Self { reader, snapshot, schema: arrow_schema_of(&table.schema.columns), table, foreseen: Mutex::default() }
+    }
+
+    pub(super) fn from_provider(provider: Arc<dyn TableProvider>) -> Option<Arc<Self>> {
+        (provider as Arc<dyn Any + Send + Sync>).downcast().ok()
     }
 
     /// What a scan under these filters has to visit. It has no columns yet, and one partition.
-    pub async fn spec(&self, filters: &[Expr]) -> Result<ScanSpec> {
+    pub(super) async fn foresee(&self, filters: &[Expr]) -> Result<Arc<ScanSpec>> {
+        let condition = Condition::from_filters(filters, &self.table.schema);
+        if let Some(known) = self.foreseen.lock().iter().find(|spec| spec.condition == condition) {
+            return Ok(known.clone());
+        }
+        let spec = Arc::new(self.spec(condition).await?);
+        self.foreseen.lock().push(spec.clone());
+        Ok(spec)
+    }
+
+    /// A limit on the number of distinct values in a column, if the catalog gives one.
+    pub(super) fn most_values(&self, name: &str) -> Option<u64> {
+        let column = self.table.schema.column_named(name)?.id;
+        let files = || self.snapshot.catalog().tablets_of(&self.table).flat_map(|tablet| tablet.files.values());
+        let rows = files().map(|file| u64::from(file.rows)).sum();
+        if self.table.schema.key == [column] {
+            return Some(rows);
+        }
+        let stats = files().filter_map(|file| file.columns.iter().find(|stats| stats.id == column));
+        let ints = stats.flat_map(|stats| [&stats.min, &stats.max]).filter_map(|bound| match bound {
+            Value::Int(int) => Some(*int),
+            _ => None,
+        });
+        ints.minmax().into_option().map(|(min, max)| max.abs_diff(min).saturating_add(1).min(rows))
+    }
+
+    async fn spec(&self, condition: Condition) -> Result<ScanSpec> {
         let schema = &self.table.schema;
         let mut spec = ScanSpec {
             table: self.table.id,
@@ -42,7 +78,7 @@ impl SiltTable {
             table_rows: 0,
             at: self.snapshot.lsn(),
             columns: Vec::new(),
-            condition: Condition::from_filters(filters, schema),
+            condition,
             slices: Vec::new(),
             parts_pruned: 0,
             partitions: 1,
@@ -87,14 +123,15 @@ impl TableProvider for SiltTable {
         filters: &[Expr],
         _limit: Option<usize>,
     ) -> DataFusionResult<Arc<dyn ExecutionPlan>> {
-        let mut spec = self.spec(filters).await.map_err(to_datafusion)?;
+        let mut spec = ScanSpec::clone(&*self.foresee(filters).await.map_err(to_datafusion)?);
         let columns = &self.table.schema.columns;
         spec.columns = match projection {
             Some(indexes) => indexes.iter().map(|&index| columns[index].clone()).collect(),
             None => columns.clone(),
         };
         let worth_having = spec.rows_visited().div_ceil(MIN_PARTITION_ROWS) as usize;
-        spec.partitions = worth_having.clamp(1, session.config().target_partitions());
+        let fewest = if session.config().get_extension::<WillBeDivided>().is_some() { 2 } else { 1 };
+        spec.partitions = worth_having.min(session.config().target_partitions()).max(fewest);
         Ok(Arc::new(ScanExec::planned(self.reader.clone(), spec, self.snapshot.clone())))
     }
 }

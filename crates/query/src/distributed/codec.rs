@@ -1,0 +1,56 @@
+//! Our operators, on their way to a worker.
+
+use std::sync::Arc;
+
+use datafusion::common::{Result, not_impl_err};
+use datafusion::execution::TaskContext;
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConverterExtension};
+use serde::{Deserialize, Serialize};
+use silt_core::{Error, NodeName};
+
+use super::guard::GuardExec;
+use crate::error::to_datafusion;
+use crate::reader::Reader;
+use crate::scan::{ScanExec, ScanSpec};
+
+#[derive(Debug)]
+pub struct Codec(pub Reader);
+
+#[derive(Serialize, Deserialize)]
+enum Operator {
+    Scan { spec: Arc<ScanSpec>, share_of: Option<NodeName> },
+    Guard,
+}
+
+impl PhysicalExtensionCodec for Codec {
+    fn try_encode(
+        &self,
+        node: Arc<dyn ExecutionPlan>,
+        out: &mut Vec<u8>,
+        _: &dyn PhysicalProtoConverterExtension,
+    ) -> Result<()> {
+        let operator = if let Some(scan) = node.downcast_ref::<ScanExec>() {
+            Operator::Scan { spec: scan.spec().clone(), share_of: scan.share_of().cloned() }
+        } else if node.is::<GuardExec>() {
+            Operator::Guard
+        } else {
+            return not_impl_err!("{} cannot be sent to another node", node.name());
+        };
+        postcard::to_io(&operator, out).map(drop).map_err(|error| to_datafusion(Error::internal(error)))
+    }
+
+    fn try_decode(
+        &self,
+        bytes: &[u8],
+        inputs: &[Arc<dyn ExecutionPlan>],
+        _: &TaskContext,
+        _: &dyn PhysicalProtoConverterExtension,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        match (postcard::from_bytes(bytes), inputs) {
+            (Ok(Operator::Scan { spec, share_of }), []) => Ok(Arc::new(ScanExec::new(self.0.clone(), spec, share_of))),
+            (Ok(Operator::Guard), [input]) => Ok(GuardExec::over(input.clone())),
+            _ => Err(to_datafusion(Error::corrupt("a plan holds an operator that this node does not know"))),
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! The top of each stage. It stops the stage when its [lease](super::lease) is over, and sees to it that a failure
+//! reaches the coordinator as what it is.
+//!
+//! datafusion-distributed needs help with two failures. If a partition's task panics on a worker, its stream just ends,
+//! and the query would return the other partitions' rows as the answer. And an error of ours crosses the network as
+//! bare text, losing its SQLSTATE.
+
+use std::fmt;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::error::{DataFusionError, Result as DataFusionResult};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
+use futures::StreamExt;
+use silt_core::Error;
+
+use super::lease::Lease;
+use crate::error::from_datafusion;
+
+const SEAL: &str = "silt error: ";
+
+#[derive(Debug)]
+pub struct GuardExec {
+    input: Arc<dyn ExecutionPlan>,
+}
+
+impl GuardExec {
+    pub fn over(input: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
+        Arc::new(Self { input })
+    }
+}
+
+fn seal(error: &Error) -> DataFusionError {
+    DataFusionError::Execution(format!("{SEAL}{}", serde_json::to_string(error).expect("an error is plain data")))
+}
+
+/// As [`from_datafusion`], for an error that may have come from another node, or from the way there.
+pub fn unseal(error: DataFusionError) -> Error {
+    if let DataFusionError::Execution(text) = error.find_root()
+        && let Some(Ok(sealed)) = text.strip_prefix(SEAL).map(serde_json::from_str)
+    {
+        return sealed;
+    }
+    network_failure(&error).unwrap_or_else(|| from_datafusion(error))
+}
+
+pub fn network_failure(error: &DataFusionError) -> Option<Error> {
+    let mut causes = std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
+    let status = causes.find_map(|cause| cause.downcast_ref::<tonic::Status>())?;
+    Some(Error::retry(format!("lost a worker: {}", status.message())))
+}
+
+impl ExecutionPlan for GuardExec {
+    fn name(&self) -> &str {
+        "GuardExec"
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        self.input.properties()
+    }
+
+    fn children(&self) -> Vec<&Arc<dyn ExecutionPlan>> {
+        vec![&self.input]
+    }
+
+    fn with_new_children(
+        self: Arc<Self>,
+        mut children: Vec<Arc<dyn ExecutionPlan>>,
+    ) -> DataFusionResult<Arc<dyn ExecutionPlan>> {
+        Ok(Self::over(children.remove(0)))
+    }
+
+    fn apply_expressions(
+        &self,
+        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> DataFusionResult<TreeNodeRecursion>,
+    ) -> DataFusionResult<TreeNodeRecursion> {
+        Ok(TreeNodeRecursion::Continue)
+    }
+
+    fn execute(&self, partition: usize, context: Arc<TaskContext>) -> DataFusionResult<SendableRecordBatchStream> {
+        let lease = context.session_config().get_extension::<Lease>();
+        let batches = self.input.execute(partition, context).map_err(|error| seal(&unseal(error)))?;
+        let batches = AssertUnwindSafe(batches).catch_unwind().map(|batch| match batch {
+            Ok(batch) => batch.map_err(unseal),
+            Err(_) => Err(Error::internal("a worker panicked")),
+        });
+        // Ending the stream drops everything below it. Scans yield between blocks, so this is seen at once.
+        let over = async move {
+            match lease {
+                Some(lease) => lease.over().await,
+                None => std::future::pending().await,
+            }
+        };
+        let batches = futures::stream::unfold(Some((batches, Box::pin(over))), async |running| {
+            let (mut batches, mut over) = running?;
+            tokio::select! {
+                biased;
+                error = &mut over => Some((Err(error), None)),
+                batch = batches.next() => Some((batch?, Some((batches, over)))),
+            }
+        });
+        Ok(Box::pin(RecordBatchStreamAdapter::new(
+            self.schema(),
+            batches.map(|batch| batch.map_err(|error| seal(&error))),
+        )))
+    }
+}
+
+impl DisplayAs for GuardExec {
+    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("GuardExec")
+    }
+}

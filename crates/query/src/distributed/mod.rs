@@ -1,0 +1,190 @@
+//! Queries that run on several nodes. Only this module knows of datafusion-distributed.
+//!
+//! Query nodes own nothing, so all of this is about cost: every attempt, on any nodes, reads the same parts at the same
+//! counts and gives the same answer. That is why a query that loses a worker can simply be run again.
+//!
+//! - [`routing`] says which node reads which rows, and [`crew`] which nodes a query is worth.
+//! - [`stages`] cuts the plan. [`codec`] and [`channels`] carry it to each [`worker`].
+//! - [`attempt`] watches the workers from the coordinator. [`lease`] and [`guard`] watch the coordinator from them.
+//! - [`warming`] fetches rows before they are needed.
+
+mod attempt;
+mod channels;
+mod codec;
+mod crew;
+mod guard;
+mod lease;
+mod routing;
+mod stages;
+mod warming;
+mod worker;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use datafusion::execution::{SessionState, TaskContext};
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion_distributed::{DistributedExec, DistributedExt, DistributedMetricsFormat, Worker};
+use parking_lot::Mutex;
+use silt_core::catalog::{Catalog, Member, Role};
+use silt_core::{NodeName, Result};
+use silt_host::Host;
+use silt_host::rpc::Routes;
+use tokio::runtime::Handle;
+use tokio::time::Instant;
+
+pub(crate) use self::attempt::{Attempt, Failure};
+use self::channels::Channels;
+use self::codec::Codec;
+pub(crate) use self::crew::Crew;
+pub use self::crew::Distribute;
+use self::lease::{AttemptId, Keep, Leases};
+use self::routing::Fleet;
+use self::stages::{Stager, url_of};
+use self::warming::ScannedLately;
+pub(crate) use self::worker::TaskThreads;
+use self::worker::{Briefing, TaskSessions};
+use crate::engine::{QuerySettings, Sessions};
+use crate::error::from_datafusion;
+use crate::reader::Reader;
+use crate::scan::Forecast;
+
+/// By then the log has marked a silent worker `Down`, unless it is only this node that cannot reach it.
+const AVOID_FOR: Duration = Duration::from_secs(3);
+const DRAIN_POLL: Duration = Duration::from_millis(100);
+
+/// This node's part in distributed queries, as coordinator and as worker. Cheap to clone.
+#[derive(Clone)]
+pub struct Distribution(Arc<Node>);
+
+struct Node {
+    host: Host,
+    me: Arc<Member>,
+    reader: Reader,
+    network: Handle,
+    threads: TaskThreads,
+    stager: Stager,
+    worker: Worker,
+    channels: Channels,
+    leases: Arc<Leases>,
+    avoided_until: Mutex<HashMap<NodeName, Instant>>,
+}
+
+impl Distribution {
+    /// Call it on the runtime that serves the network.
+    pub(crate) fn new(
+        host: Host,
+        me: Member,
+        reader: Reader,
+        sessions: Sessions,
+        threads: TaskThreads,
+        routes: &mut Routes,
+    ) -> Self {
+        let (network, leases) = (Handle::current(), Arc::new(Leases::default()));
+        let channels = Channels::new(network.clone());
+        routes.on(&leases, |leases, keep: Keep| async move {
+            leases.keep(keep);
+            Ok(())
+        });
+        routes.on(&reader, |reader, ScannedLately| async move { Ok(reader.usage().lately()) });
+        let tasks =
+            TaskSessions { sessions, reader: reader.clone(), leases: leases.clone(), channels: channels.clone() };
+        let (worker, stager, avoided_until) = (Worker::from_session_builder(tasks), Stager::new(), Mutex::default());
+        Self(Arc::new(Node {
+            host,
+            me: Arc::new(me),
+            reader,
+            network,
+            threads,
+            stager,
+            worker,
+            channels,
+            leases,
+            avoided_until,
+        }))
+    }
+
+    /// To be served at this node's `rpc` address, beside its routes.
+    pub fn service(&self) -> tonic::service::Routes {
+        worker::service(self.0.worker.clone(), self.0.threads.clone())
+    }
+
+    /// Waits until this node has no task of any query. Report `Draining` first, so that no more come.
+    pub async fn drain(&self) {
+        loop {
+            tokio::time::sleep(DRAIN_POLL).await;
+            if !self.0.leases.any_running() {
+                return;
+            }
+        }
+    }
+
+    /// The nodes to run a query on, unless this one had better run it alone.
+    pub(crate) fn crew(&self, forecast: &Forecast, mode: Distribute) -> Option<Crew> {
+        let (catalog, now) = (self.0.reader.latest_catalog(), Instant::now());
+        let mut avoided = self.0.avoided_until.lock();
+        avoided.retain(|_, until| *until > now);
+        let available = Fleet::new(Fleet::up_in(&catalog).filter(|member| !avoided.contains_key(&member.name)));
+        drop(avoided);
+        Crew::choose(available, self.0.me.clone(), forecast, mode)
+    }
+
+    /// Cuts a plan that was [made](Forecast::configure) for this crew. `None` if all of it has to run here after all.
+    pub(crate) async fn attempt(
+        &self,
+        plan: Arc<dyn ExecutionPlan>,
+        crew: Crew,
+        mut state: SessionState,
+        context: &TaskContext,
+        with_metrics: bool,
+    ) -> Result<Option<Attempt>> {
+        let (node, crew, undelivered) = (&self.0, Arc::new(crew), Arc::default());
+        let id = AttemptId(node.host.random.next_u64());
+        let config = state.config_mut();
+        let settings = config.get_extension::<QuerySettings>().unwrap_or_default();
+        let headers = Briefing { epoch: node.reader.latest_catalog().epoch, attempt: id, settings }.to_headers()?;
+        config.set_distributed_user_codec(Codec(node.reader.clone()));
+        config.set_distributed_channel_resolver(node.channels.reporting_to(Arc::clone(&undelivered)));
+        let cut = async {
+            let config = state.config_mut();
+            config.set_distributed_local_worker_context(node.worker.to_local_worker_context(url_of(&node.me)?));
+            config.set_distributed_passthrough_headers(headers)?;
+            config.set_distributed_metrics_collection(with_metrics)?;
+            node.stager.cut(plan, &crew, &mut state).await
+        };
+        let plan = cut.await.map_err(from_datafusion)?;
+        Ok(plan.is::<DistributedExec>().then(|| Attempt {
+            distribution: self.clone(),
+            id,
+            crew,
+            plan,
+            context: Arc::new(TaskContext::from(&state).with_runtime(context.runtime_env())),
+            undelivered,
+            rows: Arc::default(),
+            is_under_way: false,
+        }))
+    }
+
+    fn avoid(&self, worker: &NodeName) {
+        self.0.avoided_until.lock().insert(worker.clone(), Instant::now() + AVOID_FOR);
+    }
+
+    /// Closes the connections to nodes that have left the cluster.
+    fn forget_strangers(&self, catalog: &Catalog) {
+        let known: Vec<_> = catalog.members_with(Role::Query).filter_map(|member| url_of(member).ok()).collect();
+        self.0.channels.retain(|url| known.contains(url));
+    }
+}
+
+/// A plan in stages, as `EXPLAIN` shows it. `None` for any other plan.
+pub(crate) async fn explain(plan: &Arc<dyn ExecutionPlan>, has_run: bool) -> Result<Option<String>> {
+    Ok(match plan.is::<DistributedExec>() {
+        false => None,
+        true if has_run => {
+            let explained = datafusion_distributed::explain_analyze(plan.clone(), DistributedMetricsFormat::PerTask);
+            Some(explained.await.map_err(from_datafusion)?)
+        }
+        true => Some(datafusion_distributed::display_plan_ascii(&**plan, false)),
+    })
+}

@@ -1,0 +1,188 @@
+//! Which node reads which rows. It is pure, and no answer depends on it: any node can read anything.
+//!
+//! A part is cut into *runs*, and each run goes to the node for which it hashes highest (rendezvous hashing). So a run
+//! keeps going to the node that has it cached, and a node that comes or goes moves only its own share. Leaving nodes
+//! out of a query is the same thing: those that stay keep their runs.
+
+use std::cmp::Reverse;
+use std::ops::Range;
+use std::sync::Arc;
+
+use itertools::Itertools;
+use silt_core::catalog::{Catalog, Member, MemberState, Role};
+use silt_core::{NodeName, PartId};
+use silt_part::BLOCK_ROWS;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::scan::{Rows, Slice};
+
+/// Long enough to be worth a worker's fixed cost, and short enough to spread one file.
+const RUN_ROWS: u32 = 8 * BLOCK_ROWS;
+/// A chunk is at most a block, so a tablet's consecutive chunks make a run.
+const RUN_CHUNKS: u64 = 4;
+
+/// Some query nodes, in an order of their own.
+#[derive(Clone, Debug)]
+pub struct Fleet {
+    members: Vec<Arc<Member>>,
+    seeds: Vec<u64>,
+}
+
+impl Fleet {
+    pub fn new(members: impl IntoIterator<Item = Arc<Member>>) -> Self {
+        let members = members.into_iter().unique_by(|member| member.name.clone()).collect_vec();
+        Self { seeds: members.iter().map(|member| xxh3_64(member.name.as_str().as_bytes())).collect(), members }
+    }
+
+    /// Those that take work.
+    pub fn up_in(catalog: &Catalog) -> impl Iterator<Item = Arc<Member>> {
+        catalog.members_with(Role::Query).filter(|member| member.state == MemberState::Up).cloned()
+    }
+
+    pub fn members(&self) -> &[Arc<Member>] {
+        &self.members
+    }
+
+    pub fn first(&self, count: usize) -> Self {
+        Self::new(self.members.iter().take(count).cloned())
+    }
+
+    /// The owners of these slices, the busiest first, but no more of them than leaves each about `rows_each`.
+    pub fn narrowed_to<'a>(&self, slices: impl Iterator<Item = &'a Slice>, rows_each: u64) -> Self {
+        let mut rows = vec![0; self.members.len()];
+        slices.flat_map(|slice| self.runs(slice)).for_each(|(owner, run)| rows[owner] += run.len() as u64);
+        let wanted = rows.iter().sum::<u64>().div_ceil(rows_each) as usize;
+        let owners = (0..rows.len()).filter(|&index| rows[index] > 0).sorted_by_key(|&index| Reverse(rows[index]));
+        Self::new(owners.take(wanted).map(|index| self.members[index].clone()))
+    }
+
+    /// Each member's share. Every row of every slice is in exactly one.
+    pub fn divide(&self, slices: &[Slice]) -> Vec<Vec<Slice>> {
+        let mut shares = vec![Vec::new(); self.members.len()];
+        for slice in slices {
+            if let Rows::At(_) = slice.rows {
+                shares[self.owner(slice.part.id, 0)].push(slice.clone());
+                continue;
+            }
+            for (owner, runs) in self.runs(slice).into_group_map() {
+                shares[owner].push(Slice { part: slice.part.clone(), rows: Rows::LiveIn(runs) });
+            }
+        }
+        shares
+    }
+
+    /// As [`Self::divide`], but every part is cut among all the members, however small it is.
+    pub fn scatter(&self, slices: &[Slice]) -> Vec<Vec<Slice>> {
+        let count = self.members.len();
+        let piece = |slice: &Slice, index: usize| {
+            let cut = |length: usize| length * index / count..length * (index + 1) / count;
+            let cut_range = |range: &Range<u32>| {
+                let Range { start, end } = cut(range.len());
+                Some(range.start + start as u32..range.start + end as u32).filter(|piece| !piece.is_empty())
+            };
+            let rows = match &slice.rows {
+                Rows::LiveIn(ranges) => Rows::LiveIn(ranges.iter().filter_map(cut_range).collect()),
+                Rows::At(positions) => Rows::At(positions[cut(positions.len())].to_vec()),
+            };
+            Some(Slice { part: slice.part.clone(), rows }).filter(|piece| piece.rows_visited() > 0)
+        };
+        (0..count).map(|index| slices.iter().filter_map(|slice| piece(slice, index)).collect()).collect()
+    }
+
+    /// Whether the run that holds this block goes to `node`.
+    pub fn routes_to(&self, part: PartId, block: u32, node: &NodeName) -> bool {
+        !self.members.is_empty() && self.members[self.owner(part, block * BLOCK_ROWS / RUN_ROWS)].name == *node
+    }
+
+    fn runs<'a>(&'a self, slice: &'a Slice) -> impl Iterator<Item = (usize, Range<u32>)> + 'a {
+        let ranges = match &slice.rows {
+            Rows::LiveIn(ranges) => &ranges[..],
+            Rows::At(_) => &[],
+        };
+        ranges.iter().flat_map(move |range| {
+            (range.start / RUN_ROWS..range.end.div_ceil(RUN_ROWS)).map(move |run| {
+                let rows = range.start.max(run * RUN_ROWS)..range.end.min((run + 1).saturating_mul(RUN_ROWS));
+                (self.owner(slice.part.id, run), rows)
+            })
+        })
+    }
+
+    fn owner(&self, part: PartId, run: u32) -> usize {
+        let name = match part {
+            PartId::File(file) => [0, file.job.0, u64::from(file.serial) << 32 | u64::from(run)],
+            PartId::Chunk(chunk) => [1, chunk.tablet.0.into(), chunk.serial / RUN_CHUNKS],
+        };
+        let hash = xxh3_64(name.map(u64::to_le_bytes).as_flattened());
+        let score = |seed: &&u64| xxh3_64(&(hash ^ **seed).to_le_bytes());
+        self.seeds.iter().position_max_by_key(score).expect("rows are divided among at least one node")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::reader::Part;
+
+    fn fleet(numbers: impl IntoIterator<Item = u32>) -> Fleet {
+        Fleet::new(numbers.into_iter().map(|number| {
+            let (name, rpc, http) = (format!("query-{number}").as_str().into(), String::new(), String::new());
+            Arc::new(Member { name, role: Role::Query, state: MemberState::Up, rpc, http, sql: None })
+        }))
+    }
+
+    fn files(rows: impl IntoIterator<Item = u32>) -> Vec<Slice> {
+        (0..).zip(rows).map(|(job, rows)| Slice::whole(&Arc::new(Part::made_up(job, rows)))).collect()
+    }
+
+    /// Every piece, in order, with its node.
+    fn pieces(fleet: &Fleet, shares: Vec<Vec<Slice>>) -> BTreeMap<(PartId, u32, u32), NodeName> {
+        let mut pieces = BTreeMap::new();
+        for (member, slice) in
+            fleet.members.iter().zip(shares).flat_map(|(member, share)| std::iter::repeat(member).zip(share))
+        {
+            let Rows::LiveIn(ranges) = slice.rows else { panic!("these are whole files") };
+            for range in ranges {
+                assert!(pieces.insert((slice.part.id, range.start, range.end), member.name.clone()).is_none());
+            }
+        }
+        pieces
+    }
+
+    proptest! {
+        #[test]
+        fn every_row_goes_to_exactly_one_node(
+            rows in prop::collection::vec(prop_oneof![1..9_u32, 1..3 * RUN_ROWS, Just(RUN_ROWS)], 0..6),
+            nodes in 1..7_u32,
+        ) {
+            let (fleet, slices) = (fleet(0..nodes), files(rows));
+            for shares in [fleet.divide(&slices), fleet.scatter(&slices)] {
+                let joined = pieces(&fleet, shares).into_keys().coalesce(|a, b| {
+                    if (a.0, a.2) == (b.0, b.1) { Ok((a.0, a.1, b.2)) } else { Err((a, b)) }
+                });
+                prop_assert_eq!(joined.collect_vec(), slices.iter().map(|slice| (slice.part.id, 0, slice.part.rows)).collect_vec());
+            }
+        }
+    }
+
+    #[test]
+    fn a_new_node_takes_only_its_share() {
+        let (slices, before, after) = (files([4 * RUN_ROWS; 500]), fleet(0..4), fleet([3, 4, 0, 2, 1]));
+        let (old, new) = (pieces(&before, before.divide(&slices)), pieces(&after, after.divide(&slices)));
+        let moved = new.iter().filter(|(run, node)| old[run] != **node).map(|(_, node)| node.as_str()).counts();
+        assert_eq!(moved.keys().collect_vec(), [&"query-4"]);
+        assert!(new.values().counts().values().all(|runs| (340..460).contains(runs)));
+        assert!(new.iter().all(|(&(part, first, _), node)| after.routes_to(part, first / BLOCK_ROWS + 1, node)));
+    }
+
+    #[test]
+    fn the_number_of_workers_follows_the_rows() {
+        let workers = |slices: Vec<Slice>| fleet(0..200).narrowed_to(slices.iter(), RUN_ROWS.into()).members.len();
+        assert_eq!(workers(files([1000; 100])), 1);
+        assert_eq!(workers(files([BLOCK_ROWS; 40])), 5);
+        assert_eq!(workers(files([8 * RUN_ROWS; 500])), 200);
+    }
+}

@@ -1,0 +1,91 @@
+//! This node, running a stage of another's query.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use axum::extract::{Request, State};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use datafusion::error::Result as DataFusionResult;
+use datafusion::execution::SessionState;
+use datafusion_distributed::{DistributedExt, Worker, WorkerQueryContext, WorkerSessionBuilder};
+use http::{HeaderMap, HeaderValue};
+use serde::{Deserialize, Serialize};
+use silt_core::{Epoch, Error, Result};
+use tokio::runtime::Handle;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::channels::Channels;
+use super::codec::Codec;
+use super::lease::{AttemptId, Leases};
+use crate::engine::{QuerySettings, Sessions};
+use crate::error::to_datafusion;
+use crate::reader::Reader;
+
+const HEADER: &str = "silt-attempt";
+
+/// What a worker is told beside its stage.
+#[derive(Serialize, Deserialize)]
+pub struct Briefing {
+    pub epoch: Epoch,
+    pub attempt: AttemptId,
+    pub settings: Arc<QuerySettings>,
+}
+
+impl Briefing {
+    pub fn to_headers(&self) -> Result<HeaderMap> {
+        let json = serde_json::to_vec(self).map_err(Error::internal)?;
+        let value = HeaderValue::from_bytes(&json).map_err(Error::internal)?;
+        Ok(HeaderMap::from_iter([(http::HeaderName::from_static(HEADER), value)]))
+    }
+
+    fn from_headers(headers: &HeaderMap) -> Result<Self> {
+        let json = headers.get(HEADER).map_or(&[][..], HeaderValue::as_bytes);
+        serde_json::from_slice(json).map_err(|error| Error::corrupt(error).context(HEADER))
+    }
+}
+
+/// Gives each task the session that its query has on the coordinator, with memory of its own.
+pub struct TaskSessions {
+    pub sessions: Sessions,
+    pub reader: Reader,
+    pub leases: Arc<Leases>,
+    pub channels: Channels,
+}
+
+#[async_trait]
+impl WorkerSessionBuilder for TaskSessions {
+    async fn build_session_state(&self, mut task: WorkerQueryContext) -> DataFusionResult<SessionState> {
+        let briefing = Briefing::from_headers(&task.headers).map_err(to_datafusion)?;
+        if briefing.epoch != self.reader.latest_catalog().epoch {
+            return Err(to_datafusion(Error::retry("a query of another epoch")));
+        }
+        metrics::counter!("silt_query_tasks_total").increment(1);
+        let mut config = task.builder.config().take().unwrap_or_default();
+        config.set_extension(self.leases.take(briefing.attempt));
+        config.set_distributed_user_codec(Codec(self.reader.clone()));
+        config.set_distributed_channel_resolver(self.channels.clone());
+        Ok(self.sessions.for_task(config, &briefing.settings))
+    }
+}
+
+/// The threads that tasks run on. Those that serve the network must stay free to answer heartbeats.
+#[derive(Clone)]
+pub struct TaskThreads {
+    pub planning: Handle,
+    pub running: Handle,
+}
+
+pub fn service(worker: Worker, threads: TaskThreads) -> tonic::service::Routes {
+    let router = tonic::service::Routes::new(worker.into_worker_server()).into_axum_router();
+    router.route_layer(from_fn_with_state(threads, move_off_the_network)).into()
+}
+
+/// What a handler spawns runs where the handler did.
+async fn move_off_the_network(State(threads): State<TaskThreads>, request: Request, next: Next) -> Response {
+    let threads = if request.uri().path().ends_with("/ExecuteTask") { threads.running } else { threads.planning };
+    let handled = AbortOnDropHandle::new(threads.spawn(next.run(request))).await;
+    handled.unwrap_or_else(|error| {
+        tonic::Status::internal(error.to_string()).into_http::<axum::body::Body>().into_response()
+    })
+}
