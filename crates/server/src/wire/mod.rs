@@ -1,0 +1,234 @@
+//! One client's socket: messages in, replies out, and what can interrupt the work between.
+//!
+//! Replies gather in a buffer, which is sent when it is large or when we are about to wait for the client. So a
+//! transaction that arrives in one packet is answered in one. Memory follows the bytes that have arrived, never a
+//! length that a client claims.
+
+mod reply;
+mod request;
+
+use std::time::Duration;
+
+use bytes::{Buf, Bytes, BytesMut};
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+pub(crate) use self::reply::{Replies, Severity};
+pub(crate) use self::request::{Bind, Formats, Greeting, Request, Target, violation};
+use crate::Settings;
+
+/// How much is read or sent at a time.
+const BUFFER_BYTES: usize = 64 << 10;
+const MAX_GREETING_BYTES: usize = 10_000;
+/// A tag and a length.
+const HEADER_BYTES: usize = 5;
+/// How long a silent peer goes unquestioned. This is what finds a client whose machine has gone.
+const KEEPALIVE: Duration = Duration::from_secs(60);
+
+pub(crate) struct Client {
+    socket: TcpStream,
+    input: BytesMut,
+    /// What has yet to arrive of a large `CopyData`, which is passed on in pieces.
+    copy_bytes_left: usize,
+    pub replies: Replies,
+    max_message_bytes: usize,
+    stalled: Duration,
+    /// Changes when another connection asks to cancel this one's statement.
+    cancel: watch::Receiver<()>,
+    deadline: Option<Instant>,
+    /// Nothing more can be understood, so the session must end.
+    is_broken: bool,
+}
+
+impl Client {
+    pub fn new(socket: TcpStream, cancel: watch::Receiver<()>, settings: &Settings) -> Self {
+        socket.set_nodelay(true).ok();
+        socket2::SockRef::from(&socket).set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(KEEPALIVE)).ok();
+        Self {
+            socket,
+            input: BytesMut::new(),
+            copy_bytes_left: 0,
+            replies: Replies::default(),
+            max_message_bytes: settings.max_message_bytes,
+            stalled: Duration::from_millis(settings.stalled_ms),
+            cancel,
+            deadline: None,
+            is_broken: false,
+        }
+    }
+
+    pub fn is_broken(&self) -> bool {
+        self.is_broken
+    }
+
+    /// Ends the session with this error.
+    pub fn fatal(&mut self, error: Error) -> Error {
+        self.is_broken = true;
+        error
+    }
+
+    /// The first message, which has no tag.
+    pub async fn greeting(&mut self) -> Result<Greeting> {
+        self.fill(4).await?;
+        let length = (&self.input[..]).get_u32() as usize;
+        if !(8..=MAX_GREETING_BYTES).contains(&length) {
+            return Err(violation("this is not the PostgreSQL protocol"));
+        }
+        self.fill(length).await?;
+        Greeting::decode(self.input.split_to(length).freeze().slice(4..))
+    }
+
+    /// May be dropped half way without losing input.
+    pub async fn request(&mut self) -> Result<Request> {
+        if self.copy_bytes_left == 0 {
+            self.fill(HEADER_BYTES).await?;
+            let (tag, length) = (self.input[0], (&self.input[1..]).get_i32());
+            let Some(body_bytes) = usize::try_from(length).ok().and_then(|length| length.checked_sub(4)) else {
+                return Err(self.fatal(violation("a message has an impossible length")));
+            };
+            if !Request::TAGS.contains(&tag) {
+                return Err(self.fatal(violation(format_args!("{tag} is not a type of message"))));
+            }
+            if tag != b'd' || body_bytes <= BUFFER_BYTES {
+                return Ok(Request::decode(tag, self.body(body_bytes).await?));
+            }
+            self.input.advance(HEADER_BYTES);
+            self.copy_bytes_left = body_bytes;
+        }
+        self.fill(1).await?;
+        let piece = self.input.split_to(self.copy_bytes_left.min(self.input.len()));
+        self.copy_bytes_left -= piece.len();
+        Ok(Request::CopyData(piece.freeze()))
+    }
+
+    async fn body(&mut self, bytes: usize) -> Result<Bytes> {
+        if bytes > self.max_message_bytes.max(BUFFER_BYTES) {
+            let message = format!("a message of {bytes} bytes is longer than the limit of {}", self.max_message_bytes);
+            return Err(self.fatal(Error::invalid(SqlState::LIMIT_EXCEEDED, message)));
+        }
+        self.fill(HEADER_BYTES + bytes).await?;
+        self.input.advance(HEADER_BYTES);
+        let body = self.input.split_to(bytes).freeze();
+        if bytes > 4 * BUFFER_BYTES {
+            // Do not keep a large buffer for the life of the connection.
+            self.input = BytesMut::from(&self.input[..]);
+        }
+        Ok(body)
+    }
+
+    /// Waits for the next message to begin, and says whether it is `Sync`.
+    pub async fn sync_is_next(&mut self) -> Result<bool> {
+        self.fill(1).await?;
+        Ok(self.input[0] == b'S')
+    }
+
+    async fn fill(&mut self, bytes: usize) -> Result<()> {
+        while self.input.len() < bytes {
+            self.flush().await?;
+            if !read_more(&mut self.socket, &mut self.input).await {
+                return Err(self.fatal(gone()));
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn flush(&mut self) -> Result<()> {
+        while !self.replies.unsent().is_empty() {
+            match tokio::time::timeout(self.stalled, self.socket.write(self.replies.unsent())).await {
+                Ok(Ok(sent @ 1..)) => self.replies.sent(sent, 2 * BUFFER_BYTES),
+                _ => {
+                    self.replies = Replies::default();
+                    return Err(self.fatal(gone()));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.replies.unsent().len() >= BUFFER_BYTES
+    }
+
+    /// Forgets any earlier cancellation, and starts the statement's clock.
+    pub fn begin_statement(&mut self, timeout: Option<Duration>) {
+        self.cancel.mark_unchanged();
+        self.deadline = timeout.map(|timeout| Instant::now() + timeout);
+    }
+
+    /// Runs part of a statement, unless it is cancelled, times out, or loses its client first.
+    pub async fn watch<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        self.check()?;
+        let Self { socket, input, cancel, deadline, .. } = self;
+        // Reading ahead is how a closed socket shows.
+        let disconnected = async {
+            while input.len() < BUFFER_BYTES {
+                if !read_more(socket, input).await {
+                    return;
+                }
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            result = work => result,
+            error = interrupted(cancel, *deadline) => Err(error),
+            () = disconnected => Err(self.fatal(gone())),
+        }
+    }
+
+    /// The next message of a `COPY`, unless it is cancelled or times out first.
+    pub async fn watched_request(&mut self) -> Result<Request> {
+        self.check()?;
+        let (mut cancel, deadline) = (self.cancel.clone(), self.deadline);
+        tokio::select! {
+            biased;
+            request = self.request() => request,
+            error = interrupted(&mut cancel, deadline) => Err(error),
+        }
+    }
+
+    /// Work that is always ready would otherwise never be interrupted.
+    fn check(&self) -> Result<()> {
+        if self.cancel.has_changed().unwrap_or(false) {
+            return Err(cancelled("user request"));
+        }
+        match self.deadline {
+            Some(deadline) if deadline <= Instant::now() => Err(cancelled("statement timeout")),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Says whether the client is still there.
+async fn read_more(socket: &mut TcpStream, input: &mut BytesMut) -> bool {
+    if input.capacity() - input.len() < BUFFER_BYTES / 4 {
+        input.reserve(BUFFER_BYTES);
+    }
+    matches!(socket.read_buf(input).await, Ok(1..))
+}
+
+async fn interrupted(cancel: &mut watch::Receiver<()>, deadline: Option<Instant>) -> Error {
+    let expired = async {
+        match deadline {
+            Some(deadline) => tokio::time::sleep_until(deadline).await,
+            None => std::future::pending().await,
+        }
+    };
+    tokio::select! {
+        biased;
+        Ok(()) = cancel.changed() => cancelled("user request"),
+        () = expired => cancelled("statement timeout"),
+    }
+}
+
+fn cancelled(reason: &str) -> Error {
+    Error::invalid(SqlState::CANCELLED, format!("canceling statement due to {reason}"))
+}
+
+fn gone() -> Error {
+    violation("the client closed the connection")
+}

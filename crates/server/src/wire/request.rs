@@ -1,0 +1,206 @@
+//! What a client sends. Every read is checked, and no count is trusted beyond the bytes that follow it.
+
+use bytes::{Buf, Bytes};
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+
+const CANCEL: u32 = 80_877_102;
+const SSL: u32 = 80_877_103;
+const GSS: u32 = 80_877_104;
+
+pub(crate) enum Greeting {
+    Encrypt,
+    Cancel { connection: i32, secret: i32 },
+    Start { minor_version: u16, options: Vec<(String, String)> },
+}
+
+pub(crate) enum Request {
+    Query(String),
+    Parse {
+        name: String,
+        sql: String,
+        type_oids: Vec<u32>,
+    },
+    Bind(Bind),
+    Describe(Target),
+    /// No limit if `max_rows` is zero.
+    Execute {
+        portal: String,
+        max_rows: u64,
+    },
+    Close(Target),
+    Flush,
+    Sync,
+    CopyData(Bytes),
+    CopyDone,
+    CopyFail(String),
+    FunctionCall,
+    Terminate,
+    /// Its length was sound, so the messages after it can still be read.
+    Malformed {
+        error: Error,
+        is_extended: bool,
+    },
+}
+
+pub(crate) struct Bind {
+    pub portal: String,
+    pub statement: String,
+    pub parameter_formats: Formats,
+    pub parameters: Vec<Option<Bytes>>,
+    pub result_formats: Formats,
+}
+
+pub(crate) enum Target {
+    Statement(String),
+    Portal(String),
+}
+
+/// Whether each value is binary. None means that all are text, and one stands for all.
+#[derive(Clone, Default)]
+pub(crate) struct Formats(Vec<bool>);
+
+impl Formats {
+    pub fn is_binary(&self, index: usize) -> bool {
+        self.0.get(index).or(self.0.first()) == Some(&true)
+    }
+
+    pub fn check(&self, values: usize) -> Result<()> {
+        match self.0.len() {
+            formats if formats <= 1 || formats == values => Ok(()),
+            formats => Err(violation(format_args!("{formats} formats were given for {values} values"))),
+        }
+    }
+}
+
+impl Greeting {
+    pub(super) fn decode(body: Bytes) -> Result<Self> {
+        let mut body = Body(body);
+        Ok(match body.u32()? {
+            SSL | GSS => Self::Encrypt,
+            CANCEL => Self::Cancel { connection: body.u32()? as i32, secret: body.u32()? as i32 },
+            version if version >> 16 == 3 => {
+                let mut options = Vec::new();
+                while let Some(name) = Some(body.string()?).filter(|name| !name.is_empty()) {
+                    options.push((name, body.string()?));
+                }
+                Self::Start { minor_version: version as u16, options }
+            }
+            version => return Err(Error::unsupported(format!("protocol version {} is not supported", version >> 16))),
+        })
+    }
+}
+
+impl Request {
+    pub(super) const TAGS: &[u8] = b"QPBDECHSdcfFX";
+
+    pub(super) fn decode(tag: u8, body: Bytes) -> Self {
+        let mut body = Body(body);
+        let decoded = Self::read(tag, &mut body).and_then(|request| match body.0.len() {
+            0 => Ok(request),
+            _ => Err(violation("a message is longer than its fields")),
+        });
+        decoded.unwrap_or_else(|error| Self::Malformed { error, is_extended: b"PBDECH".contains(&tag) })
+    }
+
+    fn read(tag: u8, body: &mut Body) -> Result<Self> {
+        Ok(match tag {
+            b'Q' => Self::Query(body.string()?),
+            b'P' => Self::Parse { name: body.string()?, sql: body.string()?, type_oids: body.list(Body::u32)? },
+            b'B' => Self::Bind(Bind {
+                portal: body.string()?,
+                statement: body.string()?,
+                parameter_formats: body.formats()?,
+                parameters: body.list(Body::value)?,
+                result_formats: body.formats()?,
+            }),
+            b'D' => Self::Describe(body.target()?),
+            b'E' => Self::Execute { portal: body.string()?, max_rows: (body.u32()? as i32).max(0) as u64 },
+            b'C' => Self::Close(body.target()?),
+            b'H' => Self::Flush,
+            b'S' => Self::Sync,
+            b'd' => Self::CopyData(std::mem::take(&mut body.0)),
+            b'c' => Self::CopyDone,
+            b'f' => Self::CopyFail(body.string()?),
+            b'X' => Self::Terminate,
+            _ => {
+                body.0.clear();
+                Self::FunctionCall
+            }
+        })
+    }
+}
+
+struct Body(Bytes);
+
+impl Body {
+    fn u16(&mut self) -> Result<u16> {
+        self.0.try_get_u16().map_err(|_| short())
+    }
+
+    fn u32(&mut self) -> Result<u32> {
+        self.0.try_get_u32().map_err(|_| short())
+    }
+
+    fn string(&mut self) -> Result<String> {
+        let end = memchr::memchr(0, &self.0).ok_or_else(short)?;
+        let text = String::from_utf8(self.0[..end].to_vec());
+        self.0.advance(end + 1);
+        text.map_err(|_| Error::invalid(SqlState::INVALID_ENCODING, "invalid byte sequence for encoding \"UTF8\""))
+    }
+
+    fn list<T>(&mut self, item: impl Fn(&mut Self) -> Result<T>) -> Result<Vec<T>> {
+        (0..self.u16()?).map(|_| item(self)).collect()
+    }
+
+    fn formats(&mut self) -> Result<Formats> {
+        let format = |body: &mut Self| match body.u16()? {
+            code @ (0 | 1) => Ok(code == 1),
+            code => Err(violation(format_args!("{code} is not a format"))),
+        };
+        self.list(format).map(Formats)
+    }
+
+    fn value(&mut self) -> Result<Option<Bytes>> {
+        match self.u32()? {
+            u32::MAX => Ok(None),
+            length if length as usize <= self.0.len() => Ok(Some(self.0.split_to(length as usize))),
+            _ => Err(short()),
+        }
+    }
+
+    fn target(&mut self) -> Result<Target> {
+        match self.0.try_get_u8() {
+            Ok(b'S') => self.string().map(Target::Statement),
+            Ok(b'P') => self.string().map(Target::Portal),
+            _ => Err(violation("a message names neither a statement nor a portal")),
+        }
+    }
+}
+
+pub(crate) fn violation(message: impl ToString) -> Error {
+    Error::invalid(SqlState::PROTOCOL_VIOLATION, message)
+}
+
+fn short() -> Error {
+    violation("a message is shorter than its fields")
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn no_bytes_cause_a_panic(
+            tag in proptest::sample::select(Request::TAGS),
+            // Small bytes make counts and lengths that lead further in.
+            body in proptest::collection::vec(prop_oneof![4 => 0..3_u8, 1 => any::<u8>()], 0..40),
+        ) {
+            Request::decode(tag, body.clone().into());
+            Greeting::decode([&[0, 3][..], &body].concat().into()).ok();
+        }
+    }
+}
