@@ -4,7 +4,6 @@
 //! chunks of a fold, and as the sorted runs of a compaction.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use futures::{StreamExt, stream};
 use itertools::Itertools;
@@ -19,6 +18,11 @@ use silt_fold::rewrite::{Piece, Rewrite, Run};
 use silt_host::simulated::World;
 use silt_part::{BLOCK_ROWS, FileLayout, Vector, VectorBuilder};
 use silt_store::Store;
+use tokio::time::Instant;
+
+/// As in the server.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const FOLDS: u32 = 6;
 const CHUNKS_PER_FOLD: u32 = 10;
@@ -46,23 +50,16 @@ async fn main() -> Result<()> {
         rewrite.merge(runs).await?;
         rewrite.finish().await
     };
-    // A fifth of every input is dead.
-    let piece = |vectors: Vec<Vector>| {
-        let live = (0..vectors[0].len() as u32).filter(|row| row % 5 != 0).collect();
-        Piece::new(&schema, vectors, live)
-    };
-
     let folds = (0..FOLDS * CHUNKS_PER_FOLD).map(|serial| chunk(&schema, serial)).collect_vec();
     let (started, mut files) = (Instant::now(), Vec::new());
     for chunks in folds.chunks(CHUNKS_PER_FOLD as usize) {
-        files.extend(rewrite(chunks.iter().map(|chunk| Run::of([piece(chunk.clone())])).collect()).await?);
+        files.extend(rewrite(chunks.iter().map(|chunk| Run::of([piece(&schema, chunk.clone())])).collect()).await?);
     }
     report("fold", started, &files);
 
     let (started, mut runs) = (Instant::now(), Vec::new());
     for file in &files {
-        let blocks = read(&store, &schema, file).await?.into_iter().map(|vectors| Ok(piece(vectors))).collect_vec();
-        runs.push(Run { count: blocks.len() as u32, pieces: stream::iter(blocks).boxed() });
+        runs.push(read(&store, schema.clone(), file).await?);
     }
     report("compaction", started, &rewrite(runs).await?);
     Ok(())
@@ -76,14 +73,23 @@ fn report(what: &str, started: Instant, files: &[Arc<File>]) {
     println!("{what:<10} {nanos:5.0} ns, {parquet:.1} bytes of Parquet and {index:.1} of index for each row written");
 }
 
-async fn read(store: &Store, schema: &Schema, file: &File) -> Result<Vec<Vec<Vector>>> {
+/// A fifth of every input is dead.
+fn piece(schema: &Schema, vectors: Vec<Vector>) -> Piece {
+    let live = (0..vectors[0].len() as u32).filter(|row| row % 5 != 0).collect();
+    Piece::new(schema, vectors, live)
+}
+
+async fn read(store: &Store, schema: Arc<Schema>, file: &File) -> Result<Run> {
     let Extent { object, bytes: footer } = file.footer.as_ref().expect("it has rows");
     let bytes = store.get(object).await?;
-    let slice = |range: std::ops::Range<u64>| bytes.slice(range.start as usize..range.end as usize);
+    let slice = move |range: std::ops::Range<u64>| bytes.slice(range.start as usize..range.end as usize);
     let layout = FileLayout::parse(slice(footer.clone()), file.footer_checksum)?;
-    let vector =
-        |block, id| layout.decode(block, id, slice(layout.byte_range(block, id).expect("it has every column")));
-    (0..layout.blocks()).map(|block| schema.columns.iter().map(|column| vector(block, column.id)).collect()).collect()
+    let count = layout.blocks();
+    let pieces = (0..count).map(move |block| {
+        let vector = |id| layout.decode(block, id, slice(layout.byte_range(block, id).expect("it has every column")));
+        Ok(piece(&schema, schema.columns.iter().map(|column| vector(column.id)).try_collect()?))
+    });
+    Ok(Run { pieces: stream::iter(pieces).boxed(), count })
 }
 
 /// The columns after the key and the time, and how many values each takes.

@@ -108,7 +108,7 @@ impl Default for Settings {
             pressure_share: 0.5,
             fair_bitmap_tombstones: 4096,
 
-            dead_share: 0.3,
+            dead_share: 0.4,
             least_dead_bytes: 2 * MIB,
             fan_in: 6,
             least_file_bytes: 64 * MIB,
@@ -135,7 +135,7 @@ impl Default for Settings {
             horizon_lag: Duration::from_secs(3),
             longest_pin: Duration::from_secs(3600),
             promised_pin: Duration::from_secs(330),
-            unpin_share: 0.9,
+            unpin_share: 0.85,
             collect_interval: Duration::from_secs(5),
             sweep_interval: Duration::from_secs(600),
 

@@ -185,7 +185,7 @@ mod tests {
 
     #[test]
     fn a_dead_file_brings_along_those_nearly_due_that_it_overlaps() {
-        assert_eq!(chosen([(FULL, 0.4, 0, 9), (FULL, 0.25, 5, 15), (FULL, 0.25, 20, 30), (FULL, 0.1, 0, 9)]), [0, 1]);
+        assert_eq!(chosen([(FULL, 0.5, 0, 9), (FULL, 0.3, 5, 15), (FULL, 0.3, 20, 30), (FULL, 0.1, 0, 9)]), [0, 1]);
     }
 
     #[test]

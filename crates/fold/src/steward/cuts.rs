@@ -27,7 +27,7 @@ async fn cut_if_due(context: &Context, chores: &Chores, last_cut: Instant) -> Re
     let Context { log, delta, store, settings, .. } = context;
     let (reports, catalog) = (log.reports().await?, log.snapshot().await?.catalog);
     let has_news = catalog.checkpoint.as_ref().is_none_or(|checkpoint| checkpoint.cut < chores.last_news(reports.lsn));
-    // An open cut that is not ours will never be finished, and holds back the horizon until another replaces it.
+    // An open cut that is not ours will never be finished, and delta nodes keep what it needs until another replaces it.
     let is_due = last_cut.elapsed() >= settings.cut_interval || reports.log_pressure >= settings.cut_share;
     if !(has_news && is_due || catalog.open_cut.is_some()) {
         return Ok(false);

@@ -31,7 +31,7 @@ async fn raise(context: &Context, chores: &Chores, trail: &mut Trail, now: impl 
     let oldest_pin = reports.members.iter().filter_map(|report| report.oldest_pinned).min();
     let allowed = trail.horizon(asked, oldest_pin, reports.delta_pressure, &context.settings);
     let catalog = context.log.latest().catalog;
-    let to = catalog.jobs.values().map(|job| job.begun).chain(catalog.open_cut).fold(allowed, Ord::min);
+    let to = catalog.jobs.values().map(|job| job.begun).fold(allowed, Ord::min);
     if to > catalog.horizon {
         chores.propose(context, Maintenance::RaiseHorizon { to }).await?;
     }

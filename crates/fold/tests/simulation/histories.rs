@@ -1,0 +1,194 @@
+//! One random history, under many settings and faults, against a plain map.
+//!
+//! The steward decides what is folded and when. No setting and no fault may change an answer, and every run must end
+//! tidy: an empty delta, nothing in the bucket but what is needed, and a log at rest.
+
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use silt_core::{Class, Column, ColumnId, ColumnType, Schema, Value};
+use silt_log::Alteration;
+use tokio::time::sleep;
+
+use crate::harness::{Cluster, Moment, Row, Settings, Table, Write, simulate};
+use crate::stewardship::assert_comes_to_rest;
+
+const STEPS: u32 = 150;
+const KEYS: i64 = 120;
+
+/// `SILT_SEEDS=100..200` runs others.
+fn seeds() -> std::ops::Range<u64> {
+    let seeds = std::env::var("SILT_SEEDS").unwrap_or("0..3".into());
+    let (first, end) = seeds.split_once("..").expect("a range");
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+#[test]
+fn with_the_defaults() {
+    run(&Settings::default(), false);
+}
+
+#[test]
+fn with_tiny_chunks_and_no_cache() {
+    run(&tiny_delta(Settings::default()), false);
+}
+
+#[test]
+fn with_constant_folding() {
+    assert!(run(&hasty_folds(Settings::default()), false).jobs > 100);
+}
+
+#[test]
+fn with_splits_and_tiny_files() {
+    assert!(run(&tiny_files(hasty_folds(tiny_delta(Settings::default()))), false).tablets >= 8);
+}
+
+#[test]
+fn with_crashes() {
+    run(&Settings::default(), true);
+}
+
+#[test]
+fn with_everything_at_once() {
+    assert!(run(&tiny_files(hasty_folds(tiny_delta(Settings::default()))), true).tablets >= 8);
+}
+
+fn tiny_delta(mut settings: Settings) -> Settings {
+    let delta = &mut settings.delta;
+    (delta.rules.chunk_rows, delta.rules.compact_dead_rows, delta.pack_bytes) = (7, 3, 2000);
+    (delta.chunk_memory_bytes, delta.index_cache_bytes, delta.spill_cache_bytes) = (0, 0, 0);
+    (settings.log.segment_bytes, settings.log.tail_bytes, settings.log.slack_bytes) = (4096, 0, 0);
+    settings
+}
+
+fn hasty_folds(mut settings: Settings) -> Settings {
+    let (fold, ms) = (&mut settings.fold, Duration::from_millis);
+    (fold.fair_fold_bytes, fold.least_dead_bytes, fold.small_tablet_bytes) = (1, 1, 0);
+    (fold.fair_bitmap_tombstones, fold.fan_in) = (3, 3);
+    (fold.tick, fold.fold_interval, fold.warm_time, fold.horizon_lag) = (ms(100), ms(0), ms(200), ms(1000));
+    (fold.cut_interval, fold.collect_interval, fold.sweep_interval) = (ms(1500), ms(300), ms(1000));
+    settings
+}
+
+fn tiny_files(mut settings: Settings) -> Settings {
+    let fold = &mut settings.fold;
+    (fold.block_bytes, fold.slice_bytes, fold.file_keys) = (400, 6000, 12);
+    (fold.big_tablet_rows, fold.most_tablets) = (1, 8);
+    settings
+}
+
+/// How much happened in the busiest run, so that a test can tell that its settings had their effect.
+#[derive(Default)]
+struct Busiest {
+    jobs: u64,
+    tablets: usize,
+}
+
+fn run(settings: &Settings, has_faults: bool) -> Busiest {
+    seeds().fold(Busiest::default(), |busiest, seed| {
+        println!("seed {seed}");
+        let catalog = simulate(async { live(seed, settings.clone(), has_faults).await.snapshot().await.catalog });
+        Busiest { jobs: busiest.jobs.max(catalog.next.job.0), tablets: busiest.tablets.max(catalog.tablets.len()) }
+    })
+}
+
+async fn live(seed: u64, settings: Settings, has_faults: bool) -> Cluster {
+    let mut cluster = Cluster::start(seed, settings).await;
+    cluster.machines.set_store_latency(Duration::from_millis(40));
+    cluster.machines.world.network.set_max_delay(Duration::from_millis(3));
+    let mut tables = [Table::create(&cluster, "plain", false).await, Table::create(&cluster, "versioned", true).await];
+    // Faults have a stream of their own, so that the history is the same with them and without.
+    let (mut random, mut faults) = (StdRng::seed_from_u64(seed), StdRng::seed_from_u64(!seed));
+    let mut pinned: Option<Moment> = None;
+
+    for step in 0..STEPS {
+        let table = &mut tables[random.random_range(0..2)];
+        match random.random_range(0..100) {
+            0 => table.truncate(&cluster).await,
+            1..3 => cluster.fold_everything().await,
+            3..9 => table.alter(&cluster, alteration(&mut random, &table.model.schema, step)).await,
+            9..17 => {
+                if let Some(moment) = pinned.take() {
+                    let outcome = moment.check(&cluster).await;
+                    assert!(has_faults || outcome.is_ok(), "a pinned snapshot failed: {outcome:?}");
+                }
+                *cluster.pin.lock() = Some(pinned.insert(table.now(&cluster).await).snapshot.lsn);
+            }
+            17..35 => drop(table.check(&cluster).await),
+            _ => {
+                let writes = (0..random.random_range(1..30)).map(|_| write(&mut random, &table.model.schema, step));
+                table.write(&cluster, &writes.collect::<Vec<_>>()).await;
+            }
+        }
+        sleep(Duration::from_millis(random.random_range(0..400))).await;
+        if has_faults && faults.random_bool(0.08) {
+            fault(&mut cluster, &mut faults).await;
+        }
+    }
+
+    *cluster.pin.lock() = None;
+    cluster.machines.world.network.set_loss(0.0);
+    assert_comes_to_rest(&cluster).await;
+    cluster.machines.restart("").await;
+    cluster.await_up().await;
+    for table in &tables {
+        table.check(&cluster).await;
+    }
+    cluster
+}
+
+async fn fault(cluster: &mut Cluster, random: &mut StdRng) {
+    let (leader, network) = (cluster.leader().await, cluster.machines.world.network.clone());
+    let victim = *["delta-1", "delta-2", &leader].choose(random).unwrap();
+    match random.random_range(0..6) {
+        0 => cluster.machines.restart("").await,
+        1 => cluster.machines.restart("delta").await,
+        2 => network.set_loss(*[0.0, 0.02].choose(random).unwrap()),
+        3 => {
+            network.isolate(victim);
+            sleep(Duration::from_millis(random.random_range(100..4000))).await;
+            network.heal();
+        }
+        _ => cluster.machines.restart(victim).await,
+    }
+}
+
+fn write(random: &mut StdRng, schema: &Schema, step: u32) -> Write {
+    let kind = [Write::Upsert, Write::Upsert, Write::Merge, Write::Delete].choose(random).unwrap();
+    let mut values = Row::from([(ColumnId(1), Value::Int(random.random_range(0..KEYS)))]);
+    for column in &schema.columns[1..] {
+        let number = random.random_range(-20..20);
+        let value = match column.ty.class() {
+            // Versions rise on the whole, but many arrive late.
+            _ if schema.version_column == Some(column.id) => Value::Int(i64::from(step) + 2 * number),
+            _ if random.random_bool(0.3) => continue,
+            _ if random.random_bool(0.1) => Value::Null,
+            Class::Int => Value::Int(number),
+            Class::Float => Value::Float(number as f64 / 2.0),
+            Class::Decimal => Value::Decimal(number.into()),
+            Class::Bytes => Value::Bytes(format!("text {number}").into()),
+        };
+        values.insert(column.id, value);
+    }
+    kind(values)
+}
+
+fn alteration(random: &mut StdRng, schema: &Schema, step: u32) -> Alteration {
+    let wider = [ColumnType::BigInt, ColumnType::Double, ColumnType::Numeric { precision: 20, scale: 2 }];
+    let others: Vec<_> = schema.columns.iter().filter(|column| column.nullable).collect();
+    match (others.choose(random), random.random_range(0..3)) {
+        (Some(column), 0) => Alteration::DropColumn { name: column.name.clone(), if_exists: false },
+        (Some(column), 1) if column.ty == ColumnType::Int => {
+            Alteration::WidenColumn { name: column.name.clone(), to: *wider.choose(random).unwrap() }
+        }
+        _ => {
+            let column = Column::new(ColumnId::ZERO, format!("c{step}"), ColumnType::Int);
+            Alteration::AddColumn {
+                column: Column { backfill: Value::Int(step.into()), ..column },
+                if_not_exists: false,
+            }
+        }
+    }
+}
