@@ -208,3 +208,77 @@ pub fn can_finish_split(catalog: &Catalog, tablet: &Tablet) -> bool {
         && !tablet.files.keys().any(|&file| straddles(tablet, file))
         && catalog.jobs_of(tablet.id).next().is_none()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use silt_core::catalog::Edit;
+    use silt_core::{ColumnType, Epoch, Lsn, Schema, TableId};
+
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    fn holding(live_bytes: u64, seconds: u64) -> Figures {
+        let waited = Duration::from_secs(seconds);
+        Figures {
+            has_delta: true,
+            delta_bytes: live_bytes,
+            live_bytes,
+            waited,
+            since_fold: waited,
+            ..Figures::default()
+        }
+    }
+
+    /// What begins on two runners, for tablets numbered from 1.
+    fn orders(figures: Vec<Figures>, running: &[&Order], pressure: f64) -> Vec<Order> {
+        let mut catalog = Catalog::new(Epoch(1));
+        let (schema, replicas) = (Arc::new(Schema::new(&[("k", ColumnType::Int)], 1)), vec![vec![]; figures.len()]);
+        catalog.apply(Lsn(1), &Edit::CreateTable { table: TableId(1), name: "t".into(), schema, replicas });
+        let figures = &(1..).map(TabletId).zip(figures).collect();
+        let (runners, settings) = (&["a".into(), "b".into()], &Settings::default());
+        Situation { catalog: &catalog, figures, runners, running, pressure, budget_bytes: 100 * MIB, settings }.orders()
+    }
+
+    fn reasons(orders: &[Order]) -> Vec<(u32, Reason)> {
+        orders.iter().map(|order| (order.plan.tablet.0, order.reason)).collect()
+    }
+
+    #[test]
+    fn bytes_earn_a_fold_and_time_alone_takes_an_hour() {
+        let figures = vec![
+            holding(20 * MIB, 5),
+            holding(20 * MIB, 15),
+            holding(200 * MIB, 1),
+            holding(MIB, 600),
+            holding(1, 3600),
+        ];
+        assert_eq!(reasons(&orders(figures, &[], 0.1)), [(3, Reason::Size), (2, Reason::Size), (5, Reason::Age)]);
+    }
+
+    #[test]
+    fn pressure_folds_the_heavy_but_makes_no_crumbs() {
+        let figures = |heavy| vec![holding(1000, 1), holding(heavy, 1), holding(1000, 1)];
+        assert_eq!(reasons(&orders(figures(10 * MIB), &[], 0.6)), [(2, Reason::Pressure)]);
+        assert_eq!(reasons(&orders(figures(MIB), &[], 0.6)), []);
+    }
+
+    #[test]
+    fn big_jobs_are_spread_and_bounded_and_small_ones_pass_them() {
+        let figures = [vec![holding(200 * MIB, 1); 10], vec![holding(1, 3600)]].concat();
+        let first = orders(figures.clone(), &[], 0.1);
+        assert_eq!(first.iter().map(|order| &order.plan.runner).join(""), "abababa");
+        assert_eq!(reasons(&orders(figures, &first[1..].iter().collect_vec(), 0.1)), [(1, Reason::Size)]);
+    }
+
+    #[test]
+    fn a_checkpoint_waits_until_its_fold_would_be_alone() {
+        let figures = vec![Figures { is_awaited: true, ..holding(1, 1) }];
+        let mut compaction = orders(figures.clone(), &[], 0.0).remove(0);
+        assert_eq!(compaction.reason, Reason::Checkpoint);
+        (compaction.reason, compaction.plan.folds_delta) = (Reason::Upkeep, false);
+        assert_eq!(orders(figures, &[&compaction], 0.0), []);
+    }
+}
