@@ -141,7 +141,8 @@ impl Transaction {
                 _ => {
                     let stager = stager.get_or_insert_with(|| engine.log().stager(total_bytes, self.source.clone()));
                     let batches = stream::iter(0..run.pieces.len())
-                        .then(|index| run.load(&run.pieces[index], &Keys::All, &host.cores));
+                        .then(|index| run.load(&run.pieces[index], &Keys::All, &host.cores))
+                        .boxed();
                     let id = stager.stage(batches).await?;
                     run.void_since_staged.clear();
                     *run.staged.insert(id)
