@@ -11,6 +11,7 @@ pub mod grpc;
 mod random;
 pub mod rpc;
 pub mod simulated;
+pub mod watch;
 
 use std::path::Path;
 use std::sync::Arc;

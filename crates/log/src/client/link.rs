@@ -12,9 +12,8 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use silt_core::catalog::Catalog;
 use silt_core::{Error, ErrorKind, Lsn, Result, TableId};
-use silt_host::Host;
 use silt_host::rpc::{CallError, Request};
-use tokio::sync::watch;
+use silt_host::{Host, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::INLINE_BYTES;
@@ -35,7 +34,7 @@ pub(super) struct Link {
     pub settings: Settings,
     /// The leader of the highest term heard of.
     pub leader: watch::Sender<Option<Leader>>,
-    pub catalog: watch::Sender<Arc<Catalog>>,
+    pub catalog: tokio::sync::watch::Sender<Arc<Catalog>>,
     known: Mutex<Snapshot>,
     addresses: Mutex<Vec<String>>,
     /// The nodes whose last poll was answered: when, and how far they had got.
@@ -60,7 +59,7 @@ impl Link {
             host,
             settings,
             leader: watch::Sender::new(leader),
-            catalog: watch::Sender::new(known.catalog.clone()),
+            catalog: tokio::sync::watch::Sender::new(known.catalog.clone()),
             known: Mutex::new(known),
             addresses: Mutex::new(addresses),
             in_touch: Mutex::default(),

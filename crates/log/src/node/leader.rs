@@ -11,7 +11,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use openraft::ReadPolicy;
-use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use silt_core::{Error, ErrorKind, Result, TableId};
 use silt_host::rpc::Routes;
@@ -413,7 +412,7 @@ impl Lead {
     async fn append(&self, proposal: Proposal) -> Result<Reply> {
         let Voting { raft, host, settings, .. } = &*self.node;
         // openraft would refuse it too, but in words that leave open whether it was appended.
-        let quorum_heard = raft.metrics().borrow_watched().last_quorum_acked;
+        let quorum_heard = raft.metrics().borrow().last_quorum_acked;
         if quorum_heard.is_some_and(|at| openraft::Instant::elapsed(&*at) > ms(settings.election_timeout_ms)) {
             return Err(Error::retry("the log has no quorum"));
         }

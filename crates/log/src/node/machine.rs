@@ -15,8 +15,7 @@ use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use silt_core::envelope::Format;
 use silt_core::{Error, Lsn, Result};
-use silt_host::Host;
-use tokio::sync::watch;
+use silt_host::{Host, watch};
 
 use super::cluster::Cluster;
 use super::history::{History, Totals};

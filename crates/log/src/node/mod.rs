@@ -13,6 +13,7 @@ mod members;
 mod peers;
 mod raft;
 mod recovery;
+mod runtime;
 mod turns;
 mod wal;
 
@@ -20,14 +21,12 @@ use std::sync::{Arc, OnceLock};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use openraft::async_runtime::WatchReceiver;
 use parking_lot::RwLock;
 use silt_core::catalog::{Member, MemberState};
 use silt_core::{Error, Lsn, Result};
-use silt_host::Host;
 use silt_host::rpc::Routes;
+use silt_host::{Host, watch};
 use silt_store::Store;
-use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -36,8 +35,9 @@ use self::cluster::Roll;
 use self::leader::Leadership;
 use self::machine::{Image, Machine};
 use self::peers::Peer;
-use self::raft::{Raft, Seat, seeded};
+use self::raft::{Raft, Seat};
 use self::recovery::Floor;
+use self::runtime::seeded;
 use self::wal::Wal;
 use crate::messages::{Follow, Leader, Stretch, View, Watch};
 use crate::settings::ms;
@@ -57,7 +57,7 @@ struct Node {
     wal: OnceLock<Wal>,
     voting: RwLock<Option<Arc<Voting>>>,
     state: RwLock<MemberState>,
-    leading: watch::Sender<bool>,
+    leading: tokio::sync::watch::Sender<bool>,
     stopped: CancellationToken,
 }
 
@@ -105,7 +105,7 @@ impl LogNode {
     }
 
     /// Whether this node believes that it leads.
-    pub fn leading(&self) -> watch::Receiver<bool> {
+    pub fn leading(&self) -> tokio::sync::watch::Receiver<bool> {
         self.0.leading.subscribe()
     }
 }
@@ -206,7 +206,7 @@ impl Node {
         let mut metrics = voting.raft.server_metrics();
         loop {
             let leader = {
-                let metrics = metrics.borrow_watched();
+                let metrics = metrics.borrow();
                 metrics.current_leader.map(|seat| (metrics.vote.leader_id.term, seat))
             };
             if leader != *voting.leader.borrow() {
@@ -218,7 +218,7 @@ impl Node {
                 metrics::gauge!("silt_log_leading").set(f64::from(own_term.is_some()));
             }
             if metrics.changed().await.is_err() {
-                let why = voting.raft.metrics().borrow_watched().running_state.clone();
+                let why = voting.raft.metrics().borrow().running_state.clone();
                 return Err(Error::internal(format!("Raft has stopped: {why:?}")));
             }
         }
@@ -260,7 +260,7 @@ impl Voting {
     async fn truncate(self: Arc<Self>) -> Result<()> {
         loop {
             sleep(ms(self.settings.report_interval_ms)).await;
-            let saved = Lsn(self.raft.metrics().borrow_watched().snapshot.map_or(0, |last| last.index));
+            let saved = Lsn(self.raft.metrics().borrow().snapshot.map_or(0, |last| last.index));
             let (unsaved, through) = {
                 let mut applied = self.machine.applied();
                 metrics::gauge!("silt_log_untruncated_bytes").set(applied.untruncated().log_bytes as f64);

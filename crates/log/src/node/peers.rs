@@ -17,7 +17,8 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use super::cluster::{Claim, Roll};
-use super::raft::{LogId, Seat, Types, Vote, seeded};
+use super::raft::{LogId, Seat, Types, Vote};
+use super::runtime::seeded;
 use super::wal::Wal;
 use super::{Node, Voting};
 use crate::messages::requests;
@@ -121,7 +122,9 @@ impl RaftNetworkV2<Types> for Peer {
                 // Clause 4: two followers' acknowledgments must not commit an entry that the leader could still lose.
                 let mut synced = self.wal.synced();
                 let synced = timeout(BULK_TIMEOUT, synced.wait_for(|synced| Some(*synced) >= last)).await;
-                synced.map_err(|error| Unreachable::new(&error))?.map_err(|error| Unreachable::new(&error))?;
+                if synced != Ok(Ok(())) {
+                    return Err(Unreachable::new(&Error::retry("the leader's own disk is behind")).into());
+                }
                 Ok(last)
             }
             Appended::Conflict(log_id) => Err(AppendError::Conflict { log_id, hint: None }),

@@ -5,13 +5,12 @@ use std::fmt;
 
 use openraft::impls::leader_id_std::LeaderId;
 use openraft::type_config::alias::{CommittedLeaderIdOf, EntryOf, LogIdOf, SnapshotMetaOf, VoteOf};
-use openraft::{EmptyNode, Membership, SnapshotPolicy, StoredMembership, TokioRuntime};
-use openraft_rt::deterministic_rng::DeterministicRng;
+use openraft::{EmptyNode, Membership, SnapshotPolicy, StoredMembership};
 use serde::{Deserialize, Serialize};
 use silt_core::{Error, Result, UnixMillis};
-use silt_host::Random;
 
 use super::machine::Machine;
+use super::runtime::Runtime;
 use crate::Settings;
 use crate::proposal::{Proposal, Reply};
 
@@ -22,7 +21,7 @@ openraft::declare_raft_types!(
         NodeId = Seat,
         Node = EmptyNode,
         LeaderId = LeaderId<u64, Seat>,
-        AsyncRuntime = DeterministicRng<TokioRuntime>,
+        AsyncRuntime = Runtime,
 );
 
 /// A voter's index in the cluster's record. To Raft the voters never change: a replacement takes over a seat.
@@ -58,11 +57,6 @@ pub(super) fn snapshot_meta(last: LogId, voters: usize) -> SnapshotMetaOf<Types>
     let membership = Membership::new_with_defaults(vec![(0..voters).collect::<BTreeSet<_>>()], []);
     let last_membership = StoredMembership::new(Some(genesis()), membership);
     SnapshotMetaOf::<Types> { last_log_id: Some(last), last_membership }
-}
-
-/// Every call that may make openraft spawn a task or draw a timeout runs in here, so that a seed replays it.
-pub(super) fn seeded<F: Future>(random: &Random, call: F) -> impl Future<Output = F::Output> + use<F> {
-    DeterministicRng::<TokioRuntime>::scope(random.next_u64(), call)
 }
 
 pub(super) fn config(settings: &Settings) -> Result<openraft::Config> {

@@ -23,8 +23,8 @@ use openraft::{EntryPayload, LogState, RaftLogReader};
 use parking_lot::Mutex;
 use silt_core::envelope::Format;
 use silt_core::{Error, Result};
-use silt_host::Host;
-use tokio::sync::{Notify, watch};
+use silt_host::{Host, watch};
+use tokio::sync::Notify;
 
 use self::segments::{Place, Segments};
 use super::raft::{Entry, LogId, Types, Vote};
