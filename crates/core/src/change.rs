@@ -129,6 +129,21 @@ impl Batch {
         let mut input = &self.changes[..];
         self.hashes.iter().map(move |hash| Ok((hash, Change::decode(&mut input)?)))
     }
+
+    /// Where each change starts. With these, a tablet can go straight to its own.
+    pub fn starts(&self) -> Result<Vec<u32>> {
+        let (mut input, mut starts) = (&self.changes[..], Vec::with_capacity(self.len()));
+        for _ in 0..self.len() {
+            starts.push((self.changes.len() - input.len()) as u32);
+            Change::decode(&mut input)?;
+        }
+        Ok(starts)
+    }
+
+    #[inline]
+    pub fn change_at(&self, start: u32) -> Result<Change<'_>> {
+        Change::decode(&mut self.changes.get(start as usize..).unwrap_or_default())
+    }
 }
 
 #[derive(Debug, Default)]

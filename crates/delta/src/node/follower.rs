@@ -14,7 +14,7 @@ use super::indexes::Download;
 use super::slot::{Event, Slot, Work};
 use super::staged::StagedBatch;
 use crate::checkpoint::rebuild::rebuild;
-use crate::tablet::Tablet;
+use crate::tablet::{Shared, Tablet};
 
 /// Which tablets a follower holds.
 #[derive(Clone)]
@@ -47,7 +47,7 @@ pub struct Follower {
     /// Whether a tablet may have come into scope that has no slot.
     pub placement_changed: bool,
     /// Of every table, because a tablet may be adopted between a piece and its commit.
-    staged: BTreeMap<StagingId, Vec<Arc<StagedBatch>>>,
+    staged: BTreeMap<StagingId, Vec<StagedBatch>>,
     /// Keeps indexes from being swept before their swap.
     announced: BTreeMap<JobId, Vec<Arc<Download>>>,
 }
@@ -138,22 +138,22 @@ impl Follower {
             Step::Write(batch) => {
                 // Most batches are a row or two, which concern few of the table's tablets.
                 let table = &self.catalog.tables[&batch.table];
-                let is_few = batch.len() < table.tablets.len();
+                let (is_few, write) = (batch.len() < table.tablets.len(), Arc::new((batch, Shared::default())));
                 for (id, slot) in table.tablets.values().filter_map(|id| self.slots.get_key_value(id)) {
-                    if !is_few || batch.hashes.iter().any(|hash| table.tablet_of(hash) == *id) {
-                        dealing.give(slot, Event::Write(batch.clone()));
+                    if !is_few || write.0.hashes.iter().any(|hash| table.tablet_of(hash) == *id) {
+                        dealing.give(slot, Event::Write(write.clone()));
                     }
                 }
             }
             Step::Stage { id, batch } => {
                 let batch = self.node.staging.keep(&self.node.host.cores, batch).await;
-                self.staged.entry(id).or_default().push(Arc::new(batch));
+                self.staged.entry(id).or_default().push(batch);
             }
             Step::CommitStaged { id, table, void } => {
-                let void = (!void.is_empty()).then(|| Arc::new(void.into_iter().collect()));
+                let void = Arc::new(void.into_iter().collect());
                 for batch in self.staged.remove(&id).unwrap_or_default() {
                     dealing.bytes += batch.size_bytes();
-                    self.give_table(dealing, table, &Event::WriteStaged { batch, void: void.clone() });
+                    self.give_table(dealing, table, &Event::WriteStaged(Arc::new((batch, Shared::skipping(&void)))));
                 }
             }
             Step::AbortStaged { id } => drop(self.staged.remove(&id)),

@@ -14,7 +14,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit};
 
 use super::indexes::Download;
 use super::staged::StagedBatch;
-use crate::tablet::{Tablet, Usage, Void};
+use crate::tablet::{Shared, Tablet, Usage};
 
 /// A worker gives other tablets a turn after this many bytes of work.
 const TURN_BYTES: usize = 1 << 20;
@@ -30,8 +30,8 @@ pub struct Work {
 /// A step of the log, as it concerns one tablet.
 #[derive(Clone)]
 pub enum Event {
-    Write(Batch),
-    WriteStaged { batch: Arc<StagedBatch>, void: Option<Arc<Void>> },
+    Write(Arc<(Batch, Shared)>),
+    WriteStaged(Arc<(StagedBatch, Shared)>),
     Alter(Arc<Schema>),
     BeginJob(Arc<Job>),
     AbortJob(JobId),
@@ -46,8 +46,8 @@ impl Event {
     /// Roughly how much work it is.
     pub fn size_bytes(&self) -> usize {
         match self {
-            Self::Write(batch) => batch.size_bytes(),
-            Self::WriteStaged { batch, .. } => batch.size_bytes(),
+            Self::Write(write) => write.0.size_bytes(),
+            Self::WriteStaged(write) => write.0.size_bytes(),
             Self::BeginJob(_) | Self::Swap { .. } | Self::FinishSplit { .. } => TURN_BYTES,
             _ => 64,
         }
@@ -159,10 +159,10 @@ impl Slot {
         let Work { lsn, at, .. } = *work;
         let always = |change: &dyn Fn(&mut Tablet)| self.lock_for(|tablet| Ok(change(tablet)));
         match &work.event {
-            Event::Write(batch) => self.lock_for(|tablet| tablet.write(lsn, at, batch, None)),
-            Event::WriteStaged { batch, void } => {
-                let batch = batch.load()?;
-                self.lock_for(|tablet| tablet.write(lsn, at, &batch, void.as_deref()))
+            Event::Write(write) => self.lock_for(|tablet| tablet.write(lsn, at, &write.0, &write.1)),
+            Event::WriteStaged(write) => {
+                let batch = write.0.load()?;
+                self.lock_for(|tablet| tablet.write(lsn, at, &batch, &write.1))
             }
             Event::Alter(schema) => always(&|tablet| tablet.alter(schema.clone())),
             Event::BeginJob(job) => always(&|tablet| tablet.begin_job(job)),

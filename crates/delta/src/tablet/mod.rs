@@ -38,7 +38,7 @@ use self::growth::Lifetime;
 use self::image::Image;
 use self::keys::{KeyMap, Markers};
 use self::rewrite::OpenJob;
-pub use self::write::Void;
+pub use self::write::Shared;
 use crate::Rules;
 
 pub struct Tablet {

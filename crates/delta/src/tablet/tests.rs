@@ -12,7 +12,9 @@ fn apply(tablet: &mut Tablet, lsn: u64, values: &[Datum<'_>], named: Option<u8>)
     let row = &row[..];
     let action = if named.is_some() { Action::Merge { row, named: &bits, hint: None } } else { Action::Upsert { row } };
     builder.push(Change { key: b"k", version: None, action });
-    tablet.write(Lsn(lsn), UnixMillis::ZERO, &builder.finish(TableId(1), tablet.schema.version), None).unwrap();
+    tablet
+        .write(Lsn(lsn), UnixMillis::ZERO, &builder.finish(TableId(1), tablet.schema.version), &Shared::default())
+        .unwrap();
 }
 
 #[test]

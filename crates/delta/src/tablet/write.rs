@@ -3,10 +3,14 @@
 //! A key has at most one live row. If the delta knows the key, by a live row or by a marker, the files have nothing
 //! newer, and are not asked.
 
+use std::sync::{Arc, OnceLock};
+
 use bytes::Bytes;
 use hashbrown::HashSet;
 use silt_core::change::{Action, Batch, Change};
-use silt_core::{ChunkId, Datum, Error, FileId, KeyHash, Lsn, Position, Result, Schema, UnixMillis, Value, row};
+use silt_core::{
+    ChunkId, Datum, Error, FileId, HashRange, KeyHash, Lsn, Position, Result, Schema, UnixMillis, Value, row,
+};
 
 use super::Tablet;
 use super::chunk::{Chunk, as_version};
@@ -14,8 +18,20 @@ use super::files::{self, Probe};
 use super::keys::Place;
 use crate::Marker;
 
-/// Keys whose changes are to be skipped.
-pub type Void = HashSet<Bytes>;
+/// What the tablets of a table share when they apply one batch.
+#[derive(Default)]
+pub struct Shared {
+    /// Keys whose changes are to be skipped.
+    void: Option<Arc<HashSet<Bytes>>>,
+    /// Found by the first tablet, so that the others need not walk through changes that are not theirs.
+    starts: OnceLock<Result<Vec<u32>>>,
+}
+
+impl Shared {
+    pub fn skipping(void: &Arc<HashSet<Bytes>>) -> Self {
+        Self { void: (!void.is_empty()).then(|| void.clone()), ..Self::default() }
+    }
+}
 
 #[derive(Clone, Copy)]
 enum Live {
@@ -36,13 +52,18 @@ struct Writing<'a> {
 
 impl Tablet {
     /// Applies those of the batch's changes that are this tablet's.
-    pub fn write(&mut self, lsn: Lsn, at: UnixMillis, batch: &Batch, void: Option<&Void>) -> Result<()> {
-        let mut changes = Vec::new();
-        for change in batch.iter() {
-            let (hash, change) = change?;
-            if self.hashes.contains(hash) && void.is_none_or(|void| !void.contains(change.key)) {
-                changes.push((hash, change, None));
+    pub fn write(&mut self, lsn: Lsn, at: UnixMillis, batch: &Batch, shared: &Shared) -> Result<()> {
+        let mut changes = Vec::with_capacity(batch.len().min(16));
+        if self.hashes == HashRange::ALL {
+            batch.iter().try_for_each(|change| change.map(|(hash, change)| changes.push((hash, change, None))))?;
+        } else {
+            let starts = shared.starts.get_or_init(|| batch.starts()).as_ref().map_err(Error::clone)?;
+            for (hash, &start) in batch.hashes.iter().zip(starts).filter(|(hash, _)| self.hashes.contains(*hash)) {
+                changes.push((hash, batch.change_at(start)?, None));
             }
+        }
+        if let Some(void) = &shared.void {
+            changes.retain(|(_, change, _)| !void.contains(change.key));
         }
         if changes.is_empty() {
             return Ok(());
