@@ -1,6 +1,7 @@
 //! What followers see of the log: only what was accepted, in order. They never decide anything.
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use silt_core::catalog::Edit;
 use silt_core::change::Batch;
 use silt_core::{Lsn, TableId, UnixMillis};
@@ -10,7 +11,7 @@ use crate::StagingId;
 /// One entry. A snapshot at `lsn` sees all of its steps.
 ///
 /// A record that begins a job, swaps, splits or cuts has no writes. One transaction's DDL and writes do share one.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Record {
     pub lsn: Lsn,
     /// The leader's clock. It never goes back.
@@ -18,7 +19,7 @@ pub struct Record {
     pub steps: Vec<Step>,
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Step {
     Edit(Edit),
     /// Its table exists, at exactly its schema version, in the catalog as the steps before it left it.

@@ -11,11 +11,12 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use silt_core::{Error, Lsn, Result};
+use silt_core::{Lsn, Result};
 use silt_log::Feed;
 use tokio::time::Instant;
 
 use super::follower::{Follower, Scope};
+use super::tail::{rebuild, truncated};
 use super::{LogFeed, Node, Served};
 
 /// A follower is close once it takes less than this to get to where the first one just was.
@@ -33,22 +34,23 @@ pub async fn follow_for_ever(node: &Arc<Node>, log: &impl LogFeed) -> Infallible
 }
 
 async fn follow(node: &Arc<Node>, log: &impl LogFeed) -> Result<Infallible> {
-    let mut follower = Follower::start(node, Scope::Placed, log.catalog().checkpoint.as_ref()).await?;
+    let mut follower = rebuild(node, log, Scope::Placed).await?;
     let mut chase: Option<BoxFuture<'_, Result<Follower>>> = None;
-    let (mut up_at, mut checked) = (None, Instant::now());
+    let (mut up_at, mut log_end, mut checked) = (None, None, Instant::now());
     loop {
         if chase.is_none() && (std::mem::take(&mut follower.placement_changed) || checked.elapsed() >= FAILURE_CHECK) {
             checked = Instant::now();
             chase = scope_of_missing(&follower).map(|scope| run_after(node, log, scope).boxed());
         }
         up_at = up_at.filter(|_| chase.is_none());
-        publish(node, &mut follower, up_at);
+        publish(node, &mut follower, up_at, log_end);
 
         let is_chased = chase.is_some();
         let (feed, chaser) = beside(&mut chase, log.follow(follower.through)).await;
         let chaser = match feed {
             Ok(Feed::Records { records, through, committed }) => {
-                up_at = up_at.or(Some(committed)).filter(|_| !is_chased);
+                log_end = Some(committed);
+                up_at = up_at.or(log_end).filter(|_| !is_chased);
                 // The chaser may be waiting in line for room too, so it must go on being polled.
                 let ((), later) = beside(&mut chase, follower.advance(records, through)).await;
                 chaser.or(later)
@@ -61,7 +63,7 @@ async fn follow(node: &Arc<Node>, log: &impl LogFeed) -> Result<Infallible> {
             }
         };
         if let Some(chaser) = chaser {
-            publish(node, &mut follower, None);
+            publish(node, &mut follower, None, log_end);
             match async { run_to(log, chaser?, follower.through).await }.await {
                 Ok(chaser) => {
                     follower.adopt(chaser);
@@ -99,18 +101,18 @@ fn scope_of_missing(follower: &Follower) -> Option<Scope> {
 }
 
 /// Shows readers how far the follower has got.
-fn publish(node: &Node, follower: &mut Follower, up_at: Option<Lsn>) {
-    let catalog = &follower.catalog;
+fn publish(node: &Node, follower: &mut Follower, up_at: Option<Lsn>, log_end: Option<Lsn>) {
     node.served.send_modify(|served| {
         served.slots.extend(follower.unpublished.drain(..).map(|slot| (slot.id, slot)));
-        served.horizon = catalog.open_cut.map_or(catalog.horizon, |cut| cut.min(catalog.horizon));
+        served.horizon = follower.horizon();
         (served.through, served.up_at) = (follower.through, up_at);
+        served.in_step_at = served.in_step_at.or(log_end);
     });
 }
 
 /// Rebuilds some tablets, and brings them close behind the first follower.
 async fn run_after(node: &Arc<Node>, log: &impl LogFeed, scope: Scope) -> Result<Follower> {
-    let mut chaser = Follower::start(node, scope, log.catalog().checkpoint.as_ref()).await?;
+    let mut chaser = rebuild(node, log, scope).await?;
     let mut served = node.served.subscribe();
     loop {
         let ahead = served.wait_for(|served| served.through >= chaser.through).await;
@@ -131,8 +133,4 @@ async fn run_to(log: &impl LogFeed, mut follower: Follower, target: Lsn) -> Resu
         }
     }
     Ok(follower)
-}
-
-fn truncated(after: Lsn) -> Error {
-    Error::retry(format!("the log no longer has what follows LSN {after}"))
 }

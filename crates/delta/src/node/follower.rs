@@ -100,6 +100,11 @@ impl Follower {
         Ok(follower)
     }
 
+    /// Nothing older is needed, by a snapshot or by the open cut.
+    pub fn horizon(&self) -> Lsn {
+        self.catalog.open_cut.map_or(self.catalog.horizon, |cut| cut.min(self.catalog.horizon))
+    }
+
     /// Those in scope that have no working slot.
     pub fn missing(&self) -> impl Iterator<Item = &Arc<catalog::Tablet>> {
         let in_scope = self.catalog.tablets.values().filter(|tablet| self.scope.holds(&self.node, tablet));

@@ -16,6 +16,7 @@ mod serve;
 mod slot;
 mod spill;
 mod staged;
+mod tail;
 mod upkeep;
 mod workers;
 
@@ -85,9 +86,9 @@ impl DeltaNode {
             let scratch = node.scratch.clone();
             node.host.cores.foreground(move || scratch.remove_leftovers()).await;
             let report = || {
-                let Status { is_up, report } = node.status.lock().clone();
+                let Status { is_up, is_in_step, report } = node.status.lock().clone();
                 let state = if is_up { MemberState::Up } else { MemberState::Starting };
-                Report { delta: Some(report), ..Report::new(Member { state, ..member.clone() }) }
+                Report { delta: is_in_step.then_some(report), ..Report::new(Member { state, ..member.clone() }) }
             };
             tokio::select! {
                 biased;
@@ -132,19 +133,23 @@ struct Served {
     through: Lsn,
     /// Retired ones too, until the horizon passes them.
     slots: BTreeMap<TabletId, Arc<Slot>>,
-    /// Nothing older is needed, by a snapshot or by the open cut.
     horizon: Lsn,
     /// The node is up once it has applied this much. Unknown while any tablet that is placed on it is missing.
     up_at: Option<Lsn>,
+    /// Where the log ended when it was first read after a rebuild of everything.
+    in_step_at: Option<Lsn>,
 }
 
 impl Served {
-    const NOTHING: Self = Self { through: Lsn::ZERO, slots: BTreeMap::new(), horizon: Lsn::ZERO, up_at: None };
+    const NOTHING: Self =
+        Self { through: Lsn::ZERO, slots: BTreeMap::new(), horizon: Lsn::ZERO, up_at: None, in_step_at: None };
 }
 
 #[derive(Clone)]
 struct Status {
     is_up: bool,
+    /// Until then its lag is history that other replicas have applied, and must not slow the writers.
+    is_in_step: bool,
     report: DeltaReport,
 }
 
@@ -164,7 +169,7 @@ impl Node {
             workers: Arc::new(Workers::new(settings.queue_bytes)),
             served: watch::Sender::new(Served::NOTHING),
             slots: Mutex::default(),
-            status: Mutex::new(Status { is_up: false, report }),
+            status: Mutex::new(Status { is_up: false, is_in_step: false, report }),
             store,
             name,
             epoch,

@@ -157,7 +157,8 @@ impl Slot {
 
     fn apply(&self, work: &Work) -> Result<()> {
         let Work { lsn, at, .. } = *work;
-        let always = |change: &dyn Fn(&mut Tablet)| self.lock_for(|tablet| Ok(change(tablet)));
+        let always =
+            |change: &dyn Fn(&mut Tablet)| self.tablet.write().as_mut().map(change).ok_or_else(|| self.being_rebuilt());
         match &work.event {
             Event::Write(write) => self.lock_for(|tablet| tablet.write(lsn, at, &write.0, &write.1)),
             Event::WriteStaged(write) => {
@@ -197,6 +198,14 @@ impl Slot {
         let outcome = self.lock_for(change);
         self.inbox.lock().usage = None;
         outcome
+    }
+
+    /// The same, for a change that cannot fail. A tablet that has been given up is left alone.
+    pub fn change(&self, change: impl FnOnce(&mut Tablet)) {
+        if let Some(tablet) = &mut *self.tablet.write() {
+            change(tablet);
+        }
+        self.inbox.lock().usage = None;
     }
 
     /// It blocks, for as long as one piece of work may take.

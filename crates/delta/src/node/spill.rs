@@ -47,7 +47,8 @@ impl Scratch {
 
     /// The bytes must carry their own checksums.
     pub fn write(self: &Arc<Self>, bytes: &[u8]) -> Result<SpillFile> {
-        let file = SpillFile { scratch: self.clone(), id: self.next_id.fetch_add(1, Ordering::Relaxed) };
+        let id = self.next_id.fetch_add(1, Ordering::Relaxed);
+        let file = SpillFile { scratch: self.clone(), id, size_bytes: bytes.len() as u64 };
         self.disk.create(&file.name())?.write_at(0, bytes)?;
         metrics::counter!("silt_delta_spilled_bytes_total").increment(bytes.len() as u64);
         Ok(file)
@@ -74,10 +75,15 @@ impl Scratch {
 pub struct SpillFile {
     scratch: Arc<Scratch>,
     id: u64,
+    size_bytes: u64,
 }
 
 impl SpillFile {
-    pub fn read(&self, bytes: Range<u64>) -> Result<Vec<u8>> {
+    pub fn read_all(&self) -> Result<Vec<u8>> {
+        self.read(0..self.size_bytes)
+    }
+
+    fn read(&self, bytes: Range<u64>) -> Result<Vec<u8>> {
         let lost = |why: &dyn std::fmt::Display| Error::corrupt(format!("{}: {why}", self.name()));
         let file = self.scratch.disk.open(&self.name()).map_err(|error| lost(&error))?.ok_or_else(|| lost(&"gone"))?;
         file.read_at(bytes.start, (bytes.end - bytes.start) as usize).map_err(|error| lost(&error))

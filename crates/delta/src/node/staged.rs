@@ -28,7 +28,7 @@ pub struct StagedBatch {
 
 enum Kept {
     InMemory(Batch),
-    OnDisk { file: SpillFile, file_bytes: u64 },
+    OnDisk(SpillFile),
 }
 
 impl Staging {
@@ -55,9 +55,8 @@ impl Staging {
 }
 
 fn spill(scratch: &Arc<Scratch>, batch: Batch) -> Kept {
-    let bytes = FORMAT.encode(&batch);
-    match scratch.write(&bytes) {
-        Ok(file) => Kept::OnDisk { file, file_bytes: bytes.len() as u64 },
+    match scratch.write(&FORMAT.encode(&batch)) {
+        Ok(file) => Kept::OnDisk(file),
         Err(error) => {
             // The budget still bounds it.
             tracing::warn!(%error, "cannot spill a staged batch");
@@ -75,7 +74,7 @@ impl StagedBatch {
     pub fn load(&self) -> Result<Batch> {
         match &self.kept {
             Kept::InMemory(batch) => Ok(batch.clone()),
-            Kept::OnDisk { file, file_bytes } => FORMAT.decode(&file.read(0..*file_bytes)?),
+            Kept::OnDisk(file) => FORMAT.decode(&file.read_all()?),
         }
     }
 }

@@ -28,11 +28,11 @@ pub async fn run(node: &Arc<Node>) -> Infallible {
 
 fn round(node: &Node) {
     // Before counting, so that the bytes cover at least this LSN.
-    let (applied, horizon, is_up) = {
+    let (applied, horizon, [is_up, is_in_step]) = {
         let served = node.served.borrow();
         let pending = served.slots.values().filter_map(|slot| slot.pending().ok()?).filter(|&lsn| lsn > Lsn::ZERO);
         let applied = pending.map(|lsn| Lsn(lsn.0 - 1)).fold(served.through, Lsn::min);
-        (applied, served.horizon, served.up_at.is_some_and(|up_at| applied >= up_at))
+        (applied, served.horizon, [served.up_at, served.in_step_at].map(|at| at.is_some_and(|at| applied >= at)))
     };
     let slots = {
         let mut slots = node.slots.lock();
@@ -66,7 +66,7 @@ fn round(node: &Node) {
         used_bytes: delta_bytes + retained_bytes + staged_bytes,
         heaviest: tables.into_iter().k_largest_by_key(HEAVIEST_TABLES, |&(_, bytes)| bytes).collect(),
     };
-    *node.status.lock() = Status { is_up, report };
+    *node.status.lock() = Status { is_up, is_in_step, report };
     gauge!("silt_delta_applied_lsn").set(applied.0 as f64);
     gauge!("silt_delta_bytes").set(delta_bytes as f64);
     gauge!("silt_delta_retained_bytes").set(retained_bytes as f64);
@@ -91,9 +91,9 @@ fn spill(node: &Node, slots: &[Arc<Slot>], mut excess_bytes: u64) {
     }
     chunks.sort_by_key(|(_, Spillable { life: (born, retired), .. })| (retired.is_none(), *born));
     for (slot, chunk) in chunks {
-        let spilled = node.scratch.write_chunk(&chunk.vectors);
-        if let Err(error) = spilled.and_then(|spilled| slot.update(|tablet| Ok(tablet.spill(chunk.serial, spilled)))) {
-            return tracing::warn!(%error, "cannot spill a chunk");
+        match node.scratch.write_chunk(&chunk.vectors) {
+            Ok(spilled) => slot.change(|tablet| tablet.spill(chunk.serial, spilled)),
+            Err(error) => return tracing::warn!(%error, "cannot spill a chunk"),
         }
         excess_bytes = excess_bytes.saturating_sub(chunk.size_bytes);
         if excess_bytes == 0 {

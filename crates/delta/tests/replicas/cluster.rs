@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use silt_core::catalog::{Catalog, Member, MemberState, Role};
 use silt_core::{Epoch, Lsn, ObjectName, Result};
 use silt_delta::checkpoint::{self, Manifest};
@@ -66,6 +67,7 @@ pub struct Cluster {
     pub store: Store,
     pub client: DeltaClient,
     pub nodes: BTreeMap<&'static str, Running>,
+    objects: Arc<InMemory>,
     settings: Settings,
     log: Log,
 }
@@ -73,11 +75,12 @@ pub struct Cluster {
 impl Cluster {
     pub fn start(seed: u64, names: &[&'static str], settings: Settings) -> Self {
         let world = World::new(seed);
-        let store = Store::new(Arc::new(InMemory::new()), world.random.clone());
+        let objects = Arc::new(InMemory::new());
+        let store = Store::new(objects.clone(), world.random.clone());
         let client = DeltaClient::new(&world.host("reader", &world.disk()), ClientSettings::default());
         let (ledger, reports) = (Ledger::new(Epoch(1)), BTreeMap::new());
         let log = Log(watch::Sender::new(LogState { ledger, records: vec![], truncated_through: Lsn::ZERO, reports }));
-        let mut cluster = Self { world, store, client, nodes: BTreeMap::new(), settings, log };
+        let mut cluster = Self { world, store, client, nodes: BTreeMap::new(), objects, settings, log };
         for name in names {
             cluster.propose(Maintenance::PutMember(member(name))).unwrap();
             cluster.run(name, cluster.world.disk());
@@ -87,10 +90,18 @@ impl Cluster {
 
     /// In place of any node of that name.
     pub fn run(&mut self, name: &'static str, disk: MemoryDisk) {
+        self.run_with_latency(name, disk, Duration::ZERO);
+    }
+
+    /// Each of its reads of the store takes this long.
+    pub fn run_with_latency(&mut self, name: &'static str, disk: MemoryDisk, latency: Duration) {
+        let slowness = ThrottleConfig { wait_get_per_call: latency, ..ThrottleConfig::default() };
+        let store =
+            Store::new(Arc::new(ThrottledStore::new(self.objects.clone(), slowness)), self.world.random.clone());
         self.nodes.remove(name);
         let host = self.world.host(name, &disk);
         let mut routes = host.rpc.routes();
-        let (store, log, settings) = (self.store.clone(), self.log.clone(), self.settings.clone());
+        let (log, settings) = (self.log.clone(), self.settings.clone());
         let (node, running) = DeltaNode::start(&host, store, log, member(name), settings, &mut routes);
         let (_serving, _task) = (self.world.network.serve(name, routes), AbortOnDropHandle::new(tokio::spawn(running)));
         self.nodes.insert(name, Running { disk, node, _serving, _task });

@@ -192,7 +192,7 @@ impl History {
         let name = NODES.choose(&mut self.random).unwrap();
         let disk = &self.cluster.nodes[name].disk;
         let disk = if self.random.random() { disk.copy() } else { disk.crash() };
-        self.cluster.run(name, disk);
+        self.cluster.run_with_latency(name, disk, Duration::from_millis(self.random.random_range(0..60)));
     }
 
     fn damage_a_file(&mut self) {

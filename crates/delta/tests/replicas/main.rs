@@ -171,3 +171,19 @@ async fn many_quiet_tables_share_few_packs() {
     cluster.checkpoint(cluster.cut()).await.unwrap();
     assert_eq!(cluster.packs().await, packs);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_that_is_slower_than_the_checkpoints_still_finishes() {
+    let mut cluster = two_nodes();
+    let mut table = Table::create(&cluster, "t", 1, false);
+    write(&cluster, &mut table, 0..10, Write::Upsert);
+    fold(&cluster, &mut table).await;
+    cluster.checkpoint(cluster.cut()).await.unwrap();
+    cluster.run_with_latency("delta-2", cluster.world.disk(), Duration::from_secs(5));
+    for _ in 0..30 {
+        let ledger = cluster.cut();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        cluster.checkpoint(ledger).await.unwrap();
+    }
+    assert!(cluster.nodes["delta-2"].node.is_up());
+}

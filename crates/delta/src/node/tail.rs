@@ -1,0 +1,68 @@
+//! Keeping the log's tail while a checkpoint is being read.
+//!
+//! Truncation never waits for a laggard. So a rebuild that takes longer than the time between two checkpoints would
+//! find its tail gone, start again, and never finish. The tail is therefore copied to local disk from the first moment.
+
+use std::sync::Arc;
+
+use silt_core::envelope::Format;
+use silt_core::{Error, Lsn, Result};
+use silt_log::{Feed, Record};
+use tokio::sync::mpsc;
+
+use super::follower::{Follower, Scope};
+use super::spill::SpillFile;
+use super::{LogFeed, Node};
+
+const FORMAT: Format = Format { name: "the log's tail", magic: *b"STAL", version: 1 };
+/// Each is at most a few megabytes.
+const MAX_FEEDS: usize = 2048;
+
+/// A follower that has been rebuilt from the last checkpoint, and has caught up with what came meanwhile.
+pub async fn rebuild(node: &Arc<Node>, log: &impl LogFeed, scope: Scope) -> Result<Follower> {
+    let checkpoint = log.catalog().checkpoint.clone();
+    let (keep, mut kept) = mpsc::channel::<SpillFile>(MAX_FEEDS);
+    let replay = async {
+        let is_first = matches!(scope, Scope::Placed);
+        let mut follower = Follower::start(node, scope, checkpoint.as_ref()).await?;
+        while let Ok(file) = kept.try_recv() {
+            let (records, through) = node.host.cores.foreground(move || FORMAT.decode(&file.read_all()?)).await?;
+            follower.advance(records, through).await;
+            if is_first {
+                node.served.send_modify(|served| served.horizon = follower.horizon());
+            }
+        }
+        Ok(follower)
+    };
+    tokio::select! {
+        biased;
+        follower = replay => follower,
+        Err(error) = copy(node, log, checkpoint.as_ref().map_or(Lsn::ZERO, |it| it.cut), keep) => Err(error),
+    }
+}
+
+/// Without a disk it just stops: the log may well still have the tail.
+async fn copy(node: &Node, log: &impl LogFeed, mut after: Lsn, keep: mpsc::Sender<SpillFile>) -> Result<()> {
+    while let Ok(room) = keep.reserve().await {
+        let (records, through, committed): (Vec<Record>, _, _) = match log.follow(after).await {
+            Ok(Feed::Records { records, through, committed }) => (records, through, committed),
+            Ok(Feed::Truncated) => return Err(truncated(after)),
+            Err(_) => (Vec::new(), after, after),
+        };
+        if through > after {
+            let scratch = node.scratch.clone();
+            let written = node.host.cores.foreground(move || scratch.write(&FORMAT.encode(&(records, through))));
+            let Ok(file) = written.await else { break };
+            room.send(file);
+            after = through;
+        }
+        if after >= committed {
+            node.pause().await;
+        }
+    }
+    Ok(())
+}
+
+pub fn truncated(after: Lsn) -> Error {
+    Error::retry(format!("the log no longer has what follows LSN {after}"))
+}
