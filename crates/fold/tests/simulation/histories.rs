@@ -114,7 +114,7 @@ async fn live(seed: u64, settings: Settings, has_faults: bool) -> Cluster {
                     let outcome = moment.check(&cluster).await;
                     assert!(has_faults || outcome.is_ok(), "a pinned snapshot failed: {outcome:?}");
                 }
-                *cluster.pin.lock() = Some(pinned.insert(table.now(&cluster).await).snapshot.lsn);
+                pinned = Some(table.now(&cluster).await);
             }
             17..35 => drop(table.check(&cluster).await),
             _ => {
@@ -128,7 +128,7 @@ async fn live(seed: u64, settings: Settings, has_faults: bool) -> Cluster {
         }
     }
 
-    *cluster.pin.lock() = None;
+    drop(pinned);
     cluster.machines.world.network.set_loss(0.0);
     assert_comes_to_rest(&cluster).await;
     cluster.machines.restart("").await;

@@ -166,8 +166,7 @@ fn a_pinned_snapshot_lasts_through_folds_and_a_new_leader() {
         table.write(&cluster, &upserts(0..10)).await;
         cluster.fold_everything().await;
         table.write(&cluster, &upserts(5..15)).await;
-        let moment = table.now(&cluster).await;
-        *cluster.pin.lock() = Some(moment.snapshot.lsn);
+        let mut moment = table.now(&cluster).await;
         for minute in 0..6 {
             table.write(&cluster, &deletes(minute..minute + 1)).await;
             cluster.fold_everything().await;
@@ -177,7 +176,7 @@ fn a_pinned_snapshot_lasts_through_folds_and_a_new_leader() {
             sleep(60 * SECOND).await;
         }
         moment.check(&cluster).await.unwrap();
-        *cluster.pin.lock() = None;
+        moment.pin = None;
         assert_comes_to_rest(&cluster).await;
         assert!(moment.check(&cluster).await.is_err());
     });
@@ -190,7 +189,7 @@ fn a_small_budget_makes_room_for_itself_even_under_a_pin() {
         settings.delta.budget_bytes = 1 << 20;
         let cluster = Cluster::start(0, settings).await;
         let mut table = Table::create(&cluster, "t", false).await;
-        *cluster.pin.lock() = Some(cluster.snapshot().await.lsn);
+        let _pin = cluster.pin(cluster.snapshot().await.lsn);
         let began = Instant::now();
         for batch in 0..200 {
             table.write(&cluster, &upserts(batch * 500..batch * 500 + 500)).await;

@@ -1,8 +1,8 @@
 //! Three log nodes, some delta nodes and one client. Each node is a task, and aborting it is a crash.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use object_store::memory::InMemory;
@@ -35,8 +35,8 @@ pub struct Cluster {
     /// The client's view of it.
     pub client: Context,
     pub machines: Machines,
-    /// The oldest snapshot that the client reports as pinned.
-    pub pin: Arc<Mutex<Option<Lsn>>>,
+    /// The client reports the oldest that is still alive, as a query node does.
+    pins: Arc<Mutex<Vec<Weak<Lsn>>>>,
     _reporting: AbortOnDropHandle<()>,
 }
 
@@ -64,18 +64,27 @@ impl Cluster {
         let (host, store) = machines.equip("query-1");
         let client = connect("query-1", host, store, &machines.settings).await;
 
-        let (log, pin) = (client.log.clone(), Arc::new(Mutex::new(None)));
+        let (log, pins) = (client.log.clone(), Arc::<Mutex<Vec<Weak<Lsn>>>>::default());
         let me = Member { state: MemberState::Up, ..member("query-1", Role::Query) };
-        let oldest_pin = pin.clone();
-        let report = move || Report { oldest_pinned: *oldest_pin.lock(), ..Report::new(me.clone()) };
+        let reported = pins.clone();
+        let oldest_pin = move || reported.lock().iter().filter_map(|pin| Some(*pin.upgrade()?)).min();
+        let report = move || Report { oldest_pinned: oldest_pin(), ..Report::new(me.clone()) };
         let reporting = AbortOnDropHandle::new(tokio::spawn(async move { match log.keep_reporting(report).await {} }));
-        let cluster = Self { client, machines, pin, _reporting: reporting };
+        let cluster = Self { client, machines, pins, _reporting: reporting };
         cluster.await_up().await;
         cluster
     }
 
     pub async fn snapshot(&self) -> Snapshot {
         eventually("a snapshot", async || self.client.log.snapshot().await).await
+    }
+
+    /// The pin lasts until the last clone is dropped.
+    pub fn pin(&self, lsn: Lsn) -> Arc<Lsn> {
+        let (pin, mut pins) = (Arc::new(lsn), self.pins.lock());
+        pins.retain(|pin| pin.strong_count() > 0);
+        pins.push(Arc::downgrade(&pin));
+        pin
     }
 
     pub async fn until(&self, what: &str, holds: impl Fn(&Catalog) -> bool) -> Arc<Catalog> {

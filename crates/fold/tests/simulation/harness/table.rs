@@ -8,7 +8,7 @@ use itertools::Itertools;
 use silt_core::ColumnType::{BigInt, Int, Text};
 use silt_core::catalog::{Catalog, MemberState};
 use silt_core::change::{Action, Batch, BatchBuilder, Change};
-use silt_core::{ColumnId, Datum, KeyHash, Result, Schema, TableId, key, row};
+use silt_core::{ColumnId, Datum, KeyHash, Lsn, Result, Schema, TableId, key, row};
 use silt_delta::Location;
 use silt_log::{Alteration, Ddl, Guard, GuardKind, Op, Outcome, Snapshot, Source, Transaction};
 
@@ -23,12 +23,13 @@ pub struct Table {
     sequence: u64,
 }
 
-/// A snapshot, and what the table holds in it.
+/// A pinned snapshot, and what the table holds in it.
 #[derive(Clone)]
 pub struct Moment {
     pub snapshot: Snapshot,
     pub table: TableId,
     pub model: Model,
+    pub pin: Option<Arc<Lsn>>,
 }
 
 impl Table {
@@ -81,7 +82,8 @@ impl Table {
     }
 
     pub async fn now(&self, cluster: &Cluster) -> Moment {
-        Moment { snapshot: cluster.snapshot().await, table: self.id, model: self.model.clone() }
+        let snapshot = cluster.snapshot().await;
+        Moment { pin: Some(cluster.pin(snapshot.lsn)), snapshot, table: self.id, model: self.model.clone() }
     }
 
     /// Checks what the table holds now, waiting for replicas if need be.
