@@ -144,3 +144,54 @@ proptest! {
         let _ = load(&format!("FROM STDIN {text}"), []);
     }
 }
+
+/// `cargo test --release -p silt-server --lib rows_a_second -- --ignored --nocapture`
+#[test]
+#[ignore = "a measurement"]
+fn rows_a_second() {
+    use ColumnType::{Int, Timestamp};
+    let types = [[BigInt, Int, BigInt, Int, Int], [Text; 5], [Int, BigInt, BigInt, Text, Text]].concat();
+    let columns: Vec<_> = types.into_iter().chain([Text, Timestamp, Timestamp, BigInt]).map(|ty| ("", ty)).collect();
+    let schema = Arc::new(Schema::new(&columns, 1));
+    let table = Arc::new(Table { id: TableId(1), name: "orders".into(), schema, tablets: Default::default() });
+    let line = |id: u64| {
+        let hash = silt_core::KeyHash::of(&id.to_le_bytes()).0;
+        let pick = |shift: u32, words: &[&'static str]| words[(hash >> shift) as usize % words.len()];
+        format!(
+            "{id}\t{}\t{}\t{}\t{}\tDE\t{}\t{}\tEUR\t{}\t{}\t{}\t0\t{}\t{} Lantern Street, Apartment 12, Springfield, Northern Province\t\
+             {hash:016x}{hash:016x}\t2027-01-04 10:22:55.{:06}\t2027-01-04 11:22:55.{:06}\t{}\n",
+            hash % 800,
+            hash % 1_000_000,
+            hash % 199,
+            hash % 20_011,
+            pick(8, &["pc", "android", "playstation"]),
+            pick(16, &["card", "wallet", "gift_card"]),
+            pick(24, &["paid", "created", "delivered"]),
+            hash % 11,
+            hash % 5003,
+            pick(32, &["\\N", "\\N", "\\N", "\\N", "WINTER-042"]),
+            hash % 1999,
+            hash % 999_983,
+            hash % 999_979,
+            hash >> 33
+        )
+    };
+    const ROWS: u64 = 20_000;
+    let data: String = (100_000_000..100_000_000 + ROWS).map(line).collect();
+    for format in ["text", "csv, DELIMITER E'\\t', NULL '\\N'"] {
+        let statement = Arc::new(CopyStatement::parse(&format!("COPY orders FROM STDIN (FORMAT {format})")).unwrap());
+        let time_one = |_| {
+            let began = std::time::Instant::now();
+            let mut loader = Loader::new(&statement, &table, &TimeZone::utc(), &Settings::default()).unwrap();
+            for message in data.as_bytes().chunks(64 << 10) {
+                loader.push(message);
+                while !loader.load(false).unwrap() {
+                    std::hint::black_box(loader.row.writer.take_batch());
+                }
+            }
+            began.elapsed()
+        };
+        let best = (0..200).map(time_one).min().unwrap();
+        println!("{format}: {:.0} rows/s, {} bytes a row", ROWS as f64 / best.as_secs_f64(), data.len() as u64 / ROWS);
+    }
+}
