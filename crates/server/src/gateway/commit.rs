@@ -1,7 +1,7 @@
 //! Committing, and what follows when a guard fails.
 //!
 //! The log answers a failed guard with the *suspects*: the keys that others may have written since they were read.
-//! Only those are read again, so each round is shorter than the last. If that is not enough, the next round runs under
+//! Only those are [read again](super::repair), so each round is shorter than the last. If that is not enough, the next round runs under
 //! a hold, during which the log parks the tables' other writers. Guards alone keep it correct; a hold that runs out
 //! costs only another round, with a longer one.
 
@@ -9,15 +9,20 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use silt_core::{Error, Lsn, Result};
-use silt_log::{Conflict, Ddl, Guard, GuardKind, HoldId, Op, Outcome, Stager};
+use silt_core::{Error, Result};
+use silt_log::{Ddl, Guard, HoldId, Op, Outcome, Stager};
 use tokio::time::Instant;
 
-use super::run::{self, Basis, Keys, Repair, Run};
+use super::buffer::Share;
+use super::run::{Keys, Run};
 use super::transaction::Step;
 use super::{Shared, Transaction};
 
 const SHORTEST_HOLD: Duration = Duration::from_millis(20);
+/// A round longer than this is not put under a hold, so long as rounds are getting shorter by themselves.
+const TOLERABLE_HOLD: Duration = Duration::from_millis(100);
+/// A run with more void keys than this is staged again without them.
+const MAX_VOID_KEYS: usize = 1 << 20;
 
 pub(super) enum Ending {
     /// Some rows of a lone statement may no longer have qualified when they were checked again.
@@ -33,13 +38,23 @@ pub(super) struct Contest {
     first_loss: Option<Instant>,
     limit: Duration,
     round_began: Instant,
+    last_round: Duration,
+    holds: u32,
     hold: Option<HoldId>,
 }
 
 impl Contest {
     pub fn new(shared: &Shared) -> Self {
         let limit = Duration::from_millis(shared.settings.contest_ms);
-        Self { losses: 0, first_loss: None, limit, round_began: Instant::now(), hold: None }
+        Self {
+            losses: 0,
+            first_loss: None,
+            limit,
+            round_began: Instant::now(),
+            last_round: Duration::MAX,
+            holds: 0,
+            hold: None,
+        }
     }
 
     /// Returns how long a hold the next round should have. A hold delays everyone, so the first retry does without.
@@ -49,8 +64,13 @@ impl Contest {
             return Err(Error::retry("other writers kept changing the same rows; nothing was written"));
         }
         self.losses += 1;
-        let needed = SHORTEST_HOLD.max(self.round_began.elapsed());
-        Ok((self.losses > 1).then(|| needed * (1 << (self.losses - 1).min(8))))
+        let round = self.round_began.elapsed();
+        let is_catching_up = round > TOLERABLE_HOLD && round < std::mem::replace(&mut self.last_round, round) / 4 * 3;
+        if self.losses == 1 || is_catching_up {
+            return Ok(None);
+        }
+        self.holds += 1;
+        Ok(Some(SHORTEST_HOLD.max(round) * (1 << self.holds.min(8))))
     }
 }
 
@@ -116,7 +136,7 @@ impl Transaction {
     }
 
     /// Stages the large runs that are not staged yet, and loads the others.
-    async fn ops(&mut self, stager: &mut Option<Stager>, memory: &mut super::buffer::Share) -> Result<Vec<Op>> {
+    async fn ops(&mut self, stager: &mut Option<Stager>, memory: &mut Share) -> Result<Vec<Op>> {
         let total_bytes = self.runs_mut().map(|run| run.size_bytes()).sum();
         let Shared { engine, host, settings, .. } = &*self.shared;
         let mut ops = Vec::with_capacity(self.steps.len());
@@ -137,7 +157,7 @@ impl Transaction {
                 continue;
             }
             let id = match run.staged {
-                Some(id) if run.void_since_staged.len() <= settings.guard_keys => id,
+                Some(id) if run.void_since_staged.len() <= MAX_VOID_KEYS => id,
                 _ => {
                     let stager = stager.get_or_insert_with(|| engine.log().stager(total_bytes, self.source.clone()));
                     let batches = stream::iter(0..run.pieces.len())
@@ -165,79 +185,5 @@ impl Transaction {
             })
         };
         self.steps.iter().enumerate().filter_map(guard).unzip()
-    }
-
-    /// Makes a step's basis true as of `checked`. Returns how many rows that cost it, or `None` if it cannot be done.
-    async fn repair(&mut self, step: usize, conflict: Option<&Conflict>, checked: Lsn) -> Result<Option<u64>> {
-        let Step::Write(Run { basis: Some(basis), .. }) = &mut self.steps[step] else { return Ok(Some(0)) };
-        // A guard on hints can pass although its keys were written, which says nothing about a later LSN.
-        if conflict.is_some() || basis.repair.guard_kind() == GuardKind::Unchanged {
-            basis.since = basis.since.max(checked);
-        }
-        let Some(conflict) = conflict else { return Ok(Some(0)) };
-        let Basis { snapshot: first_read, repair, .. } = basis.clone();
-        let suspects = conflict.suspects.as_ref().map_or(Keys::All, |hashes| Keys::Only(hashes.iter().collect()));
-        let (now, shared) = (self.snapshot().await?, self.shared.clone());
-
-        let Step::Write(run) = &self.steps[step] else { return Ok(Some(0)) };
-        let (table, mut doubted) = (run.table.clone(), Run::new(&run.table, None));
-        if let Keys::All = suspects {
-            doubted = run.clone();
-        } else {
-            for piece in &run.pieces {
-                let batch = run.load(piece, &suspects, &shared.host.cores).await?;
-                if !batch.is_empty() {
-                    doubted.pieces.push(self.buffer.keep(&shared.host, batch).await?);
-                }
-            }
-        }
-        if doubted.pieces.is_empty() {
-            return Ok(Some(0));
-        }
-
-        let redone = match &repair {
-            Repair::Hint { missing } => self.hint(&doubted, &Keys::All, &[], *missing, step).await?,
-            Repair::Resolve(resolution) => {
-                self.resolve(resolution, &Keys::Only(doubted.live_hashes().iter().collect()), step).await?
-            }
-            Repair::Recheck(rewrite) => {
-                let mut redone = Run::new(&table, Some(Basis::new(&now, repair.clone())));
-                for piece in &doubted.pieces {
-                    let keys = run::keys_of(&doubted.load(piece, &Keys::All, &shared.host.cores).await?)?;
-                    let rows: Vec<_> = self.rows_after(0, &table, &now, &keys).await?.into_iter().flatten().collect();
-                    self.rewrite_rows(rewrite, &rows, None, &mut redone).await?;
-                }
-                redone
-            }
-            Repair::StartOver => return Ok(None),
-            Repair::Verify => {
-                for piece in &doubted.pieces {
-                    let keys = run::keys_of(&doubted.load(piece, &Keys::All, &shared.host.cores).await?)?;
-                    let rows_at = |snapshot| self.rows_after(step, &table, snapshot, &keys);
-                    let (before, after) = futures::try_join!(rows_at(&first_read), rows_at(&now))?;
-                    if before != after {
-                        let message = format!(
-                            "another transaction changed a row of {} that this one used; nothing was written",
-                            table.name
-                        );
-                        return Err(Error::retry(message));
-                    }
-                }
-                return Ok(Some(0));
-            }
-        };
-
-        let dropped = doubted.live_hashes().len().saturating_sub(redone.len());
-        if let Step::Write(run) = &mut self.steps[step] {
-            if let Keys::All = suspects {
-                run.pieces.clear();
-            } else {
-                for piece in &doubted.pieces {
-                    run.make_void(&doubted.load(piece, &Keys::All, &shared.host.cores).await?)?;
-                }
-            }
-        }
-        self.steps.insert(step + 1, Step::Write(redone));
-        Ok(Some(dropped as u64))
     }
 }

@@ -129,18 +129,17 @@ impl Transaction {
         let end = self.steps.len();
         let update = match on_conflict {
             OnConflict::Replace => return Ok(proposed),
-            OnConflict::Merge { named } => return self.hint(&proposed, &Keys::All, &named, missing, end).await,
+            OnConflict::Merge { named } => return self.hint(&proposed, &named, missing, end).await,
             OnConflict::Nothing => None,
             OnConflict::Update(request) => Some(self.prepare(&request, bindings).await?),
         };
         self.resolve(&Arc::new(Resolution { proposed, update, missing }), &Keys::All, end).await
     }
 
-    /// Some of a run's changes as merges with fresh hints, to follow the first `steps`. Upserts name `named`.
+    /// A run's changes as merges with fresh hints, to follow the first `steps`. `named` is for those that are upserts.
     pub(super) async fn hint(
         &mut self,
         from: &Run,
-        keys: &Keys,
         named: &[u8],
         missing: Option<ColumnId>,
         steps: usize,
@@ -149,7 +148,7 @@ impl Transaction {
         let mut run = Run::new(table, Some(Basis::new(&snapshot, Repair::Hint { missing })));
         let mut row_number = 0;
         for piece in &from.pieces {
-            let batch = from.load(piece, keys, &self.shared.host.cores).await?;
+            let batch = from.load(piece, &Keys::All, &self.shared.host.cores).await?;
             // A hint is the stored row even if this transaction has written the key, since a version may void that write.
             let keys = run::keys_of(&batch)?;
             let hints = self.rows_after(0, table, &snapshot, &keys).await?;

@@ -25,7 +25,7 @@ use super::insert::{self, Assigned};
 use super::literal::Bindings;
 use super::overlay::{self, Substitute};
 use super::rows::RowWriter;
-use super::run::{self, Basis, Keys, Repair, Run};
+use super::run::{Basis, Repair, Run};
 use super::transaction::{Effect, Places};
 use super::{Transaction, assign, syntax};
 
@@ -299,7 +299,7 @@ impl Transaction {
     async fn check_arrivals(&mut self, run: &Run, old_keys: &KeySet) -> Result<()> {
         let (snapshot, mut new_keys) = (self.snapshot().await?, KeySet::new(&self.shared.pools));
         for piece in &run.pieces {
-            let mut keys = run::keys_of(&run.load(piece, &Keys::All, &self.shared.host.cores).await?)?;
+            let mut keys = run.keys_in(piece, &self.shared.host.cores).await?;
             let are_distinct = keys.iter().try_fold(true, |all, key| Ok::<_, Error>(all & new_keys.insert(key)?))?;
             keys.retain(|key| !old_keys.contains(key));
             let present = self.rows_after(self.steps.len(), &run.table, &snapshot, &keys).await?;

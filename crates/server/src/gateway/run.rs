@@ -135,14 +135,14 @@ impl Run {
         Ok(picked.finish(table, schema))
     }
 
-    /// Makes void the keys of a batch that was loaded from this run.
-    pub fn make_void(&mut self, batch: &Batch) -> Result<()> {
-        for change in batch.iter() {
-            let (hash, change) = change?;
-            self.void.insert(hash);
-            self.void_since_staged.push(Bytes::copy_from_slice(change.key));
-        }
-        Ok(())
+    pub async fn keys_in(&self, piece: &Piece, cores: &Cores) -> Result<Vec<Bytes>> {
+        keys_of(&self.load(piece, &Keys::All, cores).await?)
+    }
+
+    pub fn make_void(&mut self, keys: Vec<Bytes>) {
+        self.void.extend(keys.iter().map(|key| KeyHash::of(key)));
+        // Copied, so as not to keep a spilled piece in memory.
+        self.void_since_staged.extend(keys.iter().map(|key| Bytes::copy_from_slice(key)));
     }
 }
 

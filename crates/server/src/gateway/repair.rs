@@ -1,0 +1,142 @@
+//! Bringing a run up to date with what others have written since it was read.
+
+use hashbrown::HashSet;
+use silt_core::catalog::Edit;
+use silt_core::change::BatchBuilder;
+use silt_core::{Error, Lsn, Result, TableId};
+use silt_log::{Conflict, Feed, GuardKind, LogClient};
+
+use super::Transaction;
+use super::run::{Basis, Keys, Repair, Run};
+use super::transaction::Step;
+
+/// Past this many keys written by others, a run suspects all of its own.
+const MAX_SUSPECTS: usize = 16 << 20;
+
+impl Transaction {
+    /// Makes a step's basis true as of `checked`. Returns how many rows that cost it, or `None` if it cannot be done.
+    pub(super) async fn repair(
+        &mut self,
+        step: usize,
+        conflict: Option<&Conflict>,
+        checked: Lsn,
+    ) -> Result<Option<u64>> {
+        let run = self.run_at(step);
+        let (table, len) = (run.table.clone(), run.len());
+        let basis = run.basis.as_mut().expect("a guard is for a basis");
+        let Basis { snapshot: first_read, since, repair } = basis.clone();
+        // A guard on hints can pass although its keys were written, which says nothing about a later LSN.
+        if conflict.is_some() || repair.guard_kind() == GuardKind::Unchanged {
+            basis.since = since.max(checked);
+        }
+        let shared = self.shared.clone();
+        let suspects = match conflict.map(|conflict| &conflict.suspects) {
+            None => return Ok(Some(0)),
+            Some(Some(hashes)) => Keys::Only(hashes.iter().collect()),
+            Some(None) if len <= shared.settings.guard_keys => Keys::All,
+            // Reading all its keys again would take so long that the ledger would have forgotten again.
+            Some(None) => written_between(shared.engine.log(), table.id, since, checked).await?,
+        };
+        let doubted = self.pick(step, &suspects).await?;
+        if doubted.pieces.is_empty() {
+            return Ok(Some(0));
+        }
+
+        let now = self.snapshot().await?;
+        let keys_in = |piece| doubted.keys_in(piece, &shared.host.cores);
+        let redone = match &repair {
+            Repair::Hint { missing } => self.hint(&doubted, &[], *missing, step).await?,
+            Repair::Resolve(resolution) => {
+                self.resolve(resolution, &Keys::Only(doubted.live_hashes().iter().collect()), step).await?
+            }
+            Repair::Recheck(rewrite) => {
+                let mut redone = Run::new(&table, Some(Basis::new(&now, repair.clone())));
+                let mut rows = Vec::new();
+                for (index, piece) in doubted.pieces.iter().enumerate() {
+                    rows.extend(self.rows_after(0, &table, &now, &keys_in(piece).await?).await?.into_iter().flatten());
+                    if rows.len() >= shared.settings.guard_keys || index + 1 == doubted.pieces.len() {
+                        self.rewrite_rows(rewrite, &std::mem::take(&mut rows), None, &mut redone).await?;
+                    }
+                }
+                redone
+            }
+            Repair::StartOver => return Ok(None),
+            Repair::Verify => {
+                for piece in &doubted.pieces {
+                    let keys = keys_in(piece).await?;
+                    let rows_at = |snapshot| self.rows_after(step, &table, snapshot, &keys);
+                    let (before, after) = futures::try_join!(rows_at(&first_read), rows_at(&now))?;
+                    if before != after {
+                        let changed = format!("another transaction changed a row of {} that this one used", table.name);
+                        return Err(Error::retry(changed + "; nothing was written"));
+                    }
+                }
+                return Ok(Some(0));
+            }
+        };
+
+        if let Keys::All = suspects {
+            self.run_at(step).pieces.clear();
+        } else {
+            for piece in &doubted.pieces {
+                let keys = keys_in(piece).await?;
+                self.run_at(step).make_void(keys);
+            }
+        }
+        let dropped = doubted.live_hashes().len().saturating_sub(redone.len());
+        self.steps.insert(step + 1, Step::Write(redone));
+        Ok(Some(dropped as u64))
+    }
+
+    fn run_at(&mut self, step: usize) -> &mut Run {
+        match &mut self.steps[step] {
+            Step::Write(run) => run,
+            Step::Ddl(..) => panic!("only runs are guarded"),
+        }
+    }
+
+    /// A step's changes to these keys, gathered into full pieces so that each can be read again in one request.
+    async fn pick(&mut self, step: usize, keys: &Keys) -> Result<Run> {
+        let (run, shared) = (self.run_at(step).clone(), self.shared.clone());
+        if let Keys::All = keys {
+            return Ok(run);
+        }
+        let (mut picked, mut gathered) = (Run::new(&run.table, None), BatchBuilder::default());
+        for (index, piece) in run.pieces.iter().enumerate() {
+            for change in run.load(piece, keys, &shared.host.cores).await?.iter() {
+                gathered.push(change?.1);
+            }
+            if gathered.size_bytes() >= shared.settings.batch_bytes || index + 1 == run.pieces.len() {
+                let batch = std::mem::take(&mut gathered).finish(run.table.id, run.table.schema.version);
+                self.keep(&mut picked, batch).await?;
+            }
+        }
+        Ok(picked)
+    }
+}
+
+/// The suspects from the log's own entries, which reach much further back than the ledger's memory of them.
+async fn written_between(log: &LogClient, table: TableId, mut after: Lsn, until: Lsn) -> Result<Keys> {
+    let mut written = HashSet::new();
+    while after < until {
+        let Feed::Records { records, through, .. } = log.follow(after).await? else { return Ok(Keys::All) };
+        for step in records.iter().flat_map(|record| &record.steps) {
+            match step {
+                silt_log::Step::Write(batch) if batch.table == table => written.extend(batch.hashes.iter()),
+                // A staging's pieces may lie before `after`.
+                silt_log::Step::CommitStaged { table: changed, .. }
+                | silt_log::Step::Edit(Edit::TruncateTable { table: changed })
+                    if *changed == table =>
+                {
+                    return Ok(Keys::All);
+                }
+                _ => {}
+            }
+        }
+        if written.len() > MAX_SUSPECTS {
+            return Ok(Keys::All);
+        }
+        after = through;
+    }
+    Ok(Keys::Only(written))
+}
