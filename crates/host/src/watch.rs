@@ -50,6 +50,11 @@ impl<T> Sender<T> {
         previous
     }
 
+    pub fn send_modify(&self, modify: impl FnOnce(&mut T)) {
+        self.value.send_modify(modify);
+        self.bell.0.notify_waiters();
+    }
+
     /// Wakes the waiters only if `modify` returns true.
     pub fn send_if_modified(&self, modify: impl FnOnce(&mut T) -> bool) -> bool {
         let modified = self.value.send_if_modified(modify);

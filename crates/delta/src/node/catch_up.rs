@@ -113,10 +113,8 @@ fn publish(node: &Node, follower: &mut Follower, up_at: Option<Lsn>, log_end: Op
 /// Rebuilds some tablets, and brings them close behind the first follower.
 async fn run_after(node: &Arc<Node>, log: &impl LogFeed, scope: Scope) -> Result<Follower> {
     let mut chaser = rebuild(node, log, scope).await?;
-    let mut served = node.served.subscribe();
     loop {
-        let ahead = served.wait_for(|served| served.through >= chaser.through).await;
-        let target = ahead.map(|served| served.through).expect("the node has the sender");
+        let target = node.once_through(chaser.through, |served| served.through).await;
         let began = Instant::now();
         chaser = run_to(log, chaser, target).await?;
         if began.elapsed() < CLOSE {

@@ -28,11 +28,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use silt_core::catalog::{self, Catalog, Member, MemberState};
 use silt_core::{Epoch, Error, Lsn, NodeName, Result, TabletId};
-use silt_host::Host;
 use silt_host::rpc::Routes;
+use silt_host::{Host, watch};
 use silt_log::{DeltaReport, Feed, LogClient, Report};
 use silt_store::Store;
-use tokio::sync::watch;
 
 use self::indexes::Indexes;
 pub(crate) use self::slot::Slot;
@@ -189,11 +188,10 @@ impl Node {
     pub async fn reach(&self, at: Lsn, tablets: Vec<TabletId>) -> Result<Vec<Result<Arc<Slot>>>> {
         let reaching = async {
             let absent = |id| Error::retry(format!("{} does not hold tablet {id}", self.name));
-            let mut slots: Vec<_> = {
-                let mut served = self.served.subscribe();
-                let served = served.wait_for(|served| served.through >= at).await.expect("the node has the sender");
-                tablets.iter().map(|id| served.slots.get(id).cloned().ok_or_else(|| absent(id))).collect()
+            let find = |served: &Served| {
+                Vec::from_iter(tablets.iter().map(|id| served.slots.get(id).cloned().ok_or_else(|| absent(id))))
             };
+            let mut slots = self.once_through(at, find).await;
             for entry in &mut slots {
                 if let Ok(slot) = entry
                     && let Err(error) = slot.reach(at).await
@@ -205,6 +203,17 @@ impl Node {
         };
         let reached = tokio::time::timeout(Duration::from_millis(self.settings.read_wait_ms), reaching).await;
         reached.map_err(|_| Error::retry(format!("{} has yet to apply LSN {at}", self.name)))
+    }
+
+    /// Looks at what is served, at a moment when the follower has got to `at`.
+    async fn once_through<T>(&self, at: Lsn, look: impl Fn(&Served) -> T) -> T {
+        let mut receiver = self.served.subscribe();
+        loop {
+            if let Some(seen) = Some(receiver.borrow_and_update()).filter(|it| it.through >= at).map(|it| look(&it)) {
+                return seen;
+            }
+            receiver.changed().await.expect("the node has the sender");
+        }
     }
 
     /// Before trying the log or the store again.

@@ -12,9 +12,9 @@ use silt_core::{Epoch, Lsn, ObjectName, Result};
 use silt_delta::checkpoint::{self, Manifest};
 use silt_delta::{ClientSettings, DeltaClient, DeltaNode, LogFeed, Settings};
 use silt_host::simulated::{MemoryDisk, Serving, World};
+use silt_host::watch;
 use silt_log::{Accepted, Feed, Ledger, LedgerAtCut, Maintenance, Outcome, Record, Report, Transaction};
 use silt_store::Store;
-use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 

@@ -187,3 +187,17 @@ async fn a_rebuild_that_is_slower_than_the_checkpoints_still_finishes() {
     }
     assert!(cluster.nodes["delta-2"].node.is_up());
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_open_cut_keeps_what_the_horizon_has_passed() {
+    let mut cluster = two_nodes();
+    let mut table = Table::create(&cluster, "t", 1, false);
+    write(&cluster, &mut table, 0..10, Write::Upsert);
+    let ledger = cluster.cut();
+    fold(&cluster, &mut table).await;
+    raise_horizon(&cluster).await;
+    cluster.checkpoint(ledger).await.unwrap();
+    cluster.run("delta-1", cluster.world.disk());
+    cluster.settle().await;
+    assert_eq!(cluster.used_bytes("delta-1"), 0);
+}
