@@ -24,8 +24,6 @@ pub struct Settings {
 
     /// Transactions are joined into proposals of about this size, and larger ones are staged in pieces of it.
     pub proposal_bytes: usize,
-    /// How many proposals of small transactions a client keeps in flight. Fewer make for bigger ones.
-    pub proposals_in_flight: usize,
     /// A staging whose gateway is silent for this long is aborted.
     pub staging_idle_ms: u64,
     /// The longest that a hold parks other writers.
@@ -60,7 +58,6 @@ impl Default for Settings {
             request_timeout_ms: 10_000,
             poll_wait_ms: 500,
             proposal_bytes: 2 << 20,
-            proposals_in_flight: 2,
             staging_idle_ms: 5_000,
             max_hold_ms: 5_000,
             log_budget_bytes: 8 << 30,

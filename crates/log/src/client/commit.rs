@@ -13,7 +13,7 @@ use silt_core::change::Batch;
 use silt_core::{Error, Result, SchemaVersion, TableId};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::link::{Link, unexpected};
 use super::{LogClient, QUEUE_LENGTH, Stager};
@@ -22,6 +22,8 @@ use crate::proposal::{Command, Packer, Reply};
 use crate::{Op, Outcome, Transaction};
 
 const ALONE_AFTER_BLOCKING: Duration = Duration::from_millis(100);
+const OVERLAP_AFTER: Duration = Duration::from_millis(4);
+const MAX_IN_FLIGHT: usize = 4;
 const MAX_JOINED: usize = 1024;
 
 pub(super) struct Joiner {
@@ -96,7 +98,10 @@ impl Joiner {
         let joining = async move {
             let mut in_flight = JoinSet::new();
             while let Some(first) = waiting.recv().await {
-                while in_flight.len() >= link.settings.proposals_in_flight.max(1) {
+                while in_flight.try_join_next().is_some() {}
+                // Every entry costs each log node some calls and a sync, so overlap only with one that is slow.
+                timeout(OVERLAP_AFTER, in_flight.join_next()).await.ok();
+                while in_flight.len() >= MAX_IN_FLIGHT {
                     in_flight.join_next().await;
                 }
                 let (mut joined_bytes, mut joined) = (size_bytes(&first.transaction), vec![first]);

@@ -1,1 +1,393 @@
+use std::sync::Arc;
 
+use bytes::Bytes;
+use silt_core::catalog::{
+    Bitmap, Catalog, Checkpoint, Edit, File, Job, JobOutput, KeyIndex, Member, MemberState, Role, View,
+};
+use silt_core::change::{Action, Batch, BatchBuilder, Change};
+use silt_core::{
+    Column, ColumnDefault, ColumnId, ColumnType, Epoch, Extent, FileId, HashRange, Lsn, Result, Schema, SchemaVersion,
+    TableId, TabletId, Value,
+};
+
+use super::{Ledger, Limits};
+use crate::proposal::{Command, Header, Packer, Proposal, Reply};
+use crate::{
+    Alteration, Ddl, Guard, GuardKind, JobPlan, Maintenance, Op, Outcome, Record, Source, StagingId, Step, Transaction,
+};
+
+const T: TableId = TableId(1);
+const TABLET: TabletId = TabletId(1);
+
+/// A ledger with the table `t`, and a follower that must stay equal to it.
+struct Script {
+    ledger: Ledger,
+    follower: Catalog,
+    last: Vec<Step>,
+}
+
+impl Script {
+    fn new() -> Self {
+        let ledger = Ledger::with_limits(Epoch(1), Limits { recent_bytes: 1024, replies: 4 });
+        let mut script = Self { follower: Catalog::clone(ledger.catalog()), ledger, last: Vec::new() };
+        assert_eq!(script.ddl(create("t")), "ok");
+        script
+    }
+
+    fn follow<R>(&mut self, (result, record): (R, Record)) -> R {
+        for step in &record.steps {
+            match step {
+                Step::Edit(edit) => self.follower.apply(record.lsn, edit),
+                Step::Write(batch) => assert_eq!(self.follower.tables[&batch.table].schema.version, batch.schema),
+                _ => {}
+            }
+        }
+        assert_eq!(self.follower, **self.ledger.catalog());
+        self.last = record.steps;
+        result
+    }
+
+    fn commit(&mut self, transaction: Transaction) -> String {
+        let done = self.ledger.commit(transaction);
+        match self.follow(done) {
+            Ok(Outcome::Committed(_)) => "ok".into(),
+            Ok(Outcome::Resent) => "resent".into(),
+            Ok(Outcome::SchemaChanged(_)) => "schema changed".into(),
+            Ok(Outcome::Conflict { conflicts, .. }) => match &conflicts[0].suspects {
+                Some(suspects) => format!("{} suspect", suspects.len()),
+                None => "all suspect".into(),
+            },
+            Err(error) => error.sql_state().as_str().into(),
+        }
+    }
+
+    fn ddl(&mut self, ddl: Ddl) -> String {
+        self.commit(Transaction::of([ddl.into()]))
+    }
+
+    fn write(&mut self, keys: &str) {
+        assert_eq!(self.commit(Transaction::of([Op::Write(batch(T, 0, keys))])), "ok");
+    }
+
+    fn guard(&mut self, kind: GuardKind, since: Lsn, keys: Option<&str>) -> String {
+        let guard = Guard { table: T, since, keys: keys.map(|keys| batch(T, 0, keys).hashes), kind };
+        self.commit(Transaction { guards: vec![guard], ..Transaction::default() })
+    }
+
+    fn stage(&mut self, id: u64, batch: Batch) -> Op {
+        let done = self.ledger.stage(StagingId(id), batch);
+        self.follow(done).unwrap();
+        Op::Staged { id: StagingId(id), void: vec![] }
+    }
+
+    fn propose(&mut self, command: Maintenance) -> Result<Vec<Edit>> {
+        let done = self.ledger.propose(command);
+        self.follow(done).map(|accepted| accepted.edits)
+    }
+
+    fn begin(&mut self, folds_delta: bool, files: &[FileId]) -> Option<Arc<Job>> {
+        let plan = JobPlan { tablet: TABLET, folds_delta, files: files.to_vec(), runner: "runner".into() };
+        let [Edit::BeginJob(job)] = &self.propose(Maintenance::BeginJobs(vec![plan])).unwrap()[..] else { return None };
+        Some(job.clone())
+    }
+
+    fn announce(&mut self, job: &Job, ranges: &[HashRange], bitmaps: Vec<(FileId, Bitmap)>) -> bool {
+        let files = (0..).zip(ranges).map(|(serial, &hashes)| file(FileId { job: job.id, serial }, hashes)).collect();
+        self.propose(Maintenance::AnnounceOutput { job: job.id, output: Arc::new(JobOutput { files, bitmaps }) })
+            .is_ok()
+    }
+
+    /// Runs a whole job, and returns its first file.
+    fn rewrite(&mut self, folds_delta: bool, files: &[FileId]) -> FileId {
+        let job = self.begin(folds_delta, files).unwrap();
+        assert!(self.announce(&job, &job.cells, vec![]));
+        self.propose(Maintenance::Swap { job: job.id }).unwrap();
+        FileId { job: job.id, serial: 0 }
+    }
+}
+
+fn create(name: &str) -> Ddl {
+    Ddl::create_table(name, Schema::new(&[("k", ColumnType::Int), ("v", ColumnType::Int)], 1), 1)
+}
+
+fn alter(alteration: Alteration) -> Ddl {
+    Ddl::AlterTable { name: "t".into(), if_exists: false, alterations: vec![alteration] }
+}
+
+fn add(name: &str, if_not_exists: bool) -> Ddl {
+    alter(Alteration::AddColumn { column: Column::new(ColumnId::ZERO, name, ColumnType::Text), if_not_exists })
+}
+
+/// Each letter is a key.
+fn batch(table: TableId, schema: u32, keys: &str) -> Batch {
+    let mut builder = BatchBuilder::default();
+    keys.bytes().for_each(|key| builder.push(Change { key: &[key], version: None, action: Action::Delete }));
+    builder.finish(table, SchemaVersion(schema))
+}
+
+fn extent() -> Extent {
+    Extent { object: "object".into(), bytes: 0..1 }
+}
+
+fn file(id: FileId, hashes: HashRange) -> Arc<File> {
+    let (first_key, last_key) = (Bytes::new(), Bytes::new());
+    let index = KeyIndex { object: "index".into(), size_bytes: 1, markers: 0, first_key, last_key };
+    let (footer, columns) = (Some(extent()), Vec::new());
+    Arc::new(File { id, hashes, rows: 10, block_bytes: 0, footer, footer_checksum: 0, index, columns, bitmap: None })
+}
+
+#[test]
+fn sequences_count_up_and_a_refusal_uses_none() {
+    let mut script = Script::new();
+    let mut send = |sequence, previous, schema| {
+        let source = Some(Source { name: "db".into(), sequence, previous });
+        let outcome = script.commit(Transaction { source, ..Transaction::of([Op::Write(batch(T, schema, "a"))]) });
+        assert_eq!(script.last.is_empty(), outcome != "ok");
+        outcome
+    };
+    assert_eq!([send(0, None, 0), send(2, None, 0), send(1, None, 7)], ["22023", "55000", "schema changed"]);
+    assert_eq!([send(1, None, 0), send(1, None, 7), send(3, None, 0)], ["ok", "resent", "55000"]);
+    assert_eq!([send(10, Some(0), 0), send(2, Some(0), 0), send(10, Some(1), 0)], ["55000", "55000", "ok"]);
+    assert_eq!([send(5, Some(4), 0), send(11, None, 0)], ["resent", "ok"]);
+}
+
+#[test]
+fn a_transaction_writes_to_the_table_that_it_creates_or_leaves_no_trace() {
+    let mut script = Script::new();
+    let new = Ddl::alias(0);
+    let failing = [create("u").into(), Op::Write(batch(new, 0, "a")), create("t").into()];
+    assert_eq!((script.commit(Transaction::of(failing)).as_str(), script.last.len()), ("42P07", 0));
+
+    let staged = script.stage(1, batch(new, 0, "b"));
+    assert_eq!(script.commit(Transaction::of([create("u").into(), Op::Write(batch(new, 0, "a")), staged])), "ok");
+    let committed = Step::CommitStaged { id: StagingId(1), table: TableId(2), void: vec![] };
+    assert_eq!(script.last[1..], [Step::Write(batch(TableId(2), 0, "a")), committed]);
+    assert_eq!(script.ledger.snapshot().last_write(TableId(2)), script.ledger.lsn());
+}
+
+#[test]
+fn a_write_encoded_for_another_schema_is_refused() {
+    let mut script = Script::new();
+    let staged = script.stage(1, batch(T, 0, "a"));
+    assert_eq!(script.ddl(add("x", false)), "ok");
+    assert_eq!(script.commit(Transaction::of([staged])), "schema changed");
+    assert_eq!(script.last, [Step::AbortStaged { id: StagingId(1) }]);
+    // This writer, having seen no `x`, expects its own to make version 1.
+    assert_eq!(script.commit(Transaction::of([add("x", true).into(), Op::Write(batch(T, 1, "a"))])), "schema changed");
+    assert_eq!(script.commit(Transaction::of([add("y", true).into(), Op::Write(batch(T, 2, "a"))])), "ok");
+}
+
+#[test]
+fn columns_change_only_in_ways_that_old_rows_can_follow() {
+    let mut script = Script::new();
+    let widen = |name: &str, to| alter(Alteration::WidenColumn { name: name.into(), to });
+    let drop = |name: &str| alter(Alteration::DropColumn { name: name.into(), if_exists: false });
+    let default = |value| alter(Alteration::SetDefault { name: "v".into(), default: ColumnDefault::Constant(value) });
+    let cents = ColumnType::Numeric { precision: 12, scale: 2 };
+    for (ddl, expected) in [
+        (widen("k", cents), "0A000"),
+        (widen("k", ColumnType::BigInt), "ok"),
+        (widen("v", ColumnType::SmallInt), "0A000"),
+        (widen("v", ColumnType::Numeric { precision: 2, scale: 9 }), "0A000"),
+        (default(Value::Float(1.0)), "42P16"),
+        (default(Value::Int(7)), "ok"),
+        (widen("v", cents), "ok"),
+        (drop("k"), "0A000"),
+        (drop("nothing"), "42703"),
+        (add("v", false), "42701"),
+        (alter(Alteration::RenameColumn { name: "v".into(), to: "k".into() }), "42701"),
+        (alter(Alteration::DropNotNull { name: "k".into() }), "42P16"),
+    ] {
+        assert_eq!(script.ddl(ddl.clone()), expected, "{ddl:?}");
+    }
+    assert_eq!(script.follower.tables[&T].schema.columns[1].default, ColumnDefault::Constant(Value::Decimal(700)));
+    assert_eq!([script.ddl(drop("v")), script.ddl(add("v", false))], ["ok", "ok"]);
+    assert_eq!(script.follower.tables[&T].schema.columns[1].id, ColumnId(3));
+}
+
+#[test]
+fn nothing_is_taken_from_under_a_view() {
+    let mut script = Script::new();
+    let view = |name: &str, on: &str| Ddl::CreateView {
+        name: name.into(),
+        view: View { query: String::new(), depends_on: vec![on.into()] },
+        or_replace: true,
+    };
+    let drop = |name: &str, cascade| Ddl::DropTable { name: name.into(), if_exists: false, cascade };
+    for (ddl, expected) in [
+        (view("a", "nothing"), "42P01"),
+        (view("a", "t"), "ok"),
+        (view("b", "a"), "ok"),
+        (view("a", "b"), "42P16"),
+        (view("t", "a"), "42P07"),
+        (alter(Alteration::RenameTable { to: "u".into() }), "2BP01"),
+        (drop("a", false), "42809"),
+        (drop("t", false), "2BP01"),
+        (drop("t", true), "ok"),
+    ] {
+        assert_eq!(script.ddl(ddl.clone()), expected, "{ddl:?}");
+    }
+    assert!(script.follower.names.is_empty());
+}
+
+#[test]
+fn new_tablets_go_to_the_two_least_loaded_delta_nodes_that_are_running() {
+    let mut script = Script::new();
+    for (name, state) in ["a", "b", "c"].map(|it| (it, MemberState::Up)).into_iter().chain([("d", MemberState::Down)]) {
+        let (rpc, http) = Default::default();
+        script
+            .propose(Maintenance::PutMember(Member {
+                name: name.into(),
+                role: Role::Delta,
+                state,
+                rpc,
+                http,
+                sql: None,
+            }))
+            .unwrap();
+    }
+    script.ddl(Ddl::create_table("u", Schema::new(&[("k", ColumnType::Int)], 1), 3));
+    let replicas = script.follower.tablets.values().flat_map(|tablet| &tablet.replicas);
+    assert_eq!(replicas.map(|name| name.as_str()).collect::<String>(), "abcabc");
+    assert!(script.propose(Maintenance::RemoveMember { name: "a".into() }).is_err());
+    assert!(script.propose(Maintenance::RemoveMember { name: "d".into() }).is_ok());
+    assert!(script.propose(Maintenance::PlaceTablet { tablet: TABLET, replicas: vec!["d".into()] }).is_err());
+}
+
+#[test]
+fn a_guard_fails_for_its_own_keys_and_never_for_a_fold() {
+    let mut script = Script::new();
+    script.write("ab");
+    let since = script.ledger.lsn();
+    script.rewrite(true, &[]);
+    assert_eq!(script.guard(GuardKind::Unchanged, since, None), "ok");
+    script.write("bc");
+    let staged = script.stage(1, batch(T, 0, "d"));
+    assert_eq!(script.guard(GuardKind::Unchanged, since, Some("ad")), "ok");
+    script.commit(Transaction::of([staged]));
+    let verdicts =
+        [Some("a"), Some("ab"), Some("ad"), None].map(|keys| script.guard(GuardKind::Unchanged, since, keys));
+    assert_eq!(verdicts, ["ok", "1 suspect", "1 suspect", "3 suspect"]);
+}
+
+#[test]
+fn a_guard_suspects_every_key_when_the_ledger_cannot_tell() {
+    let causes: [fn(&mut Script); 3] = [
+        |script| (0..20).for_each(|_| script.write("z")),
+        |script| drop(script.ddl(Ddl::Truncate { name: "t".into() })),
+        |script| {
+            let staged = script.stage(1, batch(T, 0, &"z".repeat(100)));
+            script.commit(Transaction::of([staged]));
+        },
+    ];
+    for cause in causes {
+        let mut script = Script::new();
+        let before = script.ledger.lsn();
+        cause(&mut script);
+        assert_eq!(script.guard(GuardKind::Unchanged, before, Some("a")), "all suspect");
+        assert_eq!(script.guard(GuardKind::Unchanged, script.ledger.lsn(), Some("a")), "ok");
+    }
+}
+
+#[test]
+fn a_hint_goes_stale_only_when_a_newer_version_has_been_folded() {
+    let mut script = Script::new();
+    let since = script.ledger.lsn();
+    script.write("a");
+    let job = script.begin(true, &[]).unwrap();
+    assert_eq!(script.guard(GuardKind::HintsFresh, since, Some("a")), "ok");
+    script.announce(&job, &[], vec![]);
+    script.propose(Maintenance::Swap { job: job.id }).unwrap();
+    assert_eq!(
+        [Some("a"), Some("b")].map(|keys| script.guard(GuardKind::HintsFresh, since, keys)),
+        ["1 suspect", "ok"]
+    );
+}
+
+#[test]
+fn transactions_in_one_entry_see_those_before_them() {
+    let mut ledger = Script::new().ledger;
+    let (since, mut packer) = (ledger.lsn(), Packer::default());
+    let commits = ["a", "ab", "c"].map(|keys| {
+        let guard = Guard { table: T, since, keys: Some(batch(T, 0, keys).hashes), kind: GuardKind::Unchanged };
+        packer.commit(&Transaction { guards: vec![guard], ..Transaction::of([Op::Write(batch(T, 0, keys))]) })
+    });
+    let header = Header { id: 99, after: since, command: Command::Commit(commits.into()) };
+    let proposal = Proposal::new(&header, packer.body());
+    let (Reply::Commit(outcomes), decisions) = ledger.decide(header) else { panic!() };
+    assert!(matches!(outcomes[1], Ok(Outcome::Conflict { checked, .. }) if checked == since));
+    let record = proposal.record(ledger.lsn(), ledger.now(), &decisions).unwrap();
+    assert_eq!(record.steps, ["a", "c"].map(|keys| Step::Write(batch(T, 0, keys))));
+}
+
+#[test]
+fn a_copy_of_a_proposal_does_nothing_however_late_it_comes() {
+    let mut script = Script::new();
+    let commit = Packer::default().commit(&Transaction::of([Op::Write(batch(T, 0, "a"))]));
+    let header = Header { id: 99, after: script.ledger.lsn(), command: Command::Commit(vec![commit]) };
+    let (first, _) = script.ledger.decide(header.clone());
+    for later in 0..8 {
+        let (reply, decisions) = script.ledger.decide(header.clone());
+        assert_eq!((reply, decisions.len()), (if later < 4 { first.clone() } else { Reply::Expired }, 0));
+        script.write("b");
+    }
+}
+
+#[test]
+fn no_part_is_rewritten_by_two_jobs_and_a_closed_job_publishes_nothing() {
+    let mut script = Script::new();
+    let (file, other) = (script.rewrite(true, &[]), script.rewrite(true, &[]));
+    assert!(script.begin(false, &[file, file]).is_none());
+    let job = script.begin(true, &[file]).unwrap();
+    assert!(script.begin(true, &[]).is_none() && script.begin(false, &[file]).is_none());
+    assert!(script.propose(Maintenance::Swap { job: job.id }).is_err());
+
+    let bitmap = |file, as_of| vec![(file, Bitmap { extent: extent(), as_of, dead: 1 })];
+    assert!(!script.announce(&job, &[], bitmap(other, job.begun.next())));
+    assert!(!script.announce(&job, &[], bitmap(file, job.begun)));
+    assert!(script.announce(&job, &[], bitmap(other, job.begun)));
+    assert!(!script.announce(&job, &[], vec![]));
+
+    let raised = script.propose(Maintenance::RaiseHorizon { to: Lsn(1000) }).unwrap();
+    assert_eq!(raised, [Edit::RaiseHorizon { to: job.begun }]);
+    assert_eq!(script.propose(Maintenance::RaiseHorizon { to: Lsn(1) }).unwrap(), []);
+
+    script.ddl(Ddl::Truncate { name: "t".into() });
+    assert!(script.propose(Maintenance::Swap { job: job.id }).is_err());
+}
+
+#[test]
+fn a_split_finishes_only_when_no_part_straddles_its_cells() {
+    let mut script = Script::new();
+    let (old, cells) = (script.rewrite(true, &[]), HashRange::ALL.divide(3));
+    let finish = |script: &mut Script| script.propose(Maintenance::FinishSplit { tablet: TABLET }).is_ok();
+    assert!(script.propose(Maintenance::BeginSplit { tablet: TABLET, cells: vec![cells[0], cells[2]] }).is_err());
+    script.propose(Maintenance::BeginSplit { tablet: TABLET, cells }).unwrap();
+
+    let mut unfolded = Script { ledger: script.ledger.clone(), follower: script.follower.clone(), last: vec![] };
+    unfolded.rewrite(false, &[old]);
+    assert!(!finish(&mut unfolded), "chunks from before the split remain");
+
+    script.rewrite(true, &[]);
+    assert!(!finish(&mut script), "a file from before the split remains");
+    script.rewrite(false, &[old]);
+    let job = script.begin(true, &[]).unwrap();
+    assert!(!script.announce(&job, &[HashRange::ALL], vec![]));
+    assert!(!finish(&mut script), "a job is open");
+    script.propose(Maintenance::AbortJob { job: job.id }).unwrap();
+    assert!(finish(&mut script));
+}
+
+#[test]
+fn no_staging_spans_a_cut_and_only_the_open_cut_is_finished() {
+    let mut script = Script::new();
+    let staged = script.stage(1, batch(T, 0, "a"));
+    assert!(script.propose(Maintenance::Cut).unwrap_err().is_retry());
+    script.propose(Maintenance::AbortStaging(StagingId(1))).unwrap();
+    assert_eq!(script.commit(Transaction::of([staged])), "40001");
+
+    let [abandoned, open] = [(); 2].map(|()| script.propose(Maintenance::Cut).map(|_| script.ledger.lsn()).unwrap());
+    let mut finish =
+        |cut| script.propose(Maintenance::FinishCheckpoint(Checkpoint { cut, manifest: "m".into() })).is_ok();
+    assert_eq!([finish(abandoned), finish(open), finish(open)], [false, true, false]);
+}

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use openraft::ReadPolicy;
 use parking_lot::Mutex;
 use silt_core::{Error, ErrorKind, Result, TableId};
 use silt_host::rpc::Routes;
@@ -19,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::admission::{Admission, Budget, HEAVY_TABLE_SHARE, Pressure};
 use super::members::Members;
 use super::raft::Stamped;
+use super::reads::Rounds;
 use super::turns::{Turn, Turns};
 use super::{Node, Voting};
 use crate::messages::{
@@ -37,6 +37,7 @@ const LINGER: Duration = Duration::from_secs(1);
 /// One term as leader.
 pub(super) struct Leadership {
     term: u64,
+    reads: Rounds,
     members: Mutex<Members>,
     turns: Turns,
     holds: Mutex<BTreeMap<u64, (Turn, Instant)>>,
@@ -77,10 +78,22 @@ impl Drop for Counted {
 
 impl Leadership {
     pub fn new(term: u64) -> Self {
-        let (turns, holds, vouched, held_bytes, admitted_bytes, opening) = Default::default();
+        let (reads, turns, holds, vouched, held_bytes, admitted_bytes, opening) = Default::default();
         let members = Mutex::new(Members::new());
         let (cut_wanted_until, wanted) = (Mutex::new(Instant::now()), Mutex::new((0, Instant::now())));
-        Self { term, members, turns, holds, vouched, cut_wanted_until, wanted, held_bytes, admitted_bytes, opening }
+        Self {
+            term,
+            reads,
+            members,
+            turns,
+            holds,
+            vouched,
+            cut_wanted_until,
+            wanted,
+            held_bytes,
+            admitted_bytes,
+            opening,
+        }
     }
 }
 
@@ -101,13 +114,13 @@ pub(super) fn serve(node: &Arc<Node>, routes: &mut Routes) {
         Ok(())
     });
     routes.on(node, |node, Read { known }| async move {
-        let voting = node.voting()?;
-        voting.confirm().await?;
+        let Lead { node: voting, own } = node.voting()?.lead()?;
+        voting.confirm(own.term, &own.reads).await?;
         Ok(voting.machine.applied().news(Some(known)))
     });
     routes.on(node, |node, _: GetSources| async move {
-        let voting = node.voting()?;
-        voting.confirm().await?;
+        let Lead { node: voting, own } = node.voting()?.lead()?;
+        voting.confirm(own.term, &own.reads).await?;
         let ledger = voting.machine.applied().ledger().clone();
         Ok(ledger.sources())
     });
@@ -129,11 +142,6 @@ impl Voting {
         let own = self.leadership.read().clone();
         let own = own.filter(|own| own.term == self.machine.applied().now.last.leader_id.term);
         Ok(Lead { node: self, own: own.ok_or_else(|| Error::retry("the log has no leader yet"))? })
-    }
-
-    /// ReadIndex: returns once the ledger holds all that was committed when it was called.
-    async fn confirm(&self) -> Result<()> {
-        self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map(drop).map_err(Error::retry)
     }
 
     /// Marks silent members down, and aborts the stagings that nobody vouches for.
@@ -413,7 +421,9 @@ impl Lead {
         let Voting { raft, host, settings, .. } = &*self.node;
         // openraft would refuse it too, but in words that leave open whether it was appended.
         let quorum_heard = raft.metrics().borrow().last_quorum_acked;
-        if quorum_heard.is_some_and(|at| openraft::Instant::elapsed(&*at) > ms(settings.election_timeout_ms)) {
+        if self.node.voters > 1
+            && quorum_heard.is_some_and(|at| openraft::Instant::elapsed(&*at) > ms(settings.election_timeout_ms))
+        {
             return Err(Error::retry("the log has no quorum"));
         }
         let written = raft.client_write(Stamped { at: host.clock.now(), proposal }).await;

@@ -12,6 +12,7 @@ mod machine;
 mod members;
 mod peers;
 mod raft;
+mod reads;
 mod recovery;
 mod runtime;
 mod turns;
@@ -67,6 +68,8 @@ struct Voting {
     settings: Settings,
     roll: Roll,
     seat: Seat,
+    voters: usize,
+    peers: Peer,
     raft: Raft,
     machine: Machine,
     floor: Floor,
@@ -172,13 +175,16 @@ impl Node {
             target: seat,
             quick_timeout: ms(settings.election_timeout_ms) / 2,
             stopped: self.stopped.clone(),
+            announced_commit: Arc::default(),
         };
-        let raft = seeded(&host.random, Raft::new(seat, config, peer, wal.clone(), machine.clone())).await;
+        let raft = seeded(&host.random, Raft::new(seat, config, peer.clone(), wal.clone(), machine.clone())).await;
         let voting = Voting {
             host: host.clone(),
             settings: settings.clone(),
             roll,
             seat,
+            voters: cluster.voters.len(),
+            peers: peer,
             raft: raft.map_err(Error::internal)?,
             machine,
             floor,
@@ -258,6 +264,7 @@ impl Voting {
 
     /// After each checkpoint, saves the ledger at its cut and drops the entries before it.
     async fn truncate(self: Arc<Self>) -> Result<()> {
+        let mut purged = Lsn::ZERO;
         loop {
             sleep(ms(self.settings.report_interval_ms)).await;
             let saved = Lsn(self.raft.metrics().borrow().snapshot.map_or(0, |last| last.index));
@@ -271,7 +278,9 @@ impl Voting {
             if unsaved {
                 self.raft.trigger().snapshot().await.map_err(Error::internal)?;
             }
-            self.raft.trigger().purge_log(through.0).await.map_err(Error::internal)?;
+            if through > std::mem::replace(&mut purged, through) {
+                self.raft.trigger().purge_log(through.0).await.map_err(Error::internal)?;
+            }
         }
     }
 }

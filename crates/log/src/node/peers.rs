@@ -1,11 +1,14 @@
 //! Raft's messages between log nodes, and the gates that [`recovery`](super::recovery) puts on them.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::{self, BoxStream, Stream, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
-use openraft::network::RPCOption;
+use openraft::network::{RPCOption, stream_append_sequential};
 use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, VoteRequest, VoteResponse};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
@@ -13,23 +16,26 @@ use serde::{Deserialize, Serialize};
 use silt_core::{Error, Result};
 use silt_host::Rpc;
 use silt_host::rpc::{Lane, Request, Routes};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::cluster::{Claim, Roll};
 use super::raft::{LogId, Seat, Types, Vote};
 use super::runtime::seeded;
-use super::wal::Wal;
+use super::wal::{self, Wal};
 use super::{Node, Voting};
 use crate::messages::requests;
 
+const ANNOUNCE_AFTER: Duration = Duration::from_millis(10);
 const BULK_TIMEOUT: Duration = Duration::from_secs(3);
-const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(60);
+/// A large message gets a second more for each of these.
+const SLOWEST_BYTES_PER_SECOND: u64 = 4 << 20;
 
 requests! {
     Signed<Entries>: "log.raft.append" on Bulk -> Appended;
     Signed<Pulse>: "log.raft.pulse" on Quick -> Appended;
     Signed<Ballot>: "log.raft.vote" on Quick -> VoteResponse<Types>;
+    Signed<AskTerm>: "log.raft.term" on Quick -> u64;
     Signed<Install>: "log.raft.snapshot" on Bulk -> SnapshotResponse<Types>;
 }
 
@@ -67,6 +73,9 @@ struct Install {
     image: Bytes,
 }
 
+#[derive(Serialize, Deserialize)]
+struct AskTerm;
+
 /// The way to the voter at `target`.
 #[derive(Clone)]
 pub(super) struct Peer {
@@ -79,9 +88,23 @@ pub(super) struct Peer {
     pub quick_timeout: Duration,
     /// openraft's tasks outlive a crash by a moment. This keeps them quiet.
     pub stopped: CancellationToken,
+    pub announced_commit: Arc<AtomicU64>,
 }
 
 impl Peer {
+    pub fn to(&self, target: Seat) -> Self {
+        Self { target, ..self.clone() }
+    }
+
+    /// The last entry that any follower has been told is committed, and so may have shown to someone.
+    pub fn announced_commit(&self) -> u64 {
+        self.announced_commit.load(Ordering::SeqCst)
+    }
+
+    pub async fn term(&self) -> Option<u64> {
+        self.call(AskTerm, self.quick_timeout).await.ok()
+    }
+
     async fn call<M>(&self, message: M, wait: Duration) -> Result<<Signed<M> as Request>::Reply, Unreachable<Types>>
     where
         Signed<M>: Request,
@@ -101,7 +124,7 @@ impl RaftNetworkFactory<Types> for Peer {
     type Network = Self;
 
     async fn new_client(&mut self, target: Seat, _: &EmptyNode) -> Self {
-        Self { target, ..self.clone() }
+        self.to(target)
     }
 }
 
@@ -113,15 +136,17 @@ impl RaftNetworkV2<Types> for Peer {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        self.announced_commit.fetch_max(request.leader_commit.map_or(0, |last| last.index), Ordering::SeqCst);
+        let wait = bulk_timeout(request.entries.iter().map(wal::size_bytes).sum());
         let appended = match request.entries.is_empty() {
             true => self.call(Pulse(request), self.quick_timeout).await?,
-            false => self.call(Entries(request), BULK_TIMEOUT).await?,
+            false => self.call(Entries(request), wait).await?,
         };
         Ok(match appended {
             Appended::Through(last) => {
                 // Clause 4: two followers' acknowledgments must not commit an entry that the leader could still lose.
                 let mut synced = self.wal.synced();
-                let synced = timeout(BULK_TIMEOUT, synced.wait_for(|synced| Some(*synced) >= last)).await;
+                let synced = timeout(wait, synced.wait_for(|synced| Some(*synced) >= last)).await;
                 if synced != Ok(Ok(())) {
                     return Err(Unreachable::new(&Error::retry("the leader's own disk is behind")).into());
                 }
@@ -130,6 +155,29 @@ impl RaftNetworkV2<Types> for Peer {
             Appended::Conflict(log_id) => Err(AppendError::Conflict { log_id, hint: None }),
             Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
         })
+    }
+
+    /// openraft follows every commit with an empty append to announce it. Under load the next entries carry the news.
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        option: RPCOption,
+    ) -> BoxFuture<'s, Result<BoxStream<'s, Result<AppendResult<Types>, RPCError<Types>>>, RPCError<Types>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let thinned = stream::unfold((requests.fuse(), true), |(mut requests, is_first)| async move {
+            let (mut request, deadline) = (requests.next().await?, Instant::now() + ANNOUNCE_AFTER);
+            // The first may be a probe or a heartbeat, which must go as it is.
+            while !is_first
+                && request.entries.is_empty()
+                && let Ok(Some(next)) = timeout_at(deadline, requests.next()).await
+            {
+                request = next;
+            }
+            Some((request, (requests, false)))
+        });
+        stream_append_sequential(self, thinned.boxed(), option)
     }
 
     async fn vote(
@@ -155,11 +203,12 @@ impl RaftNetworkV2<Types> for Peer {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let wait = bulk_timeout(snapshot.snapshot.len() as u64);
         let install = Install { vote, meta: snapshot.meta, image: snapshot.snapshot };
         tokio::select! {
             biased;
             closed = cancel => Err(closed.into()),
-            reply = self.call(install, SNAPSHOT_TIMEOUT) => Ok(reply?),
+            reply = self.call(install, wait) => Ok(reply?),
         }
     }
 }
@@ -182,6 +231,7 @@ pub(super) fn serve(node: &Arc<Node>, routes: &mut Routes) {
         let reply = if is_pre_vote { voting.raft.pre_vote(request).await } else { voting.raft.vote(request).await };
         reply.map_err(Error::retry)
     });
+    routes.on(node, |node, signed: Signed<AskTerm>| async move { Ok(open(&node, signed)?.0.peers.wal.standing().0) });
     routes.on(node, |node, signed: Signed<Install>| async move {
         let (voting, Install { vote, meta, image }) = open(&node, signed)?;
         let install = voting.raft.install_full_snapshot(vote, openraft::Snapshot { meta, snapshot: image });
@@ -202,6 +252,11 @@ async fn append(voting: &Voting, request: AppendEntriesRequest<Types>) -> Result
         Err(AppendError::Conflict { log_id, .. }) => Appended::Conflict(log_id),
         Err(AppendError::HigherVote(vote)) => Appended::HigherVote(vote),
     })
+}
+
+/// Nothing else is sent to that voter meanwhile, so a message that a cut has swallowed must not be awaited for long.
+fn bulk_timeout(size_bytes: u64) -> Duration {
+    BULK_TIMEOUT + Duration::from_secs(size_bytes / SLOWEST_BYTES_PER_SECOND)
 }
 
 fn replaced() -> Error {

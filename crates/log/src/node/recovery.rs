@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use silt_core::{Error, Result};
 use silt_host::rpc::{Lane, Request};
 use silt_store::Store;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::cluster::{Cluster, Identity};
 use super::raft::{LogId, Seat, Vote, genesis};
@@ -33,6 +33,7 @@ use crate::messages::requests;
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(1);
 const ASK_PAUSE: Duration = Duration::from_millis(50);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
 /// Once recovered, a node still asks now and then, to hear of nodes that have moved.
 const GOSSIP_PAUSE: Duration = Duration::from_secs(1);
 
@@ -135,6 +136,7 @@ impl Node {
     /// Clauses 1 and 2.
     pub(super) async fn recover(&self, seat: Seat, voters: usize, wal: &Wal) -> Result<Floor> {
         let (floor, mut term) = (Floor::default(), wal.standing().0);
+        let mut complained = Instant::now();
         let heard_all = || floor.0.lock().len() == voters - 1;
         loop {
             self.roll().take_seat(seat, &self.me.rpc).await?;
@@ -149,6 +151,10 @@ impl Node {
             }
             if heard_all() {
                 break;
+            }
+            if complained.elapsed() > COMPLAIN_EVERY {
+                complained = Instant::now();
+                tracing::warn!(heard = floor.0.lock().len(), "a log node that starts must hear from every other");
             }
             sleep(self.host.random.jitter(ASK_PAUSE)).await;
         }

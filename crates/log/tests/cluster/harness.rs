@@ -12,6 +12,7 @@ use silt_log::{Ddl, Feed, LogClient, LogNode, Maintenance, Op, Outcome, Record, 
 use silt_store::Store;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
+use tracing_subscriber::fmt::format::Writer;
 
 pub const TABLE: TableId = TableId(1);
 pub const OTHER_TABLE: TableId = TableId(2);
@@ -58,7 +59,8 @@ impl Cluster {
     /// Nothing runs yet.
     pub fn blank(seed: u64, settings: Settings) -> Self {
         let filter = tracing_subscriber::EnvFilter::try_from_default_env().unwrap_or_else(|_| "off".into());
-        tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init().ok();
+        let clock: fn(&mut Writer<'_>) -> std::fmt::Result = |out| write!(out, "{:?}", tokio::time::Instant::now());
+        tracing_subscriber::fmt().with_env_filter(filter).with_timer(clock).with_test_writer().try_init().ok();
         let world = World::new(seed);
         world.network.set_max_delay(Duration::from_millis(2));
         Self {
@@ -105,7 +107,15 @@ impl Cluster {
     }
 
     pub async fn all_up(&self) {
-        eventually("every node to be up", || (0..3).all(|index| self.is_up(index))).await;
+        let states = || self.nodes.each_ref().map(|process| process.as_ref().map(|it| it.node.state()));
+        let mut logged = None;
+        eventually("every node to be up", || {
+            if logged.replace(states()) != Some(states()) {
+                tracing::info!(states = ?states(), "waiting");
+            }
+            (0..3).all(|index| self.is_up(index))
+        })
+        .await;
     }
 
     pub fn leaders(&self) -> Vec<usize> {

@@ -184,3 +184,43 @@ async fn a_deposed_leader_gives_no_snapshot() {
     write(&client, 1).await;
     assert!(stranded.snapshot().await.unwrap_err().is_retry());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_disk_fails_gives_way() {
+    let (cluster, client) = Cluster::start(10, tiny()).await;
+    let [leader, ..] = cluster.roles().await;
+    cluster.disks[leader].fail_syncs(true);
+    write(&client, 1).await;
+    assert!(!cluster.leaders().contains(&leader));
+    assert_eq!(keys_after(&client, Lsn::ZERO).await, [1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_voter_is_a_cluster_too() {
+    let mut cluster = Cluster::blank(11, tiny());
+    cluster.addresses = [(); 3].map(|()| "only:1".into());
+    for _ in 0..2 {
+        cluster.run(0);
+        let client = cluster.client("client").await;
+        sleep(secs(10)).await;
+        let cut = checkpoint(&client).await.unwrap();
+        assert!(cluster.is_up(0) && client.snapshot().await.unwrap().lsn > cut);
+        cluster.kill(0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_that_a_cut_swallowed_is_soon_sent_again() {
+    let (cluster, client) = Cluster::start(12, tiny()).await;
+    let [leader, behind, _] = cluster.roles().await;
+    cluster.cut(leader, behind);
+    write(&client, 0).await;
+    let cut = checkpoint(&client).await.unwrap();
+    sleep(secs(10)).await;
+    cluster.world.network.heal();
+    let end = write(&client, 1).await;
+    sleep(secs(5)).await;
+    let own_copy = cluster.client_of(behind).await;
+    assert!(own_copy.latest().lsn >= end);
+    assert_eq!(keys(&records(&own_copy, cut, end).await), [1]);
+}

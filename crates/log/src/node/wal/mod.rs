@@ -64,8 +64,12 @@ struct State {
     spent_files: Vec<String>,
 }
 
-fn size_bytes(entry: &Entry) -> u64 {
+pub(super) fn size_bytes(entry: &Entry) -> u64 {
     ENTRY_BYTES + if let EntryPayload::Normal(stamped) = &entry.payload { stamped.proposal.size_bytes() } else { 0 }
+}
+
+fn disk_failed() -> Error {
+    Error::internal("the log's disk has failed")
 }
 
 impl State {
@@ -189,13 +193,14 @@ impl Wal {
         slot: &mut Option<Segments>,
         work: impl FnOnce(&mut Segments) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let mut segments = slot.take().ok_or_else(|| Error::internal("the log's disk has failed"))?;
+        let mut segments = slot.take().ok_or_else(disk_failed)?;
         let (result, segments) = self.0.host.cores.foreground(move || (work(&mut segments), segments)).await;
         *slot = result.is_ok().then_some(segments);
         result.map_err(|error| error.context("cannot write the log"))
     }
 
     async fn flush(&self, segments: &mut Option<Segments>) -> Result<()> {
+        segments.as_ref().ok_or_else(disk_failed)?;
         let (entries, awaiting): (Vec<_>, _) = {
             let mut state = self.0.state.lock();
             let unwritten = state.tail.range(state.places.len() - state.tail_start()..).cloned().collect();

@@ -1,0 +1,70 @@
+//! ReadIndex: how the leader makes sure that a snapshot is not stale, without trusting a clock.
+//!
+//! After the read has arrived, it asks enough voters for their terms to make a majority with itself. If none is past its
+//! own, then no later leader had committed anything by the time that the read arrived. So all that anyone could have
+//! seen is in its ledger, or is a commit that it has announced to a follower and is about to apply.
+//!
+//! openraft would do this with a round of heartbeats, whose replies wait for the followers' disks. A term is in memory.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::stream::{FuturesUnordered, StreamExt};
+use silt_core::{Error, Result};
+use tokio::time::sleep;
+
+use super::Voting;
+use super::raft::Seat;
+
+/// The voters who answered last time are asked first, and the rest only after this.
+const HEDGE_AFTER: Duration = Duration::from_millis(2);
+
+#[derive(Default)]
+pub(super) struct Rounds {
+    started: AtomicU64,
+    /// Held for each round, so that the reads which arrive meanwhile share the next.
+    last: tokio::sync::Mutex<Round>,
+}
+
+#[derive(Default)]
+struct Round {
+    number: u64,
+    confirmed: bool,
+    answered: Vec<Seat>,
+}
+
+impl Voting {
+    /// The ledger must already have applied an entry of `term`, which this node leads.
+    pub(super) async fn confirm(&self, term: u64, rounds: &Rounds) -> Result<()> {
+        let announced = self.peers.announced_commit();
+        let too_early = rounds.started.load(Ordering::SeqCst);
+        let mut last = rounds.last.lock().await;
+        if last.number <= too_early {
+            let number = rounds.started.fetch_add(1, Ordering::SeqCst) + 1;
+            let answered = self.canvass_terms(term, &last.answered).await;
+            *last = Round { number, confirmed: answered.is_some(), answered: answered.unwrap_or_default() };
+        }
+        if !last.confirmed {
+            return Err(Error::retry("the log's leader cannot reach a quorum"));
+        }
+        drop(last);
+        self.machine.last_applied().wait_for(|applied| applied.index >= announced).await.ok();
+        Ok(())
+    }
+
+    /// Those who make a majority with this node, if any do.
+    async fn canvass_terms(&self, term: u64, first: &[Seat]) -> Option<Vec<Seat>> {
+        let ask = |seat| async move {
+            if !first.is_empty() && !first.contains(&seat) {
+                sleep(HEDGE_AFTER).await;
+            }
+            self.peers.to(seat).term().await.is_some_and(|theirs| theirs <= term).then_some(seat)
+        };
+        let mut answers: FuturesUnordered<_> = (0..self.voters).filter(|&seat| seat != self.seat).map(ask).collect();
+        let mut answered = Vec::new();
+        while answered.len() < self.voters / 2 {
+            answered.extend(answers.next().await?);
+        }
+        (self.peers.wal.standing().0 == term).then_some(answered)
+    }
+}
