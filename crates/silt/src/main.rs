@@ -45,6 +45,8 @@ enum Command {
     Node(node::Options),
     /// Run an S3 server with the latency, throttling and faults of the real thing
     Emulator(emulator::Options),
+    /// Break a private cluster under load, and check what its clients saw against each promise
+    Chaos(silt_chaos::Args),
 }
 
 impl Command {
@@ -57,6 +59,7 @@ impl Command {
             Self::Down(down) => down.run().await,
             Self::Node(options) => node::run(options).await,
             Self::Emulator(options) => emulator::run(options).await,
+            Self::Chaos(args) => silt_chaos::run(args).await,
         }
     }
 }

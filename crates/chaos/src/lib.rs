@@ -1,0 +1,128 @@
+//! Breaks a real cluster under load, and checks what its clients saw against each promise.
+//!
+//! It shares no code with the engine. It knows only the `silt` commands, signals, the network and SQL.
+//!
+//! | promise | checked by |
+//! |---|---|
+//! | An acknowledged write survives, and a refused one leaves no trace | `workload::feed_check`, and all rows at the end |
+//! | A query sees every earlier write, on any node | `workload::feed_check`, `workload::registers` |
+//! | A query reads one snapshot, with one version of each key | `workload::feed_check`, `workload::transfers` |
+//! | Racing updates lose nothing | `workload::registers`, `workload::transfers` |
+//! | Schema changes are ordered with writes and rewrites | `workload::alterations` |
+//! | Every error says what to do, and no request waits for ever | `client` |
+//! | No fault ends a node, and all catch up once the faults stop | `cluster` |
+
+mod client;
+mod cluster;
+mod faults;
+mod history;
+mod linearizable;
+mod network;
+mod workload;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::client::Run;
+use crate::cluster::{Cluster, Node, PATIENCE};
+use crate::faults::Faults;
+use crate::history::History;
+
+/// So that folds, compactions, splits, checkpoints and collection all happen many times a minute.
+const HURRIED: &[&str] = &[
+    "delta.rules.chunk_rows=2000",
+    "delta.rules.compact_dead_rows=50",
+    "delta.chunk_memory_bytes=2000000",
+    "fold.tick_ms=200",
+    "fold.fair_fold_bytes=2000",
+    "fold.fold_interval_ms=1500",
+    "fold.fair_bitmap_tombstones=20",
+    "fold.least_dead_bytes=1000",
+    "fold.fan_in=3",
+    "fold.small_tablet_bytes=2000",
+    "fold.big_tablet_rows=1000",
+    "fold.most_tablets=8",
+    "fold.warm_time_ms=200",
+    "fold.cut_interval_ms=3000",
+    "fold.horizon_lag_ms=1500",
+    "fold.collect_interval_ms=1000",
+    "fold.sweep_interval_ms=10000",
+    "fold.lost_after_ms=4000",
+    "log.segment_bytes=1000000",
+    "log.tail_bytes=1000000",
+    "log.slack_bytes=0",
+];
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// For how long to inflict faults
+    #[arg(long, default_value_t = 120)]
+    seconds: u64,
+    /// Decides the faults and the clients' choices, but not the timing [default: a new one]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// The most faults at a time
+    #[arg(long, default_value_t = 3)]
+    at_once: u64,
+    /// An empty folder for the nodes' data and logs, and for history.jsonl
+    #[arg(long)]
+    dir: PathBuf,
+    /// Run the nodes with their default settings, in place of ones that hurry all background work
+    #[arg(long)]
+    unhurried: bool,
+}
+
+/// Replaces this process with one in private namespaces, and fails if any promise was broken.
+pub async fn run(args: Args) -> Result<()> {
+    network::isolate()?;
+    std::fs::create_dir_all(&args.dir)?;
+    ensure!(std::fs::read_dir(&args.dir)?.next().is_none(), "{} is not empty", args.dir.display());
+    let seed = args.seed.unwrap_or_else(rand::random);
+    println!("seed {seed}");
+
+    let history = Arc::new(History::create(&args.dir.join("history.jsonl"))?);
+    tokio::select! {
+        outcome = torment(&args, seed, &history) => outcome.unwrap_or_else(|error| history.violation(format!("{error:#}"))),
+        _ = tokio::signal::ctrl_c() => bail!("interrupted"),
+    }
+    let tally = history.finish()?;
+    let kinds: Vec<_> = tally.faults.iter().map(|(kind, count)| format!("{count} {kind}")).collect();
+    println!("{} faults: {}", tally.faults.values().sum::<u64>(), kinds.join(", "));
+    println!("{} requests acknowledged, {} refused, {} unknown", tally.acknowledged, tally.refused, tally.unknown);
+    ensure!(tally.violations.is_empty(), "a promise was broken; the record is in {}", args.dir.display());
+    println!("every promise held");
+    Ok(())
+}
+
+async fn torment(args: &Args, seed: u64, history: &Arc<History>) -> Result<()> {
+    let mut options = vec!["--cache-size=256MB".to_owned()];
+    options.extend(HURRIED.iter().filter(|_| !args.unhurried).map(|setting| format!("--set={setting}")));
+    let cluster = Cluster::start(&args.dir, seed, &options).await?;
+    let run = Run { seed, history: history.clone(), addresses: cluster.sql_addresses().into(), stop: <_>::default() };
+    timeout(PATIENCE, workload::create_tables(&run)).await.context("the tables could not be made")?;
+
+    let faults = async {
+        let until = Instant::now() + Duration::from_secs(args.seconds);
+        Faults::inflict(&cluster, history, seed, args.at_once, until).await?;
+        cluster.wait_until_whole().await?;
+        run.stop.cancel();
+        sleep(PATIENCE).await;
+        bail!("the clients could not finish in {PATIENCE:?} after the last fault")
+    };
+    let deaths = async {
+        loop {
+            sleep(Duration::from_secs(1)).await;
+            cluster.nodes.iter().try_for_each(Node::check_alive)?;
+        }
+    };
+    tokio::select! {
+        violations = workload::run_all(&run) => violations.into_iter().for_each(|what| history.violation(what)),
+        failure = faults => return failure,
+        failure = deaths => return failure,
+    }
+    cluster.nodes.iter().try_for_each(Node::check_alive)
+}
