@@ -4,10 +4,11 @@
 
 export PATH := $(CURDIR)/.venv/bin:$(PATH):$(HOME)/.cargo/bin
 
-.PHONY: test quick lint tools
+.PHONY: test quick lint tools compare
 
 test: tools lint
 	cargo test --workspace --locked --no-fail-fast
+	.venv/bin/python -m unittest discover peers
 
 quick:
 	cargo fmt --all --check
@@ -19,3 +20,9 @@ lint:
 
 tools:
 	.ci/install-tools
+
+# The benchmark against Silt and its peers, drawn. For example: make compare OPTIONS="--size full"
+compare: tools
+	.venv/bin/pip install --quiet --disable-pip-version-check chdb matplotlib
+	cargo build --workspace --locked --release
+	.venv/bin/python peers/compare.py $(OPTIONS)

@@ -12,7 +12,7 @@ TILE_SECONDS = 60
 
 
 class DuckDb:
-    """Primary-key upserts. A batch is one transaction, and a tile reads `progress` in its own."""
+    """Upserts by primary key. A batch is one transaction, and a tile reads `progress` in its own."""
 
     frozen = False
     batch_seconds = 0.1
@@ -48,15 +48,13 @@ class DuckDb:
         for statement in statements:
             run(statement)
         for name, file in files.items():
-            columns, key = self.tables[name].columns, ", ".join(self.tables[name].key)
-            updates = ", ".join(f"{column} = change.{column}" for column in columns if column not in self.tables[name].key)
+            # This is twice as fast as MERGE or INSERT OR REPLACE (journal/peers.md).
+            key = ", ".join(self.tables[name].key)
             run(f"CREATE OR REPLACE TEMP TABLE batch AS FROM {self.rows(name, file)}")
+            run(f"DELETE FROM {name} WHERE ({key}) IN (SELECT {key} FROM batch)")
             run(f"""
-                MERGE INTO {name}
-                USING (FROM batch WHERE rowid IN (SELECT max(rowid) FROM batch GROUP BY {key})) AS change USING ({key})
-                WHEN MATCHED AND _deleted THEN DELETE
-                WHEN MATCHED THEN UPDATE SET {updates}
-                WHEN NOT MATCHED AND NOT _deleted THEN INSERT VALUES ({", ".join(f"change.{c}" for c in columns)})
+                INSERT INTO {name} SELECT * EXCLUDE (_deleted) FROM batch
+                WHERE rowid IN (SELECT max(rowid) FROM batch GROUP BY {key}) AND NOT _deleted
             """)
         run("COMMIT")
 

@@ -31,6 +31,8 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Try Silt: a cluster with live orders streaming in, until Ctrl-C
+    Demo(silt_bench::DemoArgs),
     /// Start a cluster on this machine, or whatever of it has stopped, and wait until it answers SQL
     Up(local::Up),
     /// List a cluster's nodes
@@ -47,26 +49,30 @@ enum Command {
     Emulator(emulator::Options),
     /// Break a private cluster under load, and check what its clients saw against each promise
     Chaos(silt_chaos::Args),
+    /// Run the Lanternfall benchmark, and check every answer
+    Bench(Box<silt_bench::Args>),
 }
 
 impl Command {
-    async fn run(self) -> anyhow::Result<()> {
+    fn run(self) -> anyhow::Result<()> {
         match self {
-            Self::Up(up) => up.run().await,
-            Self::Status(status) => status.run().await,
-            Self::Scale(scale) => scale.run().await,
-            Self::Start(start) => start.run().await,
-            Self::Down(down) => down.run().await,
-            Self::Node(options) => node::run(options).await,
-            Self::Emulator(options) => emulator::run(options).await,
-            Self::Chaos(args) => silt_chaos::run(args).await,
+            Self::Up(up) => process::run(up.run()),
+            Self::Status(status) => process::run(status.run()),
+            Self::Scale(scale) => process::run(scale.run()),
+            Self::Start(start) => process::run(start.run()),
+            Self::Down(down) => process::run(down.run()),
+            Self::Node(options) => process::run(node::run(options)),
+            Self::Emulator(options) => process::run(emulator::run(options)),
+            Self::Chaos(args) => process::run(silt_chaos::run(args)),
+            // These are only clients, and keep their threads off the cluster's cores.
+            Self::Demo(options) => silt_bench::demo(options),
+            Self::Bench(options) => silt_bench::run(*options),
         }
     }
 }
 
 fn main() -> ExitCode {
-    let command = Arguments::parse().command;
-    match process::run(command.run()) {
+    match Arguments::parse().command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");

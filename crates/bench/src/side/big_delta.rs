@@ -49,7 +49,7 @@ pub async fn perform(run: &Arc<Run>, cluster: &Cluster) -> anyhow::Result<Script
         answered &= run.clone().show(Load { due, is_dashboard: false, tiles }).await;
     }
     let sent =
-        cluster.metrics().await.get("query").map_or(0.0, |query| total(query, "silt_scan_delta_bytes_total", ""));
+        cluster.metrics().await.get("delta").map_or(0.0, |delta| total(delta, "silt_delta_sent_bytes_total", ""));
     let held = Tables::read(&run.fleet).await?.delta_bytes as f64;
 
     wait_for("the budget", &|| first_refusal().is_some()).await?;

@@ -2,5 +2,6 @@
 
 mod harness;
 
+mod benchmark;
 mod commands;
 mod durability;

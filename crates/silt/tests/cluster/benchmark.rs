@@ -1,0 +1,58 @@
+//! The benchmark at its smallest, for its answers and not its speed; and the demo, as a newcomer meets it.
+
+use std::process::Stdio;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::Command;
+use tokio::time::timeout;
+
+use crate::harness::{Cluster, PATIENCE, SILT, eventually, rows_with_retry};
+
+/// These commands start the cluster themselves. They are given the harness's folder and ports, so that it cleans up.
+fn command(cluster: &Cluster, arguments: &[&str]) -> Command {
+    let mut command = Command::new(SILT);
+    command.args(arguments).arg("--dir").arg(&cluster.dir).arg(format!("--port={}", cluster.port));
+    command.stdin(Stdio::null()).kill_on_drop(true);
+    command
+}
+
+#[tokio::test]
+async fn every_answer_of_the_smoke_run_is_right() {
+    let cluster = Cluster::prepare(&[]).await;
+    let file = cluster.dir.join("report.json");
+    let output = command(&cluster, &["bench", "--size=smoke"]).arg("--json").arg(&file).output();
+    let output = timeout(5 * PATIENCE, output).await.expect("the benchmark did not end").unwrap();
+    let printed = [output.stderr, output.stdout].concat();
+    let printed = String::from_utf8_lossy(&printed);
+    assert!(output.status.success(), "{printed}");
+
+    let report: serde_json::Value = serde_json::from_slice(&std::fs::read(file).unwrap()).unwrap();
+    assert_eq!(report["rules"][0]["passed"], true, "{printed}");
+    assert!(report["answers_checked"].as_u64().unwrap() > 100, "{printed}");
+    assert!(report["changes_per_second"].as_f64().unwrap() > 0.0, "{printed}");
+    // A busy machine may make a client try again, or give up waiting. Any other error is a refusal of good SQL.
+    let is_transient = |what: &String| ["40001", "40003", "53000", "08006"].iter().any(|code| what.ends_with(code));
+    assert!(report["errors"].as_object().unwrap().keys().all(is_transient), "{printed}");
+}
+
+#[tokio::test]
+async fn the_demo_streams_orders_and_stops_its_cluster_on_ctrl_c() {
+    let cluster = Cluster::prepare(&[]).await;
+    let mut demo = command(&cluster, &["demo"]).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(demo.stdout.take().unwrap()).lines();
+    let invitation = format!("psql -h 127.0.0.1 -p {} -U silt silt", cluster.port);
+    let invited = async { while lines.next_line().await.unwrap().expect("the demo ended").trim() != invitation {} };
+    timeout(3 * PATIENCE, invited).await.expect("no psql line");
+
+    let client = cluster.client(0).await;
+    let newest = async || rows_with_retry(&client, "SELECT max(order_id) FROM orders").await;
+    let first = newest().await;
+    eventually("a new order", async || (newest().await != first).then_some(())).await;
+
+    kill(Pid::from_raw(demo.id().unwrap() as i32), Signal::SIGINT).unwrap();
+    assert!(timeout(PATIENCE, demo.wait()).await.expect("the demo did not stop").unwrap().success());
+    let status = cluster.status().await;
+    assert!(status.nodes.iter().all(|node| node.pid.is_none()) && status.emulator.unwrap().pid.is_none());
+}
