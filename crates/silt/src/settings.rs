@@ -14,6 +14,8 @@ pub struct Settings {
     pub delta: silt_delta::Settings,
     pub delta_client: silt_delta::ClientSettings,
     pub fold: silt_fold::Settings,
+    pub engine: silt_query::EngineSettings,
+    pub server: silt_server::Settings,
 }
 
 impl Settings {

@@ -153,7 +153,7 @@ pub async fn wait_until_up(nodes: &[Daemon]) -> Result<()> {
         let seen = node.look().await;
         if seen.pid.is_none() {
             bail!(node.failure("has stopped"));
-        } else if seen.state == MemberState::Up && (node.role != Some(Role::Query) || answers_sql(node).await) {
+        } else if seen.state == MemberState::Up && (node.role != Some(Role::Query) || answers_sql(node, nodes).await) {
             return Ok(());
         } else if Instant::now() > deadline {
             bail!(node.failure(&format!("is not ready after {UP_TIMEOUT:?}")));
@@ -163,18 +163,18 @@ pub async fn wait_until_up(nodes: &[Daemon]) -> Result<()> {
     try_join_all(nodes.iter().map(wait)).await.map(drop)
 }
 
-async fn answers_sql(node: &Daemon) -> bool {
+/// The log learns of a node's state a heartbeat later than we do, and places new tablets by what it knows.
+async fn answers_sql(node: &Daemon, all: &[Daemon]) -> bool {
     let url = format!("postgresql://silt@{}/silt", node.sql.as_deref().unwrap_or_default());
     let ask = async {
         let (client, connection) = tokio_postgres::connect(&url, tokio_postgres::NoTls).await?;
         tokio::spawn(connection);
-        // This takes a snapshot, so it needs a leader.
-        client.simple_query("SELECT count(*) FROM silt.nodes").await
+        client.query("SELECT name FROM silt.nodes WHERE state = 'up'", &[]).await
     };
     match timeout(SQL_TIMEOUT, ask).await {
-        Ok(Ok(_)) => true,
-        // To be asked for a password is an answer too.
-        Ok(Err(error)) => error.to_string().contains("configuration"),
+        Ok(Ok(up)) => all.iter().all(|node| up.iter().any(|row| row.get::<_, &str>(0) == node.name)),
+        // This is how the client says that it was asked for a password, which is an answer too.
+        Ok(Err(error)) => error.to_string().contains("invalid configuration"),
         Err(_) => false,
     }
 }

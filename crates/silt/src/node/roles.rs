@@ -11,19 +11,25 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use silt_core::catalog::{Member, MemberState, Role};
 use silt_delta::{DeltaClient, DeltaNode};
 use silt_fold::Steward;
 use silt_host::{Host, grpc};
-use silt_log::{LogClient, LogNode};
+use silt_log::{LogClient, LogNode, Maintenance, Report};
+use silt_query::reader::Reader;
+use silt_query::{Engine, EngineSettings};
 use silt_store::Store;
 use tokio::net::TcpListener;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use super::Vitals;
 use crate::settings::Settings;
+
+const FAREWELL_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Node {
     pub host: Host,
@@ -73,9 +79,32 @@ impl Node {
         }
     }
 
-    async fn query(&self, _rpc: TcpListener, _sql: TcpListener) -> Result<()> {
-        let _ = &self.folder;
-        self.stop.cancelled().await;
+    async fn query(&self, rpc: TcpListener, sql: TcpListener) -> Result<()> {
+        let Some(log) = self.stop.run_until_cancelled(self.connect()).await else { return Ok(()) };
+        let (delta, routes) = (self.delta_client(), self.host.rpc.routes());
+        let (store, cache) = (self.store.clone(), self.folder.join("cache"));
+        let reader = Reader::open(&self.host, store, log.clone(), delta.clone(), &cache, self.settings.cache).await;
+        let settings = EngineSettings { spill_folder: Some(self.folder.join("spill")), ..self.settings.engine.clone() };
+        let engine = Engine::new(reader.clone(), log.clone(), delta, settings)?;
+
+        let stop = self.stop.clone();
+        let state = move || if stop.is_cancelled() { MemberState::Draining } else { MemberState::Up };
+        let report = || Report {
+            oldest_pinned: reader.oldest_pin(),
+            load: engine.queue_delay().as_millis() as u32,
+            ..Report::new(Member { state: state(), ..self.member.clone() })
+        };
+        let probe = state.clone();
+        self.vitals.follow(move || (probe(), false));
+        let (host, settings) = (self.host.clone(), self.settings.server.clone());
+        tokio::select! {
+            () = silt_server::serve(sql, engine.clone(), host, settings, self.stop.clone()) => {}
+            outcome = grpc::serve(rpc, routes, <_>::default()) => outcome?,
+            never = log.keep_reporting(report) => match never {},
+            never = reader.sweep() => match never {},
+        }
+        // Without this it stays listed, as down; that is no reason to wait for a quorum.
+        timeout(FAREWELL_TIMEOUT, log.propose(Maintenance::RemoveMember { name: self.member.name.clone() })).await.ok();
         Ok(())
     }
 
