@@ -16,8 +16,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use silt_core::{Error, Lsn, Result};
 use silt_host::rpc::Routes;
+use silt_host::watch;
 use silt_log::{FoldEverything, Maintenance};
-use tokio::sync::watch;
+use tokio::sync::watch::Receiver;
 
 pub use self::collector::{collect_retired, sweep};
 use crate::{Context, Settings};
@@ -25,13 +26,13 @@ use crate::{Context, Settings};
 /// Every log node has one. It works only while its node leads.
 #[derive(Clone)]
 pub struct Steward {
-    leading: watch::Receiver<bool>,
+    leading: Receiver<bool>,
     demand: Demand,
 }
 
 impl Steward {
     /// Answers `CHECKPOINT` on `routes`.
-    pub fn new(leading: watch::Receiver<bool>, routes: &mut Routes) -> Self {
+    pub fn new(leading: Receiver<bool>, routes: &mut Routes) -> Self {
         let steward = Self { leading, demand: Demand::default() };
         routes.on(&steward, Self::fold_everything);
         steward

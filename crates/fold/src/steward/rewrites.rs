@@ -198,14 +198,18 @@ impl Rewrites<'_> {
 async fn call(context: Context, address: String, job: JobId, order: Order) -> Result<()> {
     let request = RunJob { job, file_bytes: order.file_bytes, is_thorough: order.is_thorough() };
     let timeout = context.settings.job_timeout + Duration::from_secs(order.input_bytes >> 20);
-    let is_hopeless = |catalog: &Arc<Catalog>| {
+    let is_hopeless = |catalog: &Catalog| {
         catalog.members.get(&order.plan.runner).is_none_or(|runner| runner.state == MemberState::Down)
             || !catalog.tablets.contains_key(&order.plan.tablet)
     };
-    let mut catalog = context.log.watch();
+    let despair = async {
+        while !is_hopeless(&context.log.latest().catalog) {
+            sleep(context.settings.tick).await;
+        }
+    };
     tokio::select! {
         biased;
         reply = context.host.rpc.call(&address, &request, timeout) => Ok(reply?),
-        _ = catalog.wait_for(is_hopeless) => Err(Error::retry("its runner is down, or its tablet is gone")),
+        () = despair => Err(Error::retry("its runner is down, or its tablet is gone")),
     }
 }

@@ -55,6 +55,14 @@ fn with_everything_at_once() {
     assert!(run(&tiny_files(hasty_folds(tiny_delta(Settings::default()))), true).tablets >= 8);
 }
 
+#[test]
+fn a_seed_replays_exactly() {
+    let settings = tiny_files(hasty_folds(tiny_delta(Settings::default())));
+    // The names of the objects have every job's number and many random draws in them.
+    let ending = || simulate(async { live(0, settings.clone(), true).await.objects().await });
+    assert_eq!(ending(), ending());
+}
+
 fn tiny_delta(mut settings: Settings) -> Settings {
     let delta = &mut settings.delta;
     (delta.rules.chunk_rows, delta.rules.compact_dead_rows, delta.pack_bytes) = (7, 3, 2000);
