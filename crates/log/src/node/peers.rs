@@ -262,3 +262,53 @@ fn bulk_timeout(size_bytes: u64) -> Duration {
 fn replaced() -> Error {
     Error::retry("another node has taken that seat")
 }
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+    use openraft::EntryPayload;
+    use openraft::storage::{IOFlushed, RaftLogStorage};
+    use silt_host::simulated::World;
+    use silt_store::Store;
+
+    use super::*;
+    use crate::Settings;
+    use crate::node::cluster::{Cluster, Identity};
+    use crate::node::raft::{Entry, genesis, log_id};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_followers_acknowledgment_counts_only_after_the_leaders_own_sync() {
+        let (world, settings) = (World::new(0), Settings::default());
+        let host = world.host("a", &world.disk());
+        let founders = ["a", "b"].map(|it| (it.to_owned(), Identity { name: it.into(), disk: 0, cluster: None }));
+        let store = Store::new(Arc::new(InMemory::new()), world.random.clone());
+        let roll = Roll::open(&host, &"a".into()).await.unwrap();
+        roll.learn(&Cluster::bootstrap(&host, &store, founders.into(), settings.ledger).await.unwrap()).await.unwrap();
+        let mut routes = host.rpc.routes();
+        routes.on(&(), |(), _: Signed<Entries>| async { Ok(Appended::Through(Some(log_id(1, 1)))) });
+        let _follower = world.network.serve("b", routes);
+
+        let mut wal = Wal::open(&host, &settings, genesis()).await.unwrap();
+        let entries = vec![Entry { log_id: log_id(1, 1), payload: EntryPayload::Blank }];
+        wal.append(entries.clone(), IOFlushed::noop()).await.unwrap();
+        let (claim, quick_timeout, (stopped, announced_commit)) =
+            (roll.claim(0).unwrap(), BULK_TIMEOUT, Default::default());
+        let mut peer = Peer {
+            rpc: host.rpc,
+            roll,
+            wal: wal.clone(),
+            seat: 0,
+            claim,
+            target: 1,
+            quick_timeout,
+            stopped,
+            announced_commit,
+        };
+        let request =
+            AppendEntriesRequest { vote: Vote::new_committed(1, 0), prev_log_id: None, entries, leader_commit: None };
+        let mut append = std::pin::pin!(peer.append_entries(request, RPCOption::new(BULK_TIMEOUT)));
+        assert!(timeout(BULK_TIMEOUT / 2, &mut append).await.is_err());
+        tokio::spawn(wal.keep_syncing());
+        assert_eq!(append.await.unwrap(), Ok(Some(log_id(1, 1))));
+    }
+}
