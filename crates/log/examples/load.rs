@@ -7,6 +7,8 @@
 //! `stream` is 800 sources, each with a transaction of 8 batches and 25 kB due every 250 ms. `bulk` is four writers of
 //! 64 MB transactions. Each role has its own runtime, whose threads' CPU time is reported (on Linux).
 
+#![expect(clippy::disallowed_methods, reason = "it measures the real machine")]
+
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -28,7 +28,7 @@ requests! {
     Follow: "log.follow" on Bulk -> Option<Stretch>;
     Read: "log.read" on Quick -> News;
     Propose: "log.propose" on Bulk -> Proposed;
-    TakeHold: "log.hold" on Quick -> Hold;
+    TakeHold: "log.hold" on Quick -> Option<Hold>;
     ReleaseHold: "log.release" on Quick -> ();
     TendStagings: "log.tend" on Quick -> ();
     Report: "log.heartbeat" on Quick -> ();
@@ -114,6 +114,7 @@ pub(crate) enum Proposed {
     Later,
 }
 
+/// The reply is `None` if others are still ahead.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct TakeHold {
     pub guards: Vec<Guard>,

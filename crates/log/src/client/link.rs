@@ -17,7 +17,7 @@ use silt_host::{Host, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::INLINE_BYTES;
-use crate::messages::{Follow, Leader, Passage, Propose, Proposed, Stretch, View, Watch};
+use crate::messages::{Follow, Leader, Passage, Propose, Proposed, Read, Stretch, View, Watch};
 use crate::proposal::{Command, Header, Proposal, Reply};
 use crate::settings::ms;
 use crate::snapshot::News;
@@ -26,8 +26,8 @@ use crate::{Accepted, Maintenance, Settings, Snapshot};
 pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// Time for an answer to arrive, beyond what the node may take on purpose.
 const CALL_MARGIN: Duration = Duration::from_secs(3);
-/// A proposal that the leader keeps putting off is given this many times the usual patience.
-const PATIENCE_WHEN_QUEUED: u32 = 6;
+/// A request that the leader keeps putting off is given this many times the usual patience.
+pub(super) const PATIENCE_WHEN_QUEUED: u32 = 6;
 
 pub(super) struct Link {
     pub host: Host,
@@ -170,7 +170,7 @@ impl Link {
                 }
                 Ok(Proposed::Decided(Reply::Expired)) => {
                     // No other copy exists, so this one can be made young again.
-                    self.learn(self.ask(&crate::messages::Read { known: self.known_lsn() }).await?);
+                    self.learn(self.ask(&Read { known: self.known_lsn() }).await?);
                     header.after = self.known_lsn();
                     request.proposal = Proposal::new(&header, request.proposal.body);
                     Error::retry("this node has fallen behind the log")
@@ -204,24 +204,30 @@ impl Link {
         let (request, began) = (Follow { after }, Instant::now());
         let wait = ms(self.settings.poll_wait_ms) + CALL_MARGIN;
         loop {
-            let result = match self.stand_in() {
-                Some(address) => self.host.rpc.call(&address, &request, wait).await,
+            let leader = self.leader.borrow().as_ref().map(|leader| leader.address.clone());
+            let stand_in = self.stand_in(leader.as_ref());
+            let result = match &stand_in {
+                Some(address) => self.host.rpc.call(address, &request, wait).await,
                 None => self.try_leader_within(&request, wait).await,
             };
             match result {
-                Err(_) if began.elapsed() < self.patience() => self.pause().await,
+                Err(_) if began.elapsed() < self.patience() => {
+                    // It may well answer polls and yet be unable to read its disk, so give another a turn.
+                    let failed = stand_in.or(leader);
+                    self.in_touch.lock().retain(|address, _| Some(address) != failed.as_ref());
+                    self.pause().await;
+                }
                 result => return Ok(result?),
             }
         }
     }
 
     /// Of the nodes in touch, the one furthest ahead. `None` if the leader is among them.
-    fn stand_in(&self) -> Option<String> {
-        let leader = self.leader.borrow().as_ref().map(|leader| leader.address.clone());
+    fn stand_in(&self, leader: Option<&String>) -> Option<String> {
         let mut in_touch = self.in_touch.lock();
         in_touch.retain(|_, (at, _)| at.elapsed() < 3 * ms(self.settings.poll_wait_ms));
         let furthest = in_touch.iter().max_by_key(|(_, (_, lsn))| *lsn).map(|(address, _)| address.clone());
-        furthest.filter(|_| !leader.is_some_and(|leader| in_touch.contains_key(&leader)))
+        furthest.filter(|_| !leader.is_some_and(|leader| in_touch.contains_key(leader)))
     }
 
     /// Runs `work` here if it is small, or else where it stalls no one.

@@ -108,7 +108,13 @@ impl LogClient {
 
     /// Parks other writes to the guards' tables for up to `duration`, once those in flight have landed.
     pub async fn hold(&self, guards: Vec<Guard>, duration: Duration) -> Result<Hold> {
-        self.link().ask(&TakeHold { guards, duration_ms: duration.as_millis() as u64 }).await
+        let (request, began) = (TakeHold { guards, duration_ms: duration.as_millis() as u64 }, Instant::now());
+        while began.elapsed() < link::PATIENCE_WHEN_QUEUED * self.link().patience() {
+            if let Some(hold) = self.link().ask(&request).await? {
+                return Ok(hold);
+            }
+        }
+        Err(Error::retry("other writers have held the table for too long"))
     }
 
     /// Ends a hold that no commit will present.

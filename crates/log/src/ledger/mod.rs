@@ -30,6 +30,9 @@ use self::replies::Replies;
 use crate::proposal::{Command, Decision, Header, Reply};
 use crate::{Snapshot, StagingId};
 
+/// Replies and written keys are remembered for between one and two of these, room permitting.
+const MEMORY_MS: u64 = 5 * 60 * 1000;
+
 /// Cheap to clone.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Ledger {
@@ -41,6 +44,8 @@ pub struct Ledger {
     stagings: BTreeMap<StagingId, Staging>,
     recent: RecentWrites,
     replies: Replies,
+    /// What came up to this entry is forgotten at that time, so that a quiet ledger is small.
+    expiry: (Lsn, UnixMillis),
 }
 
 /// How much the ledger remembers. Outcomes depend on these, so all log nodes must have the same.
@@ -80,6 +85,7 @@ impl Ledger {
             stagings: BTreeMap::new(),
             recent: RecentWrites::new(limits.recent_bytes),
             replies: Replies::new(limits.replies),
+            expiry: (Lsn::ZERO, UnixMillis::ZERO),
         }
     }
 
@@ -108,6 +114,12 @@ impl Ledger {
     /// Its time never goes back.
     pub fn set_clock(&mut self, now: UnixMillis) {
         self.now = self.now.max(now);
+        let (stale, due) = self.expiry;
+        if self.now >= due {
+            self.recent.forget_through(stale);
+            self.replies.forget_through(stale);
+            self.expiry = (self.lsn, UnixMillis(self.now.0.saturating_add(MEMORY_MS)));
+        }
     }
 
     pub(crate) fn now(&self) -> UnixMillis {

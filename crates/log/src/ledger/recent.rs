@@ -56,7 +56,12 @@ impl RecentWrites {
         self.tables.entry(table).or_insert(Marks { last_write: lsn, lost_through: Lsn::ZERO }).last_write = lsn;
         self.size_bytes += size_bytes(&hashes);
         self.ring.push_back((lsn, table, hashes));
-        while self.size_bytes > self.capacity_bytes
+        self.forget_through(Lsn::ZERO);
+    }
+
+    /// And as much more as it takes to fit.
+    pub fn forget_through(&mut self, stale: Lsn) {
+        while self.ring.front().is_some_and(|(lsn, ..)| *lsn <= stale || self.size_bytes > self.capacity_bytes)
             && let Some((lsn, table, hashes)) = self.ring.pop_front()
         {
             self.size_bytes -= size_bytes(&hashes);

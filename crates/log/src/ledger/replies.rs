@@ -3,6 +3,8 @@
 //! Only so many are kept. A proposal says after which LSN it was first sent, so the ledger knows when a copy of it could
 //! be among those forgotten, and then refuses it rather than risk doing it twice.
 
+use std::sync::Arc;
+
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 use silt_core::Lsn;
@@ -12,7 +14,7 @@ use crate::proposal::{Header, Reply};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Replies {
-    by_id: OrdMap<u128, std::sync::Arc<Reply>>,
+    by_id: OrdMap<u128, Arc<Reply>>,
     oldest_first: Vector<(Lsn, u128)>,
     forgotten_through: Lsn,
     capacity: usize,
@@ -41,7 +43,12 @@ impl Replies {
         }
         self.by_id.insert(id, reply.into());
         self.oldest_first.push_back((lsn, id));
-        if self.oldest_first.len() > self.capacity
+        self.forget_through(Lsn::ZERO);
+    }
+
+    /// And as many more as it takes to fit.
+    pub fn forget_through(&mut self, stale: Lsn) {
+        while self.oldest_first.front().is_some_and(|(lsn, _)| *lsn <= stale || self.oldest_first.len() > self.capacity)
             && let Some((lsn, id)) = self.oldest_first.pop_front()
         {
             self.by_id.remove(&id);

@@ -7,7 +7,7 @@ use silt_core::catalog::{
 use silt_core::change::{Action, Batch, BatchBuilder, Change};
 use silt_core::{
     Column, ColumnDefault, ColumnId, ColumnType, Epoch, Extent, FileId, HashRange, Lsn, Result, Schema, SchemaVersion,
-    TableId, TabletId, Value,
+    TableId, TabletId, UnixMillis, Value,
 };
 
 use super::{Ledger, Limits};
@@ -272,7 +272,11 @@ fn a_guard_fails_for_its_own_keys_and_never_for_a_fold() {
 
 #[test]
 fn a_guard_suspects_every_key_when_the_ledger_cannot_tell() {
-    let causes: [fn(&mut Script); 3] = [
+    let causes: [fn(&mut Script); 4] = [
+        |script| {
+            script.write("z");
+            [10, 20].into_iter().for_each(|minutes| script.ledger.set_clock(UnixMillis(minutes * 60_000)));
+        },
         |script| (0..20).for_each(|_| script.write("z")),
         |script| drop(script.ddl(Ddl::Truncate { name: "t".into() })),
         |script| {

@@ -4,18 +4,14 @@
 //! it run [`raft`] with its [`peers`], apply entries to its [`machine`], and answer clients: the feed and the catalog
 //! from any node, and the rest from the [`leader`].
 
-mod admission;
 mod cluster;
 mod history;
 mod leader;
 mod machine;
-mod members;
 mod peers;
 mod raft;
-mod reads;
 mod recovery;
 mod runtime;
-mod turns;
 mod wal;
 
 use std::sync::{Arc, OnceLock};

@@ -14,13 +14,15 @@ use tokio::time::sleep;
 
 use crate::harness::*;
 
+type Told = Result<Outcome, ErrorKind>;
+
 #[derive(Default)]
 struct Observed {
     stop: Cell<bool>,
     /// The latest LSN that anyone has been acknowledged at, or has read at.
     latest: Cell<u64>,
     /// By the first key of each transaction, with its number of keys.
-    outcomes: RefCell<BTreeMap<u64, (u64, Result<Outcome, ErrorKind>)>>,
+    outcomes: RefCell<BTreeMap<u64, (u64, Told)>>,
     feed: RefCell<Vec<Record>>,
     followed: Cell<u64>,
 }

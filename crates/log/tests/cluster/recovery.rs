@@ -224,3 +224,22 @@ async fn a_snapshot_that_a_cut_swallowed_is_soon_sent_again() {
     assert!(own_copy.latest().lsn >= end);
     assert_eq!(keys(&records(&own_copy, cut, end).await), [1]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_wiped_node_does_not_restore_a_deposed_leader() {
+    let (mut cluster, client) = Cluster::start(13, tiny()).await;
+    let [a, b, c] = cluster.roles().await;
+    let stranded = cluster.client_of(a).await;
+    cluster.world.network.isolate(&cluster.addresses[a]);
+    write(&client, 1).await;
+
+    // Only B remembers the later term. It answers C's question, but cannot recover while it is cut off from A.
+    cluster.kill(b);
+    cluster.kill(c);
+    cluster.disks[c] = cluster.world.disk();
+    cluster.world.network.heal();
+    cluster.cut(a, b);
+    cluster.run(b);
+    cluster.run(c);
+    assert!(stranded.snapshot().await.unwrap_err().is_retry());
+}

@@ -13,8 +13,8 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use silt_core::{Error, Result};
 use tokio::time::sleep;
 
-use super::Voting;
-use super::raft::Seat;
+use crate::node::Voting;
+use crate::node::raft::Seat;
 
 /// The voters who answered last time are asked first, and the rest only after this.
 const HEDGE_AFTER: Duration = Duration::from_millis(2);

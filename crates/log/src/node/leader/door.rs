@@ -1,0 +1,286 @@
+//! When each proposal is let into the log.
+//!
+//! A write must find room ([`admission`](super::admission)) and then wait for its turn ([`turns`](super::turns)). A cut
+//! waits for the open stagings to end, and keeps new ones out meanwhile. Other maintenance never waits, and nor does a
+//! proposal that is in doubt. No wait is longer than the admission delay: after that the sender is told to come again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use silt_core::{ErrorKind, Result, TableId};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Lead;
+use super::admission::{Admission, Budget, HEAVY_TABLE_SHARE, Pressure};
+use super::turns::{Turn, Turns};
+use crate::messages::{Passage, Propose, Proposed, TakeHold};
+use crate::proposal::{Command, Commit, Outline, Piece, Proposal, Reply};
+use crate::settings::ms;
+use crate::{Hold, HoldId, Maintenance, Outcome};
+
+/// Of all the proposals that the leader has in hand, parked or in flight.
+const MAX_HELD_BYTES: u64 = 512 << 20;
+const RECHECK: Duration = Duration::from_millis(10);
+/// How long the leader remembers that a cut, or a write, was waiting: long enough for its sender to try again.
+const LINGER: Duration = Duration::from_secs(1);
+
+pub(super) struct Door {
+    turns: Turns,
+    holds: Mutex<BTreeMap<u64, (Turn, Instant)>>,
+    /// No new transaction may begin staging before this.
+    cut_wanted_until: Mutex<Instant>,
+    /// The cost of the largest write that is waiting for room.
+    wanted: Mutex<(u64, Instant)>,
+    held_bytes: Tally,
+    /// The cost of writes that have been admitted but not yet applied.
+    admitted_bytes: Tally,
+    /// Transactions whose first piece has been let in but not yet applied.
+    opening: Tally,
+}
+
+/// A sum whose parts leave it when they are dropped.
+#[derive(Default)]
+struct Tally(Arc<AtomicU64>);
+
+struct Counted(Arc<AtomicU64>, u64);
+
+impl Tally {
+    fn add(&self, amount: u64) -> Counted {
+        self.0.fetch_add(amount, Ordering::Relaxed);
+        Counted(self.0.clone(), amount)
+    }
+
+    fn get(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Ordering::Relaxed);
+    }
+}
+
+impl Door {
+    pub fn new() -> Self {
+        let (turns, holds, held_bytes, admitted_bytes, opening) = Default::default();
+        let (cut_wanted_until, wanted) = (Mutex::new(Instant::now()), Mutex::new((0, Instant::now())));
+        Self { turns, holds, cut_wanted_until, wanted, held_bytes, admitted_bytes, opening }
+    }
+
+    /// The hold ends when what this returns is dropped.
+    pub fn release(&self, hold: HoldId) -> Option<Turn> {
+        self.holds.lock().remove(&hold.0).map(|(turn, _)| turn)
+    }
+
+    pub fn wanted_bytes(&self) -> u64 {
+        let (cost_bytes, at) = *self.wanted.lock();
+        if at.elapsed() < 5 * LINGER { cost_bytes } else { 0 }
+    }
+}
+
+impl Lead {
+    pub(super) async fn propose(&self, Propose { proposal, passage, in_doubt }: Propose) -> Result<Proposed> {
+        let command = proposal.header()?.command;
+        let _held = self.own.door.held_bytes.add(proposal.size_bytes());
+        match command {
+            Command::Maintain(Maintenance::Cut) => self.cut(proposal).await,
+            Command::Maintain(command) => {
+                self.note(&command);
+                self.append(proposal).await.map(Proposed::Decided)
+            }
+            _ if self.own.door.held_bytes.get() > MAX_HELD_BYTES.max(proposal.size_bytes()) => Ok(Proposed::Later),
+            Command::Commit(commits) => self.commit(proposal, &commits, passage, in_doubt).await,
+            Command::Stage(piece) => self.stage(proposal, &piece, passage, in_doubt).await,
+        }
+    }
+
+    async fn commit(
+        &self,
+        proposal: Proposal,
+        commits: &[Commit],
+        passage: Passage,
+        in_doubt: bool,
+    ) -> Result<Proposed> {
+        // The hold ends with this commit, whatever comes of it.
+        let hold = passage.hold.and_then(|hold| self.own.door.release(hold));
+        let mut tables: Vec<_> = commits.iter().flat_map(Commit::outlines).map(|outline| outline.table).collect();
+        // A commit of stagings found its room when they began, and one with no rows needs none.
+        let (all_resent, has_room) = {
+            let applied = self.node.machine.applied();
+            let ledger = applied.ledger();
+            let staged = commits.iter().flat_map(Commit::stagings).filter_map(|id| ledger.stagings().get(&id));
+            let written = tables.len();
+            tables.extend(staged.map(|staging| staging.table));
+            let resent = |commit: &Commit| commit.source.as_ref().is_some_and(|source| ledger.is_resend(source));
+            (commits.iter().all(resent), written == 0 || tables.len() > written)
+        };
+        if all_resent && !in_doubt && !has_room {
+            return Ok(Proposed::Decided(Reply::Commit(vec![Ok(Outcome::Resent); commits.len()])));
+        }
+        let outlines = || commits.iter().flat_map(Commit::outlines);
+        let (size_bytes, cost_bytes) =
+            (outlines().map(Outline::size_bytes).sum(), outlines().map(Outline::cost_bytes).sum());
+        let _admitted = if in_doubt || has_room {
+            self.own.door.admitted_bytes.add(cost_bytes)
+        } else if passage.joined || hold.is_some() {
+            // Neither may be kept waiting, because others wait behind it.
+            let pressure = self.pressure();
+            match pressure.admit(&tables, size_bytes, cost_bytes) {
+                Admission::Pass => {}
+                _ if passage.joined => {
+                    let heavy = tables.iter().any(|table| pressure.heavy_tables.contains(table));
+                    tables.retain(|table| !heavy || pressure.heavy_tables.contains(table));
+                    return Ok(Proposed::Blocked(tables));
+                }
+                Admission::Slow(_) => {}
+                Admission::Refuse(error) => return Err(error),
+            }
+            self.own.door.admitted_bytes.add(cost_bytes)
+        } else {
+            self.find_room(&tables, size_bytes, cost_bytes).await?
+        };
+
+        let turn = self.own.door.turns.write(tables);
+        if hold.is_none() && !in_doubt {
+            let blocked = turn.blocked_at();
+            if passage.joined && !blocked.is_empty() {
+                return Ok(Proposed::Blocked(blocked));
+            } else if !self.wait_for(&turn).await {
+                return Ok(Proposed::Later);
+            }
+        }
+        self.append(proposal).await.map(Proposed::Decided)
+    }
+
+    async fn stage(&self, proposal: Proposal, piece: &Piece, passage: Passage, in_doubt: bool) -> Result<Proposed> {
+        if piece.number > 0 || piece.staging != piece.first || in_doubt {
+            return self.append(proposal).await.map(Proposed::Decided);
+        }
+        let resent = passage.source.is_some_and(|source| self.node.machine.applied().ledger().is_resend(&source));
+        let tables: Vec<_> = piece.batches.iter().map(|batch| batch.table).collect();
+        let cut_wanted = || Instant::now() < *self.own.door.cut_wanted_until.lock();
+        // Before finding room and after, so that none is taken up while it waits.
+        if !self.wait_until(|| !cut_wanted()).await {
+            return Ok(Proposed::Later);
+        }
+        let total_bytes = piece.total_bytes;
+        let _admitted = if resent { None } else { Some(self.find_room(&tables, total_bytes, total_bytes).await?) };
+        let _opening = self.own.door.opening.add(1);
+        if cut_wanted() { Ok(Proposed::Later) } else { self.append(proposal).await.map(Proposed::Decided) }
+    }
+
+    async fn cut(&self, proposal: Proposal) -> Result<Proposed> {
+        let none_open = || {
+            *self.own.door.cut_wanted_until.lock() = Instant::now() + LINGER;
+            self.own.door.opening.get() == 0 && self.node.machine.applied().ledger().stagings().is_empty()
+        };
+        if !self.wait_until(none_open).await {
+            return Ok(Proposed::Later);
+        }
+        let reply = self.append(proposal).await;
+        *self.own.door.cut_wanted_until.lock() = Instant::now();
+        reply.map(Proposed::Decided)
+    }
+
+    fn max_delay(&self) -> Duration {
+        ms(self.node.settings.max_admission_delay_ms)
+    }
+
+    async fn wait_until(&self, mut condition: impl FnMut() -> bool) -> bool {
+        let began = Instant::now();
+        while !condition() {
+            if began.elapsed() >= self.max_delay() {
+                return false;
+            }
+            sleep(RECHECK).await;
+        }
+        true
+    }
+
+    /// Those who wait are the ones who end holds that have run out.
+    async fn wait_for(&self, turn: &Turn) -> bool {
+        let began = Instant::now();
+        while timeout(RECHECK, turn.comes()).await.is_err() {
+            self.end_spent_holds();
+            if began.elapsed() >= self.max_delay() {
+                return false;
+            }
+        }
+        true
+    }
+
+    fn end_spent_holds(&self) {
+        self.own.door.holds.lock().retain(|_, (_, until)| Instant::now() < *until);
+    }
+
+    async fn find_room(&self, tables: &[TableId], size_bytes: u64, cost_bytes: u64) -> Result<Counted> {
+        let began = Instant::now();
+        loop {
+            let left = self.max_delay().saturating_sub(began.elapsed());
+            let delay = match self.pressure().admit(tables, size_bytes, cost_bytes) {
+                Admission::Pass => return Ok(self.own.door.admitted_bytes.add(cost_bytes)),
+                Admission::Slow(delay) => delay,
+                Admission::Refuse(error) if error.kind != ErrorKind::OverBudget => return Err(error),
+                Admission::Refuse(error) => {
+                    {
+                        let mut wanted = self.own.door.wanted.lock();
+                        if cost_bytes >= wanted.0 || wanted.1.elapsed() > LINGER {
+                            *wanted = (cost_bytes, Instant::now());
+                        }
+                    }
+                    if left.is_zero() {
+                        metrics::counter!("silt_log_writes_refused_total").increment(1);
+                        return Err(error);
+                    }
+                    sleep(left.min(5 * RECHECK)).await;
+                    continue;
+                }
+            };
+            metrics::counter!("silt_log_writes_slowed_total").increment(1);
+            let admitted = self.own.door.admitted_bytes.add(cost_bytes);
+            sleep(delay.min(left)).await;
+            return Ok(admitted);
+        }
+    }
+
+    pub(super) fn pressure(&self) -> Pressure {
+        let (settings, members) = (&self.node.settings, self.own.members.lock());
+        let applied = self.node.machine.applied();
+        let staged_bytes: u64 = applied.ledger().stagings().values().map(|staging| staging.awaited_bytes).sum();
+        let (coming_bytes, log) = (staged_bytes + self.own.door.admitted_bytes.get(), applied.untruncated());
+        let (mut deltas, mut heavy_tables) = (Vec::new(), Vec::new());
+        for delta in members.deltas(ms(settings.down_after_ms)) {
+            let unapplied_bytes = applied.history.totals_after(delta.applied).cost_bytes;
+            deltas.push(Budget { used: delta.used_bytes + unapplied_bytes + coming_bytes, limit: delta.budget_bytes });
+            let heavy = delta.heaviest.iter().filter(|it| it.1 as f64 >= HEAVY_TABLE_SHARE * delta.used_bytes as f64);
+            heavy_tables.extend(heavy.map(|(table, _)| *table));
+        }
+        Pressure {
+            deltas,
+            log_bytes: Budget { used: log.log_bytes + coming_bytes, limit: settings.log_budget_bytes },
+            log_entries: Budget { used: log.entries, limit: settings.log_budget_entries },
+            heavy_tables,
+        }
+    }
+
+    pub(super) async fn hold(&self, TakeHold { guards, duration_ms }: TakeHold) -> Result<Option<Hold>> {
+        let turn = self.own.door.turns.hold(guards.iter().map(|guard| guard.table).collect());
+        if !self.wait_for(&turn).await {
+            return Ok(None);
+        }
+        let ledger = self.node.machine.applied().ledger().clone();
+        let hold = Hold {
+            id: HoldId(self.node.host.random.next_u64()),
+            checked: ledger.lsn(),
+            conflicts: ledger.conflicts(&guards),
+        };
+        let until = Instant::now() + ms(duration_ms.min(self.node.settings.max_hold_ms));
+        self.own.door.holds.lock().insert(hold.id.0, (turn, until));
+        metrics::counter!("silt_log_holds_total").increment(1);
+        Ok(Some(hold))
+    }
+}

@@ -1,0 +1,187 @@
+//! What only the leader does: let proposals into the log, confirm reads, and keep house.
+//!
+//! Nothing here is replicated, and nothing here decides an outcome. It only chooses *when* a proposal reaches the
+//! ledger, so a leader that is stale or has lost all of this state can delay a writer, but never wrong one.
+//!
+//! Proposals come in by the [`door`], snapshots are confirmed in [`reads`], and heartbeats are kept in [`members`].
+
+mod admission;
+mod door;
+mod members;
+mod reads;
+mod turns;
+
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+use silt_host::rpc::Routes;
+use tokio::time::{Instant, sleep, timeout};
+
+use self::door::Door;
+use self::members::Members;
+use self::reads::Rounds;
+use super::raft::Stamped;
+use super::{Node, Voting};
+use crate::messages::{GetCut, GetReports, GetSources, Propose, Read, ReleaseHold, TakeHold, TendStagings};
+use crate::proposal::{Command, Header, Proposal, Reply};
+use crate::settings::ms;
+use crate::{Maintenance, Report, Reports, StagingId};
+
+/// One term as leader.
+pub(super) struct Leadership {
+    term: u64,
+    reads: Rounds,
+    members: Mutex<Members>,
+    vouched: Mutex<BTreeMap<StagingId, Instant>>,
+    door: Door,
+}
+
+impl Leadership {
+    pub fn new(term: u64) -> Self {
+        Self {
+            term,
+            reads: Rounds::default(),
+            members: Mutex::new(Members::new()),
+            vouched: Mutex::default(),
+            door: Door::new(),
+        }
+    }
+}
+
+/// The node, for one request, while it leads.
+struct Lead {
+    node: Arc<Voting>,
+    own: Arc<Leadership>,
+}
+
+pub(super) fn serve(node: &Arc<Node>, routes: &mut Routes) {
+    routes.on(node, |node, request: Propose| async move { node.voting()?.lead()?.propose(request).await });
+    routes.on(node, |node, request: TakeHold| async move { node.voting()?.lead()?.hold(request).await });
+    routes.on(node, |node, request: TendStagings| async move { node.voting()?.lead()?.tend(request).await });
+    routes.on(node, |node, report: Report| async move { node.voting()?.lead()?.hear(report).await });
+    routes.on(node, |node, _: GetReports| async move { Ok(node.voting()?.lead()?.reports()) });
+    routes.on(node, |node, ReleaseHold(hold)| async move {
+        node.voting()?.lead()?.own.door.release(hold);
+        Ok(())
+    });
+    routes.on(node, |node, Read { known }| async move {
+        let Lead { node: voting, own } = node.voting()?.lead()?;
+        voting.confirm(own.term, &own.reads).await?;
+        Ok(voting.machine.applied().news(Some(known)))
+    });
+    routes.on(node, |node, _: GetSources| async move {
+        let Lead { node: voting, own } = node.voting()?.lead()?;
+        voting.confirm(own.term, &own.reads).await?;
+        let ledger = voting.machine.applied().ledger().clone();
+        Ok(ledger.sources())
+    });
+    routes.on(node, |node, GetCut(cut)| async move {
+        let ledger = node.voting()?.lead()?.node.machine.applied().cut.ledger.clone();
+        match ledger.lsn().cmp(&cut) {
+            Ordering::Equal => Ok(ledger.at_cut()),
+            Ordering::Less => Err(Error::retry(format!("this node has not reached the cut at {cut}"))),
+            Ordering::Greater => Err(Error::invalid(SqlState::OUT_OF_SEQUENCE, format!("{cut} is not the latest cut"))),
+        }
+    });
+}
+
+impl Voting {
+    /// Only once the ledger has caught up with every earlier term.
+    fn lead(self: Arc<Self>) -> Result<Lead> {
+        let own = self.leadership.read().clone();
+        let own = own.filter(|own| own.term == self.machine.applied().now.last.leader_id.term);
+        Ok(Lead { node: self, own: own.ok_or_else(|| Error::retry("the log has no leader yet"))? })
+    }
+
+    /// Marks silent members down, and aborts the stagings that nobody vouches for.
+    pub(super) async fn keep_house(self: Arc<Self>) -> Result<()> {
+        loop {
+            sleep(ms(self.settings.report_interval_ms) / 2).await;
+            let Ok(lead) = self.clone().lead() else { continue };
+            let (catalog, open): (_, Vec<_>) = {
+                let applied = self.machine.applied();
+                (applied.ledger().catalog().clone(), applied.ledger().stagings().keys().copied().collect())
+            };
+            let mut chores = lead.own.members.lock().review(&catalog, ms(self.settings.down_after_ms));
+            {
+                let mut vouched = lead.own.vouched.lock();
+                *vouched = open.iter().map(|id| (*id, vouched.get(id).copied().unwrap_or_else(Instant::now))).collect();
+                let idle = vouched.iter().filter(|(_, at)| at.elapsed() > ms(self.settings.staging_idle_ms));
+                chores.extend(idle.map(|(id, _)| Maintenance::AbortStaging(*id)));
+            }
+            // Whatever fails is found again next time.
+            let chores = join_all(chores.into_iter().map(|chore| lead.maintain(chore)));
+            timeout(ms(self.settings.down_after_ms) / 4, chores).await.ok();
+        }
+    }
+}
+
+impl Lead {
+    fn reports(&self) -> Reports {
+        let (catalog, lsn, untruncated_bytes) = {
+            let applied = self.node.machine.applied();
+            (applied.ledger().catalog().clone(), applied.ledger().lsn(), applied.untruncated().log_bytes)
+        };
+        let (members, complete) = self.own.members.lock().reports(&catalog);
+        // A large write can be waiting for a delta that is only half full, and the steward must know to fold.
+        let wanted = self.own.door.wanted_bytes();
+        let pressure = self.pressure();
+        let delta_pressure = pressure.deltas.iter().map(|delta| delta.share_with(wanted)).fold(0.0, f64::max);
+        let log_pressure = pressure.log_bytes.share_with(wanted).max(pressure.log_entries.share_with(0));
+        Reports { members, complete, lsn, delta_pressure, log_pressure, untruncated_bytes }
+    }
+
+    async fn tend(&self, TendStagings { keep, mut abort }: TendStagings) -> Result<()> {
+        self.own.vouched.lock().extend(keep.into_iter().map(|id| (id, Instant::now())));
+        abort.retain(|id| self.node.machine.applied().ledger().stagings().contains_key(id));
+        join_all(abort.into_iter().map(|id| self.maintain(Maintenance::AbortStaging(id)))).await;
+        Ok(())
+    }
+
+    async fn hear(&self, report: Report) -> Result<()> {
+        let member = report.member.clone();
+        let seat = self.node.roll.cluster().and_then(|cluster| cluster.seat_of(&member.name));
+        if seat.and_then(|seat| self.node.roll.claim(seat)).is_some_and(|claim| claim.address != member.rpc) {
+            return Err(Error::retry(format!("another node is {}", member.name)));
+        }
+        self.own.members.lock().hear(report);
+        let known = self.node.machine.applied().ledger().catalog().members.get(&member.name).cloned();
+        if known.as_deref() == Some(&member) { Ok(()) } else { self.maintain(Maintenance::PutMember(member)).await }
+    }
+
+    fn note(&self, command: &Maintenance) {
+        if let Maintenance::RemoveMember { name } = command {
+            self.own.members.lock().forget(name);
+        }
+    }
+
+    /// For the leader's own commands, which are all safe to repeat.
+    async fn maintain(&self, command: Maintenance) -> Result<()> {
+        self.note(&command);
+        let (id, after) = (self.node.host.random.next_u64().into(), self.node.machine.applied().ledger().lsn());
+        let proposal = Proposal::new(&Header { id, after, command: Command::Maintain(command) }, Bytes::new());
+        match self.append(proposal).await.map_err(Error::retry)? {
+            Reply::Maintain(result) => result.map(drop),
+            _ => Err(Error::retry("the command was too late")),
+        }
+    }
+
+    async fn append(&self, proposal: Proposal) -> Result<Reply> {
+        let Voting { raft, host, settings, .. } = &*self.node;
+        // openraft would refuse it too, but in words that leave open whether it was appended.
+        let quorum_heard = raft.metrics().borrow().last_quorum_acked;
+        if self.node.voters > 1
+            && quorum_heard.is_some_and(|at| openraft::Instant::elapsed(&*at) > ms(settings.election_timeout_ms))
+        {
+            return Err(Error::retry("the log has no quorum"));
+        }
+        let written = raft.client_write(Stamped { at: host.clock.now(), proposal }).await;
+        written.map_err(Error::outcome_unknown)?.data.ok_or_else(|| Error::outcome_unknown("the ledger gave no reply"))
+    }
+}
