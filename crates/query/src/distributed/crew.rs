@@ -3,10 +3,13 @@
 //! Each costs the query a millisecond or two of CPU, so their number follows the rows scanned. A small table is read
 //! wherever it is needed. A little of a big one is read where it is cached, unless it is very little.
 
+use std::str::FromStr;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::Member;
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
 
 use super::routing::Fleet;
 use crate::scan::{Forecast, ScanSpec, Slice};
@@ -23,6 +26,19 @@ pub enum Distribute {
     /// Cuts every part among all the nodes, and shuffles among all of them. It is for testing with tiny tables.
     Always,
     Never,
+}
+
+impl FromStr for Distribute {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        match text.to_ascii_lowercase().as_str() {
+            "auto" => Ok(Self::Auto),
+            "always" => Ok(Self::Always),
+            "never" => Ok(Self::Never),
+            _ => Err(Error::invalid(SqlState::INVALID_PARAMETER, "silt.distribute must be auto, always or never")),
+        }
+    }
 }
 
 pub struct Crew {

@@ -16,6 +16,7 @@ use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use futures::StreamExt;
+use metrics::{Gauge, gauge};
 use silt_core::Error;
 
 use super::lease::Lease;
@@ -95,18 +96,35 @@ impl ExecutionPlan for GuardExec {
                 None => std::future::pending().await,
             }
         };
-        let batches = futures::stream::unfold(Some((batches, Box::pin(over))), async |running| {
-            let (mut batches, mut over) = running?;
+        let batches = futures::stream::unfold(Some((batches, Box::pin(over), Counted::new())), async |running| {
+            let (mut batches, mut over, counted) = running?;
             tokio::select! {
                 biased;
                 error = &mut over => Some((Err(error), None)),
-                batch = batches.next() => Some((batch?, Some((batches, over)))),
+                batch = batches.next() => Some((batch?, Some((batches, over, counted)))),
             }
         });
         Ok(Box::pin(RecordBatchStreamAdapter::new(
             self.schema(),
             batches.map(|batch| batch.map_err(|error| seal(&error))),
         )))
+    }
+}
+
+/// One partition of a task, for as long as it runs.
+struct Counted(Gauge);
+
+impl Counted {
+    fn new() -> Self {
+        let running = gauge!("silt_query_task_partitions");
+        running.increment(1);
+        Self(running)
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        self.0.decrement(1);
     }
 }
 

@@ -147,7 +147,10 @@ impl Reading {
             let vector = block.footer().layout.decode(block.block, *column, bytes);
             Ok(Entry::Vector(Arc::new(vector.map_err(|error| error.context(block.part.id))?)))
         };
-        self.reader.0.cores.foreground(move || cells.iter().map(&mut decode).collect()).await
+        let footers = cells.iter().map(|(block, _)| self.key(&block.part, Item::Footer, 0)).dedup().collect_vec();
+        let decoded: Result<_> = self.reader.0.cores.foreground(move || cells.iter().map(&mut decode).collect()).await;
+        // The damage may be in the bytes that came with a footer, so the next read must not find those.
+        decoded.inspect_err(|_| footers.iter().for_each(|footer| self.reader.0.cache.remove(footer)))
     }
 
     pub(super) async fn read_store(&self, extents: &[Extent]) -> Result<Vec<Bytes>> {

@@ -18,7 +18,7 @@ const MAX_VARIABLES: usize = 256;
 const MAX_BYTES: usize = 4_096;
 
 /// Each with its default.
-const KNOWN: [(&str, &str); 30] = [
+const KNOWN: [(&str, &str); 31] = [
     ("application_name", ""),
     ("bytea_output", "hex"),
     ("client_encoding", "UTF8"),
@@ -42,6 +42,7 @@ const KNOWN: [(&str, &str); 30] = [
     ("server_version", POSTGRES_VERSION),
     ("server_version_num", "150000"),
     ("session_authorization", super::startup::USER),
+    ("silt.distribute", "auto"),
     ("silt.reuse_aggregates", "on"),
     ("silt.source", ""),
     ("standard_conforming_strings", "on"),
@@ -109,6 +110,10 @@ impl Values {
             "timezone" => {
                 query.time_zone = time_zone(value)?;
                 query.time_zone.name().to_owned()
+            }
+            "silt.distribute" => {
+                query.distribute = value.parse()?;
+                value.to_ascii_lowercase()
             }
             "silt.reuse_aggregates" => {
                 query.reuse_aggregates = boolean(name, value)?;

@@ -1,0 +1,160 @@
+//! Queries that run on several nodes, some of which fail, come or go.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use tokio_postgres::{Client, NoTls};
+
+use crate::harness::{Cluster, error_code, eventually, rows};
+use crate::scans::{counters, fill};
+
+const NODES: [&str; 3] = ["query-1", "query-2", "query-3"];
+/// It would take hours.
+const ENDLESS: &str = "SELECT count(*) FROM t a, t b, t c WHERE a.v + b.v + c.v = -1";
+
+/// A client that spreads every query, once its node knows that there are this many to spread over.
+async fn spreading(cluster: &Cluster, nodes: usize) -> Client {
+    let client = cluster.client(0).await;
+    rows(&client, "SET silt.distribute = always").await;
+    let workers = async || counters(&client, "SELECT sum(k) FROM t", ["parts_read"]).await[0].len();
+    eventually("every node to take work", async || (workers().await == nodes).then_some(())).await;
+    client
+}
+
+async fn with_table(rows_in_it: u32) -> Cluster {
+    let cluster = Cluster::with(&["--query-nodes=3", "--store=emulator", "--calm"]).await;
+    let client = cluster.client(0).await;
+    rows(&client, "CREATE TABLE t (k BIGINT PRIMARY KEY, v BIGINT, w TEXT)").await;
+    fill(&client, "t", 0..rows_in_it).await;
+    rows(&client, "CHECKPOINT").await;
+    cluster
+}
+
+async fn wait_for_tasks(cluster: &Cluster, nodes: &[&str], running: bool) {
+    for node in nodes {
+        let is_so = async || (cluster.metric(node, "silt_query_task_partitions").await > 0.0) == running;
+        eventually(&format!("{node} to have tasks: {running}"), async || is_so().await.then_some(())).await;
+    }
+}
+
+#[tokio::test]
+async fn several_nodes_give_the_answers_and_errors_of_one() {
+    let cluster = with_table(3000).await;
+    let (alone, spread) = (cluster.client(1).await, spreading(&cluster, 3).await);
+    for sql in [
+        "UPDATE t SET v = NULL WHERE k % 17 = 0",
+        "DELETE FROM t WHERE k % 13 = 0",
+        "CREATE TABLE d (id BIGINT PRIMARY KEY, other BIGINT, at TIMESTAMPTZ)",
+        "INSERT INTO d SELECT n * 97, nullif(n % 7, 3), to_timestamp(n * 9000) FROM generate_series(0, 40) AS s(n)",
+    ] {
+        rows(&alone, sql).await;
+    }
+    for client in [&alone, &spread] {
+        rows(client, "SET TIME ZONE 'Asia/Tokyo'").await;
+    }
+    for sql in [
+        "SELECT count(v), sum(v), avg(v), min(w), count(DISTINCT w) FROM t",
+        "SELECT w, count(*), sum(v) FILTER (WHERE k < 100) FROM t GROUP BY w ORDER BY w",
+        "SELECT w, count(DISTINCT v % 50) FROM t GROUP BY ROLLUP (w) ORDER BY w",
+        "SELECT k, v FROM t WHERE v > 5 ORDER BY v DESC LIMIT 7 OFFSET 3",
+        "SELECT count(*), sum(v) FROM t JOIN d ON k = id",
+        "SELECT id, k FROM d LEFT JOIN t ON k = id ORDER BY id",
+        "SELECT count(*), count(id) FROM t LEFT JOIN d ON k = id",
+        "SELECT count(*), count(id), count(k) FROM t FULL JOIN d ON k = id",
+        "SELECT count(*), count(id), count(k) FROM t FULL JOIN d ON k BETWEEN id AND id + 1",
+        "SELECT id FROM d WHERE EXISTS (SELECT 1 FROM t WHERE k = id) ORDER BY id",
+        "SELECT id FROM d WHERE NOT EXISTS (SELECT 1 FROM t WHERE k = id) ORDER BY id",
+        "SELECT id FROM d WHERE id IN (SELECT k FROM t) OR other = 1 ORDER BY id",
+        "SELECT count(*) FROM t WHERE k NOT IN (SELECT other FROM d)",
+        "SELECT count(*) FROM t WHERE k NOT IN (SELECT id FROM d)",
+        "SELECT count(*), count(DISTINCT id) FROM t, (SELECT id FROM d LIMIT 5) some",
+        "SELECT sum(v + (SELECT max(v) FROM t)) FROM t",
+        "SELECT id, (SELECT count(*) FROM t WHERE k % 7 = other) FROM d ORDER BY id",
+        "SELECT sum(n) FROM (SELECT k AS n FROM t UNION ALL SELECT id FROM d UNION ALL SELECT max(v) FROM t) u",
+        "SELECT count(*) FROM (SELECT k FROM t UNION SELECT id FROM d EXCEPT SELECT v FROM t) u",
+        "SELECT sum(k * place) FROM (SELECT k, rank() OVER (PARTITION BY w ORDER BY k) AS place FROM t) r",
+        "SELECT a.k, b.k FROM t a JOIN t b ON a.v = b.k ORDER BY a.k, b.k LIMIT 5",
+        "SELECT at::date, extract(hour FROM at), at::text, count(*) FROM d GROUP BY 1, 2, 3 ORDER BY 3",
+        "SELECT k, w FROM t WHERE k IN (1, 2, 13, 2999) ORDER BY k",
+    ] {
+        assert_eq!(rows(&spread, sql).await, rows(&alone, sql).await, "{sql}");
+    }
+    for (sql, code) in [
+        ("SELECT sum(v * 9223372036854775) FROM t", "22003"),
+        ("SELECT sum(1 / (k - 2998)) FROM t", "22012"),
+        ("SELECT sum(w::int) FROM t", "22P02"),
+        ("SELECT sum(k + (SELECT id FROM d)) FROM t", "21000"),
+    ] {
+        assert_eq!(error_code(&spread, sql).await, code, "{sql}");
+    }
+    assert_eq!(cluster.metric("query-1", "silt_query_failed_attempts_total").await, 0.0, "some query fell back");
+}
+
+#[tokio::test]
+async fn a_worker_that_is_lost_in_mid_query_costs_a_retry() {
+    let cluster = with_table(3000).await;
+    let client = spreading(&cluster, 3).await;
+    // Each needs a column that nobody has cached, so the store's outage holds it up.
+    for (sql, answer, worker) in [("SELECT max(w) FROM t", "w9", "query-2"), ("SELECT min(w) FROM u", "w0", "query-3")] {
+        let table = sql.rsplit(' ').next().unwrap();
+        rows(&client, &format!("DROP TABLE IF EXISTS {table}")).await;
+        rows(&client, &format!("CREATE TABLE {table} (k BIGINT PRIMARY KEY, v BIGINT, w TEXT)")).await;
+        fill(&client, table, 0..3000).await;
+        rows(&client, "CHECKPOINT").await;
+        let failed = async || cluster.metric("query-1", "silt_query_failed_attempts_total").await;
+        let failed_before = failed().await;
+        cluster.faults(r#"{"outage": true}"#).await;
+        let fault = async {
+            wait_for_tasks(&cluster, &[worker], true).await;
+            if worker == "query-2" { cluster.kill(worker).await } else { cluster.pause(worker).await }
+            eventually("the attempt to be given up", async || (failed().await > failed_before).then_some(())).await;
+            cluster.faults("{}").await;
+        };
+        assert_eq!(tokio::join!(rows(&client, sql), fault).0, [answer]);
+    }
+}
+
+#[tokio::test]
+async fn a_query_that_nobody_waits_for_stops_on_every_node() {
+    let cluster = with_table(30_000).await;
+    let client = spreading(&cluster, 3).await;
+    let cancel = async {
+        wait_for_tasks(&cluster, &NODES, true).await;
+        client.cancel_token().cancel_query(NoTls).await.unwrap();
+    };
+    assert_eq!(tokio::join!(error_code(&client, ENDLESS), cancel).0, "57014");
+    wait_for_tasks(&cluster, &NODES, false).await;
+
+    // A coordinator that is paused closes no connection and sends no word.
+    tokio::select! {
+        answer = rows(&client, ENDLESS) => panic!("it ended with {answer:?}"),
+        () = wait_for_tasks(&cluster, &NODES, true) => cluster.pause("query-1").await,
+    }
+    wait_for_tasks(&cluster, &NODES[1..], false).await;
+}
+
+#[tokio::test]
+async fn nodes_come_warm_and_go_unnoticed() {
+    const ROWS: u32 = 2_400_000;
+    let cluster = with_table(ROWS).await;
+    let (client, done) = (cluster.client(0).await, AtomicBool::new(false));
+    rows(&client, "ALTER SYSTEM SET folding = off").await;
+    let (sql, answer) = ("SELECT count(*), sum(k) FROM t", format!("{ROWS}|{}", u64::from(ROWS - 1) * u64::from(ROWS / 2)));
+    assert_eq!(rows(&client, sql).await, [answer.clone()]);
+    let load = async {
+        while !done.load(Relaxed) {
+            assert_eq!(rows(&client, sql).await, [answer.clone()]);
+        }
+    };
+    let rescale = async {
+        cluster.scale(8).await;
+        let (mut warmed, mut fetched) = (0.0, 0.0);
+        for node in (4..=8).map(|number| format!("query-{number}")) {
+            warmed += cluster.metric(&node, "silt_scan_blocks_warmed_total").await;
+            fetched += cluster.metric(&node, "silt_scan_store_bytes_total").await;
+        }
+        assert!(warmed > 0.0 && fetched > 0.0, "the new nodes were up before they had fetched anything");
+        cluster.scale(1).await;
+        done.store(true, Relaxed);
+    };
+    tokio::join!(load, rescale);
+}
