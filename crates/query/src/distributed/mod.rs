@@ -52,6 +52,7 @@ use crate::scan::Forecast;
 
 /// By then the log has marked a silent worker `Down`, unless it is only this node that cannot reach it.
 const AVOID_FOR: Duration = Duration::from_secs(3);
+const LONGEST_DRAIN: Duration = Duration::from_secs(20);
 const DRAIN_POLL: Duration = Duration::from_millis(100);
 
 /// This node's part in distributed queries, as coordinator and as worker. Cheap to clone.
@@ -110,13 +111,15 @@ impl Distribution {
         worker::service(self.0.worker.clone(), self.0.threads.clone())
     }
 
-    /// Waits until this node has no task of any query. Report `Draining` first, so that no more come.
+    /// Waits until this node is known not to be `Up`, and has no task of any query. Past a limit, those that it still
+    /// has are left to be run again elsewhere.
     pub async fn drain(&self) {
-        loop {
+        let (node, started) = (&self.0, Instant::now());
+        let is_up = || Fleet::up_in(&node.reader.latest_catalog()).any(|member| member.name == node.me.name);
+        while (is_up() && started.elapsed() < AVOID_FOR || node.leases.any_running())
+            && started.elapsed() < LONGEST_DRAIN
+        {
             tokio::time::sleep(DRAIN_POLL).await;
-            if !self.0.leases.any_running() {
-                return;
-            }
         }
     }
 

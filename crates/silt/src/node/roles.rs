@@ -7,7 +7,7 @@
 //! ```
 //!
 //! When told to stop, a log or delta node just stops: all that it acknowledged is safe, and its peers take over as they
-//! would after a crash. A query node first finishes what its clients have begun.
+//! would after a crash. A query node first finishes what its clients have begun, and its share of others' queries.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -81,14 +81,20 @@ impl Node {
 
     async fn query(&self, rpc: TcpListener, sql: TcpListener) -> Result<()> {
         let Some(log) = self.stop.run_until_cancelled(self.connect()).await else { return Ok(()) };
-        let (delta, routes) = (self.delta_client(), self.host.rpc.routes());
+        let (delta, mut routes) = (self.delta_client(), self.host.rpc.routes());
         let (store, cache) = (self.store.clone(), self.folder.join("cache"));
         let reader = Reader::open(&self.host, store, log.clone(), delta.clone(), &cache, self.settings.cache).await;
         let settings = EngineSettings { spill_folder: Some(self.folder.join("spill")), ..self.settings.engine.clone() };
         let engine = Engine::new(reader.clone(), log.clone(), delta, settings)?;
+        let distribution = engine.distribute(&self.host, self.member.clone(), &mut routes);
 
-        let stop = self.stop.clone();
-        let state = move || if stop.is_cancelled() { MemberState::Draining } else { MemberState::Up };
+        let warm = CancellationToken::new();
+        let (stop, is_warm) = (self.stop.clone(), warm.clone());
+        let state = move || match (stop.is_cancelled(), is_warm.is_cancelled()) {
+            (true, _) => MemberState::Draining,
+            (false, true) => MemberState::Up,
+            (false, false) => MemberState::Starting,
+        };
         let report = || Report {
             oldest_pinned: reader.oldest_pin(),
             load: engine.queue_delay().as_millis() as u32,
@@ -97,9 +103,19 @@ impl Node {
         let probe = state.clone();
         self.vitals.follow(move || (probe(), false));
         let (host, settings) = (self.host.clone(), self.settings.server.clone());
+        let serving = async {
+            silt_server::serve(sql, engine.clone(), host, settings, self.stop.clone()).await;
+            distribution.drain().await;
+        };
+        let warming = async {
+            distribution.warm_up().await;
+            warm.cancel();
+            distribution.keep_warm().await
+        };
         tokio::select! {
-            () = silt_server::serve(sql, engine.clone(), host, settings, self.stop.clone()) => {}
-            outcome = grpc::serve(rpc, routes, <_>::default()) => outcome?,
+            () = serving => {}
+            outcome = grpc::serve(rpc, routes, distribution.service()) => outcome?,
+            never = warming => match never {},
             never = log.keep_reporting(report) => match never {},
             never = reader.sweep() => match never {},
         }

@@ -5,3 +5,5 @@ mod harness;
 mod benchmark;
 mod commands;
 mod durability;
+mod scans;
+mod workers;

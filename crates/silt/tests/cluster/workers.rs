@@ -94,7 +94,8 @@ async fn a_worker_that_is_lost_in_mid_query_costs_a_retry() {
     let cluster = with_table(3000).await;
     let client = spreading(&cluster, 3).await;
     // Each needs a column that nobody has cached, so the store's outage holds it up.
-    for (sql, answer, worker) in [("SELECT max(w) FROM t", "w9", "query-2"), ("SELECT min(w) FROM u", "w0", "query-3")] {
+    for (sql, answer, worker) in [("SELECT max(w) FROM t", "w9", "query-2"), ("SELECT min(w) FROM u", "w0", "query-3")]
+    {
         let table = sql.rsplit(' ').next().unwrap();
         rows(&client, &format!("DROP TABLE IF EXISTS {table}")).await;
         rows(&client, &format!("CREATE TABLE {table} (k BIGINT PRIMARY KEY, v BIGINT, w TEXT)")).await;
@@ -105,7 +106,11 @@ async fn a_worker_that_is_lost_in_mid_query_costs_a_retry() {
         cluster.faults(r#"{"outage": true}"#).await;
         let fault = async {
             wait_for_tasks(&cluster, &[worker], true).await;
-            if worker == "query-2" { cluster.kill(worker).await } else { cluster.pause(worker).await }
+            if worker == "query-2" {
+                cluster.kill(worker).await
+            } else {
+                cluster.pause(worker).await
+            }
             eventually("the attempt to be given up", async || (failed().await > failed_before).then_some(())).await;
             cluster.faults("{}").await;
         };
@@ -138,7 +143,8 @@ async fn nodes_come_warm_and_go_unnoticed() {
     let cluster = with_table(ROWS).await;
     let (client, done) = (cluster.client(0).await, AtomicBool::new(false));
     rows(&client, "ALTER SYSTEM SET folding = off").await;
-    let (sql, answer) = ("SELECT count(*), sum(k) FROM t", format!("{ROWS}|{}", u64::from(ROWS - 1) * u64::from(ROWS / 2)));
+    let (sql, answer) =
+        ("SELECT count(*), sum(k) FROM t", format!("{ROWS}|{}", u64::from(ROWS - 1) * u64::from(ROWS / 2)));
     assert_eq!(rows(&client, sql).await, [answer.clone()]);
     let load = async {
         while !done.load(Relaxed) {
