@@ -18,7 +18,8 @@ pub async fn counters<const N: usize>(client: &Client, sql: &str, names: [&str; 
             Some((number, unit)) => number.parse::<f64>().unwrap() * if unit == "K" { 1e3 } else { 1e6 },
             None => value.parse().unwrap(),
         };
-        values.map(parse).collect()
+        // On several nodes it reads `{task:value}`.
+        values.map(|value| parse(value.rsplit(':').next().unwrap().trim_end_matches('}'))).collect()
     })
 }
 
