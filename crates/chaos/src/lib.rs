@@ -108,6 +108,7 @@ async fn torment(args: &Args, seed: u64, history: &Arc<History>) -> Result<()> {
     let faults = async {
         let until = Instant::now() + Duration::from_secs(args.seconds);
         Faults::inflict(&cluster, history, seed, args.at_once, until).await?;
+        tokio::time::sleep_until(until).await;
         cluster.wait_until_whole().await?;
         run.stop.cancel();
         sleep(PATIENCE).await;
