@@ -112,7 +112,7 @@ impl Plan {
         let shape = &mut self.shape;
         match side {
             Side::Cold | Side::ManyTables | Side::Failure => {}
-            Side::Elastic if self.size == Size::Smoke => self.measured = 60 * SECOND,
+            Side::Elastic if self.size == Size::Smoke => self.measured = 4 * 36 * SECOND,
             Side::Elastic => self.measured = self.measured.max(4 * 180 * SECOND),
             Side::BigDelta => self.delta_versions = std::mem::take(&mut shape.orders),
             Side::Calm => {

@@ -15,6 +15,8 @@ use crate::watch::total;
 use crate::workload::{Micros, SECOND};
 
 const ABSENCE: Micros = 3 * SECOND;
+/// Time for clients to move to a node that has just come up. Before they do, nobody would notice it fail.
+const WELCOME: Micros = 2 * SECOND;
 /// The p99 of a minute is its third worst dashboard, so two equal minutes can differ by this much.
 const NOISE_FACTOR: f64 = 2.0;
 
@@ -35,7 +37,9 @@ pub async fn perform(run: &Run, cluster: &Cluster, fleets: &[u32]) -> anyhow::Re
         announce(run, format!("scaling to {nodes} query nodes"));
         cluster.scale(*nodes).await?;
         run.fleet.set(cluster.status().await?.sql_addresses());
+        run.sleep_until(run.now() + WELCOME).await;
         let killed = kill_for(run, cluster, &cluster.last_status().victim("query")?, ABSENCE).await?;
+        run.sleep_until(run.now() + WELCOME).await;
         let paused = pause_for(run, cluster, &cluster.last_status().victim("query")?, ABSENCE).await?;
         excused.extend([killed, paused].map(|began| began.saturating_sub(ACK_LIMIT)..began + ABSENCE));
     }
