@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use silt_core::{Error, NodeName};
 
 use super::guard::GuardExec;
+use crate::engine::YieldExec;
 use crate::error::to_datafusion;
 use crate::reader::Reader;
 use crate::scan::{ScanExec, ScanSpec};
@@ -21,6 +22,7 @@ pub struct Codec(pub Reader);
 enum Operator {
     Scan { spec: Arc<ScanSpec>, share_of: Option<NodeName> },
     Guard,
+    Yield,
 }
 
 impl PhysicalExtensionCodec for Codec {
@@ -34,6 +36,8 @@ impl PhysicalExtensionCodec for Codec {
             Operator::Scan { spec: scan.spec().clone(), share_of: scan.share_of().cloned() }
         } else if node.is::<GuardExec>() {
             Operator::Guard
+        } else if node.is::<YieldExec>() {
+            Operator::Yield
         } else {
             return not_impl_err!("{} cannot be sent to another node", node.name());
         };
@@ -50,6 +54,7 @@ impl PhysicalExtensionCodec for Codec {
         match (postcard::from_bytes(bytes), inputs) {
             (Ok(Operator::Scan { spec, share_of }), []) => Ok(Arc::new(ScanExec::new(self.0.clone(), spec, share_of))),
             (Ok(Operator::Guard), [input]) => Ok(GuardExec::over(input.clone())),
+            (Ok(Operator::Yield), [input]) => Ok(YieldExec::over(input.clone())),
             _ => Err(to_datafusion(Error::corrupt("a plan holds an operator that this node does not know"))),
         }
     }

@@ -106,7 +106,7 @@ impl ExecutionPlan for GuardExec {
         });
         Ok(Box::pin(RecordBatchStreamAdapter::new(
             self.schema(),
-            batches.map(|batch| batch.map_err(|error| seal(&error))),
+            batches.map(|batch| batch.map_err(|error| seal(&error))).fuse(),
         )))
     }
 }

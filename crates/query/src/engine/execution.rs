@@ -14,7 +14,7 @@ use futures::TryStreamExt;
 use silt_core::{Error, Result};
 use tokio::sync::mpsc;
 
-use super::{Engine, QuerySettings, subqueries};
+use super::{Engine, QuerySettings, subqueries, turns};
 use crate::distributed::{self, Attempt, Distribute, Failure};
 use crate::error::from_datafusion;
 use crate::planner::Wanted;
@@ -86,7 +86,8 @@ impl Execution {
         let crew = distribution.and_then(|distribution| distribution.crew(&forecast, mode));
         let mut state = self.state.clone();
         forecast.configure(state.config_mut(), crew.as_ref().map_or(1, |crew| crew.size()));
-        let physical = state.query_planner().create_physical_plan(plan, &state).await.map_err(from_datafusion)?;
+        let physical = state.query_planner().create_physical_plan(plan, &state).await;
+        let physical = physical.and_then(turns::yield_above_joins).map_err(from_datafusion)?;
         let Some((distribution, crew)) = distribution.zip(crew) else { return Ok(Physical::Here(physical)) };
         let attempt = distribution.attempt(physical.clone(), crew, state, &self.context, with_metrics).await?;
         Ok(attempt.map_or(Physical::Here(physical), Physical::Spread))

@@ -15,6 +15,7 @@ mod rows;
 mod session;
 mod subqueries;
 mod threads;
+mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -39,6 +40,7 @@ use self::memory::Memory;
 pub use self::rows::Rows;
 pub(crate) use self::session::Sessions;
 use self::threads::Threads;
+pub(crate) use self::turns::YieldExec;
 use crate::distributed::{Distribute, Distribution};
 use crate::planner::{self, Relations, ResultColumn, Wanted};
 use crate::reader::{ReadSnapshot, Reader};

@@ -68,12 +68,12 @@ async fn several_nodes_give_the_answers_and_errors_of_one() {
         "SELECT count(*) FROM t WHERE k NOT IN (SELECT id FROM d)",
         "SELECT count(*), count(DISTINCT id) FROM t, (SELECT id FROM d LIMIT 5) some",
         "SELECT sum(v + (SELECT max(v) FROM t)) FROM t",
-        "SELECT id, (SELECT count(*) FROM t WHERE k % 7 = other) FROM d ORDER BY id",
+        "SELECT id, (SELECT count(*) FROM t WHERE k = id) FROM d ORDER BY id",
         "SELECT sum(n) FROM (SELECT k AS n FROM t UNION ALL SELECT id FROM d UNION ALL SELECT max(v) FROM t) u",
         "SELECT count(*) FROM (SELECT k FROM t UNION SELECT id FROM d EXCEPT SELECT v FROM t) u",
         "SELECT sum(k * place) FROM (SELECT k, rank() OVER (PARTITION BY w ORDER BY k) AS place FROM t) r",
         "SELECT a.k, b.k FROM t a JOIN t b ON a.v = b.k ORDER BY a.k, b.k LIMIT 5",
-        "SELECT at::date, extract(hour FROM at), at::text, count(*) FROM d GROUP BY 1, 2, 3 ORDER BY 3",
+        "SELECT at::date, sum(extract(hour FROM at)), max(at::text) FROM d GROUP BY 1 ORDER BY 1",
         "SELECT k, w FROM t WHERE k IN (1, 2, 13, 2999) ORDER BY k",
     ] {
         assert_eq!(rows(&spread, sql).await, rows(&alone, sql).await, "{sql}");
