@@ -20,7 +20,7 @@ class DuckDb:
     def __init__(self, folder, threads):
         import duckdb
 
-        self.database = duckdb.connect(str(folder / "peer.duckdb"), config={"threads": threads})
+        self.database = duckdb.connect(str(folder / "peer.duckdb"), config={"threads": threads, "memory_limit": "48GiB"})
 
     def create(self, tables):
         self.tables = tables
@@ -96,7 +96,10 @@ class ClickHouse:
     def __init__(self, folder, threads):
         import chdb
 
-        self.connect = lambda: chdb.connect(str(folder / "clickhouse"))
+        # Embedded, it merges on two threads. A server has sixteen.
+        config = folder / "clickhouse.xml"
+        config.write_text("<clickhouse><background_pool_size>16</background_pool_size></clickhouse>")
+        self.connect = lambda: chdb.connect(f"{folder / 'clickhouse'}?config-file={config}")
         self.settings = {**self.SETTINGS, "max_threads": threads}
         self.sessions, self.opened = threading.local(), []
         self.writers = ThreadPoolExecutor(8)

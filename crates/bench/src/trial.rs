@@ -95,7 +95,9 @@ pub async fn judge(args: &Args, files: &[PathBuf]) -> anyhow::Result<Report> {
         history.merge(other.history)?;
     }
     ensure!(history.writes.len() == plan.shape.sources as usize, "the records are not of this plan's sources");
-    ensure!(files.len() == 1 || history.writes.iter().all(|writes| !writes.is_empty()), "a driver's record is missing");
+    // A frozen copy has no writes at all.
+    let idle = history.writes.iter().filter(|writes| writes.is_empty()).count();
+    ensure!([0, history.writes.len()].contains(&idle), "a driver's record is missing");
     let workload = Arc::new(Workload::new(plan.shape.clone()));
     if !args.connect.is_empty() {
         let fleet = Arc::new(Fleet::new(args.connect.clone(), Duration::from_secs(60)));
