@@ -70,7 +70,7 @@ impl Printer {
             }
             BaseType::Column(Bytea) => {
                 out.put_slice(b"\\x");
-                hex(values.as_binary_view().value(row), out);
+                hex(values.as_binary::<i32>().value(row), out);
             }
             BaseType::Column(Uuid) => {
                 let bytes = values.as_fixed_size_binary().value(row);
@@ -118,7 +118,7 @@ impl Printer {
                 out.push(1);
                 self.text(row, out);
             }
-            BaseType::Column(Bytea) => out.put_slice(values.as_binary_view().value(row)),
+            BaseType::Column(Bytea) => out.put_slice(values.as_binary::<i32>().value(row)),
             BaseType::Column(Uuid) => out.put_slice(values.as_fixed_size_binary().value(row)),
             BaseType::Column(Date) => out.put_i32(match values.as_primitive::<Date32Type>().value(row) {
                 i32::MAX => i32::MAX,
