@@ -243,3 +243,18 @@ async fn a_wiped_node_does_not_restore_a_deposed_leader() {
     cluster.run(c);
     assert!(stranded.snapshot().await.unwrap_err().is_retry());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_has_been_replaced_commits_nothing_even_before_it_finds_out() {
+    for seed in 0..5 {
+        let (mut cluster, _) = Cluster::start(seed, tiny()).await;
+        let [leader, ..] = cluster.roles().await;
+        let stranded = cluster.client_of(leader).await;
+        let _old = cluster.nodes[leader].take();
+        (cluster.addresses[leader], cluster.disks[leader]) = ("new:1".into(), cluster.world.disk());
+        cluster.run(leader);
+        sleep(Duration::from_millis(100)).await;
+        let outcome = timeout(Duration::from_millis(300), stranded.commit(upsert(TABLE, [1]))).await;
+        assert!(outcome.is_err(), "seed {seed}: {outcome:?}");
+    }
+}
