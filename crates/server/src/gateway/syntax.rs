@@ -128,6 +128,19 @@ pub(super) fn is_default_keyword(expr: &Expr) -> bool {
     matches!(expr, Expr::Identifier(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("default"))
 }
 
+/// SQL to be stored. Left alone, `- -x` would be printed as `--x`, which is a comment.
+pub(super) fn to_sql(mut tree: impl ast::VisitMut + std::fmt::Display) -> String {
+    let _ = ast::visit_expressions_mut(&mut tree, |expr| {
+        if let Expr::UnaryOp { expr: operand, .. } = expr
+            && matches!(**operand, Expr::UnaryOp { .. })
+        {
+            **operand = Expr::Nested(operand.clone());
+        }
+        std::ops::ControlFlow::<()>::Continue(())
+    });
+    tree.to_string()
+}
+
 /// Parses a stored default.
 pub(super) fn expression(sql: &str) -> Result<Expr> {
     match select_of(&mut query(&format!("SELECT {sql}"))?).projection.pop() {

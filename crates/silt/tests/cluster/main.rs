@@ -5,5 +5,7 @@ mod harness;
 mod benchmark;
 mod commands;
 mod durability;
+mod races;
 mod scans;
 mod workers;
+mod writes;

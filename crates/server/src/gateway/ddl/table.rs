@@ -217,7 +217,7 @@ impl Transaction {
             return Ok(ColumnDefault::Constant(value));
         }
         // Try it now, so that a mistake fails this statement and not every later write.
-        let column = Column { default: ColumnDefault::Expression(expr.to_string()), ..column.clone() };
+        let column = Column { default: ColumnDefault::Expression(syntax::to_sql(expr.clone())), ..column.clone() };
         self.draw_defaults(&column, 1, bindings).await.map_err(located)?;
         Ok(column.default)
     }

@@ -28,7 +28,7 @@ impl Transaction {
         refuse(create.temporary, "a temporary view")?;
         refuse(create.if_not_exists || create.options != CreateTableOptions::None, "this CREATE VIEW")?;
         refuse(!literal::parameters_in(&create.query).is_empty(), "a parameter in a view")?;
-        let mut query = create.query.to_string();
+        let mut query = syntax::to_sql(create.query.clone());
         let described = self.describe_view(&query, bindings).await?;
         if !create.columns.is_empty() {
             if create.columns.len() > described.columns.len() {

@@ -1,0 +1,183 @@
+//! Writers that race each other on several nodes, while folds move their rows from under them.
+
+use futures::future::join_all;
+use tokio_postgres::{Client, SimpleQueryMessage};
+
+use crate::harness::{Cluster, rows, try_rows};
+use crate::writes::SMALL_BUFFERS;
+
+/// Runs `writers` clients, spread over both query nodes, and another that repeats `meanwhile` until they finish.
+async fn race<T>(
+    cluster: &Cluster,
+    writers: usize,
+    meanwhile: impl AsyncFn(&Client),
+    write: impl AsyncFn(usize, &Client) -> T,
+) -> Vec<T> {
+    let background = async {
+        let client = cluster.client(0).await;
+        loop {
+            meanwhile(&client).await;
+        }
+    };
+    let write = &write;
+    let writers =
+        join_all((0..writers).map(|writer| async move { write(writer, &cluster.client(writer % 2).await).await }));
+    tokio::select! {
+        results = writers => results,
+        never = background => never,
+    }
+}
+
+async fn fold(client: &Client) {
+    rows(client, "CHECKPOINT").await;
+}
+
+/// The row count of a statement that must not fail.
+async fn count(client: &Client, sql: &str) -> u64 {
+    match client.simple_query(sql).await.unwrap_or_else(|error| panic!("{sql}: {error:?}")).last() {
+        Some(SimpleQueryMessage::CommandComplete(rows)) => *rows,
+        other => panic!("{sql}: {other:?}"),
+    }
+}
+
+async fn start(more: &[&str]) -> (Cluster, Client) {
+    let cluster = Cluster::with(&[&["--set=fold.tick_ms=20"], more].concat()).await;
+    let client = cluster.client(0).await;
+    (cluster, client)
+}
+
+#[tokio::test]
+async fn concurrent_increments_lose_nothing_and_never_fail() {
+    let (cluster, client) = start(&[]).await;
+    rows(&client, "CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 0), (2, 0)").await;
+    race(&cluster, 9, fold, async |writer, client| {
+        for _ in 0..40 {
+            match writer % 3 {
+                0 => assert_eq!(count(client, "UPDATE t SET n = n + 1 WHERE id <= 2").await, 2),
+                // The extended protocol, where the statement is alone only because a Sync follows it.
+                1 => assert_eq!(client.execute("UPDATE t SET n = n + $1 WHERE id = 1", &[&1]).await.unwrap(), 1),
+                _ => assert_eq!(
+                    count(client, "INSERT INTO t VALUES (2, 1), (3, 1) ON CONFLICT (id) DO UPDATE SET n = t.n + 1")
+                        .await,
+                    2
+                ),
+            }
+        }
+    })
+    .await;
+    assert_eq!(rows(&client, "SELECT * FROM t ORDER BY id").await, ["1|240", "2|240", "3|120"]);
+}
+
+#[tokio::test]
+async fn each_row_is_counted_by_exactly_one_of_the_statements_that_race_for_it() {
+    let (cluster, client) = start(&[]).await;
+    rows(&client, "CREATE TABLE t (id INT PRIMARY KEY, owner INT)").await;
+    let series = |round| format!("generate_series({}, {})", round * 10, round * 10 + 9);
+    for statement in [
+        "INSERT INTO t (id) SELECT * FROM SERIES ON CONFLICT DO NOTHING",
+        "UPDATE t SET owner = WRITER WHERE owner IS NULL AND id IN (SELECT * FROM SERIES)",
+        "UPDATE t SET id = -1 - id WHERE id IN (SELECT * FROM SERIES)",
+        "DELETE FROM t WHERE -1 - id IN (SELECT * FROM SERIES)",
+    ] {
+        let counts = race(&cluster, 6, fold, async |writer, client| {
+            let mut total = 0;
+            for round in 0..20 {
+                total +=
+                    count(client, &statement.replace("SERIES", &series(round)).replace("WRITER", &writer.to_string()))
+                        .await;
+            }
+            total
+        })
+        .await;
+        assert_eq!(counts.iter().sum::<u64>(), 200, "{statement}");
+    }
+    assert_eq!(rows(&client, "SELECT count(*) FROM t").await, ["0"]);
+}
+
+#[tokio::test]
+async fn partial_updates_of_different_columns_all_survive() {
+    let (cluster, client) = start(&[]).await;
+    rows(&client, "CREATE TABLE t (id INT PRIMARY KEY, kept TEXT, c0 INT, c1 INT, c2 INT, c3 INT)").await;
+    rows(&client, "INSERT INTO t (id, kept) SELECT i, 'kept' FROM generate_series(1, 5) AS g(i)").await;
+    let fold_and_alter = async |client: &Client| {
+        fold(client).await;
+        rows(client, "ALTER TABLE t ADD COLUMN passing INT DEFAULT 1").await;
+        fold(client).await;
+        rows(client, "ALTER TABLE t DROP COLUMN passing").await;
+    };
+    race(&cluster, 4, fold_and_alter, async |writer, client| {
+        for round in 0..100 {
+            let source = format!("SELECT i, {round} FROM generate_series(1, 5) AS g(i)");
+            let merge = format!(
+                "INSERT INTO t (id, c{writer}) {source} ON CONFLICT (id) DO UPDATE SET c{writer} = EXCLUDED.c{writer}"
+            );
+            match writer {
+                0 => rows(client, &format!("UPDATE t SET c0 = {round}")).await,
+                1 => rows(client, &format!("BEGIN; {merge}; COMMIT")).await,
+                _ => rows(client, &merge).await,
+            };
+            let check = format!("SELECT count(*) FROM t WHERE c{writer} = {round} AND kept = 'kept'");
+            assert_eq!(rows(client, &check).await, ["5"], "writer {writer}, round {round}");
+        }
+    })
+    .await;
+    assert_eq!(rows(&client, "SELECT DISTINCT kept, c0, c1, c2, c3 FROM t").await, ["kept|99|99|99|99"]);
+}
+
+#[tokio::test]
+async fn staged_statements_redo_the_rows_that_others_change() {
+    let (cluster, client) = start(&SMALL_BUFFERS).await;
+    rows(&client, "CREATE TABLE t (id INT PRIMARY KEY, n INT, m INT)").await;
+    rows(&client, "INSERT INTO t SELECT i, 0, 0 FROM generate_series(1, 20000) AS g(i)").await;
+    let large_are_done = std::cell::Cell::new(0);
+    let increments = race(&cluster, 5, fold, async |writer, client| {
+        let mut total = 0;
+        if writer >= 2 {
+            while large_are_done.get() < 2 {
+                total += count(client, &format!("UPDATE t SET n = n + 1 WHERE id = {}", 1 + total * 997 % 20000)).await;
+            }
+            return total;
+        }
+        for round in 1..=5 {
+            let source = format!("SELECT i, {round} FROM generate_series(1, 20000) AS g(i)");
+            let merge = format!("INSERT INTO t (id, m) {source} ON CONFLICT (id) DO UPDATE SET m = EXCLUDED.m");
+            assert_eq!(count(client, if writer == 0 { "UPDATE t SET n = n + 1" } else { &merge }).await, 20_000);
+        }
+        large_are_done.set(large_are_done.get() + 1);
+        if writer == 0 { 100_000 } else { 0 }
+    })
+    .await;
+    let expected = format!("20000|{}|5|5", increments.iter().sum::<u64>());
+    assert_eq!(rows(&client, "SELECT count(*), sum(n), min(m), max(m) FROM t").await, [expected]);
+}
+
+#[tokio::test]
+async fn transfers_between_tables_keep_the_total() {
+    let (cluster, client) = start(&[]).await;
+    for table in ["a", "b"] {
+        rows(&client, &format!("CREATE TABLE {table} (id INT PRIMARY KEY, cents BIGINT)")).await;
+        rows(&client, &format!("INSERT INTO {table} SELECT i, 1000 FROM generate_series(0, 4) AS g(i)")).await;
+    }
+    let audit = async |client: &Client| {
+        for _ in 0..5 {
+            assert_eq!(
+                rows(client, "SELECT sum(cents) FROM (SELECT * FROM a UNION ALL SELECT * FROM b) AS both_tables").await,
+                ["10000"]
+            );
+        }
+        fold(client).await;
+    };
+    race(&cluster, 6, audit, async |writer, client| {
+        for round in 0..25 {
+            let (from, to) = ((writer + round) % 5, (writer * round) % 5);
+            let transfer = format!(
+                "BEGIN; UPDATE a SET cents = cents - 1 WHERE id = {from}; UPDATE b SET cents = cents + 1 WHERE id = {to}; COMMIT"
+            );
+            while let Err(error) = try_rows(client, &transfer).await {
+                assert_eq!(error.code().map(|code| code.code()), Some("40001"), "{error:?}");
+            }
+        }
+    })
+    .await;
+    assert_eq!(rows(&client, "SELECT (SELECT sum(cents) FROM a), (SELECT sum(cents) FROM b)").await, ["4850|5150"]);
+}
