@@ -50,3 +50,8 @@ each failure that we looked at. It now pins as a query node does, and a missing 
 
 That failure did not replay from its seed. Tokio's `watch` wakes its waiters in an order that cannot be seeded, and
 both the steward and the delta had several on one channel. With those gone, `a_seed_replays_exactly` holds.
+
+Seed 24 then found a real stall, and replayed it. A short network cut left a checkpoint waiting for a request that would
+never be answered. The replica was alive, so nobody hedged, and the cut stayed open for the whole of a two-minute
+timeout while the log grew. Jobs and the delta's figures had the same flaw. Long timeouts were there so that slow work
+would finish. Now each of the three starts short and doubles with every failure, which serves both ends.

@@ -13,6 +13,9 @@ pub struct Settings {
     /// How often the steward looks at the cluster.
     #[serde(rename = "tick_ms", with = "millis")]
     pub tick: Duration,
+    /// How long it waits, at first, for the delta's figures or for a small checkpoint.
+    #[serde(rename = "reply_timeout_ms", with = "millis")]
+    pub reply_timeout: Duration,
 
     /// A tablet with this many live bytes in its delta makes a fair file, and folds once `fold_interval` has passed.
     pub fair_fold_bytes: u64,
@@ -52,7 +55,7 @@ pub struct Settings {
     pub jobs_per_runner: usize,
     /// How many folds, and how many compactions, of those may read more than `fair_fold_bytes`.
     pub big_jobs_per_runner: usize,
-    /// A job is given this long, and a second more for each MiB that it reads.
+    /// A job is given this long, and a second more for each MiB that it reads. Each failure doubles that.
     #[serde(rename = "job_timeout_ms", with = "millis")]
     pub job_timeout: Duration,
     /// How many bytes of rows a job sorts at once.
@@ -100,6 +103,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             tick: Duration::from_millis(500),
+            reply_timeout: Duration::from_secs(5),
 
             fair_fold_bytes: 16 * MIB,
             fold_interval: Duration::from_secs(15),
@@ -123,7 +127,7 @@ impl Default for Settings {
 
             jobs_per_runner: 48,
             big_jobs_per_runner: 3,
-            job_timeout: Duration::from_secs(120),
+            job_timeout: Duration::from_secs(30),
             slice_bytes: 256 * MIB,
             block_bytes: 256 * MIB,
             warm_time: Duration::from_millis(1500),

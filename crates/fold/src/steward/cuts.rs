@@ -1,18 +1,22 @@
 //! Checkpoints, which let the log be truncated and retired objects be deleted.
 
-use silt_core::Result;
-use silt_log::Maintenance;
-use tokio::time::{Instant, sleep};
+use std::time::Duration;
 
-use super::{Chores, backoff, note_failure};
+use silt_core::{Error, Result};
+use silt_log::Maintenance;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Chores, backoff, note_failure, patience};
 use crate::Context;
+
+const SLOWEST_BYTES_PER_SECOND: u64 = 16 << 20;
 
 pub(super) async fn run(context: &Context, chores: &Chores) {
     let (mut last_cut, mut failures) = (Instant::now(), 0);
     loop {
         sleep(backoff(failures, &context.settings)).await;
         let started = Instant::now();
-        match cut_if_due(context, chores, last_cut).await {
+        match cut_if_due(context, chores, last_cut, failures).await {
             Ok(true) => (last_cut, failures) = (started, 0),
             Ok(false) => failures = 0,
             Err(error) => {
@@ -23,7 +27,7 @@ pub(super) async fn run(context: &Context, chores: &Chores) {
     }
 }
 
-async fn cut_if_due(context: &Context, chores: &Chores, last_cut: Instant) -> Result<bool> {
+async fn cut_if_due(context: &Context, chores: &Chores, last_cut: Instant, failures: u32) -> Result<bool> {
     let Context { log, delta, store, settings, .. } = context;
     let (reports, catalog) = (log.reports().await?, log.snapshot().await?.catalog);
     let has_news = catalog.checkpoint.as_ref().is_none_or(|checkpoint| checkpoint.cut < chores.last_news(reports.lsn));
@@ -34,7 +38,10 @@ async fn cut_if_due(context: &Context, chores: &Chores, last_cut: Instant) -> Re
     }
     let started = Instant::now();
     let cut = chores.propose(context, Maintenance::Cut).await?;
-    let checkpoint = silt_delta::checkpoint::write(delta, store, log.ledger_at_cut(cut).await?).await?;
+    let write = silt_delta::checkpoint::write(delta, store, log.ledger_at_cut(cut).await?);
+    let allowed = settings.reply_timeout + Duration::from_secs(reports.untruncated_bytes / SLOWEST_BYTES_PER_SECOND);
+    let too_slow = |_| Error::retry(format!("the checkpoint at {cut} took too long"));
+    let checkpoint = timeout(patience(allowed, failures), write).await.map_err(too_slow)??;
     chores.propose(context, Maintenance::FinishCheckpoint(checkpoint)).await?;
     metrics::histogram!("silt_checkpoint_seconds").record(started.elapsed());
     Ok(true)

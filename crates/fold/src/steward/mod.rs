@@ -120,6 +120,12 @@ fn backoff(failures: u32, settings: &Settings) -> Duration {
     settings.tick * (1 << failures.saturating_sub(1).min(5))
 }
 
+/// How long to wait for something that has failed this many times in a row. A request can be lost without a sound, so
+/// the first wait is short. It then doubles, so that work which is merely slow gets done in the end.
+fn patience(at_first: Duration, failures: u32) -> Duration {
+    at_first * (1 << failures.min(6))
+}
+
 /// Every failure of a loop's round ends here. The next round starts afresh.
 fn note_failure(duty: &'static str, error: &Error) {
     metrics::counter!("silt_steward_failures_total", "duty" => duty).increment(1);

@@ -14,11 +14,11 @@ use itertools::{Either, Itertools};
 use silt_core::catalog::{Catalog, Job, MemberState, Role};
 use silt_core::{Error, JobId, Lsn, Result, TabletId};
 use silt_log::{Maintenance, Snapshot};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::watched::Watched;
-use super::{Demand, Progress, note_failure};
+use super::{Demand, Progress, note_failure, patience};
 use crate::Context;
 use crate::plan::jobs::{Order, Situation, can_finish_split};
 use crate::plan::split;
@@ -30,6 +30,7 @@ pub(super) async fn run(context: &Context, demand: &Demand) {
         watched: BTreeMap::new(),
         running: BTreeMap::new(),
         calls: FuturesUnordered::new(),
+        silent_rounds: 0,
         last_hope: Instant::now(),
     };
     let mut wanted = demand.wanted.subscribe();
@@ -56,6 +57,8 @@ struct Rewrites<'a> {
     watched: BTreeMap<TabletId, Watched>,
     running: BTreeMap<JobId, Running>,
     calls: FuturesUnordered<BoxFuture<'static, (JobId, Result<()>)>>,
+    /// How often, of late, the delta has given no figures in time.
+    silent_rounds: u32,
     /// When no `CHECKPOINT` was last waiting only for tablets that cannot fold.
     last_hope: Instant,
 }
@@ -108,7 +111,11 @@ impl Rewrites<'_> {
             .tablets
             .keys()
             .partition_map(|&id| if is_current(&id) { Either::Left(id) } else { Either::Right(id) });
-        for (id, stats) in self.context.delta.stats_of(catalog, changed, *lsn).await {
+        let allowed = patience(self.context.settings.reply_timeout, self.silent_rounds);
+        let answers = timeout(allowed, self.context.delta.stats_of(catalog, changed, *lsn)).await;
+        self.silent_rounds =
+            if answers.is_ok() { self.silent_rounds.saturating_sub(1) } else { self.silent_rounds + 1 };
+        for (id, stats) in answers.unwrap_or_default() {
             let tablet = catalog.tablets[&id].clone();
             match self.watched.get_mut(&id) {
                 Some(watched) => watched.update(tablet, stats, *lsn),
@@ -166,10 +173,12 @@ impl Rewrites<'_> {
             let is_ours =
                 |job: &&Arc<Job>| (job.tablet, job.folds_delta) == (order.plan.tablet, order.plan.folds_delta);
             let Some(job) = accepted.jobs().find(is_ours).map(|job| job.id) else { continue };
+            let Some(watched) = self.watched.get_mut(&order.plan.tablet) else { continue };
+            let allowed = watched.job_began(&order, &self.context.settings);
             let address = catalog.members[&order.plan.runner].rpc.clone();
-            let call = AbortOnDropHandle::new(tokio::spawn(call(self.context.clone(), address, job, order.clone())));
+            let call =
+                AbortOnDropHandle::new(tokio::spawn(call(self.context.clone(), address, job, order.clone(), allowed)));
             self.calls.push(call.map(move |ended| (job, ended.map_err(Error::internal).flatten())).boxed());
-            self.watched.entry(order.plan.tablet).and_modify(|watched| watched.job_began(&order));
             self.running.insert(job, Running { order, begun: accepted.lsn, since: Instant::now() });
         }
         Ok(())
@@ -195,9 +204,8 @@ impl Rewrites<'_> {
 }
 
 /// Has the runner run the job, for as long as there is hope that it will.
-async fn call(context: Context, address: String, job: JobId, order: Order) -> Result<()> {
+async fn call(context: Context, address: String, job: JobId, order: Order, allowed: Duration) -> Result<()> {
     let request = RunJob { job, file_bytes: order.file_bytes, is_thorough: order.is_thorough() };
-    let timeout = context.settings.job_timeout + Duration::from_secs(order.input_bytes >> 20);
     let is_hopeless = |catalog: &Catalog| {
         catalog.members.get(&order.plan.runner).is_none_or(|runner| runner.state == MemberState::Down)
             || !catalog.tablets.contains_key(&order.plan.tablet)
@@ -209,7 +217,7 @@ async fn call(context: Context, address: String, job: JobId, order: Order) -> Re
     };
     tokio::select! {
         biased;
-        reply = context.host.rpc.call(&address, &request, timeout) => Ok(reply?),
+        reply = context.host.rpc.call(&address, &request, allowed) => Ok(reply?),
         () = despair => Err(Error::retry("its runner is down, or its tablet is gone")),
     }
 }

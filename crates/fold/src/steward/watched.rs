@@ -9,7 +9,7 @@ use silt_delta::TabletStats;
 use silt_log::Snapshot;
 use tokio::time::Instant;
 
-use super::backoff;
+use super::{backoff, patience};
 use crate::Settings;
 use crate::plan::jobs::{Figures, Order, Reason, Record};
 
@@ -70,10 +70,13 @@ impl Watched {
         }
     }
 
-    pub fn job_began(&mut self, order: &Order) {
+    /// Returns how long the job may take.
+    pub fn job_began(&mut self, order: &Order, settings: &Settings) -> Duration {
         if order.plan.folds_delta {
             self.last_fold = Instant::now();
         }
+        let failures = if order.plan.folds_delta { &self.folds } else { &self.compactions };
+        patience(settings.job_timeout + Duration::from_secs(order.input_bytes >> 20), failures.count)
     }
 
     pub fn job_ended(&mut self, order: &Order, begun: Lsn, outcome: Result<(), Error>) {

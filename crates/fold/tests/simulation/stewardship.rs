@@ -159,6 +159,28 @@ fn a_job_is_given_to_another_as_soon_as_its_runner_is_lost() {
 }
 
 #[test]
+fn a_checkpoint_whose_request_vanishes_is_soon_tried_again() {
+    simulate(async {
+        let mut settings = Settings::default();
+        settings.fold.cut_interval = 5 * SECOND;
+        let cluster = Cluster::start(0, settings).await;
+        cluster.machines.set_store_latency(SECOND / 2);
+        let mut table = Table::create(&cluster, "t", false).await;
+        table.write(&cluster, &upserts(0..10)).await;
+        cluster.until("a cut opens", |catalog| catalog.open_cut.is_some()).await;
+
+        // The replies are lost as the packs land, but each node is heard from again before anyone doubts it.
+        let (network, leader, began) = (&cluster.machines.world.network, cluster.leader().await, Instant::now());
+        sleep(SECOND * 35 / 100).await;
+        ["delta-1", "delta-2"].iter().for_each(|delta| network.cut_one_way(delta, &leader));
+        sleep(SECOND / 5).await;
+        network.heal();
+        cluster.until("a checkpoint finishes", |catalog| catalog.checkpoint.is_some()).await;
+        assert!((5 * SECOND..15 * SECOND).contains(&began.elapsed()), "{:?}", began.elapsed());
+    });
+}
+
+#[test]
 fn a_pinned_snapshot_lasts_through_folds_and_a_new_leader() {
     simulate(async {
         let mut cluster = Cluster::start(0, Settings::default()).await;
