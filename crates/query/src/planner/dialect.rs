@@ -40,6 +40,7 @@ impl VisitorMut for Dialect<'_> {
             return ControlFlow::Break(Error::unsupported("SELECT INTO is not supported; use CREATE TABLE AS"));
         }
         system::skip_if_empty(select);
+        flow(select.selection.as_mut().map_or(Ok(()), super::row_in::respell))?;
         names::name_columns(select);
         for item in &mut select.projection {
             if let SelectItem::ExprWithAlias { expr, .. } = item {

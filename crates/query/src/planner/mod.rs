@@ -24,6 +24,7 @@ mod origin;
 mod parameters;
 mod parse;
 mod relations;
+mod row_in;
 mod strict;
 pub(crate) mod syntax;
 mod using;

@@ -117,6 +117,7 @@ impl Transaction {
 
 /// The suspects from the log's own entries, which reach much further back than the ledger's memory of them.
 async fn written_between(log: &LogClient, table: TableId, mut after: Lsn, until: Lsn) -> Result<Keys> {
+    metrics::counter!("silt_gateway_log_searches_total").increment(1);
     let mut written = HashSet::new();
     while after < until {
         let Feed::Records { records, through, .. } = log.follow(after).await? else { return Ok(Keys::All) };

@@ -6,6 +6,9 @@ use tokio_postgres::{Client, SimpleQueryMessage};
 use crate::harness::{Cluster, rows, try_rows};
 use crate::writes::SMALL_BUFFERS;
 
+/// The ledger remembers the keys of only a few writes.
+const FORGETFUL: &str = "--set=log.ledger.recent_bytes=1024";
+
 /// Runs `writers` clients, spread over both query nodes, and another that repeats `meanwhile` until they finish.
 async fn race<T>(
     cluster: &Cluster,
@@ -126,7 +129,35 @@ async fn partial_updates_of_different_columns_all_survive() {
 
 #[tokio::test]
 async fn staged_statements_redo_the_rows_that_others_change() {
-    let (cluster, client) = start(&SMALL_BUFFERS).await;
+    race_large_statements(&SMALL_BUFFERS).await;
+}
+
+#[tokio::test]
+async fn staged_statements_finish_though_the_ledger_forgets_who_wrote_what() {
+    race_large_statements(&[&SMALL_BUFFERS[..], &[FORGETFUL]].concat()).await;
+}
+
+#[tokio::test]
+async fn a_transaction_that_outlasts_the_ledgers_memory_fails_only_if_its_rows_changed() {
+    let (cluster, client) = start(&[&SMALL_BUFFERS[..], &[FORGETFUL]].concat()).await;
+    let other = cluster.client(1).await;
+    rows(&client, "CREATE TABLE t (id INT PRIMARY KEY, n INT)").await;
+    rows(&client, "INSERT INTO t SELECT i, 0 FROM generate_series(1, 3000) AS g(i)").await;
+    for (theirs, error) in [(3000, None), (7, Some("40001"))] {
+        rows(&client, "BEGIN; UPDATE t SET n = n + 1 WHERE id <= 2000").await;
+        rows(&other, &format!("UPDATE t SET n = 100 WHERE id = {theirs}")).await;
+        for id in 4000..4030 {
+            rows(&other, &format!("INSERT INTO t VALUES ({id}, 0)")).await;
+        }
+        let outcome = try_rows(&client, "COMMIT").await;
+        assert_eq!(outcome.as_ref().err().map(|error| error.code().unwrap().code()), error);
+    }
+    assert_eq!(rows(&client, "SELECT sum(n) FROM t").await, [(1999 + 2 * 100).to_string()]);
+    assert_eq!(cluster.metric("query-1", "silt_gateway_log_searches_total").await, 2.0);
+}
+
+async fn race_large_statements(options: &[&str]) {
+    let (cluster, client) = start(options).await;
     rows(&client, "CREATE TABLE t (id INT PRIMARY KEY, n INT, m INT)").await;
     rows(&client, "INSERT INTO t SELECT i, 0, 0 FROM generate_series(1, 20000) AS g(i)").await;
     let large_are_done = std::cell::Cell::new(0);
