@@ -41,7 +41,7 @@ impl<V: Cached> Spill<V> {
             .with_buffer_pool_size(segment_bytes)
             .with_submit_queue_size_threshold(2 * segment_bytes);
         // Its own memory tier goes unused.
-        let builder = HybridCacheBuilder::new().with_flush_on_close(false).memory(0).with_shards(1).storage();
+        let builder = HybridCacheBuilder::new().with_flush_on_close(false).memory(1).with_shards(1).storage();
         let built = builder.with_engine_config(engine).with_recover_mode(RecoverMode::None).build().await;
         Ok(Some(Self(built.map_err(Error::internal)?)))
     }
