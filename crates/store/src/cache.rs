@@ -60,11 +60,12 @@ pub struct Cache<K: CacheKey, V: Cached>(Arc<Tiers<K, V>>);
 struct Tiers<K: CacheKey, V: Cached> {
     memory: quick_cache::sync::Cache<K, V, ByBytes, DefaultHashBuilder, ToDisk<V>>,
     disk: Option<Spill<V>>,
-    /// For each key on its way: the load that brings it, and its place among that load's values.
-    loading: Mutex<HashMap<K, (WeakShared<Load<V>>, usize)>>,
+    loading: Mutex<HashMap<K, OnItsWay<V>>>,
 }
 
 type Load<V> = BoxFuture<'static, Result<Arc<[V]>>>;
+/// The load that brings a value, and its place among that load's values.
+type OnItsWay<V> = (WeakShared<Load<V>>, usize);
 
 impl<K: CacheKey, V: Cached> Cache<K, V> {
     /// Empties `folder`, and keeps it for itself. If the disk cannot be used, it does without.

@@ -7,7 +7,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use metrics::counter;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
@@ -110,10 +111,9 @@ impl Store {
     pub async fn get_extents(&self, extents: &[Extent]) -> Result<Vec<Bytes>> {
         let spans = coalesce(extents, self.sender.settings.coalesce_gap_bytes);
         let reads = Vec::from_iter(spans.iter().map(|span| self.get_extent(&span.extent)));
-        let mut reads = stream::iter(reads).buffered(self.sender.settings.max_background_requests.max(1));
+        let reads = gather(reads, self.sender.settings.max_requests / 4).await?;
         let mut found = vec![Bytes::new(); extents.len()];
-        for span in &spans {
-            let bytes = reads.try_next().await?.expect("there is a read for each span");
+        for (span, bytes) in spans.iter().zip(reads) {
             for &index in &span.serves {
                 let start = (extents[index].bytes.start - span.extent.bytes.start) as usize;
                 found[index] = bytes.slice(start..start + extents[index].size_bytes() as usize);
@@ -173,14 +173,14 @@ impl Store {
 
     async fn read_pieces(&self, name: &ObjectName, range: Range<u64>) -> Result<Vec<Bytes>> {
         let (end, piece_bytes) = (range.end, self.piece_bytes());
-        let reads = stream::iter(range.step_by(piece_bytes as usize)).map(|start| async move {
+        let reads = range.step_by(piece_bytes as usize).map(|start| async move {
             let wanted = start..end.min(start.saturating_add(piece_bytes));
             match self.read_piece(name, wanted.clone()).await?.ok_or_else(|| missing(name))? {
                 piece if piece.bytes.len() as u64 == wanted.end - wanted.start => Ok(piece.bytes),
                 piece => Err(Error::corrupt(format!("{name} has {} bytes, not {end}", piece.object_bytes))),
             }
         });
-        reads.buffered(self.sender.settings.pieces_at_once.max(1)).try_collect().await
+        gather(reads, self.sender.settings.pieces_at_once).await
     }
 
     /// As much of `range` as the object has.
@@ -224,6 +224,23 @@ impl Store {
             }
         }
     }
+}
+
+/// Their results, in order. They may finish in any, so that a slow one does not keep the next from starting.
+pub(crate) async fn gather<T, F>(requests: impl IntoIterator<Item = F>, at_once: usize) -> Result<Vec<T>>
+where
+    F: Future<Output = Result<T>>,
+{
+    let (mut running, mut done) = (FuturesUnordered::new(), Vec::new());
+    for (index, request) in requests.into_iter().enumerate() {
+        if running.len() >= at_once {
+            done.extend(running.try_next().await?);
+        }
+        running.push(request.map_ok(move |value| (index, value)));
+    }
+    done.extend(running.try_collect::<Vec<_>>().await?);
+    done.sort_by_key(|&(index, _)| index);
+    Ok(done.into_iter().map(|(_, value)| value).collect())
 }
 
 pub(crate) fn if_present<T>(outcome: object_store::Result<T>) -> object_store::Result<Option<T>> {

@@ -11,7 +11,6 @@
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
 use metrics::counter;
 use object_store::aws::AmazonS3;
 use object_store::multipart::MultipartStore;
@@ -21,7 +20,7 @@ use silt_core::{Error, ObjectName, Result};
 
 use crate::Store;
 use crate::request::Failure;
-use crate::store::if_present;
+use crate::store::{gather, if_present};
 
 /// S3's limit.
 const MOST_PARTS: usize = 10_000;
@@ -82,13 +81,13 @@ impl Store {
 
     async fn finish_upload(&self, s3: &AmazonS3, path: &Path, upload: &MultipartId, bytes: &Bytes) -> Result<()> {
         let part_bytes = self.sender.settings.upload_part_bytes.max(bytes.len().div_ceil(MOST_PARTS));
-        let parts = stream::iter(0..bytes.len().div_ceil(part_bytes)).map(|index| async move {
+        let parts = (0..bytes.len().div_ceil(part_bytes)).map(|index| async move {
             let part = bytes.slice(index * part_bytes..bytes.len().min((index + 1) * part_bytes));
             let put = || async { Ok(s3.put_part(path, upload, index, part.clone().into()).await?) };
             // Not hedged: the loser could land last and, in an encrypted bucket, change the part's tag.
             self.sender.send(self.request("put_part", part.len() as u64, false), put).await
         });
-        let parts: Vec<_> = parts.buffered(self.sender.settings.pieces_at_once.max(1)).try_collect().await?;
+        let parts = gather(parts, self.sender.settings.pieces_at_once).await?;
 
         let size_bytes = bytes.len() as u64;
         let complete = || async {

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
+use silt_core::ObjectName;
 use silt_core::catalog::{MemberState, Role};
+use silt_store::Store;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::daemon::{self, Daemon};
@@ -97,6 +99,11 @@ impl Up {
         while let Some(address) = first_taken(&plan).await {
             ensure!(self.port.is_none() && plan.port < 30_000, "{address} is in use; choose another --port");
             plan.port += PORTS;
+        }
+        // Nor its store, and nodes would wait for a mistyped one for ever.
+        if plan.store.starts_with("s3://") {
+            let listing = async { Store::open(&plan.store)?.list(&ObjectName::cluster()).await };
+            listing.await.with_context(|| format!("cannot use {}; check it and the AWS_* variables", plan.store))?;
         }
         Ok(plan)
     }
