@@ -58,3 +58,11 @@ is taken in every 10 s, not over the run.
 
 `tokio-postgres` waits for the server at the start of each `COPY`, and a transaction has about five. A client of 200 lines on
 `postgres-protocol` sends the whole transaction in one write, so its wait is the database's and not ten round trips of ours.
+
+## Two side runs that measured the wrong thing
+
+- `elastic` first paused a node the moment that it came back from being killed. It passed, with no error and no stall at all, which was
+  the clue: no client had moved to that node yet. It now waits two seconds before each fault, and a pause costs its clients 1.5 s.
+- `big-delta` first reported 98 MB sent to readers of a 39 MB delta. It counted from the cluster's start, and so included the folding of
+  the preloaded players. Counted from when folding is off, it was 63 MB of 38
+  (`--size smoke --run big-delta --orders 400000 --rate 20000`).

@@ -26,6 +26,8 @@ pub fn budget_bytes(plan: &Plan) -> u64 {
 }
 
 pub async fn perform(run: &Arc<Run>, cluster: &Cluster) -> anyhow::Result<Script> {
+    // The smaller tables were folded after their preload, and jobs read as queries do.
+    let sent_to_folds = sent_bytes(cluster).await;
     let first_refusal = || run.history.lock().errors.get("write 53000").map(|errors| errors.first_at);
     // From empty tables the stream starts at a fifth of its rate, and how versions are stored is the engine's affair.
     let deadline = (20.0 * budget_bytes(&run.plan) as f64 / 200.0 / run.plan.shape.changes_per_second * 1e6) as Micros;
@@ -48,8 +50,7 @@ pub async fn perform(run: &Arc<Run>, cluster: &Cluster) -> anyhow::Result<Script
         let tiles = kinds.map(|kind| analysts.tile(kind, Window::All, Filter::Everything, due)).collect();
         answered &= run.clone().show(Load { due, is_dashboard: false, tiles }).await;
     }
-    let sent =
-        cluster.metrics().await.get("delta").map_or(0.0, |delta| total(delta, "silt_delta_sent_bytes_total", ""));
+    let sent = sent_bytes(cluster).await - sent_to_folds;
     let held = Tables::read(&run.fleet).await?.delta_bytes as f64;
 
     wait_for("the budget", &|| first_refusal().is_some()).await?;
@@ -90,4 +91,8 @@ pub async fn perform(run: &Arc<Run>, cluster: &Cluster) -> anyhow::Result<Script
         ]
     };
     Ok(Script { excused, ..Script::judged_by(judge) })
+}
+
+async fn sent_bytes(cluster: &Cluster) -> f64 {
+    cluster.metrics().await.get("delta").map_or(0.0, |delta| total(delta, "silt_delta_sent_bytes_total", ""))
 }
