@@ -6,7 +6,7 @@
 //!
 //! The stream is 16 million changes, in transactions of 125. Nine tenths go to one table of 200-byte rows, and of those
 //! four fifths update a random earlier key, which a fold has usually put in a file by then. The rest go to 2,000 small
-//! tables. Files are never compacted, so a probe meets up to eight that overlap. The second half is timed.
+//! tables. Files are never compacted, so a probe meets up to seven that overlap. The second half is timed.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;

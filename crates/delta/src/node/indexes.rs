@@ -24,8 +24,8 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::Settings;
 
 const PREFIX: &str = "index-";
-const DOWNLOADS_AT_ONCE: usize = 16;
-const READ_BYTES: u64 = 16 << 20;
+const DOWNLOADS_AT_ONCE: usize = 32;
+const READ_BYTES: u64 = 8 << 20;
 const TYPICAL_PAGE_BYTES: u64 = 2 << 10;
 
 pub struct Indexes {
