@@ -40,7 +40,7 @@ only, and the state machine reads the entries 4 MiB at a time.
   runtime uses it, and `a_seed_replays_exactly` has passed since.
 
 After those fixes, 1,000 seeds of 60 random steps each passed (`SILT_SEEDS=1000..1250`, and the same from 2000, 3000 and
-4000).
+4000), and 300 more on the code after the next few commits (5000..5300).
 
 ## Do the tests notice?
 
