@@ -16,7 +16,9 @@ So delays belong to *slots* instead. Ids are dealt into a cycle of 65,536 slots,
 for each slot. A source has about 80 slots, so a transaction costs 400 range tests and no memory. There are still 65,536
 different delays for each stage, so deaths scatter over the week as they should.
 
-Making 2 million changes as text took 1.9 CPU-seconds, file writes included, so the full stream needs about 0.4 of a core.
+Making 2 million changes as text took 1.9 CPU-seconds, file writes included, so the full stream needs about 0.4 of a core. Against a
+cluster that took 288,000 changes a second (`--orders 3000000 --warm-up 3 --measure 10`, a busy machine), the whole driver used 0.40
+cores and 335 MB.
 
 What it costs: the 3% of updates that hit any order or a hot one cannot be found from their target. In the preload they are drawn
 at their rate instead of being replayed. And such an update keeps the amount of the order's last regular one, not of the last

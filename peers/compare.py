@@ -68,7 +68,8 @@ def draw(rows, title, file):
     matplotlib.use("svg")
     from matplotlib import pyplot
 
-    figure, (waits, rates) = pyplot.subplots(1, 2, figsize=(10, 1.4 + 0.5 * len(rows)), sharey=True, layout="constrained")
+    size = (10, 1.4 + 0.5 * len(rows))
+    figure, (waits, rates) = pyplot.subplots(1, 2, figsize=size, sharey=True, layout="constrained")
     names = [row["system"] for row in rows]
     colours = ["#b5651d" if name == "Silt" else "#9aa5ad" for name in names]
     bars = waits.barh(names, [(row["dashboard_p99_ms"] or 60_000) / 1000 for row in rows], color=colours, log=True)
@@ -77,7 +78,8 @@ def draw(rows, title, file):
     waits.invert_yaxis()
     bars = rates.barh(names, [row["changes_per_second"] for row in rows], color=colours)
     rates.bar_label(bars, [rate(row) for row in rows], padding=4)
-    rates.set(xlim=(0, 1.35 * max(1, *(row["changes_per_second"] for row in rows))), xlabel="at this many changes a second")
+    fastest = max(1, *(row["changes_per_second"] for row in rows))
+    rates.set(xlim=(0, 1.35 * fastest), xlabel="at this many changes a second")
     for axes in (waits, rates):
         axes.spines[["top", "right"]].set_visible(False)
     figure.suptitle(title)
@@ -103,7 +105,8 @@ def main():
     title = f"Lanternfall: {plan['shape']['orders']:,} orders, {plan['dashboards_per_second']:g} dashboards a second"
     draw(rows, title, arguments.out / "comparison.svg")
 
-    print(f"\n{title}, seed {arguments.seed}\n\n{'':20}{'changes a second':>18}{'p50':>12}{'p99':>12}{'answers checked':>18}")
+    print(f"\n{title}, seed {arguments.seed}\n")
+    print(f"{'':20}{'changes a second':>18}{'p50':>12}{'p99':>12}{'answers checked':>18}")
     for row in rows:
         p50, p99 = wait(row["dashboard_p50_ms"]), wait(row["dashboard_p99_ms"])
         print(f"{row['system']:20}{rate(row):>18}{p50:>12}{p99:>12}{row['answers_checked']:>18}")

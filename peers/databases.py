@@ -20,7 +20,8 @@ class DuckDb:
     def __init__(self, folder, threads):
         import duckdb
 
-        self.database = duckdb.connect(str(folder / "peer.duckdb"), config={"threads": threads, "memory_limit": "48GiB"})
+        limits = {"threads": threads, "memory_limit": "48GiB"}
+        self.database = duckdb.connect(str(folder / "peer.duckdb"), config=limits)
 
     def create(self, tables):
         self.tables = tables
@@ -30,7 +31,8 @@ class DuckDb:
 
     def rows(self, name, file):
         columns = {**self.tables[name].columns, "_deleted": "BOOLEAN"}
-        return f"read_csv('{file}', delim='\t', nullstr='\\N', quote='', header=false, auto_detect=false, columns={columns})"
+        dialect = "delim='\t', nullstr='\\N', quote='', header=false, auto_detect=false"
+        return f"read_csv('{file}', {dialect}, columns={columns})"
 
     def load(self, files):
         for name, file in files.items():
@@ -62,8 +64,8 @@ class DuckDb:
         """The snapshot's sequence for each source, and the rows."""
         with self.database.cursor() as session:
             session.execute("BEGIN")
-            claims = [sequence for (sequence,) in session.execute("SELECT seq FROM progress ORDER BY source_id").fetchall()]
-            return claims, as_text(session.execute(sql).fetchall())
+            progress = session.execute("SELECT seq FROM progress ORDER BY source_id").fetchall()
+            return [sequence for (sequence,) in progress], as_text(session.execute(sql).fetchall())
 
     def close(self):
         self.database.close()

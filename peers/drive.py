@@ -90,7 +90,8 @@ class Run:
         for load, tiles in zip(loads, asked):
             if load["is_dashboard"]:
                 received = [tile.result() for tile in tiles]
-                self.history["waits"].append({"due": load["due"], "finished": None if None in received else max(received)})
+                finished = None if None in received else max(received)
+                self.history["waits"].append({"due": load["due"], "finished": finished})
         # With the stream stopped, even a peer without snapshots can be checked.
         for load in loads[-LOADS_ASKED_AGAIN:]:
             for tile in load["tiles"]:
@@ -117,6 +118,8 @@ def main(peer, report_file, silt, *options):
         database.close()
         report = workload.judge(run.history)
     print(report.pop("text"))
+    if database.frozen:
+        print("The ceiling has no stream to hold: only rule 1 applies to it.")
     Path(report_file).write_text(json.dumps(report, indent=2))
     return report["exit_code"]
 

@@ -13,13 +13,13 @@ from drive import TICK, Run
 from workload import Workload
 
 # The stream is fast for the table's size, so that three business days pass, with their deletes and purges.
-OPTIONS = "--size smoke --run purge --seed 5 --orders 100000 --rate 10000 --warm-up 0 --measure 10 --dashboards 10".split()
+OPTIONS = "--size smoke --run purge --seed 5 --orders 100000 --rate 10000 --warm-up 0 --measure 10 --dashboards 10"
 
 
 class ReplayAgreesWithDuckDb(unittest.TestCase):
     def test_every_kind_of_tile(self):
         silt = os.environ.get("SILT", Path(__file__).parent.parent / "target/debug/silt")
-        with tempfile.TemporaryDirectory() as folder, Workload(silt, OPTIONS, folder) as workload:
+        with tempfile.TemporaryDirectory() as folder, Workload(silt, OPTIONS.split(), folder) as workload:
             database = DuckDb(Path(folder), threads=2)
             workload.preload(database)
             run, loads = Run(workload, database), workload.loads()

@@ -61,7 +61,8 @@ class Workload:
         record, report = self.folder / "record.json", self.folder / "report.json"
         record.write_text(json.dumps({"plan": self.plan, "history": history}))
         report.unlink(missing_ok=True)
-        judged = subprocess.run([self.silt, "bench", "--judge", record, "--json", report], capture_output=True, text=True)
+        command = [self.silt, "bench", "--judge", record, "--json", report]
+        judged = subprocess.run(command, capture_output=True, text=True)
         if not report.exists():
             raise RuntimeError(judged.stderr)
         return {**json.loads(report.read_text()), "text": judged.stdout, "exit_code": judged.returncode}

@@ -69,7 +69,8 @@ pub struct Args {
     #[arg(long, value_name = "K/N", help_heading = REMOTE, requires_all = ["connect", "seed"])]
     pub driver: Option<Driver>,
     /// Drive a loaded cluster, and save what was seen for --judge
-    #[arg(long, value_name = "FILE", help_heading = REMOTE, requires_all = ["connect", "seed", "start_at"], conflicts_with = "run")]
+    #[arg(long, value_name = "FILE", help_heading = REMOTE, conflicts_with = "run")]
+    #[arg(requires_all = ["connect", "seed", "start_at"])]
     pub record: Option<PathBuf>,
     /// When all the drivers begin
     #[arg(long, value_name = "UNIX_SECONDS", help_heading = REMOTE, requires = "record")]

@@ -93,7 +93,7 @@ async fn search_for(
     while let Some(next) = search.next(tried, passed) {
         let mut plan = Plan { altered: true, ..first.plan.clone() };
         match rate {
-            Rate::Dashboards => plan.dashboards_per_second = next,
+            Rate::Dashboards => plan.dashboards_per_second = (next * 100.0).round() / 100.0,
             Rate::Stream => plan.resize(plan.shape.orders, next.round()),
         }
         let report = run(plan).await?;

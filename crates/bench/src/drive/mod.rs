@@ -105,7 +105,8 @@ impl Run {
         let seconds = (now - recent.since).max(1) as f64 / 1e6;
         let (acks, waits) = (Latency::of(recent.acknowledgments), Latency::of(recent.dashboards));
         format!(
-            "{:5.0} s {:7.0} changes/s, acknowledged p50 {:4.0} p99 {:4.0} ms | {:4.1} dashboards/s, p50 {:4.0} worst {:4.0} ms{}",
+            "{:5.0} s {:7.0} changes/s, acknowledged p50 {:4.0} p99 {:4.0} ms | \
+             {:4.1} dashboards/s, p50 {:4.0} worst {:4.0} ms{}",
             now as f64 / 1e6,
             recent.changes as f64 / seconds,
             acks.p50_ms,

@@ -1,4 +1,4 @@
-//! `big-delta`: with folding off, the delta grows, is scanned by fifty queries at a time, reaches its budget, and drains.
+//! `big-delta`: with folding off, the delta grows, is scanned fifty times at once, reaches its budget, and drains.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

@@ -17,7 +17,8 @@ pub const ORDER_COLUMNS: &str = "order_id, source_id, player_id, game_id, item_i
     payment_method, currency, status, quantity, amount_cents, discount_cents, coupon, ship_address, receipt, \
     created_at, updated_at, tag";
 
-const COUNTRIES: &str = "USCNJPDEGBKRFRCABRITESAUMXINNLSEPLTRTWIDCHBEATNODKFIIEPTNZSGTHVNPHMYARCLCOPEZAEGNGKEMASAAEILGRCZROHUUABGHRSKLTLVEEISUYCR";
+const COUNTRIES: &str = "USCNJPDEGBKRFRCABRITESAUMXINNLSEPLTRTWIDCHBEATNODKFIIEPTNZSGTHVNPHMYARCLCOPEZAEGNGKEMASAAEILGRCZ\
+    ROHUUABGHRSKLTLVEEISUYCR";
 const CURRENCIES: &str = "USDCNYJPYEURGBPKRWCHFCADBRLSEKPLNAUDMXNINRNOKDKKTRYTWDIDRSGD";
 pub const PLATFORMS: [&str; 6] = ["android", "console", "handheld", "ios", "pc", "web"];
 const PAYMENT_METHODS: [&str; 8] = ["card", "wallet", "transfer", "voucher", "carrier", "credit", "invoice", "cash"];
