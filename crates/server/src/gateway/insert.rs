@@ -208,6 +208,7 @@ impl Transaction {
 }
 
 /// What a statement puts in a column.
+#[expect(clippy::large_enum_variant, reason = "it is matched at once, and never stored")]
 pub(super) enum Assigned<'a> {
     Value(Value),
     Expression(Cow<'a, Expr>),

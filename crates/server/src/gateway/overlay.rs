@@ -24,6 +24,7 @@ use silt_query::Scope;
 use silt_query::error::from_datafusion;
 use silt_query::reader::ReadSnapshot;
 
+use super::buffer::Share;
 use super::run::{self, Keys, Run};
 use super::transaction::Step;
 use super::{Transaction, syntax};
@@ -69,13 +70,15 @@ impl Transaction {
 
     pub(super) async fn scope_of(&mut self, query: &(impl ast::Visit + Sync)) -> Result<Scope> {
         let (catalog, snapshot) = (self.fresh_catalog().await?, self.snapshot().await?);
-        let mut substitutes = Vec::new();
+        self.overlay_memory = None;
+        let (mut substitutes, mut memory) = (Vec::new(), self.shared.pools.working_memory());
         for table in tables_behind(query, &catalog) {
             let own = self.own(self.steps.len(), table.id);
             if !own.runs.is_empty() || snapshot.catalog().tables.get(&table.id) != Some(table) {
-                substitutes.push((table.name.clone(), self.provider(&own, table, &snapshot).await?));
+                substitutes.push((table.name.clone(), self.provider(&own, table, &snapshot, &mut memory).await?));
             }
         }
+        self.overlay_memory = Some(memory);
         Ok(Scope { snapshot, catalog, substitutes })
     }
 
@@ -92,7 +95,7 @@ impl Transaction {
             return self.stored_rows(&own, table, snapshot, keys).await;
         }
         let wanted = Keys::Only(keys.iter().map(|key| KeyHash::of(key)).collect());
-        let mut overlay = self.replay(&own, table, snapshot, &wanted).await?;
+        let mut overlay = self.replay(&own, table, snapshot, &wanted, &mut self.shared.pools.working_memory()).await?;
         self.add_stored(&mut overlay, &own, table, snapshot, keys.to_vec()).await?;
         Ok(keys.iter().map(|key| overlay[key].row.clone()).collect())
     }
@@ -149,8 +152,15 @@ impl Transaction {
         Ok(())
     }
 
-    async fn replay(&self, own: &Own<'_>, table: &Table, snapshot: &ReadSnapshot, keys: &Keys) -> Result<Overlay> {
-        let (mut overlay, mut memory) = (Overlay::new(), self.shared.pools.working_memory());
+    async fn replay(
+        &self,
+        own: &Own<'_>,
+        table: &Table,
+        snapshot: &ReadSnapshot,
+        keys: &Keys,
+        memory: &mut Share,
+    ) -> Result<Overlay> {
+        let mut overlay = Overlay::new();
         for run in &own.runs {
             for piece in &run.pieces {
                 let mut batch = run.load(piece, keys, &self.shared.host.cores).await?;
@@ -175,9 +185,15 @@ impl Transaction {
     }
 
     /// The stored rows whose keys are untouched, and then the transaction's own.
-    async fn provider(&self, own: &Own<'_>, table: &Table, snapshot: &ReadSnapshot) -> Result<Arc<dyn TableProvider>> {
+    async fn provider(
+        &self,
+        own: &Own<'_>,
+        table: &Table,
+        snapshot: &ReadSnapshot,
+        memory: &mut Share,
+    ) -> Result<Arc<dyn TableProvider>> {
         let schema = &table.schema;
-        let overlay = self.replay(own, table, snapshot, &Keys::All).await?;
+        let overlay = self.replay(own, table, snapshot, &Keys::All, memory).await?;
         let own_rows = table_of(schema, &overlay.values().filter_map(|entry| entry.row.clone()).collect::<Vec<_>>())?;
         let Some(stored) = snapshot.catalog().tables.get(&table.id).filter(|_| own.keeps_stored) else {
             return Ok(own_rows);

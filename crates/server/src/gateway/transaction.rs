@@ -18,7 +18,7 @@ use silt_query::types::{Parameter, PgType};
 use silt_query::{Query, QuerySettings, Rows, Scope};
 
 use super::assign::{self, Output};
-use super::buffer::Buffer;
+use super::buffer::{Buffer, Share};
 use super::commit::{Contest, Ending};
 use super::insert::{self, Assigned};
 use super::literal::{self, Bindings};
@@ -36,6 +36,8 @@ pub struct Transaction {
     pub(super) steps: Vec<Step>,
     pub(super) source: Option<Source>,
     pub(super) buffer: Buffer,
+    /// Pays for the overlays that its latest query reads.
+    pub(super) overlay_memory: Option<Share>,
     /// It is one statement, whose client has been told nothing yet. So a conflict may still change its result.
     pub(super) is_lone: bool,
     pub(super) commit_in_flight: Arc<AtomicBool>,
@@ -90,6 +92,7 @@ impl Transaction {
             steps: vec![],
             source: None,
             buffer,
+            overlay_memory: None,
             is_lone: false,
             commit_in_flight: Arc::default(),
             view: None,
