@@ -133,6 +133,11 @@ async fn over_its_budget_the_delta_refuses_writes_until_it_has_folded() {
         assert!(written < 400_000, "the delta took more than twice its budget");
     };
     assert_eq!(code(&refusal), "53000");
+    let mut slowed = 0.0;
+    for node in ["log-1", "log-2", "log-3"] {
+        slowed += cluster.metric(node, "silt_log_writes_slowed_total").await;
+    }
+    assert!(slowed > 0.0, "writers were refused without being slowed first");
     assert!(written > 20_000, "refused after only {written} rows");
     assert_eq!(rows(&other, "SELECT count(*) FROM t").await, [written.to_string()]);
 

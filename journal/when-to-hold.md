@@ -1,0 +1,63 @@
+# What a statement does when its guard fails
+
+[Guards are by key](guards-by-key.md). This is the other half: what the gateway does about a conflict.
+
+## Repair, do not restart
+
+Restarting a statement is simple, but its next attempt is as long as its last, and as likely to lose. So the gateway
+reads only the suspected keys again, and runs the same query with just its target replaced by those rows. That also is
+exactly PostgreSQL's `READ COMMITTED`: subqueries stay as first read. One invariant keeps it small: **the keys that a
+run has read are the keys that it changes.** So a run's guard is its own hashes, and redoing a key is making it void
+and appending a new run. Two things do not fit, and start over: an `UPDATE` of keys, and a repair after an `ALTER`
+(the old query does not know the new column, and would write it back empty).
+
+Inside `BEGIN` the client has already seen a count, so nothing is redone. The suspects' rows are compared at the two
+snapshots, through the transaction's own earlier writes, and only a real difference is `40001`.
+
+## Are holds needed?
+
+Measured on 2027-01-04 with `silt up` at its defaults, by switching holds off in a scratch build. The server crates
+were unoptimised and the machine was very busy (load about 70 on 32 cores), so only the comparison means anything. One
+run of 8 s each, from Python threads spread over both query nodes.
+
+| | with holds | without |
+|---|---|---|
+| 16 clients, `UPDATE t SET n = n + 1 WHERE id = 1`: statements | 877 | 809 |
+| their median, p99 and worst | 144, 300, 365 ms | 109, 800, 1,345 ms |
+| `UPDATE t SET n = n + 1` on 1,000 rows that 16 clients upsert: statements | 190 | none; cancelled at 20 s |
+| its median and worst | 41, 81 ms | |
+| the upserts' median and p99 | 8, 27 ms | 9, 25 ms |
+
+On one hot key a hold buys fairness, not throughput. Under a stream it is the difference between finishing and not.
+
+A hold parks a whole table, so it comes late. The first retry does without. So does any round of over 100 ms, while
+rounds are still shrinking by a quarter: a huge statement should catch up before it makes the stream wait. These two
+thresholds are guesses, not measurements.
+
+## When the ledger has forgotten
+
+The ledger keeps 32 MiB of recent hashes: by arithmetic, under ten seconds of the full stream. A statement that takes
+longer is told "suspect every key", and reading them all again takes longer than that too. Holds last 5 s at most, so it
+would never commit. We saw this on reading the ledger, not in a run. Such a statement now follows the log from its
+snapshot and collects the suspects itself. That fails only if a *staged* write to the table lies in between, because
+its pieces may be older than the snapshot; then it is every key after all, and the statement can end in `40001` after
+two minutes of trying.
+
+## Can the tests fail?
+
+Three faults were planted in turn, and the seven tests of `tests/cluster/races.rs` were run.
+
+| planted | tests that failed |
+|---|---|
+| no `Unchanged` guards | all 7 |
+| no guards on hints | the 2 with large statements |
+| void keys not sent with a staged commit | the same 2 |
+
+The test written for stale hints, with small partial updates under constant folds, did **not** notice the second. A fold
+would have to start and finish within one statement. `write_transactions.slt` forces that order with an open transaction, and did.
+
+## One mistake
+
+The first draft took a merge's hint from the transaction's own view of the row. With a `version_column`, apply may
+ignore the transaction's earlier write, and would then have merged onto a row that never existed. A hint is always
+the stored row.
