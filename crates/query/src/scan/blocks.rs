@@ -20,9 +20,10 @@ use super::counters::ScanCounters;
 use super::spec::{Rows, ScanSpec, Slice};
 use crate::reader::{BlockId, Footer, Masks, Reading};
 
-/// About how much is asked for at once, and how many such batches each partition keeps on their way.
+/// About how much is asked for at once.
 const BATCH_BYTES: u64 = 4 << 20;
-const BATCHES_AHEAD: usize = 8;
+/// About how much all the partitions of a scan keep on its way. Each has at least two batches.
+const READ_AHEAD_BYTES: u64 = 128 << 20;
 
 /// Some columns of one block at one snapshot, still in their narrow codes.
 pub struct Block {
@@ -144,6 +145,8 @@ fn deal(wanted: Vec<Wanted>, partitions: usize) -> Dealt {
 
 /// One partition's blocks, in order.
 pub(super) fn read(spec: Arc<ScanSpec>, reading: Reading, wanted: Vec<Wanted>) -> BoxStream<'static, Result<Block>> {
+    let largest_batch = wanted.iter().map(|block| block.size_bytes).fold(BATCH_BYTES, u64::max);
+    let batches_ahead = (READ_AHEAD_BYTES / largest_batch / spec.partitions as u64).max(2) as usize;
     let mut wanted = wanted.into_iter().peekable();
     let batches = std::iter::from_fn(move || {
         let mut batch = vec![wanted.next()?];
@@ -165,13 +168,16 @@ pub(super) fn read(spec: Arc<ScanSpec>, reading: Reading, wanted: Vec<Wanted>) -
         };
         unattended(load.boxed())
     };
-    stream::iter(batches).map(load).buffered(BATCHES_AHEAD).try_flatten().boxed()
+    stream::iter(batches).map(load).buffered(batches_ahead).try_flatten().boxed()
 }
 
-/// Lets a read go on while its consumer is busy or stalled. One that the cache can answer needs no task.
-async fn unattended<T: Send + 'static>(mut read: BoxFuture<'static, Result<T>>) -> Result<T> {
-    match (&mut read).now_or_never() {
-        Some(result) => result,
-        None => SpawnedTask::spawn(read).join_unwind().await.map_err(Error::retry)?,
+/// Starts a read now, and lets it go on while its consumer is busy. One that the cache can answer needs no task.
+fn unattended<T: Send + 'static>(mut read: BoxFuture<'static, Result<T>>) -> impl Future<Output = Result<T>> {
+    let started = (&mut read).now_or_never().ok_or_else(|| SpawnedTask::spawn(read));
+    async move {
+        match started {
+            Ok(result) => result,
+            Err(task) => task.join_unwind().await.map_err(Error::retry)?,
+        }
     }
 }
