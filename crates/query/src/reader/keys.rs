@@ -86,7 +86,7 @@ impl Reading {
         let block = rows[0].0 / BLOCK_ROWS;
         let id = BlockId { part: part.clone(), block, rows: part.block_rows(block), footer: self.footer(part).await? };
         let is_cached =
-            |column: &Column| self.reader.0.prefixes.peek(&self.cell_key(&(id.clone(), column.id))).is_some();
+            |column: &Column| self.reader.0.prefixes.peek(&self.vector_key(&(id.clone(), column.id))).is_some();
         if id.footer.is_none() && rows.len() <= FEW_ROWS && !columns.iter().all(is_cached) {
             return self.rows_of_chunk(&id, rows, columns).await;
         }
@@ -104,9 +104,8 @@ impl Reading {
         columns: &[Column],
     ) -> Result<Vec<(usize, Vec<Value>)>> {
         let written = columns.iter().filter(|column| id.written_as(column.id).is_some()).collect_vec();
-        let cells = rows.iter().cartesian_product(&written);
-        let pieces =
-            cells.map(|(&(position, _), column)| (id.part.clone(), column.id, position..position + 1)).collect();
+        let ids = rows.iter().cartesian_product(&written);
+        let pieces = ids.map(|(&(position, _), column)| (id.part.clone(), column.id, position..position + 1)).collect();
         let mut fetched = self.fetch_rows(pieces).await?.into_iter();
         let mut value = |column: &Column| match id.written_as(column.id) {
             Some(ty) => ty.widen(fetched.next().expect("it was asked for").get(0), column.ty).to_value(),

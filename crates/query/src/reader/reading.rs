@@ -56,7 +56,7 @@ impl BlockId {
 }
 
 /// One column of one block.
-pub(super) type Cell = (BlockId, ColumnId);
+pub(super) type VectorId = (BlockId, ColumnId);
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -90,9 +90,9 @@ impl Reading {
 
     /// For each block, a vector of each column in its present type.
     pub async fn vectors(&self, blocks: &[BlockId], columns: &[Column]) -> Result<Vec<Vec<Arc<Vector>>>> {
-        let cells =
+        let ids =
             blocks.iter().cartesian_product(columns).filter(|(block, column)| block.written_as(column.id).is_some());
-        let (in_files, in_chunks): (Vec<_>, Vec<_>) = cells.partition_map(|(block, column)| match block.part.origin {
+        let (in_files, in_chunks): (Vec<_>, Vec<_>) = ids.partition_map(|(block, column)| match block.part.origin {
             Origin::File { .. } => Either::Left((block.clone(), column.id)),
             Origin::Chunk { .. } => Either::Right((block.clone(), column.id)),
         });
@@ -114,32 +114,32 @@ impl Reading {
         Ok(blocks.iter().map(|block| columns.iter().map(|column| present(block, column)).collect()).collect())
     }
 
-    async fn file_vectors(&self, cells: Vec<Cell>, missed: Count) -> Result<Vec<Entry>> {
-        let keys = cells.iter().map(|cell| self.cell_key(cell)).collect_vec();
+    async fn file_vectors(&self, ids: Vec<VectorId>, missed: Count) -> Result<Vec<Entry>> {
+        let keys = ids.iter().map(|id| self.vector_key(id)).collect_vec();
         let this = self.clone();
         let fetch = async move |absent: Vec<Key>| {
             missed.add(absent.len());
             let mut absent = absent.into_iter().peekable();
-            let cells = cells.into_iter().filter(|cell| absent.next_if_eq(&this.cell_key(cell)).is_some()).collect();
-            this.decode_from_store(cells).await
+            let ids = ids.into_iter().filter(|id| absent.next_if_eq(&this.vector_key(id)).is_some()).collect();
+            this.decode_from_store(ids).await
         };
         self.reader.0.cache.get_or_fetch_many(&keys, fetch).await
     }
 
-    async fn decode_from_store(&self, cells: Vec<Cell>) -> Result<Vec<Entry>> {
-        let extent = |(block, column): &Cell| {
+    async fn decode_from_store(&self, ids: Vec<VectorId>) -> Result<Vec<Entry>> {
+        let extent = |(block, column): &VectorId| {
             let Origin::File { footer, .. } = &block.part.origin else { unreachable!("only files are in the store") };
             let bytes = block.footer().layout.byte_range(block.block, *column).expect("it was written");
             Extent { object: footer.object.clone(), bytes }
         };
-        let remote = cells.iter().filter(|(block, _)| block.footer().whole_file().is_none());
+        let remote = ids.iter().filter(|(block, _)| block.footer().whole_file().is_none());
         let mut fetched = self.read_store(&remote.map(extent).collect_vec()).await?.into_iter();
-        let mut decode = move |cell: &Cell| {
-            let (block, column) = cell;
+        let mut decode = move |id: &VectorId| {
+            let (block, column) = id;
             let bytes = match block.footer().whole_file() {
                 Some(whole) => {
                     let clamp = |offset: u64| whole.len().min(offset as usize);
-                    let range = extent(cell).bytes;
+                    let range = extent(id).bytes;
                     whole.slice(clamp(range.start)..clamp(range.end))
                 }
                 None => fetched.next().expect("it was asked for"),
@@ -147,8 +147,8 @@ impl Reading {
             let vector = block.footer().layout.decode(block.block, *column, bytes);
             Ok(Entry::Vector(Arc::new(vector.map_err(|error| error.context(block.part.id))?)))
         };
-        let footers = cells.iter().map(|(block, _)| self.key(&block.part, Item::Footer, 0)).dedup().collect_vec();
-        let decoded: Result<_> = self.reader.0.cores.foreground(move || cells.iter().map(&mut decode).collect()).await;
+        let footers = ids.iter().map(|(block, _)| self.key(&block.part, Item::Footer, 0)).dedup().collect_vec();
+        let decoded: Result<_> = self.reader.0.cores.foreground(move || ids.iter().map(&mut decode).collect()).await;
         // The damage may be in the bytes that came with a footer, so the next read must not find those.
         decoded.inspect_err(|_| footers.iter().for_each(|footer| self.reader.0.cache.remove(footer)))
     }
@@ -195,7 +195,7 @@ impl Reading {
         Key { epoch: self.reader.0.epoch, part: part.id, item, length }
     }
 
-    pub(super) fn cell_key(&self, (block, column): &Cell) -> Key {
+    pub(super) fn vector_key(&self, (block, column): &VectorId) -> Key {
         self.key(&block.part, Item::Vector { block: block.block, column: *column }, block.rows)
     }
 }

@@ -4,9 +4,10 @@
 //! again, so they would first push out colder files that are still wanted, and then be written to disk for nothing.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
-use silt_core::catalog::Catalog;
+use silt_core::catalog::{Catalog, Tablet};
 use silt_core::{Lsn, PartId, TabletId};
 
 use super::Part;
@@ -47,14 +48,22 @@ impl Residents {
 
 impl Resident {
     fn is_retired(&self, part: PartId, catalog: &Catalog) -> bool {
-        let tablet = catalog.tablets.get(&self.tablet);
-        match (part, tablet) {
+        match (part, catalog.tablets.get(&self.tablet).or_else(|| self.heir(part, catalog))) {
             (PartId::File(file), _) if catalog.jobs.contains_key(&file.job) => false,
             (PartId::File(file), Some(tablet)) => !tablet.files.contains_key(&file),
             (PartId::Chunk(_), Some(tablet)) => {
                 self.alive_at < tablet.folded_through || self.idle_sweeps > MAX_IDLE_SWEEPS
             }
             (_, None) => true,
+        }
+    }
+
+    /// The tablet that a split handed it to. For a chunk, any of them will do.
+    fn heir<'a>(&self, part: PartId, catalog: &'a Catalog) -> Option<&'a Arc<Tablet>> {
+        let mut heirs = catalog.tablets.values().filter(|tablet| tablet.parent == Some(self.tablet));
+        match part {
+            PartId::File(file) => heirs.find(|tablet| tablet.files.contains_key(&file)),
+            PartId::Chunk(_) => heirs.next(),
         }
     }
 }

@@ -13,22 +13,22 @@ use silt_part::{DeleteBitmap, Vector};
 use super::entry::{Entry, Item};
 use super::parts::Part;
 use super::prefixes::{Gap, Prefix};
-use super::reading::{Cell, Reading};
+use super::reading::{Reading, VectorId};
 use super::tombstones::{Masks, Tombstones};
 
 impl Reading {
     /// Each vector has at least its block's rows.
-    pub(super) async fn chunk_vectors(&self, cells: Vec<Cell>, missed: &Count) -> Result<Vec<Entry>> {
-        let keys = cells.iter().map(|cell| self.cell_key(cell)).collect_vec();
+    pub(super) async fn chunk_vectors(&self, ids: Vec<VectorId>, missed: &Count) -> Result<Vec<Entry>> {
+        let keys = ids.iter().map(|id| self.vector_key(id)).collect_vec();
         let fill = |gaps: Vec<Gap>| {
             missed.add(gaps.len());
-            self.clone().extend_vectors(gaps.into_iter().map(|gap| (cells[gap.want].clone(), gap.before)).collect())
+            self.clone().extend_vectors(gaps.into_iter().map(|gap| (ids[gap.want].clone(), gap.before)).collect())
         };
         self.reader.0.prefixes.get(&keys, fill).await
     }
 
-    async fn extend_vectors(self, gaps: Vec<(Cell, Option<Prefix>)>) -> Result<Vec<Entry>> {
-        let lacking = |((block, column), before): &(Cell, Option<Prefix>)| {
+    async fn extend_vectors(self, gaps: Vec<(VectorId, Option<Prefix>)>) -> Result<Vec<Entry>> {
+        let lacking = |((block, column), before): &(VectorId, Option<Prefix>)| {
             (block.part.clone(), *column, before.as_ref().map_or(0, |before| before.length)..block.rows)
         };
         let tails = self.fetch_rows(gaps.iter().map(lacking).collect()).await?;

@@ -8,6 +8,8 @@ use crate::harness::{Cluster, error_code, eventually, rows};
 use crate::scans::{counters, fill};
 
 const NODES: [&str; 3] = ["query-1", "query-2", "query-3"];
+/// Enough rows to be spread without being forced.
+const BIG: u32 = 2_400_000;
 /// It would take hours.
 const ENDLESS: &str = "SELECT count(*) FROM t a, t b, t c WHERE a.v + b.v + c.v = -1";
 
@@ -39,8 +41,38 @@ async fn wait_for_tasks(cluster: &Cluster, nodes: &[&str], running: bool) {
 #[tokio::test]
 async fn several_nodes_give_the_answers_and_errors_of_one() {
     let cluster = with_table(3000).await;
-    let (alone, spread) = (cluster.client(1).await, spreading(&cluster, 3).await);
+    compare_with_one_node(&cluster, &spreading(&cluster, 3).await).await;
+}
+
+#[tokio::test]
+async fn a_big_table_is_spread_and_a_small_one_read_in_place() {
+    let cluster = with_table(BIG).await;
+    let client = spreading(&cluster, 3).await;
+    rows(&client, "SET silt.distribute = auto").await;
+    compare_with_one_node(&cluster, &client).await;
+
+    let plan = async |sql| rows(&client, &format!("EXPLAIN {sql}")).await.join("\n");
+    assert!(!plan("SELECT sum(other) FROM d").await.contains("Stage"));
+    let joined = plan("SELECT other, sum(v) FROM t JOIN d ON k = id GROUP BY other").await;
+    assert!(joined.matches("─ Stage").count() == 1 && !joined.contains("Broadcast"), "{joined}");
+
+    // A little of a big table is read by the node that has it, whichever node is asked.
+    rows(&client, "CHECKPOINT").await;
+    rows(&client, "ALTER SYSTEM SET folding = off").await;
+    fill(&client, "t", BIG..BIG + 100_000).await;
+    let mut fetches = Vec::new();
+    for node in 0..3 {
+        let recent = format!("SELECT sum(v) FROM t WHERE k >= {BIG}");
+        let [bytes] = counters(&cluster.client(node).await, &recent, ["delta_bytes"]).await;
+        fetches.push(bytes.iter().filter(|&&bytes| bytes > 0.0).count());
+    }
+    assert_eq!(fetches, [1, 0, 0]);
+}
+
+async fn compare_with_one_node(cluster: &Cluster, spread: &Client) {
+    let alone = cluster.client(1).await;
     for sql in [
+        "SET silt.distribute = never",
         "UPDATE t SET v = NULL WHERE k % 17 = 0",
         "DELETE FROM t WHERE k % 13 = 0",
         "CREATE TABLE d (id BIGINT PRIMARY KEY, other BIGINT, at TIMESTAMPTZ)",
@@ -48,7 +80,7 @@ async fn several_nodes_give_the_answers_and_errors_of_one() {
     ] {
         rows(&alone, sql).await;
     }
-    for client in [&alone, &spread] {
+    for client in [&alone, spread] {
         rows(client, "SET TIME ZONE 'Asia/Tokyo'").await;
     }
     for sql in [
@@ -71,12 +103,12 @@ async fn several_nodes_give_the_answers_and_errors_of_one() {
         "SELECT id, (SELECT count(*) FROM t WHERE k = id) FROM d ORDER BY id",
         "SELECT sum(n) FROM (SELECT k AS n FROM t UNION ALL SELECT id FROM d UNION ALL SELECT max(v) FROM t) u",
         "SELECT count(*) FROM (SELECT k FROM t UNION SELECT id FROM d EXCEPT SELECT v FROM t) u",
-        "SELECT sum(k * place) FROM (SELECT k, rank() OVER (PARTITION BY w ORDER BY k) AS place FROM t) r",
+        "SELECT sum(k % 100 * place) FROM (SELECT k, rank() OVER (PARTITION BY w ORDER BY k) AS place FROM t) r",
         "SELECT a.k, b.k FROM t a JOIN t b ON a.v = b.k ORDER BY a.k, b.k LIMIT 5",
         "SELECT at::date, sum(extract(hour FROM at)), max(at::text) FROM d GROUP BY 1 ORDER BY 1",
         "SELECT k, w FROM t WHERE k IN (1, 2, 13, 2999) ORDER BY k",
     ] {
-        assert_eq!(rows(&spread, sql).await, rows(&alone, sql).await, "{sql}");
+        assert_eq!(rows(spread, sql).await, rows(&alone, sql).await, "{sql}");
     }
     for (sql, code) in [
         ("SELECT sum(v * 9223372036854775) FROM t", "22003"),
@@ -84,7 +116,7 @@ async fn several_nodes_give_the_answers_and_errors_of_one() {
         ("SELECT sum(w::int) FROM t", "22P02"),
         ("SELECT sum(k + (SELECT id FROM d)) FROM t", "21000"),
     ] {
-        assert_eq!(error_code(&spread, sql).await, code, "{sql}");
+        assert_eq!(error_code(spread, sql).await, code, "{sql}");
     }
     assert_eq!(cluster.metric("query-1", "silt_query_failed_attempts_total").await, 0.0, "some query fell back");
 }
@@ -139,12 +171,11 @@ async fn a_query_that_nobody_waits_for_stops_on_every_node() {
 
 #[tokio::test]
 async fn nodes_come_warm_and_go_unnoticed() {
-    const ROWS: u32 = 2_400_000;
-    let cluster = with_table(ROWS).await;
+    let cluster = with_table(BIG).await;
     let (client, done) = (cluster.client(0).await, AtomicBool::new(false));
     rows(&client, "ALTER SYSTEM SET folding = off").await;
     let (sql, answer) =
-        ("SELECT count(*), sum(k) FROM t", format!("{ROWS}|{}", u64::from(ROWS - 1) * u64::from(ROWS / 2)));
+        ("SELECT count(*), sum(k) FROM t", format!("{BIG}|{}", u64::from(BIG - 1) * u64::from(BIG / 2)));
     assert_eq!(rows(&client, sql).await, [answer.clone()]);
     let load = async {
         while !done.load(Relaxed) {
