@@ -87,7 +87,7 @@ async fn compare_with_one_node(cluster: &Cluster, spread: &Client) {
         "SELECT count(v), sum(v), avg(v), min(w), count(DISTINCT w) FROM t",
         "SELECT w, count(*), sum(v) FILTER (WHERE k < 100) FROM t GROUP BY w ORDER BY w",
         "SELECT w, count(DISTINCT v % 50) FROM t GROUP BY ROLLUP (w) ORDER BY w",
-        "SELECT k, v FROM t WHERE v > 5 ORDER BY v DESC LIMIT 7 OFFSET 3",
+        "SELECT k, v FROM t WHERE v > 5 ORDER BY v DESC, k LIMIT 7 OFFSET 3",
         "SELECT count(*), sum(v) FROM t JOIN d ON k = id",
         "SELECT id, k FROM d LEFT JOIN t ON k = id ORDER BY id",
         "SELECT count(*), count(id) FROM t LEFT JOIN d ON k = id",
@@ -176,10 +176,10 @@ async fn nodes_come_warm_and_go_unnoticed() {
     rows(&client, "ALTER SYSTEM SET folding = off").await;
     let (sql, answer) =
         ("SELECT count(*), sum(k) FROM t", format!("{BIG}|{}", u64::from(BIG - 1) * u64::from(BIG / 2)));
-    assert_eq!(rows(&client, sql).await, [answer.clone()]);
+    assert_eq!(rows(&client, sql).await, [answer.as_str()]);
     let load = async {
         while !done.load(Relaxed) {
-            assert_eq!(rows(&client, sql).await, [answer.clone()]);
+            assert_eq!(rows(&client, sql).await, [answer.as_str()]);
         }
     };
     let rescale = async {
