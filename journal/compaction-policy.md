@@ -49,6 +49,13 @@ because most of what it reads in vain is the delta and the last few folds. Files
 1.62) at no cost in rows written, for twice the files and jobs. That is the knob to try if the day's tiles are the
 bottleneck and there are objects to spare.
 
+## What the model missed
+
+A real cluster (the run in [rewrite-speed.md](rewrite-speed.md)) had only 8 million orders, so its rows died about
+twelve times as fast as the model's. Its log showed one tablet rewriting the same rows every three to six seconds: 18 MB,
+then 11, then 6. Each job was justified when it began, and stale when it ended. Now a compaction that reads less than
+one full file waits until 15 s after the tablet's last. That run has not been repeated since.
+
 ## Loops that the planner must not enter
 
 These were found on paper, while writing it. Each would have kept an idle cluster busy for ever.

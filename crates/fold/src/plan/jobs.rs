@@ -29,6 +29,8 @@ pub struct Figures {
     /// How long the oldest of it has waited, and how long it is since a fold began.
     pub waited: Duration,
     pub since_fold: Duration,
+    /// A compaction began less than `fold_interval` ago.
+    pub just_compacted: bool,
     /// The dead rows of each file that has more than its published bitmap says.
     pub dead: BTreeMap<FileId, u32>,
     /// A `CHECKPOINT` is waiting for this tablet.
@@ -156,7 +158,10 @@ impl Situation<'_> {
             } else {
                 (Reason::Upkeep, compaction::choose(&free, file_bytes, self.settings))
             };
-            wanted.extend((!files.is_empty()).then(|| order(reason, false, files)));
+            // A small file whose rows are dying fast would be rewritten every few seconds. Waiting lets them die.
+            let can_wait =
+                |order: &Order| reason == Reason::Upkeep && figures.just_compacted && order.input_bytes < file_bytes;
+            wanted.extend((!files.is_empty()).then(|| order(reason, false, files)).filter(|order| !can_wait(order)));
         }
         wanted
     }

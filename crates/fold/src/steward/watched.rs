@@ -21,6 +21,7 @@ pub(super) struct Watched {
     /// Every write up to here is wholly in the store.
     pub clean_through: Option<Lsn>,
     last_fold: Instant,
+    last_compaction: Option<Instant>,
     rate: Rate,
     folds: Failures,
     compactions: Failures,
@@ -43,7 +44,7 @@ impl Watched {
     pub fn new(tablet: Arc<Tablet>, stats: TabletStats, seen: Lsn) -> Self {
         let (last_fold, rate) = (Instant::now(), Rate { since: Instant::now(), rows: 0, per_second: 0.0 });
         let (folds, compactions) = Default::default();
-        Self { tablet, stats, seen, clean_through: None, last_fold, rate, folds, compactions }
+        Self { tablet, stats, seen, clean_through: None, last_fold, last_compaction: None, rate, folds, compactions }
     }
 
     /// Whether nothing has happened to it since its figures were taken. An idle tablet is never asked again.
@@ -74,6 +75,8 @@ impl Watched {
     pub fn job_began(&mut self, order: &Order, settings: &Settings) -> Duration {
         if order.plan.folds_delta {
             self.last_fold = Instant::now();
+        } else {
+            self.last_compaction = Some(Instant::now());
         }
         let failures = if order.plan.folds_delta { &self.folds } else { &self.compactions };
         patience(settings.job_timeout + Duration::from_secs(order.input_bytes >> 20), failures.count)
@@ -118,6 +121,7 @@ impl Watched {
             live_bytes: (stats.chunk_bytes as f64 * live_share) as u64,
             waited: Duration::from_millis(stats.unfolded_since.map_or(0, |since| now.0.saturating_sub(since.0))),
             since_fold: self.last_fold.elapsed(),
+            just_compacted: self.last_compaction.is_some_and(|at| at.elapsed() < settings.fold_interval),
             dead: stats.file_dead.iter().copied().collect(),
             is_awaited: self.clean_through < wanted,
             folds: record(&self.folds),

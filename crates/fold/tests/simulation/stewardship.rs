@@ -223,6 +223,30 @@ fn a_small_budget_makes_room_for_itself_even_under_a_pin() {
 }
 
 #[test]
+fn a_file_that_is_dying_fast_is_not_rewritten_at_every_turn() {
+    simulate(async {
+        let mut settings = Settings::default();
+        settings.fold.least_dead_bytes = 1;
+        let cluster = Cluster::start(0, settings).await;
+        let mut table = Table::create(&cluster, "t", false).await;
+        table.write(&cluster, &upserts(0..256)).await;
+        cluster.fold_everything().await;
+        for live in [128, 64, 32, 16] {
+            table.write(&cluster, &deletes(live..live * 2)).await;
+            sleep(3 * SECOND).await;
+        }
+        let is_purged = |catalog: &Catalog| {
+            catalog.tablets.values().flat_map(|tablet| tablet.files.values()).all(|file| file.rows == 16)
+        };
+        assert_eq!(
+            cluster.until("the dead rows go", is_purged).await.next.job.0 - 1,
+            3,
+            "one fold and two compactions"
+        );
+    });
+}
+
+#[test]
 fn a_busy_tablet_splits() {
     simulate(async {
         let mut settings = Settings::default();
