@@ -1,11 +1,14 @@
 //! The real binary, through a real client. All such tests share this one program, because each link is slow.
 
 mod harness;
+mod wire;
 
 mod benchmark;
 mod commands;
 mod durability;
 mod races;
+mod protocol;
 mod scans;
+mod sql;
 mod workers;
 mod writes;

@@ -1,0 +1,131 @@
+//! Runs every file of `tests/sql/` on a real cluster, once by each protocol. `SLT=joins` runs only `joins.slt`.
+//!
+//! The files are in sqllogictest's format, and each starts with no tables. Values are shown as psql shows them, but
+//! for `NULL` and `(empty)`. The lines after `COPY … FROM STDIN` are its data. Each `connection` that a file names goes
+//! to the next query node. A record of several statements needs `onlyif simple`.
+
+use std::path::Path;
+
+use sqllogictest::{AsyncDB, DBOutput, DefaultColumnType, Runner};
+
+use crate::harness::{Cluster, rows};
+use crate::wire::{Wire, bind, describe, execute, message, parse, query, sync};
+
+#[tokio::test]
+async fn by_the_simple_protocol() {
+    run_files(Protocol::Simple, 2, &[]).await;
+}
+
+#[tokio::test]
+async fn by_the_extended_protocol() {
+    run_files(Protocol::Extended, 2, &[]).await;
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Protocol {
+    Simple,
+    Extended,
+}
+
+async fn run_files(protocol: Protocol, query_nodes: u16, options: &[&str]) {
+    let cluster = Cluster::with(&[&[&*format!("--query-nodes={query_nodes}")], options].concat()).await;
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/sql");
+    let mut files = Vec::from_iter(folder.read_dir().unwrap().map(|entry| entry.unwrap().path()));
+    files.retain(|file| std::env::var("SLT").map_or(true, |wanted| file.ends_with(wanted + ".slt")));
+    files.sort();
+    assert!(!files.is_empty(), "no files to run");
+
+    let mut failures = Vec::new();
+    for file in files {
+        let mut ports = (0..query_nodes).map(|node| cluster.port + node).cycle();
+        let mut runner = Runner::new(|| {
+            let port = ports.next().unwrap();
+            async move { Ok(Session { wire: Wire::connect(port).await, protocol }) }
+        });
+        runner.add_label(if protocol == Protocol::Simple { "simple" } else { "extended" });
+        failures.extend(runner.run_file_async(&file).await.err().map(|error| error.to_string()));
+        drop_everything(&cluster).await;
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+async fn drop_everything(cluster: &Cluster) {
+    let client = cluster.client(0).await;
+    let drops = "SELECT 'DROP ' || kind || ' IF EXISTS \"' || replace(name, '\"', '\"\"') || '\" CASCADE'
+                 FROM silt.relations WHERE kind <> 'key'";
+    for drop in rows(&client, drops).await {
+        rows(&client, &drop).await;
+    }
+    rows(&client, "ALTER SYSTEM SET folding = on").await;
+}
+
+struct Session {
+    wire: Wire,
+    protocol: Protocol,
+}
+
+#[derive(Debug)]
+struct Refusal {
+    code: String,
+    message: String,
+}
+
+impl std::fmt::Display for Refusal {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}: {}", self.code, self.message)
+    }
+}
+
+impl std::error::Error for Refusal {}
+
+#[async_trait::async_trait]
+impl AsyncDB for Session {
+    type Error = Refusal;
+    type ColumnType = DefaultColumnType;
+
+    async fn run(&mut self, record: &str) -> Result<DBOutput<DefaultColumnType>, Refusal> {
+        let copy = record.split_once('\n').filter(|(first, _)| first.to_uppercase().contains("FROM STDIN"));
+        let (sql, data) = copy.map_or((record, String::new()), |(sql, data)| (sql, format!("{data}\n")));
+        let (request, mut end_of_copy) = match self.protocol {
+            Protocol::Simple => (vec![query(sql)], vec![]),
+            Protocol::Extended => {
+                (vec![parse("", sql), describe('S', ""), bind("", "", &[]), execute("", 0), sync()], vec![sync()])
+            }
+        };
+        self.wire.send(&request).await;
+        let (mut rows, mut count, mut refusal) = (None::<Vec<_>>, 0, None);
+        loop {
+            let reply = self.wire.reply().await.expect("the connection closed");
+            match reply.tag {
+                'T' | 'H' => rows = Some(Vec::new()),
+                'D' => rows.get_or_insert_default().push(Vec::from_iter(reply.values().into_iter().map(shown))),
+                'd' => rows.get_or_insert_default().push(vec![reply.text()]),
+                'G' => {
+                    self.wire
+                        .send(&[vec![message('d', &data), message('c', "")], std::mem::take(&mut end_of_copy)].concat())
+                        .await
+                }
+                'C' => count = reply.text().rsplit(' ').next().and_then(|count| count.parse().ok()).unwrap_or(0),
+                'E' => refusal = Some(Refusal { code: reply.field(b'C'), message: reply.field(b'M') }),
+                'Z' => break,
+                _ => {}
+            }
+        }
+        let output = rows.map_or(DBOutput::StatementComplete(count), |rows| DBOutput::Rows { types: vec![], rows });
+        refusal.map_or(Ok(output), Err)
+    }
+
+    async fn shutdown(&mut self) {}
+
+    async fn sleep(duration: std::time::Duration) {
+        tokio::time::sleep(duration).await;
+    }
+
+    fn error_sql_state(refusal: &Refusal) -> Option<String> {
+        Some(refusal.code.clone())
+    }
+}
+
+fn shown(value: Option<String>) -> String {
+    value.map_or("NULL".into(), |value| if value.is_empty() { "(empty)".into() } else { value })
+}
