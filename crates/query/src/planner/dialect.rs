@@ -10,13 +10,16 @@ use datafusion::sql::sqlparser::ast::{
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
-use super::names;
+use super::{names, templates};
 use super::syntax::{
-    arguments, call, cast, data_type, flow, last_name, literal, null, number, outcome, quoted, string, string_in, take,
+    arguments, binary, call, cast, data_type, flow, last_name, literal, null, number, outcome, quoted, string, string_in, take,
 };
 use crate::types::convert::array_items;
 use crate::types::input::Decimal;
 use crate::{QuerySettings, system};
+
+/// Each makes the tree deeper.
+const MAX_ROW_FIELDS: usize = 32;
 
 pub(super) fn respell(query: &mut ast::Query, settings: &QuerySettings, now: &str) -> Result<()> {
     outcome(query.visit(&mut Dialect { settings, now }))
@@ -97,6 +100,7 @@ impl Dialect<'_> {
                 };
                 None
             }
+            Expr::BinaryOp { left, op, right } => compare_rows(left, op, right),
             Expr::Case { conditions, else_result, .. } => {
                 conditions.iter_mut().map(|when| &mut when.result).chain(else_result.as_deref_mut()).for_each(narrow);
                 None
@@ -113,6 +117,7 @@ impl Dialect<'_> {
             Expr::Interval(interval) if interval.leading_field.is_none() => string_in(&interval.value)
                 .map(|text| data_type("interval").map(|ty| cast(string(text), ty)))
                 .transpose()?,
+            Expr::Extract { field, expr, .. } => with_fraction(&field.to_string(), expr)?,
             Expr::AtTimeZone { timestamp, time_zone } => Some(call("timezone", [take(time_zone), take(timestamp)])),
             Expr::AnyOp { left, compare_op: Eq, right, .. } => as_list(left, right, false)?,
             Expr::AllOp { left, compare_op: NotEq, right } => as_list(left, right, true)?,
@@ -154,15 +159,24 @@ impl Dialect<'_> {
                 [Some(name), _] => Some(variable(name).unwrap_or_else(null)),
                 _ => None,
             },
+            "to_char" | "to_date" | "to_timestamp" => {
+                for template in arguments(function).skip(1) {
+                    let text = string_in(template).ok_or_else(|| Error::unsupported("a template must be a literal"))?;
+                    if !text.contains('%') {
+                        *template = string(templates::to_strftime(text)?);
+                    }
+                }
+                None
+            }
+            "date_part" => match &mut arguments(function).collect::<Vec<_>>()[..] {
+                [field, time] if let Some(field) = string_in(field) => with_fraction(field, time)?,
+                _ => None,
+            },
             "gen_random_uuid" => Some(cast(call("uuid", []), DataType::Uuid)),
             // DataFusion's returns an array.
             "generate_series" => Some(call("unnest", [Expr::Function(function.clone())])),
             "mod" => match &mut arguments(function).collect::<Vec<_>>()[..] {
-                [left, right] => Some(Expr::BinaryOp {
-                    left: take(left).into(),
-                    op: BinaryOperator::Modulo,
-                    right: take(right).into(),
-                }),
+                [left, right] => Some(binary(take(left), BinaryOperator::Modulo, take(right))),
                 _ => None,
             },
             "coalesce" | "nullif" | "greatest" | "least" | "abs" | "pg_typeof" => {
@@ -265,6 +279,37 @@ fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<Expr>> {
         }
         _ => None,
     })
+}
+
+/// DataFusion's seconds are whole.
+fn with_fraction(field: &str, time: &mut Expr) -> Result<Option<Expr>> {
+    let unit = match field.to_lowercase().trim_end_matches('s') {
+        "second" => "0.000001",
+        "millisecond" => "0.001",
+        _ => return Ok(None),
+    };
+    Ok(Some(binary(call("date_part", [string("microsecond"), take(time)]), BinaryOperator::Multiply, numeric(unit)?)))
+}
+
+/// `(a, b) > (1, 2)` is `a > 1 OR (a = 1 AND b > 2)`. DataFusion would compare two structs, in which a null is just
+/// the smallest value.
+fn compare_rows(left: &Expr, op: &BinaryOperator, right: &Expr) -> Option<Expr> {
+    use BinaryOperator::*;
+    let (Expr::Tuple(left), Expr::Tuple(right)) = (left, right) else { return None };
+    if left.len() != right.len() || left.len() > MAX_ROW_FIELDS || !matches!(op, Eq | NotEq | Lt | LtEq | Gt | GtEq) {
+        return None;
+    }
+    let mut pairs = left.iter().zip(right).rev();
+    let last = pairs.next().map(|(a, b)| binary(a.clone(), op.clone(), b.clone()))?;
+    Some(pairs.fold(last, |rest, (a, b)| {
+        let first = |op| binary(a.clone(), op, b.clone());
+        match op {
+            Eq => binary(first(Eq), And, rest),
+            NotEq => binary(first(NotEq), Or, rest),
+            Lt | LtEq => binary(first(Lt), Or, binary(first(Eq), And, rest)),
+            _ => binary(first(Gt), Or, binary(first(Eq), And, rest)),
+        }
+    }))
 }
 
 /// `x = ANY('{1,2}')` is `x IN ('1', '2')`, whose items take the type of `x`, and by which scans can prune.

@@ -27,6 +27,7 @@ mod relations;
 mod row_in;
 mod strict;
 pub(crate) mod syntax;
+mod templates;
 mod using;
 
 use datafusion::common::Column;

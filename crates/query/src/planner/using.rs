@@ -14,12 +14,12 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, Ident, JoinConstraint, JoinOperator, OrderByKind, Query, Select, SelectItem,
-    SelectItemQualifiedWildcardKind, SetExpr, TableFactor, TableWithJoins, VisitMut, VisitorMut, visit_expressions_mut,
+    SelectItemQualifiedWildcardKind, SetExpr, TableFactor, TableWithJoins, Value, VisitMut, VisitorMut, visit_expressions_mut,
 };
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
-use super::syntax::{call, flow, last_name, name_of, outcome, quoted};
+use super::syntax::{binary, call, flow, last_name, name_of, outcome, quoted};
 use super::{Relations, names};
 
 pub(super) fn spell_out(query: &mut Query, relations: &Relations<'_>) -> Result<()> {
@@ -192,7 +192,7 @@ impl Speller<'_> {
                 }
                 let all = conditions.into_iter().reduce(|all, next| binary(all, BinaryOperator::And, next));
                 *constraint = JoinConstraint::On(
-                    all.unwrap_or(Expr::value(datafusion::sql::sqlparser::ast::Value::Boolean(true))),
+                    all.unwrap_or(Expr::value(Value::Boolean(true))),
                 );
             }
             left = [merged, left, right].concat();
@@ -291,6 +291,3 @@ fn renamed<'a>(names: Vec<String>, aliases: impl Iterator<Item = &'a Ident>) -> 
     renamed
 }
 
-fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
-    Expr::BinaryOp { left: left.into(), op, right: right.into() }
-}
