@@ -19,6 +19,9 @@ pub fn from_datafusion(error: DataFusionError) -> Error {
     }
     match error.find_root() {
         DataFusionError::SQL(error, _) => Error::invalid(SqlState::SYNTAX_ERROR, error),
+        DataFusionError::NotImplemented(message) if message.contains("<subquery>") => {
+            Error::unsupported("this subquery is not supported: try a join, or match it to the outer row by equality")
+        }
         DataFusionError::NotImplemented(message) => Error::unsupported(first_line(message)),
         DataFusionError::Plan(message) => by_wording(message, SqlState::SYNTAX_OR_ACCESS),
         DataFusionError::Execution(message) => by_wording(message, SqlState::DATA_EXCEPTION),
@@ -30,6 +33,9 @@ pub fn from_datafusion(error: DataFusionError) -> Error {
             Some(code) => Error::invalid(code, first_line(message)),
             None => Error::internal(message),
         },
+        DataFusionError::External(error) if error.to_string().starts_with("regex") => {
+            Error::invalid(SqlState::INVALID_PARAMETER, error)
+        }
         other => Error::internal(other),
     }
 }

@@ -19,6 +19,9 @@ use super::EngineSettings;
 use crate::error::from_datafusion;
 
 #[derive(Clone)]
+/// Unbounded, the first partition to merge its spilled files takes all the memory that the others need for theirs.
+const MAX_FILES_MERGED: usize = 8;
+
 pub(super) struct Memory {
     node: Arc<Budget>,
     /// What the queries' environments share: the spill folder.
@@ -33,7 +36,7 @@ struct Budget {
 
 impl Memory {
     pub(super) fn new(settings: &EngineSettings) -> Result<Self> {
-        let mut disk = DiskManagerBuilder::default().with_max_temp_directory_size(settings.spill_bytes);
+        let mut disk = DiskManagerBuilder::default().with_max_temp_directory_size(settings.spill_bytes).with_max_spill_merge_fan_in(MAX_FILES_MERGED);
         if let Some(folder) = &settings.spill_folder {
             // A crash leaves its files behind.
             std::fs::remove_dir_all(folder).ok();

@@ -5,9 +5,9 @@
 
 use std::collections::HashMap;
 
+use datafusion::arrow::array::RecordBatch;
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Expr, LogicalPlan, Subquery, lit};
 use futures::future::{BoxFuture, FutureExt};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -17,6 +17,7 @@ use tokio::sync::mpsc;
 use super::execution::Execution;
 use crate::error::from_datafusion;
 use crate::functions::guards::more_than_one_row;
+use crate::planner::rewrite::each_expr;
 
 const MAX_AT_ONCE: usize = 8;
 
@@ -68,7 +69,7 @@ fn value_of<'a>(query: &Subquery, execution: &'a Execution) -> BoxFuture<'a, Res
         let null = ScalarValue::try_new_null(plan.schema().field(0).data_type()).map_err(from_datafusion)?;
         let (sender, mut batches) = mpsc::channel(1);
         let only_row = async {
-            let Some(batch): Option<datafusion::arrow::array::RecordBatch> = batches.recv().await else {
+            let Some(batch): Option<RecordBatch> = batches.recv().await else {
                 return Ok(null);
             };
             if batch.num_rows() > 1 || batches.recv().await.is_some() {
@@ -83,16 +84,9 @@ fn value_of<'a>(query: &Subquery, execution: &'a Execution) -> BoxFuture<'a, Res
 
 fn substitute(plan: LogicalPlan, values: &HashMap<usize, ScalarValue>) -> datafusion::common::Result<LogicalPlan> {
     let substituted = plan.transform_down_with_subqueries(|node| {
-        let names = NamePreserver::new(&node);
-        node.map_expressions(|root| {
-            let name = names.save(&root);
-            let substituted = root.transform_up(|expr| match &expr {
-                Expr::ScalarSubquery(query) if let Some(value) = values.get(&address(query)) => {
-                    Ok(Transformed::yes(lit(value.clone())))
-                }
-                _ => Ok(Transformed::no(expr)),
-            })?;
-            Ok(substituted.update_data(|expr| name.restore(expr)))
+        each_expr(node, |expr| match &expr {
+            Expr::ScalarSubquery(query) if let Some(value) = values.get(&address(query)) => Ok(lit(value.clone())),
+            _ => Ok(expr),
         })
     })?;
     // A subquery that said it could not be null may have had no row.

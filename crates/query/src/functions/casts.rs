@@ -18,6 +18,12 @@ pub(crate) static PG_CAST: Shared = Shared::new(|| {
     Function::udf("pg_cast", Nulls::IfFirstArgumentIs, returns, cast_to_result)
 });
 
+/// `named_cast(CAST(value AS type), 'type')`. DataFusion leaves casts out of an expression's name, and so takes
+/// `max(t::date)` and `max(t)` for one column. This tells them apart, and is removed before the plan is optimised.
+pub(crate) static NAMED_CAST: Shared = Shared::new(|| {
+    Function::udf("named_cast", Nulls::IfFirstArgumentIs, |types| types.first().copied().cloned(), |call| call.array(0))
+});
+
 pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
     let text = |types: &[&DataType]| (types.len() == 1).then_some(DataType::Utf8View);
     let to_json = |name, ty: ColumnType| {
@@ -27,6 +33,7 @@ pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
     };
     vec![
         Arc::clone(&PG_CAST),
+        Arc::clone(&NAMED_CAST),
         to_json("json", ColumnType::Json),
         to_json("jsonb", ColumnType::Jsonb),
         Function::udf("numeric", Nulls::IfFirstArgumentIs, any_numeric, cast_to_result),

@@ -3,32 +3,36 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, CharacterLength, DataType, ExactNumberInfo, Expr, LimitClause, Select, SelectItem, SetExpr,
-    SetOperator, SetQuantifier, TableAlias, TableAliasColumnDef, TableFactor, TimezoneInfo, UnaryOperator, Value,
-    VisitMut, VisitorMut,
+    self, BinaryOperator, CharacterLength, DataType, ExactNumberInfo, Expr, LimitClause, NamedWindowDefinition,
+    NamedWindowExpr, Select, SelectItem, SetExpr, SetOperator, SetQuantifier, TableAlias, TableAliasColumnDef,
+    TableFactor, TimezoneInfo, UnaryOperator, Value, VisitMut, VisitorMut, WindowSpec, WindowType,
 };
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
-use super::{names, templates};
 use super::syntax::{
-    arguments, binary, call, cast, data_type, flow, last_name, literal, null, number, outcome, quoted, string, string_in, take,
+    arguments, binary, call, cast, data_type, flow, last_name, literal, name_of, null, number, outcome, quoted, string,
+    string_in, take,
 };
+use super::{names, templates};
 use crate::types::convert::array_items;
 use crate::types::input::Decimal;
 use crate::{QuerySettings, system};
 
-/// Each makes the tree deeper.
+/// Each field of a compared row makes the tree deeper, and is copied.
 const MAX_ROW_FIELDS: usize = 32;
+const MAX_ROW_BYTES: usize = 16 << 10;
 
 pub(super) fn respell(query: &mut ast::Query, settings: &QuerySettings, now: &str) -> Result<()> {
-    outcome(query.visit(&mut Dialect { settings, now }))
+    outcome(query.visit(&mut Dialect { settings, now, windows: Vec::new() }))
 }
 
 struct Dialect<'a> {
     settings: &'a QuerySettings,
     /// The text of a `TIMESTAMPTZ`.
     now: &'a str,
+    /// The `WINDOW` clause of each enclosing `SELECT`, innermost last.
+    windows: Vec<Vec<NamedWindowDefinition>>,
 }
 
 impl VisitorMut for Dialect<'_> {
@@ -49,6 +53,29 @@ impl VisitorMut for Dialect<'_> {
             if let SelectItem::ExprWithAlias { expr, .. } = item {
                 narrow(expr);
             }
+        }
+        let mut windows = Vec::new();
+        for window in &mut select.named_window {
+            if let NamedWindowExpr::WindowSpec(spec) = &mut window.1 {
+                flow(inherit(spec, &windows))?;
+            }
+            windows.push(window.clone());
+        }
+        self.windows.push(windows);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_select(&mut self, _: &mut Select) -> ControlFlow<Error> {
+        self.windows.pop();
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        // Without its minus, the least BIGINT is not one.
+        if let Expr::UnaryOp { op: UnaryOperator::Minus, expr: digits } = expr
+            && matches!(literal(digits), Some(Value::Number(digits, _)) if digits.parse() == Ok(i64::MIN.unsigned_abs()))
+        {
+            *expr = cast(string(i64::MIN.to_string()), DataType::BigInt(None));
         }
         ControlFlow::Continue(())
     }
@@ -100,7 +127,7 @@ impl Dialect<'_> {
                 };
                 None
             }
-            Expr::BinaryOp { left, op, right } => compare_rows(left, op, right),
+            Expr::BinaryOp { left, op, right } => compare_rows(left, op, right)?,
             Expr::Case { conditions, else_result, .. } => {
                 conditions.iter_mut().map(|when| &mut when.result).chain(else_result.as_deref_mut()).for_each(narrow);
                 None
@@ -109,7 +136,13 @@ impl Dialect<'_> {
                 array.elem.iter_mut().for_each(narrow);
                 None
             }
-            Expr::Cast { expr, data_type, .. } => respell_cast(expr, data_type)?,
+            Expr::Cast { expr: value, data_type, .. } => match respell_cast(value, data_type)? {
+                None if literal(value).is_none() => {
+                    let name = string(data_type.to_string());
+                    Some(call("named_cast", [take(expr), name]))
+                }
+                respelled => respelled,
+            },
             Expr::TypedString(typed) => {
                 let mut text = Expr::Value(typed.value.clone());
                 respell_cast(&mut text, &mut typed.data_type)?
@@ -132,6 +165,9 @@ impl Dialect<'_> {
 
     fn respell_call(&self, function: &mut ast::Function) -> Result<Option<Expr>> {
         function.name.0.drain(..function.name.0.len() - 1);
+        if let Some(WindowType::WindowSpec(spec)) = &mut function.over {
+            inherit(spec, self.windows.last().map_or(&[], Vec::as_slice))?;
+        }
         let now = || cast(string(self.now), DataType::Timestamp(None, TimezoneInfo::Tz));
         let variable = |name: &str| self.settings.variables.get(&name.to_lowercase()).map(string);
         Ok(match &*last_name(&function.name) {
@@ -172,6 +208,12 @@ impl Dialect<'_> {
                 [field, time] if let Some(field) = string_in(field) => with_fraction(field, time)?,
                 _ => None,
             },
+            "array" => match &function.args {
+                ast::FunctionArguments::Subquery(query) if query.body.as_select().is_some_and(system::was_skipped) => {
+                    Some(cast(string("{}"), data_type("text[]")?))
+                }
+                _ => return Err(Error::unsupported("ARRAY(SELECT …) is not supported; use array_agg")),
+            },
             "gen_random_uuid" => Some(cast(call("uuid", []), DataType::Uuid)),
             // DataFusion's returns an array.
             "generate_series" => Some(call("unnest", [Expr::Function(function.clone())])),
@@ -186,6 +228,22 @@ impl Dialect<'_> {
             _ => None,
         })
     }
+}
+
+/// DataFusion ignores the `w` of `OVER (w ROWS 1 PRECEDING)`.
+fn inherit(spec: &mut WindowSpec, windows: &[NamedWindowDefinition]) -> Result<()> {
+    let Some(name) = spec.window_name.take() else { return Ok(()) };
+    let Some(NamedWindowDefinition(_, NamedWindowExpr::WindowSpec(base))) =
+        windows.iter().find(|window| name_of(&window.0) == name_of(&name))
+    else {
+        return Err(Error::invalid(SqlState::UNDEFINED_OBJECT, format!("window \"{}\" does not exist", name.value)));
+    };
+    spec.partition_by.clone_from(&base.partition_by);
+    if spec.order_by.is_empty() {
+        spec.order_by.clone_from(&base.order_by);
+    }
+    spec.window_frame = spec.window_frame.take().or_else(|| base.window_frame.clone());
+    Ok(())
 }
 
 fn respell_query(query: &mut ast::Query) -> Result<()> {
@@ -205,6 +263,7 @@ fn respell_query(query: &mut ast::Query) -> Result<()> {
     {
         query.order_by = None;
     }
+    names::reveal_sort_keys(query);
     let mut bodies = vec![&mut *query.body];
     while let Some(body) = bodies.pop() {
         match body {
@@ -241,8 +300,7 @@ fn respell_literal(value: &mut Value) -> Result<Option<Expr>> {
     Ok(match value {
         Value::EscapedStringLiteral(text) | Value::UnicodeStringLiteral(text) => Some(string(std::mem::take(text))),
         Value::DollarQuotedString(dollars) => Some(string(std::mem::take(&mut dollars.value))),
-        // 2^63 is left alone, because with a minus before it, it is a BIGINT.
-        Value::Number(digits, _) if !digits.parse::<u64>().is_ok_and(|value| value <= 1 << 63) => {
+        Value::Number(digits, _) if digits.parse::<i64>().is_err() => {
             let digits = digits.replace('_', "");
             let is_extreme = digits.parse::<f64>().is_ok_and(|value| value != 0.0 && !(1e-20..1e38).contains(&value));
             Some(if is_extreme { cast(string(digits), DataType::DoublePrecision) } else { numeric(&digits)? })
@@ -293,22 +351,29 @@ fn with_fraction(field: &str, time: &mut Expr) -> Result<Option<Expr>> {
 
 /// `(a, b) > (1, 2)` is `a > 1 OR (a = 1 AND b > 2)`. DataFusion would compare two structs, in which a null is just
 /// the smallest value.
-fn compare_rows(left: &Expr, op: &BinaryOperator, right: &Expr) -> Option<Expr> {
+fn compare_rows(left: &Expr, op: &BinaryOperator, right: &Expr) -> Result<Option<Expr>> {
     use BinaryOperator::*;
-    let (Expr::Tuple(left), Expr::Tuple(right)) = (left, right) else { return None };
-    if left.len() != right.len() || left.len() > MAX_ROW_FIELDS || !matches!(op, Eq | NotEq | Lt | LtEq | Gt | GtEq) {
-        return None;
+    let (Expr::Tuple(left), Expr::Tuple(right)) = (left, right) else { return Ok(None) };
+    if left.len() != right.len() || !matches!(op, Eq | NotEq | Lt | LtEq | Gt | GtEq) {
+        return Ok(None);
+    }
+    if left.iter().chain(right).map(|field| field.to_string().len()).sum::<usize>() > MAX_ROW_BYTES
+        || left.len() > MAX_ROW_FIELDS
+    {
+        return Err(super::parse::too_complex());
     }
     let mut pairs = left.iter().zip(right).rev();
-    let last = pairs.next().map(|(a, b)| binary(a.clone(), op.clone(), b.clone()))?;
-    Some(pairs.fold(last, |rest, (a, b)| {
-        let first = |op| binary(a.clone(), op, b.clone());
-        match op {
-            Eq => binary(first(Eq), And, rest),
-            NotEq => binary(first(NotEq), Or, rest),
-            Lt | LtEq => binary(first(Lt), Or, binary(first(Eq), And, rest)),
-            _ => binary(first(Gt), Or, binary(first(Eq), And, rest)),
-        }
+    let last = pairs.next().map(|(a, b)| binary(a.clone(), op.clone(), b.clone()));
+    Ok(last.map(|last| {
+        pairs.fold(last, |rest, (a, b)| {
+            let first = |op| binary(a.clone(), op, b.clone());
+            match op {
+                Eq => binary(first(Eq), And, rest),
+                NotEq => binary(first(NotEq), Or, rest),
+                Lt | LtEq => binary(first(Lt), Or, binary(first(Eq), And, rest)),
+                _ => binary(first(Gt), Or, binary(first(Eq), And, rest)),
+            }
+        })
     }))
 }
 

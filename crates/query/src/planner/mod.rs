@@ -14,9 +14,11 @@
 //! | [`relations`] | finds the tables and views that it names, and no others |
 //! | [`allow`] | refuses all but reading |
 //! | [`operands`] | gives literals the types of their neighbours, before DataFusion's coercion |
+//! | [`correlated`] | recasts the subqueries that DataFusion cannot run as written |
 //! | [`strict`] | swaps in checked arithmetic and PostgreSQL's casts, after it |
 
 mod allow;
+mod correlated;
 mod dialect;
 pub(crate) mod names;
 mod operands;
@@ -25,6 +27,7 @@ mod parameters;
 mod parse;
 mod relations;
 mod row_in;
+pub(crate) mod rewrite;
 mod strict;
 pub(crate) mod syntax;
 mod templates;

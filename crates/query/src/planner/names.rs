@@ -5,10 +5,13 @@
 //! also gets a suffix that the client never sees.
 
 use std::collections::HashSet;
+use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{DataType, Expr, Select, SelectItem, SetExpr, TrimWhereField};
+use datafusion::sql::sqlparser::ast::{
+    DataType, Expr, Query, Select, SelectItem, SetExpr, TrimWhereField, visit_expressions,
+};
 
-use super::syntax::{last_name, name_of, quoted};
+use super::syntax::{last_name, name_of, quoted, take};
 
 const SUFFIX_MARK: char = '\u{1f}';
 const NAMELESS: &str = "?column?";
@@ -35,7 +38,32 @@ pub(super) fn name_columns(select: &mut Select) {
         let repeats = !taken.insert(name.clone()) || may_be_in_wildcard;
         if repeats || (is_unnamed && !is_column(expr)) {
             let alias = quoted(if repeats { format!("{name}{SUFFIX_MARK}{index}") } else { name });
-            *item = SelectItem::ExprWithAlias { expr: super::syntax::take(expr), alias };
+            *item = SelectItem::ExprWithAlias { expr: take(expr), alias };
+        }
+    }
+}
+
+/// DataFusion cannot sort by `t.a` beside a computed column that is called `a`, so that one gets a suffix.
+pub(super) fn reveal_sort_keys(query: &mut Query) {
+    let (SetExpr::Select(select), Some(order)) = (&mut *query.body, &query.order_by) else { return };
+    let (mut qualified, mut bare) = (HashSet::new(), HashSet::new());
+    let _: ControlFlow<()> = visit_expressions(order, |expr| {
+        match expr {
+            Expr::CompoundIdentifier(_) => qualified.extend(of_expr(expr)),
+            Expr::Identifier(_) => bare.extend(of_expr(expr)),
+            _ => {}
+        }
+        ControlFlow::Continue(())
+    });
+    for (index, item) in select.projection.iter_mut().enumerate() {
+        let Some(name) = of_item(item).filter(|name| qualified.contains(name) && !bare.contains(name)) else {
+            continue;
+        };
+        if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item
+            && !(is_column(expr) && of_expr(expr).as_ref() == Some(&name))
+        {
+            *item =
+                SelectItem::ExprWithAlias { expr: take(expr), alias: quoted(format!("{name}{SUFFIX_MARK}{index}")) };
         }
     }
 }

@@ -14,25 +14,24 @@
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::functions_aggregate::expr_fn::{count, max};
-use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::functions::expr_fn::{character_length, encode};
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr, TypePlanner};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, Union, cast, lit,
+    BinaryExpr, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, Union, cast, lit,
 };
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo, TimezoneInfo};
 use silt_core::ColumnType;
 use silt_core::catalog::Catalog;
 use silt_part::arrow_type;
 
-use super::origin;
 use super::syntax::last_name;
+use super::{correlated, origin, rewrite};
 use crate::error::to_datafusion;
 use crate::functions::arithmetic::{INTERVAL_DIV, INTERVAL_MUL, NUMERIC_DIV, NUMERIC_MUL, exact_scale};
-use crate::functions::{guards, json};
+use crate::functions::json;
 use crate::types::{BaseType, PgType, TimeZone, input};
 
 /// Past this, the exact scale of a product leaves too few of 38 digits before the point.
@@ -206,16 +205,12 @@ pub(super) fn align_all(plan: LogicalPlan, catalog: Option<&Catalog>) -> Result<
         if let LogicalPlan::Union(union) = node {
             return align_union(union).map(Transformed::yes);
         }
-        let (inputs, names): (Vec<_>, _) = (node.inputs().into_iter().cloned().collect(), NamePreserver::new(&node));
-        let schema = merge_schema(&node.inputs());
-        node.map_expressions(|root| {
-            let name = names.save(&root);
-            let aligned = root.transform_up(|mut expr| {
-                normalise_jsonb(&mut expr, &inputs, catalog)?;
-                align_list(&mut expr, &schema)?;
-                aggregate_correlated(expr).map(Transformed::yes)
-            })?;
-            Ok(aligned.update_data(|expr| name.restore(expr)))
+        let inputs: Vec<_> = node.inputs().into_iter().cloned().collect();
+        let (schema, is_filter) = (merge_schema(&node.inputs()), matches!(node, LogicalPlan::Filter(_)));
+        rewrite::each_expr(node, |mut expr| {
+            normalise_jsonb(&mut expr, &inputs, catalog)?;
+            align_list(&mut expr, &schema)?;
+            correlated::recast(expr, &schema, is_filter)
         })
     })?;
     Ok(aligned.data)
@@ -240,6 +235,15 @@ fn align_list(expr: &mut Expr, schema: &DFSchema) -> Result<()> {
         }
         Expr::ScalarFunction(call) if ["coalesce", "nullif", "greatest", "least"].contains(&call.name()) => {
             align(call.args.iter_mut().collect(), schema, Use::Chosen)
+        }
+        // DataFusion would read the bytes as text. Hex digits are always text.
+        Expr::ScalarFunction(call)
+            if ["character_length", "octet_length"].contains(&call.name())
+                && let [bytes] = &call.args[..]
+                && bytes.get_type(schema).ok() == Some(DataType::Binary) =>
+        {
+            *expr = character_length(encode(bytes.clone(), lit("hex"))) / lit(2_i32);
+            Ok(())
         }
         Expr::ScalarFunction(call) if call.name() == "date_trunc" => {
             let dates =
@@ -292,21 +296,4 @@ fn normalise_jsonb(expr: &mut Expr, inputs: &[LogicalPlan], catalog: Option<&Cat
         }
     }
     Ok(())
-}
-
-/// DataFusion runs a correlated scalar subquery only if it is an aggregate. So `(SELECT v FROM …)` becomes
-/// `only_row((SELECT max(v) FROM …), (SELECT count(*) FROM …))`.
-fn aggregate_correlated(expr: Expr) -> Result<Expr> {
-    let Expr::ScalarSubquery(query) = &expr else { return Ok(expr) };
-    let LogicalPlan::Projection(projection) = &*query.subquery else { return Ok(expr) };
-    if query.outer_ref_columns.is_empty() || projection.input.max_rows().is_some_and(|rows| rows <= 1) {
-        return Ok(expr);
-    }
-    let over_rows = |aggregate: Expr| -> Result<Expr> {
-        let rows = LogicalPlanBuilder::from(Arc::clone(&projection.input));
-        let subquery = Arc::new(rows.aggregate(Vec::<Expr>::new(), [aggregate])?.build()?);
-        Ok(Expr::ScalarSubquery(Subquery { subquery, ..query.clone() }))
-    };
-    let value = projection.expr[0].clone().unalias();
-    Ok(guards::ONLY_ROW.call(vec![over_rows(max(value))?, over_rows(count(lit(1)))?]))
 }

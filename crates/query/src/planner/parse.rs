@@ -37,7 +37,10 @@ fn tokens(sql: &str) -> Result<Vec<TokenWithSpan>> {
     }
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location().map_err(syntax_error)?;
     let mut open = vec![Group::default()];
-    for token in &tokens {
+    let mut nots = 0;
+    for token in tokens.iter().filter(|token| !matches!(token.token, Token::Whitespace(_))) {
+        // The parser would call these a syntax error.
+        nots = if matches!(&token.token, Token::Word(word) if word.keyword == Keyword::NOT) { nots + 1 } else { 0 };
         let nesting = open.len();
         let group = &mut open[nesting - 1];
         match &token.token {
@@ -56,10 +59,10 @@ fn tokens(sql: &str) -> Result<Vec<TokenWithSpan>> {
             Token::Word(word) if matches!(word.keyword, Keyword::WHEN) => group.next_item(),
             Token::Comma => group.next_item(),
             Token::Word(word) if word.keyword == Keyword::NoKeyword => {}
-            Token::Whitespace(_) | Token::Number(..) | Token::SingleQuotedString(_) | Token::Period => {}
+            Token::Number(..) | Token::SingleQuotedString(_) | Token::Period => {}
             _ => group.operators += 1,
         }
-        if open.last().is_some_and(|group| group.depth() > MAX_DEPTH) {
+        if nots > MAX_NESTING || open.last().is_some_and(|group| group.depth() > MAX_DEPTH) {
             return Err(too_complex());
         }
     }

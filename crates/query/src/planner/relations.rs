@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::{DataType, SchemaRef};
+use datafusion::arrow::datatypes::{DataType, SchemaRef, TimeUnit};
 use datafusion::catalog::view::ViewTable;
 use datafusion::catalog::{TableFunctionArgs, TableProvider};
 use datafusion::common::config::ConfigOptions;
@@ -78,6 +78,7 @@ impl<'a> Relations<'a> {
 
     /// DataFusion's first plan of a query or a view.
     pub(super) fn plan(&self, mut query: Box<ast::Query>) -> Result<LogicalPlan> {
+        allow::check_size(&query)?;
         dialect::respell(&mut query, self.settings, &self.now)?;
         using::spell_out(&mut query, self)?;
         SqlToRel::new(self).sql_statement_to_plan(ast::Statement::Query(query)).map_err(from_datafusion)
@@ -145,9 +146,7 @@ impl<'a> Relations<'a> {
             // While a statement is described, any number will do.
             DataType::Null => lit(1_i64),
             ty if ty.is_integer() => cast(argument, DataType::Int64),
-            DataType::Timestamp(_, zone) => {
-                cast(argument, DataType::Timestamp(datafusion::arrow::datatypes::TimeUnit::Nanosecond, zone))
-            }
+            DataType::Timestamp(_, zone) => cast(argument, DataType::Timestamp(TimeUnit::Nanosecond, zone)),
             _ => argument,
         };
         let argument =

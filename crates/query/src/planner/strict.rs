@@ -10,23 +10,20 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::functions::expr_fn::{abs, octet_length};
 use datafusion::logical_expr::expr::ScalarFunction;
-use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, cast, lit};
 
+use super::rewrite;
 use crate::error::to_datafusion;
 use crate::functions::arithmetic::{CHECKED_ADD, CHECKED_MUL, CHECKED_SUB, FLOAT_DIV};
-use crate::functions::casts::PG_CAST;
+use crate::functions::casts::{NAMED_CAST, PG_CAST};
 use crate::functions::guards::WITHIN_MEMORY;
 use crate::types::{TimeZone, convert};
 
 pub(super) fn apply(plan: LogicalPlan, zone: &TimeZone) -> Result<LogicalPlan> {
     let strict = plan.transform_up_with_subqueries(|node| {
-        let (schema, names) = (merge_schema(&node.inputs()), NamePreserver::new(&node));
-        node.map_expressions(|root| {
-            let name = names.save(&root);
-            Ok(Transformed::yes(name.restore(apply_to(root, &schema, zone)?)))
-        })
+        let schema = merge_schema(&node.inputs());
+        rewrite::each_expr(node, |expr| replace(expr, &schema, zone))
     })?;
     Ok(strict.data)
 }
@@ -67,6 +64,7 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
                 value => PG_CAST.call(vec![value, lit(ScalarValue::try_new_null(to)?)]),
             }
         }
+        Expr::ScalarFunction(mut call) if call.func == *NAMED_CAST => call.args.swap_remove(0),
         Expr::ScalarFunction(call) => in_zone(Expr::ScalarFunction(bounded(call, schema)?), schema, zone)?,
         other => other,
     })

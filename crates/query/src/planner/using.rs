@@ -14,7 +14,8 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, Ident, JoinConstraint, JoinOperator, OrderByKind, Query, Select, SelectItem,
-    SelectItemQualifiedWildcardKind, SetExpr, TableFactor, TableWithJoins, Value, VisitMut, VisitorMut, visit_expressions_mut,
+    SelectItemQualifiedWildcardKind, SetExpr, TableFactor, TableWithJoins, Value, VisitMut, VisitorMut,
+    visit_expressions_mut,
 };
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
@@ -22,11 +23,14 @@ use silt_core::{Error, Result};
 use super::syntax::{binary, call, flow, last_name, name_of, outcome, quoted};
 use super::{Relations, names};
 
+/// Each `*` in a nest of subqueries may double the work.
+const MAX_COLUMNS_LISTED: usize = 200_000;
+
 pub(super) fn spell_out(query: &mut Query, relations: &Relations<'_>) -> Result<()> {
     if query.visit(&mut FindsUsing).is_continue() {
         return Ok(());
     }
-    outcome(query.visit(&mut Speller { relations, common_tables: Vec::new(), scopes: Vec::new() }))
+    outcome(query.visit(&mut Speller { relations, common_tables: Vec::new(), scopes: Vec::new(), columns_listed: 0 }))
 }
 
 struct FindsUsing;
@@ -61,6 +65,7 @@ struct Speller<'a> {
     common_tables: Vec<Vec<(String, Vec<String>)>>,
     /// The columns of each enclosing `SELECT`, innermost last.
     scopes: Vec<Vec<Visible>>,
+    columns_listed: usize,
 }
 
 impl VisitorMut for Speller<'_> {
@@ -191,9 +196,7 @@ impl Speller<'_> {
                     merged.push(Visible { name, expr: merge(ours, theirs), is_merged: true });
                 }
                 let all = conditions.into_iter().reduce(|all, next| binary(all, BinaryOperator::And, next));
-                *constraint = JoinConstraint::On(
-                    all.unwrap_or(Expr::value(Value::Boolean(true))),
-                );
+                *constraint = JoinConstraint::On(all.unwrap_or(Expr::value(Value::Boolean(true))));
             }
             left = [merged, left, right].concat();
         }
@@ -215,6 +218,10 @@ impl Speller<'_> {
             _ => return Err(Error::unsupported("this kind of FROM item cannot be in a query that has USING")),
         };
         let names = renamed(names, alias.iter().flat_map(|alias| &alias.columns).map(|column| &column.name));
+        self.columns_listed += names.len() + 1;
+        if self.columns_listed > MAX_COLUMNS_LISTED {
+            return Err(super::parse::too_complex());
+        }
         let visible = |name: String| {
             let expr = match &label {
                 Some(label) => Expr::CompoundIdentifier(vec![quoted(label), quoted(&name)]),
@@ -290,4 +297,3 @@ fn renamed<'a>(names: Vec<String>, aliases: impl Iterator<Item = &'a Ident>) -> 
     renamed.extend(names.into_iter().skip(renamed.len()));
     renamed
 }
-

@@ -11,7 +11,8 @@ use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr, JoinOperator, Select, S
 
 pub(crate) use self::functions::function;
 pub(crate) use self::tables::table;
-use crate::planner::syntax::{last_name, name_of, null};
+use crate::planner::names;
+use crate::planner::syntax::{last_name, name_of, null, quoted};
 
 /// PostgreSQL's catalogs of things that Silt never has.
 const EMPTY: [&str; 19] = [
@@ -48,7 +49,11 @@ pub(crate) fn view(schema: &str, name: &str) -> Option<&'static str> {
 /// each version. The answer is known without planning it. Says whether it did.
 pub(crate) fn skip_if_empty(select: &mut Select) -> bool {
     let is_empty = |factor: &TableFactor| {
-        let TableFactor::Table { name, args: None, .. } = factor else { return false };
+        let TableFactor::Table { name, args, .. } = factor else { return false };
+        if args.is_some() {
+            // The options of a table's TOAST table.
+            return factor.to_string().starts_with("pg_catalog.unnest(tc.reloptions)");
+        }
         let schema = name.0.first().and_then(|schema| schema.as_ident()).map(name_of);
         schema.as_deref() == Some("pg_catalog") && EMPTY.contains(&&*last_name(name))
     };
@@ -65,11 +70,15 @@ pub(crate) fn skip_if_empty(select: &mut Select) -> bool {
         return false;
     }
     for (index, item) in select.projection.iter_mut().enumerate() {
-        let alias = crate::planner::syntax::quoted(crate::planner::names::of_item(item).unwrap_or(index.to_string()));
+        let alias = quoted(names::of_item(item).unwrap_or(index.to_string()));
         *item = SelectItem::ExprWithAlias { expr: null(), alias };
     }
     (select.from, select.having) = (Vec::new(), None);
     select.group_by = GroupByExpr::Expressions(Vec::new(), Vec::new());
     select.selection = Some(Expr::value(Value::Boolean(false)));
     true
+}
+
+pub(crate) fn was_skipped(select: &Select) -> bool {
+    select.from.is_empty() && select.selection == Some(Expr::value(Value::Boolean(false)))
 }
