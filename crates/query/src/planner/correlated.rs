@@ -88,7 +88,10 @@ fn scalar(query: Subquery) -> Result<Expr> {
 
 /// True if a row matches. Otherwise null if one might have, because either side is null, and else false.
 fn is_within(needle: Expr, schema: &DFSchema, query: &Subquery) -> Result<Expr> {
+    // Under a name of its own, because it may be the very column that the needle is.
     let item = Expr::Column(query.subquery.schema().qualified_field(0).into());
+    let items = LogicalPlanBuilder::from(Arc::clone(&query.subquery)).project([item.alias("__item")])?;
+    let item = Expr::Column(Column::new_unqualified("__item"));
     let outer = needle.clone().transform(|expr| match &expr {
         Expr::Column(column) => {
             Ok(Transformed::yes(Expr::OuterReferenceColumn(expr.to_field(schema)?.1, column.clone())))
@@ -96,7 +99,7 @@ fn is_within(needle: Expr, schema: &DFSchema, query: &Subquery) -> Result<Expr> 
         _ => Ok(Transformed::no(expr)),
     })?;
     let any = |condition: Expr| {
-        let rows = LogicalPlanBuilder::from(Arc::clone(&query.subquery)).filter(condition)?.build()?;
+        let rows = items.clone().filter(condition)?.build()?;
         aggregate(rows, count(lit(1)), query).map(|rows| rows.gt(lit(0_i64)))
     };
     let might = any(item.clone().is_null())?.or(needle.is_null().and(any(lit(true))?));

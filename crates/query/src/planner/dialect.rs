@@ -195,14 +195,18 @@ impl Dialect<'_> {
                 [Some(name), _] => Some(variable(name).unwrap_or_else(null)),
                 _ => None,
             },
-            "to_char" | "to_date" | "to_timestamp" => {
+            name @ ("to_char" | "to_date" | "to_timestamp") => {
                 for template in arguments(function).skip(1) {
                     let text = string_in(template).ok_or_else(|| Error::unsupported("a template must be a literal"))?;
                     if !text.contains('%') {
                         *template = string(templates::to_strftime(text)?);
                     }
                 }
-                None
+                // DataFusion's has no zone. Seconds count from an instant, and text is a local time.
+                (name == "to_timestamp").then(|| match arguments(function).count() {
+                    1 => call("timezone", [string("UTC"), Expr::Function(function.clone())]),
+                    _ => cast(Expr::Function(function.clone()), DataType::Timestamp(None, TimezoneInfo::Tz)),
+                })
             }
             "date_part" => match &mut arguments(function).collect::<Vec<_>>()[..] {
                 [field, time] if let Some(field) = string_in(field) => with_fraction(field, time)?,

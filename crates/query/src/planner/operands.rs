@@ -236,9 +236,16 @@ fn align_list(expr: &mut Expr, schema: &DFSchema) -> Result<()> {
         Expr::ScalarFunction(call) if ["coalesce", "nullif", "greatest", "least"].contains(&call.name()) => {
             align(call.args.iter_mut().collect(), schema, Use::Chosen)
         }
+        // The result gets this scale only if no cast hides the number.
+        Expr::ScalarFunction(call) if call.name() == "round" => {
+            if let [_, Expr::Literal(places, _)] = &mut call.args[..] {
+                *places = places.cast_to(&DataType::Int32)?;
+            }
+            Ok(())
+        }
         // DataFusion would read the bytes as text. Hex digits are always text.
         Expr::ScalarFunction(call)
-            if ["character_length", "octet_length"].contains(&call.name())
+            if call.name() == "character_length"
                 && let [bytes] = &call.args[..]
                 && bytes.get_type(schema).ok() == Some(DataType::Binary) =>
         {

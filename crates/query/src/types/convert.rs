@@ -47,7 +47,10 @@ pub(crate) fn differs_from_arrow(from: &DataType, to: &DataType, zone: &TimeZone
 pub(crate) fn cast(values: &ArrayRef, to: &DataType, zone: &TimeZone) -> Result<ArrayRef> {
     let near = match Route::between(values.data_type(), to, zone) {
         None => Arc::clone(values),
-        Some(Route::Parse) => parse(plain(values, &DataType::Utf8View)?.as_string_view(), PgType::of(to), zone)?,
+        Some(Route::Parse) => {
+            let parsed = parse(plain(values, &DataType::Utf8View)?.as_string_view(), PgType::of(to), zone)?;
+            if matches!(to, DataType::Duration(_)) { cast(&parsed, to, zone)? } else { parsed }
+        }
         Some(Route::Print) => print(values, zone)?,
         Some(Route::ThroughText) => parse(print(values, zone)?.as_string_view(), PgType::of(to), zone)?,
         Some(Route::RoundFloat) => {

@@ -91,7 +91,13 @@ impl Session {
             Statement::Set { name, value, is_local } => self.set(name, value.as_deref(), *is_local).map(|()| "SET")?,
             Statement::Reset(Some(name)) => self.set(name, None, false).map(|()| "RESET")?,
             Statement::Reset(None) => self.reset_all().map(|()| "RESET")?,
-            Statement::Show(name) => return Ok(Outcome::Rows { cursor: self.shown(name.as_deref())?, verb: "SHOW" }),
+            Statement::Show(name) => {
+                if name.as_deref() == Some("folding") {
+                    // Brings this node's catalog up to date.
+                    self.client.watch(Box::pin(self.server.engine.log().snapshot())).await?;
+                }
+                return Ok(Outcome::Rows { cursor: self.shown(name.as_deref())?, verb: "SHOW" });
+            }
             Statement::DiscardAll => {
                 self.refuse_in_block("DISCARD ALL")?;
                 self.statements.clear();

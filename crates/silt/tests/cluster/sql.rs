@@ -1,4 +1,5 @@
-//! Runs every file of `tests/sql/` on a real cluster, once by each protocol. `SLT=joins` runs only `joins.slt`.
+//! Runs every file of `tests/sql/` on a real cluster, by each protocol, and spread over several nodes.
+//! `SLT=joins` runs only `joins.slt`.
 //!
 //! The files are in sqllogictest's format, and each starts with no tables. Values are shown as psql shows them, but
 //! for `NULL` and `(empty)`. The lines after `COPY … FROM STDIN` are its data. Each `connection` that a file names goes
@@ -11,14 +12,21 @@ use sqllogictest::{AsyncDB, DBOutput, DefaultColumnType, Runner};
 use crate::harness::{Cluster, rows};
 use crate::wire::{Wire, bind, describe, execute, message, parse, query, sync};
 
+const QUERY_NODES: u16 = 3;
+
 #[tokio::test]
 async fn by_the_simple_protocol() {
-    run_files(Protocol::Simple, 2, &[]).await;
+    run_files(Protocol::Simple, "never").await;
 }
 
 #[tokio::test]
 async fn by_the_extended_protocol() {
-    run_files(Protocol::Extended, 2, &[]).await;
+    run_files(Protocol::Extended, "never").await;
+}
+
+#[tokio::test]
+async fn spread_over_several_nodes() {
+    run_files(Protocol::Simple, "always").await;
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -27,8 +35,8 @@ enum Protocol {
     Extended,
 }
 
-async fn run_files(protocol: Protocol, query_nodes: u16, options: &[&str]) {
-    let cluster = Cluster::with(&[&[&*format!("--query-nodes={query_nodes}")], options].concat()).await;
+async fn run_files(protocol: Protocol, distribute: &'static str) {
+    let cluster = Cluster::with(&[&format!("--query-nodes={QUERY_NODES}")]).await;
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/sql");
     let mut files = Vec::from_iter(folder.read_dir().unwrap().map(|entry| entry.unwrap().path()));
     files.retain(|file| std::env::var("SLT").map_or(true, |wanted| file.ends_with(wanted + ".slt")));
@@ -37,10 +45,10 @@ async fn run_files(protocol: Protocol, query_nodes: u16, options: &[&str]) {
 
     let mut failures = Vec::new();
     for file in files {
-        let mut ports = (0..query_nodes).map(|node| cluster.port + node).cycle();
+        let mut ports = (0..QUERY_NODES).map(|node| cluster.port + node).cycle();
         let mut runner = Runner::new(|| {
             let port = ports.next().unwrap();
-            async move { Ok(Session { wire: Wire::connect(port).await, protocol }) }
+            async move { Ok(Session { wire: Wire::connect_with(port, &[("silt.distribute", distribute)]).await, protocol }) }
         });
         runner.add_label(if protocol == Protocol::Simple { "simple" } else { "extended" });
         failures.extend(runner.run_file_async(&file).await.err().map(|error| error.to_string()));

@@ -27,8 +27,13 @@ impl Wire {
     }
 
     pub async fn connect(port: u16) -> Self {
+        Self::connect_with(port, &[]).await
+    }
+
+    pub async fn connect_with(port: u16, settings: &[(&str, &str)]) -> Self {
+        let settings = String::from_iter(settings.iter().map(|(name, value)| format!("{name}\0{value}\0")));
         let mut wire = Self::open(port).await;
-        wire.send(&[untagged(b"\0\x03\0\0user\0silt\0\0")]).await;
+        wire.send(&[untagged(format!("\0\x03\0\0user\0silt\0{settings}\0").as_bytes())]).await;
         wire.key = wire.until('Z').await.into_iter().find(|reply| reply.tag == 'K').expect("no key").body;
         wire
     }
