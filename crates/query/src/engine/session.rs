@@ -79,3 +79,17 @@ impl Sessions {
         apply(state, settings)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The rows that they lose depend on the plan and on timing, so `traps.slt` alone might miss their return.
+    #[test]
+    fn every_kind_of_dynamic_filter_is_off() {
+        let entries = build(1, Arc::default()).config_options().entries();
+        let switches: Vec<_> = entries.iter().filter(|entry| entry.key.ends_with("dynamic_filter_pushdown")).collect();
+        assert!(!switches.is_empty());
+        switches.iter().for_each(|entry| assert_eq!(entry.value.as_deref(), Some("false"), "{}", entry.key));
+    }
+}

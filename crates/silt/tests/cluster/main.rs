@@ -10,5 +10,6 @@ mod protocol;
 mod races;
 mod scans;
 mod sql;
+mod tpch;
 mod workers;
 mod writes;

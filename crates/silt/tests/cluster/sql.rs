@@ -137,3 +137,28 @@ impl AsyncDB for Session {
 fn shown(value: Option<String>) -> String {
     value.map_or("NULL".into(), |value| if value.is_empty() { "(empty)".into() } else { value })
 }
+
+#[tokio::test]
+async fn psql_describes_tables() {
+    let cluster = Cluster::with(&["--query-nodes=1"]).await;
+    let mut psql = tokio::process::Command::new("psql");
+    psql.args(["--no-psqlrc", "--no-align", "--set=ON_ERROR_STOP=1", &cluster.url(0)]);
+    let table = "CREATE TABLE t (a INT, b VARCHAR(9), c NUMERIC(8,2) DEFAULT 1, d TIMESTAMPTZ, PRIMARY KEY (b, a))";
+    for command in
+        [table, "CREATE VIEW v AS SELECT c FROM t", r"\dt+", r"\d t", r"\d+ v", r"\di", r"\du", r"\df", r"\l"]
+    {
+        psql.args(["--command", command]);
+    }
+    let output = psql.output().await.unwrap();
+    let shown = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success(), "{shown}{}", String::from_utf8_lossy(&output.stderr));
+    let lines = [
+        "public|t|table|silt",
+        "b|character varying(9)||not null|",
+        "c|numeric(8,2)|||1.00",
+        "d|timestamp with time zone|||",
+        "\"t_pkey\" PRIMARY KEY, hash (b, a)",
+        "SELECT c FROM t",
+    ];
+    lines.iter().for_each(|line| assert!(shown.contains(line), "no {line} in\n{shown}"));
+}
