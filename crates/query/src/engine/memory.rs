@@ -18,10 +18,10 @@ use silt_core::Result;
 use super::EngineSettings;
 use crate::error::from_datafusion;
 
-#[derive(Clone)]
 /// Unbounded, the first partition to merge its spilled files takes all the memory that the others need for theirs.
 const MAX_FILES_MERGED: usize = 8;
 
+#[derive(Clone)]
 pub(super) struct Memory {
     node: Arc<Budget>,
     /// What the queries' environments share: the spill folder.
@@ -36,7 +36,9 @@ struct Budget {
 
 impl Memory {
     pub(super) fn new(settings: &EngineSettings) -> Result<Self> {
-        let mut disk = DiskManagerBuilder::default().with_max_temp_directory_size(settings.spill_bytes).with_max_spill_merge_fan_in(MAX_FILES_MERGED);
+        let mut disk = DiskManagerBuilder::default()
+            .with_max_temp_directory_size(settings.spill_bytes)
+            .with_max_spill_merge_fan_in(MAX_FILES_MERGED);
         if let Some(folder) = &settings.spill_folder {
             // A crash leaves its files behind.
             std::fs::remove_dir_all(folder).ok();

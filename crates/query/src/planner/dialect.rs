@@ -44,7 +44,9 @@ impl VisitorMut for Dialect<'_> {
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
         if select.into.is_some() {
-            return ControlFlow::Break(Error::unsupported("SELECT INTO is not supported; use CREATE TABLE AS"));
+            return ControlFlow::Break(Error::unsupported(
+                "SELECT INTO is not supported; create the table, then INSERT … SELECT",
+            ));
         }
         system::skip_if_empty(select);
         flow(select.selection.as_mut().map_or(Ok(()), super::row_in::respell))?;

@@ -4,7 +4,7 @@
 //!
 //! | on the syntax tree | |
 //! |---|---|
-//! | [`parse`](mod@parse) | bounds how deep the tree can be |
+//! | [`parse`](mod@parse) | bounds how deep the tree can be, and [`grammar`] how long parsing takes |
 //! | [`parameters`] | puts values in place of `$n` |
 //! | [`dialect`] and [`names`] | respell what DataFusion reads differently, and name the columns |
 //! | [`using`] | turns `USING` into `ON` |
@@ -20,14 +20,15 @@
 mod allow;
 mod correlated;
 mod dialect;
+mod grammar;
 pub(crate) mod names;
 mod operands;
 mod origin;
 mod parameters;
 mod parse;
 mod relations;
-mod row_in;
 pub(crate) mod rewrite;
+mod row_in;
 mod strict;
 pub(crate) mod syntax;
 mod templates;

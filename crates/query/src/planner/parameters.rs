@@ -123,6 +123,8 @@ fn is_text(ty: PgType) -> bool {
 
 fn typed(value: Expr, ty: Option<PgType>) -> Result<Expr> {
     Ok(match ty.filter(|&ty| !is_text(ty)) {
+        // Drivers send a small number as the smallest type that holds it, which few of DataFusion's functions take.
+        Some(ty) if ty == ColumnType::SmallInt.into() => cast(value, ast::DataType::Int(None)),
         Some(ty) => cast(value, data_type(&ty.to_string())?),
         None => value,
     })

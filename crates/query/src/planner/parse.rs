@@ -11,6 +11,8 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
+use super::grammar::Grammar;
+
 /// Operators on any path from the root.
 const MAX_DEPTH: usize = 2_000;
 /// Parentheses and subqueries inside each other.
@@ -21,9 +23,10 @@ const MAX_TEXT_BYTES: usize = 16 << 20;
 /// Parses one statement.
 pub fn parse(sql: &str) -> Result<Statement> {
     let tokens = tokens(sql)?;
-    let mut parser =
-        Parser::new(&PostgreSqlDialect {}).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);
+    let grammar = Grammar::for_tokens(tokens.len());
+    let mut parser = Parser::new(&grammar).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);
     match parser.parse_statements().map(<[_; 1]>::try_from) {
+        _ if grammar.is_exhausted() => Err(too_complex()),
         Ok(Ok([statement])) => Ok(statement),
         Ok(Err(_)) => Err(syntax_error("expected one statement")),
         Err(ParserError::RecursionLimitExceeded) => Err(too_complex()),

@@ -74,7 +74,7 @@ impl Cursor {
                 (self.printers, self.rows) = (printers.collect::<Result<_>>()?, 0..batch.num_rows());
                 continue;
             };
-            write(&self.printers, row, &mut client.replies);
+            client.replies.or_nothing(|replies| write(&self.printers, row, replies))?;
             count += 1;
             if client.is_full() {
                 client.flush().await?;

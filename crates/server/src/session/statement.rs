@@ -136,8 +136,11 @@ impl Statement {
             b"analyze" => return Ok(Self::Needless("ANALYZE")),
             b"vacuum" => return Ok(Self::Needless("VACUUM")),
             b"unlisten" => return Ok(Self::Needless("UNLISTEN")),
-            b"savepoint" | b"release" | b"grant" | b"revoke" | b"listen" | b"notify" | b"lock" | b"merge" | b"call"
-            | b"do" | b"comment" | b"refresh" | b"reindex" | b"cluster" | b"move" | b"load" | b"import" => {
+            // Drivers wrap nested blocks in savepoints. Only going back to one is refused.
+            b"savepoint" => return Ok(Self::Needless("SAVEPOINT")),
+            b"release" => return Ok(Self::Needless("RELEASE")),
+            b"grant" | b"revoke" | b"listen" | b"notify" | b"lock" | b"merge" | b"call" | b"do" | b"comment"
+            | b"refresh" | b"reindex" | b"cluster" | b"move" | b"load" | b"import" => {
                 return Err(Error::unsupported(format!("{} is not supported", first.to_uppercase())));
             }
             _ => return Err(at_start.unexpected()),
@@ -161,7 +164,7 @@ fn end(words: &mut Words<'_>, statement: Statement) -> Result<Statement> {
     words.eat_any(&["transaction", "work"]);
     words.eat("and no chain");
     if words.eat_any(&["to", "and chain", "prepared"]) {
-        return Err(Error::unsupported("savepoints, chained and prepared transactions are not supported"));
+        return Err(Error::unsupported("ROLLBACK TO, and chained and prepared transactions, are not supported"));
     }
     Ok(statement)
 }

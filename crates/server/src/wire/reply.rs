@@ -1,8 +1,10 @@
 //! What the server sends, written straight into the buffer that goes to the socket.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
 use bytes::BufMut;
-use silt_core::Error;
 use silt_core::error::SqlState;
+use silt_core::{Error, Result};
 use silt_query::ResultColumn;
 
 use super::Formats;
@@ -43,6 +45,15 @@ impl Replies {
         body(&mut self.bytes);
         let length = (self.bytes.len() - start) as u32;
         self.bytes[start..start + 4].copy_from_slice(&length.to_be_bytes());
+    }
+
+    /// If `write` panics, takes back the message that it left half written, so that the session can go on.
+    pub fn or_nothing(&mut self, write: impl FnOnce(&mut Self)) -> Result<()> {
+        let before = self.bytes.len();
+        catch_unwind(AssertUnwindSafe(|| write(self))).map_err(|_| {
+            self.bytes.truncate(before);
+            Error::internal("a row could not be written; the node's log says why")
+        })
     }
 
     pub fn refuse_encryption(&mut self) {

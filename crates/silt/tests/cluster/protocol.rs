@@ -126,6 +126,11 @@ async fn a_broken_client_writes_nothing_and_hurts_no_one_else() {
         format!("SELECT {}1{}", "(".repeat(100_000), ")".repeat(100_000)),
         format!("SELECT 1, 2{}", " UNION SELECT 1, 2".repeat(50_000)),
         format!("SELECT {}true", "NOT ".repeat(1_000)),
+        format!("SELECT {}1", "CAST(".repeat(60)),
+        format!(
+            "WITH w0 AS (SELECT 1 x){} SELECT * FROM w60",
+            String::from_iter((1..=60).map(|n| format!(", w{n} AS (SELECT l.x FROM w{0} l, w{0} r)", n - 1)))
+        ),
         format!("UPDATE t SET k = 1{}", "::int".repeat(200_000)),
         format!("SELECT 1 FROM t{}", String::from_iter((0..20_000).map(|n| format!(", t t{n}")))),
     ];
@@ -133,6 +138,9 @@ async fn a_broken_client_writes_nothing_and_hurts_no_one_else() {
         assert_eq!(wire.ask(&sql).await, "E(54001) Z(I)", "{}", &sql[..40]);
     }
     assert_eq!(wire.ask(&format!("SELECT 1{}", " + 1".repeat(1_000))).await, "T D(1001) C(SELECT 1) Z(I)");
+
+    let nested = format!("SELECT {}'a'{}", "upper(".repeat(50), ")".repeat(50));
+    assert_eq!(wire.ask(&nested).await, "T D(A) C(SELECT 1) Z(I)");
 
     wire.send(&[query("COPY t FROM STDIN"), message('d', "2\tlost\n")]).await;
     wire.until('G').await;

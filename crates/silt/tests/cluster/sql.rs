@@ -3,7 +3,7 @@
 //!
 //! The files are in sqllogictest's format, and each starts with no tables. Values are shown as psql shows them, but
 //! for `NULL` and `(empty)`. The lines after `COPY … FROM STDIN` are its data. Each `connection` that a file names goes
-//! to the next query node. A record of several statements needs `onlyif simple`.
+//! to the next query node. In the extended protocol, a record of several statements is a pipeline.
 
 use std::path::Path;
 
@@ -94,11 +94,10 @@ impl AsyncDB for Session {
     async fn run(&mut self, record: &str) -> Result<DBOutput<DefaultColumnType>, Refusal> {
         let copy = record.split_once('\n').filter(|(first, _)| first.to_uppercase().contains("FROM STDIN"));
         let (sql, data) = copy.map_or((record, String::new()), |(sql, data)| (sql, format!("{data}\n")));
+        let run = |sql| [parse("", sql), describe('S', ""), bind("", "", &[]), execute("", 0)].concat();
         let (request, mut end_of_copy) = match self.protocol {
             Protocol::Simple => (vec![query(sql)], vec![]),
-            Protocol::Extended => {
-                (vec![parse("", sql), describe('S', ""), bind("", "", &[]), execute("", 0), sync()], vec![sync()])
-            }
+            Protocol::Extended => (Vec::from_iter(statements(sql).map(run).chain([sync()])), vec![sync()]),
         };
         self.wire.send(&request).await;
         let (mut rows, mut count, mut refusal) = (None::<Vec<_>>, 0, None);
@@ -132,6 +131,14 @@ impl AsyncDB for Session {
     fn error_sql_state(refusal: &Refusal) -> Option<String> {
         Some(refusal.code.clone())
     }
+}
+
+fn statements(sql: &str) -> impl Iterator<Item = &str> {
+    let mut is_quoted = false;
+    sql.split_terminator(move |letter| {
+        is_quoted ^= letter == '\'';
+        letter == ';' && !is_quoted
+    })
 }
 
 fn shown(value: Option<String>) -> String {

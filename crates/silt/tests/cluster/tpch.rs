@@ -13,7 +13,7 @@ use crate::harness::{Cluster, rows};
 
 const SCALE: f64 = 0.02;
 
-/// The specification's validation values, but for query 11's share and query 18's quantity, which suit this scale.
+/// The specification's validation values, but for those of queries 11, 18 and 20, which would find no rows.
 const PARAMETERS: [&str; 22] = [
     "90",
     "15,BRASS,EUROPE",
@@ -34,7 +34,7 @@ const PARAMETERS: [&str; 22] = [
     "Brand#23,MED BOX",
     "260",
     "Brand#12,Brand#23,Brand#34,1,10,20",
-    "forest,1994-01-01,CANADA",
+    "f,1994-01-01,CANADA",
     "SAUDI ARABIA",
     "13,31,23,29,30,18,17",
 ];
