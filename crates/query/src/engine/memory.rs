@@ -81,8 +81,11 @@ impl Share {
         let node_limit = if is_small { self.node.limit_bytes } else { self.node.limit_bytes / 8 * 7 };
         // Operators that can spill do so early, largest first. That leaves room for those that cannot, and for
         // merging what was spilled.
-        let is_tight = query > self.limit_bytes() / 2 || node > node_limit / 4 * 3;
-        let fair_bytes = query.min(self.limit_bytes() / 2) / self.spillers.load(Relaxed).max(1);
+        // Before a sort can spill it must merge in memory, which takes as much again and more.
+        let is_sort = reservation.consumer().name().starts_with("ExternalSorter");
+        let easy_bytes = self.limit_bytes() / if is_sort { 4 } else { 2 };
+        let is_tight = query > easy_bytes || node > node_limit / 4 * 3;
+        let fair_bytes = query.min(easy_bytes) / self.spillers.load(Relaxed).max(1);
         let should_spill = reservation.consumer().can_spill()
             && !is_small
             && is_tight

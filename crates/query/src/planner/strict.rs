@@ -36,7 +36,7 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
     use Operator::*;
     Ok(match expr {
         Expr::BinaryExpr(BinaryExpr { left, op: op @ (Plus | Minus | Multiply | Divide), right }) => {
-            let (a, b) = (left.get_type(schema)?, right.get_type(schema)?);
+            let (a, b) = (type_of(&left, schema)?, type_of(&right, schema)?);
             match op {
                 Plus if a.is_integer() && a == b => CHECKED_ADD.call(vec![*left, *right]),
                 Minus if a.is_integer() && a == b => CHECKED_SUB.call(vec![*left, *right]),
@@ -68,6 +68,14 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
         Expr::ScalarFunction(call) => in_zone(Expr::ScalarFunction(bounded(call, schema)?), schema, zone)?,
         other => other,
     })
+}
+
+/// DataFusion finds a call's type by naming all that is below it, which makes a long sum take cubic time.
+fn type_of(expr: &Expr, schema: &DFSchema) -> Result<DataType> {
+    match expr {
+        Expr::ScalarFunction(call) if call.name().starts_with("checked_") => type_of(&call.args[1], schema),
+        _ => expr.get_type(schema),
+    }
 }
 
 /// Arrow's functions use the zone in a timestamp's type, which for a `TIMESTAMPTZ` is always UTC. Relabelling the
