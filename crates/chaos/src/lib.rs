@@ -34,8 +34,8 @@ use crate::history::History;
 
 /// So that folds, compactions, splits, checkpoints and collection all happen many times a minute.
 const HURRIED: &[&str] = &[
-    "delta.rules.chunk_rows=2000",
-    "delta.rules.compact_dead_rows=50",
+    "log.ledger.rules.chunk_rows=2000",
+    "log.ledger.rules.compact_dead_rows=50",
     "delta.chunk_memory_bytes=2000000",
     "fold.tick_ms=200",
     "fold.fair_fold_bytes=2000",

@@ -14,4 +14,4 @@ mod tablet;
 pub use self::client::{ClientSettings, DeltaClient};
 pub use self::messages::{ChunkView, Fetched, JobInput, Location, Marker, TabletStats, TabletView, Want};
 pub use self::node::{DeltaNode, LogFeed};
-pub use self::settings::{Rules, Settings};
+pub use self::settings::Settings;

@@ -25,7 +25,6 @@ pub struct Settings {
     pub read_wait_ms: u64,
     /// The pause before trying the log or the store again.
     pub retry_interval_ms: u64,
-    pub rules: Rules,
 }
 
 impl Default for Settings {
@@ -41,28 +40,6 @@ impl Default for Settings {
             upkeep_interval_ms: 100,
             read_wait_ms: 60_000,
             retry_interval_ms: 200,
-            rules: Rules::default(),
         }
-    }
-}
-
-/// These decide the ids and positions of rows, so they are part of what the log means: every node of a cluster must
-/// use the same for all its life. Only tests change them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Rules {
-    /// A chunk is sealed at this many rows, which is at most a block,
-    pub chunk_rows: u32,
-    /// or when the rows have this many bytes.
-    pub chunk_bytes: u64,
-    /// A chunk with at least this many dead rows is compacted once they are three quarters of it,
-    pub compact_dead_rows: u32,
-    /// if its tablet has no more live rows than this in the delta. Bigger deltas are left to folds.
-    pub compact_live_rows: u64,
-}
-
-impl Default for Rules {
-    fn default() -> Self {
-        Self { chunk_rows: 1 << 16, chunk_bytes: 32 << 20, compact_dead_rows: 1024, compact_live_rows: 1 << 17 }
     }
 }

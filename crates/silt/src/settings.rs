@@ -1,4 +1,4 @@
-//! Every crate's settings in one tree, so that `--set delta.rules.chunk_rows=8` can reach any of them.
+//! Every crate's settings in one tree, so that `--set log.ledger.rules.chunk_rows=8` can reach any of them.
 //!
 //! That flag is for tests and experiments, and its names are not promised to last.
 

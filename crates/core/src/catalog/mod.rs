@@ -8,6 +8,7 @@
 mod edit;
 mod file;
 mod member;
+mod rules;
 mod tablet;
 
 use std::sync::Arc;
@@ -18,12 +19,14 @@ use serde::{Deserialize, Serialize};
 pub use self::edit::Edit;
 pub use self::file::{Bitmap, ColumnStats, File, KeyIndex};
 pub use self::member::{Member, MemberState, Role};
+pub use self::rules::Rules;
 pub use self::tablet::{Job, JobOutput, Split, Tablet};
 use crate::{Epoch, JobId, KeyHash, Lsn, NodeName, ObjectName, Schema, TableId, TabletId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Catalog {
     pub epoch: Epoch,
+    pub rules: Rules,
     pub tables: OrdMap<TableId, Arc<Table>>,
     /// Tables and views share one namespace.
     pub names: OrdMap<String, Relation>,
@@ -98,6 +101,7 @@ impl Catalog {
     pub fn new(epoch: Epoch) -> Self {
         Self {
             epoch,
+            rules: Rules::default(),
             tables: OrdMap::new(),
             names: OrdMap::new(),
             tablets: OrdMap::new(),

@@ -59,7 +59,7 @@ pub async fn rebuild(
     for entry in held {
         let stored = tablets.remove(&entry.id).expect("a manifest has every tablet of its catalog");
         let file = |id| opened.remove(&id).expect("every file was opened");
-        let tablet = Tablet::restore(&ledger.catalog, ledger.cut, entry, &stored.header, node.settings.rules, file);
+        let tablet = Tablet::restore(&ledger.catalog, ledger.cut, entry, &stored.header, file);
         let slot = node.new_slot(entry, Some(tablet));
         for ((stream, items), pieces) in stored.header.streams.iter().zip(stored.pieces) {
             wanted.push(Wanted { slot: slot.clone(), stream: *stream, first_item: items.start, pieces });

@@ -83,7 +83,7 @@ impl Follower {
     pub async fn start(node: &Arc<Node>, scope: Scope, checkpoint: Option<&Checkpoint>) -> Result<Self> {
         let (catalog, slots) = match checkpoint {
             Some(checkpoint) => rebuild(node, checkpoint, |tablet| scope.holds(node, tablet)).await?,
-            None => (Catalog::new(node.epoch), BTreeMap::new()),
+            None => (node.genesis.clone(), BTreeMap::new()),
         };
         let mut follower = Self {
             node: node.clone(),
@@ -211,7 +211,7 @@ impl Follower {
         for id in table.tablets.values() {
             let entry = &self.catalog.tablets[id];
             if self.scope.holds(&self.node, entry) {
-                let tablet = Tablet::new(*id, entry.hashes, lsn, table.schema.clone(), self.node.settings.rules);
+                let tablet = Tablet::new(*id, entry.hashes, lsn, table.schema.clone(), self.catalog.rules);
                 self.add(self.node.new_slot(entry, Some(tablet)));
             }
         }

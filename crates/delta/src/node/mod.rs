@@ -78,7 +78,7 @@ impl DeltaNode {
         settings: Settings,
         routes: &mut Routes,
     ) -> (Self, impl Future<Output = Infallible> + Send + use<L>) {
-        let node = Arc::new(Node::new(host, store, member.name.clone(), log.catalog().epoch, settings));
+        let node = Arc::new(Node::new(host, store, member.name.clone(), &log.catalog(), settings));
         serve::add_routes(&node, routes);
         let handle = Self(node.clone());
         let running = async move {
@@ -117,6 +117,8 @@ pub(crate) struct Node {
     pub epoch: Epoch,
     pub settings: Settings,
     pub indexes: Indexes,
+    /// The catalog before the log's first entry.
+    genesis: Catalog,
     name: NodeName,
     scratch: Arc<Scratch>,
     staging: Staging,
@@ -153,7 +155,7 @@ struct Status {
 }
 
 impl Node {
-    fn new(host: &Host, store: Store, name: NodeName, epoch: Epoch, settings: Settings) -> Self {
+    fn new(host: &Host, store: Store, name: NodeName, catalog: &Catalog, settings: Settings) -> Self {
         let scratch = Arc::new(Scratch::new(host, settings.spill_cache_bytes));
         let report = DeltaReport {
             applied: Lsn::ZERO,
@@ -171,7 +173,8 @@ impl Node {
             status: Mutex::new(Status { is_up: false, is_in_step: false, report }),
             store,
             name,
-            epoch,
+            epoch: catalog.epoch,
+            genesis: Catalog { rules: catalog.rules, ..Catalog::new(catalog.epoch) },
             scratch,
             settings,
         }

@@ -24,7 +24,7 @@ use super::files::BaseFile;
 use super::keys::{self, Markers, Place};
 use super::rewrite::Inputs;
 use super::tombstones::Tombstones;
-use crate::{Marker, Rules};
+use crate::Marker;
 
 /// Names do not depend on which tablet has the part, so the children of a split find their parent's pieces.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -152,10 +152,10 @@ impl Tablet {
         cut: Lsn,
         entry: &catalog::Tablet,
         header: &Header,
-        rules: Rules,
         mut file: impl FnMut(FileId) -> (Arc<IndexReader>, RoaringBitmap),
     ) -> Self {
-        let mut tablet = Self::new(entry.id, entry.hashes, cut, catalog.tables[&entry.table].schema.clone(), rules);
+        let mut tablet =
+            Self::new(entry.id, entry.hashes, cut, catalog.tables[&entry.table].schema.clone(), catalog.rules);
         (tablet.next_serial, tablet.unfolded_since) = (header.next_serial, header.unfolded_since);
         tablet.markers = Markers::new(header.first_marker, []);
         let open_in = |cell| header.chunks.iter().find(|chunk| chunk.open && chunk.hashes == cell);

@@ -28,6 +28,7 @@ mod write;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use silt_core::catalog::Rules;
 use silt_core::{FileId, HashRange, JobId, Lsn, Schema, TabletId, UnixMillis};
 use silt_part::Vector;
 
@@ -39,7 +40,6 @@ use self::image::Image;
 use self::keys::{KeyMap, Markers};
 use self::rewrite::OpenJob;
 pub use self::write::Shared;
-use crate::Rules;
 
 pub struct Tablet {
     id: TabletId,

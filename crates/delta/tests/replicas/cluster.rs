@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
-use silt_core::catalog::{Catalog, Member, MemberState, Role};
+use silt_core::catalog::{Catalog, Member, MemberState, Role, Rules};
 use silt_core::{Epoch, Lsn, ObjectName, Result};
 use silt_delta::checkpoint::{self, Manifest};
 use silt_delta::{ClientSettings, DeltaClient, DeltaNode, LogFeed, Settings};
 use silt_host::simulated::{MemoryDisk, Serving, World};
 use silt_host::watch;
-use silt_log::{Accepted, Feed, Ledger, LedgerAtCut, Maintenance, Outcome, Record, Report, Transaction};
+use silt_log::{Accepted, Feed, Ledger, LedgerAtCut, Limits, Maintenance, Outcome, Record, Report, Transaction};
 use silt_store::Store;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -73,12 +73,12 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn start(seed: u64, names: &[&'static str], settings: Settings) -> Self {
+    pub fn start(seed: u64, names: &[&'static str], settings: Settings, rules: Rules) -> Self {
         let world = World::new(seed);
         let objects = Arc::new(InMemory::new());
         let store = Store::new(objects.clone(), world.random.clone());
         let client = DeltaClient::new(&world.host("reader", &world.disk()), ClientSettings::default());
-        let (ledger, reports) = (Ledger::new(Epoch(1)), BTreeMap::new());
+        let (ledger, reports) = (Ledger::with_limits(Epoch(1), Limits { rules, ..Limits::default() }), BTreeMap::new());
         let log = Log(watch::Sender::new(LogState { ledger, records: vec![], truncated_through: Lsn::ZERO, reports }));
         let mut cluster = Self { world, store, client, nodes: BTreeMap::new(), objects, settings, log };
         for name in names {

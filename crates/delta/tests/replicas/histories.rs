@@ -9,9 +9,9 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
-use silt_core::catalog::{Catalog, Job};
+use silt_core::catalog::{Catalog, Job, Rules};
 use silt_core::{Column, ColumnId, ColumnType, Lsn, NodeName, Result, TabletId, Value};
-use silt_delta::{Location, Rules, Settings};
+use silt_delta::{Location, Settings};
 use silt_host::Disk;
 use silt_log::{Alteration, Ddl, JobPlan, LedgerAtCut, Maintenance, Op, StagingId, Transaction};
 
@@ -71,11 +71,10 @@ impl History {
             spill_cache_bytes: either(0, 1 << 20),
             queue_bytes: either(1, 1 << 20),
             pack_bytes: either(200, 1 << 20),
-            rules,
             ..Settings::default()
         };
         let (tablets, keys) = (either(1, 2) as u32, either(12, 80) as u32);
-        let cluster = Cluster::start(seed, &NODES, settings);
+        let cluster = Cluster::start(seed, &NODES, settings, rules);
         let table = Table::create(&cluster, "t", tablets, random.random());
         Self { random, cluster, table, keys, snapshots: Vec::new(), jobs: Vec::new(), cut: None }
     }

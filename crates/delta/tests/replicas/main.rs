@@ -19,7 +19,7 @@ use self::cluster::Cluster;
 use self::table::{Table, Write, key};
 
 fn two_nodes() -> Cluster {
-    Cluster::start(1, &["delta-1", "delta-2"], Settings::default())
+    Cluster::start(1, &["delta-1", "delta-2"], Settings::default(), <_>::default())
 }
 
 fn write(cluster: &Cluster, table: &mut Table, keys: Range<u32>, write: Write) {
@@ -107,7 +107,7 @@ async fn a_swap_that_loses_a_row_stops_only_its_tablet() {
 
 #[tokio::test(start_paused = true)]
 async fn an_index_that_is_late_holds_up_only_its_tablet() {
-    let cluster = Cluster::start(1, &["delta-1"], Settings::default());
+    let cluster = Cluster::start(1, &["delta-1"], Settings::default(), <_>::default());
     let (mut table, mut other) = (Table::create(&cluster, "t", 1, false), Table::create(&cluster, "other", 1, false));
     write(&cluster, &mut table, 0..10, Write::Upsert);
     cluster.nodes["delta-1"].disk.fail_writes(true);
@@ -124,7 +124,7 @@ async fn an_index_that_is_late_holds_up_only_its_tablet() {
 
 #[tokio::test(start_paused = true)]
 async fn an_intact_index_outlives_a_restart_and_an_unused_one_does_not() {
-    let mut cluster = Cluster::start(1, &["delta-1"], Settings::default());
+    let mut cluster = Cluster::start(1, &["delta-1"], Settings::default(), <_>::default());
     let mut table = Table::create(&cluster, "t", 1, false);
     write(&cluster, &mut table, 0..10, Write::Upsert);
     let index = fold(&cluster, &mut table).await;

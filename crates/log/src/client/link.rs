@@ -20,7 +20,7 @@ use super::INLINE_BYTES;
 use crate::messages::{Follow, Leader, Passage, Propose, Proposed, Read, Stretch, View, Watch};
 use crate::proposal::{Command, Header, Proposal, Reply};
 use crate::settings::ms;
-use crate::snapshot::News;
+use crate::snapshot::{CatalogNews, News};
 use crate::{Accepted, Maintenance, Settings, Snapshot};
 
 pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -52,9 +52,9 @@ impl Link {
             sleep(host.random.jitter(5 * RETRY_PAUSE)).await;
         };
         let first = join.iter().map(greet).collect::<FuturesUnordered<_>>().next().await;
-        let View { epoch, leader, addresses, news } = first.expect("there is a log node to join");
-        let mut known = Snapshot::new(Lsn::ZERO, Arc::new(Catalog::new(epoch)), []);
-        known.advance(news);
+        let View { leader, addresses, news, .. } = first.expect("there is a log node to join");
+        let CatalogNews::Whole(catalog) = news.catalog else { unreachable!("it asked for the whole catalog") };
+        let known = Snapshot::new(news.lsn, catalog, news.last_writes);
         Self {
             host,
             settings,

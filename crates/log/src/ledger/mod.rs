@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use silt_core::catalog::Catalog;
+use silt_core::catalog::{Catalog, Rules};
 use silt_core::{Epoch, Lsn, TableId, UnixMillis};
 
 pub(crate) use self::commit::Staging;
@@ -55,11 +55,13 @@ pub struct Limits {
     /// For the hashes of recently written keys.
     pub recent_bytes: usize,
     pub replies: usize,
+    /// The ledger only hands these on, in the catalog.
+    pub rules: Rules,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { recent_bytes: 32 << 20, replies: 1 << 16 }
+        Self { recent_bytes: 32 << 20, replies: 1 << 16, rules: Rules::default() }
     }
 }
 
@@ -80,7 +82,7 @@ impl Ledger {
         Self {
             lsn: Lsn::ZERO,
             now: UnixMillis::ZERO,
-            catalog: Arc::new(Catalog::new(epoch)),
+            catalog: Arc::new(Catalog { rules: limits.rules, ..Catalog::new(epoch) }),
             sources: OrdMap::new(),
             stagings: BTreeMap::new(),
             recent: RecentWrites::new(limits.recent_bytes),

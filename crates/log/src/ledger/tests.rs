@@ -28,7 +28,7 @@ struct Script {
 
 impl Script {
     fn new() -> Self {
-        let ledger = Ledger::with_limits(Epoch(1), Limits { recent_bytes: 1024, replies: 4 });
+        let ledger = Ledger::with_limits(Epoch(1), Limits { recent_bytes: 1024, replies: 4, ..Limits::default() });
         let mut script = Self { follower: Catalog::clone(ledger.catalog()), ledger, last: Vec::new() };
         assert_eq!(script.ddl(create("t")), "ok");
         script

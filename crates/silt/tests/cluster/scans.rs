@@ -90,7 +90,7 @@ async fn many_scans_of_the_delta_fetch_it_once() {
 /// Old snapshots and new ones share the cache, and must not see each other's rows or tombstones.
 #[tokio::test]
 async fn every_snapshot_reads_its_own_rows_through_folds() {
-    let cluster = Cluster::with(&["--set=delta.rules.chunk_rows=64", "--cache-size=256KB"]).await;
+    let cluster = Cluster::with(&["--set=log.ledger.rules.chunk_rows=64", "--cache-size=256KB"]).await;
     let writer = cluster.client(0).await;
     rows(&writer, "CREATE TABLE t (k INT PRIMARY KEY, v INT) WITH (tablets = 2, order_by = 'v')").await;
     let (mut random, mut model) = (StdRng::seed_from_u64(4), BTreeMap::new());
