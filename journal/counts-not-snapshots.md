@@ -45,6 +45,11 @@ requests from `/_emulator/stats`.
 
 The last row is the weak one. A look-up decodes and caches a whole block of every column for one row.
 
+With folding off, `silt bench --run big-delta --orders 5000000 --rate 150000 --tables 50 --sources 100` ran the usual
+dashboards throughout, and five rounds of 50 full scans. Delta nodes had by then sent four readers 833 MB, for a delta
+of 751 MB. That is under twice, but more than the few scanned columns explain. Likely causes, not measured: a table is
+read by every node until it has two million rows, and a look-up fetches every column of its chunk.
+
 ## Wrong at first
 
 - Read-ahead was `buffered(8)` over lazy futures. `buffered` polls no further once the next result is ready, so later
