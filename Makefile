@@ -4,7 +4,7 @@
 
 export PATH := $(CURDIR)/.venv/bin:$(PATH):$(HOME)/.cargo/bin
 
-.PHONY: test quick lint tools compare
+.PHONY: test quick fuzz lint tools compare
 
 test: tools lint
 	cargo test --workspace --locked --no-fail-fast
@@ -26,3 +26,7 @@ compare: tools
 	.venv/bin/pip install --quiet --disable-pip-version-check chdb matplotlib
 	cargo build --workspace --locked --release
 	.venv/bin/python peers/compare.py $(OPTIONS)
+
+# Every decoder of outside bytes, under libFuzzer, for a minute. It needs a C++ compiler.
+fuzz:
+	crates/fuzz/run 60

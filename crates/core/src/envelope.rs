@@ -4,8 +4,10 @@
 //! magic (4) | version (2) | payload | CRC-32 of all that (4)
 //! ```
 
-use serde::Serialize;
+use std::collections::BTreeMap;
+
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{Error, Result};
 
@@ -55,6 +57,16 @@ impl Format {
     pub fn decode<T: DeserializeOwned>(&self, envelope: &[u8]) -> Result<T> {
         postcard::from_bytes(self.payload(envelope)?).map_err(|error| Error::corrupt(error).context(self.name))
     }
+}
+
+/// Reads a persistent map. Left to itself, it would allocate for whatever length the bytes claim.
+pub fn bounded_map<'de, D, K, V>(from: D) -> Result<imbl::OrdMap<K, V>, D::Error>
+where
+    D: Deserializer<'de>,
+    K: Deserialize<'de> + Ord + Clone,
+    V: Deserialize<'de> + Clone,
+{
+    Ok(BTreeMap::<K, V>::deserialize(from)?.into_iter().collect())
 }
 
 #[cfg(test)]

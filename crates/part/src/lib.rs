@@ -6,6 +6,8 @@
 
 mod bitmap;
 mod file;
+#[cfg(test)]
+mod fuzz;
 pub mod index;
 pub mod vector;
 

@@ -27,12 +27,17 @@ use crate::{Epoch, JobId, KeyHash, Lsn, NodeName, ObjectName, Schema, TableId, T
 pub struct Catalog {
     pub epoch: Epoch,
     pub rules: Rules,
+    #[serde(deserialize_with = "crate::envelope::bounded_map")]
     pub tables: OrdMap<TableId, Arc<Table>>,
     /// Tables and views share one namespace.
+    #[serde(deserialize_with = "crate::envelope::bounded_map")]
     pub names: OrdMap<String, Relation>,
+    #[serde(deserialize_with = "crate::envelope::bounded_map")]
     pub tablets: OrdMap<TabletId, Arc<Tablet>>,
     /// The open jobs.
+    #[serde(deserialize_with = "crate::envelope::bounded_map")]
     pub jobs: OrdMap<JobId, Arc<Job>>,
+    #[serde(deserialize_with = "crate::envelope::bounded_map")]
     pub members: OrdMap<NodeName, Arc<Member>>,
     /// The oldest LSN that can still be read.
     pub horizon: Lsn,
@@ -58,6 +63,7 @@ pub struct Table {
     pub name: String,
     pub schema: Arc<Schema>,
     /// By the first hash of their ranges, which together cover every hash.
+    #[serde(deserialize_with = "crate::envelope::bounded_map")]
     pub tablets: OrdMap<KeyHash, TabletId>,
 }
 

@@ -19,6 +19,7 @@ pub struct Tablet {
     pub parent: Option<TabletId>,
     /// The delta nodes that should hold it. One that was just added may not have caught up.
     pub replicas: Vec<NodeName>,
+    #[serde(deserialize_with = "crate::envelope::bounded_map")]
     pub files: OrdMap<FileId, Arc<File>>,
     /// The start of its last finished fold. Every live row written up to here is in a file, and every later one in a
     /// chunk.

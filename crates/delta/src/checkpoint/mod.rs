@@ -8,6 +8,8 @@
 //! One replica of each tablet adds what is new to packs that many tablets share, so objects follow the bytes written,
 //! not tables × time. [`pieces`] decides what is written again, [`pack`] writes it, and [`rebuild`] reads it back.
 
+#[cfg(test)]
+mod fuzz;
 pub(crate) mod pack;
 mod pieces;
 pub(crate) mod rebuild;

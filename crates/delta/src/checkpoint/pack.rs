@@ -22,7 +22,7 @@ use crate::messages::{Ask, Question};
 use crate::node::{Node, Slot};
 use crate::tablet::image::{Items, Stream};
 
-const FORMAT: Format = Format { name: "a piece of a pack", magic: *b"SPAK", version: 1 };
+pub(super) const FORMAT: Format = Format { name: "a piece of a pack", magic: *b"SPAK", version: 1 };
 /// A tablet is busy if it has this many new rows and tombstones.
 const BUSY_ITEMS: u64 = 1 << 16;
 const UPLOADS_AT_ONCE: usize = 8;

@@ -40,6 +40,7 @@ pub struct Ledger {
     now: UnixMillis,
     catalog: Arc<Catalog>,
     /// Each source's last committed sequence.
+    #[serde(deserialize_with = "silt_core::envelope::bounded_map")]
     sources: OrdMap<String, u64>,
     stagings: BTreeMap<StagingId, Staging>,
     recent: RecentWrites,

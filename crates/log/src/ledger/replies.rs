@@ -14,6 +14,7 @@ use crate::proposal::{Header, Reply};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Replies {
+    #[serde(deserialize_with = "silt_core::envelope::bounded_map")]
     by_id: OrdMap<u128, Arc<Reply>>,
     oldest_first: Vector<(Lsn, u128)>,
     forgotten_through: Lsn,

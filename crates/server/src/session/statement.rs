@@ -305,3 +305,21 @@ fn fetch(words: &mut Words<'_>) -> Result<Statement> {
     words.eat_any(&["from", "in"]);
     Ok(Statement::Fetch { name: words.text()?.into_owned(), max_rows })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_statement() {
+        let examples = [
+            "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; SET LOCAL silt.source = E'a\\''; COMMIT",
+            "PREPARE p (int, numeric(3, 1)[]) AS SELECT $x$;$x$ /* ; /* */ */; EXECUTE \"p\"(1) -- ;",
+            "WITH w AS (SELECT 'é') DELETE FROM t; COPY (TABLE t) TO STDOUT; FETCH 5 FROM c; SET TIME ZONE -1.5",
+        ];
+        silt_fuzz::fuzz(&examples.map(Vec::from), |input| {
+            super::super::words::split(&String::from_utf8_lossy(input))
+                .for_each(|text| drop(Statement::classify(text)));
+        });
+    }
+}

@@ -188,19 +188,22 @@ fn short() -> Error {
 
 #[cfg(test)]
 mod tests {
-    use proptest::prelude::*;
-
     use super::*;
 
-    proptest! {
-        #[test]
-        fn no_bytes_cause_a_panic(
-            tag in proptest::sample::select(Request::TAGS),
-            // Small bytes make counts and lengths that lead further in.
-            body in proptest::collection::vec(prop_oneof![4 => 0..3_u8, 1 => any::<u8>()], 0..40),
-        ) {
-            Request::decode(tag, body.clone().into());
-            Greeting::decode([&[0, 3][..], &body].concat().into()).ok();
-        }
+    #[test]
+    fn fuzz_wire_message() {
+        let examples: [&[u8]; 6] = [
+            b"?\0\x03\0\0user\0silt\0\0",
+            b"QSELECT 1\0",
+            b"Pname\0SELECT $1\0\0\x01\0\0\0\x17",
+            b"Bportal\0name\0\0\x01\0\x01\0\x02\0\0\0\x011\xff\xff\xff\xff\0\x01\0\0",
+            b"DSname\0",
+            b"Eportal\0\0\0\0\x05",
+        ];
+        silt_fuzz::fuzz(&examples.map(Vec::from), |input| match input.split_first() {
+            Some((tag, body)) if Request::TAGS.contains(tag) => drop(Request::decode(*tag, body.to_vec().into())),
+            Some((_, body)) => drop(Greeting::decode(body.to_vec().into())),
+            None => {}
+        });
     }
 }

@@ -161,3 +161,51 @@ pub(super) fn read(places: &[Place]) -> Result<Vec<Entry>> {
     }
     Ok(entries)
 }
+
+#[cfg(test)]
+mod tests {
+    use openraft::EntryPayload;
+    use silt_core::change::{Action, BatchBuilder, Change};
+    use silt_core::{ColumnType, Datum, Epoch, Schema, SchemaVersion, TableId, UnixMillis, row};
+
+    use super::*;
+    use crate::node::raft::{Stamped, log_id};
+    use crate::proposal::{Command, Header, Packer, Proposal};
+    use crate::{Ddl, Ledger, Op, Step, Transaction};
+
+    /// Takes an entry all the way from the disk to its rows, as a log node and then a delta node do.
+    #[test]
+    fn fuzz_log_entry() {
+        let schema = Schema::new(&[("k", ColumnType::BigInt), ("v", ColumnType::Text)], 1);
+        let mut ledger = Ledger::new(Epoch(1));
+        ledger.commit(Transaction::of([Ddl::create_table("t", schema.clone(), 1).into()])).0.unwrap();
+
+        let (mut row, mut batch, mut packer) = (Vec::new(), BatchBuilder::default(), Packer::default());
+        row::encode([Datum::Int(1), Datum::Bytes(b"one")].into_iter(), &mut row);
+        batch.push(Change { key: b"k", version: None, action: Action::Upsert { row: &row } });
+        batch.push(Change { key: b"k", version: Some(2), action: Action::Delete });
+        let write = Op::Write(batch.finish(TableId(1), SchemaVersion::ZERO));
+        let command = Command::Commit(vec![packer.commit(&Transaction::of([write]))]);
+        let proposal = Proposal::new(&Header { id: 99, after: ledger.lsn(), command }, packer.body());
+        let payload = EntryPayload::Normal(Stamped { at: UnixMillis(5), proposal });
+
+        silt_fuzz::fuzz(&[ENTRY.encode(&Entry { log_id: log_id(1, 2), payload })], |input| {
+            decode(input).ok();
+            let envelope = silt_fuzz::reseal(input);
+            let Ok((entry, _)) = decode(&[&(envelope.len() as u32).to_le_bytes()[..], &envelope].concat()) else {
+                return;
+            };
+            let EntryPayload::Normal(Stamped { at, proposal }) = entry.payload else { return };
+            let Ok(header) = proposal.header() else { return };
+            let Ok(record) = proposal.record(ledger.lsn(), at, &ledger.clone().decide(header).1) else { return };
+            for step in &record.steps {
+                let Step::Write(batch) = step else { continue };
+                for (_, change) in batch.iter().map_while(Result::ok) {
+                    if let Action::Upsert { row } | Action::Merge { row, .. } = change.action {
+                        row::decode(&schema, row, &mut Vec::new()).ok();
+                    }
+                }
+            }
+        });
+    }
+}

@@ -149,3 +149,24 @@ proptest! {
         prop_assert_eq!(read(TimestampTz, &printed), Ok(Value::Int(micros)));
     }
 }
+
+#[test]
+fn fuzz_value() {
+    use silt_core::ColumnType::*;
+    let numeric = Numeric { precision: 38, scale: 9 };
+    let types = [Boolean, BigInt, Real, numeric, Varchar { max_chars: Some(3) }, Bytea, Uuid, Date, TimestampTz, Jsonb];
+    let examples: [&[u8]; 6] = [
+        b" -12.50e+3 ",
+        b"2024-02-29 23:59:60.1234567+05:30 BC",
+        b"\\x00ff",
+        b"{A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11}",
+        br#"{"b": [1e9, "\ud83d\ude00"], "a": null}"#,
+        b"\0\x02\0\0\x40\0\0\x04\0\x0c\x13\x88",
+    ];
+    silt_fuzz::fuzz(&examples.map(Vec::from), |input| {
+        for ty in types {
+            super::text(ty, input, &crate::TimeZone::utc(), &mut Vec::new()).ok();
+            super::binary(ty, input, &mut Vec::new()).ok();
+        }
+    });
+}

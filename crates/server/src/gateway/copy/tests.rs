@@ -123,26 +123,25 @@ proptest! {
         let loaded = load(&format!("FROM STDIN (FORMAT {format})"), spell(format, &rows).chunks(size));
         prop_assert_eq!(loaded, Ok(rows.into_iter().map(|(id, row)| (id, Some(row))).collect()));
     }
+}
 
-    #[test]
-    fn damaged_data_causes_no_panic(
-        format in prop::sample::select(&FORMATS[..]),
-        rows in rows(),
-        damage: Vec<(prop::sample::Index, u8)>,
-        end: prop::sample::Index,
-    ) {
-        let mut data = [spell(format, &rows), vec![b'\\']].concat();
-        damage.iter().take(3).for_each(|(at, byte)| *at.get_mut(&mut data) = *byte);
-        data.truncate(end.index(data.len()) + 1);
-        let statement = format!("FROM STDIN (FORMAT {format})");
-        prop_assert_eq!(load(&statement, data.chunks(3)), load(&statement, [&data[..]]));
-    }
+/// The first byte picks the format.
+#[test]
+fn fuzz_copy_data() {
+    let rows = [(-7, [Some("é,\"\\\t\n.".to_owned()), None]), (1 << 40, [Some(String::new()), Some("N".into())])];
+    let examples = (0..).zip(FORMATS).map(|(index, format)| [vec![index], spell(format, &rows)].concat());
+    silt_fuzz::fuzz(&Vec::from_iter(examples), |input| {
+        let Some((&format, data)) = input.split_first().filter(|_| input.len() < 1000) else { return };
+        let statement = format!("FROM STDIN (FORMAT {})", FORMATS[usize::from(format) % FORMATS.len()]);
+        assert_eq!(load(&statement, data.chunks(3)), load(&statement, [data]));
+    });
+}
 
-    #[test]
-    fn no_statement_causes_a_panic(text in "(FROM|STDIN|WITH|CSV|FORCE|NULL|HEADER|a|'b'|[(),;*]| ){0,20}") {
-        let _ = load(&text, []);
-        let _ = load(&format!("FROM STDIN {text}"), []);
-    }
+#[test]
+fn fuzz_copy_statement() {
+    let examples =
+        ["(id, \"a\") FROM STDIN (FORMAT csv, FORCE_NULL (a), QUOTE E'\\'')", "from stdin with csv null 'x';"];
+    silt_fuzz::fuzz(&examples.map(Vec::from), |input| drop(load(&String::from_utf8_lossy(input), [&b"1,a\n"[..]])));
 }
 
 /// `cargo test --release -p silt-server --lib rows_a_second -- --ignored --nocapture`

@@ -1,0 +1,50 @@
+//! Damaged manifests and packs are refused.
+
+use std::sync::Arc;
+
+use silt_core::catalog::{Catalog, Checkpoint, Edit};
+use silt_core::{ChunkId, Class, ColumnType, Datum, Epoch, Extent, Lsn, PartId, Position, Schema, TableId, TabletId};
+use silt_fuzz::{fuzz, reseal};
+use silt_log::LedgerAtCut;
+use silt_part::Vector;
+
+use super::pieces::Piece;
+use super::{Manifest, StoredTablet, pack};
+use crate::Rules;
+use crate::tablet::Tablet;
+use crate::tablet::image::{Items, Stream};
+
+const CHUNK: ChunkId = ChunkId { tablet: TabletId(1), serial: 0 };
+
+fn piece() -> Piece {
+    Piece { items: 0..2, extent: Extent { object: "pack".into(), bytes: 0..9 }, pack_bytes: 9 }
+}
+
+#[test]
+fn fuzz_pack() {
+    let column = Vector::from_datums(Class::Int, [Datum::Int(1), Datum::Null]).to_bytes();
+    let pieces = [
+        (Stream::Rows(CHUNK), Items::Rows(vec![column])),
+        (Stream::Tombstones(PartId::Chunk(CHUNK)), Items::Tombstones(vec![Position(1), Position(0)])),
+    ];
+    let examples = pieces.each_ref().map(|(stream, items)| pack::FORMAT.encode(&(stream, piece().items, items)));
+    fuzz(&examples, |input| {
+        pieces.iter().for_each(|(stream, _)| drop(pack::decode(&reseal(input), *stream, &piece())));
+    });
+}
+
+#[test]
+fn fuzz_manifest() {
+    let (mut catalog, cut) = (Catalog::new(Epoch(1)), Lsn(2));
+    let schema = Arc::new(Schema::new(&[("k", ColumnType::BigInt)], 1));
+    let replicas = vec![vec!["delta".into()]];
+    catalog.apply(Lsn(1), &Edit::CreateTable { table: TableId(1), name: "t".into(), schema: schema.clone(), replicas });
+    let mut tablet = Tablet::new(CHUNK.tablet, catalog.tablets[&CHUNK.tablet].hashes, Lsn(1), schema, Rules::default());
+    tablet.cut(cut);
+    let stored = StoredTablet { header: tablet.header(cut).unwrap().clone(), pieces: vec![vec![piece()]] };
+    let ledger = LedgerAtCut { cut, catalog: Arc::new(catalog), sources: vec![("source".into(), 7)] };
+    let checkpoint = Checkpoint { cut, manifest: "manifest".into() };
+    fuzz(&[Manifest { ledger, tablets: [(CHUNK.tablet, stored)].into() }.encode()], |input| {
+        Manifest::decode(&reseal(input), &checkpoint).map(|manifest| manifest.objects()).ok();
+    });
+}
