@@ -38,10 +38,13 @@ pub(crate) struct Function {
     name: &'static str,
     signature: Signature,
     nulls: Nulls,
-    /// The type of the result, or `None` if it does not take such arguments.
-    returns: Box<dyn Fn(&[&DataType]) -> Option<DataType> + Send + Sync>,
-    body: Box<dyn Fn(&Call) -> Result<ArrayRef> + Send + Sync>,
+    returns: Box<Returns>,
+    body: Box<Body>,
 }
+
+/// The type of the result, or `None` if the function does not take such arguments.
+type Returns = dyn Fn(&[&DataType]) -> Option<DataType> + Send + Sync;
+type Body = dyn Fn(&Call) -> Result<ArrayRef> + Send + Sync;
 
 /// When a result can be null.
 #[derive(Clone, Copy)]

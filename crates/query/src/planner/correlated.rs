@@ -6,43 +6,94 @@
 //! | `(SELECT v …)` | `only_row((SELECT max(v) …), (SELECT count(*) …))` |
 //! | `(SELECT v … ORDER BY t LIMIT 1)` | `(SELECT first_value(v ORDER BY t) …)` |
 //! | `EXISTS (…)`, outside `WHERE` | `(SELECT count(*) …) > 0` |
-//! | `x IN (SELECT v …)`, outside `WHERE` | counts of the rows that match, and of those that might |
+//! | `x IN (SELECT v …)`, where null is not as good as false | counts of the rows that match, and of those that might |
 
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Column, Result};
-use datafusion::common::{DFSchema, ScalarValue};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue, not_impl_err, plan_err};
 use datafusion::functions_aggregate::expr_fn::{count, first_value, max};
 use datafusion::logical_expr::expr::{Exists, InSubquery};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, ExprSchemable, FetchType, LogicalPlan, LogicalPlanBuilder, Operator, SkipType, Subquery, lit,
-    not, when,
+    BinaryExpr, Expr, ExprSchemable, FetchType, LogicalPlan, LogicalPlanBuilder, Operator, SkipType, Subquery,
+    binary_expr, lit, not, when,
 };
 
 use crate::functions::guards::ONLY_ROW;
 
 /// `schema` is what `expr` reads. In a filter, DataFusion has better plans for `EXISTS` and `IN` than these.
 pub(super) fn recast(expr: Expr, schema: &DFSchema, is_in_filter: bool) -> Result<Expr> {
+    let negate = |negated, expr| if negated { not(expr) } else { expr };
     match expr {
         Expr::ScalarSubquery(query) if !query.outer_ref_columns.is_empty() => scalar(query),
+        Expr::Exists(Exists { subquery, negated }) if is_total(&subquery)? => Ok(lit(!negated)),
+        Expr::InSubquery(InSubquery { expr, subquery, negated }) if is_total(&subquery)? => {
+            Ok(negate(negated, (*expr).eq(scalar(subquery)?)))
+        }
         Expr::Exists(Exists { subquery, negated }) if !is_in_filter => {
             let rows = match &*subquery.subquery {
                 LogicalPlan::Projection(projection) => &projection.input,
                 other => other,
             };
-            let exists = aggregate(rows.clone(), count(lit(1)), &subquery)?.gt(lit(0_i64));
-            Ok(if negated { not(exists) } else { exists })
+            Ok(negate(negated, aggregate(rows.clone(), count(lit(1)), &subquery)?.gt(lit(0_i64))))
         }
-        Expr::InSubquery(InSubquery { expr, subquery, negated })
-            if !is_in_filter && subquery.subquery.schema().fields().len() == 1 =>
-        {
-            let within = is_within(*expr, schema, &subquery)?;
-            Ok(if negated { not(within) } else { within })
-        }
+        Expr::InSubquery(within) if !is_in_filter => by_counts(within, schema),
         other => Ok(other),
     }
+}
+
+/// Whether it is a correlated aggregate with no groups. That has a row even if nothing matches, which a join forgets.
+fn is_total(query: &Subquery) -> Result<bool> {
+    let is_total = |plan: &LogicalPlan| matches!(plan, LogicalPlan::Aggregate(totals) if totals.group_expr.is_empty());
+    match &*query.subquery {
+        LogicalPlan::Projection(projection) if !query.outer_ref_columns.is_empty() => match &*projection.input {
+            LogicalPlan::Filter(having) if is_total(&having.input) => {
+                not_impl_err!("HAVING without GROUP BY is not supported in a correlated EXISTS or IN")
+            }
+            input => Ok(is_total(input)),
+        },
+        _ => Ok(false),
+    }
+}
+
+/// In a filter DataFusion takes an `IN` that is null for one that is false. That is harmless under `AND` and `OR`,
+/// and it does have a right plan for an uncorrelated `NOT IN` that stands alone. This recasts the others.
+pub(super) fn mind_nulls(condition: Expr, schema: &DFSchema, stands_alone: bool) -> Result<Expr> {
+    match condition {
+        Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::And | Operator::Or), right }) => {
+            let side = |side: Box<Expr>| mind_nulls(*side, schema, stands_alone && op == Operator::And);
+            Ok(binary_expr(side(left)?, op, side(right)?))
+        }
+        Expr::InSubquery(within) => {
+            let is_correlated = !within.subquery.outer_ref_columns.is_empty();
+            if !within.negated || (stands_alone && !is_correlated) || !may_be_null(&within, schema)? {
+                return Ok(Expr::InSubquery(within));
+            }
+            if !is_correlated {
+                return by_counts(within, schema);
+            }
+            let (items, item, needle) = sides(&within, schema)?;
+            let rows =
+                items.filter(item.clone().eq(needle.clone()).or(item.is_null()).or(needle.is_null()))?.build()?;
+            let outer_ref_columns = rows.all_out_ref_exprs();
+            let subquery = Subquery { subquery: Arc::new(rows), outer_ref_columns, ..within.subquery };
+            Ok(Expr::Exists(Exists { subquery, negated: true }))
+        }
+        other => Ok(other
+            .transform_up(|expr| match expr {
+                Expr::InSubquery(within) if may_be_null(&within, schema)? => {
+                    by_counts(within, schema).map(Transformed::yes)
+                }
+                other => Ok(Transformed::no(other)),
+            })?
+            .data),
+    }
+}
+
+fn may_be_null(within: &InSubquery, schema: &DFSchema) -> Result<bool> {
+    let has_null_items = within.subquery.subquery.schema().fields().iter().any(|field| field.is_nullable());
+    Ok(has_null_items || within.expr.nullable(schema)?)
 }
 
 fn scalar(query: Subquery) -> Result<Expr> {
@@ -86,24 +137,33 @@ fn scalar(query: Subquery) -> Result<Expr> {
     Ok(Expr::ScalarSubquery(query))
 }
 
-/// True if a row matches. Otherwise null if one might have, because either side is null, and else false.
-fn is_within(needle: Expr, schema: &DFSchema, query: &Subquery) -> Result<Expr> {
+/// The subquery, its one column, and what is looked for as the subquery would refer to it.
+fn sides(within: &InSubquery, schema: &DFSchema) -> Result<(LogicalPlanBuilder, Expr, Expr)> {
+    let [item] = &within.subquery.subquery.schema().columns()[..] else {
+        return plan_err!("the subquery of IN must have one column");
+    };
     // Under a name of its own, because it may be the very column that the needle is.
-    let item = Expr::Column(query.subquery.schema().qualified_field(0).into());
-    let items = LogicalPlanBuilder::from(Arc::clone(&query.subquery)).project([item.alias("__item")])?;
-    let item = Expr::Column(Column::new_unqualified("__item"));
-    let outer = needle.clone().transform(|expr| match &expr {
+    let items = LogicalPlanBuilder::from(Arc::clone(&within.subquery.subquery));
+    let items = items.project([Expr::Column(item.clone()).alias("__item")])?;
+    let needle = (*within.expr).clone().transform(|expr| match &expr {
         Expr::Column(column) => {
             Ok(Transformed::yes(Expr::OuterReferenceColumn(expr.to_field(schema)?.1, column.clone())))
         }
         _ => Ok(Transformed::no(expr)),
     })?;
+    Ok((items, Expr::Column(Column::new_unqualified("__item")), needle.data))
+}
+
+/// `IN` is true if a row matches. Otherwise it is null if one might have, because either side is null.
+fn by_counts(within: InSubquery, schema: &DFSchema) -> Result<Expr> {
+    let (items, item, needle) = sides(&within, schema)?;
     let any = |condition: Expr| {
         let rows = items.clone().filter(condition)?.build()?;
-        aggregate(rows, count(lit(1)), query).map(|rows| rows.gt(lit(0_i64)))
+        aggregate(rows, count(lit(1)), &within.subquery).map(|rows| rows.gt(lit(0_i64)))
     };
-    let might = any(item.clone().is_null())?.or(needle.is_null().and(any(lit(true))?));
-    when(any(item.eq(outer.data))?, lit(true)).when(might, lit(ScalarValue::Boolean(None))).otherwise(lit(false))
+    let might = any(item.clone().is_null())?.or((*within.expr).clone().is_null().and(any(lit(true))?));
+    let mut cases = when(any(item.eq(needle))?, lit(!within.negated));
+    cases.when(might, lit(ScalarValue::Boolean(None))).otherwise(lit(within.negated))
 }
 
 fn aggregate(rows: LogicalPlan, function: Expr, like: &Subquery) -> Result<Expr> {

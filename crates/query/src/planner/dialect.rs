@@ -14,14 +14,10 @@ use super::syntax::{
     arguments, binary, call, cast, data_type, flow, last_name, literal, name_of, null, number, outcome, quoted, string,
     string_in, take,
 };
-use super::{names, templates};
+use super::{names, rows, templates};
 use crate::types::convert::array_items;
 use crate::types::input::Decimal;
 use crate::{QuerySettings, system};
-
-/// Each field of a compared row makes the tree deeper, and is copied.
-const MAX_ROW_FIELDS: usize = 32;
-const MAX_ROW_BYTES: usize = 16 << 10;
 
 pub(super) fn respell(query: &mut ast::Query, settings: &QuerySettings, now: &str) -> Result<()> {
     outcome(query.visit(&mut Dialect { settings, now, windows: Vec::new() }))
@@ -83,6 +79,13 @@ impl VisitorMut for Dialect<'_> {
     }
 
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        // DataFusion would ignore them.
+        if let TableFactor::Table { sample: Some(_), .. }
+        | TableFactor::Table { with_ordinality: true, .. }
+        | TableFactor::Derived { sample: Some(_), .. } = factor
+        {
+            return ControlFlow::Break(Error::unsupported("TABLESAMPLE and WITH ORDINALITY are not supported"));
+        }
         // The one column of `generate_series(1, 9) g` is called `g`.
         let (function, alias) = match factor {
             TableFactor::Table { name, args: Some(_), alias, .. } => {
@@ -129,7 +132,8 @@ impl Dialect<'_> {
                 };
                 None
             }
-            Expr::BinaryOp { left, op, right } => compare_rows(left, op, right)?,
+            Expr::BinaryOp { left, op, right } => rows::compare(left, op, right)?,
+            Expr::InList { expr, list, negated } => rows::among(expr, list, *negated)?,
             Expr::Case { conditions, else_result, .. } => {
                 conditions.iter_mut().map(|when| &mut when.result).chain(else_result.as_deref_mut()).for_each(narrow);
                 None
@@ -150,6 +154,10 @@ impl Dialect<'_> {
                 respell_cast(&mut text, &mut typed.data_type)?
             }
             Expr::Interval(interval) if interval.leading_field.is_none() => string_in(&interval.value)
+                // DataFusion reads `2 hours` itself, and must in a window's frame.
+                .filter(|text| {
+                    text.contains(':') || text.ends_with("ago") || text.ends_with(|last: char| last.is_ascii_digit())
+                })
                 .map(|text| data_type("interval").map(|ty| cast(string(text), ty)))
                 .transpose()?,
             Expr::Extract { field, expr, .. } => with_fraction(&field.to_string(), expr)?,
@@ -220,6 +228,10 @@ impl Dialect<'_> {
                 }
                 _ => return Err(Error::unsupported("ARRAY(SELECT …) is not supported; use array_agg")),
             },
+            name @ ("sign" | "variance") => {
+                function.name = ast::Ident::new(if name == "sign" { "signum" } else { "var_samp" }).into();
+                None
+            }
             "gen_random_uuid" => Some(cast(call("uuid", []), DataType::Uuid)),
             // DataFusion's returns an array.
             "generate_series" => Some(call("unnest", [Expr::Function(function.clone())])),
@@ -338,6 +350,7 @@ fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<Expr>> {
             Some(string_in(expr).map(numeric).transpose()?.unwrap_or_else(|| call("numeric", [take(expr)])))
         }
         DataType::Varchar(Some(CharacterLength::IntegerLength { length, .. }))
+        | DataType::Char(Some(CharacterLength::IntegerLength { length, .. }))
         | DataType::CharacterVarying(Some(CharacterLength::IntegerLength { length, .. })) => {
             Some(call("left", [cast(take(expr), DataType::Text), number(length)]))
         }
@@ -353,34 +366,6 @@ fn with_fraction(field: &str, time: &mut Expr) -> Result<Option<Expr>> {
         _ => return Ok(None),
     };
     Ok(Some(binary(call("date_part", [string("microsecond"), take(time)]), BinaryOperator::Multiply, numeric(unit)?)))
-}
-
-/// `(a, b) > (1, 2)` is `a > 1 OR (a = 1 AND b > 2)`. DataFusion would compare two structs, in which a null is just
-/// the smallest value.
-fn compare_rows(left: &Expr, op: &BinaryOperator, right: &Expr) -> Result<Option<Expr>> {
-    use BinaryOperator::*;
-    let (Expr::Tuple(left), Expr::Tuple(right)) = (left, right) else { return Ok(None) };
-    if left.len() != right.len() || !matches!(op, Eq | NotEq | Lt | LtEq | Gt | GtEq) {
-        return Ok(None);
-    }
-    if left.iter().chain(right).map(|field| field.to_string().len()).sum::<usize>() > MAX_ROW_BYTES
-        || left.len() > MAX_ROW_FIELDS
-    {
-        return Err(super::parse::too_complex());
-    }
-    let mut pairs = left.iter().zip(right).rev();
-    let last = pairs.next().map(|(a, b)| binary(a.clone(), op.clone(), b.clone()));
-    Ok(last.map(|last| {
-        pairs.fold(last, |rest, (a, b)| {
-            let first = |op| binary(a.clone(), op, b.clone());
-            match op {
-                Eq => binary(first(Eq), And, rest),
-                NotEq => binary(first(NotEq), Or, rest),
-                Lt | LtEq => binary(first(Lt), Or, binary(first(Eq), And, rest)),
-                _ => binary(first(Gt), Or, binary(first(Eq), And, rest)),
-            }
-        })
-    }))
 }
 
 /// `x = ANY('{1,2}')` is `x IN ('1', '2')`, whose items take the type of `x`, and by which scans can prune.

@@ -29,6 +29,7 @@ mod parse;
 mod relations;
 pub(crate) mod rewrite;
 mod row_in;
+mod rows;
 mod strict;
 pub(crate) mod syntax;
 mod templates;

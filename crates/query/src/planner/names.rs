@@ -8,7 +8,7 @@ use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    DataType, Expr, Query, Select, SelectItem, SetExpr, TrimWhereField, visit_expressions,
+    DataType, Expr, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, TrimWhereField, visit_expressions,
 };
 
 use super::syntax::{last_name, name_of, quoted, take};
@@ -43,27 +43,33 @@ pub(super) fn name_columns(select: &mut Select) {
     }
 }
 
-/// DataFusion cannot sort by `t.a` beside a computed column that is called `a`, so that one gets a suffix.
+/// In `ORDER BY`, only a bare name means a result column: `t.a` and `a + 1` mean the table's. DataFusion lets a
+/// computed column called `a` hide it, so that one gets a suffix.
 pub(super) fn reveal_sort_keys(query: &mut Query) {
-    let (SetExpr::Select(select), Some(order)) = (&mut *query.body, &query.order_by) else { return };
-    let (mut qualified, mut bare) = (HashSet::new(), HashSet::new());
-    let _: ControlFlow<()> = visit_expressions(order, |expr| {
-        match expr {
-            Expr::CompoundIdentifier(_) => qualified.extend(of_expr(expr)),
-            Expr::Identifier(_) => bare.extend(of_expr(expr)),
-            _ => {}
-        }
-        ControlFlow::Continue(())
-    });
+    let (SetExpr::Select(select), Some(OrderBy { kind: OrderByKind::Expressions(keys), .. })) =
+        (&mut *query.body, &mut query.order_by)
+    else {
+        return;
+    };
+    let mentions = |expr: &Expr, name: &str, is_wanted: fn(&Expr) -> bool| {
+        let is_it = |expr: &Expr| is_wanted(expr) && of_expr(expr).as_deref() == Some(name);
+        visit_expressions(expr, |expr| if is_it(expr) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+            .is_break()
+    };
     for (index, item) in select.projection.iter_mut().enumerate() {
-        let Some(name) = of_item(item).filter(|name| qualified.contains(name) && !bare.contains(name)) else {
-            continue;
+        let Some(name) = of_item(item) else { continue };
+        let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = item else { continue };
+        let is_bare = |key: &Expr| matches!(key, Expr::Identifier(ident) if name_of(ident) == name);
+        // An alias inside a key is no column of the table, and is allowed, unless the item shows that there is one.
+        let in_table: fn(&Expr) -> bool = match mentions(expr, &name, is_column) {
+            true => is_column,
+            false => |expr| matches!(expr, Expr::CompoundIdentifier(_)),
         };
-        if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item
-            && !(is_column(expr) && of_expr(expr).as_ref() == Some(&name))
-        {
-            *item =
-                SelectItem::ExprWithAlias { expr: take(expr), alias: quoted(format!("{name}{SUFFIX_MARK}{index}")) };
+        let is_computed = !is_column(expr) || of_expr(expr).as_ref() != Some(&name);
+        if is_computed && keys.iter().any(|key| !is_bare(&key.expr) && mentions(&key.expr, &name, in_table)) {
+            let alias = quoted(format!("{name}{SUFFIX_MARK}{index}"));
+            keys.iter_mut().filter(|key| is_bare(&key.expr)).for_each(|key| key.expr = Expr::Identifier(alias.clone()));
+            *item = SelectItem::ExprWithAlias { expr: take(expr), alias };
         }
     }
 }

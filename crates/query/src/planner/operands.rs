@@ -207,11 +207,15 @@ pub(super) fn align_all(plan: LogicalPlan, catalog: Option<&Catalog>) -> Result<
         }
         let inputs: Vec<_> = node.inputs().into_iter().cloned().collect();
         let (schema, is_filter) = (merge_schema(&node.inputs()), matches!(node, LogicalPlan::Filter(_)));
-        rewrite::each_expr(node, |mut expr| {
+        let aligned = rewrite::each_expr(node, |mut expr| {
             normalise_jsonb(&mut expr, &inputs, catalog)?;
             align_list(&mut expr, &schema)?;
             correlated::recast(expr, &schema, is_filter)
-        })
+        })?;
+        if !is_filter {
+            return Ok(aligned);
+        }
+        aligned.data.map_expressions(|condition| correlated::mind_nulls(condition, &schema, true).map(Transformed::yes))
     })?;
     Ok(aligned.data)
 }
@@ -266,9 +270,19 @@ fn align_union(union: Union) -> Result<LogicalPlan> {
     let mut rows: Vec<Vec<Expr>> =
         union.inputs.iter().map(|input| input.schema().columns().into_iter().map(Expr::Column).collect()).collect();
     for index in 0..union.schema.fields().len() {
-        let known: Vec<_> = union.inputs.iter().map(|input| input.schema().field(index).data_type().clone()).collect();
-        for (row, ty) in rows.iter_mut().zip(&known) {
-            if let Some(target) = target(ty, None, &known, Use::Chosen)?.filter(|target| target != ty) {
+        let column = |input: &LogicalPlan| {
+            let literal = match input {
+                LogicalPlan::Projection(projection) => {
+                    quoted(&projection.expr[index].clone().unalias()).map(str::to_owned)
+                }
+                _ => None,
+            };
+            (input.schema().field(index).data_type().clone(), literal)
+        };
+        let columns: Vec<_> = union.inputs.iter().map(|input| column(input)).collect();
+        let known: Vec<_> = columns.iter().filter(|(_, literal)| literal.is_none()).map(|(ty, _)| ty.clone()).collect();
+        for (row, (ty, literal)) in rows.iter_mut().zip(&columns) {
+            if let Some(target) = target(ty, literal.as_deref(), &known, Use::Chosen)?.filter(|target| target != ty) {
                 let (table, name) = row[index].qualified_name();
                 row[index] = cast(row[index].clone(), target).alias_qualified(table, name);
             }

@@ -233,10 +233,12 @@ impl Speller<'_> {
     }
 }
 
+type Merge = fn(Expr, Expr) -> Expr;
+
 /// The constraint of a join that merges columns, and how it merges a pair.
-fn merging(operator: &mut JoinOperator) -> Option<(&mut JoinConstraint, fn(Expr, Expr) -> Expr)> {
+fn merging(operator: &mut JoinOperator) -> Option<(&mut JoinConstraint, Merge)> {
     use JoinOperator::*;
-    let (constraint, merge): (_, fn(Expr, Expr) -> Expr) = match operator {
+    let (constraint, merge): (_, Merge) = match operator {
         Join(constraint) | Inner(constraint) | Left(constraint) | LeftOuter(constraint) => (constraint, |left, _| left),
         Right(constraint) | RightOuter(constraint) => (constraint, |_, right| right),
         FullOuter(constraint) => (constraint, |left, right| call("coalesce", [left, right])),

@@ -24,6 +24,7 @@ use crate::types::{PgType, TimeZone};
 use crate::{Engine, Query, QuerySettings, Scope};
 
 type Row = Vec<ScalarValue>;
+type Columns = &'static [(&'static str, ColumnType)];
 type Fill = for<'a> fn(&'a Source) -> BoxFuture<'a, Result<Vec<Row>>>;
 
 macro_rules! row {
@@ -31,7 +32,7 @@ macro_rules! row {
 }
 
 #[rustfmt::skip]
-const TABLES: [(&str, &[(&str, ColumnType)], Fill); 11] = [
+const TABLES: [(&str, Columns, Fill); 11] = [
     ("nodes", &[("name", Text), ("role", Text), ("state", Text), ("leader", Boolean), ("rpc", Text), ("http", Text),
         ("sql", Text)], |source| source.nodes().boxed()),
     ("tables", &[("name", Text), ("live_rows", BigInt), ("dead_rows", BigInt), ("delta_bytes", BigInt),

@@ -52,6 +52,13 @@ struct Restore {
     on_commit: Arc<Values>,
 }
 
+impl Block {
+    /// Whether committing it would do nothing.
+    pub fn is_blank(&self) -> bool {
+        self.writes.is_none() && self.source.is_none() && self.sequence.is_none()
+    }
+}
+
 impl Session {
     pub(super) fn begin(&mut self, modes: Modes) -> Result<()> {
         if self.block.state == State::Explicit {

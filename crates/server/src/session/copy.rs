@@ -61,8 +61,12 @@ impl Session {
             (cursor.columns.iter().map(|column| &*column.name).collect_vec(), &mut self.client.replies);
         replies.begin_copy_out(format.kind == Kind::Binary, names.len());
         if format.header {
-            replies
-                .copy_data(|out| format.line(names.len(), out, |column, out| Some(out.extend(names[column].bytes()))));
+            replies.copy_data(|out| {
+                format.line(names.len(), out, |column, out| {
+                    out.extend(names[column].bytes());
+                    Some(())
+                })
+            });
         }
         let forced = names.iter().map(|name| format.force_quote.iter().any(|forced| forced == name)).collect_vec();
         // Drivers expect the binary header in the same message as the first row.

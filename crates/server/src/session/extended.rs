@@ -225,13 +225,18 @@ impl Session {
         if portal.outcome.is_some() {
             return Ok(());
         }
-        // A write that `Sync` follows can commit as it runs. The client gets no answer before it sends its next
+        // A write that `Sync` follows can commit as it runs, and a `SET LOCAL` is void.
+        // The client gets no answer before it sends its next
         // message, so waiting to see that delays nothing.
-        let is_write = matches!(self.underlying(&portal.prepared)?.statement, Statement::Write(_));
-        let is_last = is_write && self.block.state == State::Implicit && self.client.sync_is_next().await?;
+        let minds_place = matches!(
+            self.underlying(&portal.prepared)?.statement,
+            Statement::Write(_) | Statement::Set { is_local: true, .. }
+        );
+        let is_last = minds_place && self.block.state == State::Implicit && self.client.sync_is_next().await?;
         self.client.begin_statement(self.values.statement_timeout);
-        let outcome =
-            self.perform(&portal.prepared.statement, &portal.parameters, Place { is_first: false, is_last }).await?;
+        let outcome = self
+            .perform(&portal.prepared.statement, &portal.parameters, Place { is_first: self.block.is_blank(), is_last })
+            .await?;
         // The client decodes rows by the types that it was told, perhaps before an `ALTER TABLE`.
         let oids = |columns: &[ResultColumn]| columns.iter().map(|column| column.ty.oid()).collect::<Vec<_>>();
         if let Some(described) = portal.prepared.described.get()
