@@ -5,7 +5,7 @@ answers all the same. So the question was how to find those places, and where to
 
 ## Finding them
 
-Some were read in DataFusion's source before anything ran. For the rest, about 250 statements went to Silt
+Some were read in DataFusion's source before anything ran. For the rest, about 350 statements went to Silt
 and to PostgreSQL 15, and the answers were compared. The `.slt` files hold PostgreSQL's answers, except where a comment
 says otherwise or PostgreSQL lacks the feature.
 
@@ -19,9 +19,12 @@ says otherwise or PostgreSQL lacks the feature.
 | `EXISTS (SELECT count(*) …)`, correlated | False when nothing matched | comparing |
 | `(a, b) NOT IN ((1, 1))` | Took a null field for a value | comparing |
 | `SELECT -s AS s … ORDER BY s + 0` | Sorted by the alias | comparing |
+| `g > ANY (SELECT g FROM a)`, in a query on `a` | Compared the column with itself | comparing |
+| `n::numeric(5,1) = 1.3` | Dropped the cast, and its rounding | comparing |
+| `a IS DISTINCT FROM b OR c` | Read it as `a IS DISTINCT FROM (b OR c)` | comparing |
 | `TABLESAMPLE`, `WITH ORDINALITY` | Ignored them | comparing |
 
-The second batch, of 57 queries written to be awkward, found most of the lower rows. The rate of finds had not
+Two later batches, of 57 and 50 queries written to be awkward, found most of the lower rows. The rate of finds had not
 fallen, so more remain. A generator of random queries with PostgreSQL as its oracle is the obvious next step.
 
 One wrong answer was ours. `team IN (SELECT team FROM people …)` in the select list of a query on `people` was recast as

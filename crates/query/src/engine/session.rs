@@ -24,6 +24,7 @@ pub(super) fn build(threads: usize, runtime: Arc<RuntimeEnv>) -> SessionState {
     options.optimizer.enable_aggregate_dynamic_filter_pushdown = false;
     // Each partition of a sort sets this much aside before it reads a row, however few there are.
     options.execution.sort_spill_reservation_bytes = 1 << 20;
+    options.sql_parser.enable_subquery_sort_elimination = false;
     options.sql_parser.parse_float_as_decimal = true;
 
     let mut planners: Vec<Arc<dyn ExprPlanner>> = vec![Arc::new(Operators)];

@@ -22,11 +22,24 @@ use datafusion::logical_expr::{
 
 use crate::functions::guards::ONLY_ROW;
 
+const ITEM: &str = "__item";
+
 /// `schema` is what `expr` reads. In a filter, DataFusion has better plans for `EXISTS` and `IN` than these.
 pub(super) fn recast(expr: Expr, schema: &DFSchema, is_in_filter: bool) -> Result<Expr> {
     let negate = |negated, expr| if negated { not(expr) } else { expr };
     match expr {
         Expr::ScalarSubquery(query) if !query.outer_ref_columns.is_empty() => scalar(query),
+        Expr::SetComparison(mut comparison) => {
+            comparison.subquery.subquery = Arc::new(renamed(&comparison.subquery)?.build()?);
+            Ok(Expr::SetComparison(comparison))
+        }
+        // DataFusion would ignore it.
+        Expr::Exists(Exists { subquery, .. })
+            if !subquery.outer_ref_columns.is_empty()
+                && matches!(&*subquery.subquery, LogicalPlan::Limit(limit) if limit.skip.is_some()) =>
+        {
+            not_impl_err!("OFFSET is not supported in a correlated EXISTS")
+        }
         Expr::Exists(Exists { subquery, negated }) if is_total(&subquery)? => Ok(lit(!negated)),
         Expr::InSubquery(InSubquery { expr, subquery, negated }) if is_total(&subquery)? => {
             Ok(negate(negated, (*expr).eq(scalar(subquery)?)))
@@ -137,21 +150,22 @@ fn scalar(query: Subquery) -> Result<Expr> {
     Ok(Expr::ScalarSubquery(query))
 }
 
+/// With its one column under a name of its own. It may be the very column of the very table that it is compared
+/// with, and once they are joined, DataFusion could not tell them apart.
+fn renamed(query: &Subquery) -> Result<LogicalPlanBuilder> {
+    let [item] = &query.subquery.schema().columns()[..] else { return plan_err!("the subquery must have one column") };
+    LogicalPlanBuilder::from(Arc::clone(&query.subquery)).project([Expr::Column(item.clone()).alias(ITEM)])
+}
+
 /// The subquery, its one column, and what is looked for as the subquery would refer to it.
 fn sides(within: &InSubquery, schema: &DFSchema) -> Result<(LogicalPlanBuilder, Expr, Expr)> {
-    let [item] = &within.subquery.subquery.schema().columns()[..] else {
-        return plan_err!("the subquery of IN must have one column");
-    };
-    // Under a name of its own, because it may be the very column that the needle is.
-    let items = LogicalPlanBuilder::from(Arc::clone(&within.subquery.subquery));
-    let items = items.project([Expr::Column(item.clone()).alias("__item")])?;
     let needle = (*within.expr).clone().transform(|expr| match &expr {
         Expr::Column(column) => {
             Ok(Transformed::yes(Expr::OuterReferenceColumn(expr.to_field(schema)?.1, column.clone())))
         }
         _ => Ok(Transformed::no(expr)),
     })?;
-    Ok((items, Expr::Column(Column::new_unqualified("__item")), needle.data))
+    Ok((renamed(&within.subquery)?, Expr::Column(Column::new_unqualified(ITEM)), needle.data))
 }
 
 /// `IN` is true if a row matches. Otherwise it is null if one might have, because either side is null.

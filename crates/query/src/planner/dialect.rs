@@ -69,6 +69,13 @@ impl VisitorMut for Dialect<'_> {
     }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        // `-2 ^ 2` is 4.
+        if let Expr::UnaryOp { op: UnaryOperator::Minus, expr: power } = expr
+            && let Expr::BinaryOp { left, op: BinaryOperator::PGExp, .. } = &mut **power
+        {
+            **left = Expr::UnaryOp { op: UnaryOperator::Minus, expr: take(left).into() };
+            *expr = take(power);
+        }
         // Without its minus, the least BIGINT is not one.
         if let Expr::UnaryOp { op: UnaryOperator::Minus, expr: digits } = expr
             && matches!(literal(digits), Some(Value::Number(digits, _)) if digits.parse() == Ok(i64::MIN.unsigned_abs()))
@@ -130,6 +137,13 @@ impl Dialect<'_> {
                     Some("=") => Eq,
                     _ => return Ok(None),
                 };
+                None
+            }
+            // DataFusion takes this one pattern for `IS NOT NULL`, which is never null.
+            Expr::BinaryOp { op: PGRegexMatch | PGRegexIMatch | PGRegexNotMatch | PGRegexNotIMatch, right, .. } => {
+                if string_in(right) == Some(".*") {
+                    **right = string("(.*)");
+                }
                 None
             }
             Expr::BinaryOp { left, op, right } => rows::compare(left, op, right)?,

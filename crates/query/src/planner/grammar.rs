@@ -45,6 +45,16 @@ impl Dialect for Grammar {
         self.is_exhausted().then_some(Err(ParserError::RecursionLimitExceeded))
     }
 
+    /// The parser would read `a IS DISTINCT FROM b OR c` as `a IS DISTINCT FROM (b OR c)`.
+    fn parse_infix(&self, parser: &mut Parser, left: &Expr, precedence: u8) -> Option<Result<Expr, ParserError>> {
+        use Keyword::{DISTINCT, FROM, IS, NOT};
+        let is_distinct = parser.parse_keywords(&[IS, DISTINCT, FROM]);
+        (is_distinct || parser.parse_keywords(&[IS, NOT, DISTINCT, FROM])).then(|| {
+            let test = if is_distinct { Expr::IsDistinctFrom } else { Expr::IsNotDistinctFrom };
+            Ok(test(left.clone().into(), parser.parse_subexpr(precedence)?.into()))
+        })
+    }
+
     as_postgres! {
         dialect() -> TypeId;
         identifier_quote_style(name: &str) -> Option<char>;

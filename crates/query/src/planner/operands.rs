@@ -206,7 +206,8 @@ pub(super) fn align_all(plan: LogicalPlan, catalog: Option<&Catalog>) -> Result<
             return align_union(union).map(Transformed::yes);
         }
         let inputs: Vec<_> = node.inputs().into_iter().cloned().collect();
-        let (schema, is_filter) = (merge_schema(&node.inputs()), matches!(node, LogicalPlan::Filter(_)));
+        let (schema, is_filter) =
+            (merge_schema(&node.inputs()), matches!(node, LogicalPlan::Filter(_) | LogicalPlan::Join(_)));
         let aligned = rewrite::each_expr(node, |mut expr| {
             normalise_jsonb(&mut expr, &inputs, catalog)?;
             align_list(&mut expr, &schema)?;

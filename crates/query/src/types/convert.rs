@@ -58,6 +58,7 @@ pub(crate) fn cast(values: &ArrayRef, to: &DataType, zone: &TimeZone) -> Result<
             Arc::new(floats.as_primitive::<Float64Type>().unary::<_, Float64Type>(f64::round_ties_even))
         }
         Some(Route::RoundDecimal) => plain(values, &DataType::Decimal128(38, 0))?,
+        Some(Route::Rescale) => Arc::clone(values),
         Some(Route::ToLocal) => shift(values, |micros| zone.to_local(micros))?,
         Some(Route::FromLocal) => shift(values, |micros| zone.from_local(micros))?,
         Some(Route::Flatten) => {
@@ -85,6 +86,8 @@ enum Route {
     ThroughText,
     RoundFloat,
     RoundDecimal,
+    /// Arrow rounds it rightly, but DataFusion's optimiser drops such a cast from a comparison.
+    Rescale,
     ToLocal,
     FromLocal,
     /// An interval as one length of time, with 30 days to a month, which is how intervals compare.
@@ -101,6 +104,7 @@ impl Route {
             _ if from.is_floating() && to.is_decimal() => Self::ThroughText,
             _ if from.is_floating() && to.is_integer() => Self::RoundFloat,
             _ if from.is_decimal() && to.is_integer() => Self::RoundDecimal,
+            (Decimal128(_, from), Decimal128(_, to)) if to < from => Self::Rescale,
             (Interval(_), Duration(_)) => Self::Flatten,
             _ if zone.is_utc() => return None,
             (Timestamp(_, Some(_)), Timestamp(_, None) | Date32 | Time64(_)) => Self::ToLocal,

@@ -54,6 +54,9 @@ async fn run_files(protocol: Protocol, distribute: &'static str) {
         failures.extend(runner.run_file_async(&file).await.err().map(|error| error.to_string()));
         drop_everything(&cluster).await;
     }
+    // A plan that cannot be sent is run on one node, which would pass without testing anything.
+    let log = std::fs::read_to_string(cluster.dir.join("query-1/node.log")).unwrap();
+    failures.extend(log.lines().filter(|line| line.contains("cannot be sent")).map(str::to_owned));
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
