@@ -9,6 +9,7 @@ export PATH := $(CURDIR)/.venv/bin:$(PATH):$(HOME)/.cargo/bin
 test: tools lint
 	cargo test --workspace --locked --no-fail-fast
 	.venv/bin/python -m unittest discover peers
+	.venv/bin/python -m unittest discover audit
 
 quick:
 	cargo fmt --all --check
