@@ -2,11 +2,20 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
 
 #[derive(Clone)]
-pub struct Cores {
-    /// Without a pool, everything runs on the caller's thread.
-    background: Option<Arc<rayon::ThreadPool>>,
+pub struct Cores(Kind);
+
+#[derive(Clone)]
+enum Kind {
+    /// The pool is for background work.
+    Threads(Arc<rayon::ThreadPool>),
+    /// Says how long each piece of work takes.
+    Simulated(Arc<dyn Fn() -> Duration + Send + Sync>),
 }
 
 impl Cores {
@@ -14,37 +23,60 @@ impl Cores {
     pub fn threads() -> std::io::Result<Self> {
         let threads = std::thread::available_parallelism()?.get().div_ceil(2);
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "background".into()).build();
-        Ok(Self { background: Some(Arc::new(pool.map_err(std::io::Error::other)?)) })
+        Ok(Self(Kind::Threads(Arc::new(pool.map_err(std::io::Error::other)?))))
     }
 
     /// No threads at all, so that a simulation replays exactly.
     pub fn inline() -> Self {
-        Self { background: None }
+        Self::simulated(|| Duration::ZERO)
+    }
+
+    /// The same, but work takes time, as it does with a slow disk.
+    pub fn simulated(duration: impl Fn() -> Duration + Send + Sync + 'static) -> Self {
+        Self(Kind::Simulated(Arc::new(duration)))
     }
 
     /// How many pieces of background work can run at once.
     pub fn background_threads(&self) -> usize {
-        self.background.as_ref().map_or(1, |pool| pool.current_num_threads())
+        if let Kind::Threads(pool) = &self.0 { pool.current_num_threads() } else { 1 }
     }
 
     /// Runs disk I/O, or computation that a client is waiting for.
     pub async fn foreground<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        if self.background.is_none() {
-            return work();
-        }
-        match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
-            Ok(value) => value,
-            Err(Ok(panic)) => resume_unwind(panic),
-            // The runtime is shutting down, and is about to drop the caller too.
-            Err(Err(_)) => std::future::pending().await,
+        match &self.0 {
+            Kind::Threads(_) => outcome(tokio::task::spawn_blocking(work)).await,
+            Kind::Simulated(duration) => take(duration(), work).await,
         }
     }
 
     /// Runs computation that nobody is waiting for, such as a fold.
     pub async fn background<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        let Some(pool) = &self.background else { return work() };
+        let Kind::Threads(pool) = &self.0 else { return self.foreground(work).await };
         let (done, result) = tokio::sync::oneshot::channel();
         pool.spawn_fifo(move || drop(done.send(catch_unwind(AssertUnwindSafe(work)))));
         result.await.expect("the pool outlives its work").unwrap_or_else(|panic| resume_unwind(panic))
+    }
+}
+
+/// As on a thread, the work takes effect before its caller hears of it, and even if the caller has gone.
+async fn take<T: Send + 'static>(duration: Duration, work: impl FnOnce() -> T + Send + 'static) -> T {
+    if duration.is_zero() {
+        return work();
+    }
+    let slowly = async move {
+        sleep(duration / 2).await;
+        let value = work();
+        sleep(duration / 2).await;
+        value
+    };
+    outcome(tokio::spawn(slowly)).await
+}
+
+async fn outcome<T>(task: JoinHandle<T>) -> T {
+    match task.await.map_err(|error| error.try_into_panic()) {
+        Ok(value) => value,
+        Err(Ok(panic)) => resume_unwind(panic),
+        // The runtime is shutting down, and is about to drop the caller too.
+        Err(Err(_)) => std::future::pending().await,
     }
 }

@@ -10,8 +10,11 @@
 //! drop(serving);               // and the node's tasks: a crash
 //! let disk = disk.crash();     // what the next process finds
 //! ```
+//!
+//! To pause a node as well, give each a [`Process`].
 
 mod disk;
+mod lockstep;
 mod network;
 
 use std::sync::Arc;
@@ -20,6 +23,7 @@ use silt_core::UnixMillis;
 use tokio::time::Instant;
 
 pub use self::disk::MemoryDisk;
+pub use self::lockstep::{Lockstep, Process};
 pub use self::network::{MemoryNetwork, Serving};
 use crate::{Clock, Cores, Host, Random, Rpc};
 
@@ -39,6 +43,11 @@ impl World {
         Self { network: MemoryNetwork::new(Random::seeded(random.next_u64())), random, began: Instant::now() }
     }
 
+    pub fn clock(&self) -> Clock {
+        let began = self.began;
+        Clock::new(move || UnixMillis(DAWN.0 + began.elapsed().as_millis() as u64))
+    }
+
     /// An empty disk.
     pub fn disk(&self) -> MemoryDisk {
         MemoryDisk::new(Random::seeded(self.random.next_u64()))
@@ -46,11 +55,10 @@ impl World {
 
     /// For one run of one process, whose calls come from `address`.
     pub fn host(&self, address: &str, disk: &MemoryDisk) -> Host {
-        let began = self.began;
         Host {
             rpc: Rpc::new(self.network.endpoint(address)),
             disk: Arc::new(disk.clone()),
-            clock: Clock::new(move || UnixMillis(DAWN.0 + began.elapsed().as_millis() as u64)),
+            clock: self.clock(),
             cores: Cores::inline(),
             random: Random::seeded(self.random.next_u64()),
         }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
@@ -22,7 +23,7 @@ pub struct MemoryNetwork(Arc<Mutex<State>>);
 
 struct State {
     random: Random,
-    servers: BTreeMap<String, (Arc<Routes>, CancellationToken)>,
+    servers: BTreeMap<String, (Arc<Routes>, Handle, CancellationToken)>,
     cuts: BTreeSet<(String, String)>,
     isolated: BTreeSet<String>,
     max_delay: Duration,
@@ -48,9 +49,11 @@ impl MemoryNetwork {
         Arc::new(Endpoint { network: self.clone(), address: address.to_owned() })
     }
 
+    /// Requests are answered on the runtime that calls this.
     pub fn serve(&self, address: &str, routes: Routes) -> Serving {
         let stopped = CancellationToken::new();
-        let previous = self.0.lock().servers.insert(address.to_owned(), (Arc::new(routes), stopped.clone()));
+        let server = (Arc::new(routes), Handle::current(), stopped.clone());
+        let previous = self.0.lock().servers.insert(address.to_owned(), server);
         assert!(previous.is_none(), "{address} is in use");
         Serving { network: self.clone(), address: address.to_owned(), stopped }
     }
@@ -125,11 +128,11 @@ impl Network for Endpoint {
         let (to, method) = (address.to_owned(), method.to_owned());
         // A connection is to one process: what was sent to it never reaches its successor.
         let server = network.0.lock().servers.get(&to).cloned();
-        let Some((routes, stopped)) = server else {
+        let Some((routes, runtime, stopped)) = server else {
             return Err(CallError::NotSent(format!("{to} refused the connection")));
         };
         let (mut caller, reply) = oneshot::channel();
-        tokio::spawn(async move {
+        let carrying = runtime.spawn(async move {
             let answer = match network.carry(&from, &to).await? {
                 Err(lost) => Err(lost),
                 Ok(()) => tokio::select! {
@@ -143,9 +146,14 @@ impl Network for Endpoint {
             let arrived = network.carry(&to, &from).await?;
             caller.send(arrived.and(answer)).ok()
         });
-        match reply.await {
-            Ok(reply) => reply,
-            Err(_silence) => std::future::pending().await,
+        if let Ok(reply) = reply.await {
+            return reply;
         }
+        // The task ends with the server's process, if it has one. Its machine then resets the connection.
+        let was_killed = carrying.await.is_err();
+        if was_killed && self.network.carry(address, &self.address).await.is_some() {
+            return Err(CallError::Lost(format!("{address} reset the connection")));
+        }
+        std::future::pending().await
     }
 }
