@@ -32,6 +32,8 @@ pub struct ClientSettings {
     pub check_timeout_ms: u64,
     /// How long a replica that failed to answer is asked last.
     pub avoid_for_ms: u64,
+    /// How long to wait, at first, before asking every replica again when some have said nothing.
+    pub ask_again_ms: u64,
     /// How long to go on asking when every replica refuses.
     pub retry_for_ms: u64,
     /// It covers the wait for a replica to apply a very large transaction.
@@ -44,6 +46,7 @@ impl Default for ClientSettings {
             hedge_after_ms: 25,
             check_timeout_ms: 300,
             avoid_for_ms: 2_000,
+            ask_again_ms: 1_000,
             retry_for_ms: 3_000,
             timeout_ms: 120_000,
         }

@@ -18,10 +18,13 @@ use silt_core::catalog::{Catalog, Member, MemberState, Role};
 use silt_core::{Error, Lsn, NodeName, Result, TabletId};
 use silt_host::Host;
 use silt_host::rpc::{CallError, Lane};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::ClientSettings;
 use crate::messages::{Ask, Question, Reached};
+
+/// A big question is given this many times as long before it is asked again.
+const BULK_PATIENCE: u32 = 8;
 
 pub(crate) struct Replicas {
     pub host: Host,
@@ -49,7 +52,7 @@ impl Replicas {
         }
         let asks = groups.into_iter().map(|(names, indexes)| async move {
             let request = Ask { at, questions: indexes.iter().map(|&index| questions[index].clone()).collect() };
-            let answers = self.ask_in_turn(&self.in_order(catalog, &names), request).await;
+            let answers = self.ask_until_heard(&self.in_order(catalog, &names), &request).await;
             indexes.into_iter().zip(answers)
         });
         let answers = join_all(asks.collect_vec()).await.into_iter().flatten();
@@ -67,7 +70,22 @@ impl Replicas {
         members
     }
 
-    async fn ask_in_turn<Q: Question>(&self, members: &[&Member], request: Ask<Q>) -> Vec<Result<Q::Answer>> {
+    /// One replica may be silent while the other, which refused a moment ago, could answer by now. But silence may also
+    /// be a long apply, so each round goes on beside the next, and they come ever more rarely.
+    async fn ask_until_heard<Q: Question>(&self, members: &[&Member], request: &Ask<Q>) -> Vec<Result<Q::Answer>> {
+        let times = if Q::LANE == Lane::Bulk { BULK_PATIENCE } else { 1 };
+        let (mut rounds, mut wait) =
+            (FuturesUnordered::new(), Duration::from_millis(self.settings.ask_again_ms) * times);
+        loop {
+            rounds.push(self.ask_in_turn(members, request));
+            if let Ok(Some(answers)) = timeout(wait, rounds.next()).await {
+                return answers;
+            }
+            wait *= 2;
+        }
+    }
+
+    async fn ask_in_turn<Q: Question>(&self, members: &[&Member], request: &Ask<Q>) -> Vec<Result<Q::Answer>> {
         let unknown = |(tablet, _): &(TabletId, Q)| Err(Error::retry(format!("tablet {tablet} has no replica")));
         let mut answers = request.questions.iter().map(unknown).collect_vec();
         let mut calls = FuturesUnordered::new();
