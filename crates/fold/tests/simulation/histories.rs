@@ -8,19 +8,17 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use silt_core::{Class, Column, ColumnId, ColumnType, Schema, Value};
-use silt_log::Alteration;
 use tokio::time::sleep;
 
-use crate::harness::{Cluster, Moment, Row, Settings, Table, Write, simulate};
+use crate::harness::{Cluster, Moment, Settings, Table, random_alteration, random_write, simulate};
 use crate::stewardship::assert_comes_to_rest;
 
 const STEPS: u32 = 150;
 const KEYS: i64 = 120;
 
 /// `SILT_SEEDS=100..200` runs others.
-fn seeds() -> std::ops::Range<u64> {
-    let seeds = std::env::var("SILT_SEEDS").unwrap_or("0..3".into());
+pub fn seeds(usual: &str) -> std::ops::Range<u64> {
+    let seeds = std::env::var("SILT_SEEDS").unwrap_or(usual.into());
     let (first, end) = seeds.split_once("..").expect("a range");
     first.parse().unwrap()..end.parse().unwrap()
 }
@@ -63,7 +61,7 @@ fn a_seed_replays_exactly() {
     assert_eq!(ending(), ending());
 }
 
-fn tiny_delta(mut settings: Settings) -> Settings {
+pub fn tiny_delta(mut settings: Settings) -> Settings {
     let (delta, rules) = (&mut settings.delta, &mut settings.log.ledger.rules);
     (rules.chunk_rows, rules.compact_dead_rows, delta.pack_bytes) = (7, 3, 2000);
     (delta.chunk_memory_bytes, delta.index_cache_bytes, delta.spill_cache_bytes) = (0, 0, 0);
@@ -71,7 +69,7 @@ fn tiny_delta(mut settings: Settings) -> Settings {
     settings
 }
 
-fn hasty_folds(mut settings: Settings) -> Settings {
+pub fn hasty_folds(mut settings: Settings) -> Settings {
     let (fold, ms) = (&mut settings.fold, Duration::from_millis);
     (fold.fair_fold_bytes, fold.least_dead_bytes, fold.small_tablet_bytes) = (1, 1, 0);
     (fold.fair_bitmap_tombstones, fold.fan_in) = (3, 3);
@@ -80,7 +78,7 @@ fn hasty_folds(mut settings: Settings) -> Settings {
     settings
 }
 
-fn tiny_files(mut settings: Settings) -> Settings {
+pub fn tiny_files(mut settings: Settings) -> Settings {
     let fold = &mut settings.fold;
     (fold.block_bytes, fold.slice_bytes, fold.file_keys) = (400, 6000, 12);
     (fold.big_tablet_rows, fold.most_tablets) = (1, 8);
@@ -95,7 +93,7 @@ struct Busiest {
 }
 
 fn run(settings: &Settings, has_faults: bool) -> Busiest {
-    seeds().fold(Busiest::default(), |busiest, seed| {
+    seeds("0..3").fold(Busiest::default(), |busiest, seed| {
         println!("seed {seed}");
         let catalog = simulate(async { live(seed, settings.clone(), has_faults).await.snapshot().await.catalog });
         Busiest { jobs: busiest.jobs.max(catalog.next.job.0), tablets: busiest.tablets.max(catalog.tablets.len()) }
@@ -116,7 +114,7 @@ async fn live(seed: u64, settings: Settings, has_faults: bool) -> Cluster {
         match random.random_range(0..100) {
             0 => table.truncate(&cluster).await,
             1..3 => cluster.fold_everything().await,
-            3..9 => table.alter(&cluster, alteration(&mut random, &table.model.schema, step)).await,
+            3..9 => table.alter(&cluster, random_alteration(&mut random, &table.model.schema, step)).await,
             9..17 => {
                 if let Some(moment) = pinned.take() {
                     let outcome = moment.check(&cluster).await;
@@ -126,7 +124,8 @@ async fn live(seed: u64, settings: Settings, has_faults: bool) -> Cluster {
             }
             17..35 => drop(table.check(&cluster).await),
             _ => {
-                let writes = (0..random.random_range(1..30)).map(|_| write(&mut random, &table.model.schema, step));
+                let writes =
+                    (0..random.random_range(1..30)).map(|_| random_write(&mut random, &table.model.schema, KEYS, step));
                 table.write(&cluster, &writes.collect::<Vec<_>>()).await;
             }
         }
@@ -160,43 +159,5 @@ async fn fault(cluster: &mut Cluster, random: &mut StdRng) {
             network.heal();
         }
         _ => cluster.machines.restart(victim).await,
-    }
-}
-
-fn write(random: &mut StdRng, schema: &Schema, step: u32) -> Write {
-    let kind = [Write::Upsert, Write::Upsert, Write::Merge, Write::Delete].choose(random).unwrap();
-    let mut values = Row::from([(ColumnId(1), Value::Int(random.random_range(0..KEYS)))]);
-    for column in &schema.columns[1..] {
-        let number = random.random_range(-20..20);
-        let value = match column.ty.class() {
-            // Versions rise on the whole, but many arrive late.
-            _ if schema.version_column == Some(column.id) => Value::Int(i64::from(step) + 2 * number),
-            _ if random.random_bool(0.3) => continue,
-            _ if random.random_bool(0.1) => Value::Null,
-            Class::Int => Value::Int(number),
-            Class::Float => Value::Float(number as f64 / 2.0),
-            Class::Decimal => Value::Decimal(number.into()),
-            Class::Bytes => Value::Bytes(format!("text {number}").into()),
-        };
-        values.insert(column.id, value);
-    }
-    kind(values)
-}
-
-fn alteration(random: &mut StdRng, schema: &Schema, step: u32) -> Alteration {
-    let wider = [ColumnType::BigInt, ColumnType::Double, ColumnType::Numeric { precision: 20, scale: 2 }];
-    let others: Vec<_> = schema.columns.iter().filter(|column| column.nullable).collect();
-    match (others.choose(random), random.random_range(0..3)) {
-        (Some(column), 0) => Alteration::DropColumn { name: column.name.clone(), if_exists: false },
-        (Some(column), 1) if column.ty == ColumnType::Int => {
-            Alteration::WidenColumn { name: column.name.clone(), to: *wider.choose(random).unwrap() }
-        }
-        _ => {
-            let column = Column::new(ColumnId::ZERO, format!("c{step}"), ColumnType::Int);
-            Alteration::AddColumn {
-                column: Column { backfill: Value::Int(step.into()), ..column },
-                if_not_exists: false,
-            }
-        }
     }
 }

@@ -3,8 +3,13 @@
 //! - [`stories`] are races, staged one step at a time.
 //! - [`histories`] run one random history under many settings and faults.
 //! - [`stewardship`] is what a cluster does when it is left to itself.
+//! - [`storm`] is everything at once: many clients, and every fault that we know of.
 
 mod harness;
 mod histories;
 mod stewardship;
 mod stories;
+mod storm;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

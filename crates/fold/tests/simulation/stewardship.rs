@@ -211,7 +211,7 @@ fn a_small_budget_makes_room_for_itself_even_under_a_pin() {
         settings.delta.budget_bytes = 1 << 20;
         let cluster = Cluster::start(0, settings).await;
         let mut table = Table::create(&cluster, "t", false).await;
-        let _pin = cluster.pin(cluster.snapshot().await.lsn);
+        let _pin = cluster.pins.pin(cluster.snapshot().await.lsn);
         let began = Instant::now();
         for batch in 0..200 {
             table.write(&cluster, &upserts(batch * 500..batch * 500 + 500)).await;

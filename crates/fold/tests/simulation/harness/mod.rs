@@ -1,15 +1,24 @@
 //! A [`Cluster`] of simulated nodes, and a [`Table`] in it that checks every read against a plain map.
 
+mod bucket;
 mod cluster;
+mod dice;
+mod machines;
 mod model;
+mod nodes;
 mod scan;
 mod table;
 
 use std::time::Duration;
 
-pub use self::cluster::{Cluster, Settings};
-pub use self::model::{Row, Write};
-pub use self::table::{Moment, Table};
+pub use self::bucket::Weather;
+pub use self::cluster::{Cluster, Pins};
+pub use self::dice::{random_alteration, random_write};
+pub use self::machines::Machines;
+pub use self::model::{Model, Row, Rows, Write, encode_key, key_of};
+pub use self::nodes::{Equipment, LOG_NODES, Settings};
+pub use self::scan::read_table;
+pub use self::table::{Moment, Table, batch, first_schema};
 
 /// Simulated time is cheap, so this is generous.
 const PATIENCE: Duration = Duration::from_secs(300);
@@ -33,7 +42,7 @@ pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> silt_co
     }
 }
 
-fn is_passing(error: &silt_core::Error) -> bool {
+pub fn is_passing(error: &silt_core::Error) -> bool {
     use silt_core::ErrorKind::*;
     matches!(error.kind, Retry | OverBudget | OutcomeUnknown)
 }

@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use silt_core::{Column, ColumnId, Schema, Value};
+use bytes::Bytes;
+use silt_core::{Column, ColumnId, Datum, Lsn, Schema, Value, key};
 
 pub type Row = BTreeMap<ColumnId, Value>;
+pub type Rows = BTreeMap<i64, Row>;
 
 /// A change to one key. Its values include the key, which is the first column, and the version if there is one.
 #[derive(Clone, Debug)]
@@ -22,7 +24,7 @@ impl Write {
     }
 
     pub fn key(&self) -> i64 {
-        int(&self.values()[&ColumnId(1)])
+        key_of(self.values())
     }
 
     pub fn version(&self, schema: &Schema) -> Option<i64> {
@@ -39,7 +41,7 @@ impl Write {
 #[derive(Clone, Debug)]
 pub struct Model {
     pub schema: Arc<Schema>,
-    pub rows: BTreeMap<i64, Row>,
+    pub rows: Rows,
     /// Of live and deleted keys alike.
     versions: BTreeMap<i64, i64>,
 }
@@ -64,6 +66,12 @@ impl Model {
         }
     }
 
+    pub fn assert_has(&self, found: &Rows, at: Lsn) {
+        for key in found.keys().chain(self.rows.keys()) {
+            assert_eq!(found.get(key), self.rows.get(key), "key {key} at LSN {at}");
+        }
+    }
+
     pub fn alter(&mut self, schema: Arc<Schema>) {
         for row in self.rows.values_mut() {
             let value = |column: &Column| match self.schema.column(column.id) {
@@ -79,4 +87,14 @@ impl Model {
 pub fn int(value: &Value) -> i64 {
     let Value::Int(int) = value else { panic!("{value:?} is not an integer") };
     *int
+}
+
+pub fn key_of(row: &Row) -> i64 {
+    int(&row[&ColumnId(1)])
+}
+
+pub fn encode_key(key: i64) -> Bytes {
+    let mut bytes = Vec::new();
+    key::encode([Datum::Int(key)].into_iter(), &mut bytes);
+    bytes.into()
 }

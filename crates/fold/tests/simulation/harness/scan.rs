@@ -1,26 +1,49 @@
-//! Reading a tablet as a query node would, but plainly and with no cache. It shares no code with the runner.
+//! Reading a table as a query node would, but plainly and with no cache. It shares no code with the runner.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use silt_core::catalog::{Catalog, File};
-use silt_core::{Column, ColumnId, ColumnType, Error, Lsn, PartId, Position, Result, Schema};
+use silt_core::{Column, ColumnId, ColumnType, Error, KeyHash, Lsn, PartId, Position, Result, Schema, TableId};
 use silt_delta::{Fetched, Location, TabletView, Want};
 use silt_fold::Context;
 use silt_part::{DeleteBitmap, FileLayout, Vector};
 
-use super::Row;
+use super::{Row, encode_key, key_of};
 
-pub struct Scan<'a> {
-    pub client: &'a Context,
-    pub catalog: &'a Catalog,
-    pub at: Lsn,
-    pub schema: &'a Schema,
-    pub view: &'a TabletView,
+/// The live rows, given the catalog at `at`. It panics if they contradict each other, or the key indexes.
+pub async fn read_table(client: &Context, catalog: &Catalog, table: TableId, at: Lsn) -> Result<Vec<(Location, Row)>> {
+    let (mut found, schema) = (Vec::new(), &*catalog.tables[&table].schema);
+    for view in &client.delta.describe(catalog, table, at, &[]).await? {
+        let rows = Scan { client, catalog, at, schema, view }.rows().await?;
+        let hashes = catalog.tablets[&view.tablet].hashes;
+        assert!(
+            rows.iter().all(|(_, row)| hashes.contains(KeyHash::of(&encode_key(key_of(row))))),
+            "a row has strayed"
+        );
+        found.extend(rows);
+    }
+    let mut live: BTreeMap<_, _> = found.iter().map(|(location, row)| (key_of(row), Some(*location))).collect();
+    assert_eq!(live.len(), found.len(), "a key has two live rows at LSN {at}");
+
+    // Their neighbours are likely to have been deleted.
+    found.iter().for_each(|(_, row)| _ = live.entry(key_of(row) ^ 1).or_default());
+    let keys = Vec::from_iter(live.keys().map(|&key| encode_key(key)));
+    let located = client.delta.locate(catalog, table, &keys, at).await?;
+    assert!(located.into_iter().eq(live.into_values()), "an index is wrong at LSN {at}");
+    Ok(found)
+}
+
+struct Scan<'a> {
+    client: &'a Context,
+    catalog: &'a Catalog,
+    at: Lsn,
+    schema: &'a Schema,
+    view: &'a TabletView,
 }
 
 impl Scan<'_> {
     /// The live rows, part by part, in the order in which they are stored.
-    pub async fn rows(&self) -> Result<Vec<(Location, Row)>> {
+    async fn rows(&self) -> Result<Vec<(Location, Row)>> {
         let mut parts = Vec::new();
         for file in self.catalog.tablets[&self.view.tablet].files.values() {
             let part = PartId::File(file.id);

@@ -1,0 +1,134 @@
+//! An object store in memory, with [`Weather`].
+//!
+//! A request that has left is out of its sender's hands. It may land after the sender has given up, or died.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
+use object_store::*;
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tokio::runtime::Handle;
+use tokio::time::sleep;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    /// The share of requests that fail, and the share that take effect but lose their reply.
+    pub refused: f64,
+    pub unanswered: f64,
+    /// The share that take up to [`Weather::LATEST`] to arrive.
+    pub late: f64,
+}
+
+impl Weather {
+    /// Well past the point at which the client sends another.
+    pub const LATEST: Duration = Duration::from_secs(12);
+}
+
+type Objects = Arc<ThrottledStore<InMemory>>;
+
+/// Clones share one bucket.
+#[derive(Clone, Debug)]
+pub struct Bucket {
+    objects: Objects,
+    /// The test's own, which no crash or pause touches.
+    runtime: Handle,
+    weather: Arc<Mutex<(Option<Weather>, StdRng)>>,
+}
+
+impl Bucket {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            objects: Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default())),
+            runtime: Handle::current(),
+            weather: Arc::new(Mutex::new((None, StdRng::seed_from_u64(seed)))),
+        }
+    }
+
+    pub fn set_latency(&self, latency: Duration) {
+        self.objects.config_mut(|config| {
+            (config.wait_get_per_call, config.wait_put_per_call) = (latency, latency);
+            (config.wait_list_per_call, config.wait_delete_per_call) = (latency, latency / 100);
+        });
+    }
+
+    pub fn set_weather(&self, weather: Option<Weather>) {
+        self.weather.lock().0 = weather;
+    }
+
+    async fn send<T: Send + 'static>(&self, request: impl Future<Output = Result<T>> + Send + 'static) -> Result<T> {
+        let Some((is_refused, is_unanswered, delay)) = self.fate() else { return request.await };
+        let failure = |why: &str| Err(Error::Generic { store: "simulated", source: why.into() });
+        let arrive = async move {
+            sleep(delay).await;
+            if is_refused {
+                return failure("500 Internal Server Error");
+            }
+            let reply = request.await;
+            if is_unanswered { failure("connection reset") } else { reply }
+        };
+        self.runtime.spawn(arrive).await.expect("the test outlives its nodes")
+    }
+
+    fn fate(&self) -> Option<(bool, bool, Duration)> {
+        let (weather, random) = &mut *self.weather.lock();
+        let Weather { refused, unanswered, late } = (*weather)?;
+        let delay = if random.random_bool(late) { Weather::LATEST.mul_f64(random.random()) } else { Duration::ZERO };
+        Some((random.random_bool(refused), random.random_bool(unanswered), delay))
+    }
+
+    /// For a request whose reply is a stream.
+    fn send_for_all<T: Send + 'static>(&self, replies: BoxStream<'static, Result<T>>) -> BoxStream<'static, Result<T>> {
+        let bucket = self.clone();
+        let all = async move { bucket.send(async { Ok(replies.collect::<Vec<_>>().await) }).await.map(stream::iter) };
+        stream::once(all).try_flatten().boxed()
+    }
+}
+
+#[async_trait]
+impl ObjectStore for Bucket {
+    async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        let (objects, path) = (self.objects.clone(), path.clone());
+        self.send(async move { objects.put_opts(&path, payload, options).await }).await
+    }
+
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        let (objects, path) = (self.objects.clone(), path.clone());
+        self.send(async move { objects.get_opts(&path, options).await }).await
+    }
+
+    fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+        self.send_for_all(self.objects.delete_stream(paths))
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        let (objects, prefix) = (self.objects.clone(), prefix.cloned());
+        self.send_for_all(stream::once(async move { objects.list(prefix.as_ref()) }).flatten().boxed())
+    }
+
+    async fn put_multipart_opts(&self, _: &Path, _: PutMultipartOptions) -> Result<Box<dyn MultipartUpload>> {
+        unreachable!("only S3 is sent parts")
+    }
+
+    async fn list_with_delimiter(&self, _: Option<&Path>) -> Result<ListResult> {
+        unreachable!("Silt lists whole folders")
+    }
+
+    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
+        unreachable!("Silt copies nothing")
+    }
+}
+
+impl fmt::Display for Bucket {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a simulated bucket")
+    }
+}

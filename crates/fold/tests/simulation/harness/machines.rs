@@ -1,0 +1,149 @@
+//! The machines that nodes run on, and the ways to break them.
+//!
+//! A node is a task, and aborting it is a crash. In [`Lockstep`] it is a whole process, which can also be paused. That
+//! costs something for each tick, so tests that let hours pass do without.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use silt_core::UnixMillis;
+use silt_host::simulated::{Lockstep, MemoryDisk, Process, World};
+use silt_host::{Clock, Cores, Host};
+use silt_log::LogNode;
+use tokio::runtime::Handle;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::bucket::Bucket;
+use super::{Equipment, LOG_NODES, Settings};
+
+pub struct Machines {
+    pub world: World,
+    pub bucket: Bucket,
+    settings: Settings,
+    lockstep: Option<Lockstep>,
+    clock: Clock,
+    /// How far every clock has jumped.
+    jumped_ms: Arc<Mutex<i64>>,
+    machines: BTreeMap<String, Machine>,
+    runs: BTreeMap<String, Run>,
+}
+
+pub struct Machine {
+    pub disk: MemoryDisk,
+    pub quirks: Arc<Mutex<Quirks>>,
+}
+
+#[derive(Default)]
+pub struct Quirks {
+    pub clock_error_ms: i64,
+    /// The longest that a piece of disk work or computation takes.
+    pub slowness: Duration,
+}
+
+struct Run {
+    task: AbortOnDropHandle<()>,
+    process: Option<Process>,
+    log_node: Arc<OnceLock<LogNode>>,
+}
+
+impl Machines {
+    pub fn new(seed: u64, settings: Settings, lockstep: Option<Lockstep>) -> Self {
+        let world = World::new(seed);
+        let mut clock = world.clock();
+        if let Some(lockstep) = &lockstep {
+            let (dawn, stopwatch) = (clock.now(), lockstep.stopwatch());
+            clock = Clock::new(move || UnixMillis(dawn.0 + stopwatch().as_millis() as u64));
+        }
+        let (jumped_ms, machines, runs) = Default::default();
+        Self { world, bucket: Bucket::new(seed), settings, lockstep, clock, jumped_ms, machines, runs }
+    }
+
+    /// Starts a log or delta node, as its name says, on what its disk holds.
+    pub fn start(&mut self, name: &str) {
+        if !LOG_NODES.contains(&name) {
+            return self.run(name, Equipment::delta_node);
+        }
+        let log_node = Arc::<OnceLock<_>>::default();
+        let started = log_node.clone();
+        self.run(name, |equipment| equipment.log_node(move |node| drop(started.set(node))));
+        self.runs.get_mut(name).unwrap().log_node = log_node;
+    }
+
+    pub fn run<F: Future<Output = ()> + Send + 'static>(&mut self, name: &str, program: impl FnOnce(Equipment) -> F) {
+        let process = self.lockstep.as_ref().map(|lockstep| lockstep.process(name));
+        let runtime = process.as_ref().map_or_else(Handle::current, |process| process.runtime.clone());
+        let task = AbortOnDropHandle::new(runtime.spawn(program(self.equip(name))));
+        let run = Run { task, process, log_node: Arc::default() };
+        assert!(self.runs.insert(name.to_owned(), run).is_none(), "{name} is running already");
+    }
+
+    /// Its disk loses what was not synced.
+    pub async fn kill(&mut self, name: &str) {
+        let Run { task, process, .. } = self.runs.remove(name).expect("it is running");
+        if process.is_none() {
+            task.abort();
+            assert!(task.await.is_err_and(|error| error.is_cancelled()), "{name} had stopped by itself");
+        }
+        let disk = &mut self.machine(name).disk;
+        *disk = disk.crash();
+    }
+
+    /// Kills all the nodes whose names begin with `prefix`, and then starts them again.
+    pub async fn restart(&mut self, prefix: &str) {
+        let names = self.running(prefix);
+        for name in &names {
+            self.kill(name).await;
+        }
+        names.iter().for_each(|name| self.start(name));
+    }
+
+    /// The nodes whose names begin with `prefix`, and that have not been killed.
+    pub fn running(&self, prefix: &str) -> Vec<String> {
+        self.runs.keys().filter(|name| name.starts_with(prefix)).cloned().collect()
+    }
+
+    pub fn log_node(&self, name: &str) -> Option<&LogNode> {
+        self.runs.get(name)?.log_node.get()
+    }
+
+    pub fn process(&self, name: &str) -> Option<&Process> {
+        self.runs.get(name)?.process.as_ref()
+    }
+
+    pub fn machine(&mut self, name: &str) -> &mut Machine {
+        let blank = || Machine { disk: self.world.disk(), quirks: Arc::default() };
+        self.machines.entry(name.to_owned()).or_insert_with(blank)
+    }
+
+    /// How long each request to the store takes, from now on.
+    pub fn set_store_latency(&self, latency: Duration) {
+        self.bucket.set_latency(latency);
+    }
+
+    /// Moves every wall clock forward. Timers are not affected.
+    pub fn jump_clocks(&self, by: Duration) {
+        *self.jumped_ms.lock() += by.as_millis() as i64;
+    }
+
+    pub fn equip(&mut self, name: &str) -> Equipment {
+        let Machine { disk, quirks } = self.machine(name);
+        let (disk, quirks, slow) = (disk.clone(), quirks.clone(), quirks.clone());
+        let host = self.world.host(name, &disk);
+        let (clock, jumped_ms, random) = (self.clock.clone(), self.jumped_ms.clone(), host.random.clone());
+        let error_ms = move || *jumped_ms.lock() + quirks.lock().clock_error_ms;
+        let clock = Clock::new(move || UnixMillis(clock.now().0.strict_add_signed(error_ms())));
+        let cores = Cores::simulated(move || match slow.lock().slowness.as_micros() as u64 {
+            0 => Duration::ZERO,
+            longest => Duration::from_micros(random.next_u64() % longest),
+        });
+        Equipment {
+            name: name.to_owned(),
+            host: Host { clock, cores, ..host },
+            network: self.world.network.clone(),
+            objects: Arc::new(self.bucket.clone()),
+            settings: self.settings.clone(),
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! The whole system in a storm: many clients, every fault that we know of, and every answer checked.
+//!
+//! A seed draws the settings, and then:
+//!
+//! 1. [`clients`] write and read while [`faults`] strike, and the [`oracle`] checks all that they are told;
+//! 2. the faults end, and writes and queries must resume;
+//! 3. the clients end, and in some seeds the cluster must come to rest, with an empty delta and no garbage;
+//! 4. every node loses power, and both replicas of every tablet must come back with the right rows.
+//!
+//! `SILT_SEEDS=1000..2000` runs other seeds. This replays one, and tells its story:
+//!
+//! ```text
+//! SILT_SEED=7 RUST_LOG=simulation=info,silt=info cargo test --workspace --test simulation one_seed -- --ignored --nocapture
+//! ```
+
+mod clients;
+mod faults;
+mod oracle;
+mod seeds;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use silt_core::Error;
+use silt_host::simulated::Lockstep;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use self::clients::{QUERY_NODES, TABLES, Workload, source_of};
+use self::faults::{Calm, Storm};
+use self::oracle::Oracle;
+use self::seeds::{exit_on_trouble, run_all};
+use crate::harness::{Cluster, Machines, Moment, Settings, Table, Weather, eventually};
+use crate::histories::{hasty_folds, seeds, tiny_delta, tiny_files};
+use crate::stewardship::assert_comes_to_rest;
+
+/// After the last fault. It allows for a store request and a job to time out, one after the other.
+const RESUMES_WITHIN: Duration = Duration::from_secs(60);
+
+/// How often each thing happened.
+type Tally = BTreeMap<&'static str, u64>;
+
+#[test]
+fn every_promise_is_kept() {
+    let (mut total, mut failures) = (BTreeMap::<String, u64>::new(), Vec::new());
+    for (seed, outcome) in run_all(seeds("0..200")) {
+        match outcome {
+            Ok(output) => tally_in(&output).for_each(|(what, count)| *total.entry(what.into()).or_default() += count),
+            Err(why) => failures.push(format!("SILT_SEED={seed} failed: {}", why.trim())),
+        }
+    }
+    total.remove("digest");
+    println!("{total:?}");
+    assert!(failures.is_empty(), "\n{}", failures.join("\n"));
+    // A storm in which nothing gets done proves nothing.
+    if total["seeds"] >= 200 {
+        let rare = ["resent", "conflict", "unknown", "refused", "over budget", "schema changed", "splits", "moves"];
+        let common = ["committed", "reads", "stagings", "swaps", "checkpoints", "collections"];
+        assert!(rare.into_iter().all(|what| total.contains_key(what)));
+        assert!(common.into_iter().all(|what| total[what] > total["seeds"]));
+    }
+}
+
+/// Another process has other addresses and other hash seeds.
+#[test]
+fn a_seed_replays_exactly_in_another_process() {
+    for (once, again) in run_all(seeds("0..12")).into_values().zip(run_all(seeds("0..12")).into_values()) {
+        let (once, again) = (once.unwrap(), again.unwrap());
+        assert!(tally_in(&once).any(|(what, _)| what == "digest"));
+        assert!(tally_in(&once).eq(tally_in(&again)), "{once}was replayed as{again}");
+    }
+}
+
+#[test]
+#[ignore = "the others run it, in a process of its own"]
+fn one_seed() {
+    let Ok(seed) = std::env::var("SILT_SEED").map(|seed| seed.parse().unwrap()) else { return };
+    let mut random = StdRng::seed_from_u64(seed);
+    let tally = Lockstep::run(ms(&mut random, &[4, 7, 10]), async |lockstep| {
+        exit_on_trouble(lockstep.stopwatch());
+        timeout(Duration::from_secs(3600), live(seed, random, lockstep)).await.expect("the seed hangs")
+    });
+    tally.into_iter().for_each(|(what, count)| println!("\n{what} = {count}"));
+}
+
+fn tally_in(output: &str) -> impl Iterator<Item = (&str, u64)> {
+    output.lines().filter_map(|line| line.split_once(" = ").and_then(|(what, it)| Some((what, it.parse().ok()?))))
+}
+
+async fn live(seed: u64, mut random: StdRng, lockstep: Lockstep) -> Tally {
+    let (oracle, stopwatch) = (Arc::new(Mutex::new(Oracle::new())), lockstep.stopwatch());
+    let listener = oracle.clone();
+    let mut settings = settings(&mut random);
+    settings.tap = Some(Arc::new(move |after, feed| listener.lock().overhear(after, feed)));
+    let mut cluster = Cluster::on(Machines::new(seed, settings, Some(lockstep))).await;
+    for (name, is_versioned) in [("receipts", false)].into_iter().chain(TABLES) {
+        Table::create(&cluster, name, is_versioned).await;
+    }
+    let first = cluster.snapshot().await;
+    oracle.lock().begin(first);
+
+    let keys = *[6, 30, 80].choose(&mut random).unwrap();
+    let workload = Workload { oracle: oracle.clone(), keys, rest: ms(&mut random, &[150, 400, 800]) };
+    let calm = Calm { network_delay: ms(&mut random, &[0, 3, 12]), slowness: ms(&mut random, &[0, 4, 15]) };
+    cluster.machines.set_store_latency(ms(&mut random, &[0, 10, 60]));
+    let rests = random.random_bool(0.25);
+    Storm::new(&mut cluster.machines, workload, calm, random).blow().await;
+    let calmed = Instant::now();
+
+    timeout(RESUMES_WITHIN, progress(&oracle)).await.expect("writes and queries did not resume");
+    for name in QUERY_NODES {
+        cluster.machines.kill(name).await;
+    }
+    if rests {
+        sleep_until(calmed + Weather::LATEST).await;
+        assert_comes_to_rest(&cluster).await;
+    }
+
+    cluster.machines.restart("").await;
+    cluster.await_up().await;
+    let known = oracle.lock().known.clone();
+    let last = cluster.snapshot().await;
+    oracle.lock().took(&last, known);
+    for &table in last.catalog.tables.keys() {
+        let check = async || {
+            let snapshot = cluster.snapshot().await;
+            let model = oracle.lock().model(table, last.lsn).ok_or_else(|| Error::retry("the delta lags"))?;
+            Moment { pin: Some(cluster.pins.pin(snapshot.lsn)), snapshot, table, model }.check(&cluster).await
+        };
+        eventually("the last scan", check).await;
+    }
+
+    let mut oracle = oracle.lock();
+    oracle.note("seeds", stopwatch());
+    oracle.tally.insert("simulated seconds", stopwatch().as_secs());
+    oracle.end()
+}
+
+/// Waits until each source has committed twice, and some queries have been answered.
+async fn progress(oracle: &Mutex<Oracle>) {
+    let counts = || {
+        let oracle = oracle.lock();
+        let [one, other] = QUERY_NODES.map(|node| oracle.sequence_of(&source_of(node)));
+        [one, other, oracle.tally.get("queries").map_or(0, |queries| queries / 3)]
+    };
+    let before = counts();
+    while counts().into_iter().zip(before).any(|(now, before)| now < before + 2) {
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// So small and so quick that a few hundred rows, in half a minute, cross every boundary.
+fn settings(random: &mut StdRng) -> Settings {
+    let mut settings = hasty_folds(Settings::default());
+    for shrink in [tiny_delta, tiny_files] {
+        settings = if random.random() { shrink(settings) } else { settings };
+    }
+    let Settings { log, delta, fold, .. } = &mut settings;
+    (fold.tick, fold.fold_interval) = (ms(random, &[200, 500]), ms(random, &[0, 1500, 5000]));
+    (fold.cut_interval, fold.horizon_lag) = (ms(random, &[700, 2000, 5000]), ms(random, &[100, 1000, 3000]));
+    (fold.lost_after, fold.job_timeout) = (ms(random, &[1000, 4000]), ms(random, &[3000, 30_000]));
+    (fold.collect_interval, fold.sweep_interval) = (ms(random, &[300, 1000]), ms(random, &[1000, 4000]));
+    (fold.most_tablets, log.proposal_bytes) = (4, 1500);
+
+    let mut sometimes = |tiny: u64, usual: u64| if random.random_bool(0.25) { tiny } else { usual };
+    fold.small_tablet_bytes = sometimes(1 << 20, fold.small_tablet_bytes);
+    log.message_bytes = sometimes(2000, log.message_bytes);
+    log.log_budget_bytes = sometimes(60_000, log.log_budget_bytes);
+    log.request_timeout_ms = sometimes(2000, log.request_timeout_ms);
+    log.ledger.recent_bytes = sometimes(2000, log.ledger.recent_bytes as u64) as usize;
+    log.ledger.replies = sometimes(32, log.ledger.replies as u64) as usize;
+    delta.budget_bytes = sometimes(100_000, delta.budget_bytes);
+    delta.queue_bytes = sometimes(4000, delta.queue_bytes);
+    delta.staged_memory_bytes = sometimes(0, delta.staged_memory_bytes);
+    settings
+}
+
+fn ms(random: &mut StdRng, choices: &[u64]) -> Duration {
+    Duration::from_millis(*choices.choose(random).unwrap())
+}
