@@ -8,6 +8,7 @@ export PATH := $(CURDIR)/.venv/bin:$(PATH):$(HOME)/.cargo/bin
 
 test: tools lint
 	cargo test --workspace --locked --no-fail-fast
+	crates/fold/tests/simulation/storm/planted_bugs.py --check
 	.venv/bin/python -m unittest discover peers
 	.venv/bin/python -m unittest discover audit
 

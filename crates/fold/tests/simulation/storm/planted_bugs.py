@@ -1,0 +1,138 @@
+#!/usr/bin/env python3
+"""Shows that the storm can fail: plants each bug in turn, expects some seed to catch it, and takes it out again.
+
+    planted_bugs.py [NAME...]   all of them, or these. It edits the working tree, and each takes a minute or so.
+    planted_bugs.py --check     only that each can still be planted
+"""
+
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+CRATES = Path(__file__).resolve().parents[4]
+
+# Each is a file, some text that it has exactly once, and what to put there instead.
+BUGS = {
+    # A swap forgets the rows that died while its job ran.
+    "dropped-carry-over": (
+        "delta/src/tablet/rewrite.rs",
+        "for probe in probes {",
+        "for probe in probes.into_iter().take(0) {",
+    ),
+    # The same, but only for deaths from before the checkpoint that a replica was rebuilt from.
+    "carry-over-not-checkpointed": (
+        "delta/src/tablet/image.rs",
+        "0..job.died.len() as u64",
+        "0..0 * job.died.len() as u64",
+    ),
+    # An entry counts as stored once it is queued.
+    "early-acknowledgment": (
+        "log/src/node/wal/mod.rs",
+        "state.awaiting_sync.push(callback);",
+        "callback.io_completed(Ok(())); self.0.synced.send_replace(state.last());",
+    ),
+    # An entry counts as stored once it is written.
+    "no-sync": (
+        "log/src/node/wal/segments.rs",
+        "\n        file.sync()?;",
+        "",
+    ),
+    # A leader takes its own word for it that it still leads.
+    "stale-snapshot": (
+        "log/src/node/leader/reads.rs",
+        "if !last.confirmed {",
+        "if false && !last.confirmed {",
+    ),
+    # Retired files are deleted without waiting for the horizon.
+    "early-collection": (
+        "fold/src/plan/garbage.rs",
+        "catalog.horizon.min(catalog.checkpoint.as_ref()?.cut)",
+        "catalog.checkpoint.as_ref()?.cut",
+    ),
+    # A file that is uploaded, but not yet published, is taken for an orphan.
+    "collected-before-published": (
+        "fold/src/plan/garbage.rs",
+        " && !catalog.jobs.contains_key(&job)",
+        "",
+    ),
+    # A node with an empty or old disk votes as if it had lost nothing.
+    "wiped-voter-votes": (
+        "log/src/node/recovery.rs",
+        "self.0.lock().values().copied().max().unwrap_or_else(genesis)",
+        "genesis()",
+    ),
+    # A proposal that is sent again, after a lost reply, is carried out again.
+    "resend-applied-twice": (
+        "log/src/ledger/replies.rs",
+        "self.by_id.insert(id, reply.into());",
+        "",
+    ),
+    # A guard does not see what a staged transaction wrote.
+    "guard-misses-stagings": (
+        "log/src/ledger/commit.rs",
+        "hashes.extend(piece.batches.into_iter().map(|batch| batch.hashes));",
+        "let _ = hashes;",
+    ),
+    # A partial update is filled in from a hint that a fold has overtaken.
+    "stale-hint": (
+        "log/src/ledger/commit.rs",
+        "tablet.folded_through <= guard.since",
+        "tablet.folded_through <= guard.since.max(self.lsn)",
+    ),
+    # A compaction drops the markers of deleted keys, so a late change revives the row.
+    "markers-dropped": (
+        "fold/src/runner/input.rs",
+        "if file.index.markers == 0 {",
+        "if true {",
+    ),
+    # A chunk's rows are counted at the snapshot, but its tombstones at the present.
+    "tombstones-from-the-future": (
+        "delta/src/tablet/read.rs",
+        "chunk.tombstones.count_at(at), bounded",
+        "chunk.tombstones.count(), bounded",
+    ),
+    # A checkpoint is cut between a transaction's pieces and its commit.
+    "cut-through-a-staging": (
+        "log/src/ledger/upkeep.rs",
+        "Maintenance::Cut if !self.stagings.is_empty()",
+        "Maintenance::Cut if false",
+    ),
+}
+
+
+def verdict():
+    """What caught the bug that is planted now, if anything did."""
+    cargo = [os.environ.get("CARGO", "cargo"), "test", "--workspace", "--test", "simulation", "every_promise_is_kept"]
+    env = {"SILT_SEEDS": "0..2000", **os.environ, "RUST_BACKTRACE": "0"}
+    run = subprocess.run(cargo, cwd=CRATES, env=env, text=True, capture_output=True)
+    if "test result:" not in run.stdout:
+        sys.exit(run.stderr)
+    failures = re.findall(r"SILT_SEED=(\d+) failed: .*\n(.*)", run.stdout)
+    if failures:
+        (first, why), (last, _) = failures[0], failures[-1]
+        return f"{len(failures)} of seeds 0 to {last}; first {first}: {why[:160]}"
+
+
+def main(arguments):
+    missed = []
+    for name in BUGS if arguments in ([], ["--check"]) else arguments:
+        path, right, wrong = BUGS[name]
+        source = (CRATES / path).read_text()
+        if source.count(right) != 1:
+            sys.exit(f"{name} can no longer be planted: {path} must have {right!r} exactly once. Update {__file__}")
+        if arguments == ["--check"]:
+            continue
+        try:
+            (CRATES / path).write_text(source.replace(right, wrong))
+            caught = verdict()
+        finally:
+            (CRATES / path).write_text(source)
+        print(f"{name}: {caught or 'NOT CAUGHT'}", flush=True)
+        missed += [] if caught else [name]
+    sys.exit(f"not caught: {missed}" if missed else 0)
+
+
+if __name__ == "__main__":
+    main(sys.argv[1:])
