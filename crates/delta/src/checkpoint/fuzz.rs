@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use silt_core::catalog::{Catalog, Checkpoint, Edit};
+use silt_core::catalog::{Catalog, Checkpoint, Edit, Rules};
 use silt_core::{ChunkId, Class, ColumnType, Datum, Epoch, Extent, Lsn, PartId, Position, Schema, TableId, TabletId};
 use silt_fuzz::{fuzz, reseal};
 use silt_log::LedgerAtCut;
