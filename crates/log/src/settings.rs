@@ -13,6 +13,8 @@ pub struct Settings {
     pub raft_heartbeat_ms: u64,
     /// They elect another after a little under two of these without it.
     pub election_timeout_ms: u64,
+    /// A leader gives way when its disk is this far behind those of a majority.
+    pub stalled_disk_ms: u64,
     /// How often members report to the leader.
     pub report_interval_ms: u64,
     /// A member that is silent for this long is down.
@@ -53,6 +55,7 @@ impl Default for Settings {
         Self {
             raft_heartbeat_ms: 100,
             election_timeout_ms: 800,
+            stalled_disk_ms: 1000,
             report_interval_ms: 200,
             down_after_ms: 1500,
             request_timeout_ms: 10_000,

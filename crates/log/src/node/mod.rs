@@ -12,6 +12,7 @@ mod peers;
 mod raft;
 mod recovery;
 mod runtime;
+mod stall;
 mod wal;
 
 use std::sync::{Arc, OnceLock};
@@ -35,6 +36,7 @@ use self::peers::Peer;
 use self::raft::{Raft, Seat};
 use self::recovery::Floor;
 use self::runtime::seeded;
+use self::stall::Stall;
 use self::wal::Wal;
 use crate::messages::{Follow, Leader, Stretch, View, Watch};
 use crate::settings::ms;
@@ -71,6 +73,8 @@ struct Voting {
     floor: Floor,
     /// The term and seat of the leader, if there is one.
     leader: watch::Sender<Option<(u64, Seat)>>,
+    /// The latest term in which another node has shown itself as leader.
+    heard_term: watch::Sender<u64>,
     leadership: RwLock<Option<Arc<Leadership>>>,
 }
 
@@ -170,6 +174,7 @@ impl Node {
             claim: claim.ok_or_else(|| Error::internal(format!("another node is also called {}", me.name)))?,
             target: seat,
             quick_timeout: ms(settings.election_timeout_ms) / 2,
+            stall: Stall::new(cluster.voters.len(), ms(settings.stalled_disk_ms)),
             stopped: self.stopped.clone(),
             announced_commit: Arc::default(),
         };
@@ -185,6 +190,7 @@ impl Node {
             machine,
             floor,
             leader: watch::Sender::default(),
+            heard_term: watch::Sender::default(),
             leadership: RwLock::default(),
         };
         Ok((Arc::new(voting), wal))
@@ -205,12 +211,15 @@ impl Node {
 
     /// Ends if Raft does, which is when a disk fails.
     async fn track_leader(self: Arc<Self>, voting: Arc<Voting>) -> Result<()> {
-        let mut metrics = voting.raft.server_metrics();
+        let (mut metrics, mut heard_term) = (voting.raft.server_metrics(), voting.heard_term.subscribe());
         loop {
             let leader = {
                 let metrics = metrics.borrow();
                 metrics.current_leader.map(|seat| (metrics.vote.leader_id.term, seat))
             };
+            // Raft waits for the disk, so if that has stalled it would never tell that another node leads.
+            let latest_term = *heard_term.borrow_and_update();
+            let leader = leader.filter(|&(term, _)| term >= latest_term);
             if leader != *voting.leader.borrow() {
                 tracing::info!(?leader, "the leader changed");
                 let own_term = leader.filter(|(_, seat)| *seat == voting.seat).map(|(term, _)| term);
@@ -219,7 +228,12 @@ impl Node {
                 self.leading.send_if_modified(|it| std::mem::replace(it, own_term.is_some()) != own_term.is_some());
                 metrics::gauge!("silt_log_leading").set(f64::from(own_term.is_some()));
             }
-            if metrics.changed().await.is_err() {
+            let has_stopped = tokio::select! {
+                biased;
+                changed = metrics.changed() => changed.is_err(),
+                _ = heard_term.changed() => false,
+            };
+            if has_stopped {
                 let why = voting.raft.metrics().borrow().running_state.clone();
                 return Err(Error::internal(format!("Raft has stopped: {why:?}")));
             }

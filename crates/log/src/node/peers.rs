@@ -22,6 +22,7 @@ use tokio_util::sync::CancellationToken;
 use super::cluster::{Claim, Roll};
 use super::raft::{LogId, Seat, Types, Vote};
 use super::runtime::seeded;
+use super::stall::Stall;
 use super::wal::{self, Wal};
 use super::{Node, Voting};
 use crate::messages::requests;
@@ -86,6 +87,7 @@ pub(super) struct Peer {
     pub claim: Claim,
     pub target: Seat,
     pub quick_timeout: Duration,
+    pub stall: Stall,
     /// openraft's tasks outlive a crash by a moment. This keeps them quiet.
     pub stopped: CancellationToken,
     pub announced_commit: Arc<AtomicU64>,
@@ -136,6 +138,10 @@ impl RaftNetworkV2<Types> for Peer {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        let mut synced = self.wal.synced();
+        if self.stall.is_on(*synced.borrow()) {
+            return Err(own_disk_is_behind());
+        }
         self.announced_commit.fetch_max(request.leader_commit.map_or(0, |last| last.index), Ordering::SeqCst);
         let wait = bulk_timeout(request.entries.iter().map(wal::size_bytes).sum());
         let appended = match request.entries.is_empty() {
@@ -144,11 +150,11 @@ impl RaftNetworkV2<Types> for Peer {
         };
         Ok(match appended {
             Appended::Through(last) => {
+                last.inspect(|&last| self.stall.note(self.target, last, *synced.borrow()));
                 // Clause 4: two followers' acknowledgments must not commit an entry that the leader could still lose.
-                let mut synced = self.wal.synced();
                 let synced = timeout(wait, synced.wait_for(|synced| Some(*synced) >= last)).await;
                 if synced != Ok(Ok(())) {
-                    return Err(Unreachable::new(&Error::retry("the leader's own disk is behind")).into());
+                    return Err(own_disk_is_behind());
                 }
                 Ok(last)
             }
@@ -247,6 +253,8 @@ fn open<M>(node: &Node, signed: Signed<M>) -> Result<(Arc<Voting>, M)> {
 }
 
 async fn append(voting: &Voting, request: AppendEntriesRequest<Types>) -> Result<Appended> {
+    let term = request.vote.leader_id.term;
+    voting.heard_term.send_if_modified(|heard| std::mem::replace(heard, term.max(*heard)) < term);
     Ok(match seeded(&voting.host.random, voting.raft.append_entries(request)).await.map_err(Error::retry)? {
         Ok(last) => Appended::Through(last),
         Err(AppendError::Conflict { log_id, .. }) => Appended::Conflict(log_id),
@@ -257,6 +265,10 @@ async fn append(voting: &Voting, request: AppendEntriesRequest<Types>) -> Result
 /// Nothing else is sent to that voter meanwhile, so a message that a cut has swallowed must not be awaited for long.
 fn bulk_timeout(size_bytes: u64) -> Duration {
     BULK_TIMEOUT + Duration::from_secs(size_bytes / SLOWEST_BYTES_PER_SECOND)
+}
+
+fn own_disk_is_behind() -> RPCError<Types> {
+    Unreachable::new(&Error::retry("the leader's own disk is behind")).into()
 }
 
 fn replaced() -> Error {
@@ -301,6 +313,7 @@ mod tests {
             claim,
             target: 1,
             quick_timeout,
+            stall: Stall::new(2, BULK_TIMEOUT),
             stopped,
             announced_commit,
         };
