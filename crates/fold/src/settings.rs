@@ -62,7 +62,7 @@ pub struct Settings {
     pub slice_bytes: u64,
     /// A block ends early, and its file with it, at this many plain bytes.
     pub block_bytes: u64,
-    /// How long readers are given to warm a big job's output before it is swapped in.
+    /// How long a swap waits for a query node to warm the job's output.
     #[serde(rename = "warm_time_ms", with = "millis")]
     pub warm_time: Duration,
     /// How long a swap waits for a replica to fetch the new key indexes.
@@ -130,7 +130,7 @@ impl Default for Settings {
             job_timeout: Duration::from_secs(30),
             slice_bytes: 256 * MIB,
             block_bytes: 256 * MIB,
-            warm_time: Duration::from_millis(1500),
+            warm_time: Duration::from_secs(5),
             index_wait: Duration::from_secs(20),
             marker_lifetime: 8 * DAY,
 

@@ -24,7 +24,7 @@ pub mod transaction;
 pub use self::client::{LogClient, Stager};
 pub use self::ddl::{Alteration, Ddl};
 pub use self::ledger::{Ledger, LedgerAtCut, Limits};
-pub use self::maintenance::{Accepted, FoldEverything, JobPlan, Maintenance};
+pub use self::maintenance::{Accepted, FoldEverything, JobPlan, Maintenance, WarmOutput};
 pub use self::node::LogNode;
 pub use self::record::{Feed, Record, Step};
 pub use self::report::{DeltaReport, Report, Reports};

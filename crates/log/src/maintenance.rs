@@ -94,3 +94,15 @@ impl Request for FoldEverything {
     const METHOD: &'static str = "fold.everything";
     type Reply = bool;
 }
+
+/// Asks a query node to fetch its share of a job's output. It replies once its usual queries would find it cached.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WarmOutput {
+    pub job: Arc<Job>,
+    pub output: Arc<JobOutput>,
+}
+
+impl Request for WarmOutput {
+    const METHOD: &'static str = "query.warm_output";
+    type Reply = ();
+}

@@ -60,6 +60,8 @@ impl Weighter<(u64, u64), Arc<Page>> for PageBytes {
 pub struct Download {
     outcome: Arc<SetOnce<Result<Arc<IndexReader>>>>,
     damaged: Arc<AtomicBool>,
+    /// The first failure that was not an outage, such as a full disk.
+    setback: Arc<SetOnce<Error>>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -71,6 +73,15 @@ impl Download {
     /// It waits out an outage. It fails if the object is gone or bad.
     pub async fn finished(&self) -> Result<Arc<IndexReader>> {
         self.outcome.wait().await.clone()
+    }
+
+    /// For a job that is waiting to swap, which must not wait for someone to mend this node.
+    pub async fn finished_or_set_back(&self) -> Result<()> {
+        tokio::select! {
+            biased;
+            outcome = self.finished() => outcome.map(drop),
+            error = self.setback.wait() => Err(error.clone()),
+        }
     }
 
     fn is_sound(&self) -> bool {
@@ -103,11 +114,12 @@ impl Indexes {
         if let Some(download) = downloads.get(&name).filter(|download| download.is_sound()) {
             return download.clone();
         }
-        let (outcome, damaged) = (Arc::new(SetOnce::new()), Arc::default());
-        let copy = LocalCopy { shared: self.shared.clone(), name: name.clone(), index: index.clone(), damaged };
-        let (damaged, done) = (copy.damaged.clone(), outcome.clone());
+        let (outcome, (damaged, setback)) = (Arc::new(SetOnce::new()), Default::default());
+        let copy =
+            LocalCopy { shared: self.shared.clone(), name: name.clone(), index: index.clone(), damaged, setback };
+        let (damaged, setback, done) = (copy.damaged.clone(), copy.setback.clone(), outcome.clone());
         let task = tokio::spawn(async move { drop(done.set(Arc::new(copy).obtain().await.map(Arc::new))) });
-        let download = Arc::new(Download { outcome, damaged, _task: AbortOnDropHandle::new(task) });
+        let download = Arc::new(Download { outcome, damaged, setback, _task: AbortOnDropHandle::new(task) });
         downloads.insert(name, download.clone());
         download
     }
@@ -143,6 +155,7 @@ struct LocalCopy {
     name: String,
     index: KeyIndex,
     damaged: Arc<AtomicBool>,
+    setback: Arc<SetOnce<Error>>,
 }
 
 impl LocalCopy {
@@ -158,6 +171,9 @@ impl LocalCopy {
             match self.download().await {
                 Err(error) if error.kind != ErrorKind::Corrupt => {
                     tracing::warn!(object = %self.index.object, %error, "cannot fetch an index yet");
+                    if !error.is_retry() {
+                        self.setback.set(error).ok();
+                    }
                     tokio::time::sleep(host.random.jitter(*retry_interval)).await;
                 }
                 outcome => return outcome.map_err(|error| error.context(&self.index.object)),

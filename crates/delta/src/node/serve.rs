@@ -45,7 +45,7 @@ async fn reached(node: Arc<Node>, ask: Ask<Reached>) -> Result<Vec<Result<()>>> 
 
 async fn await_indexes(node: Arc<Node>, AwaitIndexes(indexes): AwaitIndexes) -> Result<()> {
     for download in Vec::from_iter(indexes.iter().map(|index| node.indexes.want(index))) {
-        download.finished().await?;
+        download.finished_or_set_back().await?;
     }
     Ok(())
 }

@@ -5,13 +5,14 @@
 //! just stops. What it uploaded is swept up later.
 
 mod bitmaps;
+mod handover;
 mod input;
 
 use std::sync::Arc;
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use silt_core::catalog::{Catalog, Job, JobOutput, Role};
+use silt_core::catalog::{Catalog, Job, JobOutput};
 use silt_core::{Error, JobId, Result};
 use silt_host::rpc::{Request, Routes};
 use silt_log::Maintenance;
@@ -26,7 +27,7 @@ pub struct RunJob {
     pub job: JobId,
     /// The size at which files end.
     pub file_bytes: u64,
-    /// Publish every tombstone, and do not wait for readers to warm the output.
+    /// Publish every tombstone.
     pub is_thorough: bool,
 }
 
@@ -41,26 +42,18 @@ pub fn serve_jobs(context: &Context, routes: &mut Routes) {
 }
 
 async fn run(context: Context, request: RunJob) -> Result<()> {
-    let Context { log, delta, settings, .. } = &context;
+    let log = &context.log;
     let catalog = log.snapshot().await?.catalog;
     let job = catalog.jobs.get(&request.job).ok_or_else(|| Error::retry(format!("job {} is closed", request.job)))?;
     let output = Arc::new(write_output(&context, &catalog, job, request).await?);
     log.propose(Maintenance::AnnounceOutput { job: job.id, output: output.clone() }).await?;
 
-    // Both waits are courtesies. A replica that still lacks an index falls behind until it has it.
-    let written_bytes: u64 = output.files.iter().map(|file| file.size_bytes() + file.index.size_bytes).sum();
-    let catalog = log.latest().catalog;
-    let has_readers = catalog.members_with(Role::Query).next().is_some();
-    let readers_warm = async {
-        if has_readers && !request.is_thorough && written_bytes >= settings.least_dead_bytes {
-            tokio::time::sleep(settings.warm_time).await;
-        }
-    };
-    futures::join!(delta.await_indexes(&catalog, job, &output, settings.index_wait), readers_warm);
+    handover::wait(&context, job, &output).await?;
     log.propose(Maintenance::Swap { job: job.id }).await?;
 
     let kind = if job.folds_delta { "fold" } else { "compaction" };
     let rows = output.files.iter().map(|file| u64::from(file.rows)).sum();
+    let written_bytes = output.files.iter().map(|file| file.size_bytes() + file.index.size_bytes).sum();
     metrics::counter!("silt_fold_rows_written_total", "kind" => kind).increment(rows);
     metrics::counter!("silt_fold_bytes_written_total", "kind" => kind).increment(written_bytes);
     Ok(())

@@ -92,7 +92,7 @@ impl Distribution {
         let tasks =
             TaskSessions { sessions, reader: reader.clone(), leases: leases.clone(), channels: channels.clone() };
         let (worker, stager, avoided_until) = (Worker::from_session_builder(tasks), Stager::new(), Mutex::default());
-        Self(Arc::new(Node {
+        let this = Self(Arc::new(Node {
             host,
             me: Arc::new(me),
             reader,
@@ -103,7 +103,9 @@ impl Distribution {
             channels,
             leases,
             avoided_until,
-        }))
+        }));
+        routes.on(&this, Self::warm_output);
+        this
     }
 
     /// To be served at this node's `rpc` address, beside its routes.

@@ -2,7 +2,8 @@
 //!
 //! There are three occasions: a job announces files that are about to be swapped in, this node joins, or another
 //! leaves it a share. Only the columns that were scanned lately are fetched. Nothing depends on it, so what fails or
-//! does not fit is left for a query to fetch.
+//! does not fit is left for a query to fetch. A job does wait to hear that we are warm, so that its swap cannot make a
+//! warm query depend on the store.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Catalog, File};
 use silt_core::{JobId, PartId, Result, TabletId};
 use silt_host::rpc::Request;
+use silt_log::WarmOutput;
 use silt_part::BLOCK_ROWS;
 
 use super::Distribution;
@@ -98,6 +100,22 @@ impl Distribution {
             occasions.push(async move { note(self.warm(&reading, &now, &used, parts, &gain).await) }.boxed());
         }
         occasions
+    }
+
+    /// For a job that is waiting to swap. What [`Self::keep_warm`] is already fetching is not fetched twice.
+    pub(super) async fn warm_output(self, WarmOutput { job, output }: WarmOutput) -> Result<()> {
+        let (reader, catalog) = (&self.0.reader, self.0.reader.latest_catalog());
+        let Some(tablet) = catalog.tablets.get(&job.tablet) else { return Ok(()) };
+        let Some(used) = reader.usage().of(tablet.table) else { return Ok(()) };
+        let reading = reader.reading_ahead(job.begun);
+        let new = output.files.iter().filter_map(|file| Part::of_file(tablet.id, file, 0).map(Arc::new)).collect();
+        let gain = Gain { now: Fleet::new(Fleet::up_in(&catalog)), before: Fleet::new([]) };
+        // These tombstones are about to leave the delta, and would then have to come from the store.
+        let published = output.bitmaps.iter().filter(|(file, _)| reader.has_read(PartId::File(*file)));
+        let published =
+            published.filter_map(|(id, bitmap)| Part::of_file(tablet.id, tablet.files.get(id)?, bitmap.dead));
+        let published = published.map(Arc::new).collect_vec();
+        tokio::try_join!(self.warm(&reading, &catalog, &used, new, &gain), reading.masks(&published)).map(drop)
     }
 
     async fn warm_tables(&self, gain: Gain) {

@@ -29,7 +29,7 @@ use std::time::Duration;
 
 use datafusion::catalog::TableProvider;
 use silt_core::catalog::{Catalog, Table};
-use silt_core::{ColumnId, Epoch, Lsn, Result, TableId};
+use silt_core::{ColumnId, Epoch, Lsn, PartId, Result, TableId};
 use silt_delta::DeltaClient;
 use silt_host::{Cores, Host};
 use silt_log::{LogClient, Snapshot};
@@ -138,6 +138,10 @@ impl Reader {
     /// For reading files ahead of need, with a smaller share of the store.
     pub fn reading_ahead(&self, at: Lsn) -> Reading {
         Reading { store: self.0.store.background(), ..self.reading(at, Traffic::default()) }
+    }
+
+    pub fn has_read(&self, part: PartId) -> bool {
+        self.0.residents.contains(part)
     }
 
     pub fn usage(&self) -> &Usage {

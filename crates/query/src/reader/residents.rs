@@ -35,6 +35,10 @@ impl Residents {
         }
     }
 
+    pub fn contains(&self, part: PartId) -> bool {
+        self.0.lock().contains_key(&part)
+    }
+
     /// Forgets and returns the retired parts that nobody has read since the last sweep.
     pub fn sweep(&self, catalog: &Catalog) -> HashSet<PartId> {
         let mut residents = self.0.lock();
