@@ -29,7 +29,8 @@ pub fn run(main: impl Future<Output = Result<()>>) -> Result<()> {
     }
     let filter = EnvFilter::try_from_env("SILT_LOG").unwrap_or_else(|_| DEFAULT_LOG.into());
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-    log.with_ansi(std::io::stderr().is_terminal()).init();
+    // It would report a failed write with `eprintln`, which then panics: a full disk would end the node.
+    log.log_internal_errors(false).with_ansi(std::io::stderr().is_terminal()).init();
 
     let runtime = tokio::runtime::Builder::new_multi_thread().thread_stack_size(STACK_BYTES).enable_all().build()?;
     let outcome = runtime.block_on(main);
