@@ -2,7 +2,7 @@
 #
 # Every command names the whole workspace: with `-p`, cargo picks other features, and builds DataFusion again.
 
-export PATH := $(CURDIR)/.venv/bin:$(PATH):$(HOME)/.cargo/bin
+export PATH := $(CURDIR)/.venv/bin:$(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 
 .PHONY: test quick fuzz lint tools compare
 

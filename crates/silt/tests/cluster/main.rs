@@ -1,11 +1,18 @@
 //! The real binary, through a real client. All such tests share this one program, because each link is slow.
 
+mod damage;
 mod harness;
+mod load;
 mod wire;
 
 mod benchmark;
+mod chaos;
 mod commands;
 mod durability;
+mod local_files;
+mod log_disks;
+mod objects;
+mod outages;
 mod protocol;
 mod races;
 mod scans;

@@ -36,7 +36,7 @@ async fn fold(client: &Client) {
 }
 
 /// The row count of a statement that must not fail.
-async fn count(client: &Client, sql: &str) -> u64 {
+pub async fn count(client: &Client, sql: &str) -> u64 {
     match client.simple_query(sql).await.unwrap_or_else(|error| panic!("{sql}: {error:?}")).last() {
         Some(SimpleQueryMessage::CommandComplete(rows)) => *rows,
         other => panic!("{sql}: {other:?}"),

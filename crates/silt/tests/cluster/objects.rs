@@ -1,0 +1,101 @@
+//! An object that is missing or damaged fails whatever needs it, until it is put right. Unknown is never empty.
+
+use std::path::PathBuf;
+
+use crate::damage::{Damage, OldCopy, files_in};
+use crate::harness::{Cluster, connect, error_code, eventually, rows_with_retry};
+
+const DAMAGES: [Damage; 3] = [Damage::Missing, Damage::Torn, Damage::Flipped];
+const SUMMARY: &str = "SELECT count(*), sum(k), sum(v), count(DISTINCT noise) FROM t";
+const RIGHT: [&str; 1] = ["900|495450|495550|900"];
+
+fn objects(cluster: &Cluster, kind: &str) -> Vec<PathBuf> {
+    Vec::from_iter(files_in(&cluster.dir.join("store")).into_iter().filter(|it| it.extension() == Some(kind.as_ref())))
+}
+
+/// A table that needs an object of every kind: a file and its index, a bitmap, and rows that are only in a pack.
+async fn start(more: &[&str]) -> Cluster {
+    let options = ["--set=fold.small_tablet_bytes=0", "--set=fold.cut_interval_ms=200", "--set=fold.tick_ms=50"];
+    let cluster = Cluster::with(&[&options[..], &["--set=fold.horizon_lag_ms=100"], more].concat()).await;
+    let client = cluster.client(0).await;
+    for sql in [
+        "CREATE TABLE t (k BIGINT PRIMARY KEY, v BIGINT, noise DOUBLE PRECISION) WITH (tablets = 1)",
+        "ALTER SYSTEM SET folding = off",
+        "INSERT INTO t SELECT n, n, sqrt(n) FROM generate_series(1, 1000) AS s (n)",
+        "CHECKPOINT",
+        "DELETE FROM t WHERE k <= 100",
+        "CHECKPOINT",
+        "UPDATE t SET v = v + 1 WHERE k > 900",
+    ] {
+        rows_with_retry(&client, sql).await;
+    }
+    // The first may have been cut before the update, and the third shows that the second is finished.
+    for round in 0..3 {
+        let last = objects(&cluster, "manifest").pop();
+        rows_with_retry(&client, &format!("CREATE TABLE news_{round} (k INT PRIMARY KEY)")).await;
+        eventually("a checkpoint", async || (objects(&cluster, "manifest").pop() > last).then_some(())).await;
+    }
+    cluster
+}
+
+#[tokio::test]
+async fn a_bad_file_or_bitmap_fails_queries_and_is_never_rewritten_as_good() {
+    let cluster = start(&[]).await;
+    for (kind, damage) in ["parquet", "bitmaps"].into_iter().flat_map(|kind| DAMAGES.map(|damage| (kind, damage))) {
+        cluster.kill("query-1").await;
+        cluster.kill("query-2").await;
+        let sound = OldCopy::of(&cluster.dir.join("store"));
+        objects(&cluster, kind).iter().for_each(|object| damage.apply(object));
+        cluster.up().await;
+        let client = cluster.client(0).await;
+        for sql in [SUMMARY, "UPDATE t SET v = k + v", "DELETE FROM t WHERE v > noise"] {
+            assert_eq!(error_code(&client, sql).await, "XX001", "{sql}, with {damage:?} {kind}");
+        }
+        sound.repair();
+        assert_eq!(rows_with_retry(&client, SUMMARY).await, RIGHT);
+    }
+
+    // With the usual settings a fold tries to rewrite so small a table whole, and then does without the bad file.
+    cluster.down().await;
+    let sound = OldCopy::of(&cluster.dir.join("store"));
+    objects(&cluster, "parquet").iter().for_each(|object| Damage::Flipped.apply(object));
+    cluster.silt(&["up", "--set=fold.tick_ms=50"]).await;
+    let client = cluster.client(0).await;
+    rows_with_retry(&client, "ALTER SYSTEM SET folding = on").await;
+    rows_with_retry(&client, "CHECKPOINT").await;
+    let logs = ["log-1", "log-2", "log-3"].map(|name| std::fs::read_to_string(cluster.dir.join(name).join("node.log")));
+    assert!(
+        logs.iter()
+            .flatten()
+            .flat_map(|log| log.lines())
+            .any(|it| it.contains("job failed") && it.contains("checksum"))
+    );
+    assert_eq!(error_code(&client, SUMMARY).await, "XX001");
+    sound.repair();
+    assert_eq!(rows_with_retry(&client, SUMMARY).await, RIGHT);
+}
+
+#[tokio::test]
+async fn a_bad_index_bitmap_pack_or_manifest_fails_the_rebuild() {
+    let cluster = start(&["--set=delta.read_wait_ms=200", "--set=delta_client.retry_for_ms=200"]).await;
+    let kinds = ["index", "bitmaps", "pack", "manifest"];
+    for (kind, damage) in kinds.into_iter().flat_map(|kind| DAMAGES.map(|damage| (kind, damage))) {
+        cluster.silt(&["down", "--now"]).await;
+        let sound = OldCopy::of(&cluster.dir.join("store"));
+        objects(&cluster, kind).iter().for_each(|object| damage.apply(object));
+        ["delta-1", "delta-2"].iter().for_each(|name| cluster.wipe(name));
+        let nodes = cluster.status().await.nodes;
+        futures::future::join_all(nodes.iter().map(|node| cluster.start_node(&node.name))).await;
+
+        for delta in nodes.iter().filter(|node| node.role == "delta") {
+            let complains =
+                || std::fs::read_to_string(delta.dir.join("node.log")).unwrap().contains("rebuilding every");
+            eventually(&format!("a complaint of {damage:?} {kind}"), async || complains().then_some(())).await;
+            assert_eq!(cluster.node(&delta.name).await.state, "starting");
+        }
+        let client = eventually("SQL", async || connect(&cluster.url(0)).await.ok()).await;
+        assert_eq!(error_code(&client, SUMMARY).await, "40001", "with {damage:?} {kind}");
+        sound.repair();
+        assert_eq!(rows_with_retry(&client, SUMMARY).await, RIGHT);
+    }
+}
