@@ -38,8 +38,6 @@ pub struct ClientSettings {
     pub retry_for_ms: u64,
     /// It covers the wait for a replica to apply a very large transaction.
     pub timeout_ms: u64,
-    /// Always asked first: the node that this client is in.
-    pub nearest: Option<silt_core::NodeName>,
 }
 
 impl Default for ClientSettings {
@@ -51,7 +49,6 @@ impl Default for ClientSettings {
             ask_again_ms: 1_000,
             retry_for_ms: 3_000,
             timeout_ms: 120_000,
-            nearest: None,
         }
     }
 }

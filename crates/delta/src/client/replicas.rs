@@ -67,7 +67,6 @@ impl Replicas {
         let (mut avoided, now) = (self.avoided_until.lock(), Instant::now());
         avoided.retain(|_, until| *until > now);
         members.sort_by_key(|member| (avoided.contains_key(&member.name), member.state != MemberState::Up));
-        members.sort_by_key(|member| Some(&member.name) != self.settings.nearest.as_ref());
         members
     }
 

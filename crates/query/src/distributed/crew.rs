@@ -26,8 +26,6 @@ pub enum Distribute {
     /// Cuts every part among all the nodes, and shuffles among all of them. It is for testing with tiny tables.
     Always,
     Never,
-    /// An experiment: as `Auto`, but chunks are filtered and aggregated by a worker inside each delta node.
-    OnDelta,
 }
 
 impl FromStr for Distribute {
@@ -38,7 +36,6 @@ impl FromStr for Distribute {
             "auto" => Ok(Self::Auto),
             "always" => Ok(Self::Always),
             "never" => Ok(Self::Never),
-            "on_delta" => Ok(Self::OnDelta),
             _ => Err(Error::invalid(SqlState::INVALID_PARAMETER, "silt.distribute must be auto, always or never")),
         }
     }
@@ -61,12 +58,10 @@ impl Crew {
         let scanners = match mode {
             _ if available.members().is_empty() || forecast.scans.is_empty() => return None,
             Distribute::Always => available,
-            Distribute::Auto | Distribute::OnDelta
-                if big().map(|scan| scan.rows_visited()).sum::<u64>() > LOCAL_ROWS =>
-            {
+            Distribute::Auto if big().map(|scan| scan.rows_visited()).sum::<u64>() > LOCAL_ROWS => {
                 available.narrowed_to(big().flat_map(|scan| &scan.slices), WORKER_ROWS)
             }
-            Distribute::Auto | Distribute::OnDelta | Distribute::Never => return None,
+            Distribute::Auto | Distribute::Never => return None,
         };
         // A stage of one task always runs on the coordinator. To forward it, add a second that has nothing to read.
         let idle = (scanners.members().len() == 1).then(|| coordinator.clone());

@@ -130,9 +130,7 @@ impl Distribution {
         let (catalog, now) = (self.0.reader.latest_catalog(), Instant::now());
         let mut avoided = self.0.avoided_until.lock();
         avoided.retain(|_, until| *until > now);
-        let deltas = catalog.members_with(Role::Delta).filter(|_| mode == Distribute::OnDelta).cloned();
-        let workers = Fleet::up_in(&catalog).chain(deltas);
-        let available = Fleet::new(workers.filter(|member| !avoided.contains_key(&member.name)));
+        let available = Fleet::new(Fleet::up_in(&catalog).filter(|member| !avoided.contains_key(&member.name)));
         drop(avoided);
         Crew::choose(available, self.0.me.clone(), forecast, mode)
     }

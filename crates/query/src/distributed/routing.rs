@@ -113,14 +113,8 @@ impl Fleet {
             PartId::Chunk(chunk) => [1, chunk.tablet.0.into(), chunk.serial / RUN_CHUNKS],
         };
         let hash = xxh3_64(name.map(u64::to_le_bytes).as_flattened());
-        // Chunks go to delta nodes if the fleet has any. This assumes that there are two, so that each holds all.
-        let suits = |member: &Member| (member.role == Role::Delta) == matches!(part, PartId::Chunk(_));
-        let score = |(seed, member): &(&u64, &Arc<Member>)| (suits(member), xxh3_64(&(hash ^ **seed).to_le_bytes()));
-        self.seeds
-            .iter()
-            .zip(&self.members)
-            .position_max_by_key(score)
-            .expect("rows are divided among at least one node")
+        let score = |seed: &&u64| xxh3_64(&(hash ^ **seed).to_le_bytes());
+        self.seeds.iter().position_max_by_key(score).expect("rows are divided among at least one node")
     }
 }
 

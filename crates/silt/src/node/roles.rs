@@ -70,20 +70,12 @@ impl Node {
     async fn delta(&self, rpc: TcpListener) -> Result<()> {
         let (log, mut routes) = (self.connect().await, self.host.rpc.routes());
         silt_fold::serve_jobs(&self.fold_context(log.clone()), &mut routes);
-        // An experiment: a query worker, whose cache is filled from this very node.
-        let nearest = Some(self.member.name.clone());
-        let own = DeltaClient::new(&self.host, silt_delta::ClientSettings { nearest, ..<_>::default() });
-        let (store, cache) = (self.store.clone(), self.folder.join("cache"));
-        let reader = Reader::open(&self.host, store, log.clone(), own.clone(), &cache, self.settings.cache).await;
-        let engine = Engine::new(reader.clone(), log.clone(), own, self.settings.engine.clone())?;
-        let worker = engine.distribute(&self.host, self.member.clone(), &mut routes).service();
         let (store, settings) = (self.store.clone(), self.settings.delta.clone());
         let (node, running) = DeltaNode::start(&self.host, store, log, self.member.clone(), settings, &mut routes);
         self.vitals.follow(move || (if node.is_up() { MemberState::Up } else { MemberState::Starting }, false));
         tokio::select! {
             never = running => match never {},
-            never = reader.sweep() => match never {},
-            outcome = grpc::serve(rpc, routes, worker) => Ok(outcome?),
+            outcome = grpc::serve(rpc, routes, <_>::default()) => Ok(outcome?),
         }
     }
 
