@@ -5,6 +5,7 @@
 //! from any node, and the rest from the [`leader`].
 
 mod cluster;
+mod handover;
 mod history;
 mod leader;
 mod machine;

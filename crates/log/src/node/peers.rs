@@ -9,10 +9,14 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, Stream, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::{RPCOption, stream_append_sequential};
-use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, VoteRequest, VoteResponse};
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse,
+    VoteRequest, VoteResponse,
+};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::{Deserialize, Serialize};
+use silt_core::catalog::MemberState;
 use silt_core::{Error, Result};
 use silt_host::Rpc;
 use silt_host::rpc::{Lane, Request, Routes};
@@ -36,6 +40,7 @@ requests! {
     Signed<Entries>: "log.raft.append" on Bulk -> Appended;
     Signed<Pulse>: "log.raft.pulse" on Quick -> Appended;
     Signed<Ballot>: "log.raft.vote" on Quick -> VoteResponse<Types>;
+    Signed<TransferLeaderRequest<Types>>: "log.raft.hand_over" on Quick -> TransferLeaderResponse<Types>;
     Signed<AskTerm>: "log.raft.term" on Quick -> u64;
     Signed<Install>: "log.raft.snapshot" on Bulk -> SnapshotResponse<Types>;
 }
@@ -202,6 +207,14 @@ impl RaftNetworkV2<Types> for Peer {
         Ok(self.call(Ballot { request, is_pre_vote: true }, self.quick_timeout).await?)
     }
 
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        Ok(self.call(request, self.quick_timeout).await?)
+    }
+
     async fn full_snapshot(
         &mut self,
         vote: Vote,
@@ -236,6 +249,14 @@ pub(super) fn serve(node: &Arc<Node>, routes: &mut Routes) {
         }
         let reply = if is_pre_vote { voting.raft.pre_vote(request).await } else { voting.raft.vote(request).await };
         reply.map_err(Error::retry)
+    });
+    routes.on(node, |node, signed: Signed<TransferLeaderRequest<Types>>| async move {
+        let (voting, request) = open(&node, signed)?;
+        // Clause 3: it may still be below its floor.
+        if *node.state.read() != MemberState::Up {
+            return Err(super::not_ready());
+        }
+        seeded(&node.host.random, voting.raft.handle_transfer_leader(request)).await.map_err(Error::retry)
     });
     routes.on(node, |node, signed: Signed<AskTerm>| async move { Ok(open(&node, signed)?.0.peers.wal.standing().0) });
     routes.on(node, |node, signed: Signed<Install>| async move {

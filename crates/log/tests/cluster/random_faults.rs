@@ -71,7 +71,7 @@ async fn follow_on(client: &LogClient, seen: &Observed) {
     }
 }
 
-async fn break_things(cluster: &mut Cluster) {
+async fn break_things(cluster: &mut Cluster, hands_over: bool) {
     let (random, network) = (cluster.world.random.clone(), cluster.world.network.clone());
     let below = |bound: u64| random.next_u64() % bound;
     let mut copies = cluster.disks.each_ref().map(|disk| disk.copy());
@@ -102,6 +102,10 @@ async fn break_things(cluster: &mut Cluster) {
         for index in (0..3).filter(|_| below(4) > 0) {
             revive(cluster, index).await;
         }
+        if hands_over {
+            sleep(Duration::from_millis(below(200))).await;
+            join_all(cluster.nodes.iter().flatten().map(|process| process.node.hand_over())).await;
+        }
     }
     network.heal();
     network.set_loss(0.0);
@@ -125,11 +129,11 @@ async fn revive(cluster: &mut Cluster, index: usize) {
     }
 }
 
-async fn run(seed: u64) -> Vec<Record> {
+async fn run(seed: u64, hands_over: bool) -> Vec<Record> {
     let (mut cluster, client) = Cluster::start(seed, tiny()).await;
     let (other, seen) = (cluster.client("other").await, Observed::default());
     let faults = async {
-        break_things(&mut cluster).await;
+        break_things(&mut cluster, hands_over).await;
         cluster.all_up().await;
         seen.stop.set(true);
     };
@@ -157,19 +161,33 @@ async fn run(seed: u64) -> Vec<Record> {
     feed
 }
 
-fn simulate(seed: u64) -> Vec<Record> {
+fn simulate(seed: u64, hands_over: bool) -> Vec<Record> {
     eprintln!("seed {seed}");
-    tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap().block_on(run(seed))
+    tokio::runtime::Builder::new_current_thread()
+        .enable_time()
+        .start_paused(true)
+        .build()
+        .unwrap()
+        .block_on(run(seed, hands_over))
+}
+
+fn seeds() -> std::ops::Range<u64> {
+    let seeds = std::env::var("SILT_SEEDS").unwrap_or_else(|_| "0..20".into());
+    let (first, end) = seeds.split_once("..").expect("a range");
+    first.parse().unwrap()..end.parse().unwrap()
 }
 
 #[test]
 fn no_acknowledged_write_is_lost_and_no_snapshot_is_stale() {
-    let seeds = std::env::var("SILT_SEEDS").unwrap_or_else(|_| "0..20".into());
-    let (first, end) = seeds.split_once("..").expect("a range");
-    (first.parse().unwrap()..end.parse().unwrap()).for_each(|seed| drop(simulate(seed)));
+    seeds().for_each(|seed| drop(simulate(seed, false)));
+}
+
+#[test]
+fn nor_when_leaders_hand_over_among_the_faults() {
+    seeds().for_each(|seed| drop(simulate(seed, true)));
 }
 
 #[test]
 fn a_seed_replays_exactly() {
-    assert!(simulate(0) == simulate(0));
+    assert!(simulate(0, false) == simulate(0, false));
 }

@@ -144,3 +144,30 @@ async fn a_member_is_down_while_it_is_silent() {
         never = query.keep_reporting(|| report.clone()) => match never {},
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_hands_over_costs_writers_no_timeout() {
+    let (mut cluster, client) = Cluster::start(9, tiny()).await;
+    let (mut longest, mut key) = (Duration::ZERO, 0);
+    for _ in 0..6 {
+        sleep(secs(1)).await;
+        let ([leader, ..], is_done) = (cluster.roles().await, std::cell::Cell::new(false));
+        let restart = async {
+            cluster.nodes[leader].as_ref().unwrap().node.hand_over().await;
+            cluster.kill(leader);
+            cluster.run(leader);
+            cluster.all_up().await;
+            is_done.set(true);
+        };
+        let writes = async {
+            while !is_done.get() {
+                let began = Instant::now();
+                write(&client, key).await;
+                (longest, key) = (longest.max(began.elapsed()), key + 1);
+            }
+        };
+        tokio::join!(biased; writes, restart);
+    }
+    assert!(longest < Duration::from_millis(cluster.settings.election_timeout_ms / 4), "{longest:?}");
+    assert_eq!(keys_after(&client, Lsn::ZERO).await, Vec::from_iter(0..key));
+}
