@@ -56,6 +56,17 @@ pub enum Maintenance {
     AbortStaging(StagingId),
 }
 
+impl Maintenance {
+    /// Whether the bucket is as good without it. So nodes can come and go, and nothing is uploaded.
+    pub(crate) fn is_routine(&self) -> bool {
+        use Maintenance::*;
+        matches!(
+            self,
+            PutMember(_) | RemoveMember { .. } | Cut | FinishCheckpoint(_) | RaiseHorizon { .. } | ForgetRetired { .. }
+        )
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobPlan {
     pub tablet: TabletId,

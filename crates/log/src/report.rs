@@ -10,7 +10,7 @@ pub struct Report {
     pub member: Member,
     /// The oldest snapshot that the node is still reading.
     pub oldest_pinned: Option<Lsn>,
-    /// Queries running or queued.
+    /// Queries that are waiting for a core.
     pub load: u32,
     pub delta: Option<DeltaReport>,
 }
@@ -39,6 +39,8 @@ pub struct Reports {
     /// False while a new leader has yet to hear from some member that is not down, and so may be missing a pin.
     pub complete: bool,
     pub lsn: Lsn,
+    /// Whatever came after this only tidied up, or changed the list of members.
+    pub last_change: Lsn,
     /// The share of its budget that the fullest delta node has used, or soon will. Writers are slowed from 0.7.
     pub delta_pressure: f64,
     /// The same for the log. Only a finished checkpoint lowers it: cut early, from about 0.25.

@@ -30,10 +30,11 @@ pub(super) async fn run(context: &Context, chores: &Chores) {
 async fn cut_if_due(context: &Context, chores: &Chores, last_cut: Instant, failures: u32) -> Result<bool> {
     let Context { log, delta, store, settings, .. } = context;
     let (reports, catalog) = (log.reports().await?, log.snapshot().await?.catalog);
-    let has_news = catalog.checkpoint.as_ref().is_none_or(|checkpoint| checkpoint.cut < chores.last_news(reports.lsn));
+    let lacks = |lsn| catalog.checkpoint.as_ref().is_none_or(|checkpoint| checkpoint.cut < lsn);
+    let is_due = last_cut.elapsed() >= settings.cut_interval && lacks(reports.last_change);
+    let is_urgent = reports.log_pressure >= settings.cut_share && lacks(chores.last_news(reports.lsn));
     // An open cut that is not ours will never be finished, and delta nodes keep what it needs until another replaces it.
-    let is_due = last_cut.elapsed() >= settings.cut_interval || reports.log_pressure >= settings.cut_share;
-    if !(has_news && is_due || catalog.open_cut.is_some()) {
+    if !(is_due || is_urgent || catalog.open_cut.is_some()) {
         return Ok(false);
     }
     let started = Instant::now();

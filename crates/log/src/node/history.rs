@@ -22,6 +22,8 @@ pub(super) struct History {
     /// Every edit after `edits_start`.
     edits: VecDeque<(Lsn, Edit)>,
     edits_start: Lsn,
+    /// No later entry is worth a checkpoint.
+    pub last_change: Lsn,
 }
 
 #[derive(Clone)]
@@ -43,7 +45,7 @@ pub(super) struct Totals {
 impl History {
     pub fn after(start: Lsn) -> Self {
         let (before_start, entries, edits) = Default::default();
-        Self { start, before_start, entries, edits, edits_start: start }
+        Self { start, before_start, entries, edits, edits_start: start, last_change: start }
     }
 
     fn end(&self) -> Lsn {

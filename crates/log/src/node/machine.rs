@@ -22,7 +22,7 @@ use super::history::{History, Totals};
 use super::raft::{Entry, LogId, Types, genesis, snapshot_meta};
 use super::wal::Wal;
 use crate::messages::{Decided, Stretch};
-use crate::proposal::{Outline, Reply};
+use crate::proposal::{Command, Outline, Reply};
 use crate::snapshot::{CatalogNews, News};
 use crate::{Ledger, Settings};
 
@@ -114,9 +114,13 @@ impl Applied {
         };
         let (header, open_cut) = (stamped.proposal.header()?, ledger.catalog().open_cut);
         let cost_bytes = header.command.outlines().map(Outline::cost_bytes).sum();
+        let is_routine = matches!(&header.command, Command::Maintain(command) if command.is_routine());
         ledger.set_clock(stamped.at);
         let (reply, decisions) = ledger.decide(header);
         self.history.push(ledger.now(), decisions, stamped.proposal.size_bytes(), cost_bytes);
+        if !is_routine {
+            self.history.last_change = ledger.lsn();
+        }
         match ledger.catalog().open_cut {
             same if same == open_cut => {}
             Some(_) => self.cut = self.now.clone(),

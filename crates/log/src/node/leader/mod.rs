@@ -124,9 +124,14 @@ impl Voting {
 
 impl Lead {
     fn reports(&self) -> Reports {
-        let (catalog, lsn, untruncated_bytes) = {
+        let (catalog, lsn, last_change, untruncated_bytes) = {
             let applied = self.node.machine.applied();
-            (applied.ledger().catalog().clone(), applied.ledger().lsn(), applied.untruncated().log_bytes)
+            (
+                applied.ledger().catalog().clone(),
+                applied.ledger().lsn(),
+                applied.history.last_change,
+                applied.untruncated().log_bytes,
+            )
         };
         let (members, complete) = self.own.members.lock().reports(&catalog);
         // A large write can be waiting for a delta that is only half full, and the steward must know to fold.
@@ -134,7 +139,7 @@ impl Lead {
         let pressure = self.pressure();
         let delta_pressure = pressure.deltas.iter().map(|delta| delta.share_with(wanted)).fold(0.0, f64::max);
         let log_pressure = pressure.log_bytes.share_with(wanted).max(pressure.log_entries.share_with(0));
-        Reports { members, complete, lsn, delta_pressure, log_pressure, untruncated_bytes }
+        Reports { members, complete, lsn, last_change, delta_pressure, log_pressure, untruncated_bytes }
     }
 
     async fn tend(&self, TendStagings { keep, mut abort }: TendStagings) -> Result<()> {
