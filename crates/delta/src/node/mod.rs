@@ -22,6 +22,7 @@ mod workers;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -86,7 +87,7 @@ impl DeltaNode {
             node.host.cores.foreground(move || scratch.remove_leftovers()).await;
             let report = || {
                 let Status { is_up, is_in_step, report } = node.status.lock().clone();
-                let state = if is_up { MemberState::Up } else { MemberState::Starting };
+                let state = node.state(is_up);
                 Report { delta: is_in_step.then_some(report), ..Report::new(Member { state, ..member.clone() }) }
             };
             tokio::select! {
@@ -103,6 +104,15 @@ impl DeltaNode {
     /// Whether it has caught up with the log, for every tablet that is placed on it.
     pub fn is_up(&self) -> bool {
         self.0.status.lock().is_up
+    }
+
+    pub fn state(&self) -> MemberState {
+        self.0.state(self.is_up())
+    }
+
+    /// From now on it reports that it is draining, so that its tablets are moved. It serves each until it has gone.
+    pub fn retire(&self) {
+        self.0.is_retiring.store(true, Ordering::Relaxed);
     }
 
     /// Every tablet that it holds had applied this much at the last upkeep.
@@ -127,6 +137,7 @@ pub(crate) struct Node {
     /// Those that are still being rebuilt too.
     slots: Mutex<Vec<Weak<Slot>>>,
     status: Mutex<Status>,
+    is_retiring: AtomicBool,
 }
 
 /// What readers see. It changes as a whole, so a slot found here has been given all its work up to `through`.
@@ -171,12 +182,21 @@ impl Node {
             served: watch::Sender::new(Served::NOTHING),
             slots: Mutex::default(),
             status: Mutex::new(Status { is_up: false, is_in_step: false, report }),
+            is_retiring: AtomicBool::new(false),
             store,
             name,
             epoch: catalog.epoch,
             genesis: Catalog { rules: catalog.rules, ..Catalog::new(catalog.epoch) },
             scratch,
             settings,
+        }
+    }
+
+    fn state(&self, is_up: bool) -> MemberState {
+        match (self.is_retiring.load(Ordering::Relaxed), is_up) {
+            (true, _) => MemberState::Draining,
+            (false, true) => MemberState::Up,
+            (false, false) => MemberState::Starting,
         }
     }
 

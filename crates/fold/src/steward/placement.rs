@@ -6,7 +6,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use silt_core::catalog::{Catalog, MemberState, Role};
-use silt_core::{NodeName, Result};
+use silt_core::{Lsn, NodeName, Result, TabletId};
 use silt_log::Maintenance;
 use tokio::time::{Instant, sleep};
 
@@ -16,17 +16,24 @@ use crate::plan::placement::{self, Fleet, REPLICAS};
 
 const PROPOSALS_AT_ONCE: usize = 32;
 
+/// When each tablet was first seen to have a replica to spare.
+type ReadySince = BTreeMap<TabletId, (Lsn, Instant)>;
+
 pub(super) async fn run(context: &Context) {
-    let mut down_since = BTreeMap::new();
+    let (mut down_since, mut ready_since) = Default::default();
     loop {
         sleep(context.settings.tick).await;
-        if let Err(error) = place(context, &mut down_since).await {
+        if let Err(error) = place(context, &mut down_since, &mut ready_since).await {
             note_failure("placement", &error);
         }
     }
 }
 
-async fn place(context: &Context, down_since: &mut BTreeMap<NodeName, Instant>) -> Result<()> {
+async fn place(
+    context: &Context,
+    down_since: &mut BTreeMap<NodeName, Instant>,
+    ready_since: &mut ReadySince,
+) -> Result<()> {
     let Context { log, delta, settings, .. } = context;
     let snapshot = log.snapshot().await?;
     let catalog = &*snapshot.catalog;
@@ -51,7 +58,25 @@ async fn place(context: &Context, down_since: &mut BTreeMap<NodeName, Instant>) 
             || reached.get(node).is_some_and(|ids| ids.contains(&tablet))
     };
 
-    let moves = placement::moves(catalog, &fleet, has_caught_up, settings);
+    let (drops, mut moves): (Vec<_>, Vec<_>) = placement::moves(catalog, &fleet, has_caught_up, settings)
+        .into_iter()
+        .partition(|(tablet, replicas)| replicas.len() < catalog.tablets[tablet].replicas.len());
+    // A new replica cannot answer for the time before it came. So the old one stays until the snapshots of that time
+    // have ended, and in any case for one round, in which their pins are reported.
+    let earlier = std::mem::take(ready_since);
+    if !drops.is_empty() {
+        let reports = log.reports().await?;
+        let oldest_pin = reports.members.iter().filter_map(|report| report.oldest_pinned).min();
+        let is_free = |&(lsn, since): &(Lsn, Instant)| {
+            reports.complete && oldest_pin.is_none_or(|pin| pin >= lsn) || since.elapsed() >= settings.promised_pin
+        };
+        for (tablet, replicas) in drops {
+            match earlier.get(&tablet) {
+                Some(ready) if is_free(ready) => moves.push((tablet, replicas)),
+                ready => _ = ready_since.insert(tablet, ready.copied().unwrap_or((snapshot.lsn, Instant::now()))),
+            }
+        }
+    }
     metrics::counter!("silt_tablet_placements_total").increment(moves.len() as u64);
     let proposals =
         moves.into_iter().map(|(tablet, replicas)| log.propose(Maintenance::PlaceTablet { tablet, replicas }));

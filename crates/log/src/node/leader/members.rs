@@ -9,8 +9,8 @@ use tokio::time::Instant;
 
 use crate::{DeltaReport, Maintenance, Report};
 
-/// Query nodes come and go, and own nothing. One that has been silent for this long is forgotten.
-const FORGET_QUERY_NODE_AFTER: Duration = Duration::from_secs(600);
+/// A node that has been silent for this long is forgotten, unless it is a voter or still has tablets.
+const FORGET_AFTER: Duration = Duration::from_secs(600);
 
 pub(super) struct Members {
     /// Silence counts only from here.
@@ -43,7 +43,8 @@ impl Members {
     /// The delta nodes whose budgets bind writers: those that are serving, or if none is, the last that were heard.
     pub fn deltas(&self, down_after: Duration) -> impl Iterator<Item = &DeltaReport> {
         let serving = move |(at, report): &(Instant, Report)| {
-            report.delta.is_some() && report.member.state == MemberState::Up && at.elapsed() < down_after
+            let is_caught_up = matches!(report.member.state, MemberState::Up | MemberState::Draining);
+            report.delta.is_some() && is_caught_up && at.elapsed() < down_after
         };
         let any_serving = self.heard.values().any(serving);
         self.heard.values().filter(move |heard| !any_serving || serving(heard)).filter_map(|it| it.1.delta.as_ref())
@@ -62,7 +63,8 @@ impl Members {
                 (silence > down_after)
                     .then(|| Maintenance::PutMember(Member { state: MemberState::Down, ..member.clone() }))
             } else {
-                let forgotten = member.role == Role::Query && silence > FORGET_QUERY_NODE_AFTER;
+                let has_tablets = || catalog.tablets.values().any(|tablet| tablet.replicas.contains(&member.name));
+                let forgotten = silence > FORGET_AFTER && member.role != Role::Log && !has_tablets();
                 forgotten.then(|| Maintenance::RemoveMember { name: member.name.clone() })
             }
         };
