@@ -37,7 +37,7 @@ enum Command {
     Up(local::Up),
     /// List a cluster's nodes
     Status(local::Status),
-    /// Grow or drain a cluster to so many query nodes
+    /// Grow or drain a cluster to so many query nodes, or delta nodes
     Scale(local::Scale),
     /// Start one stopped node again, whatever is left in its folder
     Start(local::Start),
@@ -45,6 +45,9 @@ enum Command {
     Down(local::Down),
     /// Run one node in the foreground, for a cluster on many machines
     Node(node::Options),
+    /// What `silt up --autoscale` leaves running
+    #[command(hide = true)]
+    Autoscaler(local::autoscale::Autoscaler),
     /// Run an S3 server with the latency, throttling and faults of the real thing
     Emulator(emulator::Options),
     /// Break a private cluster under load, and check what its clients saw against each promise
@@ -62,6 +65,7 @@ impl Command {
             Self::Start(start) => process::run(start.run()),
             Self::Down(down) => process::run(down.run()),
             Self::Node(options) => process::run(node::run(options)),
+            Self::Autoscaler(autoscaler) => process::run(autoscaler.run()),
             Self::Emulator(options) => process::run(emulator::run(options)),
             Self::Chaos(args) => process::run(silt_chaos::run(args)),
             // These are only clients, and keep their threads off the cluster's cores.

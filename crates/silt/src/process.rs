@@ -53,8 +53,17 @@ pub fn exit_on_panic() {
 
 /// Cancelled by SIGTERM or SIGINT.
 pub fn stop_signal() -> Result<CancellationToken> {
+    cancelled_by(&[SignalKind::terminate(), SignalKind::interrupt()])
+}
+
+/// Cancelled by SIGUSR1, which asks a delta node to leave for good.
+pub fn retire_signal() -> Result<CancellationToken> {
+    cancelled_by(&[SignalKind::user_defined1()])
+}
+
+fn cancelled_by(kinds: &[SignalKind]) -> Result<CancellationToken> {
     let stop = CancellationToken::new();
-    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+    for &kind in kinds {
         let (mut signal, stop) = (signal(kind)?, stop.clone());
         tokio::spawn(async move {
             signal.recv().await;

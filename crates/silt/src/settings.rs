@@ -16,6 +16,7 @@ pub struct Settings {
     pub fold: silt_fold::Settings,
     pub engine: silt_query::EngineSettings,
     pub server: silt_server::Settings,
+    pub autoscale: crate::local::autoscale::Settings,
 }
 
 impl Settings {

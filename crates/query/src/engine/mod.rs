@@ -11,6 +11,7 @@
 mod activity;
 mod execution;
 mod memory;
+mod queue;
 mod rows;
 mod session;
 mod subqueries;
@@ -20,7 +21,6 @@ mod turns;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use datafusion::arrow::datatypes::{Field, Schema as ArrowSchema, SchemaRef};
 use datafusion::catalog::TableProvider;
@@ -212,9 +212,9 @@ impl Engine {
         &self.0.activity
     }
 
-    /// How long queries have lately waited for a core: the signal to scale by. It falls to zero when none come.
-    pub fn queue_delay(&self) -> Duration {
-        self.0.threads.queue_delay()
+    /// How many queries have lately been waiting for a core, on average. It samples, so ask a few times a second.
+    pub fn queries_waiting(&self) -> f64 {
+        self.0.threads.queries_waiting()
     }
 
     /// DataFusion, set up as these settings ask. A worker builds the same for its share of a query.

@@ -14,6 +14,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::queue::Queue;
 use crate::distributed::TaskThreads;
 
 /// Address space, not memory. Plans are walked recursively.
@@ -22,21 +23,22 @@ const STACK_BYTES: usize = 128 << 20;
 const TURNS_PER_THREAD: usize = 2;
 /// After this a query goes on without its turn, so that long ones, and slow clients, do not keep the rest waiting.
 const LONGEST_TURN: Duration = Duration::from_millis(500);
-/// How quickly the queue delay forgets.
-const DELAY_HALF_LIFE: Duration = Duration::from_secs(2);
 
 pub(super) struct Threads {
     small: Pool,
     large: Pool,
     turns: Semaphore,
-    delay: Arc<Mutex<RecentDelay>>,
+    queue: Arc<Mutex<Queue>>,
+    /// It has a holder for each large query that has started, and this one.
+    running: Arc<()>,
 }
 
 impl Threads {
     pub(super) fn start(count: usize) -> Result<Self> {
         let count = if count > 0 { count } else { std::thread::available_parallelism()?.get() };
         let (small, large) = (Pool::start("small-query", count)?, Pool::start("large-query", count)?);
-        Ok(Self { small, large, turns: Semaphore::new(count * TURNS_PER_THREAD), delay: Arc::default() })
+        let (turns, queue) = (Semaphore::new(count * TURNS_PER_THREAD), Mutex::new(Queue::new(Instant::now())));
+        Ok(Self { small, large, turns, queue: Arc::new(queue), running: Arc::default() })
     }
 
     pub(super) fn count(&self) -> usize {
@@ -48,8 +50,11 @@ impl Threads {
         TaskThreads { planning: self.small.runtime().handle().clone(), running: self.large.runtime().handle().clone() }
     }
 
-    pub(super) fn queue_delay(&self) -> Duration {
-        self.delay.lock().mean()
+    pub(super) fn queries_waiting(&self) -> f64 {
+        // One query may well have use for every thread. It is those beside it that wait.
+        let beside_one = Arc::strong_count(&self.running).saturating_sub(2) as u32;
+        let crowded_out = if self.large.has_idle_thread() { 0 } else { beside_one };
+        self.queue.lock().length(Instant::now(), crowded_out)
     }
 
     /// Starts at once. Dropping the result stops it.
@@ -66,6 +71,7 @@ impl Threads {
     ) -> Result<T> {
         let queued = Instant::now();
         let turn = self.turns.acquire().await;
+        let _running = Arc::clone(&self.running);
         let mut task = std::pin::pin!(self.spawn(&self.large, queued, work));
         if let Ok(result) = tokio::time::timeout(LONGEST_TURN, &mut task).await {
             return result;
@@ -80,10 +86,10 @@ impl Threads {
         queued: Instant,
         work: F,
     ) -> impl Future<Output = Result<T>> + use<T, F> {
-        let delay = Arc::clone(&self.delay);
+        let queue = Arc::clone(&self.queue);
         let task = pool.runtime().spawn(async move {
             metrics::histogram!("silt_query_queue_seconds").record(queued.elapsed());
-            delay.lock().add(queued.elapsed());
+            queue.lock().add_wait(Instant::now(), queued.elapsed());
             work.await
         });
         AbortOnDropHandle::new(task).map(|joined| joined.unwrap_or_else(|panic| Err(Error::internal(panic))))
@@ -101,6 +107,11 @@ impl Pool {
         Ok(Self(Some(builder.enable_all().build()?)))
     }
 
+    fn has_idle_thread(&self) -> bool {
+        let metrics = self.runtime().metrics();
+        (0..metrics.num_workers()).any(|worker| metrics.worker_park_unpark_count(worker) % 2 == 1)
+    }
+
     fn runtime(&self) -> &Runtime {
         self.0.as_ref().expect("it is taken only when dropped")
     }
@@ -109,36 +120,5 @@ impl Pool {
 impl Drop for Pool {
     fn drop(&mut self) {
         self.0.take().into_iter().for_each(Runtime::shutdown_background);
-    }
-}
-
-/// A mean in which older waits count for less.
-struct RecentDelay {
-    seconds: f64,
-    queries: f64,
-    as_of: Instant,
-}
-
-impl Default for RecentDelay {
-    fn default() -> Self {
-        Self { seconds: 0.0, queries: 0.0, as_of: Instant::now() }
-    }
-}
-
-impl RecentDelay {
-    fn add(&mut self, wait: Duration) {
-        self.fade();
-        self.seconds += wait.as_secs_f64();
-        self.queries += 1.0;
-    }
-
-    fn mean(&mut self) -> Duration {
-        self.fade();
-        Duration::from_secs_f64(self.seconds / self.queries.max(1.0))
-    }
-
-    fn fade(&mut self) {
-        let kept = 0.5_f64.powf(self.as_of.elapsed().div_duration_f64(DELAY_HALF_LIFE));
-        *self = Self { seconds: self.seconds * kept, queries: self.queries * kept, as_of: Instant::now() };
     }
 }

@@ -1,9 +1,8 @@
 //! One background process of a local cluster: starting it, asking how it is, and stopping it.
 
 use std::fs::{self, File};
-use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
+use std::process::Stdio;
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -12,8 +11,10 @@ use futures::future::{join_all, try_join_all};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use silt_core::catalog::{MemberState, Role};
+use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep};
 
+use super::plan::EMULATOR;
 use crate::node::Health;
 use crate::pid_file;
 use crate::process::POLL_INTERVAL;
@@ -21,6 +22,8 @@ use crate::process::POLL_INTERVAL;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const START_TIMEOUT: Duration = Duration::from_secs(90);
 const DEATH_TIMEOUT: Duration = Duration::from_secs(30);
+/// Its tablets may first have to wait five minutes for old snapshots.
+const RETIRE_TIMEOUT: Duration = Duration::from_secs(900);
 /// A log longer than this is set aside at the next start.
 const LONGEST_LOG_BYTES: u64 = 64 << 20;
 const LOG_LINES_SHOWN: usize = 10;
@@ -35,7 +38,7 @@ static HTTP: LazyLock<reqwest::Client> = LazyLock::new(|| {
 
 pub struct Daemon {
     pub name: String,
-    /// The emulator has none.
+    /// The emulator and the autoscaler have none.
     pub role: Option<Role>,
     pub folder: PathBuf,
     pub pid_file: PathBuf,
@@ -65,14 +68,24 @@ impl Daemon {
     }
 
     async fn ask(&self, pid: Pid) -> Option<(MemberState, bool)> {
-        let path = if self.role.is_some() { "status" } else { "_emulator/faults" };
-        let reply = HTTP.get(format!("http://{}/{path}", self.http)).send().await.ok()?.error_for_status().ok()?;
-        if self.role.is_none() {
+        let path = if self.name == EMULATOR { "_emulator/faults" } else { "status" };
+        let reply = self.get(path).await?;
+        if self.name == EMULATOR {
             return Some((MemberState::Up, false));
         }
         // Another cluster may have taken the port.
         let health = reply.json::<Health>().await.ok().filter(|health| health.pid == pid.as_raw())?;
         Some((health.state, health.leader))
+    }
+
+    /// The value of a metric that has no labels.
+    pub async fn metric(&self, name: &str) -> Option<f64> {
+        let text = self.get("metrics").await?.text().await.ok()?;
+        text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
+    }
+
+    async fn get(&self, path: &str) -> Option<reqwest::Response> {
+        HTTP.get(format!("http://{}/{path}", self.http)).send().await.ok()?.error_for_status().ok()
     }
 
     /// Returns once it runs and has its ports. One that is paused is resumed, and one that is dying is replaced.
@@ -84,6 +97,7 @@ impl Daemon {
             let seen = self.look().await;
             match (seen.state, seen.pid, &child) {
                 (MemberState::Starting | MemberState::Up, ..) => return Ok(()),
+                (MemberState::Draining, ..) if self.role == Some(Role::Delta) => return Ok(()),
                 (_, None, None) => child = Some(self.spawn().with_context(|| format!("cannot start {}", self.name))?),
                 (_, None, _) if exited => return Err(self.failure("has stopped")),
                 _ => {}
@@ -125,6 +139,12 @@ impl Daemon {
             bail!("{} will not die", self.name);
         }
         Ok(())
+    }
+
+    /// Asks a delta node to leave for good, and waits until it has.
+    pub async fn retire(&self) -> Result<()> {
+        self.signal(Signal::SIGUSR1);
+        if self.ends_within(RETIRE_TIMEOUT).await { Ok(()) } else { Err(self.failure("still has tablets")) }
     }
 
     async fn ends_within(&self, wait: Duration) -> bool {

@@ -10,8 +10,10 @@
 //! There is no supervisor: each command compares the plan with what runs, acts, and exits. Nothing that it needs is
 //! in a node's folder, so any of those may be damaged or deleted.
 
+pub mod autoscale;
 mod daemon;
 mod plan;
+mod scale;
 mod status;
 mod up;
 
@@ -21,14 +23,13 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use silt_core::catalog::Role;
 
-use self::daemon::Daemon;
-use self::plan::{MOST_QUERY_NODES, Plan};
+use self::plan::Plan;
+pub use self::scale::Scale;
 pub use self::status::Status;
 pub use self::up::Up;
 
 /// How long a process may take to stop before it is killed.
 const DOWN_GRACE: Duration = Duration::from_secs(10);
-const DRAIN_GRACE: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 struct Place {
@@ -55,40 +56,6 @@ impl Start {
 }
 
 #[derive(clap::Args)]
-pub struct Scale {
-    #[command(flatten)]
-    place: Place,
-    /// How many query nodes there should be
-    #[arg(value_name = "N", value_parser = clap::value_parser!(u16).range(1..=i64::from(MOST_QUERY_NODES)))]
-    query_nodes: u16,
-}
-
-impl Scale {
-    pub async fn run(self) -> Result<()> {
-        let _turn = Plan::lock(&self.place.dir).await?;
-        let mut plan = Plan::load(&self.place.dir)?;
-        let before = plan.query_nodes;
-        drain_to(&plan, self.query_nodes).await?;
-        plan.query_nodes = self.query_nodes;
-        plan.save()?;
-        // Only the new ones: nothing restarts a killed node by itself.
-        let added = Vec::from_iter(plan.nodes(Role::Query).into_iter().skip(before.into()));
-        daemon::start_all(&added).await?;
-        up::wait_until_up(&added).await?;
-        println!("{} query nodes", plan.query_nodes);
-        Ok(())
-    }
-}
-
-/// Stops the query nodes after the first `keep`, and frees their caches.
-async fn drain_to(plan: &Plan, keep: u16) -> Result<()> {
-    let leaving = Vec::from_iter(plan.nodes(Role::Query).into_iter().skip(keep.into()));
-    daemon::stop_all(&leaving, DRAIN_GRACE).await?;
-    leaving.iter().for_each(Daemon::remove_files);
-    Ok(())
-}
-
-#[derive(clap::Args)]
 pub struct Down {
     #[command(flatten)]
     place: Place,
@@ -99,10 +66,12 @@ pub struct Down {
 
 impl Down {
     pub async fn run(self) -> Result<()> {
+        // First, because until then the plan may change.
+        daemon::stop_all(Plan::load(&self.place.dir)?.autoscaler().as_slice(), DOWN_GRACE).await?;
         let plan = Plan::load(&self.place.dir)?;
         let grace = if self.now { Duration::ZERO } else { DOWN_GRACE };
-        // Each tier needs the later ones in order to finish.
-        for role in [Role::Query, Role::Delta, Role::Log] {
+        // Each tier needs the later ones in order to finish. The log's leader would have nobody to hand over to.
+        for (role, grace) in [(Role::Query, grace), (Role::Delta, grace), (Role::Log, Duration::ZERO)] {
             daemon::stop_all(&plan.nodes(role), grace).await?;
         }
         daemon::stop_all(plan.emulator().as_slice(), grace).await

@@ -1,7 +1,8 @@
 //! What a local cluster consists of, and the command line and ports of each of its processes.
 //!
 //! From the first port P, query node n answers SQL at P + n - 1. From P + 500, each process has two ports, for RPC and
-//! HTTP: the emulator, then the log nodes, room for the delta nodes, and the query nodes.
+//! HTTP: the autoscaler and the emulator, which have one each, then the log nodes, room for the delta nodes, and the
+//! query nodes.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
@@ -15,6 +16,7 @@ use silt_emulator::{BUCKET, KEY};
 use silt_host::Disk;
 use silt_host::disk::Folder;
 
+use super::autoscale::Bounds;
 use super::daemon::Daemon;
 use crate::process::POLL_INTERVAL;
 use crate::size;
@@ -23,6 +25,10 @@ const LOG_NODES: u16 = 3;
 pub const MOST_DELTA_NODES: u16 = 16;
 pub const MOST_QUERY_NODES: u16 = 230;
 const FIRST_INNER_PORT: u16 = 500;
+
+/// The processes that are not nodes. Each is named for its subcommand.
+pub const EMULATOR: &str = "emulator";
+const AUTOSCALER: &str = "autoscaler";
 
 const FILE: &str = "cluster.json";
 const LOCK_WAIT: Duration = Duration::from_secs(300);
@@ -36,6 +42,9 @@ pub struct Plan {
     pub port: u16,
     pub query_nodes: u16,
     pub delta_nodes: u16,
+    /// What the autoscaler keeps `query_nodes` within, if there is one.
+    #[serde(default)]
+    pub autoscale: Option<Bounds>,
     /// `local`, `emulator` or an `s3://` URL.
     pub store: String,
     /// Where that URL points: the endpoint and region. Secrets are not kept.
@@ -78,8 +87,17 @@ impl Plan {
         }
     }
 
+    pub fn check_query_nodes(&self, nodes: u16) -> Result<()> {
+        match self.autoscale {
+            Some(bounds) if bounds.clamp(nodes) != nodes => {
+                bail!("this cluster has --autoscale {bounds}; `silt up` can change that, or turn it off")
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub fn daemons(&self) -> Vec<Daemon> {
-        self.emulator().into_iter().chain(self.all_nodes()).collect()
+        self.emulator().into_iter().chain(self.all_nodes()).chain(self.autoscaler()).collect()
     }
 
     pub fn all_nodes(&self) -> Vec<Daemon> {
@@ -97,11 +115,20 @@ impl Plan {
 
     pub fn emulator(&self) -> Option<Daemon> {
         (self.store == "emulator").then(|| {
-            let mut daemon = self.daemon("emulator".into(), None, 0);
+            let mut daemon = self.daemon(EMULATOR.into(), None, 0);
             daemon
                 .arguments
                 .extend([format!("--dir={}", daemon.folder.display()), format!("--listen={}", daemon.http)]);
             daemon.arguments.extend(self.calm_emulator.then(|| "--calm".into()));
+            daemon
+        })
+    }
+
+    pub fn autoscaler(&self) -> Option<Daemon> {
+        self.autoscale.map(|_| {
+            let mut daemon = self.daemon(AUTOSCALER.into(), None, 0);
+            daemon.http = daemon.rpc.clone();
+            daemon.arguments.push(format!("--dir={}", self.dir.display()));
             daemon
         })
     }
@@ -140,7 +167,7 @@ impl Plan {
     fn daemon(&self, name: String, role: Option<Role>, slot: u16) -> Daemon {
         let (rpc, http) = self.inner_addresses(slot);
         let pid_file = self.dir.join("run").join(format!("{name}.pid"));
-        let command = if role.is_some() { "node" } else { "emulator" };
+        let command = if role.is_some() { "node" } else { name.as_str() };
         let arguments = vec![command.into(), format!("--pid-file={}", pid_file.display())];
         Daemon {
             folder: self.dir.join(&name),

@@ -9,7 +9,7 @@ use serde_json::json;
 
 use super::Place;
 use super::daemon::{Daemon, Sighting};
-use super::plan::Plan;
+use super::plan::{EMULATOR, Plan};
 
 #[derive(clap::Args)]
 pub struct Status {
@@ -33,7 +33,7 @@ impl Status {
 }
 
 fn as_json(plan: &Plan, seen: &[(&Daemon, Sighting)]) -> serde_json::Value {
-    let (mut nodes, mut emulator) = (Vec::new(), None);
+    let (mut nodes, mut emulator, mut autoscaler) = (Vec::new(), None, None);
     for (daemon, Sighting { pid, state, leader }) in seen {
         let (pid, dir) = (pid.map(Pid::as_raw), daemon.folder.to_string_lossy());
         match daemon.role {
@@ -41,13 +41,14 @@ fn as_json(plan: &Plan, seen: &[(&Daemon, Sighting)]) -> serde_json::Value {
                 "name": daemon.name, "role": role, "pid": pid, "state": state, "leader": leader,
                 "dir": dir, "rpc": daemon.rpc, "http": daemon.http, "sql": daemon.sql,
             })),
-            None => {
+            None if daemon.name == EMULATOR => {
                 emulator =
                     Some(json!({ "pid": pid, "state": state, "dir": dir, "url": format!("http://{}", daemon.http) }))
             }
+            None => autoscaler = Some(json!({ "pid": pid, "state": state, "dir": dir, "bounds": plan.autoscale })),
         }
     }
-    json!({ "nodes": nodes, "emulator": emulator, "store": plan.store })
+    json!({ "nodes": nodes, "emulator": emulator, "autoscaler": autoscaler, "store": plan.store })
 }
 
 fn as_table(seen: &[(&Daemon, Sighting)]) -> String {

@@ -9,9 +9,10 @@ use silt_core::catalog::{MemberState, Role};
 use silt_store::Store;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::autoscale::Bounds;
 use super::daemon::{self, Daemon};
 use super::plan::{MOST_DELTA_NODES, MOST_QUERY_NODES, Plan};
-use super::{Place, drain_to};
+use super::{DOWN_GRACE, Place, scale};
 use crate::process::{self, POLL_INTERVAL};
 use crate::settings::Settings;
 use crate::size;
@@ -31,6 +32,9 @@ pub struct Up {
     /// How many nodes answer SQL [default: 2]
     #[arg(long, env = "SILT_QUERY_NODES", value_name = "N", value_parser = count(MOST_QUERY_NODES))]
     query_nodes: Option<u16>,
+    /// Add and remove query nodes as queries queue for cores, within these bounds; or off [default: off]
+    #[arg(long, env = "SILT_AUTOSCALE", value_name = "MIN..MAX", value_parser = parse_autoscale)]
+    autoscale: Option<Autoscale>,
     /// How many nodes hold recent writes [default: 2]
     #[arg(long, env = "SILT_DELTA_NODES", value_name = "N", value_parser = count(MOST_DELTA_NODES))]
     delta_nodes: Option<u16>,
@@ -57,6 +61,12 @@ fn count(most: u16) -> impl clap::builder::TypedValueParser<Value = u16> {
     clap::value_parser!(u16).range(1..=i64::from(most))
 }
 
+type Autoscale = Option<Bounds>;
+
+fn parse_autoscale(text: &str) -> Result<Autoscale, String> {
+    (text != "off").then(|| text.parse()).transpose()
+}
+
 fn parse_store(text: &str) -> Result<String, &'static str> {
     let known = matches!(text, "local" | "emulator") || text.strip_prefix("s3://").is_some_and(|rest| !rest.is_empty());
     if known { Ok(text.trim_end_matches('/').into()) } else { Err("expected local, emulator or s3://bucket/prefix") }
@@ -68,7 +78,7 @@ impl Up {
         Settings::default().with(&self.set)?;
         std::fs::create_dir_all(dir).with_context(|| dir.display().to_string())?;
         let _turn = Plan::lock(dir).await?;
-        let plan = match Plan::find(dir)? {
+        let mut plan = match Plan::find(dir)? {
             Some(old) => self.amend(&old).await?,
             None => self.create().await?,
         };
@@ -77,6 +87,11 @@ impl Up {
         daemon::start_all(plan.emulator().as_slice()).await?;
         daemon::start_all(&plan.all_nodes()).await?;
         wait_until_up(&plan.all_nodes()).await?;
+        if let Some(nodes) = self.delta_nodes.filter(|&nodes| nodes < plan.delta_nodes) {
+            scale::retire_delta_nodes(&plan, nodes).await?;
+            scale::settle_on(&mut plan, Role::Delta, nodes).await?;
+        }
+        daemon::start_all(plan.autoscaler().as_slice()).await?;
         println!("Silt is up: 3 log, {} delta and {} query nodes. To connect:\n", plan.delta_nodes, plan.query_nodes);
         println!("  psql -h 127.0.0.1 -p {} -U silt silt", plan.port);
         Ok(())
@@ -88,6 +103,7 @@ impl Up {
             port: USUAL_PORT,
             query_nodes: 2,
             delta_nodes: 2,
+            autoscale: None,
             store: "local".into(),
             store_variables: <_>::default(),
             calm_emulator: false,
@@ -109,24 +125,28 @@ impl Up {
     }
 
     async fn amend(&self, old: &Plan) -> Result<Plan> {
-        let new = self.applied_to(old.clone());
+        let mut new = self.applied_to(old.clone());
         ensure!(new.port == old.port, "this cluster has --port {}, which cannot change", old.port);
         ensure!(new.store == old.store, "this cluster has --store {}, which cannot change", old.store);
-        ensure!(
-            new.delta_nodes >= old.delta_nodes,
-            "this cluster has {} delta nodes, and cannot lose any",
-            old.delta_nodes
-        );
-        if new != (Plan { query_nodes: new.query_nodes, delta_nodes: new.delta_nodes, ..old.clone() }) {
+        scale::check_delta_nodes(old, new.delta_nodes)?;
+        // Those that are to go must first run, to hand over their tablets.
+        new.delta_nodes = new.delta_nodes.max(old.delta_nodes);
+        let Plan { query_nodes, delta_nodes, autoscale, .. } = new;
+        if new != (Plan { query_nodes, delta_nodes, autoscale, ..old.clone() }) {
             eprintln!("note: nodes that are already running keep their old options until they are restarted");
         }
-        drain_to(old, new.query_nodes).await?;
+        if autoscale.is_none() {
+            daemon::stop_all(old.autoscaler().as_slice(), DOWN_GRACE).await?;
+        }
+        scale::drain_query_nodes(old, query_nodes).await?;
         Ok(new)
     }
 
     fn applied_to(&self, mut plan: Plan) -> Plan {
         plan.port = self.port.unwrap_or(plan.port);
         plan.query_nodes = self.query_nodes.unwrap_or(plan.query_nodes);
+        plan.autoscale = self.autoscale.unwrap_or(plan.autoscale);
+        plan.query_nodes = plan.autoscale.map_or(plan.query_nodes, |bounds| bounds.clamp(plan.query_nodes));
         plan.delta_nodes = self.delta_nodes.unwrap_or(plan.delta_nodes);
         plan.store = self.store.clone().unwrap_or(plan.store);
         plan.calm_emulator |= self.calm;

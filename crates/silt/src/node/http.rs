@@ -14,7 +14,7 @@ use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 use serde::{Deserialize, Serialize};
 use silt_core::NodeName;
-use silt_core::catalog::{Member, MemberState};
+use silt_core::catalog::MemberState;
 use tokio::net::TcpListener;
 
 const SECONDS: [f64; 14] = [0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 10.0, 60.0];
@@ -41,8 +41,8 @@ pub struct Vitals {
 }
 
 impl Vitals {
-    pub fn new(member: &Member) -> Self {
-        Self { name: member.name.clone(), probe: Arc::default() }
+    pub fn new(name: NodeName) -> Self {
+        Self { name, probe: Arc::default() }
     }
 
     pub fn follow(&self, probe: impl Fn() -> (MemberState, bool) + Send + Sync + 'static) {

@@ -12,13 +12,13 @@ use silt_core::catalog::Role;
 use silt_host::Host;
 use silt_store::Store;
 
-pub use self::http::{Health, Vitals};
+pub use self::http::{Health, Vitals, serve as serve_http};
 pub use self::options::Options;
 use self::roles::Node;
 use crate::{pid_file, process};
 
 pub async fn run(options: Options) -> Result<()> {
-    let stop = process::stop_signal()?;
+    let (stop, retire) = (process::stop_signal()?, process::retire_signal()?);
     if options.role != Role::Query {
         process::exit_on_panic();
     }
@@ -31,7 +31,7 @@ pub async fn run(options: Options) -> Result<()> {
 
     let (member, sockets) = options.bind().await?;
     tracing::info!(name = %member.name, rpc = member.rpc, http = member.http, sql = member.sql, "starting");
-    let vitals = Vitals::new(&member);
+    let vitals = Vitals::new(member.name.clone());
     let http = http::serve(sockets.http, vitals.clone())?;
     let node = Node {
         host: Host::real(&folder.join("disk")).with_context(|| folder.display().to_string())?,
@@ -44,6 +44,7 @@ pub async fn run(options: Options) -> Result<()> {
         settings,
         vitals,
         stop,
+        retire,
     };
     tokio::select! {
         outcome = tokio::spawn(node.run(sockets.rpc, sockets.sql)) => outcome??,

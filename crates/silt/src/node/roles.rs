@@ -6,15 +6,17 @@
 //! query   Reader ─▶ Engine ─▶ the PostgreSQL server
 //! ```
 //!
-//! When told to stop, a log or delta node just stops: all that it acknowledged is safe, and its peers take over as they
-//! would after a crash. A query node first finishes what its clients have begun, and its share of others' queries.
+//! When told to stop, a node first gives up whatever only it has. A query node finishes what its clients have begun, and
+//! its share of others' queries. The log's leader hands over. A delta node has nothing of the kind, and is expected
+//! back, so it just stops; only one that is told to *retire* has its tablets moved.
 
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use silt_core::catalog::{Member, MemberState, Role};
+use silt_core::NodeName;
+use silt_core::catalog::{Catalog, Member, MemberState, Role};
 use silt_delta::{DeltaClient, DeltaNode};
 use silt_fold::Steward;
 use silt_host::{Host, grpc};
@@ -40,13 +42,14 @@ pub struct Node {
     pub settings: Settings,
     pub vitals: Vitals,
     pub stop: CancellationToken,
+    pub retire: CancellationToken,
 }
 
 impl Node {
     pub async fn run(self, rpc: TcpListener, sql: Option<TcpListener>) -> Result<()> {
         match (self.member.role, sql) {
             (_, Some(sql)) => self.query(rpc, sql).await,
-            (Role::Log, None) => self.stop.run_until_cancelled(self.log(rpc)).await.unwrap_or(Ok(())),
+            (Role::Log, None) => self.log(rpc).await,
             (_, None) => self.stop.run_until_cancelled(self.delta(rpc)).await.unwrap_or(Ok(())),
         }
     }
@@ -57,10 +60,16 @@ impl Node {
         let (node, running) =
             LogNode::start(host, store, self.member.clone(), self.join.clone(), settings, &mut routes);
         let steward = Steward::new(node.leading(), &mut routes);
-        self.vitals.follow(move || (node.state(), *node.leading().borrow()));
+        let probe = node.clone();
+        self.vitals.follow(move || (probe.state(), *probe.leading().borrow()));
         // The steward is a client of the log like any other, so it can connect only once the log is being served.
         let stewarding = async { steward.run(self.fold_context(self.connect().await)).await };
+        let stopping = async {
+            self.stop.cancelled().await;
+            node.hand_over().await;
+        };
         tokio::select! {
+            () = stopping => Ok(()),
             _ = stewarding => bail!("the steward has stopped"),
             outcome = running => Ok(outcome?),
             outcome = grpc::serve(rpc, routes, <_>::default()) => Ok(outcome?),
@@ -71,12 +80,23 @@ impl Node {
         let (log, mut routes) = (self.connect().await, self.host.rpc.routes());
         silt_fold::serve_jobs(&self.fold_context(log.clone()), &mut routes);
         let (store, settings) = (self.store.clone(), self.settings.delta.clone());
-        let (node, running) = DeltaNode::start(&self.host, store, log, self.member.clone(), settings, &mut routes);
-        self.vitals.follow(move || (if node.is_up() { MemberState::Up } else { MemberState::Starting }, false));
+        let (node, running) =
+            DeltaNode::start(&self.host, store, log.clone(), self.member.clone(), settings, &mut routes);
+        let probe = node.clone();
+        self.vitals.follow(move || (probe.state(), false));
+        let retiring = async {
+            self.retire.cancelled().await;
+            tracing::info!("retiring, once two other delta nodes hold each of its tablets");
+            node.retire();
+            log.watch().wait_for(|catalog| has_retired(catalog, &self.member.name)).await.ok();
+        };
         tokio::select! {
+            () = retiring => {}
             never = running => match never {},
-            outcome = grpc::serve(rpc, routes, <_>::default()) => Ok(outcome?),
+            outcome = grpc::serve(rpc, routes, <_>::default()) => outcome?,
         }
+        self.leave(&log).await;
+        Ok(())
     }
 
     async fn query(&self, rpc: TcpListener, sql: TcpListener) -> Result<()> {
@@ -95,10 +115,11 @@ impl Node {
             (false, true) => MemberState::Up,
             (false, false) => MemberState::Starting,
         };
-        let report = || Report {
-            oldest_pinned: reader.oldest_pin(),
-            load: engine.queue_delay().as_millis() as u32,
-            ..Report::new(Member { state: state(), ..self.member.clone() })
+        let report = || {
+            let waiting = engine.queries_waiting();
+            metrics::gauge!("silt_queries_waiting").set(waiting);
+            let member = Member { state: state(), ..self.member.clone() };
+            Report { oldest_pinned: reader.oldest_pin(), load: waiting.round() as u32, ..Report::new(member) }
         };
         let probe = state.clone();
         self.vitals.follow(move || (probe(), false));
@@ -119,9 +140,13 @@ impl Node {
             never = log.keep_reporting(report) => match never {},
             never = reader.sweep() => match never {},
         }
-        // Without this it stays listed, as down; that is no reason to wait for a quorum.
-        timeout(FAREWELL_TIMEOUT, log.propose(Maintenance::RemoveMember { name: self.member.name.clone() })).await.ok();
+        self.leave(&log).await;
         Ok(())
+    }
+
+    /// Without this it stays listed for a while, as down; that is no reason to wait for a quorum.
+    async fn leave(&self, log: &LogClient) {
+        timeout(FAREWELL_TIMEOUT, log.propose(Maintenance::RemoveMember { name: self.member.name.clone() })).await.ok();
     }
 
     fn fold_context(&self, log: LogClient) -> silt_fold::Context {
@@ -142,4 +167,11 @@ impl Node {
     async fn connect(&self) -> LogClient {
         LogClient::connect(&self.host, &self.join, self.settings.log.clone()).await
     }
+}
+
+/// Whether a delta node has no work left, and is known to want no more.
+fn has_retired(catalog: &Catalog, name: &NodeName) -> bool {
+    catalog.members.get(name).is_some_and(|member| member.state == MemberState::Draining)
+        && catalog.tablets.values().all(|tablet| !tablet.replicas.contains(name))
+        && catalog.jobs.values().all(|job| job.runner != *name)
 }

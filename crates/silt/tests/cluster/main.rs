@@ -9,6 +9,7 @@ mod benchmark;
 mod chaos;
 mod commands;
 mod durability;
+mod elastic;
 mod local_files;
 mod log_disks;
 mod objects;

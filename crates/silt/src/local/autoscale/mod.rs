@@ -1,0 +1,84 @@
+//! The process behind `silt up --autoscale`: it reads a metric, asks the [`policy`], and does what `silt scale` would.
+//!
+//! It knows nothing that another autoscaler could not read from `/metrics`, and it is safe to kill.
+
+mod policy;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::future::join_all;
+use silt_core::catalog::{MemberState, Role};
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+use self::policy::Policy;
+pub use self::policy::{Bounds, Settings};
+use super::plan::Plan;
+use super::{Place, scale, up};
+use crate::node::{self, Vitals};
+use crate::{pid_file, process};
+
+const SIGNAL: &str = "silt_queries_waiting";
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Autoscaler {
+    #[command(flatten)]
+    place: Place,
+    #[arg(long)]
+    pid_file: PathBuf,
+}
+
+impl Autoscaler {
+    pub async fn run(self) -> Result<()> {
+        let stop = process::stop_signal()?;
+        pid_file::claim(&self.pid_file).await?;
+        let plan = Plan::load(&self.place.dir)?;
+        let me = plan.autoscaler().context("this cluster has no --autoscale")?;
+        let vitals = Vitals::new(me.name.as_str().into());
+        vitals.follow(|| (MemberState::Up, false));
+        let http = node::serve_http(process::listen(&me.http).await?, vitals)?;
+
+        let mut policy = Policy::new(crate::settings::Settings::default().with(&plan.overrides)?.autoscale);
+        let began = Instant::now();
+        let steer = async {
+            while stop.run_until_cancelled(sleep(LOOK_EVERY)).await.is_some() {
+                if let Err(error) = self.look(&mut policy, began.elapsed(), &stop).await {
+                    tracing::warn!("cannot scale: {error:#}");
+                }
+            }
+        };
+        tokio::select! {
+            () = steer => Ok(()),
+            outcome = http => outcome,
+        }
+    }
+
+    async fn look(&self, policy: &mut Policy, now: Duration, stop: &CancellationToken) -> Result<()> {
+        let mut plan = Plan::load(&self.place.dir)?;
+        let Some(bounds) = plan.autoscale else { return Ok(()) };
+        let answers = join_all(plan.nodes(Role::Query).iter().map(|node| node.metric(SIGNAL))).await;
+        let answers = Vec::from_iter(answers.into_iter().flatten());
+        let waiting = (!answers.is_empty()).then(|| answers.iter().sum::<f64>() / answers.len() as f64);
+        let wanted = policy.wanted(now, plan.query_nodes, waiting, bounds);
+        if wanted == plan.query_nodes {
+            return Ok(());
+        }
+
+        let Some(turn) = stop.run_until_cancelled(Plan::lock(&plan.dir)).await.transpose()? else { return Ok(()) };
+        if Plan::load(&plan.dir)? != plan {
+            return Ok(());
+        }
+        tracing::info!(from = plan.query_nodes, to = wanted, waiting, "scaling the query nodes");
+        let Some(()) = stop.run_until_cancelled(scale::drain_query_nodes(&plan, wanted)).await.transpose()? else {
+            return Ok(());
+        };
+        // This is seen through, or `silt down` could miss a node that had yet to claim its pid file.
+        let added = scale::settle_on(&mut plan, Role::Query, wanted).await?;
+        // They may be waiting for a log that only `silt up` can bring back.
+        drop(turn);
+        stop.run_until_cancelled(up::wait_until_up(&added)).await.unwrap_or(Ok(()))
+    }
+}

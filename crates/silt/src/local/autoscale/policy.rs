@@ -1,0 +1,169 @@
+//! How many query nodes there should be, given how many queries are waiting for a core. It is pure.
+//!
+//! ```text
+//! waiting, for each node     0 ─── shrink ─── 0.1 ─── stay ─── 1 ─── grow ───▶
+//! for how long                      30 s                              4 s
+//! ```
+//!
+//! A queue says how many nodes are lacking, but an empty one cannot say how many are spare. So it grows in one or two
+//! leaps, and shrinks by trying. A try that brings the queue back doubles the calm that the next must wait for.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::local::plan::MOST_QUERY_NODES;
+
+/// The calm that is waited for doubles at most this many times.
+const MOST_REGRETS: u32 = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Bounds {
+    pub min: u16,
+    pub max: u16,
+}
+
+impl Bounds {
+    pub fn clamp(self, nodes: u16) -> u16 {
+        nodes.clamp(self.min, self.max)
+    }
+}
+
+impl FromStr for Bounds {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let parse = |(min, max): (&str, &str)| Some(Self { min: min.parse().ok()?, max: max.parse().ok()? });
+        let bounds = text.split_once("..").and_then(parse);
+        let bounds = bounds.filter(|&Self { min, max }| 1 <= min && min <= max && max <= MOST_QUERY_NODES);
+        bounds.ok_or_else(|| format!("expected MIN..MAX, such as 2..8, from 1 to {MOST_QUERY_NODES}"))
+    }
+}
+
+impl fmt::Display for Bounds {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}..{}", self.min, self.max)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// It grows when more queries than this have been waiting for each node, at every look for this long.
+    pub crowded: f64,
+    pub crowded_for_ms: u64,
+    /// It shrinks when there have been fewer than this. While the calm lasts, each further step takes a third as long.
+    pub calm: f64,
+    pub calm_for_ms: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { crowded: 1.0, crowded_for_ms: 4_000, calm: 0.1, calm_for_ms: 30_000 }
+    }
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Mood {
+    Crowded,
+    #[default]
+    Fair,
+    Calm,
+}
+
+#[derive(Default)]
+pub struct Policy {
+    settings: Settings,
+    mood: Mood,
+    /// When the mood, or the number of nodes, last changed.
+    since: Duration,
+    nodes: u16,
+    /// When it last shrank, unless it has grown since.
+    shrank: Option<Duration>,
+    regrets: u32,
+}
+
+impl Policy {
+    pub fn new(settings: Settings) -> Self {
+        Self { settings, ..Self::default() }
+    }
+
+    /// `waiting` is the mean over the nodes that answered, if any did. `now` counts from any fixed moment.
+    pub fn wanted(&mut self, now: Duration, nodes: u16, waiting: Option<f64>, bounds: Bounds) -> u16 {
+        let Settings { crowded, crowded_for_ms, calm, calm_for_ms } = self.settings;
+        let mood = match waiting {
+            Some(waiting) if waiting > crowded => Mood::Crowded,
+            Some(waiting) if waiting < calm => Mood::Calm,
+            _ => Mood::Fair,
+        };
+        let is_shrinking = self.shrank == Some(self.since) && mood == Mood::Calm;
+        if mood != self.mood || nodes != self.nodes {
+            (self.mood, self.nodes, self.since) = (mood, nodes, now);
+            self.shrank = if is_shrinking { Some(now) } else { self.shrank };
+        }
+        let calm_for = Duration::from_millis(calm_for_ms) * (1 << self.regrets);
+        let lasted = now - self.since;
+        let wanted = bounds.clamp(match mood {
+            Mood::Crowded if lasted >= Duration::from_millis(crowded_for_ms) => {
+                let lacking = waiting.unwrap_or(crowded) / crowded;
+                (f64::from(nodes) * lacking.min(2.0)).ceil() as u16
+            }
+            Mood::Calm if lasted >= calm_for / if is_shrinking { 3 } else { 1 } => nodes - (nodes / 3).max(1),
+            _ => nodes,
+        });
+        if wanted > nodes {
+            let is_regret = self.shrank.take().is_some_and(|at| now - at < calm_for);
+            self.regrets = if is_regret { (self.regrets + 1).min(MOST_REGRETS) } else { 0 };
+            self.since = now;
+        } else if wanted < nodes {
+            (self.shrank, self.since) = (Some(now), now);
+        }
+        wanted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Looks once a second, from 2 nodes. `waiting` is told the second and the nodes. Returns each change.
+    fn changes(seconds: u64, waiting: impl Fn(u64, u16) -> Option<f64>) -> Vec<(u64, u16)> {
+        let (mut policy, mut nodes) = (Policy::default(), 2);
+        let look = |second| {
+            let bounds = Bounds { min: 2, max: 24 };
+            let wanted = policy.wanted(Duration::from_secs(second), nodes, waiting(second, nodes), bounds);
+            (wanted != std::mem::replace(&mut nodes, wanted)).then_some((second, wanted))
+        };
+        (0..seconds).filter_map(look).collect()
+    }
+
+    #[test]
+    fn it_leaps_up_and_steps_down_within_its_bounds() {
+        assert_eq!(
+            changes(600, |second, _| Some(if second < 60 { 50.0 } else { 0.0 })),
+            [(4, 4), (9, 8), (14, 16), (19, 24), (90, 16), (101, 11), (112, 8), (123, 6), (134, 4), (145, 3), (156, 2)]
+        );
+    }
+
+    #[test]
+    fn bursts_a_fair_queue_and_silence_change_nothing() {
+        assert_eq!(changes(600, |second, _| Some(if second % 20 < 4 { 50.0 } else { 0.0 })), []);
+        assert_eq!(changes(600, |second, _| Some(if second < 5 { 1.4 } else { 0.5 })), [(4, 3)]);
+        assert_eq!(changes(600, |second, _| (second < 5).then_some(1.4)), [(4, 3)]);
+    }
+
+    #[test]
+    fn a_load_that_needs_exactly_three_nodes_is_tried_ever_more_rarely() {
+        let changes = changes(3600, |_, nodes| Some(if nodes < 3 { 1.4 } else { 0.0 }));
+        let tries = Vec::from_iter(changes.iter().filter(|(_, nodes)| *nodes == 2).map(|(second, _)| *second));
+        assert_eq!(tries, [35, 101, 227, 473, 959, 1925, 2891]);
+    }
+
+    #[test]
+    fn bounds_are_checked() {
+        assert_eq!("2..8".parse(), Ok(Bounds { min: 2, max: 8 }));
+        assert!(["", "4", "0..2", "3..2", "2..999", "a..b"].iter().all(|text| text.parse::<Bounds>().is_err()));
+    }
+}

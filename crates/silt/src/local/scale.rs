@@ -1,0 +1,105 @@
+//! `silt scale`: more or fewer nodes of one role.
+//!
+//! Nodes are numbered, and come and go at the top. So a node that was killed stays as it is, and the first query nodes
+//! keep their clients.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::future::try_join_all;
+use silt_core::catalog::Role;
+
+use super::daemon::{self, Daemon};
+use super::plan::{MOST_DELTA_NODES, MOST_QUERY_NODES, Plan};
+use super::{Place, up};
+
+/// How long a query node may take to drain before it is killed.
+const DRAIN_GRACE: Duration = Duration::from_secs(60);
+/// How many delta nodes hold each tablet.
+const REPLICAS: u16 = 2;
+
+#[derive(clap::Args)]
+pub struct Scale {
+    #[command(flatten)]
+    place: Place,
+    /// Which nodes. Delta nodes hand their tablets to the others before they go
+    #[arg(long, value_enum, default_value = "query")]
+    role: Tier,
+    /// How many there should be
+    #[arg(value_name = "N", value_parser = clap::value_parser!(u16).range(1..=i64::from(MOST_QUERY_NODES)))]
+    nodes: u16,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Tier {
+    Query,
+    Delta,
+}
+
+impl Scale {
+    pub async fn run(self) -> Result<()> {
+        let _turn = Plan::lock(&self.place.dir).await?;
+        let (mut plan, nodes) = (Plan::load(&self.place.dir)?, self.nodes);
+        let role = match self.role {
+            Tier::Query => {
+                plan.check_query_nodes(nodes)?;
+                drain_query_nodes(&plan, nodes).await?;
+                Role::Query
+            }
+            Tier::Delta => {
+                check_delta_nodes(&plan, nodes)?;
+                retire_delta_nodes(&plan, nodes).await?;
+                Role::Delta
+            }
+        };
+        up::wait_until_up(&settle_on(&mut plan, role, nodes).await?).await?;
+        println!("{nodes} {} nodes", role.as_str());
+        Ok(())
+    }
+}
+
+/// Records the new number, once any surplus has gone. Starts the nodes that it adds, and returns them.
+pub async fn settle_on(plan: &mut Plan, role: Role, nodes: u16) -> Result<Vec<Daemon>> {
+    let count = if role == Role::Delta { &mut plan.delta_nodes } else { &mut plan.query_nodes };
+    let before = std::mem::replace(count, nodes);
+    plan.save()?;
+    let added = nodes_after(plan, role, before);
+    daemon::start_all(&added).await?;
+    Ok(added)
+}
+
+/// Stops those after the first `keep`, and frees their caches.
+pub async fn drain_query_nodes(plan: &Plan, keep: u16) -> Result<()> {
+    let leaving = nodes_after(plan, Role::Query, keep);
+    daemon::stop_all(&leaving, DRAIN_GRACE).await?;
+    leaving.iter().for_each(Daemon::remove_files);
+    Ok(())
+}
+
+pub fn check_delta_nodes(plan: &Plan, nodes: u16) -> Result<()> {
+    ensure!(nodes <= MOST_DELTA_NODES, "there can be at most {MOST_DELTA_NODES} delta nodes");
+    ensure!(nodes >= REPLICAS.min(plan.delta_nodes), "{REPLICAS} delta nodes must stay, to hold each tablet twice");
+    Ok(())
+}
+
+/// Has those after the first `keep` hand over their tablets and leave.
+pub async fn retire_delta_nodes(plan: &Plan, keep: u16) -> Result<()> {
+    let leaving = nodes_after(plan, Role::Delta, keep);
+    if leaving.is_empty() {
+        return Ok(());
+    }
+    let mut running = 0;
+    for node in plan.nodes(Role::Delta).iter().take(keep.into()) {
+        running += u16::from(node.look().await.pid.is_some());
+    }
+    ensure!(running >= REPLICAS, "{REPLICAS} of the delta nodes that stay must be running, to take the tablets");
+    // A node leaves by saying so, so one that is down is started for it. That is sooner than waiting until it is lost.
+    daemon::start_all(&leaving).await?;
+    try_join_all(leaving.iter().map(Daemon::retire)).await?;
+    leaving.iter().for_each(Daemon::remove_files);
+    Ok(())
+}
+
+fn nodes_after(plan: &Plan, role: Role, first: u16) -> Vec<Daemon> {
+    plan.nodes(role).into_iter().skip(first.into()).collect()
+}
