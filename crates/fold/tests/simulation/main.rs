@@ -4,9 +4,11 @@
 //! - [`histories`] run one random history under many settings and faults.
 //! - [`stewardship`] is what a cluster does when it is left to itself.
 //! - [`storm`] is everything at once: many clients, and every fault that we know of.
+//! - [`mishaps`] are single faults, staged by hand.
 
 mod harness;
 mod histories;
+mod mishaps;
 mod stewardship;
 mod stories;
 mod storm;

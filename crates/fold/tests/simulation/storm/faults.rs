@@ -8,23 +8,28 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::StdRng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use silt_core::catalog::MemberState;
 use silt_host::Disk;
 use silt_host::simulated::MemoryDisk;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::clients::{QUERY_NODES, Workload, query_node};
 use crate::harness::{LOG_NODES, Machines, Weather};
 
 const FAULTS: usize = 20;
 const MOST_DELTA_NODES: usize = 4;
+const STALL: Duration = Duration::from_secs(2);
 const DAY_MS: i64 = 86_400_000;
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
     Crash,
     PowerCut,
+    /// The log's disks stall, and then lose power with writes still queued.
+    Brownout,
+    /// One log node falls behind, then all lose power, and another comes back without what only two had.
+    Amnesia,
     Pause,
     OneWayCut,
     Cut,
@@ -45,11 +50,13 @@ enum Fault {
     DeltaLost,
 }
 
-const KINDS: [Fault; 17] = {
+const KINDS: [Fault; 19] = {
     use Fault::*;
     [
         Crash,
         PowerCut,
+        Brownout,
+        Amnesia,
         Pause,
         OneWayCut,
         Cut,
@@ -159,6 +166,24 @@ impl<'a> Storm<'a> {
                 let prefix = *["log", "delta", ""].choose(&mut self.random).unwrap();
                 return self.crash(nodes.into_iter().filter(|name| name.starts_with(prefix))).await;
             }
+            Fault::Brownout => {
+                LOG_NODES.iter().for_each(|name| self.machines.machine(name).quirks.lock().slowness = STALL);
+                sleep(self.up_to(1000)).await;
+                for name in LOG_NODES {
+                    self.mend(Mend::Speed(name.into())).await;
+                }
+                return self.crash(LOG_NODES.map(String::from)).await;
+            }
+            Fault::Amnesia if self.recovering.is_none() => {
+                let mut log = LOG_NODES.map(String::from);
+                log.shuffle(&mut self.random);
+                let cut = self.partition(&log[..1], &log);
+                sleep(self.up_to(3000)).await;
+                let mends = self.crash(log.clone()).await;
+                self.lose_disk(log[1].clone());
+                self.mend(cut).await;
+                return mends;
+            }
             Fault::Pause => {
                 self.machines.process(&victim).inspect(|process| process.set_paused(true));
                 Mend::Resume(victim)
@@ -227,7 +252,7 @@ impl<'a> Storm<'a> {
                 }
                 self.new_delta_node()
             }
-            Fault::FailingDisk | Fault::LostDisk | Fault::DeltaJoins => return Vec::new(),
+            Fault::Amnesia | Fault::FailingDisk | Fault::LostDisk | Fault::DeltaJoins => return Vec::new(),
         };
         vec![mend]
     }

@@ -1,0 +1,66 @@
+//! Faults staged by hand: those that the storm found, and those too rare to leave to it.
+
+use std::time::Duration;
+
+use silt_core::{ColumnId, Value};
+use silt_host::simulated::Lockstep;
+use tokio::time::{sleep, timeout};
+
+use crate::harness::{Cluster, LOG_NODES, Machines, Row, Settings, Table, Write};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// On a cluster whose nodes can be paused, with one row in one table.
+fn stage(settings: Settings, test: impl AsyncFnOnce(Cluster, Table)) {
+    Lockstep::run(Duration::from_millis(2), async |lockstep| {
+        let cluster = Cluster::on(Machines::new(0, settings, Some(lockstep))).await;
+        let mut table = Table::create(&cluster, "t", false).await;
+        table.write(&cluster, &[upsert(1)]).await;
+        timeout(600 * SECOND, test(cluster, table)).await.expect("the test hangs");
+    });
+}
+
+fn upsert(key: i64) -> Write {
+    Write::Upsert(Row::from([(ColumnId(1), Value::Int(key))]))
+}
+
+/// As in etcd #20418. The read is waiting when it wakes, and it has yet to hear that it was deposed.
+#[test]
+fn a_leader_that_wakes_from_a_pause_gives_no_stale_snapshot() {
+    stage(Settings::default(), async |mut cluster, mut table| {
+        let (leader, network) = (cluster.leader().await, cluster.machines.world.network.clone());
+        let stranded = cluster.machines.equip("stranded").connect().await.log;
+        stranded.snapshot().await.unwrap();
+        for other in LOG_NODES.into_iter().filter(|other| *other != leader) {
+            network.cut(other, "stranded");
+            network.cut_one_way(other, &leader);
+        }
+        let process = cluster.machines.process(&leader).unwrap();
+        process.set_paused(true);
+        table.write(&cluster, &[upsert(2)]).await;
+        let written = cluster.snapshot().await.last_write(table.id);
+        let wake = async {
+            sleep(SECOND / 10).await;
+            process.set_paused(false);
+            sleep(SECOND).await;
+            network.heal();
+        };
+        let (snapshot, ()) = futures::join!(stranded.snapshot(), wake);
+        assert!(snapshot.unwrap().lsn >= written);
+    });
+}
+
+#[test]
+fn a_read_does_not_wait_for_a_silent_replica_once_the_other_is_back() {
+    stage(Settings::default(), async |mut cluster, table| {
+        let (snapshot, delta) = (cluster.snapshot().await, cluster.client.delta.clone());
+        cluster.machines.process("delta-1").unwrap().set_paused(true);
+        cluster.machines.kill("delta-2").await;
+        let read = timeout(3 * SECOND, delta.describe(&snapshot.catalog, table.id, snapshot.lsn, &[]));
+        let come_back = async {
+            sleep(SECOND / 2).await;
+            cluster.machines.start("delta-2");
+        };
+        futures::join!(read, come_back).0.expect("it is still waiting").unwrap();
+    });
+}
