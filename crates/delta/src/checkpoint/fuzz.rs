@@ -12,7 +12,6 @@ use super::pieces::Piece;
 use super::{Manifest, StoredTablet, pack};
 use crate::tablet::Tablet;
 use crate::tablet::image::{Items, Stream};
-use silt_core::catalog::Rules;
 
 const CHUNK: ChunkId = ChunkId { tablet: TabletId(1), serial: 0 };
 
