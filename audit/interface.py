@@ -15,6 +15,7 @@ import threading
 import time
 import traceback
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import boto3
@@ -110,6 +111,38 @@ def pipelines_cancellation_and_psql(cluster):
 
 
 @probe()
+def large_statements_race_through_folds_and_splits(cluster):
+    """Lone statements never fail because of each other, and their counts add up to what the table holds."""
+    rows, db, deadline = 300_000, cluster.connect(), time.monotonic() + 45
+    db.execute("CREATE TABLE t (k BIGINT PRIMARY KEY, n BIGINT DEFAULT 0, round BIGINT, x TEXT) WITH (order_by = 'n')")
+    db.execute(f"INSERT INTO t (k, x) SELECT k, md5(k::text) FROM generate_series(1, {rows}) k")
+    db.execute("INSERT INTO t (k) SELECT -k FROM generate_series(1, 4000000) k")
+    claim = "INSERT INTO t (k) SELECT -k FROM generate_series(1, 200000) k ON CONFLICT DO NOTHING"
+    work = [  # What a counted row adds to count(*) and to sum(n), and the statement.
+        (0, 1, "UPDATE t SET n = n + 1 WHERE k > 0"), (0, 1, "UPDATE t SET n = n + 1 WHERE k > 0 AND n % 2 = 0"),
+        (0, 1, "UPDATE t SET n = n + 1 WHERE k = {i} * 7919 % 300000 + 1"), (0, 1, "UPDATE t SET n = n + 1 WHERE k BETWEEN 1 AND 50"),
+        (0, 0, f"INSERT INTO t (k, round) SELECT k, {{i}} FROM generate_series(1, {rows}) k ON CONFLICT (k) DO UPDATE SET round = EXCLUDED.round"),
+        (-1, 0, "DELETE FROM t WHERE k BETWEEN -200000 AND 0"), (-1, 0, "DELETE FROM t WHERE k BETWEEN -200000 AND 0 AND k % 3 = 0"),
+        (1, 0, claim), (1, 0, claim), (0, 0, "CHECKPOINT"),
+        (0, 0, "ALTER TABLE t DROP COLUMN IF EXISTS spare; ALTER TABLE t ADD COLUMN spare INT DEFAULT {i}")]
+
+    def repeat(which):
+        db, counts = cluster.connect(which % 2), []
+        while time.monotonic() < deadline:
+            counts.append(db.execute(work[which][2].format(i=len(counts))).rowcount)
+            time.sleep(0 if work[which][:2] != (0, 0) else 2)
+        return counts
+
+    with ThreadPoolExecutor(len(work)) as pool:
+        counts = list(pool.map(repeat, range(len(work))))
+    added = [sum(job[column] * sum(some) for job, some in zip(work, counts)) for column in (0, 1)]
+    expect(answer(db, "SELECT count(*), sum(n)::bigint, count(x), min(round) FROM t"),
+           repr([(rows + 4000000 + added[0], added[1], rows, len(counts[4]) - 1)]))
+    print("        statements:", [len(some) for some in counts])
+    until(lambda: db.execute("SELECT count(*) FROM silt.tablets").fetchone()[0] > 2)
+
+
+@probe()
 def passwords(cluster):
     db = cluster.connect()
     fill(db, 1)
@@ -181,6 +214,22 @@ def nothing_waits_for_the_store_for_ever(cluster):
     got = answer(db, "CHECKPOINT")
     timer.cancel()
     expect(got, "!40001|53000")
+
+
+@probe()
+def a_snapshot_outlasts_a_pause_and_a_restart(cluster):
+    db, other = cluster.connect(0), cluster.connect(1)
+    fill(other)
+    db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT 1 FROM t LIMIT 1")
+    cluster.kill(*[node for node in cluster.nodes("log") if node["leader"]])
+    cluster.silt("up")
+    os.kill(pid := cluster.nodes("query")[0]["pid"], signal.SIGSTOP)
+    for _ in range(8):
+        other.execute("UPDATE t SET x = NULL")
+        other.execute("CHECKPOINT")
+        time.sleep(1)
+    os.kill(pid, signal.SIGCONT)
+    expect(answer(db, "SELECT count(x) FROM t"), "[(100000,)]")
 
 
 @probe()
