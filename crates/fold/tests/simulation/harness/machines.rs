@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use silt_core::UnixMillis;
+use silt_delta::DeltaNode;
 use silt_host::simulated::{Lockstep, MemoryDisk, Process, World};
 use silt_host::{Clock, Cores, Host};
 use silt_log::LogNode;
@@ -45,7 +46,14 @@ pub struct Quirks {
 struct Run {
     task: AbortOnDropHandle<()>,
     process: Option<Process>,
-    log_node: Arc<OnceLock<LogNode>>,
+    handles: Arc<Handles>,
+}
+
+/// One is set once the node has started.
+#[derive(Default)]
+struct Handles {
+    log: OnceLock<LogNode>,
+    delta: OnceLock<DeltaNode>,
 }
 
 impl Machines {
@@ -62,20 +70,20 @@ impl Machines {
 
     /// Starts a log or delta node, as its name says, on what its disk holds.
     pub fn start(&mut self, name: &str) {
-        if !LOG_NODES.contains(&name) {
-            return self.run(name, Equipment::delta_node);
+        let handles = Arc::<Handles>::default();
+        let its = handles.clone();
+        match LOG_NODES.contains(&name) {
+            true => self.run(name, |equipment| equipment.log_node(move |node| drop(its.log.set(node)))),
+            false => self.run(name, |equipment| equipment.delta_node(move |node| drop(its.delta.set(node)))),
         }
-        let log_node = Arc::<OnceLock<_>>::default();
-        let started = log_node.clone();
-        self.run(name, |equipment| equipment.log_node(move |node| drop(started.set(node))));
-        self.runs.get_mut(name).unwrap().log_node = log_node;
+        self.runs.get_mut(name).unwrap().handles = handles;
     }
 
     pub fn run<F: Future<Output = ()> + Send + 'static>(&mut self, name: &str, program: impl FnOnce(Equipment) -> F) {
         let process = self.lockstep.as_ref().map(|lockstep| lockstep.process(name));
         let runtime = process.as_ref().map_or_else(Handle::current, |process| process.runtime.clone());
         let task = AbortOnDropHandle::new(runtime.spawn(program(self.equip(name))));
-        let run = Run { task, process, log_node: Arc::default() };
+        let run = Run { task, process, handles: Arc::default() };
         assert!(self.runs.insert(name.to_owned(), run).is_none(), "{name} is running already");
     }
 
@@ -105,7 +113,11 @@ impl Machines {
     }
 
     pub fn log_node(&self, name: &str) -> Option<&LogNode> {
-        self.runs.get(name)?.log_node.get()
+        self.runs.get(name)?.handles.log.get()
+    }
+
+    pub fn delta_node(&self, name: &str) -> Option<&DeltaNode> {
+        self.runs.get(name)?.handles.delta.get()
     }
 
     pub fn process(&self, name: &str) -> Option<&Process> {

@@ -60,11 +60,12 @@ impl Equipment {
         assert!(error.message.contains("disk"), "{name} stopped by itself: {error}");
     }
 
-    pub async fn delta_node(self) {
+    pub async fn delta_node(self, started: impl FnOnce(DeltaNode)) {
         let (me, mut routes) = (member(&self.name, Role::Delta), self.host.rpc.routes());
         let context = self.connect().await;
         let (store, log) = (context.store.clone(), Tapped(context.log.clone(), self.settings.tap));
-        let (_node, run) = DeltaNode::start(&self.host, store, log, me, self.settings.delta, &mut routes);
+        let (node, run) = DeltaNode::start(&self.host, store, log, me, self.settings.delta, &mut routes);
+        started(node);
         silt_fold::serve_jobs(&context, &mut routes);
         let _serving = self.network.serve(&self.name, routes);
         run.await;

@@ -48,36 +48,24 @@ enum Fault {
     LostDisk,
     DeltaJoins,
     DeltaLost,
+    /// These two are in order, but may be cut short.
+    DeltaRetires,
+    Handover,
 }
 
-const KINDS: [Fault; 19] = {
+#[rustfmt::skip]
+const KINDS: [Fault; 21] = {
     use Fault::*;
     [
-        Crash,
-        PowerCut,
-        Brownout,
-        Amnesia,
-        Pause,
-        OneWayCut,
-        Cut,
-        Isolation,
-        Stranding,
-        LostMessages,
-        SlowNetwork,
-        ClockJump,
-        StoreOutage,
-        FlakyStore,
-        SlowDisk,
-        FailingDisk,
-        LostDisk,
-        DeltaJoins,
-        DeltaLost,
+        Crash, PowerCut, Brownout, Amnesia, Pause, OneWayCut, Cut, Isolation, Stranding, LostMessages, SlowNetwork,
+        ClockJump, StoreOutage, FlakyStore, SlowDisk, FailingDisk, LostDisk, DeltaJoins, DeltaLost, DeltaRetires, Handover,
     ]
 };
 
 #[derive(Debug)]
 enum Mend {
     Start(String),
+    Stop(String),
     Restart(String),
     Resume(String),
     /// Each is from one node to another.
@@ -127,7 +115,9 @@ impl<'a> Storm<'a> {
         for _ in 0..FAULTS {
             let gap = self.up_to(3000);
             self.mend_until(Instant::now() + gap).await;
-            let (fault, lasts) = (*kinds.choose(&mut self.random).unwrap(), self.up_to(6000));
+            // A few outlast every timeout.
+            let longest_ms = if self.random.random_bool(0.02) { 45_000 } else { 6000 };
+            let (fault, lasts) = (*kinds.choose(&mut self.random).unwrap(), self.up_to(longest_ms));
             let mends = self.strike(fault).await;
             tracing::info!(?fault, ?lasts, ?mends);
             self.mends.extend(mends.into_iter().map(|mend| (Instant::now() + lasts, mend)));
@@ -244,13 +234,20 @@ impl<'a> Storm<'a> {
                 return mends;
             }
             Fault::DeltaJoins if self.delta_nodes.len() < MOST_DELTA_NODES => self.new_delta_node(),
-            Fault::DeltaLost => {
-                let lost = self.delta_nodes.remove(self.random.random_range(0..self.delta_nodes.len()));
-                self.crash([lost]).await;
-                if self.delta_nodes.len() >= 2 {
-                    return Vec::new();
+            Fault::DeltaLost | Fault::DeltaRetires => {
+                let leaver = self.delta_nodes.remove(self.random.random_range(0..self.delta_nodes.len()));
+                match self.machines.delta_node(&leaver).filter(|_| matches!(fault, Fault::DeltaRetires)) {
+                    Some(node) => node.retire(),
+                    None => drop(self.crash([leaver.clone()]).await),
                 }
-                self.new_delta_node()
+                let heir = (self.delta_nodes.len() < 2).then(|| self.new_delta_node());
+                return heir.into_iter().chain([Mend::Stop(leaver)]).collect();
+            }
+            Fault::Handover => {
+                let Some(leader) = self.leader() else { return Vec::new() };
+                let node = self.machines.log_node(&leader).unwrap().clone();
+                self.machines.process(&leader).unwrap().runtime.spawn(async move { node.hand_over().await });
+                Mend::Restart(leader)
             }
             Fault::Amnesia | Fault::FailingDisk | Fault::LostDisk | Fault::DeltaJoins => return Vec::new(),
         };
@@ -324,6 +321,7 @@ impl<'a> Storm<'a> {
         let network = self.machines.world.network.clone();
         match mend {
             Mend::Start(name) => self.start(&name),
+            Mend::Stop(name) => drop(self.crash([name]).await),
             Mend::Restart(name) => {
                 self.crash([name.clone()]).await;
                 self.start(&name);

@@ -169,11 +169,11 @@ fn settings(random: &mut StdRng) -> Settings {
     let mut sometimes = |tiny: u64, usual: u64| if random.random_bool(0.25) { tiny } else { usual };
     fold.small_tablet_bytes = sometimes(1 << 20, fold.small_tablet_bytes);
     log.message_bytes = sometimes(2000, log.message_bytes);
-    log.log_budget_bytes = sometimes(60_000, log.log_budget_bytes);
+    log.log_budget_bytes = sometimes(30_000, log.log_budget_bytes);
     log.request_timeout_ms = sometimes(2000, log.request_timeout_ms);
     log.ledger.recent_bytes = sometimes(2000, log.ledger.recent_bytes as u64) as usize;
     log.ledger.replies = sometimes(32, log.ledger.replies as u64) as usize;
-    delta.budget_bytes = sometimes(100_000, delta.budget_bytes);
+    delta.budget_bytes = sometimes(40_000, delta.budget_bytes);
     delta.queue_bytes = sometimes(4000, delta.queue_bytes);
     delta.staged_memory_bytes = sometimes(0, delta.staged_memory_bytes);
     settings
