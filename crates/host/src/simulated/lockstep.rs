@@ -119,7 +119,7 @@ mod tests {
                     sleep(Duration::from_secs(1)).await;
                 }
             };
-            process.runtime.spawn(async { tokio::spawn(count) });
+            process.runtime.spawn(async { drop(tokio::spawn(count)) });
             for is_paused in [false, true, false] {
                 process.set_paused(is_paused);
                 sleep(Duration::from_millis(2600)).await;

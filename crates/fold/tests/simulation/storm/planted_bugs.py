@@ -93,12 +93,6 @@ BUGS = {
         "chunk.tombstones.count_at(at), bounded",
         "chunk.tombstones.count(), bounded",
     ),
-    # A checkpoint is cut between a transaction's pieces and its commit.
-    "cut-through-a-staging": (
-        "log/src/ledger/upkeep.rs",
-        "Maintenance::Cut if !self.stagings.is_empty()",
-        "Maintenance::Cut if false",
-    ),
 }
 
 
