@@ -1,0 +1,15 @@
+# Bugs found
+
+Every wrong answer, lost write, crash or stall that got as far as the repository, and how it was found. Add a row for
+each new one, at the end. Bugs that were planted on purpose are not here.
+
+| bug | harm | found by | fix, and where to read more |
+|---|---|---|---|
+| A cut swallowed a Raft snapshot, whose timeout was a flat 60 s. | A log node stayed behind. | The log's simulation, seeds 1005 and 2019 | Timeouts follow the size. `a_snapshot_that_a_cut_swallowed_is_soon_sent_again`; [log-recovery](log-recovery.md) |
+| The feed fell back to a random log node. | A delta node that could reach only one stalled. | The log's tests | It takes the furthest that answers. [log-recovery](log-recovery.md) |
+| A cut swallowed a checkpoint's request, which had two minutes. Jobs had the same flaw. | The log grew meanwhile. | The fold's simulation, seed 24 | Waits start short and double. `a_checkpoint_whose_request_vanishes_is_soon_tried_again`; [stateless-steward](stateless-steward.md) |
+| A rebuild that outlasted the next checkpoint found its tail gone. | A delta node might never come up. | Reading | It keeps the tail. `a_rebuild_that_is_slower_than_the_checkpoints_still_finishes`; [packs-and-rebuilds](packs-and-rebuilds.md) |
+| Twelve kinds of query that DataFusion answers differently from PostgreSQL. | Wrong answers | Reading, and comparing with PostgreSQL 15 | The `.slt` files; [postgresql-on-datafusion](postgresql-on-datafusion.md) |
+| Our rewrite of `x IN (SELECT x FROM t)`, in a query on `t`, compared the column with itself. | A wrong answer | Comparing with PostgreSQL 15 | The same page |
+| A panic on a worker would read as the end of its rows. | A wrong answer, never seen | Reading | `GuardExec`; [spreading-a-query](spreading-a-query.md) |
+| A read waited for a silent replica, and did not ask the other again once it had refused. | A query stalled until its connection broke, or for two minutes. | The storm's check that progress resumes, on its first run | All are asked again, ever more rarely. `a_read_does_not_wait_for_a_silent_replica_once_the_other_is_back`; [the-storm](the-storm.md) |
