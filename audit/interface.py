@@ -233,6 +233,26 @@ def a_snapshot_outlasts_a_pause_and_a_restart(cluster):
 
 
 @probe()
+def a_commit_in_doubt_is_not_called_refused(cluster):
+    """The leader has the commit, but its followers are paused while it is cancelled, times out, or just waits."""
+    fill(cluster.connect(), 1)
+    for k, timeout, cancel_s in [(2, 0, 0.5), (3, 500, 99), (4, 0, 99)]:
+        db = cluster.connect()
+        db.execute(f"SET statement_timeout = {timeout}")
+        db.execute(f"BEGIN; INSERT INTO t VALUES ({k})")
+        followers = [node["pid"] for node in cluster.nodes("log") if not node["leader"]]
+        for pid in followers:
+            os.kill(pid, signal.SIGSTOP)
+        (timer := threading.Timer(cancel_s, db.cancel)).start()
+        got = answer(db, "COMMIT")
+        timer.cancel()
+        for pid in followers:
+            os.kill(pid, signal.SIGCONT)
+        expect(got, "!40003")
+        until(lambda: answer(cluster.connect(), "INSERT INTO t VALUES (1)") == "INSERT 0 1")
+
+
+@probe()
 def damaged_objects(cluster):
     db, query = cluster.connect(), "SELECT count(DISTINCT x), sum(k) FROM t"
     fill(db)
