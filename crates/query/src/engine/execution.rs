@@ -93,7 +93,8 @@ impl Execution {
         Ok(attempt.map_or(Physical::Here(physical), Physical::Spread))
     }
 
-    /// Runs an optimised plan until it ends or nobody listens, and returns what ran, with its metrics.
+    /// Runs an optimised plan until it ends or nobody listens, and returns what ran, with its metrics. The tables in
+    /// `plan` keep its snapshot pinned meanwhile, for every node.
     async fn stream(
         &self,
         plan: &LogicalPlan,

@@ -28,13 +28,12 @@ use super::blocks::{self, Block, Dealt};
 use super::counters::ScanCounters;
 use super::spec::{ScanSpec, Slice};
 use crate::error::to_datafusion;
-use crate::reader::{ReadSnapshot, Reader, Reading};
+use crate::reader::{Reader, Reading};
 
+/// It holds no pin, because a worker frees its plans at no particular time. The query's logical plan has the pin.
 pub struct ScanExec {
     reader: Reader,
     spec: Arc<ScanSpec>,
-    /// Only on the coordinator, whose pin covers its workers.
-    pin: Option<ReadSnapshot>,
     /// The node that reads these slices, if other nodes read others.
     share_of: Option<NodeName>,
     properties: Arc<PlanProperties>,
@@ -51,10 +50,6 @@ struct Started {
 }
 
 impl ScanExec {
-    pub(super) fn planned(reader: Reader, spec: ScanSpec, pin: ReadSnapshot) -> Self {
-        Self { pin: Some(pin), ..Self::new(reader, Arc::new(spec), None) }
-    }
-
     pub fn new(reader: Reader, spec: Arc<ScanSpec>, share_of: Option<NodeName>) -> Self {
         let properties = PlanProperties::new(
             EquivalenceProperties::new(arrow_schema_of(&spec.columns)),
@@ -65,7 +60,6 @@ impl ScanExec {
         Self {
             reader,
             spec,
-            pin: None,
             share_of,
             properties: Arc::new(properties.with_scheduling_type(SchedulingType::Cooperative)),
             metrics: ExecutionPlanMetricsSet::new(),
@@ -87,16 +81,15 @@ impl ScanExec {
         let (table_name, columns, condition) =
             (self.spec.table_name.clone(), self.spec.columns.clone(), self.spec.condition.clone());
         let spec = ScanSpec { table, table_name, table_rows, at, columns, condition, slices, parts_pruned, partitions };
-        Self { pin: self.pin.clone(), ..Self::new(self.reader.clone(), Arc::new(spec), Some(node)) }
+        Self::new(self.reader.clone(), Arc::new(spec), Some(node))
     }
 
     /// One partition's blocks, with a vector for each column of the schema. It yields to other tasks between them.
     pub fn blocks(&self, partition: usize) -> BoxStream<'static, Result<Block>> {
         let Started { reading, counters, survey } = self.started.get_or_init(|| self.start()).clone();
-        let (spec, table, reader, pin) = (self.spec.clone(), self.spec.table, self.reader.clone(), self.pin.clone());
+        let (spec, table, reader) = (self.spec.clone(), self.spec.table, self.reader.clone());
         let blocks = survey.map_ok(move |dealt| blocks::read(spec, reading, dealt[partition].clone()));
         let paced = blocks.try_flatten_stream().and_then(move |block| {
-            let _pinned = &pin;
             counters.blocks_read.add(1);
             tokio::task::yield_now().map(|()| Ok(block))
         });

@@ -132,6 +132,6 @@ impl TableProvider for SiltTable {
         let worth_having = spec.rows_visited().div_ceil(MIN_PARTITION_ROWS) as usize;
         let fewest = if session.config().get_extension::<WillBeDivided>().is_some() { 2 } else { 1 };
         spec.partitions = worth_having.min(session.config().target_partitions()).max(fewest);
-        Ok(Arc::new(ScanExec::planned(self.reader.clone(), spec, self.snapshot.clone())))
+        Ok(Arc::new(ScanExec::new(self.reader.clone(), Arc::new(spec), None)))
     }
 }

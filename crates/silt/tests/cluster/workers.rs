@@ -195,3 +195,22 @@ async fn nodes_come_warm_and_go_unnoticed() {
     };
     tokio::join!(load, rescale);
 }
+
+#[tokio::test]
+async fn a_query_pins_its_snapshot_while_it_runs_and_no_longer() {
+    let cluster = with_table(3000).await;
+    let (client, other) = (spreading(&cluster, 3).await, cluster.client(1).await);
+    let retains = async || cluster.metric("delta-1", "silt_delta_retained_bytes").await > 0.0;
+    fill(&client, "t", 0..1000).await;
+    rows(&client, "SELECT sum(v) FROM t").await;
+    let meanwhile = async {
+        wait_for_tasks(&cluster, &NODES, true).await;
+        rows(&other, "CHECKPOINT").await;
+        // Twice the horizon's lag.
+        tokio::time::sleep(std::time::Duration::from_secs(6)).await;
+        assert!(retains().await, "the chunks of a running query were freed");
+        client.cancel_token().cancel_query(NoTls).await.unwrap();
+    };
+    tokio::join!(error_code(&client, ENDLESS), meanwhile);
+    eventually("the folded chunks to be freed", async || (!retains().await).then_some(())).await;
+}
