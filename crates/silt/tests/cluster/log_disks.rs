@@ -189,7 +189,17 @@ async fn a_log_node_with_a_full_disk_acknowledges_nothing_and_the_others_go_on()
 
 #[tokio::test]
 async fn a_log_node_whose_sync_fails_acknowledges_nothing_and_the_others_go_on() {
-    let cluster = BadSyncs::cluster(HURRIED).await;
+    fail_syncs(HURRIED).await;
+}
+
+/// With no new segment or snapshot to save, the sync that fails is that of the entry itself.
+#[tokio::test]
+async fn an_entry_whose_own_sync_fails_is_not_acknowledged() {
+    fail_syncs(&["--set=fold.cut_interval_ms=3600000"]).await;
+}
+
+async fn fail_syncs(options: &[&str]) {
+    let cluster = BadSyncs::cluster(options).await;
     rows_with_retry(&cluster.client(0).await, "CREATE TABLE t (k INT PRIMARY KEY, v TEXT)").await;
     let mut load = Load::start(&cluster).await;
     for is_the_leader in [true, false] {

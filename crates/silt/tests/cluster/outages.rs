@@ -6,7 +6,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::harness::{Cluster, eventually, get, rows, rows_with_retry};
 use crate::load::{HURRIED, Load};
@@ -50,6 +50,29 @@ async fn writes_and_warm_queries_go_on_through_an_outage_that_follows_a_swap() {
     cluster.faults("{}").await;
     rows_with_retry(&clients[0], "CHECKPOINT").await;
     load.goes_on().await;
+}
+
+#[tokio::test]
+async fn a_file_that_a_reader_has_yet_to_fetch_is_not_swapped_in_before_an_outage() {
+    let cluster = Cluster::with(&[PATIENT, HURRIED].concat()).await;
+    let (writer, reader) = (cluster.client(0).await, cluster.client(1).await);
+    rows(&writer, "CREATE TABLE t (k BIGINT PRIMARY KEY); INSERT INTO t VALUES (1)").await;
+    rows(&writer, "CHECKPOINT").await;
+    assert_eq!(rows(&reader, "SELECT sum(k) FROM t").await, ["1"]);
+
+    cluster.pause("query-2").await;
+    rows(&writer, "INSERT INTO t VALUES (2)").await;
+    // Long enough for the fold to upload its file, and to swap it in if it were going to.
+    sleep(Duration::from_secs(5)).await;
+    cluster.faults(r#"{"outage": true}"#).await;
+    cluster.resume("query-2").await;
+    for _ in 0..10 {
+        assert_eq!(rows(&reader, "SELECT sum(k) FROM t").await, ["3"]);
+        sleep(Duration::from_millis(200)).await;
+    }
+    cluster.faults("{}").await;
+    rows_with_retry(&writer, "CHECKPOINT").await;
+    assert_eq!(rows(&reader, "SELECT sum(k) FROM t").await, ["3"]);
 }
 
 #[tokio::test]
