@@ -97,6 +97,14 @@ impl<K: CacheKey, V: Cached> Cache<K, V> {
         self.0.memory.get(key)
     }
 
+    /// From memory or the disk.
+    pub async fn get_without_fetching(&self, key: &K) -> Option<V> {
+        match self.get(key) {
+            None => self.0.disk.as_ref()?.read(key).await,
+            found => found,
+        }
+    }
+
     /// Whether it is in memory or, probably, on disk. This does not count as a use.
     pub fn contains(&self, key: &K) -> bool {
         self.0.memory.contains_key(key) || self.0.disk.as_ref().is_some_and(|disk| disk.may_hold(key))

@@ -88,6 +88,7 @@ impl Distribution {
             leases.keep(keep);
             Ok(())
         });
+        reader.lend_to_peers(routes);
         routes.on(&reader, |reader, ScannedLately| async move { Ok(reader.usage().lately()) });
         let tasks =
             TaskSessions { sessions, reader: reader.clone(), leases: leases.clone(), channels: channels.clone() };

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use silt_core::{ColumnId, Epoch, Error, PartId, Result};
 use silt_part::{FileLayout, Vector};
 use silt_store::Cached;
@@ -15,7 +15,7 @@ use super::tombstones::{Flat, Tombstones};
 
 pub(super) type Cache = silt_store::Cache<Key, Entry>;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Key {
     pub epoch: Epoch,
     pub part: PartId,
@@ -24,7 +24,7 @@ pub(super) struct Key {
     pub length: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) enum Item {
     Footer,
     Vector { block: u32, column: ColumnId },

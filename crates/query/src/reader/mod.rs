@@ -7,13 +7,15 @@
 //!
 //! 1. [`pins`]: a snapshot, held against the horizon.
 //! 2. [`parts`]: a table's parts and their counts. Or [`keys`]: the places of a few rows.
-//! 3. [`reading`]: footers and vectors, under the present schema. [`entry`] is how the cache holds them.
+//! 3. [`reading`]: footers and vectors, under the present schema. [`entry`] is how the cache holds them, and
+//!    [`peers`] stand in for a store that is away.
 //! 4. [`tails`]: what the delta has gained, which [`prefixes`] fetches once and [`tombstones`] turns into masks.
 //! 5. [`residents`]: retired parts leave the cache.
 
 mod entry;
 mod keys;
 mod parts;
+mod peers;
 mod pins;
 mod prefixes;
 mod reading;
@@ -31,7 +33,7 @@ use datafusion::catalog::TableProvider;
 use silt_core::catalog::{Catalog, Table};
 use silt_core::{ColumnId, Epoch, Lsn, PartId, Result, TableId};
 use silt_delta::DeltaClient;
-use silt_host::{Cores, Host};
+use silt_host::{Cores, Host, Rpc};
 use silt_log::{LogClient, Snapshot};
 use silt_store::{CacheSettings, Store};
 use tokio::sync::watch;
@@ -63,6 +65,7 @@ struct Inner {
     delta: DeltaClient,
     store: Store,
     cores: Cores,
+    rpc: Rpc,
     cache: Cache,
     cache_bytes: u64,
     prefixes: Arc<Prefixes>,
@@ -92,6 +95,7 @@ impl Reader {
             delta,
             store,
             cores: host.cores.clone(),
+            rpc: host.rpc.clone(),
             prefixes: Prefixes::new(cache.clone()),
             cache,
             cache_bytes: size.memory_bytes + size.disk_bytes,

@@ -76,14 +76,16 @@ impl Reading {
             return Ok(Some(entry.into_footer()));
         }
         let (this, mut extent, checksum, rows) = (self.clone(), footer.clone(), *checksum, part.rows);
-        let fetch = async move || {
+        let read = async move {
             let start = if extent.bytes.end <= SMALL_FILE_BYTES { std::mem::take(&mut extent.bytes.start) } else { 0 };
             let footer = Footer::parse(this.read_store(&[extent]).await?.remove(0), start as usize, checksum)?;
             if (0..footer.layout.blocks()).map(|block| footer.layout.block_rows(block)).sum::<u32>() != rows {
                 return Err(Error::corrupt("its footer and the catalog disagree on its rows"));
             }
-            Ok(Entry::Footer(Arc::new(footer)))
+            Ok(vec![Entry::Footer(Arc::new(footer))])
         };
+        let reader = self.reader.clone();
+        let fetch = async move || Ok(reader.read_or_borrow(&[key], read).await?.remove(0));
         let entry = self.reader.0.cache.get_or_fetch(key, fetch).await;
         Ok(Some(entry.map_err(|error| error.context(part.id))?.into_footer()))
     }
@@ -119,9 +121,9 @@ impl Reading {
         let this = self.clone();
         let fetch = async move |absent: Vec<Key>| {
             missed.add(absent.len());
-            let mut absent = absent.into_iter().peekable();
-            let ids = ids.into_iter().filter(|id| absent.next_if_eq(&this.vector_key(id)).is_some()).collect();
-            this.decode_from_store(ids).await
+            let mut next = absent.iter().copied().peekable();
+            let ids = ids.into_iter().filter(|id| next.next_if_eq(&this.vector_key(id)).is_some()).collect();
+            this.reader.read_or_borrow(&absent, this.decode_from_store(ids)).await
         };
         self.reader.0.cache.get_or_fetch_many(&keys, fetch).await
     }

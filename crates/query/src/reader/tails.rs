@@ -122,8 +122,13 @@ impl Reading {
 
     async fn published_tombstones(&self, part: &Part) -> Result<Tombstones> {
         let Some(bitmap) = part.bitmap() else { return Tombstones::from_bitmap([], part.rows) };
-        let bytes = self.read_store(std::slice::from_ref(&bitmap.extent)).await?.remove(0);
-        Tombstones::from_bitmap(DeleteBitmap::decode(&bytes, part.id, bitmap)?.dead, part.rows)
+        let read = async {
+            let bytes = self.read_store(std::slice::from_ref(&bitmap.extent)).await?.remove(0);
+            let tombstones = Tombstones::from_bitmap(DeleteBitmap::decode(&bytes, part.id, bitmap)?.dead, part.rows)?;
+            Ok(vec![Entry::Tombstones(Arc::new(tombstones))])
+        };
+        let mut entries = self.reader.read_or_borrow(&[self.key(part, Item::Tombstones, bitmap.dead)], read).await?;
+        Ok(Arc::unwrap_or_clone(entries.remove(0).into_tombstones()))
     }
 
     /// Each part's tombstones from that count to the snapshot's. `None` where the first have left the delta.

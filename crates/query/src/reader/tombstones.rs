@@ -58,6 +58,11 @@ impl Tombstones {
         Some(masks)
     }
 
+    /// Only the first `dead`, as if they had come in a bitmap.
+    pub fn first(&self, dead: u32) -> Option<Self> {
+        Some(Self { base: dead, tail: imbl::Vector::new(), masks: self.masks_at(dead)? })
+    }
+
     pub fn size_bytes(&self) -> usize {
         let masks = self.masks.0.iter().flatten().count() * BLOCK_WORDS * size_of::<u64>();
         masks + self.masks.0.len() * size_of::<Buffer>() + self.tail.len() * size_of::<u32>()

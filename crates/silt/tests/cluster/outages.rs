@@ -76,6 +76,29 @@ async fn a_file_that_a_reader_has_yet_to_fetch_is_not_swapped_in_before_an_outag
 }
 
 #[tokio::test]
+async fn what_is_warm_on_one_node_is_lent_to_another_during_an_outage() {
+    let cluster = Cluster::with(&[PATIENT, &["--set=fold.small_tablet_bytes=0"]].concat()).await;
+    let (warm, cold) = (cluster.client(0).await, cluster.client(1).await);
+    // A file that is too big to come with its footer, with some tombstones in a bitmap and some in the delta.
+    for sql in [
+        "CREATE TABLE t (k BIGINT PRIMARY KEY, noise DOUBLE PRECISION) WITH (tablets = 1)",
+        "ALTER SYSTEM SET folding = off",
+        "INSERT INTO t SELECT n, sqrt(n) FROM generate_series(1, 400000) AS s (n)",
+        "CHECKPOINT",
+        "DELETE FROM t WHERE k <= 100",
+        "CHECKPOINT",
+        "DELETE FROM t WHERE k > 399900",
+    ] {
+        rows_with_retry(&warm, sql).await;
+    }
+    let sql = "SELECT min(k), max(k), count(DISTINCT noise) FROM t";
+    assert_eq!(rows(&warm, sql).await, ["101|399900|399800"]);
+    cluster.faults(r#"{"outage": true}"#).await;
+    assert_eq!(rows_with_retry(&cold, sql).await, ["101|399900|399800"]);
+    assert!(cluster.metric("query-2", "silt_scan_borrowed_total").await > 2.0);
+}
+
+#[tokio::test]
 async fn sixteen_clients_and_the_fold_of_their_rows_never_abort_or_wait_for_each_other() {
     const ROWS: u64 = 20_000;
     let endless =
