@@ -13,3 +13,8 @@ each new one, at the end. Bugs that were planted on purpose are not here.
 | Our rewrite of `x IN (SELECT x FROM t)`, in a query on `t`, compared the column with itself. | A wrong answer | Comparing with PostgreSQL 15 | The same page |
 | A panic on a worker would read as the end of its rows. | A wrong answer, never seen | Reading | `GuardExec`; [spreading-a-query](spreading-a-query.md) |
 | A read waited for a silent replica, and did not ask the other again once it had refused. | A query stalled until its connection broke, or for two minutes. | The storm's check that progress resumes, on its first run | All are asked again, ever more rarely. `a_read_does_not_wait_for_a_silent_replica_once_the_other_is_back`; [the-storm](the-storm.md) |
+| Each delta node had its own rules for sealing chunks, and nothing compared them. | Wrong answers, if a node was started with others. Seen only when planted again. | Reading | They are in the catalog. `a_replica_restarted_with_other_rules_keeps_those_of_the_cluster`; [real-disks](real-disks.md) |
+| A leader whose disk stalled went on leading. | No write, for as long as it stalled. | Reading | It falls silent. `a_leader_whose_disk_stalls_gives_way_and_later_rejoins`; [real-disks](real-disks.md) |
+| Files were swapped in before readers had them, and small queries read blocks that were warm only elsewhere. | Warm queries waited out an outage of the store. | The benchmark's `failure` run | The swap waits, and nodes lend. `outages.rs`; [real-disks](real-disks.md) |
+| A failed write to the node's own log was a panic. | A full disk ended a delta or query node. | A real full disk | `full_disks_on_delta_and_query_nodes_never_give_a_wrong_answer`; [real-disks](real-disks.md) |
+| Every swap waited 20 s for a replica whose disk was full. | Slow folds | Reading | The replica says so at once. The same test |
