@@ -252,6 +252,23 @@ def a_commit_in_doubt_is_not_called_refused(cluster):
         until(lambda: answer(cluster.connect(), "INSERT INTO t VALUES (1)") == "INSERT 0 1")
 
 
+@probe("--set", "fold.fold_interval_ms=100", "--set", "fold.fair_fold_bytes=1000")
+def a_checkpoint_returns_while_writes_go_on(cluster):
+    db, writer, done = cluster.connect(0), cluster.connect(1), threading.Event()
+    db.execute("CREATE TABLE t (k BIGINT PRIMARY KEY, x TEXT) WITH (tablets = 32)")
+
+    def write():
+        while not done.wait(0.1):
+            writer.execute("INSERT INTO t SELECT k, md5(k::text) FROM generate_series(1, 5000) k")
+
+    threading.Thread(target=write).start()
+    time.sleep(3)
+    db.execute("SET statement_timeout = '90s'")
+    got = answer(db, "CHECKPOINT")
+    done.set()
+    expect(got, "CHECKPOINT")
+
+
 @probe()
 def damaged_objects(cluster):
     db, query = cluster.connect(), "SELECT count(DISTINCT x), sum(k) FROM t"
