@@ -34,6 +34,7 @@ requests! {
     Report: "log.heartbeat" on Quick -> ();
     GetReports: "log.reports" on Quick -> Reports;
     GetSources: "log.sources" on Bulk -> Vec<(String, u64)>;
+    IsResend: "log.is_resend" on Quick -> bool;
     GetCut: "log.cut" on Bulk -> LedgerAtCut;
 }
 
@@ -42,6 +43,8 @@ requests! {
 pub(crate) struct Watch {
     pub term: u64,
     pub known: Option<Lsn>,
+    /// The sender cannot reach the leader of `term`.
+    pub is_stranded: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -135,6 +138,9 @@ pub(crate) struct GetReports;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetSources;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct IsResend(pub Source);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetCut(pub Lsn);

@@ -10,6 +10,10 @@ pub struct Report {
     pub member: Member,
     /// The oldest snapshot that the node is still reading.
     pub oldest_pinned: Option<Lsn>,
+    /// The oldest of those that belong to a `REPEATABLE READ` transaction.
+    pub oldest_lasting: Option<Lsn>,
+    /// From a log node: a client that reaches it has just said that it cannot reach the leader.
+    pub hears_stranded: bool,
     /// Queries that are waiting for a core.
     pub load: u32,
     pub delta: Option<DeltaReport>,
@@ -17,7 +21,7 @@ pub struct Report {
 
 impl Report {
     pub fn new(member: Member) -> Self {
-        Self { member, oldest_pinned: None, load: 0, delta: None }
+        Self { member, oldest_pinned: None, oldest_lasting: None, hears_stranded: false, load: 0, delta: None }
     }
 }
 
@@ -36,6 +40,8 @@ pub struct DeltaReport {
 pub struct Reports {
     /// The latest of each member that is not down, by name.
     pub members: Vec<Report>,
+    /// The oldest snapshot that should stay readable.
+    pub oldest_pin: Option<Lsn>,
     /// False while a new leader has yet to hear from some member that is not down, and so may be missing a pin.
     pub complete: bool,
     pub lsn: Lsn,

@@ -28,8 +28,7 @@ async fn raise(context: &Context, chores: &Chores, trail: &mut Trail, now: impl 
     if !reports.complete {
         return Ok(());
     }
-    let oldest_pin = reports.members.iter().filter_map(|report| report.oldest_pinned).min();
-    let allowed = trail.horizon(asked, oldest_pin, reports.delta_pressure, &context.settings);
+    let allowed = trail.horizon(asked, reports.oldest_pin, reports.delta_pressure, &context.settings);
     let catalog = context.log.latest().catalog;
     let to = catalog.jobs.values().map(|job| job.begun).fold(allowed, Ord::min);
     if to > catalog.horizon {

@@ -66,9 +66,9 @@ async fn place(
     let earlier = std::mem::take(ready_since);
     if !drops.is_empty() {
         let reports = log.reports().await?;
-        let oldest_pin = reports.members.iter().filter_map(|report| report.oldest_pinned).min();
         let is_free = |&(lsn, since): &(Lsn, Instant)| {
-            reports.complete && oldest_pin.is_none_or(|pin| pin >= lsn) || since.elapsed() >= settings.promised_pin
+            reports.complete && reports.oldest_pin.is_none_or(|pin| pin >= lsn)
+                || since.elapsed() >= settings.promised_pin
         };
         for (tablet, replicas) in drops {
             match earlier.get(&tablet) {

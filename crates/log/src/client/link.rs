@@ -35,6 +35,7 @@ pub(super) struct Link {
     /// The leader of the highest term heard of.
     pub leader: watch::Sender<Option<Leader>>,
     pub catalog: tokio::sync::watch::Sender<Arc<Catalog>>,
+    connected: Instant,
     known: Mutex<Snapshot>,
     addresses: Mutex<Vec<String>>,
     /// The nodes whose last poll was answered: when, and how far they had got.
@@ -44,7 +45,11 @@ pub(super) struct Link {
 impl Link {
     pub async fn connect(host: Host, join: &[String], settings: Settings) -> Self {
         let greet = async |address: &String| loop {
-            let view = host.rpc.call(address, &Watch { term: 0, known: None }, CALL_MARGIN).await.map_err(Error::from);
+            let view = host
+                .rpc
+                .call(address, &Watch { term: 0, known: None, is_stranded: false }, CALL_MARGIN)
+                .await
+                .map_err(Error::from);
             match view.and_then(|view| host.rpc.enter_epoch(view.epoch).map(|()| view)) {
                 Ok(view) => return view,
                 Err(error) => tracing::debug!(%address, %error, "waiting for the log"),
@@ -60,6 +65,7 @@ impl Link {
             settings,
             leader: watch::Sender::new(leader),
             catalog: tokio::sync::watch::Sender::new(known.catalog.clone()),
+            connected: Instant::now(),
             known: Mutex::new(known),
             addresses: Mutex::new(addresses),
             in_touch: Mutex::default(),
@@ -98,8 +104,13 @@ impl Link {
     }
 
     async fn poll(&self, address: String) -> String {
-        let term = self.leader.borrow().as_ref().map_or(0, |leader| leader.term);
-        let watch = Watch { term, known: Some(self.known_lsn()) };
+        let leader = self.leader.borrow().clone();
+        let term = leader.as_ref().map_or(0, |leader| leader.term);
+        let is_stranded = leader.is_some_and(|leader| {
+            let last_answer = self.in_touch.lock().get(&leader.address).map_or(self.connected, |(at, _)| *at);
+            last_answer.elapsed() > 3 * ms(self.settings.poll_wait_ms)
+        });
+        let watch = Watch { term, known: Some(self.known_lsn()), is_stranded };
         match self.host.rpc.call(&address, &watch, ms(self.settings.poll_wait_ms) + CALL_MARGIN).await {
             Ok(view) => {
                 self.in_touch.lock().insert(address.clone(), (Instant::now(), view.news.lsn));

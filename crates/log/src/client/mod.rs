@@ -6,9 +6,11 @@
 //! - [`link`]: knowing the leader, and getting one request to it
 //! - [`commit`]: joining transactions
 //! - [`stager`]: transactions too large for one entry
+//! - [`search`]: the keys that were written, when the ledger has forgotten
 
 mod commit;
 mod link;
+mod search;
 mod stager;
 
 use std::convert::Infallible;
@@ -26,10 +28,11 @@ use self::commit::Joiner;
 use self::link::Link;
 pub use self::stager::Stager;
 use self::stager::Stagings;
-use crate::messages::{GetCut, GetReports, GetSources, Read, ReleaseHold, Stretch, TakeHold};
+use crate::messages::{GetCut, GetReports, GetSources, IsResend, Read, ReleaseHold, Stretch, TakeHold};
 use crate::settings::ms;
 use crate::{
     Accepted, Feed, FoldEverything, Guard, Hold, HoldId, LedgerAtCut, Maintenance, Report, Reports, Settings, Snapshot,
+    Source,
 };
 
 /// Callers past this many wait to join a queue.
@@ -131,6 +134,11 @@ impl LogClient {
     /// Each source's last committed sequence, by name.
     pub async fn sources(&self) -> Result<Vec<(String, u64)>> {
         self.link().ask(&GetSources).await
+    }
+
+    /// Whether the source had committed this sequence before the call.
+    pub async fn is_resend(&self, source: Source) -> Result<bool> {
+        self.link().ask(&IsResend(source)).await
     }
 
     /// Only for the latest cut.

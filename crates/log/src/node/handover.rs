@@ -1,11 +1,11 @@
 //! A leader that is about to stop asks a follower to call an election at once, which saves writers the timeout.
+//! So does one that no query node can reach, though they reach a follower: Raft alone would see nothing wrong.
 //!
 //! It is only an early election, so [`recovery`](super::recovery) needs no new clause: every ballot still passes the
 //! voters' floors. But it would bypass the switch that keeps a node from campaigning below its own floor, so a node
 //! that is not yet up refuses it.
 
-use std::sync::Arc;
-
+use silt_core::NodeName;
 use silt_core::catalog::MemberState;
 use tokio::time::timeout;
 
@@ -16,24 +16,33 @@ use crate::settings::ms;
 impl LogNode {
     /// Returns once another node leads, at once if there is nobody to ask, and at worst after an election timeout.
     pub async fn hand_over(&self) {
-        let Ok(voting) = self.0.voting() else { return };
-        let Some(heir) = heir(&voting) else { return };
-        let mut leader = voting.leader.subscribe();
+        if let Ok(voting) = self.0.voting() {
+            voting.hand_over(|_| true).await;
+        }
+    }
+}
+
+impl Voting {
+    pub(super) async fn hand_over(&self, is_fit: impl Fn(&NodeName) -> bool) {
+        let Some(heir) = heir(self, is_fit) else { return };
+        let mut leader = self.leader.subscribe();
         let handing_over = async {
-            voting.raft.trigger().transfer_leader(heir).await.ok()?;
-            leader.wait_for(|leader| leader.is_some_and(|(_, seat)| seat != voting.seat)).await.ok()
+            self.raft.trigger().transfer_leader(heir).await.ok()?;
+            leader.wait_for(|leader| leader.is_some_and(|(_, seat)| seat != self.seat)).await.ok()
         };
-        let is_done = matches!(timeout(ms(voting.settings.election_timeout_ms), handing_over).await, Ok(Some(())));
+        let is_done = matches!(timeout(ms(self.settings.election_timeout_ms), handing_over).await, Ok(Some(())));
         tracing::info!(heir, is_done, "handed over");
     }
 }
 
-/// If this node leads, the follower that is up and has the most of its log.
-fn heir(voting: &Arc<Voting>) -> Option<Seat> {
+/// If this node leads, the fit follower that is up and has the most of its log.
+fn heir(voting: &Voting, is_fit: impl Fn(&NodeName) -> bool) -> Option<Seat> {
     let (cluster, catalog) = (voting.roll.cluster()?, voting.machine.applied().ledger().catalog().clone());
     let is_up =
         |seat: Seat| catalog.members.get(&cluster.voters[seat].name).is_some_and(|it| it.state == MemberState::Up);
     let matched = voting.raft.metrics().borrow().replication.clone()?;
-    let followers = matched.into_iter().filter(|&(seat, _)| seat != voting.seat && is_up(seat));
+    let followers = matched
+        .into_iter()
+        .filter(|&(seat, _)| seat != voting.seat && is_up(seat) && is_fit(&cluster.voters[seat].name));
     followers.max_by_key(|&(_, last)| last).map(|(seat, _)| seat)
 }

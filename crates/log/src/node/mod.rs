@@ -27,7 +27,7 @@ use silt_host::rpc::Routes;
 use silt_host::{Host, watch};
 use silt_store::Store;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use self::cluster::Roll;
@@ -77,6 +77,8 @@ struct Voting {
     /// The latest term in which another node has shown itself as leader.
     heard_term: watch::Sender<u64>,
     leadership: RwLock<Option<Arc<Leadership>>>,
+    /// When a client last said that it cannot reach the leader.
+    heard_stranded: RwLock<Option<Instant>>,
 }
 
 impl LogNode {
@@ -193,6 +195,7 @@ impl Node {
             leader: watch::Sender::default(),
             heard_term: watch::Sender::default(),
             leadership: RwLock::default(),
+            heard_stranded: RwLock::default(),
         };
         Ok((Arc::new(voting), wal))
     }
@@ -243,12 +246,23 @@ impl Node {
 
     async fn report(self: Arc<Self>) -> Result<()> {
         let client = LogClient::connect(&self.host, std::slice::from_ref(&self.me.rpc), self.settings.clone()).await;
-        match client.keep_reporting(|| Report::new(Member { state: *self.state.read(), ..self.me.clone() })).await {}
+        let voting = self.voting()?;
+        let report = || Report {
+            hears_stranded: voting
+                .heard_stranded
+                .read()
+                .is_some_and(|at| at.elapsed() < 2 * ms(self.settings.poll_wait_ms)),
+            ..Report::new(Member { state: *self.state.read(), ..self.me.clone() })
+        };
+        match client.keep_reporting(report).await {}
     }
 }
 
 impl Voting {
-    async fn watch(&self, Watch { term, known }: Watch) -> Result<View> {
+    async fn watch(&self, Watch { term, known, is_stranded }: Watch) -> Result<View> {
+        if is_stranded {
+            *self.heard_stranded.write() = Some(Instant::now());
+        }
         if let Some(known) = known {
             let (mut leader, mut last_edit) = (self.leader.subscribe(), self.machine.last_edit());
             tokio::select! {

@@ -171,3 +171,73 @@ async fn a_leader_that_hands_over_costs_writers_no_timeout() {
     assert!(longest < Duration::from_millis(cluster.settings.election_timeout_ms / 4), "{longest:?}");
     assert_eq!(keys_after(&client, Lsn::ZERO).await, Vec::from_iter(0..key));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_member_keeps_only_its_lasting_pin_and_only_for_five_minutes() {
+    let (cluster, client) = Cluster::start(8, tiny()).await;
+    let report = Report::new(member("query", Role::Query, "query"));
+    let report = Report { oldest_pinned: Some(Lsn(3)), oldest_lasting: Some(Lsn(5)), ..report };
+    cluster.client("query").await.heartbeat(report).await.unwrap();
+    for (seconds, pin) in [(0, Some(Lsn(3))), (300, Some(Lsn(5))), (40, None)] {
+        sleep(secs(seconds)).await;
+        assert_eq!(client.reports().await.unwrap().oldest_pin, pin);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_gives_way_if_the_query_nodes_reach_only_its_followers() {
+    let (cluster, _) = Cluster::start(9, tiny()).await;
+    let query = cluster.client("query").await;
+    let story = async {
+        write(&query, 1).await;
+        sleep(secs(1)).await;
+        let [leader, ..] = cluster.roles().await;
+        cluster.world.network.isolate("query");
+        sleep(secs(20)).await;
+        assert_eq!(cluster.leaders(), [leader], "no other leader would do better");
+
+        cluster.world.network.heal();
+        write(&query, 2).await;
+        sleep(secs(1)).await;
+        cluster.world.network.cut("query", &cluster.addresses[leader]);
+        timeout(secs(5), write(&query, 3)).await.unwrap();
+        let heir = cluster.leaders();
+        for _ in 0..200 {
+            sleep(Duration::from_millis(100)).await;
+            assert_eq!(cluster.leaders(), heir);
+        }
+        assert_eq!(keys_after(&query, Lsn::ZERO).await, [1, 2, 3]);
+    };
+    tokio::select! {
+        () = story => {}
+        never = query.keep_reporting(|| Report::new(member("query", Role::Query, "query"))) => match never {},
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_finds_the_keys_of_a_staging_that_began_before_it() {
+    let (_cluster, client) = Cluster::start(10, tiny()).await;
+    checkpoint(&client).await.unwrap();
+    client.commit(upsert(TABLE, 1000..3000)).await.unwrap();
+    let (mut stager, mut abandoned) = (client.stager(100, None), client.stager(100, None));
+    let id = stager.stage(stream::iter([Ok(batch(TABLE, [1]))])).await.unwrap();
+    let since = client.snapshot().await.unwrap();
+
+    write(&client, 2).await;
+    abandoned.stage(stream::iter([Ok(batch(TABLE, [3]))])).await.unwrap();
+    client.commit(upsert(OTHER_TABLE, 4000..6000)).await.unwrap();
+    client.commit(Transaction::of([Op::Staged { id, void: vec![] }])).await.unwrap();
+    let until = write(&client, 5).await;
+    let written = client.keys_written(TABLE, &since.catalog, since.lsn, until).await.unwrap();
+    assert_eq!(written, Some(batch(TABLE, [1, 2, 5]).hashes.iter().collect()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_outwaits_the_longest_hold() {
+    let (_cluster, client) = Cluster::start(11, tiny()).await;
+    let guard = Guard { table: TABLE, since: Lsn::ZERO, keys: None, kind: GuardKind::Unchanged };
+    let began = Instant::now();
+    client.hold(vec![guard], secs(3600)).await.unwrap();
+    write(&client, 1).await;
+    assert!((secs(30)..secs(32)).contains(&began.elapsed()), "{:?}", began.elapsed());
+}

@@ -72,6 +72,7 @@ struct Inner {
     descriptions: Descriptions,
     residents: Residents,
     pins: Pins,
+    lasting_pins: Pins,
     usage: Usage,
 }
 
@@ -102,6 +103,7 @@ impl Reader {
             descriptions: Descriptions::new(),
             residents: Residents::default(),
             pins: Pins::default(),
+            lasting_pins: Pins::default(),
             usage: Usage::default(),
         }))
     }
@@ -115,9 +117,18 @@ impl Reader {
         self.0.pins.pin(snapshot)
     }
 
+    /// For a `REPEATABLE READ` transaction. It is kept readable even while this node is paused or cut off.
+    pub async fn lasting_snapshot(&self) -> Result<ReadSnapshot> {
+        Ok(self.0.lasting_pins.pin(self.0.log.snapshot().await?))
+    }
+
     /// For this node's heartbeats.
     pub fn oldest_pin(&self) -> Option<Lsn> {
-        self.0.pins.oldest()
+        self.0.pins.oldest().into_iter().chain(self.oldest_lasting_pin()).min()
+    }
+
+    pub fn oldest_lasting_pin(&self) -> Option<Lsn> {
+        self.0.lasting_pins.oldest()
     }
 
     pub fn table(&self, snapshot: &ReadSnapshot, table: TableId) -> Result<Arc<dyn TableProvider>> {

@@ -11,7 +11,7 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Lsn, Result, TableId};
 use silt_log::Snapshot;
 
-/// How many readers each LSN has.
+/// How many readers each LSN has. A node has two of these: for statements, and for `REPEATABLE READ` transactions.
 #[derive(Clone, Default)]
 pub(super) struct Pins(Arc<Mutex<BTreeMap<Lsn, usize>>>);
 

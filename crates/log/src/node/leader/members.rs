@@ -1,16 +1,19 @@
 //! What the leader has heard from each member, and what follows from it. A new leader starts with nothing.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use silt_core::NodeName;
 use silt_core::catalog::{Catalog, Member, MemberState, Role};
+use silt_core::{Lsn, NodeName};
 use tokio::time::Instant;
 
 use crate::{DeltaReport, Maintenance, Report};
 
 /// A node that has been silent for this long is forgotten, unless it is a voter or still has tablets.
 const FORGET_AFTER: Duration = Duration::from_secs(600);
+/// The five minutes that a `REPEATABLE READ` snapshot is promised, and a little more.
+const LASTING_PIN: Duration = Duration::from_secs(330);
 
 pub(super) struct Members {
     /// Silence counts only from here.
@@ -40,6 +43,31 @@ impl Members {
         (reports.into_iter().flatten().collect(), complete)
     }
 
+    /// A member that is down may only be paused, so what it has promised to its clients is kept. Its other pins are
+    /// not: every busy node has some, and they would fill the delta whenever one died.
+    pub fn oldest_pin(&self, catalog: &Catalog) -> Option<Lsn> {
+        let pin = |member: &Arc<Member>| match (self.heard.get(&member.name)?, member.state) {
+            ((at, report), MemberState::Down) => report.oldest_lasting.filter(|_| at.elapsed() < LASTING_PIN),
+            ((_, report), _) => report.oldest_pinned,
+        };
+        catalog.members.values().filter_map(pin).min()
+    }
+
+    /// If no query node reaches this leader: the log nodes that clients do reach.
+    pub fn better_placed(&self, catalog: &Catalog, down_after: Duration) -> Vec<NodeName> {
+        let mut queries = catalog.members_with(Role::Query).peekable();
+        let is_deserted = queries.peek().is_some() && queries.all(|member| self.silence(member) > down_after);
+        let heard = self
+            .heard
+            .values()
+            .filter(|(at, report)| is_deserted && report.hears_stranded && at.elapsed() < down_after);
+        heard.map(|(_, report)| report.member.name.clone()).collect()
+    }
+
+    fn silence(&self, member: &Member) -> Duration {
+        self.heard.get(&member.name).map_or(self.listening_since, |(at, _)| self.listening_since.max(*at)).elapsed()
+    }
+
     /// The delta nodes whose budgets bind writers: those that are serving, or if none is, the last that were heard.
     pub fn deltas(&self, down_after: Duration) -> impl Iterator<Item = &DeltaReport> {
         let serving = move |(at, report): &(Instant, Report)| {
@@ -57,8 +85,7 @@ impl Members {
             self.listening_since = Instant::now();
         }
         let review = |member: &Member| {
-            let heard = self.heard.get(&member.name).map(|(at, _)| *at);
-            let silence = heard.map_or(self.listening_since, |at| at.max(self.listening_since)).elapsed();
+            let silence = self.silence(member);
             if member.state != MemberState::Down {
                 (silence > down_after)
                     .then(|| Maintenance::PutMember(Member { state: MemberState::Down, ..member.clone() }))

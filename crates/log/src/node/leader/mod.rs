@@ -28,7 +28,7 @@ use self::members::Members;
 use self::reads::Rounds;
 use super::raft::Stamped;
 use super::{Node, Voting};
-use crate::messages::{GetCut, GetReports, GetSources, Propose, Read, ReleaseHold, TakeHold, TendStagings};
+use crate::messages::{GetCut, GetReports, GetSources, IsResend, Propose, Read, ReleaseHold, TakeHold, TendStagings};
 use crate::proposal::{Command, Header, Proposal, Reply};
 use crate::settings::ms;
 use crate::{Maintenance, Report, Reports, StagingId};
@@ -81,6 +81,11 @@ pub(super) fn serve(node: &Arc<Node>, routes: &mut Routes) {
         let ledger = voting.machine.applied().ledger().clone();
         Ok(ledger.sources())
     });
+    routes.on(node, |node, IsResend(source)| async move {
+        let Lead { node: voting, own } = node.voting()?.lead()?;
+        voting.confirm(own.term, &own.reads).await?;
+        Ok(voting.machine.applied().ledger().is_resend(&source))
+    });
     routes.on(node, |node, GetCut(cut)| async move {
         let ledger = node.voting()?.lead()?.node.machine.applied().cut.ledger.clone();
         match ledger.lsn().cmp(&cut) {
@@ -99,7 +104,7 @@ impl Voting {
         Ok(Lead { node: self, own: own.ok_or_else(|| Error::retry("the log has no leader yet"))? })
     }
 
-    /// Marks silent members down, and aborts the stagings that nobody vouches for.
+    /// Marks silent members down, aborts the stagings that nobody vouches for, and gives way if it is out of reach.
     pub(super) async fn keep_house(self: Arc<Self>) -> Result<()> {
         loop {
             sleep(ms(self.settings.report_interval_ms) / 2).await;
@@ -118,6 +123,11 @@ impl Voting {
             // Whatever fails is found again next time.
             let chores = join_all(chores.into_iter().map(|chore| lead.maintain(chore)));
             timeout(ms(self.settings.down_after_ms) / 4, chores).await.ok();
+
+            let better_placed = lead.own.members.lock().better_placed(&catalog, ms(self.settings.down_after_ms));
+            if !better_placed.is_empty() {
+                self.hand_over(|name| better_placed.contains(name)).await;
+            }
         }
     }
 }
@@ -133,13 +143,16 @@ impl Lead {
                 applied.untruncated().log_bytes,
             )
         };
-        let (members, complete) = self.own.members.lock().reports(&catalog);
+        let ((members, complete), oldest_pin) = {
+            let members = self.own.members.lock();
+            (members.reports(&catalog), members.oldest_pin(&catalog))
+        };
         // A large write can be waiting for a delta that is only half full, and the steward must know to fold.
         let wanted = self.own.door.wanted_bytes();
         let pressure = self.pressure();
         let delta_pressure = pressure.deltas.iter().map(|delta| delta.share_with(wanted)).fold(0.0, f64::max);
         let log_pressure = pressure.log_bytes.share_with(wanted).max(pressure.log_entries.share_with(0));
-        Reports { members, complete, lsn, last_change, delta_pressure, log_pressure, untruncated_bytes }
+        Reports { members, oldest_pin, complete, lsn, last_change, delta_pressure, log_pressure, untruncated_bytes }
     }
 
     async fn tend(&self, TendStagings { keep, mut abort }: TendStagings) -> Result<()> {
