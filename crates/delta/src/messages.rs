@@ -150,6 +150,11 @@ pub(crate) struct Locate {
     pub keys: Vec<Bytes>,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct DeletedVersions {
+    pub keys: Vec<Bytes>,
+}
+
 /// Answered with the view, and the numbers of the markers.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Inputs(pub JobId);
@@ -164,6 +169,7 @@ question!(Reached, "delta.reached", Quick, ());
 question!(Describe, "delta.describe", Quick, TabletView);
 question!(Want, "delta.fetch", Bulk, Fetched);
 question!(Locate, "delta.locate", Quick, Vec<Option<Location>>);
+question!(DeletedVersions, "delta.deleted_versions", Quick, Vec<Option<i64>>);
 question!(Inputs, "delta.job_input", Quick, (TabletView, Range<u64>));
 question!(Markers, "delta.markers", Bulk, Vec<Marker>);
 question!(Stats, "delta.stats", Quick, TabletStats);

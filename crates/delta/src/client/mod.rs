@@ -18,7 +18,9 @@ use silt_core::{ColumnId, Error, KeyHash, Lsn, Result, TableId, TabletId};
 use silt_host::Host;
 
 use self::replicas::Replicas;
-use crate::messages::{Ask, AwaitIndexes, Describe, Inputs, Locate, Markers, Question, Reached, Stats};
+use crate::messages::{
+    Ask, AwaitIndexes, DeletedVersions, Describe, Inputs, Locate, Markers, Question, Reached, Stats,
+};
 use crate::{Fetched, JobInput, Location, TabletStats, TabletView, Want};
 
 const MARKERS_PER_REQUEST: u64 = 1 << 16;
@@ -91,19 +93,42 @@ impl DeltaClient {
         keys: &[Bytes],
         at: Lsn,
     ) -> Result<Vec<Option<Location>>> {
+        self.ask_by_key(catalog, table, keys, at, |keys| Locate { keys }).await
+    }
+
+    /// For a table with a `version_column`: the version of each key that is deleted, at `at` or a little later.
+    pub async fn deleted_versions(
+        &self,
+        catalog: &Catalog,
+        table: TableId,
+        keys: &[Bytes],
+        at: Lsn,
+    ) -> Result<Vec<Option<i64>>> {
+        self.ask_by_key(catalog, table, keys, at, |keys| DeletedVersions { keys }).await
+    }
+
+    /// Asks each tablet about its own keys. The answers are in the order of `keys`.
+    async fn ask_by_key<T: Copy, Q: Question<Answer = Vec<Option<T>>>>(
+        &self,
+        catalog: &Catalog,
+        table: TableId,
+        keys: &[Bytes],
+        at: Lsn,
+        about: fn(Vec<Bytes>) -> Q,
+    ) -> Result<Vec<Option<T>>> {
         let table = table_in(catalog, table)?;
         let mut by_tablet = BTreeMap::<_, Vec<usize>>::new();
         for (index, key) in keys.iter().enumerate() {
             by_tablet.entry(table.tablet_of(KeyHash::of(key))).or_default().push(index);
         }
-        let question = |indexes: &[usize]| Locate { keys: indexes.iter().map(|&index| keys[index].clone()).collect() };
+        let question = |indexes: &[usize]| about(indexes.iter().map(|&index| keys[index].clone()).collect());
         let questions = by_tablet.iter().map(|(&tablet, indexes)| (tablet, question(indexes))).collect();
         let answers = self.ask_all(catalog, at, questions).await?;
-        let mut locations = vec![None; keys.len()];
+        let mut by_key = vec![None; keys.len()];
         for (indexes, found) in by_tablet.values().zip(answers) {
-            indexes.iter().zip(found).for_each(|(&index, location)| locations[index] = location);
+            indexes.iter().zip(found).for_each(|(&index, answer)| by_key[index] = answer);
         }
-        Ok(locations)
+        Ok(by_key)
     }
 
     /// What an open job is to rewrite. Fetch its rows and tombstones at `job.begun`.

@@ -8,12 +8,15 @@ use silt_host::rpc::Routes;
 use super::{Node, Slot};
 use crate::Want;
 use crate::checkpoint::pack;
-use crate::messages::{Ask, AwaitIndexes, Describe, Inputs, Locate, Markers, Question, Reached, Stats};
+use crate::messages::{
+    Ask, AwaitIndexes, DeletedVersions, Describe, Inputs, Locate, Markers, Question, Reached, Stats,
+};
 
 pub fn add_routes(node: &Arc<Node>, routes: &mut Routes) {
     routes.on(node, answer::<Describe>);
     routes.on(node, answer::<Want>);
     routes.on(node, answer::<Locate>);
+    routes.on(node, answer::<DeletedVersions>);
     routes.on(node, answer::<Inputs>);
     routes.on(node, answer::<Markers>);
     routes.on(node, answer::<Stats>);
@@ -71,6 +74,12 @@ impl Read for Locate {
 impl Read for Inputs {
     fn read(&self, slot: &Slot, _: Lsn) -> Result<Self::Answer> {
         slot.read(|tablet| tablet.job_input(self.0))
+    }
+}
+
+impl Read for DeletedVersions {
+    fn read(&self, slot: &Slot, at: Lsn) -> Result<Self::Answer> {
+        slot.read(|tablet| tablet.deleted_versions(at, &self.keys))
     }
 }
 

@@ -109,6 +109,19 @@ impl Tablet {
         Ok(keys.iter().map(|key| found[&key[..]]).collect())
     }
 
+    /// The version that a change must reach to bring each key back, as things stand now, which is `at` or later.
+    /// `None` for a key that is live or unknown.
+    pub fn deleted_versions(&self, at: Lsn, keys: &[Bytes]) -> Result<Vec<Option<i64>>> {
+        self.check(at)?;
+        let mut probes = Vec::from_iter(keys.iter().map(|key| Probe::new(key, KeyHash::of(key))));
+        files::probe(self.files.values(), files::NOW, &mut probes)?;
+        let version = |probe: &Probe<'_>| {
+            let is_live = probe.live.is_some() || self.keys.get(probe.hash, probe.key, &self.chunks).is_some();
+            self.markers.version(probe.key).or(probe.version).filter(|_| !is_live)
+        };
+        Ok(probes.iter().map(version).collect())
+    }
+
     /// The tablet as an open job found it, and the numbers of the markers that it took.
     pub fn job_input(&self, job: JobId) -> Result<(TabletView, Range<u64>)> {
         let inputs = &self.jobs.get(&job).ok_or_else(job_closed)?.inputs;

@@ -50,6 +50,16 @@ impl Reader {
         Ok(rows)
     }
 
+    /// For a table with a `version_column`: the version of each key that is deleted, at the snapshot or a little later.
+    pub async fn deleted_versions(
+        &self,
+        snapshot: &ReadSnapshot,
+        table: TableId,
+        keys: &[Bytes],
+    ) -> Result<Vec<Option<i64>>> {
+        self.0.delta.deleted_versions(snapshot.catalog(), table, keys, snapshot.lsn()).await
+    }
+
     /// Where the live rows of these keys are.
     pub async fn locate(&self, snapshot: &ReadSnapshot, table: &Table, keys: &[Bytes]) -> Result<Vec<Found>> {
         let located = self.0.delta.locate(snapshot.catalog(), table.id, keys, snapshot.lsn());
