@@ -39,9 +39,39 @@ thresholds are guesses, not measurements.
 The ledger keeps 32 MiB of recent hashes: by arithmetic, under ten seconds of the full stream. A statement that takes
 longer is told "suspect every key", and reading them all again takes longer than that too. Holds last 5 s at most, so it
 would never commit. We saw this on reading the ledger, not in a run. Such a statement now follows the log from its
-snapshot and collects the suspects itself. That fails only if a *staged* write to the table lies in between, because
-its pieces may be older than the snapshot; then it is every key after all, and the statement can end in `40001` after
-two minutes of trying.
+snapshot and collects the suspects itself. At first that gave up whenever a *staged* write to the table lay in between,
+because its pieces may be older than the snapshot. No staging spans a cut, so the search now goes back to the last one.
+
+We tried to make the first version fail: 300,000 rows updated under two staged writers, with a ring of 1 KiB and holds
+of 200 ms. It finished, in 40 s. Our guess is that the statement's own open staging held back a cut, and a waiting cut
+keeps new stagings out, which gave it a quiet round. So the change removes a dependence on luck, and no failure that we saw.
+
+## The longest hold
+
+An `UPDATE` of keys starts over, so it needs a hold as long as itself. We ran `UPDATE t SET id = id + 1` on 1.5 million
+rows while another client updated one of them every 10 ms. (One run each, side by side; unoptimised server, busy machine.)
+
+| `log.max_hold_ms` | the statement | the other client's longest wait |
+|---|---|---|
+| 5,000, as it was | `40001` after 150 s | 5.2 s |
+| 30,000 | done in 55 s | 17.2 s, and no error |
+
+The short limit still parks the other writers, and gains nothing by it. So it is now 30 s, half of what a parked writer
+will wait. A gateway asks for a multiple of its last round, so small statements still take short holds. The price is
+that a gateway that dies under a long hold stops that table's writers for up to 30 s. Beyond the limit the statement
+still fails, and `docs/sql.md` says so. Redoing only the moved keys that conflict would end that; it is not built.
+
+## Long transactions
+
+Each `UPDATE` replayed all of its transaction's changes into an overlay, and had a guard of its own. Now one that names
+a whole key looks only at that key's changes, and a transaction has one guard for each table. It still walks the list of
+runs, so it is quadratic with a small constant; other predicates are as they were. From psql, one transaction of
+`UPDATE t SET n = n + 1 WHERE id = …` (the same conditions):
+
+| statements | 500 | 2,000 | 4,000 |
+|---|---|---|---|
+| before | 7.5 s | 41.6 s | stopped at 60 s |
+| after | 3.3 s | 16.3 s | 29.9 s |
 
 ## Can the tests fail?
 

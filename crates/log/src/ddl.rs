@@ -9,7 +9,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Catalog, Edit, MemberState, Relation, Role, Table, View};
 use silt_core::error::SqlState;
-use silt_core::{Class, Column, ColumnDefault, ColumnType, Error, Lsn, NodeName, Result, Schema, TableId, Value};
+use silt_core::{
+    Class, Column, ColumnDefault, ColumnId, ColumnType, Error, Lsn, NodeName, Result, Schema, TableId, Value,
+};
 
 const MAX_COLUMNS: usize = 1600;
 const MAX_TABLETS: u32 = 1024;
@@ -81,6 +83,12 @@ pub enum Alteration {
     },
     RenameTable {
         to: String,
+    },
+    /// The sender has found no null in the column with these ids, and guards the whole table.
+    SetNotNull {
+        name: String,
+        table: TableId,
+        column: ColumnId,
     },
 }
 
@@ -230,14 +238,15 @@ fn alter(catalog: &Catalog, table: &Table, alterations: &[Alteration]) -> Result
         } else {
             // Raised even for a no-op, so that a writer who predicted another result of it cannot match by chance.
             schema.version = table.schema.version.next();
-            alter_column(&table.name, &mut schema, alteration)?;
+            alter_column(table, &mut schema, alteration)?;
         }
     }
     check_schema(&name, &schema)?;
     Ok(Edit::AlterTable { table: table.id, name, schema: Arc::new(schema) })
 }
 
-fn alter_column(table: &str, schema: &mut Schema, alteration: &Alteration) -> Result<()> {
+fn alter_column(altered: &Table, schema: &mut Schema, alteration: &Alteration) -> Result<()> {
+    let table = &altered.name;
     let find = |schema: &Schema, name: &str| {
         schema.columns.iter().position(|column| column.name == name).ok_or_else(|| {
             let message = format!("column \"{name}\" of relation \"{table}\" does not exist");
@@ -290,6 +299,13 @@ fn alter_column(table: &str, schema: &mut Schema, alteration: &Alteration) -> Re
         Alteration::DropNotNull { name } => {
             let index = find(schema, name)?;
             schema.columns[index].nullable = true;
+        }
+        Alteration::SetNotNull { name, table: searched, column } => {
+            let index = find(schema, name)?;
+            if schema.columns[index].id != *column || (altered.id != *searched && !Ddl::is_alias(*searched)) {
+                return Err(Error::retry(format!("{table} was altered meanwhile; nothing was written")));
+            }
+            schema.columns[index].nullable = false;
         }
         Alteration::RenameTable { .. } => {}
     }

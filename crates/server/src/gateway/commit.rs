@@ -5,6 +5,7 @@
 //! a hold, during which the log parks the tables' other writers. Guards alone keep it correct; a hold that runs out
 //! costs only another round, with a longer one.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -14,13 +15,15 @@ use silt_log::{Ddl, Guard, HoldId, Op, Outcome, Stager};
 use tokio::time::Instant;
 
 use super::buffer::Share;
-use super::run::{Keys, Run};
+use super::run::{Keys, Repair, Run};
 use super::transaction::Step;
 use super::{Shared, Transaction};
 
 const SHORTEST_HOLD: Duration = Duration::from_millis(20);
 /// A round longer than this is not put under a hold, so long as rounds are getting shorter by themselves.
 const TOLERABLE_HOLD: Duration = Duration::from_millis(100);
+/// However long the first round took, there is time for this many more like it.
+const FEWEST_ROUNDS: u32 = 4;
 /// A run with more void keys than this is staged again without them.
 const MAX_VOID_KEYS: usize = 1 << 20;
 
@@ -60,11 +63,14 @@ impl Contest {
     /// Returns how long a hold the next round should have. A hold delays everyone, so the first retry does without.
     fn lose(&mut self) -> Result<Option<Duration>> {
         metrics::counter!("silt_gateway_conflicts_total").increment(1);
+        let round = self.round_began.elapsed();
+        if self.first_loss.is_none() {
+            self.limit = self.limit.max(FEWEST_ROUNDS * round);
+        }
         if self.first_loss.get_or_insert_with(Instant::now).elapsed() > self.limit {
             return Err(Error::retry("other writers kept changing the same rows; nothing was written"));
         }
         self.losses += 1;
-        let round = self.round_began.elapsed();
         let is_catching_up = round > TOLERABLE_HOLD && round < std::mem::replace(&mut self.last_round, round) / 4 * 3;
         if self.losses == 1 || is_catching_up {
             return Ok(None);
@@ -108,6 +114,9 @@ impl Transaction {
                 Outcome::Conflict { checked, conflicts } => (checked, conflicts),
                 Outcome::SchemaChanged(_) => {
                     contest.lose()?;
+                    if !self.whole_reads.is_empty() {
+                        return self.search_again();
+                    }
                     stager = None;
                     self.runs_mut().for_each(|run| run.staged = None);
                     self.refresh().await?;
@@ -119,9 +128,12 @@ impl Transaction {
                 (contest.hold, checked, conflicts) = (Some(hold.id), hold.checked, hold.conflicts);
             }
             contest.round_began = Instant::now();
+            if conflicts.iter().any(|conflict| conflict.guard < self.whole_reads.len()) {
+                return self.search_again();
+            }
             self.refresh().await?;
             // From the last, because a repair puts a new step after the one that it repairs.
-            for (guard, &step) in guarded.iter().enumerate().rev() {
+            for &(step, guard) in guarded.iter().rev() {
                 match self.repair(step, conflicts.iter().find(|conflict| conflict.guard == guard), checked).await? {
                     Some(dropped) => rows_dropped += dropped,
                     None => return Ok(Ending::StartOver),
@@ -173,17 +185,44 @@ impl Transaction {
         Ok(ops)
     }
 
-    /// The guards, and the step that each is for.
-    fn guards(&self) -> (Vec<usize>, Vec<Guard>) {
-        let mut room = self.shared.settings.guard_keys;
-        let guard = |(index, step): (usize, &Step)| {
-            let Step::Write(run @ Run { basis: Some(basis), .. }) = step else { return None };
+    /// Each guarded step with the index of its guard, and the guards, of which the whole reads come first.
+    ///
+    /// The ledger searches its recent writes once for each guard. So the statements of a transaction share one for each
+    /// table, as of the earliest: a key that it wrongly suspects is only compared.
+    fn guards(&self) -> (Vec<(usize, usize)>, Vec<Guard>) {
+        let (mut guarded, mut groups, mut shared) = (Vec::new(), Vec::<Vec<_>>::new(), BTreeMap::new());
+        for (index, step) in self.steps.iter().enumerate() {
             // Nobody else can write to a table that does not exist yet.
-            (!Ddl::is_alias(run.table.id)).then(|| {
-                let keys = room.checked_sub(run.len()).inspect(|&left| room = left).map(|_| run.live_hashes());
-                (index, Guard { table: run.table.id, since: basis.since, keys, kind: basis.repair.guard_kind() })
-            })
+            if let Step::Write(run @ Run { basis: Some(basis), .. }) = step
+                && !Ddl::is_alias(run.table.id)
+            {
+                let group = match basis.repair {
+                    Repair::Verify => *shared.entry(run.table.id).or_insert(groups.len()),
+                    _ => groups.len(),
+                };
+                groups.resize_with(groups.len().max(group + 1), Vec::new);
+                groups[group].push((run, basis));
+                guarded.push((index, self.whole_reads.len() + group));
+            }
+        }
+        let (mut guards, mut room) = (self.whole_reads.clone(), self.shared.settings.guard_keys);
+        for group in groups {
+            let (table, kind) = (group[0].0.table.id, group[0].1.repair.guard_kind());
+            let since = group.iter().map(|(_, basis)| basis.since).min().expect("no group is empty");
+            let left = room.checked_sub(group.iter().map(|(run, _)| run.len()).sum()).inspect(|&left| room = left);
+            let keys = left.map(|_| group.iter().flat_map(|(run, _)| run.live_hashes()).collect());
+            guards.push(Guard { table, since, keys, kind });
+        }
+        (guarded, guards)
+    }
+
+    /// What comes of a write to a table that it has searched whole.
+    fn search_again(&self) -> Result<Ending> {
+        let changed = || {
+            Error::retry(
+                "another transaction changed a table that this one had searched for nulls; nothing was written",
+            )
         };
-        self.steps.iter().enumerate().filter_map(guard).unzip()
+        self.is_lone.then_some(Ending::StartOver).ok_or_else(changed)
     }
 }

@@ -20,6 +20,7 @@ mod insert;
 mod literal;
 mod on_conflict;
 mod overlay;
+mod point;
 mod repair;
 mod rewrite;
 mod rows;

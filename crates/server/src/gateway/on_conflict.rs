@@ -75,7 +75,15 @@ impl<'a> OnConflict<'a> {
         let conditions = same_key.chain(update.selection.clone().map(|filter| Expr::Nested(Box::new(filter))));
         let filter = conditions.reduce(|left, right| both(left, BinaryOperator::And, right));
         let (table, others) = (table.clone(), vec![syntax::from(PROPOSED, "excluded")?]);
-        Ok(Self::Update(Box::new(Request { table, alias, with: None, assignments: Some(assignments), others, filter })))
+        Ok(Self::Update(Box::new(Request {
+            table,
+            alias,
+            with: None,
+            assignments: Some(assignments),
+            others,
+            filter,
+            is_given_rows: true,
+        })))
     }
 
     /// The `NOT NULL` columns that the rows lack and do not need, so long as their keys exist. PostgreSQL would refuse
@@ -188,12 +196,15 @@ impl Transaction {
         let (mut seen, mut row_number) = (KeySet::new(&self.shared.pools), 0);
         for piece in &proposed.pieces {
             let batch = proposed.load(piece, keys, &self.shared.host.cores).await?;
-            let present = self.rows_after(steps, table, &snapshot, &run::keys_of(&batch)?).await?;
+            let present = self.entries_after(steps, table, &snapshot, &run::keys_of(&batch)?).await?;
             let (mut inserts, mut old_rows, mut new_rows) = (BatchBuilder::default(), Vec::new(), Vec::new());
             for (change, present) in batch.iter().zip(present) {
                 let (_, change) = change?;
                 row_number += 1;
-                match (seen.insert(change.key)?, present, change.action) {
+                if present.row.is_none() && present.outranks(&change) {
+                    continue;
+                }
+                match (seen.insert(change.key)?, present.row, change.action) {
                     (false, ..) if update.is_some() => {
                         let error =
                             Error::invalid(SqlState::CARDINALITY_VIOLATION, "ON CONFLICT cannot update a key twice");

@@ -38,9 +38,10 @@ pub(super) type Substitute = (String, Arc<dyn TableProvider>);
 /// The keys that a transaction has changed, with their rows in the table's latest schema.
 type Overlay = HashMap<Bytes, Entry>;
 
-#[derive(Default)]
-struct Entry {
-    row: Option<Bytes>,
+#[derive(Clone, Default)]
+pub(super) struct Entry {
+    pub row: Option<Bytes>,
+    /// A deleted key has one too.
     version: Option<i64>,
 }
 
@@ -51,13 +52,20 @@ struct Own<'a> {
     keeps_stored: bool,
 }
 
+impl Own<'_> {
+    fn touching(mut self, keys: &Keys) -> Self {
+        self.runs.retain(|run| run.pieces.iter().any(|piece| piece.hashes.iter().any(|hash| keys.contains(hash))));
+        self
+    }
+}
+
 impl Transaction {
     /// What a query in this transaction reads.
     pub async fn scope(&mut self, statement: &Statement) -> Result<Scope> {
         self.forget_freshness();
         let catalog = self.fresh_catalog().await?;
         for table in tables_behind(statement, &catalog) {
-            // Whether a change loses to a deleted key's version is known only to apply.
+            // Deleted keys' versions can only be read as they now are, and not as of a snapshot.
             let is_unsure =
                 table.schema.version_column.is_some() && !self.own(self.steps.len(), table.id).runs.is_empty();
             syntax::refuse(
@@ -69,13 +77,18 @@ impl Transaction {
     }
 
     pub(super) async fn scope_of(&mut self, query: &(impl ast::Visit + Sync)) -> Result<Scope> {
+        self.scope_for(query, &Keys::All).await
+    }
+
+    /// For a query that wants only the rows of these keys. It may see others without the transaction's changes.
+    pub(super) async fn scope_for(&mut self, query: &(impl ast::Visit + Sync), keys: &Keys) -> Result<Scope> {
         let (catalog, snapshot) = (self.fresh_catalog().await?, self.snapshot().await?);
         self.overlay_memory = None;
         let (mut substitutes, mut memory) = (Vec::new(), self.shared.pools.working_memory());
         for table in tables_behind(query, &catalog) {
-            let own = self.own(self.steps.len(), table.id);
+            let own = self.own(self.steps.len(), table.id).touching(keys);
             if !own.runs.is_empty() || snapshot.catalog().tables.get(&table.id) != Some(table) {
-                substitutes.push((table.name.clone(), self.provider(&own, table, &snapshot, &mut memory).await?));
+                substitutes.push((table.name.clone(), self.provider(&own, table, &snapshot, keys, &mut memory).await?));
             }
         }
         self.overlay_memory = Some(memory);
@@ -94,10 +107,26 @@ impl Transaction {
         if own.runs.is_empty() {
             return self.stored_rows(&own, table, snapshot, keys).await;
         }
+        Ok(self.entries_after(steps, table, snapshot, keys).await?.into_iter().map(|entry| entry.row).collect())
+    }
+
+    /// The same with their versions, which may take another round trip.
+    pub(super) async fn entries_after(
+        &self,
+        steps: usize,
+        table: &Table,
+        snapshot: &ReadSnapshot,
+        keys: &[Bytes],
+    ) -> Result<Vec<Entry>> {
+        let own = self.own(steps, table.id);
+        if own.runs.is_empty() {
+            return self.stored_entries(&own, table, snapshot, keys).await;
+        }
         let wanted = Keys::Only(keys.iter().map(|key| KeyHash::of(key)).collect());
+        let own = own.touching(&wanted);
         let mut overlay = self.replay(&own, table, snapshot, &wanted, &mut self.shared.pools.working_memory()).await?;
         self.add_stored(&mut overlay, &own, table, snapshot, keys.to_vec()).await?;
-        Ok(keys.iter().map(|key| overlay[key].row.clone()).collect())
+        Ok(keys.iter().map(|key| overlay[key].clone()).collect())
     }
 
     fn own(&self, steps: usize, table: TableId) -> Own<'_> {
@@ -131,6 +160,30 @@ impl Transaction {
         Ok(rows.into_iter().map(|row| row.map(encode)).collect())
     }
 
+    async fn stored_entries(
+        &self,
+        own: &Own<'_>,
+        table: &Table,
+        snapshot: &ReadSnapshot,
+        keys: &[Bytes],
+    ) -> Result<Vec<Entry>> {
+        let rows = self.stored_rows(own, table, snapshot, keys).await?;
+        let mut entries = Vec::from_iter(rows.into_iter().map(|row| Entry { row, version: None }));
+        let version_at = table.schema.version_column.and_then(|id| table.schema.index_of(id));
+        let Some(version_at) = version_at.filter(|_| own.keeps_stored) else { return Ok(entries) };
+        let absent = keys.iter().zip(&entries).filter(|(_, entry)| entry.row.is_none()).map(|(key, _)| key.clone());
+        let absent = Vec::from_iter(absent);
+        let mut deleted = self.shared.engine.reader().deleted_versions(snapshot, table.id, &absent).await?.into_iter();
+        for entry in &mut entries {
+            entry.version = match &entry.row {
+                Some(row) if let Datum::Int(version) = decoded(&table.schema, row)?[version_at] => Some(version),
+                Some(_) => None,
+                None => deleted.next().flatten(),
+            };
+        }
+        Ok(entries)
+    }
+
     /// Gives the keys that it does not have yet their rows from the snapshot.
     async fn add_stored(
         &self,
@@ -141,14 +194,8 @@ impl Transaction {
         mut keys: Vec<Bytes>,
     ) -> Result<()> {
         keys.retain(|key| !overlay.contains_key(key));
-        let version_at = table.schema.version_column.and_then(|id| table.schema.index_of(id));
-        for (row, key) in self.stored_rows(own, table, snapshot, &keys).await?.into_iter().zip(keys) {
-            let version = match (&row, version_at) {
-                (Some(row), Some(at)) if let Datum::Int(version) = decoded(&table.schema, row)?[at] => Some(version),
-                _ => None,
-            };
-            overlay.insert(key, Entry { row, version });
-        }
+        let entries = self.stored_entries(own, table, snapshot, &keys).await?;
+        overlay.extend(keys.into_iter().zip(entries));
         Ok(())
     }
 
@@ -164,6 +211,9 @@ impl Transaction {
         for run in &own.runs {
             for piece in &run.pieces {
                 let mut batch = run.load(piece, keys, &self.shared.host.cores).await?;
+                if batch.is_empty() {
+                    continue;
+                }
                 memory.grow(2 * batch.size_bytes() as u64 + ENTRY_BYTES * batch.len() as u64)?;
                 if run.table.schema.version != table.schema.version {
                     batch = run::convert(&batch, &run.table.schema, &table.schema)?;
@@ -190,10 +240,11 @@ impl Transaction {
         own: &Own<'_>,
         table: &Table,
         snapshot: &ReadSnapshot,
+        keys: &Keys,
         memory: &mut Share,
     ) -> Result<Arc<dyn TableProvider>> {
         let schema = &table.schema;
-        let overlay = self.replay(own, table, snapshot, &Keys::All, memory).await?;
+        let overlay = self.replay(own, table, snapshot, keys, memory).await?;
         let own_rows = table_of(schema, &overlay.values().filter_map(|entry| entry.row.clone()).collect::<Vec<_>>())?;
         let Some(stored) = snapshot.catalog().tables.get(&table.id).filter(|_| own.keeps_stored) else {
             return Ok(own_rows);
@@ -229,8 +280,13 @@ impl Transaction {
 }
 
 impl Entry {
+    /// Whether apply would ignore the change.
+    pub fn outranks(&self, change: &Change<'_>) -> bool {
+        change.version < self.version
+    }
+
     fn apply(&mut self, change: Change<'_>, buffer: &Bytes, schema: &Schema) -> Result<()> {
-        if change.version < self.version {
+        if self.outranks(&change) {
             return Ok(());
         }
         self.version = change.version;

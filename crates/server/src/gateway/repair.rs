@@ -1,17 +1,12 @@
 //! Bringing a run up to date with what others have written since it was read.
 
-use hashbrown::HashSet;
-use silt_core::catalog::Edit;
 use silt_core::change::BatchBuilder;
-use silt_core::{Error, Lsn, Result, TableId};
-use silt_log::{Conflict, Feed, GuardKind, LogClient};
+use silt_core::{Error, Lsn, Result};
+use silt_log::{Conflict, GuardKind};
 
 use super::Transaction;
-use super::run::{Basis, Keys, Repair, Run};
+use super::run::{self, Basis, Keys, Repair, Run};
 use super::transaction::Step;
-
-/// Past this many keys written by others, a run suspects all of its own.
-const MAX_SUSPECTS: usize = 16 << 20;
 
 impl Transaction {
     /// Makes a step's basis true as of `checked`. Returns how many rows that cost it, or `None` if it cannot be done.
@@ -35,7 +30,11 @@ impl Transaction {
             Some(Some(hashes)) => Keys::Only(hashes.iter().collect()),
             Some(None) if len <= shared.settings.guard_keys => Keys::All,
             // Reading all its keys again would take so long that the ledger would have forgotten again.
-            Some(None) => written_between(shared.engine.log(), table.id, since, checked).await?,
+            Some(None) => {
+                metrics::counter!("silt_gateway_log_searches_total").increment(1);
+                let written = shared.engine.log().keys_written(table.id, first_read.catalog(), since, checked).await?;
+                written.map_or(Keys::All, Keys::Only)
+            }
         };
         let doubted = self.pick(step, &suspects).await?;
         if doubted.pieces.is_empty() {
@@ -47,7 +46,7 @@ impl Transaction {
         let redone = match &repair {
             Repair::Hint { missing } => self.hint(&doubted, &[], *missing, step).await?,
             Repair::Resolve(resolution) => {
-                self.resolve(resolution, &Keys::Only(doubted.live_hashes().iter().collect()), step).await?
+                self.resolve(resolution, &Keys::Only(doubted.live_hashes().collect()), step).await?
             }
             Repair::Recheck(rewrite) => {
                 let mut redone = Run::new(&table, Some(Basis::new(&now, repair.clone())));
@@ -63,12 +62,16 @@ impl Transaction {
             Repair::StartOver => return Ok(None),
             Repair::Verify => {
                 for piece in &doubted.pieces {
-                    let keys = keys_in(piece).await?;
-                    let rows_at = |snapshot| self.rows_after(step, &table, snapshot, &keys);
-                    let (before, after) = futures::try_join!(rows_at(&first_read), rows_at(&now))?;
-                    if before != after {
-                        let changed = format!("another transaction changed a row of {} that this one used", table.name);
-                        return Err(Error::retry(changed + "; nothing was written"));
+                    let batch = doubted.load(piece, &Keys::All, &shared.host.cores).await?;
+                    let keys = run::keys_of(&batch)?;
+                    let entries_at = |snapshot| self.entries_after(step, &table, snapshot, &keys);
+                    let (before, after) = futures::try_join!(entries_at(&first_read), entries_at(&now))?;
+                    for ((before, after), change) in before.iter().zip(after).zip(batch.iter()) {
+                        if before.row != after.row || after.outranks(&change?.1) {
+                            let changed =
+                                format!("another transaction changed a row of {} that this one used", table.name);
+                            return Err(Error::retry(changed + "; nothing was written"));
+                        }
                     }
                 }
                 return Ok(Some(0));
@@ -83,7 +86,7 @@ impl Transaction {
                 self.run_at(step).make_void(keys);
             }
         }
-        let dropped = doubted.live_hashes().len().saturating_sub(redone.len());
+        let dropped = doubted.live_hashes().count().saturating_sub(redone.len());
         self.steps.insert(step + 1, Step::Write(redone));
         Ok(Some(dropped as u64))
     }
@@ -113,31 +116,4 @@ impl Transaction {
         }
         Ok(picked)
     }
-}
-
-/// The suspects from the log's own entries, which reach much further back than the ledger's memory of them.
-async fn written_between(log: &LogClient, table: TableId, mut after: Lsn, until: Lsn) -> Result<Keys> {
-    metrics::counter!("silt_gateway_log_searches_total").increment(1);
-    let mut written = HashSet::new();
-    while after < until {
-        let Feed::Records { records, through, .. } = log.follow(after).await? else { return Ok(Keys::All) };
-        for step in records.iter().flat_map(|record| &record.steps) {
-            match step {
-                silt_log::Step::Write(batch) if batch.table == table => written.extend(batch.hashes.iter()),
-                // A staging's pieces may lie before `after`.
-                silt_log::Step::CommitStaged { table: changed, .. }
-                | silt_log::Step::Edit(Edit::TruncateTable { table: changed })
-                    if *changed == table =>
-                {
-                    return Ok(Keys::All);
-                }
-                _ => {}
-            }
-        }
-        if written.len() > MAX_SUSPECTS {
-            return Ok(Keys::All);
-        }
-        after = through;
-    }
-    Ok(Keys::Only(written))
 }

@@ -17,7 +17,7 @@ use datafusion::sql::sqlparser::ast::{
 use futures::TryStreamExt;
 use silt_core::catalog::{Catalog, Table};
 use silt_core::error::SqlState;
-use silt_core::{Error, Result, Value, key};
+use silt_core::{Datum, Error, Result, Value, key};
 use silt_query::Scope;
 
 use super::buffer::KeySet;
@@ -27,7 +27,7 @@ use super::overlay::{self, Substitute};
 use super::rows::RowWriter;
 use super::run::{Basis, Repair, Run};
 use super::transaction::{Effect, Places};
-use super::{Transaction, assign, syntax};
+use super::{Transaction, assign, point, syntax};
 
 /// The relation that takes the target's place when only some of its rows are read.
 const CHOSEN: &str = "chosen rows";
@@ -41,6 +41,8 @@ pub(super) struct Request<'a> {
     pub assignments: Option<Vec<(usize, &'a Expr)>>,
     pub others: Vec<TableWithJoins>,
     pub filter: Option<Expr>,
+    /// It will only ever be [given its rows](Transaction::rewrite_rows), and never look for them.
+    pub is_given_rows: bool,
 }
 
 impl<'a> Request<'a> {
@@ -91,6 +93,7 @@ impl<'a> Request<'a> {
             assignments,
             others: others.cloned().unwrap_or_default(),
             filter: filter.clone(),
+            is_given_rows: false,
         })
     }
 
@@ -138,6 +141,8 @@ pub(super) struct Rewrite {
     /// Its first outputs are the old key.
     query: ast::Query,
     columns: Vec<(usize, Source)>,
+    /// The output that is the row's old version, if the statement sets a new one.
+    old_version: Option<usize>,
     deletes: bool,
     moves_keys: bool,
     /// A join can give a target row more than once. As in PostgreSQL, only one of them counts.
@@ -205,13 +210,21 @@ impl Transaction {
             };
             columns.push((index, source));
         }
+        let mut assigned = assignments.iter().flatten().map(|&(index, _)| &table.schema.columns[index]);
+        let old_version = assigned.find(|column| Some(column.id) == table.schema.version_column).map(|column| {
+            outputs.push(syntax::field(alias, column));
+            outputs.len() - 1
+        });
         let query = request.query(outputs)?;
+        // So that the cost of a statement on one key does not grow with the transaction's other changes.
+        let keys = point::keys_read(&query, request, bindings);
         Ok(Rewrite {
             table: table.clone(),
             alias: alias.clone(),
-            scope: self.scope_of(&query).await?,
+            scope: self.scope_for(&query, &keys).await?,
             query,
             columns,
+            old_version,
             deletes: assignments.is_none(),
             moves_keys,
             joins: !request.others.is_empty(),
@@ -273,6 +286,13 @@ impl Transaction {
                             writer.set_from(*column, outputs[output].ty, outputs[output].values.get(row))?
                         }
                     }
+                }
+                // Apply would ignore it, so it must not be counted.
+                if let Some(Datum::Int(old)) = rewrite.old_version.map(|output| outputs[output].values.get(row))
+                    && writer.version().is_some_and(|new| new < old)
+                {
+                    writer.skip();
+                    continue;
                 }
                 if rewrite.deletes { writer.delete() } else { writer.upsert() }?;
                 if rewrite.moves_keys && writer.last_key() != old_key {

@@ -168,10 +168,7 @@ impl RowWriter {
         if self.key_bytes.len() + self.row_bytes.len() > self.max_row_bytes {
             return Err(self.too_long());
         }
-        let version = self.version.and_then(|column| match self.cells.get(column) {
-            Datum::Int(version) => Some(version),
-            _ => None,
-        });
+        let version = self.version();
         let action = if is_delete { Action::Delete } else { Action::Upsert { row: &self.row_bytes } };
         self.batch.push(Change { key: &self.key_bytes, version, action });
         self.cells.bytes.truncate(self.kept_bytes);
@@ -187,6 +184,17 @@ impl RowWriter {
             }
             None => Ok(()),
         }
+    }
+
+    /// Of the row so far.
+    #[inline]
+    pub fn version(&self) -> Option<i64> {
+        if let Datum::Int(version) = self.cells.get(self.version?) { Some(version) } else { None }
+    }
+
+    /// Ends the row as no change.
+    pub fn skip(&mut self) {
+        self.cells.bytes.truncate(self.kept_bytes);
     }
 
     pub fn last_key(&self) -> &[u8] {

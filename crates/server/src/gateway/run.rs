@@ -8,8 +8,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hashbrown::HashSet;
 use silt_core::catalog::Table;
-use silt_core::change::{Action, Batch, BatchBuilder, Change, KeyHashes};
-use silt_core::{Column, ColumnId, Datum, KeyHash, Lsn, Result, Schema, row};
+use silt_core::change::{Action, Batch, BatchBuilder, Change};
+use silt_core::{Column, ColumnId, Datum, Error, KeyHash, Lsn, Result, Schema, row};
 use silt_host::Cores;
 use silt_log::{GuardKind, StagingId};
 use silt_query::reader::ReadSnapshot;
@@ -106,13 +106,13 @@ impl Run {
         self.pieces.iter().map(Piece::size_bytes).sum()
     }
 
-    pub fn live_hashes(&self) -> KeyHashes {
-        self.pieces.iter().flat_map(|piece| piece.hashes.iter()).filter(|hash| !self.void.contains(hash)).collect()
+    pub fn live_hashes(&self) -> impl Iterator<Item = KeyHash> {
+        self.pieces.iter().flat_map(|piece| piece.hashes.iter()).filter(|hash| !self.void.contains(hash))
     }
 
     /// Whether all its changes are void.
     pub fn is_spent(&self) -> bool {
-        self.pieces.iter().flat_map(|piece| piece.hashes.iter()).all(|hash| self.void.contains(&hash))
+        self.live_hashes().next().is_none()
     }
 
     /// The piece's changes to these keys, but for void ones.
@@ -168,6 +168,25 @@ pub(super) fn named_bits(schema: &Schema, mut is_named: impl FnMut(usize, &Colum
         named[index / 8] |= u8::from(is_named(index, column)) << (index % 8);
     }
     named
+}
+
+/// Fails if a batch, once converted, has a null in a column that has become `NOT NULL` since it was written.
+pub(super) fn check_nulls(batch: &Batch, written_in: &Schema, table: &Table) -> Result<()> {
+    let is_stricter = |(_, column): &(usize, &Column)| {
+        !column.nullable && written_in.column(column.id).is_none_or(|old| old.nullable)
+    };
+    let (stricter, mut values) =
+        (Vec::from_iter(table.schema.columns.iter().enumerate().filter(is_stricter)), Vec::new());
+    for change in batch.iter().filter(|_| !stricter.is_empty()) {
+        let (Action::Upsert { row } | Action::Merge { row, .. }) = change?.1.action else { continue };
+        row::decode(&table.schema, row, &mut values)?;
+        // Not 23502, because a partial update may well succeed when it is sent again.
+        if let Some((_, column)) = stricter.iter().find(|(index, _)| values[*index].is_null()) {
+            let name = format!("{}.{}", table.name, column.name);
+            return Err(Error::retry(format!("{name} was made NOT NULL meanwhile; nothing was written")));
+        }
+    }
+    Ok(())
 }
 
 /// The same changes under a later schema, as if they had been written just before the `ALTER`.

@@ -12,7 +12,7 @@ use silt_core::catalog::Catalog;
 use silt_core::change::Batch;
 use silt_core::error::SqlState;
 use silt_core::{Column, Error, ErrorKind, Result, TableId, Value};
-use silt_log::{Ddl, Snapshot, Source};
+use silt_log::{Ddl, Guard, Snapshot, Source};
 use silt_query::reader::ReadSnapshot;
 use silt_query::types::{Parameter, PgType};
 use silt_query::{Query, QuerySettings, Rows, Scope};
@@ -34,6 +34,8 @@ const MAX_DRAW: u64 = 8192;
 pub struct Transaction {
     pub(super) shared: Arc<Shared>,
     pub(super) steps: Vec<Step>,
+    /// Tables that its DDL has searched, and that nobody else may write before it commits.
+    pub(super) whole_reads: Vec<Guard>,
     pub(super) source: Option<Source>,
     pub(super) buffer: Buffer,
     /// Pays for the overlays that its latest query reads.
@@ -90,6 +92,7 @@ impl Transaction {
         Self {
             shared,
             steps: vec![],
+            whole_reads: vec![],
             source: None,
             buffer,
             overlay_memory: None,
@@ -156,6 +159,7 @@ impl Transaction {
                     return Ok(effect.done());
                 }
                 Ending::StartOver => {
+                    self.whole_reads.clear();
                     (self.steps, self.buffer) = (vec![], Buffer::new(&self.shared.pools, &self.shared.settings));
                 }
             }
@@ -283,6 +287,7 @@ impl Transaction {
             for piece in &run.pieces {
                 let batch = run.load(piece, &Keys::All, &self.shared.host.cores).await?;
                 let batch = run::convert(&batch, &run.table.schema, &table.schema)?;
+                run::check_nulls(&batch, &run.table.schema, table)?;
                 converted.pieces.push(self.buffer.keep(&self.shared.host, batch).await?);
             }
             *run = converted;

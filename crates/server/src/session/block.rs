@@ -42,6 +42,8 @@ pub(super) struct Block {
     source: Option<String>,
     sequence: Option<u64>,
     previous_sequence: Option<u64>,
+    /// Its writes are being skipped, because it was found to be a [resend](super::resend) of this.
+    pub resent: Option<Source>,
     /// The session's variables, if it has set any.
     restore: Option<Restore>,
 }
@@ -53,6 +55,11 @@ struct Restore {
 }
 
 impl Block {
+    /// Its last statement has committed it.
+    pub fn forget_source(&mut self) {
+        (self.source, self.sequence, self.previous_sequence) = (None, None, None);
+    }
+
     /// Whether committing it would do nothing.
     pub fn is_blank(&self) -> bool {
         self.writes.is_none() && self.source.is_none() && self.sequence.is_none()
@@ -114,17 +121,18 @@ impl Session {
             Some(_) if repeats => Err(self.mixed()),
             Some(writes) => self.client.watch(writes.scope(&silt_query::parse(sql)?)).await.map(Some),
             None if repeats && self.block.pinned.is_none() => {
-                self.block.pinned = Some(Scope::at(self.client.watch(self.server.engine.reader().snapshot()).await?));
+                self.block.pinned =
+                    Some(Scope::at(self.client.watch(self.server.engine.reader().lasting_snapshot()).await?));
                 Ok(self.block.pinned.clone())
             }
             None => Ok(self.block.pinned.clone()),
         }
     }
 
-    /// Takes the block's place in its source's stream, if it has one.
-    pub(super) fn take_source(&mut self) -> Result<Option<Source>> {
+    /// The block's place in its source's stream, if it has one.
+    pub(super) fn source(&self) -> Result<Option<Source>> {
         let (local, sequence, previous) =
-            (self.block.source.take(), self.block.sequence.take(), self.block.previous_sequence.take());
+            (self.block.source.clone(), self.block.sequence, self.block.previous_sequence);
         if (&local, sequence, previous) == (&None, None, None) {
             return Ok(None);
         }
@@ -138,7 +146,7 @@ impl Session {
         }
     }
 
-    /// Ends the block, even if it fails. Nothing interrupts it, because only the log can say how it ended.
+    /// Ends the block, even if it fails. Nothing interrupts the commit, because only the log can say how it ended.
     pub(super) async fn commit(&mut self) -> Result<()> {
         let committed = self.commit_writes().await;
         self.end(committed.is_ok());
@@ -146,12 +154,23 @@ impl Session {
     }
 
     async fn commit_writes(&mut self) -> Result<()> {
-        match self.take_source()? {
+        match self.source()? {
+            source if self.block.resent.is_some() => {
+                // Under another number, the writes that were skipped would be acknowledged and lost.
+                let changed = "silt.source and silt.sequence were changed after the transaction was taken for a resend";
+                (source == self.block.resent)
+                    .then_some(())
+                    .ok_or_else(|| Error::invalid(SqlState::INVALID_PARAMETER, changed))
+            }
             // Even with nothing to write, it uses up its sequence number.
             Some(source) => {
                 let mut writes = self.take_writes()?;
                 writes.set_source(source);
-                writes.commit().await
+                match writes.commit().await {
+                    // The first sending may have landed while this one was repairing a conflict.
+                    Err(error) => self.excuse(error).await,
+                    committed => committed,
+                }
             }
             None => match self.block.writes.take() {
                 Some(writes) => writes.commit().await,

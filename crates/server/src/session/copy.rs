@@ -1,5 +1,6 @@
 //! The two sub-protocols of `COPY`. The gateway reads what comes in; what goes out is written here.
 
+use bytes::Bytes;
 use datafusion::sql::sqlparser::ast::{
     self, CopyLegacyCsvOption, CopyLegacyOption, CopyOption, CopySource, CopyTarget,
 };
@@ -10,21 +11,58 @@ use silt_query::types::output::Printer;
 
 use super::Session;
 use super::cursor::write_fields;
+use crate::gateway::Transaction;
 use crate::wire::{Request, violation};
 
 /// A signature, then no flags and no extension.
 const BINARY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
 
+/// How far a `COPY … FROM STDIN` has got, so that the rest of it can be skipped.
+#[derive(PartialEq)]
+enum Stage {
+    Unannounced,
+    Receiving,
+    Received,
+}
+
 impl Session {
     /// After an error the client may still send data, which the session's main loop drops.
     pub(super) async fn copy_in(&mut self, sql: &str) -> Result<u64> {
-        let mut writes = self.take_writes()?;
+        let mut stage = Stage::Unannounced;
+        if self.block.resent.is_none() {
+            let writes = self.take_writes()?;
+            match self.add_copy(writes, sql, &mut stage).await {
+                Err(error) => self.excuse(error).await?,
+                done => return done,
+            }
+        }
+        if stage == Stage::Unannounced {
+            let (is_binary, columns) = self.server.gateway.copy_format(sql)?;
+            self.client.replies.begin_copy_in(is_binary, columns);
+        }
+        while stage != Stage::Received && self.copy_data().await?.is_some() {}
+        Ok(0)
+    }
+
+    async fn add_copy(&mut self, mut writes: Transaction, sql: &str, stage: &mut Stage) -> Result<u64> {
         let mut copy = self.client.watch(writes.copy_in(sql, &self.values.query)).await?;
         self.client.replies.begin_copy_in(copy.is_binary(), copy.columns());
+        *stage = Stage::Receiving;
+        while let Some(data) = self.copy_data().await? {
+            writes.copy_data(&mut copy, data).await?;
+        }
+        *stage = Stage::Received;
+        let rows = writes.copy_done(copy).await?;
+        self.block.writes = Some(writes);
+        Ok(rows)
+    }
+
+    /// `None` at its end.
+    async fn copy_data(&mut self) -> Result<Option<Bytes>> {
         loop {
             match self.client.watched_request().await? {
-                Request::CopyData(data) => writes.copy_data(&mut copy, data).await?,
-                Request::CopyDone => break,
+                Request::CopyData(data) => return Ok(Some(data)),
+                Request::CopyDone => return Ok(None),
                 Request::CopyFail(reason) => {
                     return Err(Error::invalid(SqlState::CANCELLED, format!("COPY from stdin failed: {reason}")));
                 }
@@ -33,9 +71,6 @@ impl Session {
                 _ => return Err(self.client.fatal(violation("a message other than COPY's came during a COPY"))),
             }
         }
-        let rows = writes.copy_done(copy).await?;
-        self.block.writes = Some(writes);
-        Ok(rows)
     }
 
     pub(super) async fn copy_out(&mut self, sql: &str) -> Result<u64> {

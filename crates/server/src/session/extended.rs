@@ -10,12 +10,12 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_query::{Parameter, PgType, ResultColumn};
 
-use super::Session;
 use super::block::State;
 use super::cursor::{Cursor, check_width};
 use super::perform::{Outcome, Place};
 use super::statement::Statement;
 use super::words::split;
+use super::{Session, resend};
 use crate::wire::{Bind, Formats, Target, violation};
 
 const MAX_STATEMENTS: usize = 10_000;
@@ -213,7 +213,10 @@ impl Session {
             Statement::Write(sql) => {
                 let mut fresh = self.server.gateway.begin();
                 let writes = self.block.writes.as_mut().unwrap_or(&mut fresh);
-                (self.client.watch(writes.describe(sql, &self.values.query)).await?, None)
+                match self.client.watch(writes.describe(sql, &self.values.query)).await {
+                    Ok(types) => (types, None),
+                    Err(error) => self.excuse(error).await.map(|()| (vec![None; resend::parameters_in(sql)], None))?,
+                }
             }
             Statement::Show(name) => (Vec::new(), Some(self.shown(name.as_deref())?.columns)),
             Statement::Fetch { name, .. } => (Vec::new(), self.declared_columns(name).map(<[_]>::to_vec)),

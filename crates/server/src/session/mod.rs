@@ -9,6 +9,7 @@ mod copy;
 mod cursor;
 mod extended;
 mod perform;
+mod resend;
 mod startup;
 mod statement;
 mod variables;

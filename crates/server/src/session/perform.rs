@@ -18,7 +18,8 @@ use super::block::State;
 use super::cursor::Cursor;
 use super::extended::Prepared;
 use super::statement::Statement;
-use super::{Session, variables};
+use super::{Session, resend, variables};
+use crate::gateway::Transaction;
 use crate::wire::Formats;
 
 /// How often an interrupted write looks again at whether it may be stopped.
@@ -216,9 +217,26 @@ impl Session {
 
     /// Returns its tag.
     async fn write(&mut self, sql: &str, parameters: &[Parameter], place: Place) -> Result<String> {
-        let (mut writes, settings) = (self.take_writes()?, Arc::clone(&self.values.query));
+        if self.block.resent.is_none() {
+            let writes = self.take_writes()?;
+            match self.add_write(writes, sql, parameters, place).await {
+                Err(error) => self.excuse(error).await?,
+                done => return done,
+            }
+        }
+        Ok(resend::tag_of(sql))
+    }
+
+    async fn add_write(
+        &mut self,
+        mut writes: Transaction,
+        sql: &str,
+        parameters: &[Parameter],
+        place: Place,
+    ) -> Result<String> {
+        let settings = Arc::clone(&self.values.query);
         let done = if place.is_last && self.block.state == State::Implicit {
-            if let Some(source) = self.take_source()? {
+            if let Some(source) = self.source()? {
                 writes.set_source(source);
             }
             let is_committing = writes.commit_in_flight();
@@ -226,14 +244,16 @@ impl Session {
             let mut finished = false;
             let outcome = self.client.watch(async { (work.as_mut().await, finished = true).0 }).await;
             // While the log is deciding, we cannot say that nothing was written.
-            'settled: {
+            let done = 'settled: {
                 while !finished && is_committing.load(Ordering::Relaxed) {
                     if let Ok(outcome) = tokio::time::timeout(RECHECK, work.as_mut()).await {
                         break 'settled outcome;
                     }
                 }
                 outcome
-            }?
+            }?;
+            self.block.forget_source();
+            done
         } else {
             let done = self.client.watch(writes.execute(sql, parameters, &settings)).await?;
             self.block.writes = Some(writes);

@@ -9,6 +9,9 @@ use crate::writes::SMALL_BUFFERS;
 /// The ledger remembers the keys of only a few writes.
 const FORGETFUL: &str = "--set=log.ledger.recent_bytes=1024";
 
+/// Far too short to do a large statement again under one.
+const SHORT_HOLDS: &str = "--set=log.max_hold_ms=200";
+
 /// Runs `writers` clients, spread over both query nodes, and another that repeats `meanwhile` until they finish.
 async fn race<T>(
     cluster: &Cluster,
@@ -154,6 +157,44 @@ async fn a_transaction_that_outlasts_the_ledgers_memory_fails_only_if_its_rows_c
     }
     assert_eq!(rows(&client, "SELECT sum(n) FROM t").await, [(1999 + 2 * 100).to_string()]);
     assert_eq!(cluster.metric("query-1", "silt_gateway_log_searches_total").await, 2.0);
+}
+
+/// The other writers are staged, and faster, and the ledger forgets each of their commits at once.
+#[tokio::test]
+async fn a_large_update_finishes_under_a_stream_of_staged_writes() {
+    let (cluster, client) = start(&[&SMALL_BUFFERS[..], &[FORGETFUL, SHORT_HOLDS]].concat()).await;
+    rows(&client, "CREATE TABLE t (id INT PRIMARY KEY, n INT, pad TEXT)").await;
+    rows(&client, "INSERT INTO t SELECT i, 0 FROM generate_series(1, 40000) AS g(i)").await;
+    let large_is_done = std::cell::Cell::new(false);
+    let increments = race(&cluster, 3, fold, async |writer, client| {
+        let mut total = 0;
+        while !large_is_done.get() {
+            if writer == 0 {
+                total += count(client, "UPDATE t SET n = n + 1").await;
+                large_is_done.set(true);
+            } else {
+                let own = format!("id BETWEEN {writer}00 AND {writer}49");
+                total += count(client, &format!("UPDATE t SET n = n + 1, pad = repeat('x', 1000) WHERE {own}")).await;
+            }
+        }
+        total
+    })
+    .await;
+    assert_eq!(rows(&client, "SELECT sum(n) FROM t").await, [increments.iter().sum::<u64>().to_string()]);
+}
+
+#[tokio::test]
+async fn a_column_becomes_not_null_under_a_stream_of_writes() {
+    let (cluster, client) = start(&[]).await;
+    rows(&client, "CREATE TABLE t (id INT PRIMARY KEY, n INT)").await;
+    let write = async |client: &Client| drop(rows(client, "INSERT INTO t VALUES (1, 1)").await);
+    race(&cluster, 1, write, async |_, client| {
+        for _ in 0..10 {
+            rows(client, "ALTER TABLE t ALTER n SET NOT NULL").await;
+            rows(client, "ALTER TABLE t ALTER n DROP NOT NULL").await;
+        }
+    })
+    .await;
 }
 
 async fn race_large_statements(options: &[&str]) {

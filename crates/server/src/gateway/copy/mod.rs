@@ -25,7 +25,7 @@ use self::statement::Format;
 use super::literal::Bindings;
 use super::rows::{self, RowWriter};
 use super::run::Run;
-use super::{Settings, Transaction, syntax};
+use super::{Gateway, Settings, Transaction, syntax};
 
 /// The pseudo-column that makes a row a delete.
 pub(super) const DELETED: &str = "_deleted";
@@ -45,6 +45,14 @@ impl CopyIn {
     /// How many fields a row has.
     pub fn columns(&self) -> usize {
         self.loader.row.columns.len()
+    }
+}
+
+impl Gateway {
+    /// Whether a `COPY` is binary, and how many columns it names. Its table need not exist.
+    pub fn copy_format(&self, sql: &str) -> Result<(bool, usize)> {
+        let statement = self.0.parsed.copy(sql)?;
+        Ok((statement.format == Format::Binary, statement.columns.len()))
     }
 }
 

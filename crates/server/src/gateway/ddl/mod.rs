@@ -1,6 +1,7 @@
 //! DDL, from its syntax to the log's [`Ddl`]. The log decides what is allowed; what it has no word for is refused here,
 //! never ignored.
 
+mod not_null;
 mod table;
 mod view;
 
@@ -17,9 +18,15 @@ use super::{Transaction, syntax};
 impl Transaction {
     pub(super) async fn define(&mut self, statement: &Statement, bindings: &Bindings) -> Result<Effect> {
         let catalog = self.fresh_catalog().await?;
+        let mut not_null = None;
         let (verb, ddls) = match statement {
             Statement::CreateTable(create) => ("CREATE TABLE", vec![self.create_table(create, bindings).await?]),
-            Statement::AlterTable(alter) => ("ALTER TABLE", vec![self.alter_table(alter, bindings).await?]),
+            Statement::AlterTable(alter) => {
+                let (ddl, columns) = self.alter_table(alter, bindings).await?;
+                let name = syntax::relation(&alter.name)?;
+                not_null = catalog.table_named(&name).map(|table| (table.id, columns));
+                ("ALTER TABLE", vec![ddl])
+            }
             Statement::CreateView(create) => ("CREATE VIEW", vec![self.create_view(create, bindings).await?]),
             Statement::Truncate(truncate) => ("TRUNCATE TABLE", truncates(truncate, &catalog)?),
             Statement::Drop {
@@ -64,6 +71,12 @@ impl Transaction {
             };
             if !has_effect {
                 notice = Some(skipped);
+            }
+        }
+        if let Some((table, columns)) = not_null {
+            let table = self.catalog().await?.tables[&table].name.clone();
+            for column in columns {
+                self.set_not_null(&table, &column, bindings).await?;
             }
         }
         Ok(Effect { verb, rows: None, notice })

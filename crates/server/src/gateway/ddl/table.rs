@@ -20,6 +20,8 @@ use crate::gateway::transaction::Step;
 
 /// PostgreSQL's own limit.
 const MAX_VARCHAR: u64 = 10 << 20;
+/// Any `BIGINT` fits, and so does a quotient, which has 16 places.
+const PLAIN_NUMERIC: ColumnType = ColumnType::Numeric { precision: 38, scale: 16 };
 
 pub(in crate::gateway) fn column_type(ty: &DataType) -> Result<ColumnType> {
     use DataType::*;
@@ -63,6 +65,19 @@ pub(in crate::gateway) fn column_type(ty: &DataType) -> Result<ColumnType> {
     })
 }
 
+/// A column may also be declared with two types that Silt lacks, and gets the nearest that it has. A cast may not.
+fn declared_type(ty: &DataType) -> Result<ColumnType> {
+    use DataType::*;
+    match ty {
+        Numeric(ExactNumberInfo::None) | Decimal(ExactNumberInfo::None) | Dec(ExactNumberInfo::None) => {
+            Ok(PLAIN_NUMERIC)
+        }
+        Char(None) | Character(None) => Ok(ColumnType::Varchar { max_chars: Some(1) }),
+        Char(length) | Character(length) => column_type(&Varchar(*length)),
+        _ => column_type(ty),
+    }
+}
+
 impl Transaction {
     pub(super) async fn create_table(&mut self, create: &ast::CreateTable, bindings: &Bindings) -> Result<Ddl> {
         let name = syntax::relation(&create.name)?;
@@ -103,9 +118,14 @@ impl Transaction {
         Ok(Ddl::CreateTable { name, schema, tablets, if_not_exists: create.if_not_exists, alias })
     }
 
-    pub(super) async fn alter_table(&mut self, alter: &ast::AlterTable, bindings: &Bindings) -> Result<Ddl> {
+    /// Also returns the columns to be made [`NOT NULL`](super::not_null) afterwards.
+    pub(super) async fn alter_table(
+        &mut self,
+        alter: &ast::AlterTable,
+        bindings: &Bindings,
+    ) -> Result<(Ddl, Vec<String>)> {
         let table = syntax::relation(&alter.name)?;
-        let mut alterations = Vec::new();
+        let (mut alterations, mut not_null) = (Vec::new(), Vec::new());
         for operation in &alter.operations {
             match operation {
                 AlterTableOperation::AddColumn { if_not_exists, column_def, column_position: None, .. } => {
@@ -119,6 +139,12 @@ impl Transaction {
                         "adding a column whose default differs from row to row",
                     )?;
                     column.backfill = drawn.into_iter().next().unwrap_or(Value::Null);
+                    if !column.nullable && column.backfill == Value::Null {
+                        let catalog = self.catalog().await?;
+                        let old = catalog.table_named(&table).and_then(|table| table.schema.column_named(&column.name));
+                        not_null.extend((!*if_not_exists || old.is_none()).then(|| column.name.clone()));
+                        column.nullable = true;
+                    }
                     alterations.push(Alteration::AddColumn { column, if_not_exists: *if_not_exists });
                 }
                 AlterTableOperation::DropColumn { column_names, if_exists, .. } => {
@@ -133,6 +159,9 @@ impl Transaction {
                 }
                 AlterTableOperation::RenameTable { table_name: RenameTableNameKind::To(to) } => {
                     alterations.push(Alteration::RenameTable { to: syntax::relation(to)? });
+                }
+                AlterTableOperation::AlterColumn { column_name, op: AlterColumnOperation::SetNotNull } => {
+                    not_null.push(syntax::name(column_name));
                 }
                 AlterTableOperation::AlterColumn { column_name, op } => {
                     let name = syntax::name(column_name);
@@ -151,7 +180,7 @@ impl Transaction {
                         AlterColumnOperation::SetDataType { data_type, using, .. }
                             if using.as_ref().is_none_or(|using| is_just(using, &name, data_type)) =>
                         {
-                            Alteration::WidenColumn { name, to: column_type(data_type)? }
+                            Alteration::WidenColumn { name, to: declared_type(data_type)? }
                         }
                         _ => return Err(unsupported(operation)),
                     });
@@ -159,7 +188,7 @@ impl Transaction {
                 _ => return Err(unsupported(operation)),
             }
         }
-        Ok(Ddl::AlterTable { name: table, if_exists: alter.if_exists, alterations })
+        Ok((Ddl::AlterTable { name: table, if_exists: alter.if_exists, alterations }, not_null))
     }
 
     /// A column's type once the statement's earlier alterations are made.
@@ -179,7 +208,7 @@ impl Transaction {
         bindings: &Bindings,
     ) -> Result<(Column, bool)> {
         let name = column_name(&definition.name)?;
-        let ty = column_type(&definition.data_type).map_err(|error| error.context(format_args!("{table}.{name}")))?;
+        let ty = declared_type(&definition.data_type).map_err(|error| error.context(format_args!("{table}.{name}")))?;
         let (mut column, mut is_key) = (Column::new(ColumnId::ZERO, name, ty), false);
         for option in &definition.options {
             match &option.option {

@@ -1,11 +1,12 @@
 //! Views are kept as SQL, and planned again by each query. PostgreSQL binds one to its columns when it is created.
-//! To behave the same, a view's text is rewritten when a table under it gains or renames a column:
+//! To behave the same, a view's text is rewritten when a table under it is renamed, or gains or renames a column:
 //!
 //! ```text
 //! SELECT * FROM t      after RENAME a TO b and ADD c      SELECT * FROM (SELECT "id", "b" AS "a" FROM t) AS t
 //! ```
 
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{
     self, CreateTableOptions, Expr, SelectItem, SetExpr, TableAlias, TableFactor, VisitMut, VisitorMut,
@@ -14,8 +15,8 @@ use itertools::Itertools;
 use silt_core::catalog::{Catalog, Relation, Table, View};
 use silt_core::error::SqlState;
 use silt_core::{Error, ErrorKind, Result};
-use silt_log::Ddl;
-use silt_query::Description;
+use silt_log::{Alteration, Ddl};
+use silt_query::{Description, ResultColumn};
 
 use crate::gateway::Transaction;
 use crate::gateway::literal::{self, Bindings};
@@ -44,9 +45,11 @@ impl Transaction {
                 names.iter().map(|name| quoted(name)).join(", ")
             );
         }
-        if let Some(column) =
-            self.describe_view(&query, bindings).await?.columns.iter().map(|column| &column.name).duplicates().next()
-        {
+        let columns = self.describe_view(&query, bindings).await?.columns;
+        if create.or_replace {
+            self.check_replacement(&name, &columns, bindings).await?;
+        }
+        if let Some(column) = columns.iter().map(|column| &column.name).duplicates().next() {
             return Err(Error::invalid(
                 SqlState::DUPLICATE_COLUMN,
                 format!("view \"{name}\" has two columns named \"{column}\""),
@@ -54,6 +57,22 @@ impl Transaction {
         }
         let view = View { query, depends_on: described.relations.into_iter().collect() };
         Ok(Ddl::CreateView { name, view, or_replace: create.or_replace })
+    }
+
+    /// Other views may use the old columns, so a replacement can only add more at the end.
+    async fn check_replacement(&mut self, name: &str, columns: &[ResultColumn], bindings: &Bindings) -> Result<()> {
+        let Some(Relation::View(view)) = self.catalog().await?.names.get(name).cloned() else { return Ok(()) };
+        let old = match self.describe_view(&view.query, bindings).await {
+            // Replacing it is the way to mend it.
+            Err(Error { kind: ErrorKind::Invalid(_), .. }) => return Ok(()),
+            described => described?.columns,
+        };
+        let is_kept =
+            |at: usize| columns.get(at).is_some_and(|new| new.name == old[at].name && new.ty.oid() == old[at].ty.oid());
+        (0..old.len()).find(|&at| !is_kept(at)).map_or(Ok(()), |at| {
+            let message = format!("view \"{name}\" must keep the name, type and place of column \"{}\"", old[at].name);
+            Err(Error::invalid(SqlState::INVALID_TABLE_DEFINITION, message))
+        })
     }
 
     async fn describe_view(&mut self, query: &str, bindings: &Bindings) -> Result<Description> {
@@ -82,9 +101,22 @@ impl Transaction {
                 views.push((name.clone(), view.clone(), Ok(columns)));
             }
         }
+        // The log renames nothing that a view uses, so those that are about to follow the table let go of it first.
+        let renames = matches!(&alter, Ddl::AlterTable { alterations, .. }
+            if alterations.iter().any(|alteration| matches!(alteration, Alteration::RenameTable { .. })));
+        for (name, view, _) in views.iter().filter(|_| renames) {
+            let view = View { query: view.query.clone(), depends_on: Default::default() };
+            self.push_ddl(Ddl::CreateView { name: name.clone(), view, or_replace: true }).await?;
+        }
         let has_effect = self.push_ddl(alter).await?;
         let after = self.catalog().await?.tables[&before.id].clone();
-        for (name, view, columns) in views {
+        let (old_name, before) = (&before.name, &Table { name: after.name.clone(), ..before.clone() });
+        for (name, mut view, columns) in views {
+            if renames {
+                view = Arc::new(renamed(&name, &view, old_name, &after.name)?);
+                self.push_ddl(Ddl::CreateView { name: name.clone(), view: View::clone(&view), or_replace: true })
+                    .await?;
+            }
             if self.view_columns(&view.query, bindings).await? == columns {
                 continue;
             }
@@ -94,13 +126,60 @@ impl Transaction {
             }
             let view = View { query: query.to_string(), depends_on: view.depends_on.clone() };
             if self.view_columns(&view.query, bindings).await? != columns {
-                let message =
-                    format!("cannot alter \"{}\" in this way, because view \"{name}\" depends on it", before.name);
-                return Err(Error::invalid(SqlState::DEPENDENT_OBJECTS, message));
+                return Err(in_the_way(&name, old_name));
             }
             self.push_ddl(Ddl::CreateView { name, view, or_replace: true }).await?;
         }
         Ok(has_effect)
+    }
+}
+
+fn in_the_way(view: &str, table: &str) -> Error {
+    let message = format!("cannot alter \"{table}\" in this way, because view \"{view}\" depends on it");
+    Error::invalid(SqlState::DEPENDENT_OBJECTS, message)
+}
+
+fn renamed(name: &str, view: &View, from: &str, to: &str) -> Result<View> {
+    let mut query = syntax::query(&view.query)?;
+    if query.visit(&mut Renamed { from, to }).is_break() {
+        return Err(in_the_way(name, from));
+    }
+    let depends_on = view.depends_on.iter().map(|used| if used == from { to } else { used }.to_owned()).collect();
+    Ok(View { query: query.to_string(), depends_on })
+}
+
+/// Makes a query follow a table to its new name. The old one stays, as an alias.
+struct Renamed<'a> {
+    from: &'a str,
+    to: &'a str,
+}
+
+impl VisitorMut for Renamed<'_> {
+    type Break = ();
+
+    /// Gives up if the name could mean a `WITH` query instead.
+    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<()> {
+        let mut named = query.with.iter().flat_map(|with| &with.cte_tables).map(|cte| syntax::name(&cte.alias.name));
+        if named.any(|name| name == self.from || name == self.to) {
+            ControlFlow::Break(())
+        } else {
+            ControlFlow::Continue(())
+        }
+    }
+
+    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<()> {
+        if let TableFactor::Table { name, alias, args: None, .. } = factor
+            && syntax::relation(name).is_ok_and(|name| name == self.from)
+        {
+            *name = vec![quoted(self.to)].into();
+            alias.get_or_insert_with(|| TableAlias {
+                explicit: true,
+                name: quoted(self.from),
+                columns: vec![],
+                at: None,
+            });
+        }
+        ControlFlow::Continue(())
     }
 }
 

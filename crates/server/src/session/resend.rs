@@ -1,0 +1,48 @@
+//! A resend whose statements no longer work.
+//!
+//! Usually only the log notices a resend, at its commit. But the first sending may have made the second impossible:
+//!
+//! ```text
+//! sequence 7: ALTER TABLE t ADD COLUMN x INT      committed, and the reply is lost
+//! sequence 7: ALTER TABLE t ADD COLUMN x INT      42701, for ever
+//! ```
+//!
+//! So when a numbered transaction's write fails, and only then, the log is asked. If the number has been committed,
+//! that write and the rest are skipped, and each reports no rows.
+
+use silt_core::error::SqlState;
+use silt_core::{Error, ErrorKind, Result};
+
+use super::Session;
+use super::words::Words;
+
+impl Session {
+    /// Gives a write's error back, unless the block turns out to be a resend.
+    pub(super) async fn excuse(&mut self, error: Error) -> Result<()> {
+        let would_recur = matches!(error.kind, ErrorKind::Invalid(code) if code != SqlState::CANCELLED);
+        if would_recur
+            && !self.client.is_broken()
+            && let Ok(Some(source)) = self.source()
+            && self.client.watch(Box::pin(self.server.engine.log().is_resend(source.clone()))).await?
+        {
+            (self.block.writes, self.block.resent) = (None, Some(source));
+            return Ok(());
+        }
+        Err(error)
+    }
+}
+
+/// The tag of a write that was skipped.
+pub(super) fn tag_of(sql: &str) -> String {
+    let mut words = Words::new(sql);
+    match words.find_outermost(&["INSERT", "UPDATE", "DELETE", "TRUNCATE", "CREATE", "ALTER", "DROP"]) {
+        Some("INSERT") => "INSERT 0 0".to_owned(),
+        Some(verb @ ("UPDATE" | "DELETE")) => format!("{verb} 0"),
+        verb => format!("{} {}", verb.unwrap_or_default(), words.find_outermost(&["TABLE", "VIEW"]).unwrap_or("TABLE")),
+    }
+}
+
+/// How many parameters a write has, without planning it.
+pub(super) fn parameters_in(sql: &str) -> usize {
+    Words::new(sql).filter_map(|word| word.strip_prefix('$')?.parse::<u16>().ok()).max().unwrap_or(0).into()
+}
