@@ -8,9 +8,11 @@ mod bitmaps;
 mod handover;
 mod input;
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 
 use futures::TryStreamExt;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Catalog, Job, JobOutput};
 use silt_core::{Error, JobId, Result};
@@ -36,13 +38,41 @@ impl Request for RunJob {
     type Reply = ();
 }
 
-/// Makes this node a runner.
-pub fn serve_jobs(context: &Context, routes: &mut Routes) {
-    routes.on(&Context { store: context.store.background(), ..context.clone() }, run);
+/// Whether the node is running this job now.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HasJob(pub JobId);
+
+impl Request for HasJob {
+    const METHOD: &'static str = "fold.has_job";
+    type Reply = bool;
 }
 
-async fn run(context: Context, request: RunJob) -> Result<()> {
-    let log = &context.log;
+/// The jobs that a node is running. Each is here for as long as its token is held.
+#[derive(Clone, Default)]
+struct Jobs(Arc<Mutex<BTreeMap<JobId, Weak<()>>>>);
+
+impl Jobs {
+    fn enter(&self, job: JobId) -> Arc<()> {
+        let (token, mut jobs) = (Arc::new(()), self.0.lock());
+        jobs.retain(|_, token| token.strong_count() > 0);
+        jobs.insert(job, Arc::downgrade(&token));
+        token
+    }
+
+    async fn has(self, HasJob(job): HasJob) -> Result<bool> {
+        Ok(self.0.lock().get(&job).is_some_and(|token| token.strong_count() > 0))
+    }
+}
+
+/// Makes this node a runner.
+pub fn serve_jobs(context: &Context, routes: &mut Routes) {
+    let jobs = Jobs::default();
+    routes.on(&jobs, Jobs::has);
+    routes.on(&(Context { store: context.store.background(), ..context.clone() }, jobs), run);
+}
+
+async fn run((context, jobs): (Context, Jobs), request: RunJob) -> Result<()> {
+    let (log, _token) = (&context.log, jobs.enter(request.job));
     let catalog = log.snapshot().await?.catalog;
     let job = catalog.jobs.get(&request.job).ok_or_else(|| Error::retry(format!("job {} is closed", request.job)))?;
     let output = Arc::new(write_output(&context, &catalog, job, request).await?);

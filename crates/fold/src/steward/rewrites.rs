@@ -22,7 +22,7 @@ use super::{Demand, Progress, note_failure, patience};
 use crate::Context;
 use crate::plan::jobs::{Order, Situation, can_finish_split};
 use crate::plan::split;
-use crate::runner::RunJob;
+use crate::runner::{HasJob, RunJob};
 
 pub(super) async fn run(context: &Context, demand: &Demand) {
     let mut rewrites = Rewrites {
@@ -215,9 +215,20 @@ async fn call(context: Context, address: String, job: JobId, order: Order, allow
             sleep(context.settings.tick).await;
         }
     };
+    // A job may rightly take minutes, and holds the horizon back all the while. One that never arrived must not.
+    let doubt = async {
+        let wait = context.settings.reply_timeout;
+        sleep(wait).await;
+        while context.host.rpc.call(&address, &HasJob(job), wait).await != Ok(false) {
+            sleep(wait).await;
+        }
+        // It may have just finished.
+        sleep(context.settings.tick).await;
+    };
     tokio::select! {
         biased;
         reply = context.host.rpc.call(&address, &request, allowed) => Ok(reply?),
         () = despair => Err(Error::retry("its runner is down, or its tablet is gone")),
+        () = doubt => Err(Error::retry("the request, or its reply, was lost")),
     }
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use silt_core::catalog::Catalog;
 use silt_core::{ColumnId, Value};
 use silt_host::simulated::Lockstep;
 use tokio::time::{sleep, timeout};
@@ -62,5 +63,22 @@ fn a_read_does_not_wait_for_a_silent_replica_once_the_other_is_back() {
             cluster.machines.start("delta-2");
         };
         futures::join!(read, come_back).0.expect("it is still waiting").unwrap();
+    });
+}
+
+/// The runner can still be heard, so it is not thought down.
+#[test]
+fn a_job_whose_request_vanishes_is_soon_begun_again() {
+    let mut settings = Settings::default();
+    (settings.fold.fair_fold_bytes, settings.fold.fold_interval) = (1, 5 * SECOND);
+    stage(settings, async |cluster, _| {
+        let (leader, network) = (cluster.leader().await, &cluster.machines.world.network);
+        network.cut_one_way(&leader, "delta-1");
+        cluster.until("a job begins", |catalog| !catalog.jobs.is_empty()).await;
+        sleep(SECOND / 5).await;
+        network.heal();
+        let is_folded = |catalog: &Catalog| catalog.tablets.values().all(|tablet| !tablet.files.is_empty());
+        let catalog = timeout(15 * SECOND, cluster.until("a fold", is_folded)).await.expect("it is still open");
+        assert_eq!(catalog.next.job.0, 3, "the first job was to be lost");
     });
 }
