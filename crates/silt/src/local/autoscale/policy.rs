@@ -1,7 +1,7 @@
 //! How many query nodes there should be, given how many queries are waiting for a core. It is pure.
 //!
 //! ```text
-//! waiting, for each node     0 ─── shrink ─── 0.1 ─── stay ─── 1 ─── grow ───▶
+//! waiting, for each node     0 ─── shrink ─── ¼ ───── stay ─── 1 ─── grow ───▶
 //! for how long                      30 s                              4 s
 //! ```
 //!
@@ -61,7 +61,7 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { crowded: 1.0, crowded_for_ms: 4_000, calm: 0.1, calm_for_ms: 30_000 }
+        Self { crowded: 1.0, crowded_for_ms: 4_000, calm: 0.25, calm_for_ms: 30_000 }
     }
 }
 
