@@ -6,7 +6,7 @@
 //!
 //! The stream is 16 million changes, in transactions of 125. Nine tenths go to one table of 200-byte rows, and of those
 //! four fifths update a random earlier key, which a fold has usually put in a file by then. The rest go to 2,000 small
-//! tables. Files are never compacted, so a probe meets up to seven that overlap. The second half is timed.
+//! tables. Files are never compacted, so a probe meets up to nineteen that overlap. The second half is timed.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -34,14 +34,14 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const TRANSACTIONS: u64 = 128_000;
 const CHANGES_EACH: u64 = 125;
-const TRANSACTIONS_PER_FOLD: u64 = 16_000;
+const TRANSACTIONS_PER_FOLD: u64 = 6_400;
 const BIG: TableId = TableId(1);
 const SMALL_TABLES: u32 = 2000;
 
 #[tokio::main]
 async fn main() -> Result<()> {
     let argument = |n, default: &str| std::env::args().nth(n).unwrap_or(default.into());
-    let (rate, tablets) = (argument(1, "400000").parse().unwrap(), argument(2, "16").parse().unwrap());
+    let (rate, tablets) = (argument(1, "400000").parse().unwrap(), argument(2, "4").parse().unwrap());
     let folder = tempfile::tempdir()?;
     let host = Host::real(folder.path())?;
     let store = Store::new(Arc::new(object_store::memory::InMemory::new()), host.random.clone());
@@ -82,7 +82,7 @@ impl LogFeed for Paced {
     }
 
     async fn follow(&self, after: Lsn) -> Result<Feed> {
-        tokio::time::sleep(Duration::from_micros(100)).await;
+        tokio::time::sleep(Duration::from_millis(2)).await;
         let due = (self.began.elapsed().as_secs_f64() * self.rate) as u64;
         let records = self.records[after.0 as usize..].iter().take(200).take_while(|(before, _)| *before <= due);
         let records = Vec::from_iter(records.map(|(_, record)| record.clone()));

@@ -1,4 +1,4 @@
-//! The key indexes of this node's files: whole on local disk, and their hot pages in one bounded cache.
+//! The key indexes of this node's files: whole on local disk, and their hot pages in memory, within one bound.
 //!
 //! A local copy is never trusted. It is checked from end to end before use, so one from an earlier run is kept if it is
 //! intact, and each page is checked again whenever it is read.
@@ -6,17 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quick_cache::Weighter;
-use quick_cache::sync::Cache;
 use silt_core::catalog::KeyIndex;
 use silt_core::{Error, ErrorKind, Extent, Result};
 use silt_host::{Host, disk};
-use silt_part::index::{IndexReader, Page, Source};
+use silt_part::index::{IndexReader, Room, Source};
 use silt_store::Store;
 use tokio::sync::{Semaphore, SetOnce};
 use tokio_util::task::AbortOnDropHandle;
@@ -26,13 +24,14 @@ use crate::Settings;
 const PREFIX: &str = "index-";
 const DOWNLOADS_AT_ONCE: usize = 32;
 const READ_BYTES: u64 = 8 << 20;
-const TYPICAL_PAGE_BYTES: u64 = 2 << 10;
 
 pub struct Indexes {
     shared: Arc<Shared>,
     /// By the name of the local file.
     downloads: Mutex<BTreeMap<String, Arc<Download>>>,
     swept_leftovers: AtomicBool,
+    /// The clock's hand: the name of the index that was cooled last.
+    cooled: Mutex<String>,
 }
 
 struct Shared {
@@ -40,20 +39,7 @@ struct Shared {
     store: Store,
     retry_interval: Duration,
     turns: Semaphore,
-    pages: Arc<Pages>,
-    next_id: AtomicU64,
-}
-
-/// By the id of an open index, and the page's offset.
-type Pages = Cache<(u64, u64), Arc<Page>, PageBytes>;
-
-#[derive(Clone)]
-struct PageBytes;
-
-impl Weighter<(u64, u64), Arc<Page>> for PageBytes {
-    fn weight(&self, _: &(u64, u64), page: &Arc<Page>) -> u64 {
-        page.size_bytes() as u64 + 128
-    }
+    room: Arc<Room>,
 }
 
 /// An index that is on its way to the disk, or there.
@@ -95,16 +81,19 @@ impl Download {
 
 impl Indexes {
     pub fn new(host: &Host, store: Store, settings: &Settings) -> Self {
-        let expected_pages = (settings.index_cache_bytes / TYPICAL_PAGE_BYTES).max(1) as usize;
         let shared = Shared {
             host: host.clone(),
             store,
             retry_interval: Duration::from_millis(settings.retry_interval_ms),
             turns: Semaphore::new(DOWNLOADS_AT_ONCE),
-            pages: Arc::new(Cache::with_weighter(expected_pages, settings.index_cache_bytes, PageBytes)),
-            next_id: AtomicU64::new(0),
+            room: Room::new(settings.index_cache_bytes),
         };
-        Self { shared: Arc::new(shared), downloads: Mutex::default(), swept_leftovers: AtomicBool::new(false) }
+        Self {
+            shared: Arc::new(shared),
+            downloads: Mutex::default(),
+            swept_leftovers: AtomicBool::new(false),
+            cooled: Mutex::default(),
+        }
     }
 
     /// Starts fetching it, unless that is done or under way. It stays for as long as the download or its reader is held.
@@ -145,8 +134,25 @@ impl Indexes {
         }
     }
 
+    /// Drops cold pages until there is room for more. It goes round at most once, so that hot pages can warm again.
+    pub fn make_room(&self) {
+        if !self.shared.room.is_nearly_full() {
+            return;
+        }
+        let mut cooled = self.cooled.lock();
+        let mut all = Vec::from_iter(self.downloads.lock().clone());
+        let next = all.partition_point(|(name, _)| *name <= *cooled);
+        all.rotate_left(next);
+        for (name, download) in all.into_iter().take_while(|_| self.shared.room.is_nearly_full()) {
+            if let Some(Ok(reader)) = download.outcome.get() {
+                reader.cool();
+            }
+            *cooled = name;
+        }
+    }
+
     pub fn cached_bytes(&self) -> u64 {
-        self.shared.pages.weight()
+        self.shared.room.used_bytes()
     }
 }
 
@@ -196,17 +202,14 @@ impl LocalCopy {
     }
 
     fn open(&self, file: Arc<dyn disk::File>) -> Result<IndexReader> {
-        let id = self.shared.next_id.fetch_add(1, Ordering::Relaxed);
-        let source = OnDisk { file, id, pages: self.shared.pages.clone(), damaged: self.damaged.clone() };
-        let reader = IndexReader::open(source, self.index.size_bytes)?;
+        let source = OnDisk { file, damaged: self.damaged.clone() };
+        let reader = IndexReader::open(source, self.index.size_bytes, self.shared.room.clone())?;
         reader.verify().map(|()| reader)
     }
 }
 
 struct OnDisk {
     file: Arc<dyn disk::File>,
-    id: u64,
-    pages: Arc<Pages>,
     damaged: Arc<AtomicBool>,
 }
 
@@ -215,12 +218,7 @@ impl Source for OnDisk {
         self.file.read_at(bytes.start, (bytes.end - bytes.start) as usize).map(Bytes::from).map_err(Error::corrupt)
     }
 
-    fn cached(&self, offset: u64, load: &dyn Fn() -> Result<Arc<Page>>) -> Result<Arc<Page>> {
-        if let Some(page) = self.pages.get(&(self.id, offset)) {
-            return Ok(page);
-        }
-        let page = load().inspect_err(|_| self.damaged.store(true, Ordering::Relaxed))?;
-        self.pages.insert((self.id, offset), page.clone());
-        Ok(page)
+    fn note_damage(&self) {
+        self.damaged.store(true, Ordering::Relaxed);
     }
 }

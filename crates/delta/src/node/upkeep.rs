@@ -76,6 +76,7 @@ fn round(node: &Node) {
     if let Some(excess) = in_memory.checked_sub(node.settings.chunk_memory_bytes).filter(|&excess| excess > 0) {
         spill(node, &spillable, excess.min(SPILL_BYTES_PER_ROUND));
     }
+    node.indexes.make_room();
     // Until then, a file that nobody holds may be about to be wanted.
     if is_up {
         node.indexes.sweep();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use silt_core::catalog::File;
 use silt_core::{FileId, JobId, KeyHash, Lsn, Position, Result};
-use silt_part::index::{Entry, IndexReader};
+use silt_part::index::{Entry, IndexReader, head};
 
 use super::growth::{Growth, Lifetime};
 use super::tombstones::Tombstones;
@@ -22,13 +22,25 @@ pub struct BaseFile {
     pub published: Growth,
     /// The open job that has taken it.
     pub job: Option<JobId>,
+    /// The heads of its first and last keys.
+    heads: (u64, u64),
 }
 
 impl BaseFile {
     /// `tombstones` are the published ones.
     pub fn new(file: Arc<File>, index: Arc<IndexReader>, born: Lsn, tombstones: Tombstones) -> Self {
         let published = Growth::new(tombstones.count());
-        Self { file, index, life: Lifetime::from(born), tombstones, published, job: None }
+        let heads = (head(&file.index.first_key), head(&file.index.last_key));
+        Self { file, index, life: Lifetime::from(born), tombstones, published, job: None, heads }
+    }
+
+    #[inline]
+    fn spans(&self, probe: &Probe<'_>) -> bool {
+        let ((first, last), index) = (self.heads, &self.file.index);
+        if probe.head == first || probe.head == last {
+            return (&index.first_key[..]..=&index.last_key[..]).contains(&probe.key);
+        }
+        (first < probe.head) & (probe.head < last) & self.file.hashes.contains(probe.hash)
     }
 }
 
@@ -36,6 +48,7 @@ impl BaseFile {
 pub struct Probe<'a> {
     pub key: &'a [u8],
     pub hash: KeyHash,
+    head: u64,
     pub live: Option<(FileId, Position)>,
     /// The live row's version, or else the highest of any dead row or marker.
     pub version: Option<i64>,
@@ -43,7 +56,7 @@ pub struct Probe<'a> {
 
 impl<'a> Probe<'a> {
     pub fn new(key: &'a [u8], hash: KeyHash) -> Self {
-        Self { key, hash, live: None, version: None }
+        Self { key, hash, head: head(key), live: None, version: None }
     }
 }
 
@@ -56,17 +69,20 @@ pub fn probe<'a>(
     at: Lsn,
     probes: &mut [Probe<'_>],
 ) -> Result<()> {
-    let mut sought = Vec::from_iter(probes);
+    let (mut sought, mut likely) = (Vec::from_iter(0..probes.len()), Vec::with_capacity(probes.len()));
     for base in files.rev().filter(|base| base.life.contains(at)) {
         if sought.is_empty() {
             break;
         }
+        likely.clone_from(&sought);
+        sift(&mut likely, |index| base.spans(&probes[index]));
+        if likely.is_empty() {
+            continue;
+        }
         let (file, mut cursor, is_dead) = (&base.file, base.index.cursor(), base.tombstones.dead_at(at));
-        for probe in &mut sought {
-            let in_range = probe.key <= &file.index.last_key[..] && probe.key >= &file.index.first_key[..];
-            if !in_range || !file.hashes.contains(probe.hash) {
-                continue;
-            }
+        sift(&mut likely, |index| cursor.may_contain(probes[index].key, probes[index].hash));
+        for &index in &likely {
+            let probe = &mut probes[index];
             match cursor.get(probe.key, probe.hash).map_err(|error| error.context(&file.index.object))? {
                 Some(Entry::Row { position, version }) if !is_dead(position) => {
                     (probe.live, probe.version) = (Some((file.id, position)), Some(version));
@@ -77,7 +93,21 @@ pub fn probe<'a>(
                 None => {}
             }
         }
-        sought.retain(|probe| probe.live.is_none());
+        if !likely.is_empty() {
+            sift(&mut sought, |index| probes[index].live.is_none());
+        }
     }
     Ok(())
+}
+
+/// As [`Vec::retain`], but with no branch on the test, which would be a guess, and would stall the next key's loads.
+#[inline]
+fn sift(indexes: &mut Vec<usize>, keep: impl Fn(usize) -> bool) {
+    let mut kept = 0;
+    for at in 0..indexes.len() {
+        let index = indexes[at];
+        indexes[kept] = index;
+        kept += usize::from(keep(index));
+    }
+    indexes.truncate(kept);
 }

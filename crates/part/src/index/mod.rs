@@ -1,6 +1,6 @@
 //! The key index beside each file: where in the file a key's row is.
 //!
-//! It is a tree of three levels of [`Page`]s, each in its own checksummed envelope:
+//! It is a tree of three levels of pages, each in its own checksummed envelope:
 //!
 //! ```text
 //! leaf leaf … branch   leaf leaf … branch   …   root   the root's size (4)
@@ -14,12 +14,14 @@
 mod filter;
 mod page;
 mod reader;
+mod resident;
 mod writer;
 
 use silt_core::{Position, UnixMillis};
 
-pub use self::page::Page;
+pub use self::page::head;
 pub use self::reader::{Cursor, IndexReader, Source};
+pub use self::resident::Room;
 pub use self::writer::IndexWriter;
 
 /// What an index knows of a key. It has one entry for each.
@@ -75,7 +77,30 @@ mod tests {
         prop_oneof![prop::collection::vec(byte(), 0..12), prop::collection::vec(byte(), 5)]
     }
 
+    /// Keys of one length, many of which differ only after their first eight bytes.
+    fn even_keys() -> impl Strategy<Value = std::collections::BTreeSet<Vec<u8>>> {
+        let byte = || prop::sample::select(vec![0_u8, 0, 0, 0, 0, 1, 0xff]);
+        (1..14_usize)
+            .prop_flat_map(move |len| prop::collection::vec(prop::collection::vec(byte(), len), 1..900))
+            .prop_map(|keys| keys.into_iter().collect())
+    }
+
     proptest! {
+        #[test]
+        fn keys_of_one_length_are_searched_as_a_slice_is(
+            keys in even_keys(),
+            others in prop::collection::vec(key(), 50),
+        ) {
+            let (keys, mut builder, mut bytes) = (Vec::from_iter(keys), page::PageBuilder::default(), Vec::new());
+            keys.iter().for_each(|key| builder.push(key, [0; 3]));
+            builder.write(&[], &mut bytes);
+            let page = page::Page::decode(bytes.into()).unwrap();
+            let near = keys.iter().flat_map(|key| [key.clone(), key[..key.len() - 1].to_vec(), [key, &[0][..]].concat()]);
+            for key in near.chain(others) {
+                prop_assert_eq!(page.search(&key), keys.binary_search(&key));
+            }
+        }
+
         #[test]
         fn it_answers_as_a_map_does(
             map in prop::collection::btree_map(key(), entry(), 0..700),
@@ -104,6 +129,24 @@ mod tests {
             let expected = (n % 16 == 0 && n < 1_600_000).then(|| row(n as u32 / 16));
             assert_eq!(cursor.get(&key, KeyHash::of(&key)).unwrap(), expected);
         }
+    }
+
+    #[test]
+    fn pages_stay_within_their_room_and_cold_ones_make_way() {
+        let key = |n: u32| n.to_be_bytes();
+        let (bytes, room) = (write((0..100_000).map(|n| (key(n).to_vec(), row(n)))), Room::new(60_000));
+        let index = IndexReader::open(bytes.clone(), bytes.len() as u64, room.clone()).unwrap();
+        let get = |n| assert_eq!(index.cursor().get(&key(n), KeyHash::of(&key(n))).unwrap(), Some(row(n)));
+        (0..100_000).step_by(97).for_each(get);
+        assert!(room.is_nearly_full() && room.used_bytes() <= 60_000);
+        for _ in 0..5 {
+            index.cool();
+            [99_999; 2].into_iter().for_each(get);
+        }
+        // One branch, and one leaf.
+        assert!((2_000..5_000).contains(&room.used_bytes()), "{}", room.used_bytes());
+        drop(index);
+        assert_eq!(room.used_bytes(), 0);
     }
 
     #[test]

@@ -4,6 +4,7 @@
 //! bytes, which is none if all are equal. Keys of one length need no offsets.
 
 use std::cmp::Ordering;
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -15,6 +16,8 @@ use super::filter;
 
 const FORMAT: Format = Format { name: "a page of a key index", magic: *b"SKIX", version: 1 };
 const COLUMNS: usize = 3;
+/// Roughly what a page holds on to besides its body.
+const ENVELOPE_BYTES: usize = 96;
 
 /// Offsets are from the end of the header.
 #[derive(Debug, Serialize, Deserialize)]
@@ -54,6 +57,9 @@ impl Packed {
     #[inline]
     fn get(self, body: &[u8], index: usize) -> i64 {
         let width = usize::from(self.width);
+        if width == 0 {
+            return self.least;
+        }
         let bytes = &body[self.at as usize + index * width..][..width];
         self.least.wrapping_add(bytes.iter().rfold(0, |value, &byte| value << 8 | i64::from(byte)))
     }
@@ -109,7 +115,7 @@ impl PageBuilder {
     }
 }
 
-/// One checked page of an index, as a [`Source`](super::Source) may cache it.
+/// One checked page of an index.
 #[derive(Debug)]
 pub struct Page {
     header: Header,
@@ -131,7 +137,7 @@ impl Page {
     }
 
     pub fn size_bytes(&self) -> usize {
-        size_of::<Self>() + self.body.len()
+        ENVELOPE_BYTES + self.body.len()
     }
 
     pub(super) fn len(&self) -> usize {
@@ -155,13 +161,14 @@ impl Page {
     }
 
     /// As [`slice::binary_search`].
+    #[inline]
     pub(super) fn search(&self, key: &[u8]) -> Result<usize, usize> {
         let prefix = self.slice(&self.header.prefix);
-        let (head, tail) = key.split_at(prefix.len().min(key.len()));
-        let (mut low, mut high) = match compare(head, prefix) {
+        let (lead, tail) = key.split_at(prefix.len().min(key.len()));
+        let (mut low, mut high) = match compare(lead, prefix) {
             Ordering::Less => return Err(0),
             Ordering::Greater => return Err(self.len()),
-            Ordering::Equal => (0, self.len()),
+            Ordering::Equal => self.narrow(tail),
         };
         while low < high {
             let middle = (low + high) / 2;
@@ -174,6 +181,28 @@ impl Page {
         Err(low)
     }
 
+    /// The keys that `tail` cannot be told from by its [`head`]: seldom more than one. Where suffixes have one length,
+    /// this compares integers and takes no branch that depends on them, so the searches of a batch overlap.
+    #[inline]
+    fn narrow(&self, tail: &[u8]) -> (usize, usize) {
+        let Header { starts, stride, suffixes, .. } = &self.header;
+        let (len, stride) = (self.len(), *stride as usize);
+        if starts.width != 0 || stride == 0 || len == 0 || len * stride != suffixes.len() {
+            return (0, len);
+        }
+        let (bytes, mask) = (&self.body[suffixes.start as usize..], u64::MAX << (64 - 8 * stride.min(8)));
+        let (head_of, wanted) = (|index: usize| head(&bytes[index * stride..]) & mask, head(tail) & mask);
+        let (mut low, mut size) = (0, len);
+        while size > 1 {
+            let half = size / 2;
+            low = select_unpredictable(head_of(low + half) < wanted, low + half, low);
+            size -= half;
+        }
+        low += usize::from(head_of(low) < wanted);
+        let ties = |index: usize| index < len && head_of(index) == wanted;
+        (low, if ties(low + 1) { len } else { low + usize::from(ties(low)) })
+    }
+
     #[inline]
     fn slice(&self, range: &Range<u32>) -> &[u8] {
         &self.body[range.start as usize..range.end as usize]
@@ -184,6 +213,15 @@ impl Page {
         let Header { starts, stride, suffixes, .. } = &self.header;
         let start = |n: usize| (starts.get(&self.body, n) as usize).wrapping_add(n * *stride as usize);
         self.slice(suffixes).get(start(index)..start(index + 1)).unwrap_or_default()
+    }
+}
+
+/// A key's first eight bytes, padded with zeros. If two keys' heads differ, the keys are in the same order.
+#[inline]
+pub fn head(key: &[u8]) -> u64 {
+    match key.first_chunk() {
+        Some(bytes) => u64::from_be_bytes(*bytes),
+        None => key.iter().enumerate().fold(0, |head, (at, &byte)| head | u64::from(byte) << (56 - 8 * at)),
     }
 }
 

@@ -1,22 +1,22 @@
 //! Looks keys up in an index, wherever its bytes are.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
 
 use bytes::Bytes;
 use silt_core::{Error, KeyHash, Position, Result, UnixMillis};
 
-use super::{DELETED_AT, Entry, MARKER, OFFSET, POSITION, Page, SIZE, VERSION};
+use super::page::Page;
+use super::resident::{Children, Resident, Room};
+use super::{DELETED_AT, Entry, MARKER, OFFSET, POSITION, SIZE, VERSION};
 
 /// The bytes of one index.
 pub trait Source: Send + Sync {
     /// The range is within the index.
     fn read(&self, bytes: Range<u64>) -> Result<Bytes>;
 
-    /// The page at this offset, from a cache if the source keeps one.
-    fn cached(&self, _offset: u64, load: &dyn Fn() -> Result<Arc<Page>>) -> Result<Arc<Page>> {
-        load()
-    }
+    /// Hears that a page which a probe needed could not be read.
+    fn note_damage(&self) {}
 }
 
 impl Source for Bytes {
@@ -29,25 +29,37 @@ pub struct IndexReader {
     source: Box<dyn Source>,
     size_bytes: u64,
     root: Page,
+    /// Probes share the lock, and add pages under it. Only dropping pages excludes them.
+    branches: RwLock<Children>,
+    room: Arc<Room>,
 }
 
 impl IndexReader {
     pub fn from_bytes(bytes: Bytes) -> Result<Self> {
         let size_bytes = bytes.len() as u64;
-        Self::open(bytes, size_bytes)
+        Self::open(bytes, size_bytes, Room::new(0))
     }
 
-    pub fn open(source: impl Source + 'static, size_bytes: u64) -> Result<Self> {
+    pub fn open(source: impl Source + 'static, size_bytes: u64, room: Arc<Room>) -> Result<Self> {
         let short = || Error::corrupt("a key index is cut short");
         let root_end = size_bytes.checked_sub(4).ok_or_else(short)?;
         let root_bytes = u32::from_le_bytes(*source.read(root_end..size_bytes)?.first_chunk().ok_or_else(short)?);
         let root_start = root_end.checked_sub(root_bytes.into()).ok_or_else(short)?;
         let root = Page::decode(source.read(root_start..root_end)?)?;
-        Ok(Self { source: Box::new(source), size_bytes, root })
+        let branches = RwLock::new(Children::new(root.len()));
+        Ok(Self { source: Box::new(source), size_bytes, root, branches, room })
     }
 
     pub fn cursor(&self) -> Cursor<'_> {
-        Cursor { index: self, branch: None, leaf: None }
+        let branches = self.branches.read().unwrap_or_else(PoisonError::into_inner);
+        Cursor { index: self, branches, passing: [None, None] }
+    }
+
+    /// Drops the pages that have not been used lately. It leaves alone an index that is being probed just now.
+    pub fn cool(&self) {
+        if let Ok(mut branches) = self.branches.try_write() {
+            branches.cool();
+        }
     }
 
     /// Visits every entry in key order, past any cache.
@@ -82,37 +94,100 @@ impl IndexReader {
         Page::decode(self.source.read(start..end.ok_or_else(|| Error::corrupt("a key index points past its end"))?)?)
     }
 
-    /// The child of `parent` that would hold `key`. `held` is the last one that was wanted, by its offset.
-    fn descend<'a>(&self, parent: &Page, key: &[u8], held: &'a mut Held) -> Result<Option<&'a Page>> {
-        let index = match parent.search(key) {
-            Err(0) => return Ok(None),
-            Err(after) => after - 1,
-            Ok(index) => index,
-        };
-        let offset = parent.value(OFFSET, index) as u64;
-        if held.as_ref().is_none_or(|(at, _)| *at != offset) {
-            *held = Some((offset, self.source.cached(offset, &|| self.read_child(parent, index).map(Arc::new))?));
+    /// The child of `parent` that would hold `key`.
+    #[inline]
+    fn descend<'a>(
+        &self,
+        parent: Reached<'a>,
+        key: &[u8],
+        level: Level,
+        passing: &'a mut Passing,
+    ) -> Result<Option<Reached<'a>>> {
+        let Some(index) = child_for(parent.page, key) else { return Ok(None) };
+        match parent.children.and_then(|children| children.get(index)) {
+            Some(child) => Ok(Some(child.into())),
+            None => self.load(parent, index, level, passing).map(Some),
         }
-        Ok(held.as_ref().map(|(_, page)| &**page))
+    }
+
+    #[cold]
+    fn load<'a>(
+        &self,
+        parent: Reached<'a>,
+        index: usize,
+        level: Level,
+        passing: &'a mut Passing,
+    ) -> Result<Reached<'a>> {
+        let offset = parent.page.value(OFFSET, index);
+        let held = match passing.take().filter(|held| held.0 == offset) {
+            Some(held) => held,
+            None => {
+                let mut page = self.read_child(parent.page, index).inspect_err(|_| self.source.note_damage())?;
+                if let Some(children) = parent.children {
+                    let count = if level == Level::Branch { page.len() } else { 0 };
+                    match children.keep(index, page, count, &self.room) {
+                        Ok(kept) => return Ok(kept.into()),
+                        Err(refused) => page = refused,
+                    }
+                }
+                Box::new((offset, page))
+            }
+        };
+        Ok(Reached { page: &passing.insert(held).1, children: None })
     }
 }
 
-type Held = Option<(u64, Arc<Page>)>;
+#[derive(Clone, Copy, PartialEq)]
+enum Level {
+    Branch,
+    Leaf,
+}
 
-/// A batch of probes. It keeps the last pages that it used, so keys that are near each other are cheaper.
+/// A page on the way to a key. It has places for its children only if it is resident.
+#[derive(Clone, Copy)]
+struct Reached<'a> {
+    page: &'a Page,
+    children: Option<&'a Children>,
+}
+
+impl<'a> From<&'a Resident> for Reached<'a> {
+    fn from(resident: &'a Resident) -> Self {
+        Self { page: &resident.page, children: Some(&resident.children) }
+    }
+}
+
+/// The last page of its level for which there was no room, by its offset.
+type Passing = Option<Box<(i64, Page)>>;
+
+/// A batch of probes. Even with no room for pages, keys that are near each other share their reads.
 pub struct Cursor<'a> {
     index: &'a IndexReader,
-    branch: Held,
-    leaf: Held,
+    branches: RwLockReadGuard<'a, Children>,
+    passing: [Passing; 2],
 }
 
 impl Cursor<'_> {
-    pub fn get(&mut self, key: &[u8], hash: KeyHash) -> Result<Option<Entry>> {
-        let branch = self.index.descend(&self.index.root, key, &mut self.branch)?;
-        let Some(branch) = branch.filter(|branch| branch.may_contain(hash)) else { return Ok(None) };
-        let Some(leaf) = self.index.descend(branch, key, &mut self.leaf)? else { return Ok(None) };
-        Ok(leaf.search(key).ok().map(|index| entry(leaf, index)))
+    /// False if the filters that are in memory rule the key out. Ask this of a whole batch first: it is short and does
+    /// not branch on the filter's bits, so the processor waits for several keys' cache misses at once.
+    #[inline]
+    pub fn may_contain(&self, key: &[u8], hash: KeyHash) -> bool {
+        let Some(index) = child_for(&self.index.root, key) else { return false };
+        self.branches.get(index).is_none_or(|branch| branch.page.may_contain(hash))
     }
+
+    pub fn get(&mut self, key: &[u8], hash: KeyHash) -> Result<Option<Entry>> {
+        let (root, [branch, leaf]) =
+            (Reached { page: &self.index.root, children: Some(&self.branches) }, &mut self.passing);
+        let branch = self.index.descend(root, key, Level::Branch, branch)?;
+        let Some(branch) = branch.filter(|branch| branch.page.may_contain(hash)) else { return Ok(None) };
+        let Some(leaf) = self.index.descend(branch, key, Level::Leaf, leaf)? else { return Ok(None) };
+        Ok(leaf.page.search(key).ok().map(|index| entry(leaf.page, index)))
+    }
+}
+
+#[inline]
+fn child_for(parent: &Page, key: &[u8]) -> Option<usize> {
+    parent.search(key).map_or_else(|after| after.checked_sub(1), Some)
 }
 
 fn entry(leaf: &Page, index: usize) -> Entry {

@@ -1,0 +1,101 @@
+//! The pages of an index that are in memory. Each hangs from its parent, so reaching one takes no look-up and no lock
+//! of its own.
+//!
+//! All of a node's indexes draw on one [`Room`]. A page that does not fit is used and dropped, so the bound always
+//! holds. The owner makes room by the clock algorithm: a use warms a page, and each pass cools it, or drops it if cold.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU8, AtomicU64};
+use std::sync::{Arc, OnceLock};
+
+use super::page::Page;
+
+/// How many passes a page that was in heavy use outlives.
+const HOTTEST: u8 = 3;
+
+/// The memory that some indexes share for their pages.
+#[derive(Debug)]
+pub struct Room {
+    limit_bytes: u64,
+    used_bytes: AtomicU64,
+}
+
+impl Room {
+    pub fn new(limit_bytes: u64) -> Arc<Self> {
+        Arc::new(Self { limit_bytes, used_bytes: AtomicU64::new(0) })
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.used_bytes.load(Relaxed)
+    }
+
+    /// Whether it is time to cool some indexes.
+    pub fn is_nearly_full(&self) -> bool {
+        self.used_bytes() > self.limit_bytes - self.limit_bytes / 8
+    }
+
+    fn claim(self: &Arc<Self>, bytes: u64) -> Option<Claim> {
+        let grow = |used: u64| used.checked_add(bytes).filter(|&used| used <= self.limit_bytes);
+        self.used_bytes.fetch_update(Relaxed, Relaxed, grow).ok().map(|_| Claim { room: self.clone(), bytes })
+    }
+}
+
+struct Claim {
+    room: Arc<Room>,
+    bytes: u64,
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        self.room.used_bytes.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+pub struct Resident {
+    pub page: Page,
+    pub children: Children,
+    heat: AtomicU8,
+    _claim: Claim,
+}
+
+/// A place for each child of a page.
+pub struct Children(Box<[Place]>);
+type Place = OnceLock<Box<Resident>>;
+
+impl Children {
+    pub fn new(count: usize) -> Self {
+        Self((0..count).map(|_| Place::new()).collect())
+    }
+
+    #[inline]
+    pub fn get(&self, index: usize) -> Option<&Resident> {
+        let child = self.0[index].get()?;
+        let heat = child.heat.load(Relaxed);
+        if heat < HOTTEST {
+            child.heat.store(heat + 1, Relaxed);
+        }
+        Some(child)
+    }
+
+    /// Gives the page back if there is no room for it.
+    #[expect(clippy::result_large_err)]
+    pub fn keep(&self, index: usize, page: Page, children: usize, room: &Arc<Room>) -> Result<&Resident, Page> {
+        let bytes = size_of::<Resident>() + page.size_bytes() + children * size_of::<Place>();
+        let Some(_claim) = room.claim(bytes as u64) else { return Err(page) };
+        let resident = || Box::new(Resident { page, children: Self::new(children), heat: AtomicU8::new(0), _claim });
+        Ok(self.0[index].get_or_init(resident))
+    }
+
+    /// One pass of the clock. A branch is used whenever one of its leaves is, so filters are the last to go.
+    pub fn cool(&mut self) {
+        for place in &mut self.0 {
+            let Some(child) = place.get_mut() else { continue };
+            if let Some(heat) = child.heat.get_mut().checked_sub(1) {
+                *child.heat.get_mut() = heat;
+                child.children.cool();
+            } else {
+                place.take();
+            }
+        }
+    }
+}
