@@ -174,9 +174,13 @@ question!(Inputs, "delta.job_input", Quick, (TabletView, Range<u64>));
 question!(Markers, "delta.markers", Bulk, Vec<Marker>);
 question!(Stats, "delta.stats", Quick, TabletStats);
 
-/// Answered once the node has these key indexes on its disk.
+/// Answered once the node has the key indexes of a job's output on its disk, and has got ready for the swap.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct AwaitIndexes(pub Vec<silt_core::catalog::KeyIndex>);
+pub(crate) struct AwaitIndexes {
+    pub tablet: TabletId,
+    pub job: JobId,
+    pub files: Vec<Arc<silt_core::catalog::File>>,
+}
 
 impl Request for AwaitIndexes {
     const METHOD: &'static str = "delta.await_indexes";

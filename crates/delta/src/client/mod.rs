@@ -173,7 +173,7 @@ impl DeltaClient {
     /// Waits, for at most `timeout`, until every replica that is up has the indexes of a job's output. Says whether
     /// they all have.
     pub async fn await_indexes(&self, catalog: &Catalog, job: &Job, output: &JobOutput, timeout: Duration) -> bool {
-        let request = AwaitIndexes(output.files.iter().map(|file| file.index.clone()).collect());
+        let request = AwaitIndexes { tablet: job.tablet, job: job.id, files: output.files.clone() };
         let names = catalog.tablets.get(&job.tablet).into_iter().flat_map(|tablet| &tablet.replicas);
         let up = names.filter_map(|name| catalog.members.get(name)).filter(|member| member.state == MemberState::Up);
         let calls = up.map(|member| self.replicas.host.rpc.call(&member.rpc, &request, timeout)).collect_vec();

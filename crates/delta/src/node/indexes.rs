@@ -62,10 +62,10 @@ impl Download {
     }
 
     /// For a job that is waiting to swap, which must not wait for someone to mend this node.
-    pub async fn finished_or_set_back(&self) -> Result<()> {
+    pub async fn finished_or_set_back(&self) -> Result<Arc<IndexReader>> {
         tokio::select! {
             biased;
-            outcome = self.finished() => outcome.map(drop),
+            outcome = self.finished() => outcome,
             error = self.setback.wait() => Err(error.clone()),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use silt_core::{Lsn, Result};
+use silt_core::{JobId, Lsn, Result};
 use silt_host::rpc::Routes;
 
 use super::{Node, Slot};
@@ -11,6 +11,7 @@ use crate::checkpoint::pack;
 use crate::messages::{
     Ask, AwaitIndexes, DeletedVersions, Describe, Inputs, Locate, Markers, Question, Reached, Stats,
 };
+use crate::tablet::Copies;
 
 pub fn add_routes(node: &Arc<Node>, routes: &mut Routes) {
     routes.on(node, answer::<Describe>);
@@ -46,10 +47,26 @@ async fn reached(node: Arc<Node>, ask: Ask<Reached>) -> Result<Vec<Result<()>>> 
     Ok(slots.into_iter().map(|slot| slot.map(drop)).collect())
 }
 
-async fn await_indexes(node: Arc<Node>, AwaitIndexes(indexes): AwaitIndexes) -> Result<()> {
-    for download in Vec::from_iter(indexes.iter().map(|index| node.indexes.want(index))) {
-        download.finished_or_set_back().await?;
+async fn await_indexes(node: Arc<Node>, AwaitIndexes { tablet, job, files }: AwaitIndexes) -> Result<()> {
+    let mut indexes = Vec::new();
+    for download in Vec::from_iter(files.iter().map(|file| node.indexes.want(&file.index))) {
+        indexes.push(download.finished_or_set_back().await?);
     }
+    let slot = node.served.borrow().slots.get(&tablet).cloned();
+    if let Some(slot) = slot {
+        // If this fails, the swap does the work itself, and meets the error.
+        node.host.cores.foreground(move || find_copies(&slot, job, Copies::new(&files, &indexes)).ok()).await;
+    }
+    Ok(())
+}
+
+fn find_copies(slot: &Slot, job: JobId, mut copies: Copies) -> Result<()> {
+    // The second pass takes the rows that died during the first, which leaves few to the tablet.
+    for _ in 0..2 {
+        let Some(died) = slot.read(|tablet| Ok(tablet.deaths(job)))? else { return Ok(()) };
+        copies.find(&died)?;
+    }
+    slot.change(|tablet| tablet.expect_swap(job, copies));
     Ok(())
 }
 

@@ -80,6 +80,12 @@ impl Slice {
 
 impl Chunk {
     pub fn open(id: ChunkId, hashes: HashRange, born: Lsn, shape: Shape) -> Self {
+        let builders = shape.iter().map(|(_, ty)| VectorBuilder::new(ty.class())).collect();
+        Self::open_in(builders, id, hashes, born, shape)
+    }
+
+    /// `builders` are empty, and of this shape.
+    pub fn open_in(builders: Vec<VectorBuilder>, id: ChunkId, hashes: HashRange, born: Lsn, shape: Shape) -> Self {
         Self {
             id,
             hashes,
@@ -88,7 +94,7 @@ impl Chunk {
             tombstones: Tombstones::none(),
             job: None,
             keys: KeyList::default(),
-            body: Body::Open(shape.iter().map(|(_, ty)| VectorBuilder::new(ty.class())).collect()),
+            body: Body::Open(builders),
             body_bytes: 0,
             shape,
         }
@@ -120,10 +126,13 @@ impl Chunk {
         Position(position)
     }
 
-    pub fn seal(&mut self) {
-        if let Body::Open(builders) = &self.body {
-            self.seal_as(builders.iter().map(VectorBuilder::finish).collect());
-        }
+    /// If it was open, returns its builders, emptied.
+    pub fn seal(&mut self) -> Option<Vec<VectorBuilder>> {
+        let Body::Open(builders) = &mut self.body else { return None };
+        let mut builders = std::mem::take(builders);
+        self.seal_as(builders.iter().map(VectorBuilder::finish).collect());
+        builders.iter_mut().for_each(VectorBuilder::clear);
+        Some(builders)
     }
 
     fn seal_as(&mut self, vectors: Arc<[Vector]>) {

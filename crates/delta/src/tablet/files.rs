@@ -48,7 +48,7 @@ impl BaseFile {
 pub struct Probe<'a> {
     pub key: &'a [u8],
     pub hash: KeyHash,
-    head: u64,
+    pub head: u64,
     pub live: Option<(FileId, Position)>,
     /// The live row's version, or else the highest of any dead row or marker.
     pub version: Option<i64>,

@@ -14,6 +14,7 @@
 //! it half changed: the caller must drop it, and rebuild.
 
 mod chunk;
+mod copies;
 mod files;
 mod growth;
 pub mod image;
@@ -30,10 +31,11 @@ use std::sync::Arc;
 
 use silt_core::catalog::Rules;
 use silt_core::{FileId, HashRange, JobId, Lsn, Schema, TabletId, UnixMillis};
-use silt_part::Vector;
+use silt_part::{Vector, VectorBuilder};
 
 pub use self::chunk::SpilledColumns;
 use self::chunk::{Chunk, Shape};
+pub use self::copies::Copies;
 use self::files::BaseFile;
 use self::growth::Lifetime;
 use self::image::Image;
@@ -54,6 +56,8 @@ pub struct Tablet {
     /// By serial. Children of a split go on from their parent's, so serials rise with birth.
     chunks: BTreeMap<u64, Chunk>,
     next_serial: u64,
+    /// The builders of a chunk that has just filled. The next is spared growing its own, through fresh pages.
+    spare: Option<Vec<VectorBuilder>>,
     keys: KeyMap,
     markers: Markers,
     files: BTreeMap<FileId, BaseFile>,
@@ -97,6 +101,7 @@ impl Tablet {
             cells: vec![(hashes, None)],
             chunks: BTreeMap::new(),
             next_serial: 0,
+            spare: None,
             keys: KeyMap::default(),
             markers: Markers::default(),
             files: BTreeMap::new(),
@@ -178,6 +183,7 @@ impl Tablet {
     }
 
     fn seal_open_chunks(&mut self) {
+        self.spare = None;
         for serial in self.cells.iter_mut().filter_map(|(_, open)| open.take()) {
             self.chunks.get_mut(&serial).expect("an open chunk exists").seal();
         }

@@ -1,7 +1,7 @@
 //! Folds, compactions and splits, as a tablet sees them. They commute with writes (I6).
 //!
 //! A job copies the rows that are live when it begins. Writes go on killing those rows where they are, and the tablet
-//! notes their keys. The swap looks each up in the new files' indexes, and kills the copy too.
+//! notes their keys. Each is looked up in the new files' indexes ([`Copies`]), and the swap kills the copy too.
 
 use std::sync::Arc;
 
@@ -12,7 +12,8 @@ use silt_core::{Error, FileId, HashRange, JobId, KeyHash, Lsn, Result, TabletId}
 use silt_part::index::IndexReader;
 
 use super::Tablet;
-use super::files::{self, BaseFile, Probe};
+use super::copies::Copies;
+use super::files::BaseFile;
 use super::keys::Markers;
 use super::tombstones::Tombstones;
 
@@ -34,12 +35,18 @@ pub struct OpenJob {
     /// The keys of its input rows that have died since it began.
     pub died: imbl::Vector<Bytes>,
     died_bytes: u64,
+    /// Only if this replica was told of the output in time.
+    copies: Option<Copies>,
 }
 
 impl OpenJob {
     pub fn note_death(&mut self, key: Bytes) {
         self.died_bytes += (size_of::<Bytes>() + key.len()) as u64;
         self.died.push_back(key);
+    }
+
+    pub fn keep_copies_up(&mut self) -> Result<()> {
+        self.copies.as_mut().map_or(Ok(()), |copies| copies.find(&self.died))
     }
 
     pub fn size_bytes(&self) -> u64 {
@@ -69,7 +76,7 @@ impl Tablet {
     pub(super) fn open_job(&mut self, job: &Job, inputs: Inputs) {
         inputs.chunks.iter().for_each(|&(serial, _)| self.chunk_mut(serial).job = Some(job.id));
         job.files.iter().for_each(|&file| self.file_mut(file).job = Some(job.id));
-        self.jobs.insert(job.id, OpenJob { inputs, died: imbl::Vector::new(), died_bytes: 0 });
+        self.jobs.insert(job.id, OpenJob { inputs, died: imbl::Vector::new(), died_bytes: 0, copies: None });
     }
 
     pub fn abort_job(&mut self, job: JobId) {
@@ -80,25 +87,36 @@ impl Tablet {
         }
     }
 
+    /// The keys that a job's swap would have to look up just now. Cheap.
+    pub fn deaths(&self, job: JobId) -> Option<imbl::Vector<Bytes>> {
+        Some(self.jobs.get(&job)?.died.clone())
+    }
+
+    /// Takes the copies that were found of the first of those keys. From now on each write finds its own.
+    pub fn expect_swap(&mut self, job: JobId, copies: Copies) {
+        if let Some(job) = self.jobs.get_mut(&job) {
+            job.copies = Some(copies);
+        }
+    }
+
     /// Puts the job's announced output in the place of its inputs. `indexes` are those of its files, in order.
     pub fn swap(&mut self, lsn: Lsn, job: &Job, indexes: Vec<Arc<IndexReader>>) -> Result<()> {
         let wrong = |what: String| Error::internal(format!("the swap of job {}: {what}", job.id));
         let output = job.output.as_ref().expect("output is announced before its swap");
-        let OpenJob { inputs, died, .. } = self.jobs.remove(&job.id).expect("only an open job is swapped");
+        let OpenJob { inputs, died, copies, .. } = self.jobs.remove(&job.id).expect("only an open job is swapped");
         let rows_out: u64 = output.files.iter().map(|file| u64::from(file.rows)).sum();
         if rows_out != inputs.live_rows {
             return Err(wrong(format!("{} live rows went in, and {rows_out} came out", inputs.live_rows)));
         }
 
-        let born = output.files.iter().zip(indexes);
-        let born =
-            Vec::from_iter(born.map(|(file, index)| BaseFile::new(file.clone(), index, lsn, Tombstones::none())));
-        let mut probes = Vec::from_iter(died.iter().map(|key| Probe::new(key, KeyHash::of(key))));
-        probes.sort_unstable_by_key(|probe| probe.key);
-        files::probe(born.iter(), lsn, &mut probes)?;
-        self.files.extend(born.into_iter().map(|base| (base.file.id, base)));
-        for probe in probes {
-            let (file, position) = probe.live.ok_or_else(|| wrong("a row that went in did not come out".into()))?;
+        let found_ahead = copies.filter(|copies| copies.are_in(&output.files));
+        let mut copies = found_ahead.unwrap_or_else(|| Copies::new(&output.files, &indexes));
+        copies.find(&died)?;
+        for (file, index) in output.files.iter().zip(indexes) {
+            self.files.insert(file.id, BaseFile::new(file.clone(), index, lsn, Tombstones::none()));
+        }
+        for place in copies.into_places() {
+            let (file, position) = place.ok_or_else(|| wrong("a row that went in did not come out".into()))?;
             self.file_mut(file).tombstones.push(lsn, position)?;
         }
 

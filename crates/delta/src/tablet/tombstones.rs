@@ -24,13 +24,36 @@ pub struct Tombstones {
     first: u32,
     positions: Vec<Position>,
     count: Growth,
-    dead: RoaringBitmap,
+    dead: Bits,
+}
+
+/// A bit for each row up to the last dead one. A compressed set would take less room, but several cache misses and a
+/// move of kilobytes for each death.
+#[derive(Clone, Debug, Default)]
+struct Bits(Vec<u64>);
+
+impl Bits {
+    #[inline]
+    fn contains(&self, row: u32) -> bool {
+        self.0.get(row as usize / 64).is_some_and(|word| word >> (row % 64) & 1 == 1)
+    }
+
+    #[inline]
+    fn insert(&mut self, row: u32) {
+        let word = row as usize / 64;
+        if word >= self.0.len() {
+            self.0.resize(word + 1, 0);
+        }
+        self.0[word] |= 1 << (row % 64);
+    }
 }
 
 impl Tombstones {
     pub fn after(published: RoaringBitmap) -> Self {
-        let first = published.len() as u32;
-        Self { first, positions: Vec::new(), count: Growth::new(first), dead: published }
+        let (first, mut dead) = (published.len() as u32, Bits::default());
+        // The last comes first, so that there is one allocation.
+        published.into_iter().rev().for_each(|row| dead.insert(row));
+        Self { first, positions: Vec::new(), count: Growth::new(first), dead }
     }
 
     pub fn none() -> Self {
@@ -39,9 +62,10 @@ impl Tombstones {
 
     #[inline]
     pub fn push(&mut self, lsn: Lsn, position: Position) -> Result<()> {
-        if !self.dead.insert(position.0) {
+        if self.contains(position) {
             return Err(Error::internal(format!("row {position} died twice")));
         }
+        self.dead.insert(position.0);
         self.positions.push(position);
         self.count.rise(lsn, self.first + self.positions.len() as u32);
         Ok(())

@@ -16,6 +16,7 @@ use super::Tablet;
 use super::chunk::{Chunk, as_version};
 use super::files::{self, Probe};
 use super::keys::Place;
+use super::rewrite::OpenJob;
 use crate::Marker;
 
 /// What the tablets of a table share when they apply one batch.
@@ -53,7 +54,7 @@ struct Writing<'a> {
 impl Tablet {
     /// Applies those of the batch's changes that are this tablet's.
     pub fn write(&mut self, lsn: Lsn, at: UnixMillis, batch: &Batch, shared: &Shared) -> Result<()> {
-        let mut changes = Vec::with_capacity(batch.len().min(16));
+        let mut changes = Vec::with_capacity(batch.len().min(64));
         if self.hashes == HashRange::ALL {
             batch.iter().try_for_each(|change| change.map(|(hash, change)| changes.push((hash, change, None))))?;
         } else {
@@ -94,7 +95,7 @@ impl Tablet {
         for serial in std::mem::take(&mut writing.wasted) {
             self.compact(&writing, serial)?;
         }
-        Ok(())
+        self.jobs.values_mut().try_for_each(OpenJob::keep_copies_up)
     }
 
     fn change<'a>(
@@ -172,7 +173,11 @@ impl Tablet {
         let serial = *open.get_or_insert_with(|| {
             let id = ChunkId { tablet: self.id, serial: self.next_serial };
             self.next_serial += 1;
-            self.chunks.insert(id.serial, Chunk::open(id, *hashes, writing.lsn, self.shape.clone()));
+            let chunk = match self.spare.take() {
+                Some(builders) => Chunk::open_in(builders, id, *hashes, writing.lsn, self.shape.clone()),
+                None => Chunk::open(id, *hashes, writing.lsn, self.shape.clone()),
+            };
+            self.chunks.insert(id.serial, chunk);
             id.serial
         });
         let chunk = self.chunks.get_mut(&serial).expect("an open chunk exists");
@@ -180,7 +185,7 @@ impl Tablet {
         let version = writing.version_column.map(|index| as_version(values[index]));
         let position = chunk.push(writing.lsn, key, version, values);
         if position.0 + 1 >= self.rules.chunk_rows || chunk.body_bytes() >= self.rules.chunk_bytes {
-            chunk.seal();
+            self.spare = chunk.seal();
             *open = None;
         }
         Place::new(serial, position)

@@ -34,6 +34,24 @@ impl VectorBuilder {
         Self { values, is_null: Vec::new(), nulls: 0 }
     }
 
+    /// Forgets its rows, but keeps its memory.
+    pub fn clear(&mut self) {
+        self.is_null.clear();
+        self.nulls = 0;
+        match &mut self.values {
+            Plain::Ints { ints, min, max } => {
+                ints.clear();
+                (*min, *max) = (i64::MAX, i64::MIN);
+            }
+            Plain::Floats(floats) => floats.clear(),
+            Plain::Decimals(decimals) => decimals.clear(),
+            Plain::Strings { ends, data } => {
+                ends.clear();
+                data.clear();
+            }
+        }
+    }
+
     pub fn len(&self) -> usize {
         match &self.values {
             Plain::Ints { ints, .. } => ints.len(),
