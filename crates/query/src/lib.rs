@@ -7,6 +7,7 @@ mod distributed;
 mod engine;
 pub mod error;
 mod functions;
+mod fused;
 mod planner;
 pub mod reader;
 pub mod scan;

@@ -48,6 +48,16 @@ impl Vector {
         self.gather_arrow(&arrow_type(ty), rows.iter().map(|&row| row as usize), nulls)
     }
 
+    /// An array of these values, for which no dictionary is worth making.
+    pub fn arrow_of<'a>(ty: ColumnType, datums: impl Iterator<Item = Datum<'a>> + Clone) -> Result<ArrayRef> {
+        if ty.class() != Class::Bytes {
+            return Self::from_datums(ty.class(), datums).to_arrow(ty);
+        }
+        let strings = datums.clone().map(|datum| if let Datum::Bytes(bytes) = datum { bytes } else { &[][..] });
+        let nulls = datums.map(|datum| !datum.is_null()).collect();
+        Self::new(Class::Bytes, Some(nulls), Values::Strings(strings.collect())).to_arrow(ty)
+    }
+
     fn gather_arrow(
         &self,
         ty: &DataType,

@@ -12,6 +12,7 @@ use silt_core::{Error, NodeName};
 use super::guard::GuardExec;
 use crate::engine::YieldExec;
 use crate::error::to_datafusion;
+use crate::fused::FusedExec;
 use crate::reader::Reader;
 use crate::scan::{ScanExec, ScanSpec};
 
@@ -23,6 +24,7 @@ enum Operator {
     Scan { spec: Arc<ScanSpec>, share_of: Option<NodeName> },
     Guard,
     Yield,
+    Fused,
 }
 
 impl PhysicalExtensionCodec for Codec {
@@ -38,6 +40,8 @@ impl PhysicalExtensionCodec for Codec {
             Operator::Guard
         } else if node.is::<YieldExec>() {
             Operator::Yield
+        } else if node.is::<FusedExec>() {
+            Operator::Fused
         } else {
             return not_impl_err!("{} cannot be sent to another node", node.name());
         };
@@ -55,6 +59,7 @@ impl PhysicalExtensionCodec for Codec {
             (Ok(Operator::Scan { spec, share_of }), []) => Ok(Arc::new(ScanExec::new(self.0.clone(), spec, share_of))),
             (Ok(Operator::Guard), [input]) => Ok(GuardExec::over(input.clone())),
             (Ok(Operator::Yield), [input]) => Ok(YieldExec::over(input.clone())),
+            (Ok(Operator::Fused), [input]) => Ok(FusedExec::over(input.clone())),
             _ => Err(to_datafusion(Error::corrupt("a plan holds an operator that this node does not know"))),
         }
     }

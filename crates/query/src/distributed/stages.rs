@@ -120,7 +120,8 @@ fn is_the_same_everywhere(plan: &Plan) -> bool {
     } else if let Some(projection) = plan.downcast_ref::<ProjectionExec>() {
         !projection.expr().iter().any(|column| is_volatile(&column.expr))
     } else {
-        plan.downcast_ref::<ScanExec>().is_some_and(|scan| !scan.spec().is_of_big_table())
+        plan.is::<crate::fused::FusedExec>()
+            || plan.downcast_ref::<ScanExec>().is_some_and(|scan| !scan.spec().is_of_big_table())
     };
     is_steady && plan.fetch().is_none() && plan.children().into_iter().all(is_the_same_everywhere)
 }

@@ -87,6 +87,9 @@ impl Execution {
         let mut state = self.state.clone();
         forecast.configure(state.config_mut(), crew.as_ref().map_or(1, |crew| crew.size()));
         let physical = state.query_planner().create_physical_plan(plan, &state).await;
+        let fuses = state.config().get_extension::<QuerySettings>().is_some_and(|settings| settings.fuse);
+        let physical =
+            physical.and_then(|plan| if fuses { crate::fused::fuse(plan, forecast.groups) } else { Ok(plan) });
         let physical = physical.and_then(turns::yield_above_joins).map_err(from_datafusion)?;
         let Some((distribution, crew)) = distribution.zip(crew) else { return Ok(Physical::Here(physical)) };
         let attempt = distribution.attempt(physical.clone(), crew, state, &self.context, with_metrics).await?;

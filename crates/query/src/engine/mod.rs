@@ -72,6 +72,8 @@ pub struct QuerySettings {
     pub time_zone: TimeZone,
     pub reuse_aggregates: bool,
     pub distribute: Distribute,
+    /// Whether filters, joins and aggregates may run inside the scan.
+    pub fuse: bool,
     /// The number that the client knows its connection by.
     pub connection: i32,
     /// Every setting as `SHOW` shows it, by its name in lower case. Only planning reads them, so workers get none.
@@ -85,6 +87,7 @@ impl Default for QuerySettings {
             time_zone: TimeZone::utc(),
             reuse_aggregates: true,
             distribute: Distribute::Auto,
+            fuse: true,
             connection: 0,
             variables: Arc::default(),
         }

@@ -78,9 +78,11 @@ impl ScanExec {
     /// The same scan, of only these slices.
     pub fn share(&self, node: NodeName, slices: Vec<Slice>, parts_pruned: usize) -> Self {
         let ScanSpec { table, table_rows, at, partitions, .. } = *self.spec;
-        let (table_name, columns, condition) =
-            (self.spec.table_name.clone(), self.spec.columns.clone(), self.spec.condition.clone());
-        let spec = ScanSpec { table, table_name, table_rows, at, columns, condition, slices, parts_pruned, partitions };
+        let ScanSpec { table_name, columns, key, condition, .. } = &*self.spec;
+        let (table_name, columns, key, condition) =
+            (table_name.clone(), columns.clone(), key.clone(), condition.clone());
+        let spec =
+            ScanSpec { table, table_name, table_rows, at, columns, key, condition, slices, parts_pruned, partitions };
         Self::new(self.reader.clone(), Arc::new(spec), Some(node))
     }
 

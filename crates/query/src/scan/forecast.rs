@@ -62,6 +62,7 @@ impl Forecast {
     pub fn configure(&self, config: &mut SessionConfig, nodes: usize) {
         let rows: u64 = self.scans.iter().map(|scan| scan.rows_visited()).sum();
         let options = config.options_mut();
+        options.optimizer.hash_join_single_partition_threshold = COLLECTED_BYTES;
         if self.is_complete {
             let worth_having = (rows / nodes as u64).div_ceil(PARTITION_ROWS) as usize;
             options.execution.target_partitions = worth_having.clamp(1, options.execution.target_partitions);
@@ -72,7 +73,6 @@ impl Forecast {
             // An operator over a single partition assumes that it sees every row, so it could not be run on a share.
             options.execution.target_partitions = options.execution.target_partitions.max(2);
             options.optimizer.enable_round_robin_repartition = false;
-            options.optimizer.hash_join_single_partition_threshold = COLLECTED_BYTES;
             config.set_extension(Arc::new(WillBeDivided));
         }
     }

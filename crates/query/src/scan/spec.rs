@@ -23,6 +23,8 @@ pub struct ScanSpec {
     pub table_rows: u64,
     pub at: Lsn,
     pub columns: Vec<Column>,
+    /// The table's primary key.
+    pub key: Vec<silt_core::ColumnId>,
     pub condition: Condition,
     /// At most one for each part.
     pub slices: Vec<Slice>,

@@ -78,6 +78,7 @@ impl SiltTable {
             table_rows: 0,
             at: self.snapshot.lsn(),
             columns: Vec::new(),
+            key: schema.key.clone(),
             condition,
             slices: Vec::new(),
             parts_pruned: 0,

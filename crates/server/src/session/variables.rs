@@ -18,7 +18,7 @@ const MAX_VARIABLES: usize = 256;
 const MAX_BYTES: usize = 4_096;
 
 /// Each with its default.
-const KNOWN: [(&str, &str); 31] = [
+const KNOWN: [(&str, &str); 32] = [
     ("application_name", ""),
     ("bytea_output", "hex"),
     ("client_encoding", "UTF8"),
@@ -43,6 +43,7 @@ const KNOWN: [(&str, &str); 31] = [
     ("server_version_num", "150000"),
     ("session_authorization", super::startup::USER),
     ("silt.distribute", "auto"),
+    ("silt.fuse", "on"),
     ("silt.reuse_aggregates", "on"),
     ("silt.source", ""),
     ("standard_conforming_strings", "on"),
@@ -114,6 +115,10 @@ impl Values {
             "silt.distribute" => {
                 query.distribute = value.parse()?;
                 value.to_ascii_lowercase()
+            }
+            "silt.fuse" => {
+                query.fuse = boolean(name, value)?;
+                on_off(query.fuse).to_owned()
             }
             "silt.reuse_aggregates" => {
                 query.reuse_aggregates = boolean(name, value)?;

@@ -10,6 +10,7 @@ mod chaos;
 mod commands;
 mod durability;
 mod elastic;
+mod fused;
 mod local_files;
 mod log_disks;
 mod objects;

@@ -1,0 +1,254 @@
+//! A scan, and the filters, projections and joins above it, read as a list of steps over stored columns.
+//!
+//! Projections vanish: each is substituted into whatever uses it.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::TreeNode;
+use datafusion::common::{DataFusionError, JoinSide, JoinType, Result};
+use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::MemoryConsumer;
+use datafusion::physical_expr::expressions::{CastExpr, Column, LambdaExpr};
+use datafusion::physical_expr::split_conjunction;
+use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::joins::{HashJoinExec, PartitionMode};
+use datafusion::physical_plan::projection::ProjectionExec;
+use futures::future::{BoxFuture, Shared, try_join_all};
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
+use itertools::Itertools;
+use silt_core::Class;
+use silt_part::{Vector, arrow_type};
+
+use super::formula::{Formula, Frame, Input, substitute, truths};
+use super::lookup::SmallTable;
+use super::sieve::{Mask, Sieve};
+use super::{Expr, Plan};
+use crate::engine::YieldExec;
+use crate::error::to_datafusion;
+use crate::scan::{Block, ScanExec};
+
+/// A frame's arrays stay in the processor's cache from one step to the next.
+const FRAME_ROWS: usize = 8192;
+/// Substituting can double an expression at each projection.
+const MOST_EXPRESSION_NODES: usize = 2000;
+
+pub struct Chain {
+    scan: Plan,
+    /// Every expression of the chain numbers its columns by this list.
+    stored: Vec<Input>,
+    steps: Vec<Step>,
+    pub outputs: Vec<Expr>,
+}
+
+enum Step {
+    Filter {
+        predicate: Formula,
+        sieve: Option<Sieve>,
+    },
+    /// An inner join on the whole primary key of `table`, so that a row has at most one match.
+    Join {
+        key: Input,
+        table: Arc<Chain>,
+        table_key: Input,
+    },
+}
+
+impl Chain {
+    pub fn read(plan: &Plan) -> Option<Self> {
+        if let Some(scan) = plan.downcast_ref::<ScanExec>() {
+            let columns = scan.spec().columns.iter().enumerate();
+            let stored = columns.clone().map(|(vector, column)| Input { vector, table: 0, ty: column.ty }).collect();
+            let outputs = columns.map(|(index, column)| Arc::new(Column::new(&column.name, index)) as Expr).collect();
+            return Some(Self { scan: plan.clone(), stored, steps: Vec::new(), outputs });
+        } else if plan.fetch().is_some() {
+            return None;
+        } else if let Some(join) = plan.downcast_ref::<HashJoinExec>() {
+            return Self::read(join.right())?.join(join);
+        }
+        let input = || Self::read(plan.children()[0]);
+        if let Some(filter) = plan.downcast_ref::<FilterExec>() {
+            let mut chain = input()?;
+            chain.filter(&chain.resolve(filter.predicate())?)?;
+            Some(chain.project(filter.projection().as_deref()))
+        } else if let Some(projection) = plan.downcast_ref::<ProjectionExec>() {
+            let chain = input()?;
+            let outputs = projection.expr().iter().map(|column| chain.resolve(&column.expr)).collect::<Option<_>>()?;
+            Some(Self { outputs, ..chain })
+        } else {
+            plan.is::<YieldExec>().then(input)?
+        }
+    }
+
+    pub fn has_steps(&self) -> bool {
+        !self.steps.is_empty()
+    }
+
+    /// Restates an expression over the chain's outputs as one over stored columns.
+    ///
+    /// It may then be evaluated more or less often than the plan says, so it must not be volatile.
+    pub fn resolve(&self, expr: &Expr) -> Option<Expr> {
+        let (resolved, mut nodes) = (substitute(expr, |column| self.outputs[column.index()].clone())?, 0);
+        let is_unfit = |node: &Expr| {
+            nodes += 1;
+            Ok(nodes > MOST_EXPRESSION_NODES || node.is_volatile_node() || node.is::<LambdaExpr>())
+        };
+        (!resolved.exists(is_unfit).ok()?).then_some(resolved)
+    }
+
+    pub fn formula(&self, resolved: &[Expr]) -> Option<Formula> {
+        Formula::new(resolved, &self.stored)
+    }
+
+    /// The stored column that a resolved expression is, if it is one of integers, perhaps cast to wider ones.
+    pub fn integers(&self, resolved: &Expr) -> Option<Input> {
+        let Some(cast) = resolved.downcast_ref::<CastExpr>() else {
+            let input = self.stored[resolved.downcast_ref::<Column>()?.index()];
+            return (input.ty.class() == Class::Int).then_some(input);
+        };
+        let is_widened = |input: &Input| {
+            let (from, to) = (arrow_type(input.ty), cast.cast_type());
+            from.is_signed_integer() && to.is_signed_integer() && from.primitive_width() <= to.primitive_width()
+        };
+        self.integers(cast.expr()).filter(|_| cast.expr().is::<Column>()).filter(is_widened)
+    }
+
+    fn filter(&mut self, resolved: &Expr) -> Option<()> {
+        for conjunct in split_conjunction(resolved) {
+            let predicate = self.formula(std::slice::from_ref(conjunct))?;
+            self.steps.push(Step::Filter { sieve: Sieve::read(conjunct, &predicate), predicate });
+        }
+        Some(())
+    }
+
+    fn project(mut self, columns: Option<&[usize]>) -> Self {
+        if let Some(columns) = columns {
+            self.outputs = columns.iter().map(|&column| self.outputs[column].clone()).collect();
+        }
+        self
+    }
+
+    fn join(mut self, join: &HashJoinExec) -> Option<Self> {
+        let is_plain = *join.join_type() == JoinType::Inner && *join.partition_mode() == PartitionMode::CollectLeft;
+        let [(table_key, key)] = join.on() else { return None };
+        let gathered = join.left().downcast_ref::<CoalescePartitionsExec>().filter(|_| join.left().fetch().is_none());
+        let table = Self::read(gathered.map_or(join.left(), CoalescePartitionsExec::input))?;
+        let (table_key, key) = (table.integers(&table.resolve(table_key)?)?, self.integers(&self.resolve(key)?)?);
+        let spec = table.scan().spec();
+        if !is_plain || table.joins().next().is_some() || spec.key != [spec.columns[table_key.vector].id] {
+            return None;
+        }
+
+        let (first, number) = (self.stored.len(), self.joins().count() + 1);
+        let shift = |column: &Column| Arc::new(Column::new(column.name(), first + column.index())) as Expr;
+        let left: Vec<_> = table.outputs.iter().map(|output| substitute(output, shift)).collect::<Option<_>>()?;
+        self.stored.extend(table.stored.iter().map(|it| Input { vector: first + it.vector, table: number, ..*it }));
+        self.steps.push(Step::Join { key, table: Arc::new(table), table_key });
+        let right = std::mem::take(&mut self.outputs);
+        if let Some(filter) = join.filter() {
+            let side = |side| if side == JoinSide::Left { &left } else { &right };
+            self.outputs =
+                filter.column_indices().iter().map(|column| side(column.side)[column.index].clone()).collect();
+            self.filter(&self.resolve(filter.expression())?)?;
+        }
+        self.outputs = [left, right].concat();
+        Some(self.project(join.projection.as_deref()))
+    }
+
+    fn scan(&self) -> &ScanExec {
+        self.scan.downcast_ref().expect("a chain starts at a scan")
+    }
+
+    fn joins(&self) -> impl Iterator<Item = (&Arc<Self>, Input)> {
+        self.steps.iter().filter_map(|step| match step {
+            Step::Join { table, table_key, .. } => Some((table, *table_key)),
+            Step::Filter { .. } => None,
+        })
+    }
+
+    pub fn start(self, context: &TaskContext) -> Running {
+        let load = |(table, key): (&Arc<Self>, Input)| {
+            let partitions = 0..table.scan().spec().partitions;
+            let (table, columns) = (table.clone(), table.stored.clone());
+            let blocks = partitions.map(|partition| table.scan().blocks(partition)).collect_vec();
+            let blocks = futures::stream::select_all(blocks).map_err(to_datafusion);
+            let blocks = blocks.map_ok(move |block| Sifted::new(table.clone(), Arc::new([]), block));
+            SmallTable::load(
+                blocks.boxed(),
+                columns,
+                key,
+                MemoryConsumer::new("SmallTable").register(context.memory_pool()),
+            )
+        };
+        let tables = try_join_all(self.joins().map(load).collect_vec()).map_ok(Arc::from).map_err(Arc::new);
+        Running { tables: tables.boxed().shared(), chain: Arc::new(self) }
+    }
+}
+
+/// A chain, and the small tables that its partitions share.
+pub struct Running {
+    chain: Arc<Chain>,
+    tables: Shared<BoxFuture<'static, Result<Arc<[SmallTable]>, Arc<DataFusionError>>>>,
+}
+
+impl Running {
+    pub fn blocks(&self, partition: usize) -> BoxStream<'static, Result<Sifted>> {
+        let (chain, tables) = (self.chain.clone(), self.tables.clone());
+        let blocks = async move {
+            let mut blocks = Box::pin(chain.scan().blocks(partition).map_err(to_datafusion).peekable());
+            // Either may have to wait for the delta or the store.
+            let tables = futures::join!(tables, async { blocks.as_mut().peek().await.is_some() })
+                .0
+                .map_err(DataFusionError::Shared)?;
+            Ok(blocks.map_ok(move |block| Sifted::new(chain.clone(), tables.clone(), block)))
+        };
+        blocks.try_flatten_stream().boxed()
+    }
+}
+
+/// A block after those filters that could work on its codes.
+pub struct Sifted {
+    pub vectors: Arc<[Arc<Vector>]>,
+    mask: Mask,
+    /// For each step, whether it is still to do.
+    is_left: Vec<bool>,
+    chain: Arc<Chain>,
+    tables: Arc<[SmallTable]>,
+}
+
+impl Sifted {
+    fn new(chain: Arc<Chain>, tables: Arc<[SmallTable]>, block: Block) -> Self {
+        let mut mask = Mask::new(block.id.rows as usize, block.live.as_ref());
+        let is_left = chain.steps.iter().map(|step| match step {
+            Step::Filter { predicate, sieve: Some(sieve) } => !sieve.sift(predicate, &block.vectors, &mut mask),
+            _ => true,
+        });
+        let is_left = is_left.collect();
+        let joined = tables.iter().flat_map(|table| table.vectors.iter().cloned());
+        Self { vectors: block.vectors.into_iter().chain(joined).collect(), mask, is_left, chain, tables }
+    }
+
+    /// The rows that pass every step. No frame is empty.
+    pub fn frames(mut self) -> impl Iterator<Item = Result<Frame>> {
+        let frames = std::iter::from_fn(move || {
+            let rows = self.mask.take_rows(FRAME_ROWS)?;
+            Some(self.finish(Frame { vectors: self.vectors.clone(), rows: vec![rows] }))
+        });
+        frames.filter_ok(|frame| frame.len() > 0)
+    }
+
+    /// The steps that are left run in the plan's order, so that `a <> 0 AND 1 / a > 0` never divides by zero.
+    fn finish(&self, mut frame: Frame) -> Result<Frame> {
+        for (step, _) in self.chain.steps.iter().zip(&self.is_left).filter(|(_, is_left)| **is_left) {
+            match step {
+                _ if frame.len() == 0 => break,
+                Step::Filter { predicate, .. } => {
+                    frame = frame.pick(&truths(&predicate.evaluate(&frame)?[0]).set_indices_u32().collect_vec());
+                }
+                Step::Join { key, .. } => frame = self.tables[frame.rows.len() - 1].join(frame, *key),
+            }
+        }
+        Ok(frame)
+    }
+}

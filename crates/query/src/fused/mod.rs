@@ -1,0 +1,180 @@
+//! Filters, joins to small tables, and partial aggregates, run inside the scan on its narrow codes.
+//!
+//! What is slow in a dashboard's plan is not its arithmetic. It is widening rows that a filter then drops, and hashing
+//! and comparing values that are already small numbers. So only those steps are ours:
+//!
+//! ```text
+//! block ─▶ sieve            ─▶ lookup              ─▶ groups               ─▶ DataFusion's accumulators
+//!          codes to a mask     a key to a row number   codes to group numbers
+//! ```
+//!
+//! Every expression still means what DataFusion says it means. It is evaluated by DataFusion, only on far fewer rows:
+//! a dictionary's words, or one row of each group.
+//!
+//! [`FusedExec`] stands above the ordinary operators, and leaves them in the plan. When it runs, it reads them into a
+//! [`Chain`] and does their work itself; if it cannot, it just runs them. So it has nothing to send to a worker, and
+//! `SET silt.fuse = off` gives the plan that it is tested against.
+
+mod chain;
+mod formula;
+mod groups;
+mod lookup;
+mod sieve;
+
+use std::fmt;
+use std::sync::{Arc, OnceLock};
+
+use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
+use datafusion::common::Result;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::execution::memory_pool::MemoryConsumer;
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
+use datafusion::physical_plan::metrics::{BaselineMetrics, ExecutionPlanMetricsSet, MetricsSet, RecordOutput};
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::{
+    ChildStats, DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, Statistics, StatisticsArgs,
+};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use self::chain::{Chain, Running};
+use self::formula::Formula;
+use self::groups::{Grouping, Groups};
+
+type Plan = Arc<dyn ExecutionPlan>;
+type Expr = Arc<dyn PhysicalExpr>;
+
+/// Puts a [`FusedExec`] above each run of operators that it can do better. `groups` is the most that are expected.
+pub fn fuse(plan: Plan, groups: u64) -> Result<Plan> {
+    let fuse = |plan: Plan| {
+        let has_too_many_groups = plan.is::<AggregateExec>() && groups > groups::MOST_GROUPS as u64;
+        if has_too_many_groups || Fusion::of(&plan).is_none() {
+            return Ok(Transformed::no(plan));
+        }
+        let fused = match plan.downcast_ref::<AggregateExec>() {
+            Some(aggregate) if *aggregate.mode() == AggregateMode::Single => in_two_steps(aggregate)?,
+            _ => FusedExec::over(plan),
+        };
+        Ok(Transformed::new(fused, true, TreeNodeRecursion::Jump))
+    };
+    plan.transform_down(fuse).data()
+}
+
+/// Ours is only ever the partial step, which may give up its groups at any time and so needs no way to spill.
+fn in_two_steps(whole: &AggregateExec) -> Result<Plan> {
+    let (keys, aggregates, rows) = (whole.group_expr(), whole.aggr_expr().to_vec(), whole.input_schema());
+    let (filters, input) = (whole.filter_expr().to_vec(), whole.input().clone());
+    let partial =
+        AggregateExec::try_new(AggregateMode::Partial, keys.clone(), aggregates.clone(), filters, input, rows.clone());
+    let (fused, unfiltered) = (FusedExec::over(Arc::new(partial?)), vec![None; aggregates.len()]);
+    Ok(Arc::new(AggregateExec::try_new(AggregateMode::Final, keys.as_final(), aggregates, unfiltered, fused, rows)?))
+}
+
+/// The work of some operators.
+struct Fusion {
+    chain: Chain,
+    ending: Ending,
+}
+
+enum Ending {
+    Rows(Arc<Formula>),
+    Groups(Arc<Grouping>),
+}
+
+impl Fusion {
+    fn of(plan: &Plan) -> Option<Self> {
+        if let Some(aggregate) = plan.downcast_ref::<AggregateExec>() {
+            let chain = Chain::read(aggregate.input())?;
+            return Some(Self { ending: Ending::Groups(Arc::new(Grouping::read(aggregate, &chain)?)), chain });
+        }
+        let chain = Chain::read(plan).filter(Chain::has_steps)?;
+        Some(Self { ending: Ending::Rows(Arc::new(chain.formula(&chain.outputs)?)), chain })
+    }
+}
+
+pub struct FusedExec {
+    operators: Plan,
+    /// Shared by the partitions, so that a small table is read once. `None` if the operators must run themselves.
+    running: OnceLock<Option<(Running, Ending)>>,
+    metrics: ExecutionPlanMetricsSet,
+}
+
+impl FusedExec {
+    pub fn over(operators: Plan) -> Plan {
+        Arc::new(Self { operators, running: OnceLock::new(), metrics: ExecutionPlanMetricsSet::new() })
+    }
+}
+
+impl ExecutionPlan for FusedExec {
+    fn name(&self) -> &str {
+        "FusedExec"
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        self.operators.properties()
+    }
+
+    fn children(&self) -> Vec<&Plan> {
+        vec![&self.operators]
+    }
+
+    fn with_new_children(self: Arc<Self>, mut children: Vec<Plan>) -> Result<Plan> {
+        Ok(Self::over(children.remove(0)))
+    }
+
+    fn apply_expressions(&self, _: &mut dyn FnMut(&Expr) -> Result<TreeNodeRecursion>) -> Result<TreeNodeRecursion> {
+        Ok(TreeNodeRecursion::Continue)
+    }
+
+    fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        // Cutting the plan into stages may have put a network between the operators.
+        let start = || Fusion::of(&self.operators).map(|Fusion { chain, ending }| (chain.start(&context), ending));
+        let Some((running, ending)) = self.running.get_or_init(start) else {
+            return self.operators.execute(partition, context);
+        };
+        let (schema, metrics) = (self.schema(), BaselineMetrics::new(&self.metrics, partition));
+        let (blocks, time) = (running.blocks(partition), metrics.elapsed_compute().clone());
+        let batches = match ending {
+            Ending::Rows(outputs) => {
+                let (outputs, schema) = (outputs.clone(), schema.clone());
+                let frames = blocks.map_ok(|block| stream::iter(block.frames())).try_flatten();
+                let batches = frames.map(move |frame| {
+                    let (_timer, frame) = (time.timer(), frame?);
+                    let options = RecordBatchOptions::new().with_row_count(Some(frame.len()));
+                    Ok(RecordBatch::try_new_with_options(schema.clone(), outputs.evaluate(&frame)?, &options)?)
+                });
+                batches.boxed()
+            }
+            Ending::Groups(grouping) => {
+                let memory = MemoryConsumer::new(self.name()).register(context.memory_pool());
+                Groups::new(grouping.clone(), schema.clone(), memory)?.consume(blocks, time).boxed()
+            }
+        };
+        Ok(Box::pin(RecordBatchStreamAdapter::new(schema, batches.map_ok(move |batch| batch.record_output(&metrics)))))
+    }
+
+    fn metrics(&self) -> Option<MetricsSet> {
+        Some(self.metrics.clone_inner())
+    }
+
+    fn child_stats_requests(&self, partition: Option<usize>) -> Vec<ChildStats> {
+        vec![ChildStats::At(partition)]
+    }
+
+    fn statistics_from_inputs(&self, inputs: &[Arc<Statistics>], _: &StatisticsArgs) -> Result<Arc<Statistics>> {
+        Ok(inputs[0].clone())
+    }
+}
+
+impl DisplayAs for FusedExec {
+    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}
+
+impl fmt::Debug for FusedExec {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}

@@ -1,0 +1,140 @@
+//! Random queries give the same answers inside the scan as they do on DataFusion's own operators.
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use tokio_postgres::Client;
+
+use crate::harness::{Cluster, rows, try_rows};
+
+const TABLES: &str = "
+    CREATE TABLE facts (id BIGINT PRIMARY KEY, tiny SMALLINT, mid INT, wide BIGINT, price NUMERIC(30, 2), word TEXT,
+        many TEXT, flag BOOLEAN, at TIMESTAMP, zoned TIMESTAMPTZ, day DATE, ratio DOUBLE PRECISION) WITH (order_by = 'at');
+    CREATE TABLE near (k INT PRIMARY KEY, label TEXT, size INT);
+    CREATE TABLE far (k BIGINT PRIMARY KEY, label TEXT, size INT);
+    INSERT INTO near SELECT g, nullif('n' || g % 7, 'n3'), g % 11 FROM generate_series(-20, 900) g WHERE g % 5 <> 0;
+    INSERT INTO far SELECT g * 1000003 - 90000000000, 'f' || g, nullif(g % 4, 1) FROM generate_series(0, 9000, 3) g";
+
+/// Each batch has other ranges, and so other widths of code. Only some have nulls.
+fn fill(first: u32, count: u32, spread: u32) -> String {
+    let last = first + count;
+    format!(
+        "INSERT INTO facts (id, tiny, mid, wide, price, word, many, flag, at, zoned, day, ratio)
+         SELECT g, h % 9 - 4, nullif(h % {spread} - 30, 7), h % 9001 * 1000003 - 90000000000,
+                CASE WHEN g = 70001 THEN 99999999999999999999999.5 ELSE h % {spread} * 0.25 END,
+                nullif('w' || h % 13, 'w{}'), 'm' || h % 50021, nullif(h % 3, 2) = 1,
+                t, t, DATE '2024-01-01' + CAST(h % 40 AS INT), h % 8 * 0.5
+         FROM (SELECT g, g * 2654435761 % 1000003 AS h,
+                      to_timestamp_micros((g - {spread}) * 1700000 + g % 7 * 999999) AS t
+               FROM generate_series({first}, {last}) g) s",
+        spread % 17
+    )
+}
+
+#[rustfmt::skip]
+const FILTERS: &[&str] = &[
+    "tiny = #", "tiny <> #", "tiny >= #", "mid < #0", "mid > #00", "mid <= -#", "mid = #", "mid BETWEEN # AND #00",
+    "mid IS NULL", "mid IN (1, 7, #, #1)", "mid NOT IN (#, 7)", "coalesce(mid, 3) < #", "wide > -8#000000000",
+    "price < #.25", "price >= #0", "word = 'w#'", "word <> 'w#'", "word IS DISTINCT FROM 'w#'", "word IS NULL",
+    "word IN ('w1', 'w#', 'w10', 'w11', 'w12')", "word LIKE 'w1%'", "word > 'w#'", "word = 'none'", "many LIKE '%#'",
+    "flag", "NOT flag", "flag IS NOT TRUE", "at >= TIMESTAMP '1970-01-01 0#:30:00'", "at < TIMESTAMP '1970-01-02'",
+    "day > DATE '2024-01-1#'", "ratio > 1.#", "tiny < mid", "(tiny = 1 OR word = 'w#')", "id % 7 = #", "id > 6#000",
+    "CASE WHEN tiny <> 0 THEN 12 / tiny END > #", "100 / (added - 3) > #", "added = 5", "added > #",
+];
+#[rustfmt::skip]
+const KEYS: &[&str] = &[
+    "tiny", "mid", "word", "flag", "day", "many", "price", "ratio", "added", "upper(word)", "tiny + mid", "mid % 5",
+    "CASE WHEN flag THEN word END", "date_trunc('hour', at)", "date_trunc('minute', at)", "date_trunc('week', at)",
+    "date_trunc('day', zoned)", "CAST(at AS DATE)", "CAST(zoned AS DATE)",
+];
+#[rustfmt::skip]
+const AGGREGATES: &[&str] = &[
+    "count(*)", "count(mid)", "sum(mid)", "sum(wide - tiny)", "sum(price)", "avg(tiny)", "min(at)", "max(word)",
+    "sum(ratio)", "bool_or(flag)", "count(*) FILTER (WHERE word = 'w#')", "sum(id) FILTER (WHERE flag)",
+    "count(DISTINCT word)", "count(DISTINCT mid)",
+];
+/// Each with a column for keys and one for filters. The third is not on a key, and has many matches.
+const JOINS: &[(&str, &str, &str)] = &[
+    ("JOIN near a ON a.k = mid", "a.label", "a.size > #"),
+    ("JOIN far b ON b.k = wide AND b.size <> tiny", "b.size", "b.label LIKE '%#'"),
+    ("JOIN (SELECT * FROM near WHERE k < 9) c ON c.size = tiny", "c.label", "c.k <> #"),
+    ("JOIN near d ON d.k = tiny", "d.k", "d.size + mid > #"),
+    ("LEFT JOIN near e ON e.k = mid", "e.label", "e.size IS NULL"),
+];
+
+fn query(random: &mut StdRng) -> String {
+    let mut some = |from: &[&'static str], least: usize, most: usize| {
+        let count = random.random_range(least..=most);
+        Vec::from_iter(from.choose_multiple(random, count).copied())
+    };
+    let (mut filters, mut keys, aggregates) = (some(FILTERS, 0, 3), some(KEYS, 0, 2), some(AGGREGATES, 1, 3));
+    let mut from = "facts".to_owned();
+    for &(join, key, filter) in JOINS {
+        if random.random_bool(0.15) {
+            from = format!("{from} {join}");
+            keys.extend(random.random_bool(0.7).then_some(key));
+            filters.extend(random.random_bool(0.3).then_some(filter));
+        }
+    }
+    let filter = [&["true"][..], &filters].concat().join(" AND ");
+    let query = match &keys[..] {
+        [] if random.random() => format!("SELECT id, word, mid + 1 FROM {from} WHERE {filter} AND id % 100 = 1"),
+        [] => format!("SELECT {} FROM {from} WHERE {filter}", aggregates.join(", ")),
+        _ => format!("SELECT {0}, {1} FROM {from} WHERE {filter} GROUP BY {0}", keys.join(", "), aggregates.join(", ")),
+    };
+    query.chars().map(|it| if it == '#' { random.random_range('0'..='9') } else { it }).collect()
+}
+
+async fn answer(client: &Client, query: &str) -> Vec<String> {
+    let mut rows = try_rows(client, query).await.unwrap_or_else(|error| panic!("{query}: {error:?}"));
+    rows.sort();
+    rows
+}
+
+#[tokio::test]
+async fn random_queries_agree_with_the_ordinary_operators() {
+    let cluster = Cluster::start().await;
+    let (fused, plain, old) = (cluster.client(0).await, cluster.client(1).await, cluster.client(0).await);
+    rows(&plain, "SET silt.fuse = off").await;
+    for step in [
+        TABLES,
+        &fill(0, 70_000, 200),
+        "CHECKPOINT; ALTER SYSTEM SET folding = off",
+        "ALTER TABLE facts ADD COLUMN added INT DEFAULT 5",
+        &fill(60_000, 20_000, 100_000),
+        "UPDATE facts SET added = tiny * 2, word = 'w3' WHERE id % 11 = 0",
+        "DELETE FROM facts WHERE id % 5 = 3 OR id BETWEEN 1000 AND 2000",
+        "DELETE FROM near WHERE k % 13 = 0",
+    ] {
+        for statement in step.split(';') {
+            rows(&plain, statement).await;
+        }
+    }
+
+    // An old snapshot, whose open chunk the node has since cached more of.
+    let groups = "SELECT word, count(*), sum(mid) FROM facts WHERE tiny > 0 AND word <> 'w1' GROUP BY word";
+    rows(&old, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT count(*) FROM near").await;
+    let before = answer(&plain, groups).await;
+    rows(&plain, &fill(90_000, 1000, 50)).await;
+    assert_ne!(answer(&fused, groups).await, before);
+    assert_eq!(answer(&old, groups).await, before);
+
+    let joined = "EXPLAIN ANALYZE SELECT label, count(*) FROM facts JOIN near ON k = mid WHERE flag GROUP BY label";
+    let plan = rows(&fused, joined).await;
+    let ran = |operator: &str| plan.iter().any(|line| line.contains(operator) && line.contains("output_rows"));
+    assert!(ran("FusedExec") && !ran("HashJoinExec") && !ran("FilterExec"), "{plan:#?}");
+
+    let seed = std::env::var("SILT_SEED").map_or(0, |seed| seed.parse().expect("a number"));
+    let (mut random, mut with_rows) = (StdRng::seed_from_u64(seed), 0);
+    for _ in 0..400 {
+        let zone = ["UTC", "UTC", "Asia/Kathmandu"].choose(&mut random).unwrap();
+        let distribute = ["auto", "auto", "always"].choose(&mut random).unwrap();
+        rows(&fused, &format!("SET TIME ZONE '{zone}'; SET silt.distribute = {distribute}")).await;
+        rows(&plain, &format!("SET TIME ZONE '{zone}'")).await;
+        let query = query(&mut random);
+        let (ours, theirs) = tokio::join!(answer(&fused, &query), answer(&plain, &query));
+        assert!(ours == theirs, "in {zone}, distributing {distribute}, the answers differ: {query}");
+        with_rows += usize::from(ours.len() > 1);
+    }
+    assert!(with_rows > 200, "only {with_rows} queries had rows to compare");
+}
