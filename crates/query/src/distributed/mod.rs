@@ -157,6 +157,8 @@ impl Distribution {
             config.set_distributed_local_worker_context(node.worker.to_local_worker_context(url_of(&node.me)?));
             config.set_distributed_passthrough_headers(headers)?;
             config.set_distributed_metrics_collection(with_metrics)?;
+            // LZ4 sets up megabytes of buffers for each array, however small, and does it on the network's threads.
+            config.set_distributed_compression(None)?;
             node.stager.cut(plan, &crew, &mut state).await
         };
         let plan = cut.await.map_err(from_datafusion)?;

@@ -234,6 +234,15 @@ impl Groups {
         let mut slots = vec![0; frame.len()];
         self.grouping.digits.iter().zip(radixes).for_each(|(digit, &radix)| digit.append(frame, radix, &mut slots));
 
+        let number = |numbers: &mut Vec<usize>, groups: &[u32]| {
+            numbers.clear();
+            numbers.extend(slots.iter().map(|&slot| groups[slot as usize] as usize));
+        };
+        number(&mut self.numbers, &self.slots);
+        if !self.numbers.contains(&(UNSEEN as usize)) {
+            return Ok(());
+        }
+
         let mut firsts = Vec::new();
         for (row, &slot) in (0..).zip(&slots) {
             if self.slots[slot as usize] == UNSEEN {
@@ -241,14 +250,11 @@ impl Groups {
                 firsts.push(row);
             }
         }
-        if !firsts.is_empty() {
-            self.keys.intern(&self.grouping.keys.evaluate(&frame.pick(&firsts))?, &mut self.numbers)?;
-            for (&row, &group) in firsts.iter().zip(&self.numbers) {
-                self.slots[slots[row as usize] as usize] = group as u32;
-            }
+        self.keys.intern(&self.grouping.keys.evaluate(&frame.pick(&firsts))?, &mut self.numbers)?;
+        for (&row, &group) in firsts.iter().zip(&self.numbers) {
+            self.slots[slots[row as usize] as usize] = group as u32;
         }
-        self.numbers.clear();
-        self.numbers.extend(slots.iter().map(|&slot| self.slots[slot as usize] as usize));
+        number(&mut self.numbers, &self.slots);
         Ok(())
     }
 }
