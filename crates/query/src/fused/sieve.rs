@@ -94,8 +94,9 @@ impl Sieve {
 }
 
 fn between<C: Code>(low: u64, high: u64) -> impl Fn(C) -> bool {
-    let (low, high) = (C::narrow(low), C::narrow(high));
-    move |code| (low <= code) & (code <= high)
+    let (low, width) = (C::narrow(low), C::narrow(high - low));
+    // A code below `low` wraps round to past the width.
+    move |code| C::narrow(code.wide().wrapping_sub(low.wide())) <= width
 }
 
 fn among<C: Code>(few: &[usize], wanted: bool) -> impl Fn(C) -> bool {
@@ -147,11 +148,10 @@ impl Mask {
     /// There may be more codes than rows, if a later snapshot has extended the chunk.
     fn keep<C: Code>(&mut self, codes: &[C], passes: impl Fn(C) -> bool) {
         let (whole, rest) = codes.as_chunks::<64>();
-        for (word, codes) in self.words.iter_mut().zip(whole).filter(|(word, _)| **word != 0) {
-            // A byte for each row vectorises, where a bit would not. The product gathers eight low bits.
-            let bytes: [u8; 64] = std::array::from_fn(|row| passes(codes[row]).into());
-            let gather = |bytes: &[u8; 8]| (u64::from_le_bytes(*bytes).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8;
-            *word &= u64::from_le_bytes(std::array::from_fn(|eighth| gather(&bytes.as_chunks().0[eighth])));
+        for (word, codes) in self.words.iter_mut().zip(whole) {
+            if *word != 0 {
+                *word &= bits(codes, &passes);
+            }
         }
         if let Some(word) = self.words.get_mut(whole.len()) {
             *word &= rest.iter().rev().fold(0, |bits, &code| bits << 1 | u64::from(passes(code)));
@@ -160,19 +160,47 @@ impl Mask {
 
     /// The next wanted rows, about `most` of them, until there are none.
     pub fn take_rows(&mut self, most: usize) -> Option<Vec<u32>> {
-        let mut rows = Vec::with_capacity(most + 64);
-        while let Some(&(mut word)) = self.words.get(self.taken).filter(|_| rows.len() < most) {
-            let first = self.taken as u32 * 64;
-            match word {
-                u64::MAX => rows.extend(first..first + 64),
-                _ => rows.extend((0..word.count_ones()).map(|_| {
-                    let row = first + word.trailing_zeros();
-                    word &= word - 1;
-                    row
-                })),
+        let (mut rows, mut count) = (vec![0; most + 64], 0);
+        while let Some(&word) = self.words.get(self.taken).filter(|_| count < most) {
+            if word != 0 {
+                // Eight places are written for each byte, and only those of its set bits are kept. So no branch
+                // depends on which rows are dead.
+                for (first, byte) in (self.taken as u32 * 64..).step_by(8).zip(word.to_le_bytes()) {
+                    for (row, bit) in rows[count..count + 8].iter_mut().zip(SET_BITS[usize::from(byte)]) {
+                        *row = first + bit;
+                    }
+                    count += byte.count_ones() as usize;
+                }
             }
             self.taken += 1;
         }
-        (!rows.is_empty()).then_some(rows)
+        rows.truncate(count);
+        (count > 0).then_some(rows)
     }
+}
+
+/// For each byte, the numbers of its set bits.
+static SET_BITS: [[u32; 8]; 256] = {
+    let (mut table, mut index) = ([[0; 8]; 256], 0);
+    while index < 256 * 8 {
+        let (byte, bit) = (index / 8, index % 8);
+        if byte >> bit & 1 == 1 {
+            table[byte][(byte & ((1_usize << bit) - 1)).count_ones() as usize] = bit as u32;
+        }
+        index += 1;
+    }
+    table
+};
+
+/// A byte for each row vectorises, where a bit would not. The product then gathers the low bits of eight bytes.
+#[inline(always)]
+fn bits<C: Code>(codes: &[C; 64], passes: impl Fn(C) -> bool) -> u64 {
+    let (mut bytes, mut bits) = ([0; 64], 0);
+    for (byte, &code) in bytes.iter_mut().zip(codes) {
+        *byte = passes(code).into();
+    }
+    for (index, eight) in bytes.as_chunks().0.iter().enumerate() {
+        bits |= u64::from_le_bytes(*eight).wrapping_mul(0x0102_0408_1020_4080) >> 56 << (8 * index);
+    }
+    bits
 }

@@ -18,6 +18,9 @@ use crate::error::from_datafusion;
 
 /// A partition is a task, and in most plans a hash table and a channel to every other. It should have this many rows.
 const PARTITION_ROWS: u64 = 1 << 19;
+/// Rows that go no further than an aggregate inside the scan cost far less each.
+const SUMMED_PARTITION_ROWS: u64 = 1 << 21;
+const FEW_GROUPS: u64 = 1 << 14;
 /// The build side of a join is collected whole, rather than shuffled with the other side, up to this size.
 const COLLECTED_BYTES: usize = 64 << 20;
 
@@ -64,7 +67,10 @@ impl Forecast {
         let options = config.options_mut();
         options.optimizer.hash_join_single_partition_threshold = COLLECTED_BYTES;
         if self.is_complete {
-            let worth_having = (rows / nodes as u64).div_ceil(PARTITION_ROWS) as usize;
+            let is_summed = (1..=FEW_GROUPS).contains(&self.groups)
+                && self.scans.iter().filter(|scan| scan.is_of_big_table()).count() <= 1;
+            let rows_each = if is_summed { SUMMED_PARTITION_ROWS } else { PARTITION_ROWS };
+            let worth_having = (rows / nodes as u64).div_ceil(rows_each) as usize;
             options.execution.target_partitions = worth_having.clamp(1, options.execution.target_partitions);
             // Scans deal out their own rows evenly.
             options.optimizer.enable_round_robin_repartition = false;
