@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use datafusion::common::tree_node::TreeNode;
-use datafusion::common::{DataFusionError, JoinSide, JoinType, Result};
+use datafusion::common::{DataFusionError, JoinSide, JoinType, Result, SharedResult};
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::physical_expr::expressions::{CastExpr, Column, LambdaExpr};
@@ -189,7 +189,7 @@ impl Chain {
 /// A chain, and the small tables that its partitions share.
 pub struct Running {
     chain: Arc<Chain>,
-    tables: Shared<BoxFuture<'static, Result<Arc<[SmallTable]>, Arc<DataFusionError>>>>,
+    tables: Shared<BoxFuture<'static, SharedResult<Arc<[SmallTable]>>>>,
 }
 
 impl Running {

@@ -1,0 +1,52 @@
+# Breaking it from outside, and feeding it rubbish
+
+## `silt chaos`
+
+The simulation runs the log, the delta and the fold, but not the gateway, DataFusion, real sockets or real processes.
+Something had to check the promises through SQL, knowing nothing else.
+
+**Cuts.** `silt up` puts every node on 127.0.0.1, where a firewall cannot tell who sent a packet. So each node gets a
+network namespace and is started with `silt node`, which tests the many-machine way of running too. A cut points one
+machine's neighbour entry for another at hardware that does not exist. That is silent and one-way, and needs only `ip`.
+A blackhole route was the other candidate, but it gives the sender an error at once, which a real cut does not. The
+whole run is inside its own process namespace, so nothing can outlive it.
+
+**Checking.** A general linearizability search cannot cope with the whole history, so each promise has the cheapest
+check that is still exact:
+
+| clients | check |
+|---|---|
+| Six on one key, with seven kinds of statement; a new key every 128 calls | A search for a legal order |
+| Six sequenced sources, each change depending on the last | Every read's rows against a model, at the sequences that its snapshot claims |
+| Transfers between two tables | The total, in one query and across a long snapshot |
+| A column added, folded, widened and dropped | Its default in every row |
+
+**Results,** on release builds, as eight runs of `silt chaos --seconds 1200` on four 8-core VMs, with three or four
+faults at a time. One run had the default settings, and seven the hurried ones.
+
+| time | faults | acknowledged | refused | unknown | promises broken |
+|---|---|---|---|---|---|
+| 160 minutes | 3,761 | 2,200,415 | 14,541 | 3,600 | 0 |
+
+**A wrong guess.** We expected the first runs to fail, and they did not. That says less than it seems to. The log, delta
+and fold had already met their own simulations, and the independent audit then found things that these clients never
+try: a resend whose statements fail the second time, for one. A checker written by the authors shares their blind spots.
+
+**What it does not do.** `kill -9` keeps the page cache, so it cannot test a sync; power loss is the audit's and the
+simulation's. Clients are never cut off from query nodes.
+
+## Fuzzing
+
+`cargo fuzz` builds every dependency again with its own flags, DataFusion included, and can reach only public functions.
+Instead a target is a unit test. `make test` gives it 20,000 fixed mutations. `make fuzz` adds coverage to Silt's own
+crates alone, and hands the same test to libFuzzer.
+
+Random damage never gets past a checksum, so the targets mend the checksum after damaging the bytes. And a huge
+allocation that is never touched goes unnoticed, so the test's allocator notes the largest.
+
+The first fixed mutations found one bug. `postcard` passes a map's claimed length on unchecked, and `imbl` allocates for
+it, so a manifest could panic its reader with a capacity overflow. Stored maps are now read through a `BTreeMap`. After
+that, libFuzzer found nothing in 90 s on each of eleven targets, which on a busy machine was 60 million inputs in all, and
+650,000 for the slowest. That is a short run.
+
+Parquet's own decoder is not fuzzed. No byte reaches it without passing a checksum that chains from the catalog.
