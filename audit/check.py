@@ -39,7 +39,9 @@ def describe(ops):
     for kind, some in sorted(ops.items()):
         outcomes = Counter(op.outcome for op in some)
         slowest = max(op.end - op.start for op in some)
-        print(f"{kind:14}{outcomes['ok']:9} ok{outcomes['refused']:7} refused{outcomes['unknown']:6} unknown   slowest {slowest:.1f} s")
+        print(
+            f"{kind:14}{outcomes['ok']:9} ok{outcomes['refused']:7} refused{outcomes['unknown']:6} unknown   slowest {slowest:.1f} s"
+        )
     print("in all", len(everything), dict(Counter(op.outcome for op in everything)))
     errors = Counter((op.code, re.sub(r"\d+", "N", op.message.split("\n")[0])[:130]) for op in everything if op.code)
     for (code, message), count in errors.most_common(25):

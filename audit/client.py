@@ -24,8 +24,17 @@ def give_up(*_):
 def connect(address):
     host, port = address.rsplit(":", 1)
     # Keepalives tell a machine that lost power from a node that does not answer.
-    return psycopg.connect(host=host, port=port, user="silt", dbname="silt", autocommit=True, connect_timeout=3,
-                           keepalives_idle=2, keepalives_interval=1, keepalives_count=10)
+    return psycopg.connect(
+        host=host,
+        port=port,
+        user="silt",
+        dbname="silt",
+        autocommit=True,
+        connect_timeout=3,
+        keepalives_idle=2,
+        keepalives_interval=1,
+        keepalives_count=10,
+    )
 
 
 class Client:

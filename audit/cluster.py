@@ -18,7 +18,11 @@ def until(condition, seconds=60):
 
 
 def http(url, body=None):
-    request = urllib.request.Request(url) if body is None else urllib.request.Request(url, json.dumps(body).encode(), method="PUT")
+    request = (
+        urllib.request.Request(url)
+        if body is None
+        else urllib.request.Request(url, json.dumps(body).encode(), method="PUT")
+    )
     return urllib.request.urlopen(request, timeout=10).read().decode()
 
 

@@ -38,7 +38,12 @@ def corrupt(cluster, node, rng):
     """Flips a bit of, or cuts short, each file in its folder."""
     with kill(cluster, node, rng):
         for file in Path(node["dir"]).rglob("*"):
-            if file.is_file() and file.name != "node.log" and (data := bytearray(file.read_bytes())) and rng.random() < 0.7:
+            if (
+                file.is_file()
+                and file.name != "node.log"
+                and (data := bytearray(file.read_bytes()))
+                and rng.random() < 0.7
+            ):
                 at = rng.randrange(len(data))
                 data[at] ^= 1
                 file.write_bytes(data if rng.random() < 0.7 else data[:at])
@@ -59,7 +64,11 @@ def main():
     parser.add_argument("--seconds", type=float, default=60)
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
-    cluster, rng, deadline = Cluster(options.binary, options.folder), random.Random(options.seed), time.monotonic() + options.seconds
+    cluster, rng, deadline = (
+        Cluster(options.binary, options.folder),
+        random.Random(options.seed),
+        time.monotonic() + options.seconds,
+    )
     while time.monotonic() < deadline:
         with contextlib.ExitStack() as faults:
             # Two roles, so never two log disks at once.
@@ -67,7 +76,10 @@ def main():
                 nodes = cluster.nodes(role)
                 node = rng.choice(nodes + [node for node in nodes if node["leader"]])
                 fault = rng.choice([pause, pause, kill, wipe, corrupt, store_away])
-                print(f"{time.monotonic():.0f} {fault.__name__} {node['name']}{' (leader)' * bool(node['leader'])}", flush=True)
+                print(
+                    f"{time.monotonic():.0f} {fault.__name__} {node['name']}{' (leader)' * bool(node['leader'])}",
+                    flush=True,
+                )
                 faults.enter_context(fault(cluster, node, rng))
             time.sleep(rng.uniform(0.5, 6))
         time.sleep(1)

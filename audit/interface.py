@@ -63,7 +63,10 @@ def statements(cluster):
             request, _, wanted = line.removeprefix("b: ").partition(" => ")
             sql, _, data = request.partition(" << ")
             try:
-                expect(answer(b if line.startswith("b: ") else a, sql, data.encode().decode("unicode_escape") or None), wanted)
+                expect(
+                    answer(b if line.startswith("b: ") else a, sql, data.encode().decode("unicode_escape") or None),
+                    wanted,
+                )
             except AssertionError as error:
                 wrong.append(f"{request}\n    {error}")
     assert not wrong, "\n" + "\n".join(wrong)
@@ -72,12 +75,28 @@ def statements(cluster):
 @probe()
 def every_type_in_every_form(cluster):
     db = cluster.connect()
-    row = {"BOOLEAN": True, "SMALLINT": -2**15, "INT": 2**31 - 1, "BIGINT": -2**63, "REAL": 1.5, "DOUBLE PRECISION": 1e-300,
-           "NUMERIC(38, 9)": decimal.Decimal("-12345678901234567890.000000001"), "TEXT": "é\t\\\n\"", "VARCHAR": "", "BYTEA": b"\0\xff\\",
-           "UUID": uuid.UUID(int=2**127 + 5), "DATE": datetime.date(1, 1, 1), "TIMESTAMP": datetime.datetime(9999, 12, 31, 1, 2, 3, 4),
-           "TIMESTAMPTZ": datetime.datetime(1969, 1, 1, 0, 0, 0, 1, datetime.UTC), "JSON": {"a": [1]}, "JSONB": {"b": None}}
+    row = {
+        "BOOLEAN": True,
+        "SMALLINT": -(2**15),
+        "INT": 2**31 - 1,
+        "BIGINT": -(2**63),
+        "REAL": 1.5,
+        "DOUBLE PRECISION": 1e-300,
+        "NUMERIC(38, 9)": decimal.Decimal("-12345678901234567890.000000001"),
+        "TEXT": 'é\t\\\n"',
+        "VARCHAR": "",
+        "BYTEA": b"\0\xff\\",
+        "UUID": uuid.UUID(int=2**127 + 5),
+        "DATE": datetime.date(1, 1, 1),
+        "TIMESTAMP": datetime.datetime(9999, 12, 31, 1, 2, 3, 4),
+        "TIMESTAMPTZ": datetime.datetime(1969, 1, 1, 0, 0, 0, 1, datetime.UTC),
+        "JSON": {"a": [1]},
+        "JSONB": {"b": None},
+    }
     for table in ("t", "u"):
-        db.execute(f"CREATE TABLE {table} (k INT PRIMARY KEY, {', '.join(f'c{i} {type}' for i, type in enumerate(row))})")
+        db.execute(
+            f"CREATE TABLE {table} (k INT PRIMARY KEY, {', '.join(f'c{i} {type}' for i, type in enumerate(row))})"
+        )
     values = [*row.values()][:-2] + [Json(row["JSON"]), Jsonb(row["JSONB"])]
     for k, form in enumerate(["%t", "%b"]):
         db.execute(f"INSERT INTO t VALUES ({k}, {', '.join([form] * len(row))})", values)
@@ -91,7 +110,9 @@ def every_type_in_every_form(cluster):
         for binary in (False, True):
             assert db.execute("SELECT * FROM u ORDER BY k", binary=binary).fetchall() == wanted, (form, binary)
             db.execute("CHECKPOINT")
-    assert re.search(r"\bu\b.*\bc1\b.*\b2\b", message := answer(db, "COPY u (k, c1) FROM STDIN", "7\t1\n8\tx\n")), message
+    assert re.search(r"\bu\b.*\bc1\b.*\b2\b", message := answer(db, "COPY u (k, c1) FROM STDIN", "7\t1\n8\tx\n")), (
+        message
+    )
 
 
 @probe()
@@ -107,7 +128,11 @@ def pipelines_cancellation_and_psql(cluster):
     expect(answer(db, "SELECT count(*) FROM t a, t b, t c WHERE a.k + b.k + c.k < a.k * b.k % 7"), "!57014")
     expect(answer(db, "SELECT count(*) FROM t"), "[(101000,)]")
     for command in [r"\d", r"\d t", r"\dt+", r"\dv", r"\l", r"\dn", r"\du", r"\copy (SELECT 1) TO stdout"]:
-        subprocess.run(["psql", f"postgres://silt@{db.info.host}:{db.info.port}/silt", "-Xc", command], check=True, stdout=subprocess.DEVNULL)
+        subprocess.run(
+            ["psql", f"postgres://silt@{db.info.host}:{db.info.port}/silt", "-Xc", command],
+            check=True,
+            stdout=subprocess.DEVNULL,
+        )
 
 
 @probe()
@@ -119,12 +144,22 @@ def large_statements_race_through_folds_and_splits(cluster):
     db.execute("INSERT INTO t (k) SELECT -k FROM generate_series(1, 4000000) k")
     claim = "INSERT INTO t (k) SELECT -k FROM generate_series(1, 200000) k ON CONFLICT DO NOTHING"
     work = [  # What a counted row adds to count(*) and to sum(n), and the statement.
-        (0, 1, "UPDATE t SET n = n + 1 WHERE k > 0"), (0, 1, "UPDATE t SET n = n + 1 WHERE k > 0 AND n % 2 = 0"),
-        (0, 1, "UPDATE t SET n = n + 1 WHERE k = {i} * 7919 % 300000 + 1"), (0, 1, "UPDATE t SET n = n + 1 WHERE k BETWEEN 1 AND 50"),
-        (0, 0, f"INSERT INTO t (k, round) SELECT k, {{i}} FROM generate_series(1, {rows}) k ON CONFLICT (k) DO UPDATE SET round = EXCLUDED.round"),
-        (-1, 0, "DELETE FROM t WHERE k BETWEEN -200000 AND 0"), (-1, 0, "DELETE FROM t WHERE k BETWEEN -200000 AND 0 AND k % 3 = 0"),
-        (1, 0, claim), (1, 0, claim), (0, 0, "CHECKPOINT"),
-        (0, 0, "ALTER TABLE t DROP COLUMN IF EXISTS spare; ALTER TABLE t ADD COLUMN spare INT DEFAULT {i}")]
+        (0, 1, "UPDATE t SET n = n + 1 WHERE k > 0"),
+        (0, 1, "UPDATE t SET n = n + 1 WHERE k > 0 AND n % 2 = 0"),
+        (0, 1, "UPDATE t SET n = n + 1 WHERE k = {i} * 7919 % 300000 + 1"),
+        (0, 1, "UPDATE t SET n = n + 1 WHERE k BETWEEN 1 AND 50"),
+        (
+            0,
+            0,
+            f"INSERT INTO t (k, round) SELECT k, {{i}} FROM generate_series(1, {rows}) k ON CONFLICT (k) DO UPDATE SET round = EXCLUDED.round",
+        ),
+        (-1, 0, "DELETE FROM t WHERE k BETWEEN -200000 AND 0"),
+        (-1, 0, "DELETE FROM t WHERE k BETWEEN -200000 AND 0 AND k % 3 = 0"),
+        (1, 0, claim),
+        (1, 0, claim),
+        (0, 0, "CHECKPOINT"),
+        (0, 0, "ALTER TABLE t DROP COLUMN IF EXISTS spare; ALTER TABLE t ADD COLUMN spare INT DEFAULT {i}"),
+    ]
 
     def repeat(which):
         db, counts = cluster.connect(which % 2), []
@@ -136,8 +171,10 @@ def large_statements_race_through_folds_and_splits(cluster):
     with ThreadPoolExecutor(len(work)) as pool:
         counts = list(pool.map(repeat, range(len(work))))
     added = [sum(job[column] * sum(some) for job, some in zip(work, counts)) for column in (0, 1)]
-    expect(answer(db, "SELECT count(*), sum(n)::bigint, count(x), min(round) FROM t"),
-           repr([(rows + 4000000 + added[0], added[1], rows, len(counts[4]) - 1)]))
+    expect(
+        answer(db, "SELECT count(*), sum(n)::bigint, count(x), min(round) FROM t"),
+        repr([(rows + 4000000 + added[0], added[1], rows, len(counts[4]) - 1)]),
+    )
     print("        statements:", [len(some) for some in counts])
     until(lambda: db.execute("SELECT count(*) FROM silt.tablets").fetchone()[0] > 2)
 
@@ -163,7 +200,17 @@ def commands(cluster):
         assert {"name", "role", "pid", "state", "leader", "dir", "rpc", "http", "sql"} <= set(node)
         assert "silt_" in "".join(http(f"http://{node['http']}/{path}") for path in ("healthz", "readyz", "metrics"))
     stats = json.loads(http(cluster.status()["emulator"]["url"] + "/_emulator/stats"))
-    assert {"gets", "puts", "deletes", "lists", "throttled", "bytes_read", "bytes_written", "objects", "bytes_stored"} <= set(stats)
+    assert {
+        "gets",
+        "puts",
+        "deletes",
+        "lists",
+        "throttled",
+        "bytes_read",
+        "bytes_written",
+        "objects",
+        "bytes_stored",
+    } <= set(stats)
 
     db, logs = cluster.connect(), cluster.nodes("log")
     cluster.kill(*logs)
@@ -275,11 +322,16 @@ def damaged_objects(cluster):
     fill(db)
     db.execute("CHECKPOINT")
     right = answer(db, query)
-    s3 = boto3.client("s3", endpoint_url=cluster.status()["emulator"]["url"], aws_access_key_id="silt", aws_secret_access_key="silt")
+    s3 = boto3.client(
+        "s3", endpoint_url=cluster.status()["emulator"]["url"], aws_access_key_id="silt", aws_secret_access_key="silt"
+    )
     files = [found for found in s3.list_objects_v2(Bucket="silt")["Contents"] if found["Key"].endswith(".parquet")]
     file = {"Bucket": "silt", "Key": max(files, key=lambda found: found["Size"])["Key"]}
     good = s3.get_object(**file)["Body"].read()
-    for bad in [good[:at] + bytes([good[at] ^ 1]) + good[at + 1:] for at in (len(good) // 20, len(good) // 2)] + [good[:len(good) // 2], None]:
+    for bad in [good[:at] + bytes([good[at] ^ 1]) + good[at + 1 :] for at in (len(good) // 20, len(good) // 2)] + [
+        good[: len(good) // 2],
+        None,
+    ]:
         s3.put_object(**file, Body=bad) if bad else s3.delete_object(**file)
         cluster.silt("down")
         shutil.rmtree(cluster.nodes("query")[0]["dir"])

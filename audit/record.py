@@ -1,4 +1,4 @@
-"""Runs every workload against an empty cluster and records it. Break the cluster meanwhile, and mend it before the end."""
+"""Runs every workload against an empty cluster, and records it. Break the cluster meanwhile; mend it before the end."""
 
 import argparse
 import multiprocessing
@@ -14,8 +14,10 @@ def act(actor, name, options, deadline):
 
 
 def run(actors, label, options, deadline):
-    processes = [multiprocessing.Process(target=act, args=(actor, f"{label}{i}", options, deadline), daemon=True)
-                 for i, actor in enumerate(actors)]
+    processes = [
+        multiprocessing.Process(target=act, args=(actor, f"{label}{i}", options, deadline), daemon=True)
+        for i, actor in enumerate(actors)
+    ]
     for process in processes:
         process.start()
     for process in processes:

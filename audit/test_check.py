@@ -8,7 +8,9 @@ from workloads import bank, cells, feeds, lists, shapes, versions
 
 
 def op(kind, start, outcome="ok", **fields):
-    return Op(**{"kind": kind, "start": start, "end": start + 1, "outcome": outcome, "code": None, "client": "c", **fields})
+    return Op(
+        **{"kind": kind, "start": start, "end": start + 1, "outcome": outcome, "code": None, "client": "c", **fields}
+    )
 
 
 def broken(checker, *ops):
@@ -108,8 +110,13 @@ class Others(unittest.TestCase):
         self.assertEqual(broken(cells.check, *writes, op("cell read", 2, rows=[[1, 5, None, None]])), {"lost or stale"})
 
     def test_versions(self):
-        for promises, sent, rows in [(set(), [5, 4], []), ({"versions"}, [5, 4], [[1, 4, 4]]), ({"versions"}, [6, 5], []),
-                                     ({"versions"}, [6, 4], [[1, 4, 4]]), ({"never written"}, [4], [[1, 6, 6]])]:
+        for promises, sent, rows in [
+            (set(), [5, 4], []),
+            ({"versions"}, [5, 4], [[1, 4, 4]]),
+            ({"versions"}, [6, 5], []),
+            ({"versions"}, [6, 4], [[1, 4, 4]]),
+            ({"never written"}, [4], [[1, 6, 6]]),
+        ]:
             write = op("version", 0, changes=[[1, v] for v in sent])
             self.assertEqual(broken(versions.check, write, op("version read", 2, rows=rows)), promises)
 

@@ -4,9 +4,14 @@ from history import ok
 
 ACCOUNTS = 8
 
-TABLES = [statement for table in ("checking", "savings") for statement in (
-    f"CREATE TABLE {table} (id INT PRIMARY KEY, balance NUMERIC(18, 0))",
-    f"INSERT INTO {table} VALUES " + ", ".join(f"({id}, 0)" for id in range(ACCOUNTS)))]
+TABLES = [
+    statement
+    for table in ("checking", "savings")
+    for statement in (
+        f"CREATE TABLE {table} (id INT PRIMARY KEY, balance NUMERIC(18, 0))",
+        f"INSERT INTO {table} VALUES " + ", ".join(f"({id}, 0)" for id in range(ACCOUNTS)),
+    )
+]
 
 
 def transfer(client):
@@ -14,8 +19,13 @@ def transfer(client):
         amount = client.random.randint(-1000, 1000)
         with client.operation("transfer") as op:
             client.run("BEGIN")
-            op.counts = [client.run(f"UPDATE {table} SET balance = balance + %s WHERE id = %s", (change, client.random.randrange(ACCOUNTS)))
-                         for table, change in [("checking", amount), ("savings", -amount)]]
+            op.counts = [
+                client.run(
+                    f"UPDATE {table} SET balance = balance + %s WHERE id = %s",
+                    (change, client.random.randrange(ACCOUNTS)),
+                )
+                for table, change in [("checking", amount), ("savings", -amount)]
+            ]
             client.commit()
 
 

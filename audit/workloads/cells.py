@@ -15,7 +15,9 @@ def write(column, client):
         keys = list({int(KEYS * client.random.random() ** 6) for _ in range(2)})
         with client.operation("cell", column=column, keys=keys, n=n):
             rows = ", ".join(f"({k}, {n})" for k in keys)
-            client.commit(f"INSERT INTO cells (k, c{column}) VALUES {rows} ON CONFLICT (k) DO UPDATE SET c{column} = EXCLUDED.c{column}")
+            client.commit(
+                f"INSERT INTO cells (k, c{column}) VALUES {rows} ON CONFLICT (k) DO UPDATE SET c{column} = EXCLUDED.c{column}"
+            )
 
 
 def read(client):
@@ -38,4 +40,6 @@ def check(ops):
         # A write of unknown outcome may land after later ones, so reading its value proves nothing.
         late = {op.n for op, _ in sent if op.outcome == "unknown"}
         seen = [(op, rows.get(k, [0] * COLUMNS)[column] or 0) for op, rows in reads]
-        yield from rising(f"c{column} of {k}", [(op, op.n) for op, _ in sent], [read for read in seen if read[1] not in late])
+        yield from rising(
+            f"c{column} of {k}", [(op, op.n) for op, _ in sent], [read for read in seen if read[1] not in late]
+        )

@@ -24,11 +24,11 @@ TABLES = [
     "INSERT INTO heads VALUES " + ", ".join(f"({feed}, 0)" for feed in FEEDS),
 ]
 
-TOTALS = f"""
+TOTALS = """
     SELECT 'head', feed, n, 0, 0, 0 FROM heads
     UNION ALL SELECT 'receipts', feed, count(*), max(n), 0, 0 FROM receipts GROUP BY feed
     UNION ALL SELECT 'notes', feed, count(*), sum(n), 0, 0 FROM notes GROUP BY feed
-    UNION ALL SELECT 'items', feed, count(*), coalesce(sum(a), 0), coalesce(sum(b), 0), {{}} FROM items GROUP BY feed"""
+    UNION ALL SELECT 'items', feed, count(*), coalesce(sum(a), 0), coalesce(sum(b), 0), {} FROM items GROUP BY feed"""
 MIXED = f"sum((k + 1) * (coalesce(a, 7) + 3 * coalesce(b, 5) + coalesce(length(pad), 1)) % {PRIME})"
 
 
@@ -37,13 +37,20 @@ def steps(feed, n):
     rng = random.Random(f"{feed} {n}")
     key, value = partial(rng.randrange, keys), partial(rng.randrange, 1_000_000)
     changes = [(key(), value(), value(), rng.random() < 0.25) for _ in range(rng.randint(1, most))]
-    steps = [("copy", changes), ("replace", key(), value()), ("merge", key(), value()), ("claim", key(), value()),
-             ("update", key()), ("delete", key()), ("reinsert", key(), value())]
+    steps = [
+        ("copy", changes),
+        ("replace", key(), value()),
+        ("merge", key(), value()),
+        ("claim", key(), value()),
+        ("update", key()),
+        ("delete", key()),
+        ("reinsert", key(), value()),
+    ]
     return rng.sample(steps, rng.randint(1, 4)) if most < 100_000 else [steps[0], rng.choice(steps[1:])]
 
 
 def pad(a):
-    return hashlib.sha512(b"%d" % a).hexdigest()[:64 + a % 64]
+    return hashlib.sha512(b"%d" % a).hexdigest()[: 64 + a % 64]
 
 
 def send(client, feed, step):
@@ -51,7 +58,9 @@ def send(client, feed, step):
     insert = "INSERT INTO items (feed, k, b) VALUES (%s, %s, %s)"
     match step:
         case "copy", changes:
-            client.copy("items (feed, k, a, b, pad, _deleted)", ((feed, k, a, b, pad(a), gone) for k, a, b, gone in changes))
+            client.copy(
+                "items (feed, k, a, b, pad, _deleted)", ((feed, k, a, b, pad(a), gone) for k, a, b, gone in changes)
+            )
         case "replace", k, b:
             client.run(insert, (feed, k, b))
         case "merge", k, b:
@@ -59,7 +68,9 @@ def send(client, feed, step):
         case "claim", k, b:
             return client.run(insert + " ON CONFLICT DO NOTHING", (feed, k, b))
         case "update", k:
-            return client.run(f"UPDATE items SET a = a + 1 WHERE feed = {feed} AND k BETWEEN {k} AND {k + 20} AND b % 2 = 0")
+            return client.run(
+                f"UPDATE items SET a = a + 1 WHERE feed = {feed} AND k BETWEEN {k} AND {k + 20} AND b % 2 = 0"
+            )
         case "delete", k:
             return client.run(f"DELETE FROM items WHERE feed = {feed} AND k BETWEEN {k} AND {k + 20} AND b % 3 = 0")
         case "reinsert", k, b:
@@ -99,8 +110,13 @@ class Model:
                 self.put(k, (None, b, 1))
                 return count
             case "update", first:
-                return len([self.put(k, (None if a is None else a + 1, b, length))
-                            for k, (a, b, length) in self.near(first) if b % 2 == 0])
+                return len(
+                    [
+                        self.put(k, (None if a is None else a + 1, b, length))
+                        for k, (a, b, length) in self.near(first)
+                        if b % 2 == 0
+                    ]
+                )
             case "delete", first:
                 return len([self.put(k, None) for k, (_, b, _) in self.near(first) if b % 3 == 0])
 
@@ -112,7 +128,9 @@ class Model:
         feed, n = self.feed, self.n
         rows = [["head", feed, n, 0, 0, 0]]
         if read.key is not None:
-            return rows + [["row", feed, k, a, b, 0] for k, (a, b, _) in self.near(read.key) if k <= read.key + read.span]
+            return rows + [
+                ["row", feed, k, a, b, 0] for k, (a, b, _) in self.near(read.key) if k <= read.key + read.span
+            ]
         notes = range(max(1, n - 99), n + 1)
         rows += [["receipts", feed, n, n, 0, 0], ["notes", feed, len(notes), sum(notes), 0, 0]] if n else []
         items = ["items", feed, len(self.rows), *self.sums[:2], self.sums[2] if read.mixed else 0]
@@ -133,7 +151,10 @@ def write(feed, client):
             begin(client, feed, n)
             client.run("INSERT INTO heads VALUES (%s, %s)", (feed, n))
             op.counts = [send(client, feed, step) for step in steps(feed, n)]
-            client.copy("notes (id, feed, n, _deleted)", [(f"{feed}/{n}", feed, n, False), (f"{feed}/{n - 100}", None, None, True)])
+            client.copy(
+                "notes (id, feed, n, _deleted)",
+                [(f"{feed}/{n}", feed, n, False), (f"{feed}/{n - 100}", None, None, True)],
+            )
             client.run("INSERT INTO receipts VALUES (%s, %s, %s)", (feed, n, attempt))
             client.commit()
         if op.outcome == "ok":
@@ -145,7 +166,9 @@ def write(feed, client):
 
 def mischief(client, feed, last):
     """A resend with other contents, a skipped sequence or a rollback. None may have any effect."""
-    kind, n = client.random.choice([("resend", client.random.randint(max(1, last - 3), last)), ("skip", 2 * last + 10**9), ("rollback", last + 1)])
+    kind, n = client.random.choice(
+        [("resend", client.random.randint(max(1, last - 3), last)), ("skip", 2 * last + 10**9), ("rollback", last + 1)]
+    )
     with client.operation(kind, feed=feed, n=n):
         begin(client, feed, n)
         client.run(f"INSERT INTO receipts VALUES ({feed}, {n}, -1)")
@@ -222,7 +245,9 @@ def check_feed(feed, ops):
             yield "one version a key", f"feed {feed} has the heads {heads}", op
     sent = [(op, op.n) for op in writes]
     yield from rising(f"feed {feed}", sent, reads)
-    yield from rising(f"source {feed}", sent, [(op, dict(op.sources).get(f"feed{feed}", 0)) for op in ok(ops["receipts"])])
+    yield from rising(
+        f"source {feed}", sent, [(op, dict(op.sources).get(f"feed{feed}", 0)) for op in ok(ops["receipts"])]
+    )
 
     attempts, winners = {(op.n, op.attempt): op for op in writes}, {}
     for read in ok(ops["receipts"])[-1:]:

@@ -57,14 +57,18 @@ def check_list(k, appends, reads):
     last_read, order = max(reads, key=lambda read: len(read[1]))
     sent = {op.item: op for op in possible(appends) if op.count != 0}
     if len(set(order)) != len(order) or not set(order) <= set(sent):
-        yield "nothing written", f"list {k} has an item twice, or one that was refused or counted as 0: {order}", last_read
+        yield (
+            "nothing written",
+            f"list {k} has an item twice, or one that was refused or counted as 0: {order}",
+            last_read,
+        )
         return
     place = {item: i + 1 for i, item in enumerate(order)}
     # An acknowledged append that nobody saw comes after all that were seen.
     done = [(op.end, place.get(op.item, len(order) + 1)) for op in ok(sent.values())]
     length = HighWater(done + [(op.end, len(items)) for op, items in reads])
     for op, items in reads:
-        if items != order[:len(items)]:
+        if items != order[: len(items)]:
             yield "lost update", f"list {k} was {items}, and also {order}", op
         elif len(items) < length.before(op.start):
             yield "lost or stale", f"list {k} has {len(items)} items, but had {length.before(op.start)}", op

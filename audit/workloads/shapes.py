@@ -7,8 +7,15 @@ from history import ok, rising
 
 from .feeds import begin
 
-CYCLE = ["ALTER TABLE shapes ADD COLUMN x INT", None, "ALTER TABLE shapes RENAME COLUMN x TO y", None,
-         "ALTER TABLE shapes ALTER COLUMN y TYPE BIGINT", "ALTER TABLE shapes DROP COLUMN y", None]
+CYCLE = [
+    "ALTER TABLE shapes ADD COLUMN x INT",
+    None,
+    "ALTER TABLE shapes RENAME COLUMN x TO y",
+    None,
+    "ALTER TABLE shapes ALTER COLUMN y TYPE BIGINT",
+    "ALTER TABLE shapes DROP COLUMN y",
+    None,
+]
 COLUMNS = [["k", "x"]] * 2 + [["k", "y"]] * 3 + [["k"]] * 2
 TRUNCATE_EVERY = 30
 
@@ -23,7 +30,7 @@ def rows(n):
     """Rows older than the present column have nothing in it."""
     added = n - (n - 1) % len(CYCLE)
     keys = range(max(1, n - n % TRUNCATE_EVERY), n + 1)
-    return [[k, k if k >= added else None][:len(columns(n))] for k in keys]
+    return [[k, k if k >= added else None][: len(columns(n))] for k in keys]
 
 
 def write(client):
@@ -42,8 +49,13 @@ def upkeep(client):
     for _ in client.rounds(2):
         with client.operation("upkeep") as op:
             table = client.random.choice(["items", "cells", "versioned", "notes"])
-            op.sql = client.random.choice(["CHECKPOINT", f"ALTER TABLE {table} ADD COLUMN IF NOT EXISTS spare TEXT DEFAULT 'x'",
-                                           f"ALTER TABLE {table} DROP COLUMN IF EXISTS spare"])
+            op.sql = client.random.choice(
+                [
+                    "CHECKPOINT",
+                    f"ALTER TABLE {table} ADD COLUMN IF NOT EXISTS spare TEXT DEFAULT 'x'",
+                    f"ALTER TABLE {table} DROP COLUMN IF EXISTS spare",
+                ]
+            )
             client.commit(op.sql)
 
 
