@@ -21,7 +21,7 @@ each new one, at the end. Bugs that were planted on purpose are not here.
 | A resend failed if its first sending had made its statements impossible, such as `ADD COLUMN`. | A feed that had got `40003` was stuck for ever. | An audit of the promises | When a numbered write fails, the log is asked. `session/resend.rs`, `write_resends.slt` |
 | With a `version_column`, `DO NOTHING` and `UPDATE` counted changes that apply then ignored. A transaction could also update its own void insert. | Wrong counts; by our reading, a deleted row could come back | The same audit; the second by reading | The gateway asks for deleted keys' versions. `write_versions.slt` |
 | A table under a view could not be renamed, and a view could be replaced by one with other columns. | A needless error; broken views above it | The same audit, and reading | `write_ddl.slt` |
-| A query node that was silent for 1.5 s lost its pins. | A `REPEATABLE READ` snapshot failed long before five minutes. | The same audit | The leader keeps those pins, and only those. `a_silent_member_keeps_only_its_lasting_pin_and_only_for_five_minutes` |
+| A query node that was silent for 1.5 s lost its pins. | A `REPEATABLE READ` snapshot failed long before five minutes. | The same audit | The leader keeps those pins until the delta is half full. Our first fix still failed the audit, whose new leader had never heard of the pin. `a_silent_member_keeps_only_its_lasting_pin_and_only_for_five_minutes` |
 | A leader cut off from every client, but not from its followers, kept leading. | No read or write for as long as the cut | The same audit | It hands over to a follower that they reach. `a_leader_gives_way_if_the_query_nodes_reach_only_its_followers` |
 | An `UPDATE` of keys that took over 5 s could never win against a stream. | `40001` on a lone statement | Reading, then a run | Holds last up to 30 s, which only moves the limit. `a_writer_outwaits_the_longest_hold`; [when-to-hold](when-to-hold.md) |
 | A stored map's length was trusted. | A panic on a damaged manifest whose checksum held | Fuzzing | `fuzz_manifest`; [chaos-and-fuzzing](chaos-and-fuzzing.md) |

@@ -7,7 +7,7 @@ use futures::stream;
 use silt_core::catalog::{MemberState, Role};
 use silt_core::{ErrorKind, Lsn};
 use silt_host::Disk;
-use silt_log::{Guard, GuardKind, Maintenance, Op, Outcome, Report, Step, Transaction};
+use silt_log::{DeltaReport, Guard, GuardKind, Maintenance, Op, Outcome, Report, Step, Transaction};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::harness::*;
@@ -182,6 +182,22 @@ async fn a_silent_member_keeps_only_its_lasting_pin_and_only_for_five_minutes() 
         sleep(secs(seconds)).await;
         assert_eq!(client.reports().await.unwrap().oldest_pin, pin);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_a_new_leader_has_never_heard_may_have_pinned_anything() {
+    let (mut cluster, client) = Cluster::start(12, tiny()).await;
+    client.heartbeat(Report::new(member("query", Role::Query, "query"))).await.unwrap();
+    cluster.kill(cluster.roles().await[0]);
+    sleep(secs(300)).await;
+    assert_eq!(client.reports().await.unwrap().oldest_pin, Some(Lsn::ZERO));
+
+    let delta = DeltaReport { applied: client.latest().lsn, budget_bytes: 1000, used_bytes: 600, heaviest: vec![] };
+    client
+        .heartbeat(Report { delta: Some(delta), ..Report::new(member("delta", Role::Delta, "delta")) })
+        .await
+        .unwrap();
+    assert_eq!(client.reports().await.unwrap().oldest_pin, None, "writers come first");
 }
 
 #[tokio::test(start_paused = true)]

@@ -14,17 +14,26 @@ use crate::{DeltaReport, Maintenance, Report};
 const FORGET_AFTER: Duration = Duration::from_secs(600);
 /// The five minutes that a `REPEATABLE READ` snapshot is promised, and a little more.
 const LASTING_PIN: Duration = Duration::from_secs(330);
+/// Of the fullest delta node's budget.
+const LASTING_PIN_SHARE: f64 = 0.5;
 
 pub(super) struct Members {
     /// Silence counts only from here.
     listening_since: Instant,
     last_review: Instant,
     heard: BTreeMap<NodeName, (Instant, Report)>,
+    /// Query nodes that fell silent along with the last leader, and so may have pinned anything.
+    never_heard: BTreeMap<NodeName, Instant>,
 }
 
 impl Members {
     pub fn new() -> Self {
-        Self { listening_since: Instant::now(), last_review: Instant::now(), heard: BTreeMap::new() }
+        Self {
+            listening_since: Instant::now(),
+            last_review: Instant::now(),
+            heard: BTreeMap::new(),
+            never_heard: BTreeMap::new(),
+        }
     }
 
     pub fn hear(&mut self, report: Report) {
@@ -33,6 +42,7 @@ impl Members {
 
     pub fn forget(&mut self, name: &NodeName) {
         self.heard.remove(name);
+        self.never_heard.remove(name);
     }
 
     /// The latest report of each member that is not down, and whether there is one from them all.
@@ -43,12 +53,14 @@ impl Members {
         (reports.into_iter().flatten().collect(), complete)
     }
 
-    /// A member that is down may only be paused, so what it has promised to its clients is kept. Its other pins are
-    /// not: every busy node has some, and they would fill the delta whenever one died.
-    pub fn oldest_pin(&self, catalog: &Catalog) -> Option<Lsn> {
-        let pin = |member: &Arc<Member>| match (self.heard.get(&member.name)?, member.state) {
-            ((at, report), MemberState::Down) => report.oldest_lasting.filter(|_| at.elapsed() < LASTING_PIN),
-            ((_, report), _) => report.oldest_pinned,
+    /// A member that is down may only be paused, so what it has promised to its clients is kept. But it is more likely
+    /// dead, so that stops well before writers would be slowed, and its other pins do not count.
+    pub fn oldest_pin(&self, catalog: &Catalog, delta_pressure: f64) -> Option<Lsn> {
+        let is_kept = |at: &Instant| at.elapsed() < LASTING_PIN && delta_pressure < LASTING_PIN_SHARE;
+        let pin = |member: &Arc<Member>| match (self.heard.get(&member.name), member.state) {
+            (Some((at, report)), MemberState::Down) => report.oldest_lasting.filter(|_| is_kept(at)),
+            (Some((_, report)), _) => report.oldest_pinned,
+            (None, _) => self.never_heard.get(&member.name).filter(|at| is_kept(at)).map(|_| catalog.horizon),
         };
         catalog.members.values().filter_map(pin).min()
     }
@@ -83,6 +95,11 @@ impl Members {
         if std::mem::replace(&mut self.last_review, Instant::now()).elapsed() > down_after / 2 {
             // It was this node that stood still.
             self.listening_since = Instant::now();
+        }
+        for member in catalog.members_with(Role::Query).filter(|member| member.state != MemberState::Down) {
+            if !self.heard.contains_key(&member.name) {
+                self.never_heard.insert(member.name.clone(), Instant::now());
+            }
         }
         let review = |member: &Member| {
             let silence = self.silence(member);

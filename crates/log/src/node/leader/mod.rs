@@ -143,15 +143,13 @@ impl Lead {
                 applied.untruncated().log_bytes,
             )
         };
-        let ((members, complete), oldest_pin) = {
-            let members = self.own.members.lock();
-            (members.reports(&catalog), members.oldest_pin(&catalog))
-        };
         // A large write can be waiting for a delta that is only half full, and the steward must know to fold.
         let wanted = self.own.door.wanted_bytes();
         let pressure = self.pressure();
         let delta_pressure = pressure.deltas.iter().map(|delta| delta.share_with(wanted)).fold(0.0, f64::max);
         let log_pressure = pressure.log_bytes.share_with(wanted).max(pressure.log_entries.share_with(0));
+        let heard = self.own.members.lock();
+        let ((members, complete), oldest_pin) = (heard.reports(&catalog), heard.oldest_pin(&catalog, delta_pressure));
         Reports { members, oldest_pin, complete, lsn, last_change, delta_pressure, log_pressure, untruncated_bytes }
     }
 
