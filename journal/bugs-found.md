@@ -25,3 +25,4 @@ each new one, at the end. Bugs that were planted on purpose are not here.
 | A leader cut off from every client, but not from its followers, kept leading. | No read or write for as long as the cut | The same audit | It hands over to a follower that they reach. `a_leader_gives_way_if_the_query_nodes_reach_only_its_followers` |
 | An `UPDATE` of keys that took over 5 s could never win against a stream. | `40001` on a lone statement | Reading, then a run | Holds last up to 30 s, which only moves the limit. `a_writer_outwaits_the_longest_hold`; [when-to-hold](when-to-hold.md) |
 | A stored map's length was trusted. | A panic on a damaged manifest whose checksum held | Fuzzing | `fuzz_manifest`; [chaos-and-fuzzing](chaos-and-fuzzing.md) |
+| Folds for size or pressure outranked those for a `CHECKPOINT`. | With enough busy tablets, it returned only when the writes stopped. | The audit of the promises | It goes first. `a_checkpoint_is_not_starved_by_busier_tablets` |

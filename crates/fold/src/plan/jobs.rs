@@ -52,9 +52,10 @@ pub enum Record {
 /// Most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Reason {
+    /// It needs only one fold of each tablet, where steady writes give the next two reasons for ever.
+    Checkpoint,
     Pressure,
     Size,
-    Checkpoint,
     Split,
     Upkeep,
     Age,
@@ -276,6 +277,15 @@ mod tests {
         let first = orders(figures.clone(), &[], 0.1);
         assert_eq!(first.iter().map(|order| &order.plan.runner).join(""), "abababa");
         assert_eq!(reasons(&orders(figures, &first[1..].iter().collect_vec(), 0.1)), [(1, Reason::Size)]);
+    }
+
+    #[test]
+    fn a_checkpoint_is_not_starved_by_busier_tablets() {
+        let awaited = Figures { is_awaited: true, ..holding(100 * MIB, 1) };
+        let figures = [vec![holding(200 * MIB, 1); 10], vec![awaited]].concat();
+        for pressure in [0.1, 0.6] {
+            assert!(reasons(&orders(figures.clone(), &[], pressure)).contains(&(11, Reason::Checkpoint)));
+        }
     }
 
     #[test]
