@@ -26,3 +26,5 @@ each new one, at the end. Bugs that were planted on purpose are not here.
 | An `UPDATE` of keys that took over 5 s could never win against a stream. | `40001` on a lone statement | Reading, then a run | Holds last up to 30 s, which only moves the limit. `a_writer_outwaits_the_longest_hold`; [when-to-hold](when-to-hold.md) |
 | A stored map's length was trusted. | A panic on a damaged manifest whose checksum held | Fuzzing | `fuzz_manifest`; [chaos-and-fuzzing](chaos-and-fuzzing.md) |
 | Folds for size or pressure outranked those for a `CHECKPOINT`. | With enough busy tablets, it returned only when the writes stopped. | The audit of the promises | It goes first. `a_checkpoint_is_not_starved_by_busier_tablets` |
+| A finished distributed query kept its snapshot pinned, in the worker's cache. | The horizon stalled, so the delta and the bucket kept garbage, and tablets were slow to move. | Timing the addition of a delta node | The scan holds no pin. `a_query_pins_its_snapshot_while_it_runs_and_no_longer`; [nodes-come-and-go](nodes-come-and-go.md) |
+| Both replicas of a tablet could move from under an open snapshot. | `40001` in a read-only transaction | Reading | The old replica stays for it. `an_open_snapshot_outlasts_the_move_of_both_replicas`; the same page |
