@@ -99,7 +99,7 @@ def run(options, seed):
     for connection in silt, postgres:
         connection.execute(f"SET TimeZone = '{zone}'")
     for index in range(options.queries):
-        query, distribute = Generator(dice, tables(seed)).statement(), dice.choice(["never", "never", "always"])
+        query, distribute = Generator(dice, tables(seed)).statement(), dice.choice(["never", "always"])
         expected = answer(postgres, query)
         if isinstance(expected, str):
             counts["PostgreSQL failed"] += 1

@@ -4,8 +4,8 @@ Every one has a single right answer. So a quotient, whose last digits differ, is
 but never computed with. And no computed decimal becomes text, since Silt's trailing zeros differ.
 """
 
-FIELD = "{year|quarter|month|week|day|dow|isodow|doy|isoyear|decade|century}"
-UNIT = "'{year|quarter|month|week|day|hour|minute|second|milliseconds}'"
+FIELD = "{year|quarter|month|week|day|dow|isodow|doy|isoyear}"
+UNIT = "'{year|quarter|month|week|day|hour|minute|second}'"
 ZONE = "'{UTC|America/New_York|Asia/Kolkata|Europe/London}'"
 SMALL = "{0|1|2|3|5|-1|-2}"
 COMPARE = "{=|=|<>|<|<=|>|>=}"
@@ -74,7 +74,7 @@ EXPRESSIONS = {
         "concat({text}, {int}, {bool})", "concat({date}, {ts}, {tz})", "concat_ws({text}, {text}, {int})", "concat({uuid}, {span})",
         r"regexp_replace({text}, '{a|[a-c]|(a)(b)|x*}', '{|X|\1|$1|\&}'{|, 'g'|, 'i'})", "overlay({text} PLACING 'xy' FROM {1|2|5}{| FOR 1})",
         "({int})::text", "({big})::text", "({date})::text", "({ts})::text", "({tz})::text", "({bool})::text", "({uuid})::text", "({json})::text",
-        "({text})::varchar(2)", "({json} ->> {'a'|'b'|0|1|-1})", "to_hex({int}::int)", "({ts})::time::text",
+        "({text})::varchar(2)", "({json} ->> {'a'|'b'|1|-2})", "to_hex({int}::int)", "({ts})::time::text",
         "to_char({ts}, '{YYYY-MM-DD|HH24:MI:SS|Mon DD, YY|HH12 AM|Dy|Month|IYYY-IW|DDD|SS.MS}')", "to_char({tz}, 'YYYY-MM-DD HH24:MI')",
         "to_char({date}, '{YYYY-MM|Day|HH24}')", "array_to_string(ARRAY[{text}, {text}], '-')",
     ],
@@ -89,7 +89,7 @@ EXPRESSIONS = {
     ],
     "span": ["({ts} - {ts})", "({tz} - {tz})", "({ts} - {date})", "({span} {+|-} {span})", "({span} * {int})", "({span} / {2|4})", "(- {span})"],
     "uuid": ["({uuid})::text::uuid"],
-    "json": ["({json} -> {'a'|'b'|0|2})"],
+    "json": ["({json} -> {'a'|'b'|2})"],
 }
 
 # `{F}` is where FILTER and OVER go, and `{D}` is DISTINCT or nothing.

@@ -18,6 +18,7 @@ use silt_core::{Error, Result};
 
 use super::{Call, Function, Nulls, Shared};
 use crate::error::from_datafusion;
+use crate::types::convert::plain;
 
 /// The places that a quotient or an average gets, which is what PostgreSQL gives to one of ordinary size.
 pub(crate) const QUOTIENT_SCALE: i8 = 16;
@@ -37,6 +38,36 @@ pub(crate) static FLOAT_DIV: Shared = Shared::new(|| {
         }
         operate(call, numeric::div)
     })
+});
+
+/// Arrow orders a NaN by its sign, which for `Infinity * 0` is negative. PostgreSQL's are all the greatest.
+pub(crate) static ONE_NAN: Shared = Shared::new(|| {
+    Function::udf(
+        "one_nan",
+        Nulls::IfAnyArgumentIs,
+        |types| types.first().copied().cloned(),
+        |call| {
+            let floats = call.array_as(0, &DataType::Float64)?;
+            let floats = floats.as_primitive::<Float64Type>();
+            if !floats.values().iter().fold(false, |any, value| any | value.is_nan()) {
+                return call.array(0);
+            }
+            let floats = floats.unary::<_, Float64Type>(|value| if value.is_nan() { f64::NAN } else { value });
+            plain(&(Arc::new(floats) as ArrayRef), call.result_type())
+        },
+    )
+});
+
+pub(crate) static ROUND_TO_EVEN: Shared = Shared::new(|| {
+    Function::udf(
+        "round_to_even",
+        Nulls::IfAnyArgumentIs,
+        |types| (types.len() == 1).then_some(DataType::Float64),
+        |call| {
+            let floats = call.array_as(0, &DataType::Float64)?;
+            Ok(Arc::new(floats.as_primitive::<Float64Type>().unary::<_, Float64Type>(f64::round_ties_even)))
+        },
+    )
 });
 
 /// Arrow keeps only four more places than the dividend has, and truncates.
@@ -61,9 +92,9 @@ pub(crate) static INTERVAL_MUL: Shared = Shared::new(|| scale_interval("interval
 pub(crate) static INTERVAL_DIV: Shared = Shared::new(|| scale_interval("interval_div", |part, by| part / by));
 
 pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
-    [&CHECKED_ADD, &CHECKED_SUB, &CHECKED_MUL, &FLOAT_DIV, &NUMERIC_DIV, &NUMERIC_MUL, &INTERVAL_MUL, &INTERVAL_DIV]
-        .map(|function| Arc::clone(function))
-        .into()
+    let exact = [&CHECKED_ADD, &CHECKED_SUB, &CHECKED_MUL, &NUMERIC_DIV, &NUMERIC_MUL];
+    let others = [&FLOAT_DIV, &ONE_NAN, &ROUND_TO_EVEN, &INTERVAL_MUL, &INTERVAL_DIV];
+    exact.into_iter().chain(others).map(|function| Arc::clone(function)).collect()
 }
 
 type Kernel = fn(&dyn Datum, &dyn Datum) -> Result<ArrayRef, ArrowError>;

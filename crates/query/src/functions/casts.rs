@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, AsArray, StringViewArray, TimestampMicrosecondArray};
-use datafusion::arrow::datatypes::{DataType, TimestampMicrosecondType};
+use datafusion::arrow::array::{ArrayRef, AsArray, Int64Array, StringViewArray, TimestampMicrosecondArray};
+use datafusion::arrow::datatypes::{DataType, Int64Type, TimestampMicrosecondType};
 use datafusion::logical_expr::ScalarUDF;
 use silt_core::{ColumnType, Result};
 use silt_part::arrow_type;
@@ -38,6 +38,12 @@ pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
         to_json("jsonb", ColumnType::Jsonb),
         Function::udf("numeric", Nulls::IfFirstArgumentIs, any_numeric, cast_to_result),
         Function::udf("timezone", Nulls::IfAnyArgumentIs, other_timestamp, at_time_zone),
+        Function::udf(
+            "round_time",
+            Nulls::IfAnyArgumentIs,
+            |types| matches!(types, [DataType::Timestamp(..), _]).then(|| types[0].clone()),
+            round_time,
+        ),
         Function::udf("pg_typeof", Nulls::Whenever, text, |call| {
             let name = PgType::of(call.arguments.arg_fields[0].data_type()).to_string();
             Ok(Arc::new(StringViewArray::from_iter_values(std::iter::repeat_n(name, call.rows))))
@@ -57,6 +63,18 @@ fn any_numeric(types: &[&DataType]) -> Option<DataType> {
         [_] => Some(DataType::Decimal128(38, QUOTIENT_SCALE)),
         _ => None,
     }
+}
+
+/// To a multiple of so many microseconds, for `::timestamp(0)`. Halves go away from PostgreSQL's epoch, the year 2000.
+fn round_time(call: &Call) -> Result<ArrayRef> {
+    const EPOCH_MICROS: i64 = 946_684_800_000_000;
+    let (times, units) = (call.array_as(0, &DataType::Int64)?, call.array_as(1, &DataType::Int64)?);
+    let rounded =
+        times.as_primitive::<Int64Type>().iter().zip(units.as_primitive::<Int64Type>()).map(|(time, unit)| {
+            let (since, unit) = (time?.checked_sub(EPOCH_MICROS)?, unit?.max(1));
+            (since.checked_add(unit / 2 * since.signum())? / unit * unit).checked_add(EPOCH_MICROS)
+        });
+    convert::plain(&(Arc::new(rounded.collect::<Int64Array>()) as ArrayRef), call.result_type())
 }
 
 /// `AT TIME ZONE` turns a local time into an instant, and an instant into a local time.

@@ -6,6 +6,7 @@ pub(crate) mod arithmetic;
 pub(crate) mod casts;
 pub(crate) mod guards;
 pub(crate) mod json;
+mod sliding;
 mod sum;
 
 use std::fmt;

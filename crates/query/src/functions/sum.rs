@@ -32,6 +32,7 @@ use silt_core::Error;
 use silt_core::error::SqlState;
 
 use super::arithmetic::{QUOTIENT_SCALE, exact_scale, overflow, quotient};
+use super::sliding::FloatFrame;
 use crate::error::to_datafusion;
 
 pub(super) fn all() -> [Arc<AggregateUDF>; 2] {
@@ -107,6 +108,9 @@ impl AggregateUDFImpl for Exact {
     }
 
     fn create_sliding_accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        if *arguments.return_type() == DataType::Float64 && !arguments.is_distinct {
+            return Ok(Box::new(FloatFrame { averages: self.averages, values: [].into() }));
+        }
         self.single(&arguments).map_or_else(|| self.inexact.create_sliding_accumulator(arguments), Ok)
     }
 

@@ -29,6 +29,9 @@ pub(super) fn recast(expr: Expr, schema: &DFSchema, is_in_filter: bool) -> Resul
     let negate = |negated, expr| if negated { not(expr) } else { expr };
     match expr {
         Expr::ScalarSubquery(query) if !query.outer_ref_columns.is_empty() => scalar(query),
+        Expr::SetComparison(comparison) if is_total(&comparison.subquery)? => {
+            Ok(binary_expr(*comparison.expr, comparison.op, scalar(comparison.subquery)?))
+        }
         Expr::SetComparison(mut comparison) => {
             comparison.subquery.subquery = Arc::new(renamed(&comparison.subquery)?.build()?);
             Ok(Expr::SetComparison(comparison))
@@ -71,7 +74,8 @@ fn is_total(query: &Subquery) -> Result<bool> {
 }
 
 /// In a filter DataFusion takes an `IN` that is null for one that is false. That is harmless under `AND` and `OR`,
-/// and it does have a right plan for an uncorrelated `NOT IN` that stands alone. This recasts the others.
+/// and it does have a right plan for a column that is `NOT IN` an uncorrelated subquery, if that stands alone. This
+/// recasts the others.
 pub(super) fn mind_nulls(condition: Expr, schema: &DFSchema, stands_alone: bool) -> Result<Expr> {
     match condition {
         Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::And | Operator::Or), right }) => {
@@ -80,7 +84,8 @@ pub(super) fn mind_nulls(condition: Expr, schema: &DFSchema, stands_alone: bool)
         }
         Expr::InSubquery(within) => {
             let is_correlated = !within.subquery.outer_ref_columns.is_empty();
-            if !within.negated || (stands_alone && !is_correlated) || !may_be_null(&within, schema)? {
+            let has_right_plan = stands_alone && matches!(*within.expr, Expr::Column(_));
+            if !within.negated || (!is_correlated && (has_right_plan || !may_be_null(&within, schema)?)) {
                 return Ok(Expr::InSubquery(within));
             }
             if !is_correlated {

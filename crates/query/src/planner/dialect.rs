@@ -7,6 +7,7 @@ use datafusion::sql::sqlparser::ast::{
     NamedWindowExpr, Select, SelectItem, SetExpr, SetOperator, SetQuantifier, TableAlias, TableAliasColumnDef,
     TableFactor, TimezoneInfo, UnaryOperator, Value, VisitMut, VisitorMut, WindowSpec, WindowType,
 };
+use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
@@ -18,6 +19,8 @@ use super::{names, rows, templates};
 use crate::types::convert::array_items;
 use crate::types::input::Decimal;
 use crate::{QuerySettings, system};
+
+const MAX_COPIED_BYTES: usize = 16 << 10;
 
 pub(super) fn respell(query: &mut ast::Query, settings: &QuerySettings, now: &str) -> Result<()> {
     outcome(query.visit(&mut Dialect { settings, now, windows: Vec::new() }))
@@ -176,8 +179,15 @@ impl Dialect<'_> {
                 .transpose()?,
             Expr::Extract { field, expr, .. } => with_fraction(&field.to_string(), expr)?,
             Expr::AtTimeZone { timestamp, time_zone } => Some(call("timezone", [take(time_zone), take(timestamp)])),
-            Expr::AnyOp { left, compare_op: Eq, right, .. } => as_list(left, right, false)?,
-            Expr::AllOp { left, compare_op: NotEq, right } => as_list(left, right, true)?,
+            Expr::AnyOp { left, compare_op, right, .. } => quantified(left, compare_op, right, false)?,
+            Expr::AllOp { left, compare_op, right } => quantified(left, compare_op, right, true)?,
+            // DataFusion would take the pattern for a regular expression.
+            Expr::SimilarTo { negated, expr, pattern, escape_char } => {
+                let pattern = string_in(pattern).filter(|_| escape_char.is_none());
+                let pattern = pattern.ok_or_else(|| Error::unsupported("SIMILAR TO takes only a literal pattern"))?;
+                let op = if *negated { PGRegexNotMatch } else { PGRegexMatch };
+                Some(binary(take(expr), op, string(templates::similar_to_regex(pattern))))
+            }
             // Text always compares by its bytes.
             Expr::Collate { expr, collation } if ["C", "POSIX", "default"].contains(&&*last_name(collation)) => {
                 Some(take(expr))
@@ -358,6 +368,10 @@ fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<Expr>> {
     Ok(match ty {
         DataType::Regclass => Some(call("regclass", [take(expr)])),
         DataType::Custom(name, _) if last_name(name) == "regtype" => Some(call("regtype", [take(expr)])),
+        DataType::Timestamp(Some(places @ ..6), zone) => {
+            let unit_micros = number(10_u64.pow(6 - *places as u32));
+            Some(call("round_time", [cast(take(expr), DataType::Timestamp(None, *zone)), unit_micros]))
+        }
         DataType::JSON => Some(call("json", [take(expr)])),
         DataType::JSONB => Some(call("jsonb", [take(expr)])),
         DataType::Numeric(ExactNumberInfo::None) | DataType::Decimal(ExactNumberInfo::None) => {
@@ -383,7 +397,9 @@ fn with_fraction(field: &str, time: &mut Expr) -> Result<Option<Expr>> {
 }
 
 /// `x = ANY('{1,2}')` is `x IN ('1', '2')`, whose items take the type of `x`, and by which scans can prune.
-fn as_list(left: &mut Expr, array: &Expr, negated: bool) -> Result<Option<Expr>> {
+/// With other operators it is a chain of comparisons, since DataFusion's own way takes null for false.
+fn quantified(left: &mut Expr, op: &BinaryOperator, array: &Expr, is_all: bool) -> Result<Option<Expr>> {
+    let is_in = *op == if is_all { BinaryOperator::NotEq } else { BinaryOperator::Eq };
     let list = match array {
         Expr::Array(array) => array.elem.clone(),
         Expr::Cast { expr, data_type: DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item_type, _)), .. }
@@ -399,10 +415,18 @@ fn as_list(left: &mut Expr, array: &Expr, negated: bool) -> Result<Option<Expr>>
             array_items(text)?.into_iter().map(|item| item.map_or_else(null, string)).collect()
         }
         _ if literal(array) == Some(&Value::Null) => vec![null()],
-        _ => return Ok(None),
+        _ if is_in || is_all || matches!(array, Expr::Subquery(_)) => return Ok(None),
+        _ => {
+            return Err(Error::unsupported(format!("{op} ANY takes only a subquery, or an array that is written out")));
+        }
     };
-    Ok(Some(match list.is_empty() {
-        true => Expr::value(Value::Boolean(negated)),
-        false => Expr::InList { expr: take(left).into(), list, negated },
-    }))
+    if is_in && !list.is_empty() {
+        return Ok(Some(Expr::InList { expr: take(left).into(), list, negated: is_all }));
+    }
+    if left.to_string().len().saturating_mul(list.len()) > MAX_COPIED_BYTES {
+        return Err(super::parse::too_complex());
+    }
+    let join = if is_all { BinaryOperator::And } else { BinaryOperator::Or };
+    let tests = list.into_iter().map(|item| binary(left.clone(), op.clone(), item));
+    Ok(Some(tests.tree_reduce(|a, b| binary(a, join.clone(), b)).unwrap_or(Expr::value(Value::Boolean(is_all)))))
 }

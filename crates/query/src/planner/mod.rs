@@ -14,18 +14,25 @@
 //! | [`relations`] | finds the tables and views that it names, and no others |
 //! | [`allow`] | refuses all but reading |
 //! | [`operands`] | gives literals the types of their neighbours, before DataFusion's coercion |
+//! | [`quotients`] and [`calls`] | adapt divisions and function calls, in the same pass |
 //! | [`correlated`] | recasts the subqueries that DataFusion cannot run as written |
 //! | [`strict`] | swaps in checked arithmetic and PostgreSQL's casts, after it |
+//! | [`ordering`] | says what to sort by, where DataFusion would choose badly |
+//! | [`optimiser`] | keeps its rules from what they get wrong |
 
 mod allow;
+mod calls;
 mod correlated;
 mod dialect;
 mod grammar;
 pub(crate) mod names;
 mod operands;
+pub(crate) mod optimiser;
+mod ordering;
 mod origin;
 mod parameters;
 mod parse;
+mod quotients;
 mod relations;
 pub(crate) mod rewrite;
 mod row_in;

@@ -15,8 +15,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
 use datafusion::common::tree_node::Transformed;
-use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::functions::expr_fn::{character_length, encode};
+use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err};
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr, TypePlanner};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
@@ -28,7 +27,7 @@ use silt_core::catalog::Catalog;
 use silt_part::arrow_type;
 
 use super::syntax::last_name;
-use super::{correlated, origin, rewrite};
+use super::{calls, correlated, ordering, origin, quotients, rewrite};
 use crate::error::to_datafusion;
 use crate::functions::arithmetic::{INTERVAL_DIV, INTERVAL_MUL, NUMERIC_DIV, NUMERIC_MUL, exact_scale};
 use crate::functions::json;
@@ -107,6 +106,12 @@ fn arithmetic(
         Plus | Minus if a == DataType::Date32 && is_interval(&b) => cast_to(left, arrow_type(ColumnType::Timestamp)),
         Plus if b == DataType::Date32 && is_interval(&a) => cast_to(right, arrow_type(ColumnType::Timestamp)),
         _ => align(vec![left, right], schema, Use::Computed)?,
+    }
+    for (ty, operand) in [(a, &mut *left), (b, &mut *right)] {
+        // Its days are days of the calendar.
+        if matches!(ty, DataType::Duration(_)) {
+            cast_to(operand, PgType::from(BaseType::Interval).arrow());
+        }
     }
     let (Ok(a), Ok(b)) = (left.get_type(schema), right.get_type(schema)) else { return Ok(None) };
     Ok(match (op, exact_scale(&a).zip(exact_scale(&b))) {
@@ -201,24 +206,57 @@ fn cast_to(expr: &mut Expr, ty: DataType) {
 }
 
 pub(super) fn align_all(plan: LogicalPlan, catalog: Option<&Catalog>) -> Result<LogicalPlan> {
+    // Once a quotient has changed its type, so may anything above it.
+    let mut is_stale = false;
     let aligned = plan.transform_up_with_subqueries(|node| {
         if let LogicalPlan::Union(union) = node {
             return align_union(union).map(Transformed::yes);
         }
+        let node = ordering::inherit(node)?;
         let inputs: Vec<_> = node.inputs().into_iter().cloned().collect();
         let (schema, is_filter) =
             (merge_schema(&node.inputs()), matches!(node, LogicalPlan::Filter(_) | LogicalPlan::Join(_)));
         let aligned = rewrite::each_expr(node, |mut expr| {
             normalise_jsonb(&mut expr, &inputs, catalog)?;
             align_list(&mut expr, &schema)?;
-            correlated::recast(expr, &schema, is_filter)
+            match expr {
+                Expr::ScalarFunction(call) => calls::adapt(call, &schema),
+                Expr::BinaryExpr(binary) => divide(binary, &inputs, &schema, &mut is_stale),
+                _ => correlated::recast(expr, &schema, is_filter),
+            }
         })?;
+        let aligned = if is_stale { aligned.map_data(LogicalPlan::recompute_schema)? } else { aligned };
         if !is_filter {
             return Ok(aligned);
         }
         aligned.data.map_expressions(|condition| correlated::mind_nulls(condition, &schema, true).map(Transformed::yes))
     })?;
     Ok(aligned.data)
+}
+
+/// Keeps the fraction of a quotient if PostgreSQL would, and then settles again the operators that may be above one.
+fn divide(binary: BinaryExpr, inputs: &[LogicalPlan], schema: &DFSchema, is_stale: &mut bool) -> Result<Expr> {
+    let BinaryExpr { mut left, op, mut right } = binary;
+    let is_integer = |operand: &Expr| operand.get_type(schema).is_ok_and(|ty| ty.is_integer());
+    if op == Operator::Divide && is_integer(&right) && is_integer(&left) {
+        let Some(keeps_fraction) = quotients::keeps_fraction([&left, &right], &Vec::from_iter(inputs), schema) else {
+            return not_impl_err!("this quotient is too complex: cast its operands");
+        };
+        if keeps_fraction {
+            *is_stale = true;
+            return Ok(NUMERIC_DIV.call(vec![*left, *right]));
+        }
+    }
+    let function = match op {
+        Operator::Divide if *is_stale => arithmetic(&BinaryOperator::Divide, &mut left, &mut right, schema)?,
+        Operator::Multiply if *is_stale => arithmetic(&BinaryOperator::Multiply, &mut left, &mut right, schema)?,
+        _ if *is_stale => align(vec![&mut left, &mut right], schema, Use::Computed).map(|()| None)?,
+        _ => None,
+    };
+    Ok(match function {
+        Some(function) => function.call(vec![*left, *right]),
+        None => Expr::BinaryExpr(BinaryExpr { left, op, right }),
+    })
 }
 
 fn align_list(expr: &mut Expr, schema: &DFSchema) -> Result<()> {
@@ -240,28 +278,6 @@ fn align_list(expr: &mut Expr, schema: &DFSchema) -> Result<()> {
         }
         Expr::ScalarFunction(call) if ["coalesce", "nullif", "greatest", "least"].contains(&call.name()) => {
             align(call.args.iter_mut().collect(), schema, Use::Chosen)
-        }
-        // The result gets this scale only if no cast hides the number.
-        Expr::ScalarFunction(call) if call.name() == "round" => {
-            if let [_, Expr::Literal(places, _)] = &mut call.args[..] {
-                *places = places.cast_to(&DataType::Int32)?;
-            }
-            Ok(())
-        }
-        // DataFusion would read the bytes as text. Hex digits are always text.
-        Expr::ScalarFunction(call)
-            if call.name() == "character_length"
-                && let [bytes] = &call.args[..]
-                && bytes.get_type(schema).ok() == Some(DataType::Binary) =>
-        {
-            *expr = character_length(encode(bytes.clone(), lit("hex"))) / lit(2_i32);
-            Ok(())
-        }
-        Expr::ScalarFunction(call) if call.name() == "date_trunc" => {
-            let dates =
-                call.args.iter_mut().filter(|argument| argument.get_type(schema).ok() == Some(DataType::Date32));
-            dates.for_each(|date| cast_to(date, arrow_type(ColumnType::TimestampTz)));
-            Ok(())
         }
         _ => Ok(()),
     }

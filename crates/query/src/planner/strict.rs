@@ -7,15 +7,15 @@ use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err};
 use datafusion::functions::expr_fn::{abs, octet_length};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, cast, lit};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, cast, lit, when};
 
-use super::rewrite;
+use super::{ordering, rewrite};
 use crate::error::to_datafusion;
-use crate::functions::arithmetic::{CHECKED_ADD, CHECKED_MUL, CHECKED_SUB, FLOAT_DIV};
+use crate::functions::arithmetic::{CHECKED_ADD, CHECKED_MUL, CHECKED_SUB, FLOAT_DIV, ONE_NAN};
 use crate::functions::casts::{NAMED_CAST, PG_CAST};
 use crate::functions::guards::WITHIN_MEMORY;
 use crate::types::{TimeZone, convert};
@@ -23,7 +23,12 @@ use crate::types::{TimeZone, convert};
 pub(super) fn apply(plan: LogicalPlan, zone: &TimeZone) -> Result<LogicalPlan> {
     let strict = plan.transform_up_with_subqueries(|node| {
         let schema = merge_schema(&node.inputs());
-        rewrite::each_expr(node, |expr| replace(expr, &schema, zone))
+        let mut strict =
+            rewrite::each_expr(node, |expr| replace(ordering::compare_by_keys(expr, &schema)?, &schema, zone))?;
+        if let LogicalPlan::Sort(sort) = &mut strict.data {
+            ordering::by_keys(sort.expr.iter_mut().map(|key| &mut key.expr), &schema)?;
+        }
+        Ok(strict)
     })?;
     Ok(strict.data)
 }
@@ -41,7 +46,10 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
                 Plus if a.is_integer() && a == b => CHECKED_ADD.call(vec![*left, *right]),
                 Minus if a.is_integer() && a == b => CHECKED_SUB.call(vec![*left, *right]),
                 Multiply if a.is_integer() && a == b => CHECKED_MUL.call(vec![*left, *right]),
-                Divide if a.is_floating() && a == b => FLOAT_DIV.call(vec![*left, *right]),
+                Divide if a.is_floating() && a == b => {
+                    ONE_NAN.call(vec![FLOAT_DIV.call(vec![any_nan(*left), any_nan(*right)])])
+                }
+                _ if a.is_floating() && a == b => ONE_NAN.call(vec![binary_expr(any_nan(*left), op, any_nan(*right))]),
                 _ if matches!((&a, &b), (DataType::Interval(_), _) | (_, DataType::Interval(_))) => {
                     in_zone(Expr::BinaryExpr(BinaryExpr { left, op, right }), schema, zone)?
                 }
@@ -50,6 +58,8 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
         }
         Expr::Negative(operand) => match operand.get_type(schema)? {
             ty if ty.is_integer() => CHECKED_SUB.call(vec![lit(ScalarValue::new_zero(&ty)?), *operand]),
+            // Unlike negation, this leaves a NaN as it is.
+            ty if ty.is_floating() => *operand * lit(ScalarValue::new_negative_one(&ty)?),
             _ => Expr::Negative(operand),
         },
         Expr::Cast(cast) => {
@@ -66,8 +76,31 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
         }
         Expr::ScalarFunction(mut call) if call.func == *NAMED_CAST => call.args.swap_remove(0),
         Expr::ScalarFunction(call) => in_zone(Expr::ScalarFunction(bounded(call, schema)?), schema, zone)?,
+        Expr::AggregateFunction(mut call) if ["sum", "avg"].contains(&call.func.name()) && !call.params.distinct => {
+            call.params.args = call.params.args.into_iter().map(any_nan).collect();
+            Expr::AggregateFunction(call)
+        }
+        // A window's filter is lost on its way to a worker. These aggregates skip nulls.
+        Expr::WindowFunction(mut call) => {
+            if let Some(filter) = call.params.filter.take() {
+                let skips_nulls = !["array_agg", "first_value", "last_value", "nth_value"].contains(&call.fun.name());
+                let Some(value) = call.params.args.first_mut().filter(|_| skips_nulls) else {
+                    return not_impl_err!("FILTER is not supported for {} in a window", call.fun.name());
+                };
+                *value = when(*filter, std::mem::take(value)).end()?;
+            }
+            Expr::WindowFunction(call)
+        }
         other => other,
     })
+}
+
+/// The sign of a NaN matters only once the arithmetic is done.
+fn any_nan(operand: Expr) -> Expr {
+    match operand {
+        Expr::ScalarFunction(mut call) if call.func == *ONE_NAN => call.args.swap_remove(0),
+        other => other,
+    }
 }
 
 /// DataFusion finds a call's type by naming all that is below it, which makes a long sum take cubic time.

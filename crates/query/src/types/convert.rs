@@ -26,6 +26,7 @@ use super::output::Printer;
 use super::{BaseType, PgType, TimeZone, input};
 use crate::error::from_arrow;
 
+const MICROS_PER_DAY: i64 = 86_400_000_000;
 const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 
 /// Casts as an assignment to a column does. The result is of type `to.arrow()`.
@@ -61,12 +62,18 @@ pub(crate) fn cast(values: &ArrayRef, to: &DataType, zone: &TimeZone) -> Result<
         Some(Route::Rescale) => Arc::clone(values),
         Some(Route::ToLocal) => shift(values, |micros| zone.to_local(micros))?,
         Some(Route::FromLocal) => shift(values, |micros| zone.from_local(micros))?,
+        Some(Route::IntoDays) => {
+            let lengths = plain(values, &DataType::Duration(TimeUnit::Microsecond))?;
+            Arc::new(lengths.as_primitive::<DurationMicrosecondType>().unary::<_, IntervalMonthDayNanoType>(|micros| {
+                IntervalMonthDayNano::new(0, (micros / MICROS_PER_DAY) as i32, micros % MICROS_PER_DAY * 1000)
+            }))
+        }
         Some(Route::Flatten) => {
             let intervals = plain(values, &DataType::Interval(IntervalUnit::MonthDayNano))?;
             let intervals = intervals.as_primitive::<IntervalMonthDayNanoType>();
             Arc::new(intervals.unary::<_, DurationMicrosecondType>(|interval| {
                 let days = i64::from(interval.months) * 30 + i64::from(interval.days);
-                days.saturating_mul(86_400_000_000).saturating_add(interval.nanoseconds / 1000)
+                days.saturating_mul(MICROS_PER_DAY).saturating_add(interval.nanoseconds / 1000)
             }))
         }
     };
@@ -92,6 +99,8 @@ enum Route {
     FromLocal,
     /// An interval as one length of time, with 30 days to a month, which is how intervals compare.
     Flatten,
+    /// The difference of two times is days and a rest.
+    IntoDays,
 }
 
 impl Route {
@@ -106,6 +115,7 @@ impl Route {
             _ if from.is_decimal() && to.is_integer() => Self::RoundDecimal,
             (Decimal128(_, from), Decimal128(_, to)) if to < from => Self::Rescale,
             (Interval(_), Duration(_)) => Self::Flatten,
+            (Duration(_), Interval(_)) => Self::IntoDays,
             _ if zone.is_utc() => return None,
             (Timestamp(_, Some(_)), Timestamp(_, None) | Date32 | Time64(_)) => Self::ToLocal,
             (Timestamp(_, None) | Date32, Timestamp(_, Some(_))) => Self::FromLocal,

@@ -1,0 +1,48 @@
+//! Sums of floats over a moving frame. Subtracting what leaves the frame cannot undo a NaN, an infinity, or the digits
+//! that a large value rounded away, so each frame is added up afresh, as in PostgreSQL.
+
+use std::collections::VecDeque;
+
+use datafusion::arrow::array::{Array, ArrayRef, AsArray};
+use datafusion::arrow::datatypes::Float64Type;
+use datafusion::common::{Result, ScalarValue, internal_err};
+use datafusion::logical_expr::Accumulator;
+
+#[derive(Debug)]
+pub(super) struct FloatFrame {
+    pub averages: bool,
+    pub values: VecDeque<f64>,
+}
+
+impl Accumulator for FloatFrame {
+    fn update_batch(&mut self, entering: &[ArrayRef]) -> Result<()> {
+        self.values.extend(entering[0].as_primitive::<Float64Type>().iter().flatten());
+        Ok(())
+    }
+
+    fn retract_batch(&mut self, leaving: &[ArrayRef]) -> Result<()> {
+        self.values.drain(..(leaving[0].len() - leaving[0].null_count()).min(self.values.len()));
+        Ok(())
+    }
+
+    fn supports_retract_batch(&self) -> bool {
+        true
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        let divisor = if self.averages { self.values.len() as f64 } else { 1.0 };
+        Ok(self.values.iter().copied().reduce(|sum, value| sum + value).map(|sum| sum / divisor).into())
+    }
+
+    fn size(&self) -> usize {
+        size_of::<Self>() + self.values.capacity() * size_of::<f64>()
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        internal_err!("a frame is never divided")
+    }
+
+    fn merge_batch(&mut self, _: &[ArrayRef]) -> Result<()> {
+        internal_err!("a frame is never divided")
+    }
+}

@@ -1,0 +1,47 @@
+//! Functions that DataFusion has under PostgreSQL's name, but with another meaning for some arguments.
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{DFSchema, Result};
+use datafusion::functions::expr_fn::{character_length, encode, greatest, replace};
+use datafusion::logical_expr::expr::ScalarFunction;
+use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit, when};
+use silt_core::ColumnType;
+use silt_part::arrow_type;
+
+use crate::functions::arithmetic::ROUND_TO_EVEN;
+use crate::types::{BaseType, PgType};
+
+/// Before DataFusion's coercion, while the arguments have their own types.
+pub(super) fn adapt(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
+    use DataType::*;
+    let types: Vec<_> = call.args.iter().map(|argument| argument.get_type(schema).unwrap_or(Null)).collect();
+    let take = std::mem::take::<Expr>;
+    match (call.func.name(), &mut call.args[..], &types[..]) {
+        // The result gets this scale only if no cast hides the number.
+        ("round", [_, Expr::Literal(places, _)], _) => *places = places.cast_to(&Int32)?,
+        ("round", [value], [Float32 | Float64]) => return Ok(ROUND_TO_EVEN.call(vec![take(value)])),
+        // DataFusion would read the bytes as text. Hex digits are always text.
+        ("character_length", [bytes], [Binary]) => {
+            return Ok(character_length(encode(take(bytes), lit("hex"))) / lit(2_i32));
+        }
+        ("date_trunc", [_, date], [_, Date32]) => *date = cast(take(date), arrow_type(ColumnType::TimestampTz)),
+        // Otherwise its minutes would be all of them, not those past the hour.
+        ("date_part", [_, span], [_, Duration(_)]) => {
+            *span = cast(take(span), PgType::from(BaseType::Interval).arrow())
+        }
+        // DataFusion would count from the end.
+        ("array_element", [_, index], _) => *index = greatest(vec![take(index), lit(0_i64)]),
+        ("to_hex", [number], [Int32]) => *number = cast(take(number), Int64) & lit(i64::from(u32::MAX)),
+        // To DataFusion `$1` is a group, as well as `\1`.
+        ("regexp_replace", [_, _, with, ..], _) => {
+            *with = replace(replace(take(with), lit("$"), lit("$$")), lit(r"\&"), lit("${0}"));
+        }
+        ("concat" | "concat_ws", arguments, _) => {
+            for (flag, _) in arguments.iter_mut().zip(&types).filter(|(_, ty)| **ty == Boolean) {
+                *flag = when(flag.clone(), lit("t")).when(!take(flag), lit("f")).end()?;
+            }
+        }
+        _ => {}
+    }
+    Ok(Expr::ScalarFunction(call))
+}
