@@ -109,6 +109,9 @@ def run(options, seed):
         if isinstance(actual, str):
             counts["Silt failed"] += 1
             counts["  " + re.sub(r"x?\d+", "#", actual[6:90].split("\n")[0]) + f" ({actual[:5]})"] += 1
+            if options.errors and re.search(options.errors, actual):
+                shrink(query, lambda: not isinstance(answer(postgres, query), str) and answer(silt, query)[:30] == actual[:30])
+                print(f"{query}; -- {seed}/{index} {zone} {distribute}: {actual[:200]!r}", flush=True)
             continue
         counts["compared"] += 1
         if found := difference(query, expected, actual):
@@ -126,6 +129,7 @@ def main():
     parser.add_argument("--seeds", type=int, nargs=2, default=[0, 10], metavar=("FROM", "TO"))
     parser.add_argument("--queries", type=int, default=1000, help="for each seed")
     parser.add_argument("--jobs", type=int, default=4)
+    parser.add_argument("--errors", metavar="REGEX", help="also print the queries that fail like this")
     options = parser.parse_args()
     load(options)
     with multiprocessing.Pool(options.jobs) as pool:

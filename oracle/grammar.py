@@ -72,7 +72,7 @@ EXPRESSIONS = {
         "substring({text} FROM '{[a-c]+|a(.)}')", "{replace|translate}({text}, {text}, {text})", f"{{lpad|rpad}}({{text}}, {SMALL}{{|, 'xy'|, ''}})",
         "{btrim|ltrim|rtrim}({text}, {text})", "trim({BOTH|LEADING|TRAILING} 'a' FROM {text})", "split_part({text}, '{,| |b|}', {1|2|-1})",
         "concat({text}, {int}, {bool})", "concat({date}, {ts}, {tz})", "concat_ws({text}, {text}, {int})", "concat({uuid}, {span})",
-        r"regexp_replace({text}, '{a|[a-c]|(a)(b)|x*}', '{|X|\1|$1|\&}'{|, 'g'|, 'i'})", "overlay({text} PLACING 'xy' FROM {1|2|5}{| FOR 1})",
+        r"regexp_replace({text}, '{a|[a-c]|(a)(b)|x+}', '{|X|\1|$1|\&}'{|, 'g'|, 'i'})", "overlay({text} PLACING 'xy' FROM {1|2|5}{| FOR 1})",
         "({int})::text", "({big})::text", "({date})::text", "({ts})::text", "({tz})::text", "({bool})::text", "({uuid})::text", "({json})::text",
         "({text})::varchar(2)", "({json} ->> {'a'|'b'|1|-2})", "to_hex({int}::int)", "({ts})::time::text",
         "to_char({ts}, '{YYYY-MM-DD|HH24:MI:SS|Mon DD, YY|HH12 AM|Dy|Month|IYYY-IW|DDD|SS.MS}')", "to_char({tz}, 'YYYY-MM-DD HH24:MI')",
