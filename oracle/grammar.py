@@ -104,6 +104,6 @@ AGGREGATES = {
     ],
     "text": ["{min|max}({text}){F}"],
     "bool": ["{bool_and|bool_or}({bool}){F}"],
-    "span": ["{min|max|sum}({span}){F}"],
+    "span": ["{min|max}({span}){F}", "sum({span} * 1){F}"],
     **{kind: [f"{{min|max}}({{{kind}}}){{F}}"] for kind in ["date", "ts", "tz"]},
 }

@@ -59,15 +59,15 @@ class Generator:
         columns = [column for column, its_kind in scope if its_kind == kind]
         return self.pick(columns) if columns else self.value(kind)
 
-    def expr(self, kind, scope, depth):
+    def expr(self, kind, scope, depth, about=None):
         if kind == "rough":
             return self.fill(self.pick(EXPRESSIONS[kind]), scope, depth - 1)
         if depth <= 0 or self.chance(0.15):
             leaf = self.column(kind, scope) if self.chance(0.75) else self.value(kind)
             return Node(leaf if self.chance(0.97) else f"nullif({leaf}, {leaf})", kind=kind)
         template, operand = self.pick(ANY if self.chance(0.2) else EXPRESSIONS[kind]), kind
-        if kind == "bool" and self.chance(0.5):
-            template, operand = self.pick(TESTS), self.pick(KINDS + ["uuid"])
+        if kind == "bool" and (about or self.chance(0.5)) and about != "json":
+            template, operand = self.pick(TESTS), about or self.pick(KINDS + ["uuid"])
         if kind == "json":
             template = self.pick(EXPRESSIONS[kind])
         same = self.column(operand, scope)
@@ -77,7 +77,7 @@ class Generator:
 
     def match(self, left, right):
         kind = self.pick(KINDS)
-        test = self.fill(self.pick(["=", "=", "=", "=", COMPARE, "IS NOT DISTINCT FROM"]))
+        test = self.fill(self.pick(["=", "=", "=", "=", "=", "=", COMPARE, "IS NOT DISTINCT FROM"]))
         sides = [self.expr(kind, side, 1) if self.chance(0.15) else self.column(kind, side) for side in (left, right)]
         extra = self.expr("bool", self.pick([left, right, left + right]), 1)
         return Node("(", sides[0], " ", test, " ", sides[1], ")", self.maybe(0.3, self.pick([" AND ", " AND ", " OR "]), extra))
@@ -98,6 +98,10 @@ class Generator:
         return Node("(SELECT ", self.aggregate(kind, scope), where, ")", kind=kind)
 
     def condition(self, scope, depth):
+        if self.chance(0.15):
+            # Columns of the same name from different tables, which are easily taken for each other.
+            column, kind = self.pick(scope)
+            return self.expr("bool", [other for other in scope if other[0].split(".")[1] == column.split(".")[1]], 2, kind)
         if depth <= 0 or self.chance(0.6):
             return self.expr("bool", scope, self.pick([1, 1, 2]))
         kind = self.pick(["int", "big", "num"])
@@ -159,7 +163,7 @@ class Generator:
         if roll < 0.35:
             groups = [(str(self.expr(kind, scope, 1)) if self.chance(0.2) else self.column(kind, scope), kind)
                       for kind in self.random.choices(kinds + ["int"], k=self.pick([0, 1, 1, 2])) if kind != "rough"]
-            groups = [group for group in groups if re.search(r"x\d", group[0])]
+            groups = [group for group in dict.fromkeys(groups) if re.search(r"x\d", group[0])]
             keys = ", ".join(column for column, _ in groups)
             if groups:
                 sets = self.pick([keys] * 5 + [f"ROLLUP ({keys})", f"CUBE ({keys})", f"GROUPING SETS (({keys}), ({groups[0][0]}), ())"])
@@ -191,8 +195,8 @@ class Generator:
         return Node(body, self.maybe(0.25, " ORDER BY ", order, self.maybe(0.8, limit)), kind=kind)
 
     def statement(self):
-        """Half are expressions over one table, and half are about the shape of the query."""
-        if self.chance(0.5):
+        """Most are about the shape of the query, and the rest are expressions over one table."""
+        if self.chance(0.7):
             return self.query(self.random.choices(KINDS + ["rough"], k=self.pick([1, 2, 3])), self.pick([1, 1, 2, 2, 3]))
         source, scope, key = self.source(0)
         if self.chance(0.3):

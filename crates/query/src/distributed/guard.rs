@@ -133,3 +133,42 @@ impl DisplayAs for GuardExec {
         f.write_str("GuardExec")
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use datafusion::arrow::array::RecordBatch;
+    use datafusion::arrow::datatypes::{Schema, SchemaRef};
+    use datafusion::physical_plan::streaming::{PartitionStream, StreamingTableExec};
+
+    use super::*;
+
+    #[derive(Debug)]
+    struct PanicsAfterOneBatch(SchemaRef);
+
+    impl PartitionStream for PanicsAfterOneBatch {
+        fn schema(&self) -> &SchemaRef {
+            &self.0
+        }
+
+        fn execute(&self, _: Arc<TaskContext>) -> SendableRecordBatchStream {
+            let batches = futures::stream::iter([Some(RecordBatch::new_empty(self.0.clone())), None]);
+            Box::pin(RecordBatchStreamAdapter::new(self.0.clone(), batches.map(|batch| Ok(batch.expect("a bug")))))
+        }
+    }
+
+    /// The partition is read as a worker reads it: by a task whose own fate nobody asks about.
+    #[tokio::test]
+    async fn a_panic_in_a_partition_is_an_error_and_not_the_end_of_its_rows() {
+        let schema = Arc::new(Schema::empty());
+        let partition = Arc::new(PanicsAfterOneBatch(schema.clone()));
+        let table = StreamingTableExec::try_new(schema, vec![partition], None, [], false, None).unwrap();
+        let batches = GuardExec::over(Arc::new(table)).execute(0, Arc::default()).unwrap();
+        let (sender, received) = futures::channel::mpsc::unbounded();
+        let mut worker = tokio::task::JoinSet::new();
+        worker.spawn(batches.map(Ok).forward(sender));
+
+        let received: Vec<_> =
+            received.map(|batch| batch.map(drop).map_err(|error| unseal(error).to_string())).collect().await;
+        assert_eq!(received, [Ok(()), Err(Error::internal("a worker panicked").to_string())]);
+    }
+}

@@ -34,6 +34,7 @@ pub(super) fn build(threads: usize, runtime: Arc<RuntimeEnv>) -> SessionState {
         .with_runtime_env(runtime)
         .with_expr_planners(planners)
         .with_optimizer_rules(optimiser::rules())
+        .with_physical_optimizer_rules(optimiser::physical_rules())
         .with_scalar_functions(SessionStateDefaults::default_scalar_functions())
         .with_higher_order_functions(SessionStateDefaults::default_higher_order_functions())
         .with_aggregate_functions(SessionStateDefaults::default_aggregate_functions())
@@ -41,7 +42,7 @@ pub(super) fn build(threads: usize, runtime: Arc<RuntimeEnv>) -> SessionState {
         .with_table_function_list(SessionStateDefaults::default_table_functions())
         .build();
     functions::scalar_functions().for_each(|function| drop(state.register_udf(function)));
-    functions::aggregate_functions().into_iter().for_each(|function| drop(state.register_udaf(function)));
+    functions::aggregate_functions().for_each(|function| drop(state.register_udaf(function)));
     state
 }
 

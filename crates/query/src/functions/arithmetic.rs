@@ -22,7 +22,7 @@ use crate::types::convert::plain;
 
 /// The places that a quotient or an average gets, which is what PostgreSQL gives to one of ordinary size.
 pub(crate) const QUOTIENT_SCALE: i8 = 16;
-const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
+pub(super) const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 
 pub(crate) static CHECKED_ADD: Shared = Shared::new(|| checked("checked_add", numeric::add));
 pub(crate) static CHECKED_SUB: Shared = Shared::new(|| checked("checked_sub", numeric::sub));
@@ -160,8 +160,12 @@ fn power_of_ten(exponent: i8) -> Result<i256> {
 fn scale_interval(name: &'static str, scale: fn(f64, f64) -> f64) -> Arc<ScalarUDF> {
     let scaled = move |interval: IntervalMonthDayNano, by: f64| {
         let months = scale(interval.months.into(), by);
-        let days = scale(interval.days.into(), by) + months.fract() * 30.0;
-        let micros = (scale((interval.nanoseconds / 1000) as f64, by) + days.fract() * 86_400e6).round();
+        let to_micros = |amount: f64| (amount * 1e6).round_ties_even() / 1e6;
+        let (own_days, spare_days) = (scale(interval.days.into(), by), to_micros(months.fract() * 30.0));
+        let spare_seconds = to_micros((own_days.fract() + spare_days.fract()) * 86_400.0);
+        let days = own_days.trunc() + spare_days.trunc() + (spare_seconds / 86_400.0).trunc();
+        let micros =
+            (scale((interval.nanoseconds / 1000) as f64, by) + spare_seconds % 86_400.0 * 1e6).round_ties_even();
         if !(months.abs() < 2e9 && days.abs() < 2e9 && micros.abs() < 9e15) {
             return Err(Error::invalid(SqlState::OUT_OF_RANGE, "interval out of range"));
         }

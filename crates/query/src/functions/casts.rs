@@ -24,6 +24,16 @@ pub(crate) static NAMED_CAST: Shared = Shared::new(|| {
     Function::udf("named_cast", Nulls::IfFirstArgumentIs, |types| types.first().copied().cloned(), |call| call.array(0))
 });
 
+/// Marks the argument of `date_trunc`, so that a date has the type of an instant while the plan is built.
+pub(crate) static AS_TIME: Shared = Shared::new(|| {
+    let returns = |types: &[&DataType]| match types {
+        [DataType::Date32] => Some(arrow_type(ColumnType::TimestampTz)),
+        [other] => Some((*other).clone()),
+        _ => None,
+    };
+    Function::udf("as_time", Nulls::IfFirstArgumentIs, returns, cast_to_result)
+});
+
 pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
     let text = |types: &[&DataType]| (types.len() == 1).then_some(DataType::Utf8View);
     let to_json = |name, ty: ColumnType| {
@@ -34,6 +44,7 @@ pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
     vec![
         Arc::clone(&PG_CAST),
         Arc::clone(&NAMED_CAST),
+        Arc::clone(&AS_TIME),
         to_json("json", ColumnType::Json),
         to_json("jsonb", ColumnType::Jsonb),
         Function::udf("numeric", Nulls::IfFirstArgumentIs, any_numeric, cast_to_result),

@@ -4,6 +4,8 @@
 
 pub(crate) mod arithmetic;
 pub(crate) mod casts;
+pub(crate) mod corrected;
+pub(crate) mod extremes;
 pub(crate) mod guards;
 pub(crate) mod json;
 mod sliding;
@@ -27,11 +29,11 @@ use crate::error::{from_datafusion, to_datafusion};
 use crate::types::TimeZone;
 
 pub(crate) fn scalar_functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
-    [arithmetic::all(), casts::all(), guards::all(), json::all()].into_iter().flatten()
+    [arithmetic::all(), casts::all(), corrected::all(), guards::all(), json::all()].into_iter().flatten()
 }
 
-pub(crate) fn aggregate_functions() -> [Arc<AggregateUDF>; 2] {
-    sum::all()
+pub(crate) fn aggregate_functions() -> impl Iterator<Item = Arc<AggregateUDF>> {
+    sum::all().into_iter().chain([Arc::clone(&extremes::FLOAT_MIN), Arc::clone(&extremes::FLOAT_MAX)])
 }
 
 /// A scalar function made of two closures.

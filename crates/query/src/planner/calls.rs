@@ -1,14 +1,15 @@
 //! Functions that DataFusion has under PostgreSQL's name, but with another meaning for some arguments.
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::{DFSchema, Result};
-use datafusion::functions::expr_fn::{character_length, encode, greatest, replace};
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::functions::expr_fn::{character_length, encode, greatest, nanvl, replace};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit, when};
 use silt_core::ColumnType;
 use silt_part::arrow_type;
 
 use crate::functions::arithmetic::ROUND_TO_EVEN;
+use crate::functions::corrected::{INTERVAL_EPOCH, INTERVAL_MICROS};
 use crate::types::{BaseType, PgType};
 
 /// Before DataFusion's coercion, while the arguments have their own types.
@@ -24,10 +25,22 @@ pub(super) fn adapt(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr>
         ("character_length", [bytes], [Binary]) => {
             return Ok(character_length(encode(take(bytes), lit("hex"))) / lit(2_i32));
         }
-        ("date_trunc", [_, date], [_, Date32]) => *date = cast(take(date), arrow_type(ColumnType::TimestampTz)),
-        // Otherwise its minutes would be all of them, not those past the hour.
-        ("date_part", [_, span], [_, Duration(_)]) => {
-            *span = cast(take(span), PgType::from(BaseType::Interval).arrow())
+        ("as_time", [date], [Date32]) => return Ok(cast(take(date), arrow_type(ColumnType::TimestampTz))),
+        ("as_time", [time], _) => return Ok(take(time)),
+        ("signum", _, [ty @ (Float32 | Float64)]) => {
+            return Ok(nanvl(Expr::ScalarFunction(call), lit(ScalarValue::new_zero(ty)?)));
+        }
+        ("substr", [_, numbers @ ..], [_, types @ ..]) if types.iter().all(DataType::is_integer) => {
+            numbers.iter_mut().for_each(|number| *number = cast(take(number), Int64));
+        }
+        ("date_part", [Expr::Literal(field, _), span], [_, Duration(_) | Interval(_)]) => {
+            // The minutes of a duration would be all of them, not those past the hour.
+            *span = cast(take(span), PgType::from(BaseType::Interval).arrow());
+            match field.to_string().to_lowercase().trim_end_matches('s') {
+                "epoch" => return Ok(INTERVAL_EPOCH.call(vec![take(span)])),
+                "microsecond" => return Ok(INTERVAL_MICROS.call(vec![take(span)])),
+                _ => {}
+            }
         }
         // DataFusion would count from the end.
         ("array_element", [_, index], _) => *index = greatest(vec![take(index), lit(0_i64)]),

@@ -10,14 +10,15 @@
 
 use std::sync::Arc;
 
+use datafusion::arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue, not_impl_err, plan_err};
 use datafusion::functions_aggregate::expr_fn::{count, first_value, max};
-use datafusion::logical_expr::expr::{Exists, InSubquery};
+use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
     BinaryExpr, Expr, ExprSchemable, FetchType, LogicalPlan, LogicalPlanBuilder, Operator, SkipType, Subquery,
-    binary_expr, lit, not, when,
+    binary_expr, cast, lit, not, when,
 };
 
 use crate::functions::guards::ONLY_ROW;
@@ -27,7 +28,7 @@ const ITEM: &str = "__item";
 /// `schema` is what `expr` reads. In a filter, DataFusion has better plans for `EXISTS` and `IN` than these.
 pub(super) fn recast(expr: Expr, schema: &DFSchema, is_in_filter: bool) -> Result<Expr> {
     let negate = |negated, expr| if negated { not(expr) } else { expr };
-    match expr {
+    match by_length(expr, schema)? {
         Expr::ScalarSubquery(query) if !query.outer_ref_columns.is_empty() => scalar(query),
         Expr::SetComparison(comparison) if is_total(&comparison.subquery)? => {
             Ok(binary_expr(*comparison.expr, comparison.op, scalar(comparison.subquery)?))
@@ -57,6 +58,25 @@ pub(super) fn recast(expr: Expr, schema: &DFSchema, is_in_filter: bool) -> Resul
         Expr::InSubquery(within) if !is_in_filter => by_counts(within, schema),
         other => Ok(other),
     }
+}
+
+/// Intervals compare by their whole lengths.
+fn by_length(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    if let Expr::InSubquery(InSubquery { expr: needle, subquery, .. })
+    | Expr::SetComparison(SetComparison { expr: needle, subquery, .. }) = &mut expr
+        && matches!(needle.get_type(schema), Ok(DataType::Interval(_) | DataType::Duration(_)))
+        && let [item] = &subquery.subquery.schema().columns()[..]
+    {
+        let length = |interval| cast(interval, DataType::Duration(TimeUnit::Microsecond));
+        let (rows, item) = match &*subquery.subquery {
+            LogicalPlan::Projection(projection) => (&projection.input, projection.expr[0].clone().unalias()),
+            _ => (&subquery.subquery, Expr::Column(item.clone())),
+        };
+        subquery.subquery =
+            Arc::new(LogicalPlanBuilder::from(Arc::clone(rows)).project([length(item).alias("__length")])?.build()?);
+        **needle = length(std::mem::take(needle));
+    }
+    Ok(expr)
 }
 
 /// Whether it is a correlated aggregate with no groups. That has a row even if nothing matches, which a join forgets.

@@ -15,7 +15,7 @@ use super::syntax::{
     arguments, binary, call, cast, data_type, flow, last_name, literal, name_of, null, number, outcome, quoted, string,
     string_in, take,
 };
-use super::{names, rows, templates};
+use super::{collectors, names, rows, templates};
 use crate::types::convert::array_items;
 use crate::types::input::Decimal;
 use crate::{QuerySettings, system};
@@ -242,6 +242,11 @@ impl Dialect<'_> {
                     _ => cast(Expr::Function(function.clone()), DataType::Timestamp(None, TimezoneInfo::Tz)),
                 })
             }
+            "date_trunc" | "datetrunc" => {
+                arguments(function).skip(1).for_each(|time| *time = call("as_time", [take(time)]));
+                None
+            }
+            "array_agg" | "string_agg" | "percentile_cont" => collectors::respell(function),
             "date_part" => match &mut arguments(function).collect::<Vec<_>>()[..] {
                 [field, time] if let Some(field) = string_in(field) => with_fraction(field, time)?,
                 _ => None,

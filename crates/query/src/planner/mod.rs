@@ -6,7 +6,7 @@
 //! |---|---|
 //! | [`parse`](mod@parse) | bounds how deep the tree can be, and [`grammar`] how long parsing takes |
 //! | [`parameters`] | puts values in place of `$n` |
-//! | [`dialect`] and [`names`] | respell what DataFusion reads differently, and name the columns |
+//! | [`dialect`], [`collectors`] and [`names`] | respell what DataFusion reads differently, and name the columns |
 //! | [`using`] | turns `USING` into `ON` |
 //!
 //! | on the plan | |
@@ -22,6 +22,7 @@
 
 mod allow;
 mod calls;
+mod collectors;
 mod correlated;
 mod dialect;
 mod grammar;

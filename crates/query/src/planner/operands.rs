@@ -206,13 +206,13 @@ fn cast_to(expr: &mut Expr, ty: DataType) {
 }
 
 pub(super) fn align_all(plan: LogicalPlan, catalog: Option<&Catalog>) -> Result<LogicalPlan> {
+    let plan = plan.transform_down_with_subqueries(|node| ordering::inherit(node).map(Transformed::yes))?.data;
     // Once a quotient has changed its type, so may anything above it.
     let mut is_stale = false;
     let aligned = plan.transform_up_with_subqueries(|node| {
         if let LogicalPlan::Union(union) = node {
             return align_union(union).map(Transformed::yes);
         }
-        let node = ordering::inherit(node)?;
         let inputs: Vec<_> = node.inputs().into_iter().cloned().collect();
         let (schema, is_filter) =
             (merge_schema(&node.inputs()), matches!(node, LogicalPlan::Filter(_) | LogicalPlan::Join(_)));

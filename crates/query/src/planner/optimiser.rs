@@ -1,10 +1,11 @@
-//! DataFusion's optimiser, kept away from what two of its rules get wrong.
+//! DataFusion's optimiser, kept away from what its rules get wrong.
 //!
 //! | rule | takes | for |
 //! |---|---|---|
 //! | simplifying | `a IN (1, b) AND a IN (2, 3)` | false, as if lists were sets of distinct values and `a` never null |
 //! | pushing filters down | a constant filter above a total | one below it, which leaves the total's row |
 //! | | `1 / a.k > 0` above `a.k = b.k` | a filter of `b` too, which may divide by a zero that `a` lacks |
+//! | the same, in the physical plan | `a.x OR b.x` above an outer join | `a.x OR a.x`: it finds columns by name |
 
 use std::sync::Arc;
 
@@ -13,6 +14,8 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{BinaryExpr, Expr, Filter, LogicalPlan, Operator};
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use itertools::Itertools;
 
 use super::rewrite::each_expr;
@@ -34,6 +37,11 @@ pub(crate) fn rules() -> Vec<Rule> {
     Optimizer::new().rules.into_iter().map(guard).collect()
 }
 
+/// Filters have been pushed down already, by the rule that knows which table a column is from.
+pub(crate) fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
+    PhysicalOptimizer::new().rules.into_iter().filter(|rule| !rule.name().starts_with("FilterPushdown")).collect()
+}
+
 #[derive(Debug)]
 struct Guarded(Rule, Rewrite);
 
@@ -52,13 +60,14 @@ impl OptimizerRule for Guarded {
 }
 
 fn push_down_filter(rule: &Rule, node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    let (mut below, mut has_constant) = (&node, false);
+    let mut below = &node;
     while let LogicalPlan::Filter(filter) = below {
-        has_constant |= split_conjunction(&filter.predicate).iter().any(|condition| !condition.any_column_refs());
         below = &filter.input;
     }
     match below {
-        LogicalPlan::Aggregate(_) if has_constant => Ok(Transformed::no(node)),
+        LogicalPlan::Aggregate(totals) if matches!(totals.group_expr[..], [] | [Expr::GroupingSet(_), ..]) => {
+            Ok(Transformed::no(node))
+        }
         LogicalPlan::Join(join) if let LogicalPlan::Filter(filter) = &node => {
             let keys: Vec<_> =
                 join.on.iter().flat_map(|(left, right)| [left, right]).filter_map(Expr::try_as_col).collect();

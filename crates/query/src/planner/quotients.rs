@@ -60,7 +60,9 @@ impl Trace {
             _ => ("", &[][..]),
         };
         Some(match name {
-            "date_part" | "round" | "trunc" | "ceil" | "floor" | "signum" | "power" => Width::Fraction,
+            "date_part" | "interval_micros" | "round" | "trunc" | "ceil" | "floor" | "signum" | "power" => {
+                Width::Fraction
+            }
             "sum" if self.widest(arguments, inputs, schema)? == Width::Int => Width::BigInt,
             "sum" => Width::Fraction,
             "abs" | "coalesce" | "nullif" | "greatest" | "least" | "min" | "max" | "lag" | "lead" | "first_value"

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err};
-use datafusion::functions::expr_fn::{abs, octet_length};
+use datafusion::functions::expr_fn::{abs, octet_length, random};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, cast, lit, when};
@@ -17,16 +17,23 @@ use super::{ordering, rewrite};
 use crate::error::to_datafusion;
 use crate::functions::arithmetic::{CHECKED_ADD, CHECKED_MUL, CHECKED_SUB, FLOAT_DIV, ONE_NAN};
 use crate::functions::casts::{NAMED_CAST, PG_CAST};
+use crate::functions::corrected::XOR;
 use crate::functions::guards::WITHIN_MEMORY;
 use crate::types::{TimeZone, convert};
 
 pub(super) fn apply(plan: LogicalPlan, zone: &TimeZone) -> Result<LogicalPlan> {
     let strict = plan.transform_up_with_subqueries(|node| {
+        let node = ordering::keep_sort_below_offset(node)?;
         let schema = merge_schema(&node.inputs());
         let mut strict =
             rewrite::each_expr(node, |expr| replace(ordering::compare_by_keys(expr, &schema)?, &schema, zone))?;
         if let LogicalPlan::Sort(sort) = &mut strict.data {
             ordering::by_keys(sort.expr.iter_mut().map(|key| &mut key.expr), &schema)?;
+        }
+        if let LogicalPlan::Aggregate(totals) = &mut strict.data
+            && let [sets @ Expr::GroupingSet(_)] = &mut totals.group_expr[..]
+        {
+            *sets = std::mem::take(sets).map_children(|key| Ok(Transformed::yes(unpredictable(key))))?.data;
         }
         Ok(strict)
     })?;
@@ -56,6 +63,7 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
                 _ => Expr::BinaryExpr(BinaryExpr { left, op, right }),
             }
         }
+        Expr::BinaryExpr(BinaryExpr { left, op: BitwiseXor, right }) => XOR.call(vec![*left, *right]),
         Expr::Negative(operand) => match operand.get_type(schema)? {
             ty if ty.is_integer() => CHECKED_SUB.call(vec![lit(ScalarValue::new_zero(&ty)?), *operand]),
             // Unlike negation, this leaves a NaN as it is.
@@ -93,6 +101,12 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
         }
         other => other,
     })
+}
+
+/// If a key of `ROLLUP` is constant or sorted, DataFusion believes that it stays so, though some rows make it null.
+fn unpredictable(key: Expr) -> Expr {
+    let (table, name) = key.qualified_name();
+    NAMED_CAST.call(vec![key.unalias(), random()]).alias_qualified(table, name)
 }
 
 /// The sign of a NaN matters only once the arithmetic is done.

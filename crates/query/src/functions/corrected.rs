@@ -1,0 +1,90 @@
+//! Small functions that the planner puts in place of DataFusion's, whose answers are not PostgreSQL's.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{ArrayRef, AsArray, Float64Array, Int32Array, Int64Array};
+use datafusion::arrow::datatypes::{DataType, Float64Type, Int64Type, IntervalMonthDayNanoType};
+use datafusion::logical_expr::ScalarUDF;
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+
+use super::arithmetic::INTERVAL;
+use super::{Call, Function, Nulls, Shared};
+use crate::types::convert::plain;
+
+/// The optimiser takes `a # a` for 0 even if `a` is null.
+pub(crate) static XOR: Shared = Shared::new(|| {
+    Function::udf(
+        "integer_xor",
+        Nulls::IfAnyArgumentIs,
+        |types| (types.len() == 2).then(|| types[0].clone()),
+        |call| {
+            let (left, right) = (call.array_as(0, &DataType::Int64)?, call.array_as(1, &DataType::Int64)?);
+            let pairs = left.as_primitive::<Int64Type>().iter().zip(right.as_primitive::<Int64Type>());
+            plain(
+                &(Arc::new(pairs.map(|(a, b)| Some(a? ^ b?)).collect::<Int64Array>()) as ArrayRef),
+                call.result_type(),
+            )
+        },
+    )
+});
+
+/// A year has 365¼ days, and a month that is left over has 30.
+pub(crate) static INTERVAL_EPOCH: Shared = Shared::new(|| {
+    Function::udf(
+        "interval_epoch",
+        Nulls::IfAnyArgumentIs,
+        |types| (types.len() == 1).then_some(DataType::Float64),
+        |call| {
+            let intervals = call.array_as(0, &INTERVAL)?;
+            Ok(Arc::new(intervals.as_primitive::<IntervalMonthDayNanoType>().unary::<_, Float64Type>(|interval| {
+                let days = f64::from(interval.months / 12) * 365.25
+                    + f64::from(interval.months % 12 * 30)
+                    + f64::from(interval.days);
+                (days * 86_400e6 + (interval.nanoseconds / 1000) as f64) / 1e6
+            })))
+        },
+    )
+});
+
+/// Those past the minute.
+pub(crate) static INTERVAL_MICROS: Shared = Shared::new(|| {
+    Function::udf(
+        "interval_micros",
+        Nulls::IfAnyArgumentIs,
+        |types| (types.len() == 1).then_some(DataType::Int32),
+        |call| {
+            let intervals = call.array_as(0, &INTERVAL)?;
+            let intervals = intervals.as_primitive::<IntervalMonthDayNanoType>();
+            Ok(Arc::new(Int32Array::from_unary(intervals, |interval| {
+                (interval.nanoseconds / 1000 % 60_000_000) as i32
+            })))
+        },
+    )
+});
+
+pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
+    let returns = |types: &[&DataType]| {
+        matches!(types, [DataType::List(item), _] if item.data_type().is_numeric()).then_some(DataType::Float64)
+    };
+    let percentile = Function::udf("percentile_of", Nulls::Whenever, returns, percentile);
+    vec![Arc::clone(&XOR), Arc::clone(&INTERVAL_EPOCH), Arc::clone(&INTERVAL_MICROS), percentile]
+}
+
+/// `percentile_of(sorted array, fraction)`. DataFusion's `percentile_cont` interpolates to only six digits.
+fn percentile(call: &Call) -> Result<ArrayRef> {
+    let (arrays, fractions) = (call.array(0)?, call.array_as(1, &DataType::Float64)?);
+    let of = |values: ArrayRef, fraction: f64| {
+        if !(0.0..=1.0).contains(&fraction) {
+            return Err(Error::invalid(SqlState::OUT_OF_RANGE, "a percentile must be between 0 and 1"));
+        }
+        let values: Vec<_> =
+            plain(&values, &DataType::Float64)?.as_primitive::<Float64Type>().iter().flatten().collect();
+        let rank = fraction * values.len().saturating_sub(1) as f64;
+        let around = values.get(rank as usize).zip(values.get(rank.ceil() as usize));
+        Ok(around.map(|(&low, &high)| if rank.fract() == 0.0 { low } else { low + (high - low) * rank.fract() }))
+    };
+    let pairs = arrays.as_list::<i32>().iter().zip(fractions.as_primitive::<Float64Type>());
+    let results = pairs.map(|(values, fraction)| values.zip(fraction).map_or(Ok(None), |(a, b)| of(a, b)));
+    Ok(Arc::new(results.collect::<Result<Float64Array>>()?))
+}
