@@ -22,13 +22,14 @@ from queries import Generator
 from tables import history, tables
 
 INTEGERS, FRACTIONS, REAL, INTERVAL = {20, 21, 23}, {700, 701, 1700}, 700, 1186
+MAX_ROWS = 20_000
 ZONES = ["UTC", "UTC", "America/New_York", "Asia/Kolkata"]
 
 
 def connect(address):
     host, port = address.split(":")
     connection = psycopg.connect(host=host, port=port, user="silt", dbname="silt", autocommit=True)
-    connection.execute("SET statement_timeout = '10s'")
+    connection.execute("SET statement_timeout = '2s'")
     return connection
 
 
@@ -36,7 +37,10 @@ def answer(connection, query):
     """The rows, or an error's text."""
     result = connection.pgconn.exec_(str(query).encode())
     if result.status != psycopg.pq.ExecStatus.TUPLES_OK:
+        assert not connection.closed, f"the connection broke during {query}"
         return f"{result.error_field(ord('C')).decode()} {result.error_field(ord('M')).decode()}"
+    if result.ntuples > MAX_ROWS:
+        return "54000 too many rows to compare"
 
     def cell(row, column):
         text = result.get_value(row, column)
@@ -85,7 +89,7 @@ def load(options):
     """A CHECKPOINT folds every table, so the seeds take each step together."""
     silt, postgres = connect(options.silt), connect(options.postgres)
     silt.execute("ALTER SYSTEM SET folding = off")
-    for step in zip(*(history(random.Random(seed), tables(seed)) for seed in range(*options.seeds))):
+    for step in zip(*(history(random.Random(seed), tables(seed, options.scale)) for seed in range(*options.seeds))):
         silt.execute("CHECKPOINT")
         for statement in sum(step, []):
             silt.execute(statement)
@@ -99,7 +103,7 @@ def run(options, seed):
     for connection in silt, postgres:
         connection.execute(f"SET TimeZone = '{zone}'")
     for index in range(options.queries):
-        query, distribute = Generator(dice, tables(seed)).statement(), dice.choice(["never", "always"])
+        query, distribute = Generator(dice, tables(seed, options.scale)).statement(), dice.choice(["never", "always"])
         expected = answer(postgres, query)
         if isinstance(expected, str):
             counts["PostgreSQL failed"] += 1
@@ -128,6 +132,7 @@ def main():
     parser.add_argument("--postgres", required=True)
     parser.add_argument("--seeds", type=int, nargs=2, default=[0, 10], metavar=("FROM", "TO"))
     parser.add_argument("--queries", type=int, default=1000, help="for each seed")
+    parser.add_argument("--scale", type=int, default=1, help="times more rows")
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--errors", metavar="REGEX", help="also print the queries that fail like this")
     options = parser.parse_args()

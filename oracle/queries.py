@@ -155,6 +155,14 @@ class Generator:
         (left, left_scope, left_key), (right, right_scope, right_key) = self.source(depth - 1), self.source(depth - 1)
         join = self.fill(" {|LEFT |LEFT |RIGHT |FULL }JOIN ")
         on = Node(self.match(left_scope, right_scope), simpler=["true"])
+        if self.chance(0.1):
+            kinds = ["int", self.pick(KINDS)]
+            items = [self.aggregate(kind, right_scope) for kind in kinds] if self.chance(0.5) else [self.expr(kind, right_scope, 1) for kind in kinds]
+            scope = [(f"{alias}.c{index}", kind) for index, kind in enumerate(kinds)]
+            lateral = Node(self.fill(" {|LEFT }JOIN LATERAL (SELECT "), items[0], " AS c0, ", items[1], " AS c1 FROM ", right, " WHERE ", on, f") {alias} ON true")
+            return Node("(", left, lateral, ")"), left_scope + scope, left_key + [column for column, _ in scope]
+        if self.chance(0.1):
+            return Node("(", left, join, right, self.fill(" USING ({k|i|s|c0|i, b|id}))")), left_scope + right_scope, left_key + right_key
         return Node("(", left, join, right, " ON ", on, ")"), left_scope + right_scope, left_key + right_key
 
     def select(self, kinds, depth):

@@ -30,9 +30,9 @@ COLUMNS = [
 ADDED = ("late", "INT DEFAULT 7", "int")
 
 
-def tables(seed):
+def tables(seed, scale):
     """Their names and sizes. Each seed has its own, so that seeds can run side by side."""
-    return {f"a{seed}": 24, f"b{seed}": 12, f"c{seed}": 4}
+    return {f"a{seed}": 24 * scale, f"b{seed}": 12 * scale, f"c{seed}": 4}
 
 
 def history(random, sizes):

@@ -22,6 +22,8 @@ pub(super) fn build(threads: usize, runtime: Arc<RuntimeEnv>) -> SessionState {
     options.optimizer.enable_join_dynamic_filter_pushdown = false;
     options.optimizer.enable_topk_dynamic_filter_pushdown = false;
     options.optimizer.enable_aggregate_dynamic_filter_pushdown = false;
+    // It allocates for as many groups as the LIMIT says, outside the memory pool, so a large one ends the process.
+    options.optimizer.enable_topk_aggregation = false;
     // Each partition of a sort sets this much aside before it reads a row, however few there are.
     options.execution.sort_spill_reservation_bytes = 1 << 20;
     options.sql_parser.enable_subquery_sort_elimination = false;

@@ -20,6 +20,7 @@ pub(crate) static PG_CAST: Shared = Shared::new(|| {
 
 /// `named_cast(CAST(value AS type), 'type')`. DataFusion leaves casts out of an expression's name, and so takes
 /// `max(t::date)` and `max(t)` for one column. This tells them apart, and is removed before the plan is optimised.
+/// It then serves to hide from the optimiser what it would misjudge.
 pub(crate) static NAMED_CAST: Shared = Shared::new(|| {
     Function::udf("named_cast", Nulls::IfFirstArgumentIs, |types| types.first().copied().cloned(), |call| call.array(0))
 });

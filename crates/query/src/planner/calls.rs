@@ -2,9 +2,9 @@
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::functions::expr_fn::{character_length, encode, greatest, nanvl, replace};
+use datafusion::functions::expr_fn::{character_length, encode, greatest, left, nanvl, replace};
 use datafusion::logical_expr::expr::ScalarFunction;
-use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit, when};
+use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit};
 use silt_core::ColumnType;
 use silt_part::arrow_type;
 
@@ -51,7 +51,7 @@ pub(super) fn adapt(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr>
         }
         ("concat" | "concat_ws", arguments, _) => {
             for (flag, _) in arguments.iter_mut().zip(&types).filter(|(_, ty)| **ty == Boolean) {
-                *flag = when(flag.clone(), lit("t")).when(!take(flag), lit("f")).end()?;
+                *flag = left(cast(take(flag), Utf8View), lit(1_i64));
             }
         }
         _ => {}

@@ -20,7 +20,8 @@ use crate::types::convert::array_items;
 use crate::types::input::Decimal;
 use crate::{QuerySettings, system};
 
-const MAX_COPIED_BYTES: usize = 16 << 10;
+/// An operand that is written more than once doubles with each level of nesting.
+pub(super) const MAX_COPIED_BYTES: usize = 16 << 10;
 
 pub(super) fn respell(query: &mut ast::Query, settings: &QuerySettings, now: &str) -> Result<()> {
     outcome(query.visit(&mut Dialect { settings, now, windows: Vec::new() }))
@@ -261,6 +262,11 @@ impl Dialect<'_> {
                 function.name = ast::Ident::new(if name == "sign" { "signum" } else { "var_samp" }).into();
                 None
             }
+            // DataFusion's are unsigned, and would make decimals of the integers beside them.
+            "cardinality" | "array_length" | "array_position" | "ntile" => {
+                Some(cast(Expr::Function(function.clone()), DataType::Int(None)))
+            }
+            "row_number" | "rank" | "dense_rank" => Some(cast(Expr::Function(function.clone()), DataType::BigInt(None))),
             "gen_random_uuid" => Some(cast(call("uuid", []), DataType::Uuid)),
             // DataFusion's returns an array.
             "generate_series" => Some(call("unnest", [Expr::Function(function.clone())])),

@@ -10,11 +10,13 @@ use datafusion::arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue, not_impl_err};
 use datafusion::functions_aggregate::first_last::first_value_udaf;
+use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{
     Case, Expr, ExprSchemable, FetchType, LogicalPlan, LogicalPlanBuilder, SortExpr, SubqueryAlias, WindowFrameUnits,
     lit, when,
 };
 
+use super::dialect::MAX_COPIED_BYTES;
 use super::rewrite::each_expr;
 use crate::functions::casts::PG_CAST;
 use crate::functions::extremes::{FLOAT_MAX, FLOAT_MIN};
@@ -137,22 +139,14 @@ pub(super) fn compare_by_keys(mut expr: Expr, schema: &DFSchema) -> Result<Expr>
                 schema,
             )?;
         }
-        Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
-            ("nullif", [a, b])
-                if let Some(ty @ (DataType::Interval(_) | DataType::Float32 | DataType::Float64)) =
-                    first_type(&call.args) =>
-            {
-                let is_same = key(a.clone(), schema)?.eq(key(b.clone(), schema)?);
-                return when(is_same, lit(ScalarValue::try_new_null(&ty)?)).otherwise(a.clone());
+        Expr::ScalarFunction(call) if ["nullif", "greatest", "least"].contains(&call.name()) => {
+            if of_intervals(&call.args) {
+                return choose_interval(call, schema);
             }
-            (name @ ("greatest" | "least"), arguments) if of_intervals(arguments) => {
-                let [a, b] = arguments else { return not_impl_err!("{name} takes only two intervals") };
-                let beats = if name == "least" { Expr::lt } else { Expr::gt };
-                let b_wins = beats(key(b.clone(), schema)?, key(a.clone(), schema)?).or(a.clone().is_null());
-                return when(b_wins, b.clone()).otherwise(a.clone());
+            if call.name() == "nullif" {
+                by_keys(&mut call.args, schema)?;
             }
-            _ => {}
-        },
+        }
         Expr::AggregateFunction(call) => {
             let params = &mut call.params;
             if ["min", "max"].contains(&call.func.name()) && of_intervals(&params.args) {
@@ -183,4 +177,19 @@ pub(super) fn compare_by_keys(mut expr: Expr, schema: &DFSchema) -> Result<Expr>
         _ => {}
     }
     Ok(expr)
+}
+
+/// `nullif`, `greatest` or `least`.
+fn choose_interval(call: &ScalarFunction, schema: &DFSchema) -> Result<Expr> {
+    let (a, b) = match &call.args[..] {
+        [a, b] if a.to_string().len() + b.to_string().len() < MAX_COPIED_BYTES => (a.clone(), b.clone()),
+        _ => return not_impl_err!("{} takes only two simple intervals", call.name()),
+    };
+    let (first, second) = (key(a.clone(), schema)?, key(b.clone(), schema)?);
+    match call.name() {
+        "nullif" => when(first.eq(second), lit(ScalarValue::IntervalMonthDayNano(None))),
+        "least" => when(second.lt(first).or(a.clone().is_null()), b),
+        _ => when(second.gt(first).or(a.clone().is_null()), b),
+    }
+    .otherwise(a)
 }

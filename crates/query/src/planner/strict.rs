@@ -88,6 +88,15 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
             call.params.args = call.params.args.into_iter().map(any_nan).collect();
             Expr::AggregateFunction(call)
         }
+        // DataFusion takes an item for a constant if it is one when there are no rows, as a CASE may be.
+        Expr::InList(mut within) => {
+            for item in within.list.iter_mut().filter(|item| item.try_as_col().is_none()) {
+                if let Some(column) = item.column_refs().into_iter().min().cloned() {
+                    *item = NAMED_CAST.call(vec![std::mem::take(item), column.into()]);
+                }
+            }
+            Expr::InList(within)
+        }
         // A window's filter is lost on its way to a worker. These aggregates skip nulls.
         Expr::WindowFunction(mut call) => {
             if let Some(filter) = call.params.filter.take() {
