@@ -266,7 +266,9 @@ impl Dialect<'_> {
             "cardinality" | "array_length" | "array_position" | "ntile" => {
                 Some(cast(Expr::Function(function.clone()), DataType::Int(None)))
             }
-            "row_number" | "rank" | "dense_rank" => Some(cast(Expr::Function(function.clone()), DataType::BigInt(None))),
+            "row_number" | "rank" | "dense_rank" => {
+                Some(cast(Expr::Function(function.clone()), DataType::BigInt(None)))
+            }
             "gen_random_uuid" => Some(cast(call("uuid", []), DataType::Uuid)),
             // DataFusion's returns an array.
             "generate_series" => Some(call("unnest", [Expr::Function(function.clone())])),
