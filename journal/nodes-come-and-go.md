@@ -49,7 +49,7 @@ tables. Four clients wrote 20,000 changes a second, and two scanned and checked 
 | One of three killed, until each tablet has two again | 65, of which 60 are patience | 178 | 224 | 369 |
 | A third by `silt node`, and its SIGUSR1 | 4.8, 2.3 | | 68, 36 | 162, 113 |
 
-Only the last four rows moved a tablet. A query node takes 5 s to drain if it has just worked for another: it waits out the
+Only the last five rows moved a tablet. A query node takes 5 s to drain if it has just worked for another: it waits out the
 leases of tasks that have ended, which the same cache keeps alive.
 
 **Scaling would have uploaded something.** A new member is a log entry, and any entry called for the next checkpoint and its
