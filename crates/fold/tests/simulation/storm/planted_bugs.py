@@ -18,8 +18,8 @@ BUGS = {
     # A swap forgets the rows that died while its job ran.
     "dropped-carry-over": (
         "delta/src/tablet/rewrite.rs",
-        "for probe in probes {",
-        "for probe in probes.into_iter().take(0) {",
+        "for place in copies.into_places() {",
+        "for place in copies.into_places().into_iter().take(0) {",
     ),
     # The same, but only for deaths from before the checkpoint that a replica was rebuilt from.
     "carry-over-not-checkpointed": (
