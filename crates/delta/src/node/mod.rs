@@ -224,9 +224,7 @@ impl Node {
             }
             slots
         };
-        let began = tokio::time::Instant::now();
         let reached = tokio::time::timeout(Duration::from_millis(self.settings.read_wait_ms), reaching).await;
-        metrics::histogram!("silt_delta_read_wait_seconds").record(began.elapsed());
         reached.map_err(|_| Error::retry(format!("{} has yet to apply LSN {at}", self.name)))
     }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use silt_core::{JobId, Lsn, Result};
 use silt_host::rpc::Routes;
+use tokio::time::Instant;
 
 use super::{Node, Slot};
 use crate::Want;
@@ -31,7 +32,10 @@ trait Read: Question {
 }
 
 async fn answer<Q: Read>(node: Arc<Node>, Ask { at, questions }: Ask<Q>) -> Result<Vec<Result<Q::Answer>>> {
-    let slots = node.reach(at, questions.iter().map(|(tablet, _)| *tablet).collect()).await?;
+    let asked = Instant::now();
+    let slots = node.reach(at, questions.iter().map(|(tablet, _)| *tablet).collect()).await;
+    metrics::histogram!("silt_delta_read_wait_seconds", "method" => Q::METHOD).record(asked.elapsed());
+    let (slots, reached) = (slots?, Instant::now());
     let answering = node.host.cores.foreground(move || {
         let answers =
             Vec::from_iter(slots.into_iter().zip(questions).map(|(slot, (_, asked))| asked.read(&*slot?, at)));
@@ -39,7 +43,9 @@ async fn answer<Q: Read>(node: Arc<Node>, Ask { at, questions }: Ask<Q>) -> Resu
         metrics::counter!("silt_delta_sent_bytes_total", "method" => Q::METHOD).increment(sent_bytes as u64);
         answers
     });
-    Ok(answering.await)
+    let answers = answering.await;
+    metrics::histogram!("silt_delta_answer_seconds", "method" => Q::METHOD).record(reached.elapsed());
+    Ok(answers)
 }
 
 async fn reached(node: Arc<Node>, ask: Ask<Reached>) -> Result<Vec<Result<()>>> {

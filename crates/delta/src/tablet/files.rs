@@ -80,7 +80,9 @@ pub fn probe<'a>(
             continue;
         }
         let (file, mut cursor, is_dead) = (&base.file, base.index.cursor(), base.tombstones.dead_at(at));
-        sift(&mut likely, |index| cursor.may_contain(probes[index].key, probes[index].hash));
+        let blocks = likely.iter().map(|&index| cursor.filter_block(probes[index].key, probes[index].hash));
+        let mut blocks = Vec::from_iter(blocks).into_iter();
+        sift(&mut likely, |index| blocks.next().is_none_or(|block| block.may_contain(probes[index].hash)));
         for &index in &likely {
             let probe = &mut probes[index];
             match cursor.get(probe.key, probe.hash).map_err(|error| error.context(&file.index.object))? {
@@ -102,7 +104,7 @@ pub fn probe<'a>(
 
 /// As [`Vec::retain`], but with no branch on the test, which would be a guess, and would stall the next key's loads.
 #[inline]
-fn sift(indexes: &mut Vec<usize>, keep: impl Fn(usize) -> bool) {
+fn sift(indexes: &mut Vec<usize>, mut keep: impl FnMut(usize) -> bool) {
     let mut kept = 0;
     for at in 0..indexes.len() {
         let index = indexes[at];

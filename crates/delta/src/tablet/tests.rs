@@ -1,8 +1,10 @@
 //! What the random histories in `tests/` do not reach.
 
 use silt_core::ColumnType::{BigInt, Int, Numeric, Text};
+use silt_core::catalog::{File, Job, JobOutput};
 use silt_core::change::{Action, BatchBuilder, Change};
 use silt_core::{Datum, Position, TableId, Value, row};
+use silt_part::index::{Entry, IndexReader, IndexWriter};
 
 use super::*;
 
@@ -39,4 +41,59 @@ fn a_chunk_is_sealed_only_to_snapshots_that_see_all_of_it() {
     let counts_at = |lsn| chunk_at(lsn).map(|chunk| (chunk.rows, chunk.dead, chunk.sealed));
     assert_eq!([1, 2, 3].map(counts_at), [None, Some((1, 0, false)), Some((2, 1, true))]);
     assert_eq!(chunk_at(3).unwrap().stats[0].max, Value::Int(3));
+}
+
+#[test]
+fn a_swap_kills_the_same_copies_in_the_same_order_however_many_were_found_ahead() {
+    let schema = Arc::new(Schema::new(&[("k", BigInt)], 1));
+    let upsert = |tablet: &mut Tablet, lsn, keys: &[u8]| {
+        let (mut row, mut builder) = (Vec::new(), BatchBuilder::default());
+        row::encode([Datum::Int(0)].into_iter(), &mut row);
+        keys.chunks(1)
+            .for_each(|key| builder.push(Change { key, version: None, action: Action::Upsert { row: &row } }));
+        tablet
+            .write(Lsn(lsn), UnixMillis::ZERO, &builder.finish(TableId(1), schema.version), &Shared::default())
+            .unwrap();
+    };
+    // A file of keys 0 to 9, whose rows begin at key `first`.
+    let output = |name: &str, first: u32| {
+        let mut writer = IndexWriter::default();
+        let entry = |key| Entry::Row { position: Position((u32::from(key) + 10 - first) % 10), version: 0 };
+        (0..10).for_each(|key| writer.push(&[key], entry(key)).unwrap());
+        let (bytes, index) = writer.finish(name.into());
+        let (id, hashes) = (FileId { job: JobId(1), serial: 0 }, HashRange::ALL);
+        let (columns, block_bytes) = Default::default();
+        let file =
+            File { id, hashes, rows: 10, footer: None, footer_checksum: 0, block_bytes, index, columns, bitmap: None };
+        (vec![Arc::new(file)], vec![Arc::new(IndexReader::from_bytes(bytes).unwrap())])
+    };
+    let (files, indexes) = output("announced", 0);
+    let job = Job {
+        id: JobId(1),
+        tablet: TabletId(1),
+        begun: Lsn(3),
+        begun_at: UnixMillis::ZERO,
+        folds_delta: true,
+        files: Vec::new(),
+        schema: schema.clone(),
+        cells: vec![HashRange::ALL],
+        runner: "delta".into(),
+        output: Some(Arc::new(JobOutput { files: files.clone(), bitmaps: Vec::new() })),
+    };
+    for expected in [None, Some((files.clone(), indexes.clone())), Some(output("another", 4))] {
+        let mut tablet = Tablet::new(job.tablet, HashRange::ALL, Lsn(1), schema.clone(), Rules::default());
+        upsert(&mut tablet, 2, &Vec::from_iter(0..10));
+        tablet.begin_job(&job);
+        upsert(&mut tablet, 4, &[7, 2]);
+        let died = tablet.deaths(job.id).unwrap();
+        upsert(&mut tablet, 5, &[9]);
+        if let Some((files, indexes)) = expected {
+            let mut copies = Copies::new(&files, &indexes);
+            copies.find(&died).unwrap();
+            tablet.expect_swap(job.id, copies);
+        }
+        upsert(&mut tablet, 6, &[7, 0]);
+        tablet.swap(Lsn(7), &job, indexes.clone()).unwrap();
+        assert_eq!(tablet.files[&files[0].id].tombstones.since(Lsn(6)), [7, 2, 9, 0].map(Position));
+    }
 }

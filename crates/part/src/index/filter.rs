@@ -17,9 +17,28 @@ pub fn build(hashes: &[KeyHash]) -> Vec<u8> {
 
 #[inline]
 pub fn may_contain(filter: &[u8], hash: KeyHash) -> bool {
-    let (blocks, _) = filter.as_chunks::<BLOCK_BYTES>();
-    let Some(block) = blocks.get(block_of(hash, blocks.len())) else { return true };
-    bits_of(hash).fold(1, |all, bit| all & (block[bit / 8] >> (bit % 8))) == 1
+    FilterBlock::of(filter, hash).may_contain(hash)
+}
+
+/// The part of a filter that speaks of one key. Finding it does not read it.
+#[derive(Clone, Copy)]
+pub struct FilterBlock<'a>(&'a [u8; BLOCK_BYTES]);
+
+impl<'a> FilterBlock<'a> {
+    pub(super) const ABSENT: Self = Self(&[0; BLOCK_BYTES]);
+    pub(super) const UNKNOWN: Self = Self(&[0xff; BLOCK_BYTES]);
+
+    #[inline]
+    pub(super) fn of(filter: &'a [u8], hash: KeyHash) -> Self {
+        let (blocks, _) = filter.as_chunks();
+        blocks.get(block_of(hash, blocks.len())).map_or(Self::UNKNOWN, Self)
+    }
+
+    #[inline]
+    pub fn may_contain(self, hash: KeyHash) -> bool {
+        let (words, _) = self.0.as_chunks();
+        bits_of(hash).zip(words).fold(1, |all, (bit, word)| all & u32::from_le_bytes(*word) >> (bit % 32)) == 1
+    }
 }
 
 /// From the low half of the hash: all the keys of a tablet share its top bits.

@@ -19,6 +19,7 @@ mod writer;
 
 use silt_core::{Position, UnixMillis};
 
+pub use self::filter::FilterBlock;
 pub use self::page::head;
 pub use self::reader::{Cursor, IndexReader, Source};
 pub use self::resident::Room;

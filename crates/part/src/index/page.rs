@@ -4,7 +4,7 @@
 //! bytes, which is none if all are equal. Keys of one length need no offsets.
 
 use std::cmp::Ordering;
-use std::hint::select_unpredictable;
+use std::hint::{black_box, select_unpredictable};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -12,10 +12,11 @@ use serde::{Deserialize, Serialize};
 use silt_core::envelope::Format;
 use silt_core::{Error, KeyHash, Result};
 
-use super::filter;
+use super::filter::{self, FilterBlock};
 
 const FORMAT: Format = Format { name: "a page of a key index", magic: *b"SKIX", version: 1 };
 const COLUMNS: usize = 3;
+const PREFETCH_BYTES: usize = 2 << 10;
 /// Roughly what a page holds on to besides its body.
 const ENVELOPE_BYTES: usize = 96;
 
@@ -147,6 +148,19 @@ impl Page {
     #[inline]
     pub(super) fn may_contain(&self, hash: KeyHash) -> bool {
         filter::may_contain(self.slice(&self.header.filter), hash)
+    }
+
+    #[inline]
+    pub(super) fn filter_block(&self, hash: KeyHash) -> FilterBlock<'_> {
+        FilterBlock::of(self.slice(&self.header.filter), hash)
+    }
+
+    /// Asks for all of a small page's cache lines at once. A search would miss them one after another.
+    #[inline]
+    pub(super) fn prefetch(&self) {
+        if self.body.len() <= PREFETCH_BYTES {
+            black_box(self.body.iter().step_by(64).fold(0, |all, byte| all | byte));
+        }
     }
 
     #[inline]

@@ -8,7 +8,7 @@ use silt_core::{Error, KeyHash, Position, Result, UnixMillis};
 
 use super::page::Page;
 use super::resident::{Children, Resident, Room};
-use super::{DELETED_AT, Entry, MARKER, OFFSET, POSITION, SIZE, VERSION};
+use super::{DELETED_AT, Entry, FilterBlock, MARKER, OFFSET, POSITION, SIZE, VERSION};
 
 /// The bytes of one index.
 pub trait Source: Send + Sync {
@@ -167,12 +167,12 @@ pub struct Cursor<'a> {
 }
 
 impl Cursor<'_> {
-    /// False if the filters that are in memory rule the key out. Ask this of a whole batch first: it is short and does
-    /// not branch on the filter's bits, so the processor waits for several keys' cache misses at once.
+    /// What the filters that are in memory say of a key. Find the blocks of a whole batch before testing any, and the
+    /// processor waits for all their cache misses at once.
     #[inline]
-    pub fn may_contain(&self, key: &[u8], hash: KeyHash) -> bool {
-        let Some(index) = child_for(&self.index.root, key) else { return false };
-        self.branches.get(index).is_none_or(|branch| branch.page.may_contain(hash))
+    pub fn filter_block(&self, key: &[u8], hash: KeyHash) -> FilterBlock<'_> {
+        let Some(index) = child_for(&self.index.root, key) else { return FilterBlock::ABSENT };
+        self.branches.get(index).map_or(FilterBlock::UNKNOWN, |branch| branch.page.filter_block(hash))
     }
 
     pub fn get(&mut self, key: &[u8], hash: KeyHash) -> Result<Option<Entry>> {
@@ -181,6 +181,7 @@ impl Cursor<'_> {
         let branch = self.index.descend(root, key, Level::Branch, branch)?;
         let Some(branch) = branch.filter(|branch| branch.page.may_contain(hash)) else { return Ok(None) };
         let Some(leaf) = self.index.descend(branch, key, Level::Leaf, leaf)? else { return Ok(None) };
+        leaf.page.prefetch();
         Ok(leaf.page.search(key).ok().map(|index| entry(leaf.page, index)))
     }
 }
