@@ -25,7 +25,8 @@ use crate::tablet::image::{Items, Stream};
 pub(super) const FORMAT: Format = Format { name: "a piece of a pack", magic: *b"SPAK", version: 1 };
 /// A tablet is busy if it has this many new rows and tombstones.
 const BUSY_ITEMS: u64 = 1 << 16;
-const UPLOADS_AT_ONCE: usize = 8;
+/// These packs are most of the memory that a checkpoint takes, and each goes up over several connections.
+const UPLOADS_AT_ONCE: usize = 4;
 
 /// Asked at a cut.
 #[derive(Clone, Serialize, Deserialize)]
@@ -116,15 +117,17 @@ struct Filled {
 
 /// Takes one pack's worth off the front.
 fn fill(cut: Lsn, planned: &mut VecDeque<Planned>, pack_bytes: u64) -> Result<Filled> {
-    let (mut pack, busy) = (Filled { bytes: Vec::new(), pieces: Vec::new() }, planned[0].busy);
-    while let Some(next) = planned.pop_front_if(|next| next.busy == busy && pack.bytes.len() as u64 <= pack_bytes) {
+    let (mut encoded, mut pieces, mut end, busy) = (Vec::new(), Vec::new(), 0, planned[0].busy);
+    while let Some(next) = planned.pop_front_if(|next| next.busy == busy && end <= pack_bytes) {
         let excerpt = next.slot.read(|tablet| tablet.excerpt(cut, next.stream, next.items.clone()))?;
         let items = next.slot.check_disk(excerpt.load())?;
-        let start = pack.bytes.len() as u64;
-        pack.bytes.extend(FORMAT.encode(&(next.stream, &next.items, items)));
-        pack.pieces.push((next, start..pack.bytes.len() as u64));
+        let (start, bytes) = (end, FORMAT.encode(&(next.stream, &next.items, items)));
+        end += bytes.len() as u64;
+        encoded.push(bytes);
+        pieces.push((next, start..end));
     }
-    Ok(pack)
+    // One buffer that grew by doubling would be twice the pack.
+    Ok(Filled { bytes: encoded.concat(), pieces })
 }
 
 async fn upload(store: Store, name: ObjectName, pack: Filled) -> Result<Vec<(Planned, Piece)>> {
