@@ -16,12 +16,22 @@ pub struct Report {
     pub hears_stranded: bool,
     /// Queries that are waiting for a core.
     pub load: u32,
+    /// The few tables for which its open transactions hold the most changes, and how many.
+    pub incoming: Vec<(TableId, u64)>,
     pub delta: Option<DeltaReport>,
 }
 
 impl Report {
     pub fn new(member: Member) -> Self {
-        Self { member, oldest_pinned: None, oldest_lasting: None, hears_stranded: false, load: 0, delta: None }
+        Self {
+            member,
+            oldest_pinned: None,
+            oldest_lasting: None,
+            hears_stranded: false,
+            load: 0,
+            incoming: Vec::new(),
+            delta: None,
+        }
     }
 }
 

@@ -171,7 +171,8 @@ impl Situation<'_> {
         let settings = self.settings;
         // Tablets that were first written together should not all come of age together.
         let patience = settings.oldest_delta.mul_f64(1.0 - f64::from(tablet.id.0 % 256) / 1024.0);
-        let is_fair = figures.live_bytes >= settings.fair_fold_bytes && figures.since_fold >= settings.fold_interval;
+        let is_due = figures.since_fold >= settings.fold_interval || figures.is_awaited;
+        let is_fair = figures.live_bytes >= settings.fair_fold_bytes && is_due;
         match () {
             // A fold publishes no bitmap for another job's inputs, so it can vouch for the tablet only when alone.
             () if figures.is_awaited && is_alone => Some(Reason::Checkpoint),

@@ -8,6 +8,9 @@
 //! changes a second, in all   50 k   400 k   1.1 M   3.2 M
 //! live rows, in all           4 M   256 M     2 G    16 G
 //! ```
+//!
+//! A first load does not wait to be measured. One tablet applies on one core and folds one job at a time, so by then it
+//! would hold a backlog that it must work off alone, before its split can end.
 
 use silt_core::HashRange;
 
@@ -39,6 +42,13 @@ pub fn cells(
     Some(hashes.divide([2, 4].into_iter().find(serves).unwrap_or(most).min(most)))
 }
 
+/// The cells for a table's only tablet, if the changes of one `rate_window` already call for the boldest split. Short
+/// of that there is no hurry, and to choose too few would mean rewriting the load.
+pub fn cells_for_load(hashes: HashRange, changes: u64, settings: &Settings) -> Option<Vec<HashRange>> {
+    let cells = cells(hashes, 0, changes as f64 / settings.rate_window.as_secs_f64(), settings)?;
+    (hashes == HashRange::ALL && cells.len() == MOST_PIECES as usize).then_some(cells)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -62,5 +72,13 @@ mod tests {
         assert_eq!(settles_at(0, 60_000.0), 4);
         assert_eq!(settles_at(100_000_000, 1_000_000.0), 8);
         assert_eq!(settles_at(u64::MAX, 1e12), 32);
+    }
+
+    #[test]
+    fn only_a_lone_tablet_splits_for_a_load_and_only_boldly() {
+        let pieces = |hashes, changes| cells_for_load(hashes, changes, &Settings::default()).map(|cells| cells.len());
+        assert_eq!(pieces(HashRange::ALL, 1_000_000), None);
+        assert_eq!(pieces(HashRange::ALL, 2_000_000), Some(8));
+        assert_eq!(pieces(HashRange::ALL.divide(4)[0], 100_000_000), None);
     }
 }

@@ -13,7 +13,7 @@ use futures::{FutureExt, StreamExt};
 use itertools::{Either, Itertools};
 use silt_core::catalog::{Catalog, Job, MemberState, Role};
 use silt_core::{Error, JobId, Lsn, Result, TabletId};
-use silt_log::{Maintenance, Snapshot};
+use silt_log::{Maintenance, Reports, Snapshot};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -76,14 +76,15 @@ impl Rewrites<'_> {
         let catalog = &*snapshot.catalog;
         let mut known = self.observe(&snapshot).await;
         let progress = self.progress(catalog, &known, wanted, snapshot.lsn);
+        let reports = log.reports().await?;
 
         // What these commands change is left for the next round's catalog to show.
-        let commands = self.commands(catalog, &known);
+        let commands = self.commands(catalog, &known, &reports);
         commands.iter().for_each(|(tablet, _)| _ = known.remove(tablet));
         let outcomes = join_all(commands.into_iter().map(|(_, command)| log.propose(command)).collect_vec()).await;
         outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).for_each(|error| note_failure("jobs", error));
 
-        let (reports, now) = (log.reports().await?, host.clock.now());
+        let now = host.clock.now();
         let budgets = reports.members.iter().filter_map(|report| Some(report.delta.as_ref()?.budget_bytes));
         let runners = catalog.members_with(Role::Delta).filter(|member| member.state == MemberState::Up);
         let orders = Situation {
@@ -150,7 +151,14 @@ impl Rewrites<'_> {
     }
 
     /// Aborts, and the two ends of splits.
-    fn commands(&self, catalog: &Catalog, known: &BTreeSet<TabletId>) -> Vec<(TabletId, Maintenance)> {
+    fn commands(
+        &self,
+        catalog: &Catalog,
+        known: &BTreeSet<TabletId>,
+        reports: &Reports,
+    ) -> Vec<(TabletId, Maintenance)> {
+        let settings = &self.context.settings;
+        let incoming = reports.members.iter().flat_map(|report| &report.incoming).collect_vec();
         let strays = catalog.jobs.values().filter(|job| !self.running.contains_key(&job.id));
         let aborts = strays.map(|job| (job.tablet, Maintenance::AbortJob { job: job.id }));
         let splits = known.iter().filter_map(|&id| {
@@ -158,8 +166,9 @@ impl Rewrites<'_> {
             if tablet.split.is_some() || !catalog.folding {
                 return can_finish_split(catalog, tablet).then_some((id, Maintenance::FinishSplit { tablet: id }));
             }
-            let cells =
-                split::cells(tablet.hashes, watched.live_rows(), watched.changes_per_second(), &self.context.settings)?;
+            let coming = incoming.iter().filter(|(table, _)| *table == tablet.table).map(|(_, changes)| changes);
+            let cells = split::cells_for_load(tablet.hashes, watched.recent_changes() + coming.sum::<u64>(), settings)
+                .or_else(|| split::cells(tablet.hashes, watched.live_rows(), watched.changes_per_second(), settings))?;
             tracing::info!(tablet = %id, pieces = cells.len(), "splitting");
             Some((id, Maintenance::BeginSplit { tablet: id, cells }))
         });

@@ -13,6 +13,9 @@ use super::{backoff, patience};
 use crate::Settings;
 use crate::plan::jobs::{Figures, Order, Reason, Record};
 
+/// Once a table has split, this many rows with new keys count as one change.
+const NEW_KEYS_PER_CHANGE: u64 = 4;
+
 pub(super) struct Watched {
     /// The tablet and its figures, both as of `seen`.
     tablet: Arc<Tablet>,
@@ -54,8 +57,12 @@ impl Watched {
     }
 
     pub fn update(&mut self, tablet: Arc<Tablet>, stats: TabletStats, seen: Lsn) {
-        self.rate.rows += stats.chunk_rows.saturating_sub(self.stats.chunk_rows);
+        let (rows, were_live) = (stats.chunk_rows.saturating_sub(self.stats.chunk_rows), self.live_rows());
         (self.tablet, self.stats, self.seen) = (tablet, stats, seen);
+        // Otherwise a fast load would split its tablets again, and rewrite itself, for a rate that is about to end.
+        let new_keys =
+            if self.tablet.parent.is_some() { self.live_rows().saturating_sub(were_live).min(rows) } else { 0 };
+        self.rate.rows += rows - new_keys + new_keys.div_ceil(NEW_KEYS_PER_CHANGE);
     }
 
     /// Notes that its figures are still those of `lsn`.
@@ -100,6 +107,11 @@ impl Watched {
 
     pub fn changes_per_second(&self) -> f64 {
         self.rate.per_second
+    }
+
+    /// In the window that is still being measured.
+    pub fn recent_changes(&self) -> u64 {
+        self.rate.rows
     }
 
     pub fn live_rows(&self) -> u64 {

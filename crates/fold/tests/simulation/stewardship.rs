@@ -265,6 +265,29 @@ fn a_busy_tablet_splits() {
 }
 
 #[test]
+fn a_load_splits_its_table_before_it_commits_and_only_once() {
+    simulate(async {
+        let mut settings = Settings::default();
+        settings.fold.busy_changes_per_second = 50.0;
+        let cluster = Cluster::start(0, settings).await;
+        let mut table = Table::create(&cluster, "t", false).await;
+        let id = table.now(&cluster).await.table;
+        let mut incoming = cluster.client.log.incoming();
+        incoming.add(id, 2000);
+        cluster.until("the empty table has split", |catalog| catalog.tablets.len() == 8).await;
+
+        // As many updates would be nearly twice what eight tablets are to take.
+        for tenth in 0..100 {
+            table.write(&cluster, &upserts(tenth * 200..(tenth + 1) * 200)).await;
+            sleep(SECOND / 10).await;
+        }
+        let catalog = cluster.snapshot().await.catalog;
+        assert!(catalog.tablets.len() == 8 && catalog.tablets.values().all(|tablet| tablet.split.is_none()));
+        table.check(&cluster).await;
+    });
+}
+
+#[test]
 fn tablets_follow_the_delta_nodes_as_they_come_and_go() {
     simulate(async {
         let mut cluster = Cluster::start(0, Settings::default()).await;

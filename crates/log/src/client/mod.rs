@@ -9,6 +9,7 @@
 //! - [`search`]: the keys that were written, when the ledger has forgotten
 
 mod commit;
+mod incoming;
 mod link;
 mod search;
 mod stager;
@@ -25,6 +26,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::commit::Joiner;
+pub use self::incoming::Incoming;
+use self::incoming::Totals;
 use self::link::Link;
 pub use self::stager::Stager;
 use self::stager::Stagings;
@@ -50,6 +53,7 @@ struct Parts {
     readers: mpsc::Sender<oneshot::Sender<Result<Snapshot>>>,
     joiner: Joiner,
     stagings: Arc<Stagings>,
+    incoming: Arc<Totals>,
     _tasks: JoinSet<()>,
 }
 
@@ -65,7 +69,7 @@ impl LogClient {
         tasks.spawn(share_reads(link.clone(), waiting));
         tasks.spawn(joining);
         tasks.spawn(stagings.clone().tend(link.clone()));
-        Self(Arc::new(Parts { link, readers, joiner, stagings, _tasks: tasks }))
+        Self(Arc::new(Parts { link, readers, joiner, stagings, incoming: Arc::default(), _tasks: tasks }))
     }
 
     fn link(&self) -> &Link {
@@ -151,14 +155,20 @@ impl LogClient {
         self.link().ask(&report).await
     }
 
-    /// Sends heartbeats until it is dropped.
+    /// Where a transaction counts its changes as it gathers them.
+    pub fn incoming(&self) -> Incoming {
+        Incoming::new(self.0.incoming.clone())
+    }
+
+    /// Sends heartbeats until it is dropped. It fills in [`Report::incoming`].
     pub async fn keep_reporting(&self, mut report: impl FnMut() -> Report + Send) -> Infallible {
         let settings = &self.link().settings;
         let mut leader = self.link().leader.subscribe();
         loop {
             leader.mark_unchanged();
+            let report = Report { incoming: self.0.incoming.largest(), ..report() };
             // No retry, and no long wait: the next one is fresher.
-            timeout(ms(settings.down_after_ms) / 2, self.link().try_leader(&report())).await.ok();
+            timeout(ms(settings.down_after_ms) / 2, self.link().try_leader(&report)).await.ok();
             timeout(ms(settings.report_interval_ms), leader.changed()).await.ok();
         }
     }

@@ -12,7 +12,7 @@ use silt_core::catalog::Catalog;
 use silt_core::change::Batch;
 use silt_core::error::SqlState;
 use silt_core::{Column, Error, ErrorKind, Result, TableId, Value};
-use silt_log::{Ddl, Guard, Snapshot, Source};
+use silt_log::{Ddl, Guard, Incoming, Snapshot, Source};
 use silt_query::reader::ReadSnapshot;
 use silt_query::types::{Parameter, PgType};
 use silt_query::{Query, QuerySettings, Rows, Scope};
@@ -43,6 +43,7 @@ pub struct Transaction {
     /// It is one statement, whose client has been told nothing yet. So a conflict may still change its result.
     pub(super) is_lone: bool,
     pub(super) commit_in_flight: Arc<AtomicBool>,
+    incoming: Incoming,
     view: Option<(Snapshot, Arc<Catalog>)>,
     /// The snapshot was taken during the present statement.
     is_fresh: bool,
@@ -90,6 +91,7 @@ impl Transaction {
         let began_micros = chrono::Utc::now().timestamp_micros();
         let buffer = Buffer::new(&shared.pools, &shared.settings);
         Self {
+            incoming: shared.engine.log().incoming(),
             shared,
             steps: vec![],
             whole_reads: vec![],
@@ -159,6 +161,7 @@ impl Transaction {
                     return Ok(effect.done());
                 }
                 Ending::StartOver => {
+                    self.incoming = self.shared.engine.log().incoming();
                     self.whole_reads.clear();
                     (self.steps, self.buffer) = (vec![], Buffer::new(&self.shared.pools, &self.shared.settings));
                 }
@@ -327,6 +330,7 @@ impl Transaction {
 
     pub(super) async fn keep(&mut self, run: &mut Run, batch: Batch) -> Result<()> {
         if !batch.is_empty() {
+            self.incoming.add(run.table.id, batch.hashes.len() as u64);
             run.pieces.push(self.buffer.keep(&self.shared.host, batch).await?);
         }
         Ok(())
