@@ -28,3 +28,4 @@ each new one, at the end. Bugs that were planted on purpose are not here.
 | Folds for size or pressure outranked those for a `CHECKPOINT`. | With enough busy tablets, it returned only when the writes stopped. | The audit of the promises | It goes first. `a_checkpoint_is_not_starved_by_busier_tablets` |
 | A finished distributed query kept its snapshot pinned, in the worker's cache. | The horizon stalled, so the delta and the bucket kept garbage, and tablets were slow to move. | Timing the addition of a delta node | The scan holds no pin. `a_query_pins_its_snapshot_while_it_runs_and_no_longer`; [nodes-come-and-go](nodes-come-and-go.md) |
 | Both replicas of a tablet could move from under an open snapshot. | `40001` in a read-only transaction | Reading | The old replica stays for it. `an_open_snapshot_outlasts_the_move_of_both_replicas`; the same page |
+| A job whose request was lost stayed open for its whole timeout, and held the horizon back. | With the delta full, writes were refused for a minute or two. | The storm, in 4 seeds of 100,000 | The steward asks the runner. `a_job_whose_request_vanishes_is_soon_begun_again`; [the-storm](the-storm.md) |

@@ -1,0 +1,82 @@
+# One simulation of the whole system
+
+The log, the delta and the fold each had a simulation. The log's had no delta. The fold's had one client, which waited
+for each fault to end. None could pause a node, and the log's could not tell a write from its sync, because simulated
+disk work took no time. [The tour](../docs/architecture/simulation.md) says what the storm is; this says why.
+
+## Pausing a node
+
+Cutting a node off is not a pause: its timers go on firing, so it knows that it has been away. To stop them, none of its
+tasks may be polled, and on one Tokio runtime nothing says whose a task is.
+
+| option | against it |
+|---|---|
+| Wrap every spawn in a gate | Every spawn in the real code changes, and one that is forgotten weakens the fault in silence. |
+| A runtime for each node, stepped in turn | Each tick costs something, even when nothing happens. |
+
+We took the second, with a tick of 4 to 10 ms. It also makes a crash exact, since dropping a runtime ends openraft's
+tasks too. Tests that let hours pass still use one runtime. A seed costs 0.3 to 0.7 CPU-seconds, by the machine.
+
+**It did not replay.** One seed failed among others and passed alone. We suspected a hash map or an unbiased `select!`,
+and found neither. Tokio numbers the tasks of all runtimes from one counter, and we believe that a runtime which is
+dropped ends its tasks in an order that depends on those numbers. So seeds on other threads would change who heard of a
+crash first. Each seed now has a process, and seeds have replayed since, from one machine to another as well.
+
+## Knowing the right answer
+
+With many writers, and outcomes that nobody learns, the model needs the order of transactions. Replaying the log's
+records would trust the code under test with their contents, and a follower of our own could fall behind truncation.
+So each transaction writes a receipt, the oracle overhears the delta nodes' feed, and applies what the client meant.
+
+## Can it fail?
+
+`storm/planted_bugs.py`, with `SILT_SEEDS=0..200`. A run stops beginning seeds after ten failures.
+
+| planted | seeds that failed | the first said |
+|---|---|---|
+| `dropped-carry-over` | 25 of 25 | a key has two live rows |
+| `carry-over-not-checkpointed` | 12 of 23 | a swap's rows in and out differ |
+| `tombstones-from-the-future` | 25 of 25 | an index disagrees with the scan |
+| `markers-dropped` | 17 of 28 | a row differs from the model |
+| `stale-hint` | 12 of 52 | a partial update has no hint |
+| `early-collection` | 16 of 27 | an object is missing, at the horizon |
+| `collected-before-published` | 18 of 26 | an object is missing, above the horizon |
+| `early-acknowledgment` | 12 of 61 | an acknowledged transaction was lost |
+| `no-sync` | 25 of 25 | a snapshot is stale |
+| `stale-snapshot` | 10 of 173 | a snapshot is stale |
+| `wiped-voter-votes` | 10 of 114 | the log has a hole |
+| `resend-applied-twice` | 16 of 37 | a transaction landed, but was told that it had been resent |
+| `guard-misses-stagings` | 15 of 48 | an update was lost |
+
+**At first it missed the early acknowledgment,** in 300 seeds, and 12,000 clean seeds of that version were worth less than
+they looked. The write must still be queued on two nodes when both lose power, and independent faults almost never line
+up so. The wiped voter was caught by only 7 seeds of 266. We added two faults that aim: the log's disks stall just
+before a power cut, and a disk is lost just after one node has fallen behind.
+
+A fourteenth, letting the ledger accept a cut while a staging is open, was missed by 300 seeds and is not in the script.
+The leader also waits for stagings before it proposes a cut, which probably hides it. The ledger's own tests cover it.
+
+## What it found
+
+No wrong answer and no lost write. Two stalls, both from the check that progress resumes, and both a long wait for a
+message that a cut had swallowed. Real connections break after some seconds of silence, so both would be shorter there.
+We kept the harsher network, and fixed the system.
+
+- **A read** stayed with a silent replica for its two-minute timeout. Seed 9, in the first twenty that ran. It now
+  asks all the replicas again.
+- **A job** whose request was lost stayed open for 30 to 120 s, and held the horizon back. With the delta at its budget,
+  writers were refused all that time. It needs a small budget, earlier failures to double the timeout, and a runner that
+  can still be heard: 4 seeds of 100,000 (31920, 63751, 66530 and 93129, at `2507d7c`). The steward now asks the runner.
+
+## The long runs
+
+Seeds 0 to 99,999, on 16 machines of 8 cores, each running `SILT_SEEDS=A..B cargo test --workspace every_promise`'s
+program on a sixteenth of them. A run takes about eight minutes.
+
+| commit | failed |
+|---|---|
+| `2507d7c` | 4, the lost job above |
+| `83ddb8d`, with that fixed | none |
+
+The second took 14 CPU-hours for 49 simulated days: 2.0 million faults, 13.7 million commits, 14.6 million checked
+reads, 36.1 million snapshots, 10.2 million swaps, 159,443 splits and 85,273 unknown outcomes.
