@@ -4,7 +4,7 @@
 
 export PATH := $(CURDIR)/.venv/bin:$(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 
-.PHONY: test quick fuzz lint tools compare
+.PHONY: test quick fuzz lint tools compare oracle
 
 test: tools lint
 	cargo test --workspace --locked --no-fail-fast
@@ -32,3 +32,8 @@ compare: tools
 # Every decoder of outside bytes, under libFuzzer, for a minute. It needs a C++ compiler.
 fuzz:
 	crates/fuzz/run 60
+
+# Random queries, with Debian's `postgresql` as the judge. For example: make oracle OPTIONS="--seeds 100 200 --scale 6"
+oracle: tools
+	cargo build --workspace --locked
+	oracle/run target/debug/silt $(OPTIONS)

@@ -25,7 +25,7 @@ says otherwise or PostgreSQL lacks the feature.
 | `TABLESAMPLE`, `WITH ORDINALITY` | Ignored them | comparing |
 
 Two later batches, of 57 and 50 queries written to be awkward, found most of the lower rows. The rate of finds had not
-fallen, so more remain. A generator of random queries with PostgreSQL as its oracle is the obvious next step.
+fallen, so more remain. [Random queries](random-queries.md) then found three times as many.
 
 One wrong answer was ours. `team IN (SELECT team FROM people …)` in the select list of a query on `people` was recast as
 a correlated count, and DataFusion then read both sides as the same column.
@@ -39,7 +39,7 @@ off the last operand brought that query to 2.5 s. It is still quadratic.
 
 `sum(BIGINT)` could return `NUMERIC`, as in PostgreSQL, or fail past 64 bits. We promise that sums which overflow are
 errors, and a 64-bit result is cheaper to sort and send, so it fails. It adds in 128 bits, so that failing does not
-depend on the order of rows. The cost is that `sum(a) / count(*)` truncates.
+depend on the order of rows. The cost was that `sum(a) / count(*)` truncated, until [divisions were traced](random-queries.md).
 
 ## The catalogs
 

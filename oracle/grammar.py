@@ -1,7 +1,8 @@
 """The expressions of each kind. `{int}` is any expression of that kind, and `{a|b}` is one of those words.
 
 Every one has a single right answer. So a quotient, whose last digits differ, is either rounded or `rough`: shown,
-but never computed with. And no computed decimal becomes text, since Silt's trailing zeros differ.
+but never computed with. And no computed decimal becomes text, since Silt's trailing zeros differ. The other
+differences that docs/sql.md lists are avoided too.
 """
 
 FIELD = "{year|quarter|month|week|day|dow|isodow|doy|isoyear}"
@@ -97,7 +98,7 @@ AGGREGATES = {
     "int": ["{min|max}({int}){F}", "bit_{and|or}({int}){F}"],
     "big": ["count(*){F}", "count({D}{int}){F}", "count({D}{text}){F}", "count({D}{float}){F}", "sum({D}{int}::int){F}", "{min|max}({big}){F}"],
     "num": ["sum({D}{num}){F}", "{min|max}({num}){F}", "round(avg({D}{int}){F}, 3)", "sum({big}){F}::numeric"],
-    "float": ["{min|max}({float}){F}", "sum({D}{float}){F}"],
+    "float": ["{min|max}({float}){F}", "sum({D}nullif({float}, '-Infinity')){F}"],
     "rough": [
         "avg({D}{num}){F}", "avg({big}){F}", "avg({float}){F}", "{stddev|stddev_pop|variance|var_pop}({int}){F}", "{corr|covar_pop|regr_slope}({int}, {int}){F}",
         "(sum({big}){F} / nullif(count(*){F}, 0))", "(sum({int}::int){F} / nullif(count(*){F}, 0))",

@@ -183,6 +183,7 @@ class Generator:
         else:
             special = (lambda kind: self.window(kind, scope, key)) if roll < 0.55 else (lambda kind: self.subquery(kind, scope, depth)) if roll < 0.65 else None
             items = [special(kind) if special and self.chance(0.6) else self.expr(kind, scope, self.pick([0, 0, 1, 2])) for kind in kinds]
+        items = [self.value(kind) if kind != "rough" and self.chance(0.1) else item for item, kind in zip(items, kinds)]
         items = [Node(Node(item, simpler=[self.value(kind) if kind != "rough" else "0"]), f" AS c{index}") for index, (item, kind) in enumerate(zip(items, kinds))]
         return Node("SELECT ", self.maybe(0.12 * ("rough" not in kinds), "DISTINCT "), listed(items), " FROM ", source, *rest)
 
@@ -191,16 +192,16 @@ class Generator:
         if "rough" in kinds:
             return body
         body = Node(body, kind=kind)
-        if depth > 0 and self.chance(0.15):
+        if depth > 0 and self.chance(0.25):
             body = Node("(", body, self.fill(") {UNION|UNION ALL|UNION ALL|INTERSECT|EXCEPT} ("), self.query(kinds, depth - 1), ")", kind=kind)
         elif depth > 0 and self.chance(0.08):
             name = self.name()
-            body = Node(f"WITH {name} AS (", body, self.fill(f") SELECT {{*|DISTINCT ON (c0) *}} FROM {name} ORDER BY "),
+            body = Node(f"WITH {name} AS (", body, self.fill(f") SELECT {{*|{'*' if kinds[0] == 'float' else 'DISTINCT ON (c0) *'}}} FROM {name} ORDER BY "),
                         self.order([f"c{index}" for index in range(len(kinds))]), kind=kind)
             return body
         limit = self.fill(" {LIMIT 1|LIMIT 3|LIMIT 5 OFFSET 2|OFFSET 3|LIMIT 0|LIMIT 10}")
         order = self.order(self.random.sample([f"c{index}" for index in range(len(kinds))], len(kinds)))
-        return Node(body, self.maybe(0.25, " ORDER BY ", order, self.maybe(0.8, limit)), kind=kind)
+        return Node(body, self.maybe(0.35, " ORDER BY ", order, self.maybe(0.8, limit)), kind=kind)
 
     def statement(self):
         """Most are about the shape of the query, and the rest are expressions over one table."""

@@ -8,6 +8,7 @@
 //! | `EXISTS (…)`, outside `WHERE` | `(SELECT count(*) …) > 0` |
 //! | `x IN (SELECT v …)`, where null is not as good as false | counts of the rows that match, and of those that might |
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, TimeUnit};
@@ -15,9 +16,9 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue, not_impl_err, plan_err};
 use datafusion::functions_aggregate::expr_fn::{count, first_value, max};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
-use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
+use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, ExprSchemable, FetchType, LogicalPlan, LogicalPlanBuilder, Operator, SkipType, Subquery,
+    BinaryExpr, Expr, ExprSchemable, FetchType, Filter, LogicalPlan, LogicalPlanBuilder, Operator, SkipType, Subquery,
     binary_expr, cast, lit, not, when,
 };
 
@@ -102,6 +103,11 @@ pub(super) fn mind_nulls(condition: Expr, schema: &DFSchema, stands_alone: bool)
             let side = |side: Box<Expr>| mind_nulls(*side, schema, stands_alone && op == Operator::And);
             Ok(binary_expr(side(left)?, op, side(right)?))
         }
+        Expr::Not(test) if let Expr::InSubquery(within) = &*test => mind_nulls(
+            Expr::InSubquery(InSubquery { negated: !within.negated, ..within.clone() }),
+            schema,
+            stands_alone,
+        ),
         Expr::InSubquery(within) => {
             let is_correlated = !within.subquery.outer_ref_columns.is_empty();
             let has_right_plan = stands_alone && matches!(*within.expr, Expr::Column(_));
@@ -120,7 +126,9 @@ pub(super) fn mind_nulls(condition: Expr, schema: &DFSchema, stands_alone: bool)
         }
         other => Ok(other
             .transform_up(|expr| match expr {
-                Expr::InSubquery(within) if may_be_null(&within, schema)? => {
+                Expr::InSubquery(within)
+                    if !within.subquery.outer_ref_columns.is_empty() || may_be_null(&within, schema)? =>
+                {
                     by_counts(within, schema).map(Transformed::yes)
                 }
                 other => Ok(Transformed::no(other)),
@@ -173,6 +181,28 @@ fn scalar(query: Subquery) -> Result<Expr> {
         _ => {}
     }
     Ok(Expr::ScalarSubquery(query))
+}
+
+/// DataFusion moves the columns that are matched with the outer row up beside the subquery's own, and there goes by
+/// their bare names. So in `SELECT a.id FROM a, b WHERE b.id = outer.n`, `b.id` gets a name that nothing else has.
+pub(super) fn tell_apart(filter: &Filter) -> Result<Option<LogicalPlan>> {
+    let schema = filter.input.schema();
+    let matched = split_conjunction(&filter.predicate).into_iter().filter(|condition| condition.contains_outer());
+    let has_namesake = |column: &&Column| schema.fields_with_unqualified_name(&column.name).len() > 1;
+    let columns: BTreeSet<_> = matched.flat_map(Expr::column_refs).filter(has_namesake).collect();
+    if columns.is_empty() {
+        return Ok(None);
+    }
+    let name = |column: &Column| format!("__matched {}", column.flat_name());
+    let renamed = columns.iter().map(|&column| Expr::Column(column.clone()).alias(name(column)));
+    let all = schema.columns().into_iter().map(Expr::Column).chain(renamed);
+    let predicate = filter.predicate.clone().transform(|expr| match &expr {
+        Expr::Column(column) if columns.contains(column) => {
+            Ok(Transformed::yes(Column::new_unqualified(name(column)).into()))
+        }
+        _ => Ok(Transformed::no(expr)),
+    })?;
+    LogicalPlanBuilder::from(Arc::clone(&filter.input)).project(all)?.filter(predicate.data)?.build().map(Some)
 }
 
 /// With its one column under a name of its own. It may be the very column of the very table that it is compared

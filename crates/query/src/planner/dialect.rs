@@ -276,6 +276,13 @@ impl Dialect<'_> {
                 [left, right] => Some(binary(take(left), BinaryOperator::Modulo, take(right))),
                 _ => None,
             },
+            // DataFusion would make a float of an integer, and lose digits. Only a decimal can be given places.
+            "trunc" => {
+                if let [number, _] = &mut arguments(function).collect::<Vec<_>>()[..] {
+                    **number = call("numeric", [take(number)]);
+                }
+                None
+            }
             "coalesce" | "nullif" | "greatest" | "least" | "abs" | "pg_typeof" => {
                 arguments(function).for_each(narrow);
                 None

@@ -207,7 +207,7 @@ fn cast_to(expr: &mut Expr, ty: DataType) {
 
 pub(super) fn align_all(plan: LogicalPlan, catalog: Option<&Catalog>) -> Result<LogicalPlan> {
     let plan = plan.transform_down_with_subqueries(|node| ordering::inherit(node).map(Transformed::yes))?.data;
-    // Once a quotient has changed its type, so may anything above it.
+    // Once one node's columns have changed, so may those of any above it.
     let mut is_stale = false;
     let aligned = plan.transform_up_with_subqueries(|node| {
         if let LogicalPlan::Union(union) = node {
@@ -229,7 +229,16 @@ pub(super) fn align_all(plan: LogicalPlan, catalog: Option<&Catalog>) -> Result<
         if !is_filter {
             return Ok(aligned);
         }
-        aligned.data.map_expressions(|condition| correlated::mind_nulls(condition, &schema, true).map(Transformed::yes))
+        let minded = aligned
+            .data
+            .map_expressions(|condition| correlated::mind_nulls(condition, &schema, true).map(Transformed::yes))?;
+        if let LogicalPlan::Filter(filter) = &minded.data
+            && let Some(wider) = correlated::tell_apart(filter)?
+        {
+            is_stale = true;
+            return Ok(Transformed::yes(wider));
+        }
+        Ok(minded)
     })?;
     Ok(aligned.data)
 }

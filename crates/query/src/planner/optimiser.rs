@@ -5,17 +5,28 @@
 //! | simplifying | `a IN (1, b) AND a IN (2, 3)` | false, as if lists were sets of distinct values and `a` never null |
 //! | pushing filters down | a constant filter above a total | one below it, which leaves the total's row |
 //! | | `1 / a.k > 0` above `a.k = b.k` | a filter of `b` too, which may divide by a zero that `a` lacks |
+//! | | `1 = a AND a = 1` | a contradiction |
 //! | the same, in the physical plan | `a.x OR b.x` above an outer join | `a.x OR a.x`: it finds columns by name |
+//! | reordering joins | `=` beside a join on `IS NOT DISTINCT FROM` | the same kind of equality |
+//! | propagating emptiness | some `ROLLUP`s of no rows | empty, though they have a total |
+//! | sorting | `ORDER BY tag, a LIMIT 3`, each side of a union having one `tag` | `ORDER BY a`: the sides share a threshold |
 
 use std::sync::Arc;
 
-use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{NullEquality, Result, ScalarValue};
+use datafusion::config::ConfigOptions;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{BinaryExpr, Expr, Filter, LogicalPlan, Operator};
+use datafusion::logical_expr::{
+    Aggregate, BinaryExpr, Expr, ExprSchemable, Filter, LogicalPlan, Operator, binary_expr, lit, when,
+};
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
+use datafusion::physical_expr::AcrossPartitions;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
+use datafusion::physical_plan::limit::LocalLimitExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 use itertools::Itertools;
 
 use super::rewrite::each_expr;
@@ -31,6 +42,8 @@ pub(crate) fn rules() -> Vec<Rule> {
         match rule.name() {
             "simplify_expressions" => Arc::new(Guarded(rule, simplify)),
             "push_down_filter" => Arc::new(Guarded(rule, push_down_filter)),
+            "extract_equijoin_predicate" => Arc::new(Guarded(rule, extract_join_keys)),
+            "propagate_empty_relation" => Arc::new(Guarded(rule, propagate_emptiness)),
             _ => rule,
         }
     };
@@ -39,7 +52,42 @@ pub(crate) fn rules() -> Vec<Rule> {
 
 /// Filters have been pushed down already, by the rule that knows which table a column is from.
 pub(crate) fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
-    PhysicalOptimizer::new().rules.into_iter().filter(|rule| !rule.name().starts_with("FilterPushdown")).collect()
+    let mut rules = PhysicalOptimizer::new().rules;
+    rules.retain(|rule| !rule.name().starts_with("FilterPushdown"));
+    rules.push(Arc::new(SeparateThresholds));
+    rules
+}
+
+/// The partitions of a sort with a limit tell each other how good a row must be. But a key that is constant within
+/// each partition is left out of the sort, and then their rows cannot be compared.
+#[derive(Debug)]
+struct SeparateThresholds;
+
+impl PhysicalOptimizerRule for SeparateThresholds {
+    fn name(&self) -> &str {
+        "SeparateThresholds"
+    }
+
+    fn schema_check(&self) -> bool {
+        true
+    }
+
+    fn optimize(&self, plan: Arc<dyn ExecutionPlan>, _: &ConfigOptions) -> Result<Arc<dyn ExecutionPlan>> {
+        let separated = plan.transform_up(|plan| {
+            let Some((sort, fetch)) = plan.downcast_ref::<SortExec>().zip(plan.fetch()) else {
+                return Ok(Transformed::no(plan));
+            };
+            let constants = sort.input().equivalence_properties().constants();
+            if plan.output_partitioning().partition_count() == 1
+                || constants.iter().all(|constant| constant.across_partitions != AcrossPartitions::Heterogeneous)
+            {
+                return Ok(Transformed::no(plan));
+            }
+            let whole = SortExec::new(sort.expr().clone(), Arc::clone(sort.input())).with_preserve_partitioning(true);
+            Ok(Transformed::yes(Arc::new(LocalLimitExec::new(Arc::new(whole), fetch)) as _))
+        })?;
+        Ok(separated.data)
+    }
 }
 
 #[derive(Debug)]
@@ -60,14 +108,13 @@ impl OptimizerRule for Guarded {
 }
 
 fn push_down_filter(rule: &Rule, node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    let node = columns_first(node)?;
     let mut below = &node;
     while let LogicalPlan::Filter(filter) = below {
         below = &filter.input;
     }
     match below {
-        LogicalPlan::Aggregate(totals) if matches!(totals.group_expr[..], [] | [Expr::GroupingSet(_), ..]) => {
-            Ok(Transformed::no(node))
-        }
+        LogicalPlan::Aggregate(totals) if totals.group_expr.is_empty() || has_sets(totals) => Ok(Transformed::no(node)),
         LogicalPlan::Join(join) if let LogicalPlan::Filter(filter) = &node => {
             let keys: Vec<_> =
                 join.on.iter().flat_map(|(left, right)| [left, right]).filter_map(Expr::try_as_col).collect();
@@ -87,6 +134,60 @@ fn push_down_filter(rule: &Rule, node: LogicalPlan, config: &dyn OptimizerConfig
         }
         _ => rule.rewrite(node, config),
     }
+}
+
+/// Turns `1 < a` into `a > 1`, in this filter and those just below it.
+fn columns_first(node: LogicalPlan) -> Result<LogicalPlan> {
+    let LogicalPlan::Filter(mut filter) = node else { return Ok(node) };
+    let turned = filter.predicate.transform_down(|expr| {
+        Ok(match expr {
+            Expr::BinaryExpr(BinaryExpr { op: Operator::And, .. }) => Transformed::no(expr),
+            Expr::BinaryExpr(BinaryExpr { left, op, right })
+                if let (Expr::Literal(..), Expr::Column(_), Some(op)) = (&*left, &*right, op.swap())
+                    && op.supports_propagation() =>
+            {
+                Transformed::new(binary_expr(*right, op, *left), true, TreeNodeRecursion::Jump)
+            }
+            _ => Transformed::new(expr, false, TreeNodeRecursion::Jump),
+        })
+    })?;
+    filter.predicate = turned.data;
+    if matches!(*filter.input, LogicalPlan::Filter(_)) {
+        filter.input = columns_first(Arc::unwrap_or_clone(filter.input))?.into();
+    }
+    Ok(LogicalPlan::Filter(filter))
+}
+
+/// A join in which nulls match becomes an ordinary one, on two keys that are never null.
+fn extract_join_keys(rule: &Rule, node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    let mut extracted = rule.rewrite(node, config)?;
+    if let LogicalPlan::Join(join) = &mut extracted.data
+        && extracted.transformed
+        && join.null_equality == NullEquality::NullEqualsNull
+    {
+        for (left, right) in std::mem::take(&mut join.on) {
+            let filler = lit(ScalarValue::new_default(&left.get_type(join.left.schema())?)?);
+            let filled = |key: &Expr| when(key.clone().is_null(), filler.clone()).otherwise(key.clone());
+            join.on.extend([(filled(&left)?, filled(&right)?), (left.is_null(), right.is_null())]);
+        }
+        join.null_equality = NullEquality::NullEqualsNothing;
+    }
+    Ok(extracted)
+}
+
+fn propagate_emptiness(
+    rule: &Rule,
+    node: LogicalPlan,
+    config: &dyn OptimizerConfig,
+) -> Result<Transformed<LogicalPlan>> {
+    match &node {
+        LogicalPlan::Aggregate(totals) if has_sets(totals) => Ok(Transformed::no(node)),
+        _ => rule.rewrite(node, config),
+    }
+}
+
+fn has_sets(totals: &Aggregate) -> bool {
+    totals.group_expr.iter().any(|key| key.exists(|expr| Ok(matches!(expr, Expr::GroupingSet(_)))).unwrap_or(true))
 }
 
 /// Whether it divides by a column.
