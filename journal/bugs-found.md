@@ -29,3 +29,11 @@ each new one, at the end. Bugs that were planted on purpose are not here.
 | A finished distributed query kept its snapshot pinned, in the worker's cache. | The horizon stalled, so the delta and the bucket kept garbage, and tablets were slow to move. | Timing the addition of a delta node | The scan holds no pin. `a_query_pins_its_snapshot_while_it_runs_and_no_longer`; [nodes-come-and-go](nodes-come-and-go.md) |
 | Both replicas of a tablet could move from under an open snapshot. | `40001` in a read-only transaction | Reading | The old replica stays for it. `an_open_snapshot_outlasts_the_move_of_both_replicas`; the same page |
 | A job whose request was lost stayed open for its whole timeout, and held the horizon back. | With the delta full, writes were refused for a minute or two. | The storm, in 4 seeds of 100,000 | The steward asks the runner. `a_job_whose_request_vanishes_is_soon_begun_again`; [the-storm](the-storm.md) |
+| DataFusion took two tables' columns of one name for each other: in a filter above an outer join, and in a correlated subquery over a join. | Wrong answers | Random queries | `random_finds.slt`; [random-queries](random-queries.md) |
+| It dropped a subquery's sort below `OFFSET`, a window or `array_agg`; reversed `array_agg(DISTINCT …)`; lost rows from a limited sort of a union; and took a `ROLLUP` key for constant. | Wrong answers | Random queries | The same |
+| It mixed `=` with `IS NOT DISTINCT FROM` across joins, mishandled nulls in `NOT IN`, `ANY` and pairs of `IN` lists, took `1 = a AND a = 1` for false, and pushed a false filter below a total. | Wrong answers | Random queries | The same |
+| A window's `FILTER`, and the high bits of a `LIMIT`, did not reach a worker. | Wrong answers, only when spread | Random queries | The same |
+| Truncated quotients of `sum(bigint)` and `extract`; NaN, infinity and -0 in `min`, `max`, moving sums, lists and sorts; the order and fields of intervals; `SIMILAR TO`, `percentile_cont`, `timestamp(0)` and eight more functions. | Wrong answers | Random queries | The same |
+| A huge `LIMIT` above a `GROUP BY` was allocated for at once. | Any client could end every query node. | Random queries | The same |
+| DataFusion dropped a join's key that reads two tables, and did not sort by a constant that an outer join had made null, or by a running `max`. | Wrong answers | Random queries | The same |
+| `f >= 0 AND f > '-0'` keeps the zeros. | A wrong answer | Random queries, seed 170 | Not fixed |

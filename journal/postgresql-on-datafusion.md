@@ -25,7 +25,7 @@ says otherwise or PostgreSQL lacks the feature.
 | `TABLESAMPLE`, `WITH ORDINALITY` | Ignored them | comparing |
 
 Two later batches, of 57 and 50 queries written to be awkward, found most of the lower rows. The rate of finds had not
-fallen, so more remain. [Random queries](random-queries.md) then found three times as many.
+fallen, so more remain. [Random queries](random-queries.md) then found about fifty more.
 
 One wrong answer was ours. `team IN (SELECT team FROM people …)` in the select list of a query on `people` was recast as
 a correlated count, and DataFusion then read both sides as the same column.

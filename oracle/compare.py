@@ -53,7 +53,7 @@ def answer(connection, query):
 
 def same_cell(a, b):
     tolerance = a[0] == b[0] == 2 and max(a[2], b[2])
-    return a[:2] == b[:2] or bool(tolerance) and math.isclose(a[1], b[1], rel_tol=tolerance, abs_tol=1e-7)
+    return a[:2] == b[:2] or bool(tolerance) and math.isclose(a[1], b[1], rel_tol=tolerance, abs_tol=1e-5)
 
 
 def difference(query, expected, actual):

@@ -174,7 +174,8 @@ class Generator:
             groups = [group for group in dict.fromkeys(groups) if re.search(r"x\d", group[0])]
             keys = ", ".join(column for column, _ in groups)
             if groups:
-                sets = self.pick([keys] * 5 + [f"ROLLUP ({keys})", f"CUBE ({keys})", f"GROUPING SETS (({keys}), ({groups[0][0]}), ())"])
+                # PostgreSQL 15 itself forgets that a computed key of a grouping set may be null.
+                sets = keys if "(" in keys or "CASE" in keys else self.pick([keys] * 5 + [f"ROLLUP ({keys})", f"CUBE ({keys})", f"GROUPING SETS (({keys}), ({groups[0][0]}), ())"])
                 rest += [" GROUP BY ", Node(sets, simpler=[keys])]
             rest.append(self.maybe(0.25, " HAVING ", self.expr("bool", groups + [(self.aggregate(kind, scope), kind) for kind in sorted(set(KINDS))], 1)))
             flags = [(f"grouping({keys})", "int")] * (groups != [] and self.chance(0.2))

@@ -11,7 +11,7 @@ use datafusion::prelude::SessionConfig;
 use super::QuerySettings;
 use super::memory::Memory;
 use crate::functions;
-use crate::planner::{Operators, optimiser};
+use crate::planner::{Operators, optimiser, physical};
 
 /// The state that all queries start from. It has no catalog, file formats or table factories.
 pub(super) fn build(threads: usize, runtime: Arc<RuntimeEnv>) -> SessionState {
@@ -36,7 +36,7 @@ pub(super) fn build(threads: usize, runtime: Arc<RuntimeEnv>) -> SessionState {
         .with_runtime_env(runtime)
         .with_expr_planners(planners)
         .with_optimizer_rules(optimiser::rules())
-        .with_physical_optimizer_rules(optimiser::physical_rules())
+        .with_physical_optimizer_rules(physical::rules())
         .with_scalar_functions(SessionStateDefaults::default_scalar_functions())
         .with_higher_order_functions(SessionStateDefaults::default_higher_order_functions())
         .with_aggregate_functions(SessionStateDefaults::default_aggregate_functions())

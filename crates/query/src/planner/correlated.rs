@@ -103,7 +103,7 @@ pub(super) fn mind_nulls(condition: Expr, schema: &DFSchema, stands_alone: bool)
             let side = |side: Box<Expr>| mind_nulls(*side, schema, stands_alone && op == Operator::And);
             Ok(binary_expr(side(left)?, op, side(right)?))
         }
-        Expr::Not(test) if let Expr::InSubquery(within) = &*test => mind_nulls(
+        Expr::Not(ref test) if let Expr::InSubquery(within) = &**test => mind_nulls(
             Expr::InSubquery(InSubquery { negated: !within.negated, ..within.clone() }),
             schema,
             stands_alone,

@@ -18,7 +18,7 @@
 //! | [`correlated`] | recasts the subqueries that DataFusion cannot run as written |
 //! | [`strict`] | swaps in checked arithmetic and PostgreSQL's casts, after it |
 //! | [`ordering`] | says what to sort by, where DataFusion would choose badly |
-//! | [`optimiser`] | keeps its rules from what they get wrong |
+//! | [`optimiser`] and [`physical`] | keep its rules from what they get wrong |
 
 mod allow;
 mod calls;
@@ -33,6 +33,7 @@ mod ordering;
 mod origin;
 mod parameters;
 mod parse;
+pub(crate) mod physical;
 mod quotients;
 mod relations;
 pub(crate) mod rewrite;

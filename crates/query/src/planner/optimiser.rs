@@ -6,27 +6,19 @@
 //! | pushing filters down | a constant filter above a total | one below it, which leaves the total's row |
 //! | | `1 / a.k > 0` above `a.k = b.k` | a filter of `b` too, which may divide by a zero that `a` lacks |
 //! | | `1 = a AND a = 1` | a contradiction |
-//! | the same, in the physical plan | `a.x OR b.x` above an outer join | `a.x OR a.x`: it finds columns by name |
 //! | reordering joins | `=` beside a join on `IS NOT DISTINCT FROM` | the same kind of equality |
+//! | | the key of `ON a.x + b.x = c.x` | unwanted, if no join of the new order has it for a key |
 //! | propagating emptiness | some `ROLLUP`s of no rows | empty, though they have a total |
-//! | sorting | `ORDER BY tag, a LIMIT 3`, each side of a union having one `tag` | `ORDER BY a`: the sides share a threshold |
 
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{NullEquality, Result, ScalarValue};
-use datafusion::config::ConfigOptions;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{
     Aggregate, BinaryExpr, Expr, ExprSchemable, Filter, LogicalPlan, Operator, binary_expr, lit, when,
 };
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
-use datafusion::physical_expr::AcrossPartitions;
-use datafusion::physical_optimizer::PhysicalOptimizerRule;
-use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
-use datafusion::physical_plan::limit::LocalLimitExec;
-use datafusion::physical_plan::sorts::sort::SortExec;
-use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 use itertools::Itertools;
 
 use super::rewrite::each_expr;
@@ -43,51 +35,12 @@ pub(crate) fn rules() -> Vec<Rule> {
             "simplify_expressions" => Arc::new(Guarded(rule, simplify)),
             "push_down_filter" => Arc::new(Guarded(rule, push_down_filter)),
             "extract_equijoin_predicate" => Arc::new(Guarded(rule, extract_join_keys)),
+            "eliminate_cross_join" => Arc::new(Guarded(rule, reorder_joins)),
             "propagate_empty_relation" => Arc::new(Guarded(rule, propagate_emptiness)),
             _ => rule,
         }
     };
     Optimizer::new().rules.into_iter().map(guard).collect()
-}
-
-/// Filters have been pushed down already, by the rule that knows which table a column is from.
-pub(crate) fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
-    let mut rules = PhysicalOptimizer::new().rules;
-    rules.retain(|rule| !rule.name().starts_with("FilterPushdown"));
-    rules.push(Arc::new(SeparateThresholds));
-    rules
-}
-
-/// The partitions of a sort with a limit tell each other how good a row must be. But a key that is constant within
-/// each partition is left out of the sort, and then their rows cannot be compared.
-#[derive(Debug)]
-struct SeparateThresholds;
-
-impl PhysicalOptimizerRule for SeparateThresholds {
-    fn name(&self) -> &str {
-        "SeparateThresholds"
-    }
-
-    fn schema_check(&self) -> bool {
-        true
-    }
-
-    fn optimize(&self, plan: Arc<dyn ExecutionPlan>, _: &ConfigOptions) -> Result<Arc<dyn ExecutionPlan>> {
-        let separated = plan.transform_up(|plan| {
-            let Some((sort, fetch)) = plan.downcast_ref::<SortExec>().zip(plan.fetch()) else {
-                return Ok(Transformed::no(plan));
-            };
-            let constants = sort.input().equivalence_properties().constants();
-            if plan.output_partitioning().partition_count() == 1
-                || constants.iter().all(|constant| constant.across_partitions != AcrossPartitions::Heterogeneous)
-            {
-                return Ok(Transformed::no(plan));
-            }
-            let whole = SortExec::new(sort.expr().clone(), Arc::clone(sort.input())).with_preserve_partitioning(true);
-            Ok(Transformed::yes(Arc::new(LocalLimitExec::new(Arc::new(whole), fetch)) as _))
-        })?;
-        Ok(separated.data)
-    }
 }
 
 #[derive(Debug)]
@@ -158,7 +111,7 @@ fn columns_first(node: LogicalPlan) -> Result<LogicalPlan> {
     Ok(LogicalPlan::Filter(filter))
 }
 
-/// A join in which nulls match becomes an ordinary one, on two keys that are never null.
+/// A join in which nulls match becomes an ordinary one, on keys with their nulls filled in, and then a filter.
 fn extract_join_keys(rule: &Rule, node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     let mut extracted = rule.rewrite(node, config)?;
     if let LogicalPlan::Join(join) = &mut extracted.data
@@ -168,11 +121,33 @@ fn extract_join_keys(rule: &Rule, node: LogicalPlan, config: &dyn OptimizerConfi
         for (left, right) in std::mem::take(&mut join.on) {
             let filler = lit(ScalarValue::new_default(&left.get_type(join.left.schema())?)?);
             let filled = |key: &Expr| when(key.clone().is_null(), filler.clone()).otherwise(key.clone());
-            join.on.extend([(filled(&left)?, filled(&right)?), (left.is_null(), right.is_null())]);
+            join.on.push((filled(&left)?, filled(&right)?));
+            join.filter = conjunction(join.filter.take().into_iter().chain([binary_expr(
+                left,
+                Operator::IsNotDistinctFrom,
+                right,
+            )]));
         }
         join.null_equality = NullEquality::NullEqualsNothing;
     }
     Ok(extracted)
+}
+
+/// It is given the whole plan.
+fn reorder_joins(rule: &Rule, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    let spans_tables = |key: &Expr| {
+        let columns = key.column_refs();
+        columns.len() != 1 && !matches!(columns.iter().map(|column| &column.relation).all_equal_value(), Ok(Some(_)))
+    };
+    let found = plan.apply_with_subqueries(|node| {
+        Ok(match node {
+            LogicalPlan::Join(join) if join.on.iter().any(|(a, b)| spans_tables(a) || spans_tables(b)) => {
+                TreeNodeRecursion::Stop
+            }
+            _ => TreeNodeRecursion::Continue,
+        })
+    })?;
+    if found == TreeNodeRecursion::Stop { Ok(Transformed::no(plan)) } else { rule.rewrite(plan, config) }
 }
 
 fn propagate_emptiness(
@@ -246,5 +221,5 @@ fn lists_a_subject_twice(root: &Expr) -> Result<bool> {
         }
         Ok(TreeNodeRecursion::Continue)
     })?;
-    Ok(!subjects.into_iter().all_unique())
+    Ok(root.contains_outer() || !subjects.into_iter().all_unique())
 }

@@ -1,0 +1,73 @@
+# Random queries
+
+[Hand-written queries](postgresql-on-datafusion.md) had found a dozen wrong answers, and the rate had not fallen. So
+`oracle/` makes typed random queries, sends them to Silt and to PostgreSQL 15, and shrinks each that differs.
+
+## What made it work
+
+- **Few values, and tiny tables.** With about ten values a type and at most 24 rows, joins match and groups have nulls.
+- **Only queries with one right answer.** A `LIMIT` or a `ROWS` frame is ordered by a whole key. A quotient is rounded
+  or only shown.
+- **Shrinking.** A query is a tree whose nodes know simpler forms. Most finds came down to one line.
+- **Half the queries are forced across two nodes.** Two bugs were in how a plan is encoded.
+
+## The rate of finds
+
+Each round ran after the last one's fixes, on new seeds, and often with a wider grammar. A query that either side
+fails is not compared: about one in six. "New" counts causes, by hand, with those found by probing around a find.
+
+| seeds | compared | differed | new causes |
+|---|---|---|---|
+| 0–7 | 2,793 | 88 | 21 |
+| 10–17, 20–35 | 31,829 | 17, and not noted | 15 |
+| 40–55 | a node died | | 3 |
+| 60–75; 80–87 with `--scale 6` | 25,973 | 8 | 7 |
+| 100–115; 120–127 with `--scale 3` | 20,038, and not noted | 7 | 2 |
+| 140–163, before those two were fixed | 30,040 | 8 | 2, and 2 queries where we think PostgreSQL is wrong |
+| 170–193 | not noted | 6 | 3, and 2 in our own repairs |
+| 200–211 | 20,146 | 0 | 0 |
+
+The rate fell from one cause in 130 queries to fewer than one in 10,000, but the late ones were not the mild ones, and
+one clean round proves little. The
+grammar has no recursion, no views, no parameters, and no table large enough to be hashed into partitions or to spill.
+
+## What it found
+
+All are in [`random_finds.slt`](../crates/silt/tests/sql/random_finds.slt). The worst:
+
+| query | what DataFusion 55 did | now |
+|---|---|---|
+| `a RIGHT JOIN b … WHERE a.x OR b.x` | Its physical filter pushdown finds columns by name, and read `b.x` twice. | That rule is gone. The logical one had done the work. |
+| `id IN (SELECT a.id FROM a, b WHERE b.id = outer.n)` | Took `b.id` for `a.id`. | Matched columns are renamed. |
+| `(SELECT 'a', … UNION ALL SELECT 'b', …) ORDER BY 1, 2 LIMIT 3` | Each side sorted by the second key alone, and they shared a threshold. It depends on timing. | Such a sort is whole. |
+| A join on `IS NOT DISTINCT FROM` beside one on `=` | Reordering gave all keys one kind of equality. | Keys with their nulls filled in, and a filter. |
+| `(… ORDER BY x OFFSET 3)`; `row_number() OVER ()` or `array_agg` over a sorted subquery | Dropped the sort. | It is kept, or handed to the call. |
+| `sum(x) FILTER (…) OVER (…)`, on a worker | The filter is not encoded. | A `CASE`. |
+| `WHERE k = 1 GROUP BY ROLLUP (k) ORDER BY k` | Took `k` to be still constant. | The key is hidden from it. |
+| `LEFT JOIN (… WHERE k = 1) x … ORDER BY x.k` | The same, through an outer join. | The same. |
+| `ON a.x + b.x = c.x` | Dropped the condition when it reordered the joins. | Such a plan keeps its written order. |
+| `99 NOT IN (SELECT nullable …)` | Minds nulls only for a column. | Counts. |
+| `a IN (b, c) AND a IN (1, 2)` | Intersected the lists as written. | They are screened from each other. |
+| `max(float) … GROUP BY` | Lost NaNs, and turned `-Infinity` into the least finite number. | Our own. |
+| `GROUP BY k ORDER BY k LIMIT 1000000000000000` | Allocated for the limit, which ended the process. | That optimisation is off. |
+
+Two were found by accident. To keep the sort below an `OFFSET` we gave it a limit of 2^48.
+Both query nodes died within a minute; and once that was fixed, rows went missing, because a limit reaches a worker as
+32 bits. A user's `LIMIT` could have done either.
+
+The cost in speed of the rules that are now off has not been measured. One find is still open: `f >= 0 AND f > '-0'`
+keeps the zeros, because DataFusion keeps only the bound that it thinks is tighter. The `stddev` of a moving frame was
+3.5e-7 where it should be 0; that is documented, and the comparison now allows a float to be off by 1e-5.
+
+## `sum(bigint) / count(*)`
+
+PostgreSQL's `sum(bigint)` is a `NUMERIC`, so this keeps its fraction; ours is a `BIGINT`, and it truncated. So did
+`extract(month FROM d) / 4`. Returning decimals would fix it, but every sum and every `GROUP BY extract(…)` would then
+be sorted and sent in 128 bits. The type shows in a value only when it is divided, so the planner traces the operands
+of each integer division back through subqueries, to the type that PostgreSQL would have (`planner/quotients.rs`).
+Sums are untouched.
+
+## Why it is not in `make test`
+
+It needs a PostgreSQL server, whose answers change between versions, and any change to the grammar changes every seed's
+queries. What it finds goes into the `.slt` file, which is.
