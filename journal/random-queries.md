@@ -25,10 +25,10 @@ fails is not compared: about one in six. "New" counts causes, by hand, with thos
 | 100–115; 120–127 with `--scale 3` | 20,038, and not noted | 7 | 2 |
 | 140–163, before those two were fixed | 30,040 | 8 | 2, and 2 queries where we think PostgreSQL is wrong |
 | 170–193 | not noted | 6 | 3, and 2 in our own repairs |
-| 200–211 | 20,146 | 0 | 0 |
+| 200–211; 220–235 with `--scale 2` | 40,169 | 0 | 0 |
 
 The rate fell from one cause in 130 queries to fewer than one in 10,000, but the late ones were not the mild ones, and
-one clean round proves little. The
+two clean runs prove little. The
 grammar has no recursion, no views, no parameters, and no table large enough to be hashed into partitions or to spill.
 
 ## What it found

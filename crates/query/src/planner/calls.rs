@@ -30,9 +30,6 @@ pub(super) fn adapt(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr>
         ("signum", _, [ty @ (Float32 | Float64)]) => {
             return Ok(nanvl(Expr::ScalarFunction(call), lit(ScalarValue::new_zero(ty)?)));
         }
-        ("substr", [_, numbers @ ..], [_, types @ ..]) if types.iter().all(DataType::is_integer) => {
-            numbers.iter_mut().for_each(|number| *number = cast(take(number), Int64));
-        }
         ("date_part", [Expr::Literal(field, _), span], [_, Duration(_) | Interval(_)]) => {
             // The minutes of a duration would be all of them, not those past the hour.
             *span = cast(take(span), PgType::from(BaseType::Interval).arrow());
