@@ -77,6 +77,12 @@ program on a sixteenth of them. A run takes about eight minutes.
 |---|---|
 | `2507d7c` | 4, the lost job above |
 | `83ddb8d`, with that fixed | none |
+| `bb7d45d`, with a faster apply, and pins that outlast a silence | 3, where the test was out of date |
 
 The second took 14 CPU-hours for 49 simulated days: 2.0 million faults, 13.7 million commits, 14.6 million checked
 reads, 36.1 million snapshots, 10.2 million swaps, 159,443 splits and 85,273 unknown outcomes.
+
+Those three (54611, 62191 and 88112) did not come to rest in time. Since `586cf7c`, a query node that dies before a new
+leader has heard from it holds the horizon for 330 s, on purpose. The test now waits that out, when the leader reports a
+pin of a node that is down, and then checks all that it did before. With that, the three pass at `bb7d45d`. The whole
+range has not been run again since.

@@ -27,6 +27,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use silt_core::Error;
+use silt_core::catalog::{Catalog, MemberState};
 use silt_host::simulated::Lockstep;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -117,6 +118,15 @@ async fn live(seed: u64, mut random: StdRng, lockstep: Lockstep) -> Tally {
     }
     if rests {
         sleep_until(calmed + Weather::LATEST).await;
+        let is_down = |catalog: &Catalog, name: &str| {
+            catalog.members.get(&name.into()).is_none_or(|it| it.state == MemberState::Down)
+        };
+        cluster.until("the clients are down", |catalog| QUERY_NODES.iter().all(|name| is_down(catalog, name))).await;
+        // A query node that died before a new leader had heard from it might have pinned anything.
+        if cluster.client.log.reports().await.unwrap().oldest_pin.is_some() {
+            oracle.lock().note("pins of the dead", ());
+            sleep(cluster.client.settings.promised_pin).await;
+        }
         assert_comes_to_rest(&cluster).await;
     }
 
