@@ -36,4 +36,4 @@ each new one, at the end. Bugs that were planted on purpose are not here.
 | Truncated quotients of `sum(bigint)` and `extract`; NaN, infinity and -0 in `min`, `max`, moving sums, lists and sorts; the order and fields of intervals; `SIMILAR TO`, `percentile_cont`, `timestamp(0)` and eight more functions. | Wrong answers | Random queries | The same |
 | A huge `LIMIT` above a `GROUP BY` was allocated for at once. | Any client could end every query node. | Random queries | The same |
 | DataFusion dropped a join's key that reads two tables, and did not sort by a constant that an outer join had made null, or by a running `max`. | Wrong answers | Random queries | The same |
-| `f >= 0 AND f > '-0'` keeps the zeros. | A wrong answer | Random queries, seed 170 | Not fixed |
+| `f >= 0 AND f > '-0'` keeps the zeros. | A wrong answer | Random queries, seed 170 | A comparison names only `0`. `random_finds.slt` |

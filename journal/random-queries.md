@@ -55,8 +55,8 @@ Two were found by accident. To keep the sort below an `OFFSET` we gave it a limi
 Both query nodes died within a minute; and once that was fixed, rows went missing, because a limit reaches a worker as
 32 bits. A user's `LIMIT` could have done either.
 
-The cost in speed of the rules that are now off has not been measured. One find is still open: `f >= 0 AND f > '-0'`
-keeps the zeros, because DataFusion keeps only the bound that it thinks is tighter. The `stddev` of a moving frame was
+The cost in speed of the rules that are now off has not been measured. The last find to be fixed was `f >= 0 AND f > '-0'`,
+which kept the zeros, because DataFusion keeps only the bound that it thinks is tighter. The `stddev` of a moving frame was
 3.5e-7 where it should be 0; that is documented, and the comparison now allows a float to be off by 1e-5.
 
 ## `sum(bigint) / count(*)`

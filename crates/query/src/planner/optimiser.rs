@@ -6,6 +6,7 @@
 //! | pushing filters down | a constant filter above a total | one below it, which leaves the total's row |
 //! | | `1 / a.k > 0` above `a.k = b.k` | a filter of `b` too, which may divide by a zero that `a` lacks |
 //! | | `1 = a AND a = 1` | a contradiction |
+//! | | `f >= 0` beside `f > '-0'` | the tighter bound |
 //! | reordering joins | `=` beside a join on `IS NOT DISTINCT FROM` | the same kind of equality |
 //! | | the key of `ON a.x + b.x = c.x` | unwanted, if no join of the new order has it for a key |
 //! | propagating emptiness | some `ROLLUP`s of no rows | empty, though they have a total |
@@ -89,7 +90,7 @@ fn push_down_filter(rule: &Rule, node: LogicalPlan, config: &dyn OptimizerConfig
     }
 }
 
-/// Turns `1 < a` into `a > 1`, in this filter and those just below it.
+/// Turns `1 < a` into `a > 1`, and `-0` into `0`, in this filter and those just below it.
 fn columns_first(node: LogicalPlan) -> Result<LogicalPlan> {
     let LogicalPlan::Filter(mut filter) = node else { return Ok(node) };
     let turned = filter.predicate.transform_down(|expr| {
@@ -104,11 +105,25 @@ fn columns_first(node: LogicalPlan) -> Result<LogicalPlan> {
             _ => Transformed::new(expr, false, TreeNodeRecursion::Jump),
         })
     })?;
-    filter.predicate = turned.data;
+    filter.predicate = turned.data.transform_up(one_zero)?.data;
     if matches!(*filter.input, LogicalPlan::Filter(_)) {
         filter.input = columns_first(Arc::unwrap_or_clone(filter.input))?.into();
     }
     Ok(LogicalPlan::Filter(filter))
+}
+
+/// The two zeros compare alike, so a comparison need only ever name one.
+fn one_zero(mut expr: Expr) -> Result<Transformed<Expr>> {
+    if let Expr::BinaryExpr(BinaryExpr { op, right, .. }) = &mut expr
+        && op.supports_propagation()
+    {
+        match &mut **right {
+            Expr::Literal(ScalarValue::Float64(Some(float)), _) => *float += 0.0,
+            Expr::Literal(ScalarValue::Float32(Some(float)), _) => *float += 0.0,
+            _ => {}
+        }
+    }
+    Ok(Transformed::no(expr))
 }
 
 /// A join in which nulls match becomes an ordinary one, on keys with their nulls filled in, and then a filter.
