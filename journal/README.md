@@ -1,0 +1,35 @@
+# The journal
+
+One page for each design decision: the problem, the options with their numbers, what failed, and the wrong guesses.
+Pages are written at the time and not kept current; [the tour](../docs/architecture/README.md) says how things are now.
+Many early figures come from a machine that was busy with other work, and say so.
+
+**The shape of it**
+- [Five places where the first design was made simpler](simpler-than-designed.md)
+- [One form for columns, and two counts for a snapshot](one-form-for-columns.md)
+- [A cluster on one machine](local-cluster.md), and [nodes that come and go](nodes-come-and-go.md)
+
+**Writing**
+- [Read-modify-write is validated by key](guards-by-key.md), and [what a statement does when its guard fails](when-to-hold.md)
+- [Reading `COPY`](copy-and-buffers.md), and [a session that nothing can hurt](sessions.md)
+- The log: [recovery](log-recovery.md), [admission](log-admission.md) and [speed](log-speed.md)
+- The delta: [the cost of apply](the-cost-of-apply.md), and [packs and rebuilds](packs-and-rebuilds.md)
+
+**Rewriting**
+- [A steward that remembers nothing](stateless-steward.md)
+- [Which files to merge](compaction-policy.md), and [what a rewritten row costs](rewrite-speed.md)
+- [The first load](first-load.md), and [two thousand tables](two-thousand-tables.md)
+
+**Reading**
+- [The object client](object-client.md), [the cache](cache.md), and [why it holds no LSNs](counts-not-snapshots.md)
+- [Scan the delta at the readers, or on the delta nodes?](where-to-scan-the-delta.md)
+- [Spreading a query](spreading-a-query.md)
+- [Filters, joins and groups inside the scan](inside-the-scan.md)
+- [PostgreSQL's meaning on DataFusion](postgresql-on-datafusion.md), and [what random queries found](random-queries.md)
+
+**Keeping the promises**
+- [Every bug found](bugs-found.md), and [twelve that others shipped](bugs-of-others.md)
+- [The simulation](the-storm.md), [chaos and fuzzing](chaos-and-fuzzing.md), and [bad disks](real-disks.md)
+
+**Measuring**
+- [The baseline](baseline.md), [checking every answer](checking-every-answer.md), and [the peers](peers.md)

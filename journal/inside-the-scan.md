@@ -1,0 +1,75 @@
+# Filters, joins and groups inside the scan
+
+## The problem
+
+At the [baseline](baseline.md) the query nodes used 15.8 cores and still drowned: no dashboard finished after the second
+minute. Their profile was widening narrow codes into Arrow (`Vec::from_iter` and `Map::fold`, 4.3 cores), allocating for
+it, and then filtering and hashing what had been widened.
+
+## Options
+
+| option | for | against |
+|---|---|---|
+| Our own expressions and accumulators, over codes | The fastest: an earlier prototype did 320 to 540 million rows a second on one core. | Every function, cast and overflow rule is written twice, and whatever is not written falls off a cliff. |
+| Dictionary arrays through DataFusion's operators | No operator of ours. | Measured before the project began as no better than string views. |
+| Ours only for choosing rows and numbering groups | Any expression and any aggregate works, and means exactly what it does elsewhere. | Arguments are still widened, and accumulators are DataFusion's general ones. |
+
+Only the third was built. Two observations make it general:
+
+- A predicate of one column can be put to the *dictionary* by DataFusion itself, so `LIKE`, `IN` and any function of one
+  column become a table of passing codes.
+- Rows with equal codes have equal keys, whatever the keys compute. So DataFusion evaluates and hashes one row for each
+  combination of codes in a block, and the rest look their group up.
+
+A join on a small table's integer key gives each row a row number, and that table's columns then have codes like any
+other. Aggregating below the join was the alternative. It gains nothing for a million players, of whom a day has most.
+
+**It is decided when the plan runs.** The operator stands above the ordinary ones and reads them on the worker. So no
+expression of ours has to be serialised, a stage boundary in the wrong place only makes it step aside, and
+`SET silt.fuse = off` is an oracle. The randomised test found no wrong answer. It did find that DataFusion copies a
+predicate across a join and can divide by a zero there, with or without this.
+
+## What it gave
+
+`silt bench --size quick` on 32 idle cores, one run each. **These are not alternating runs, and not of this change
+alone:** the second also has cheaper probes in the delta and the fix for pins that outlived their queries, and it ran for
+30 + 90 s with `--reuse off`, against 60 + 180 s.
+
+| | baseline | `acb3a6e` |
+|---|---|---|
+| Dashboard p50, p99 | infinite | 275 ms, 1,445 ms |
+| Query nodes | 15.8 cores, 30.1 GiB | 9.6 cores, 16.8 GiB |
+| Delta nodes | 6.6 cores, 30.3 GiB | 6.6 cores, 11.7 GiB |
+| Acknowledgment p99 | 298 ms | 151 ms |
+
+## Small things, and wrong guesses
+
+**AVX2 was slower.** We expected the comparisons to gain from it, and built a dispatcher. A loop over one block, best of
+300, in ns a row:
+
+| | plain x86-64 | AVX2 | plain, one wrapping comparison |
+|---|---|---|---|
+| a range of 1-byte codes | 0.094 | 0.238 | 0.082 |
+| a range of 8-byte codes | 0.776 | 0.496 | 0.488 |
+| a mask into row numbers | 0.187 | 0.192 | |
+
+Testing `code - low <= width` once gave all the gain with no unsafe code, so the dispatcher went.
+
+**Compression between query nodes was not the floor.** On an 8-core VM at one dashboard a second, even an hour's totals
+took about 60 ms. The network threads' profile showed LZ4 and zeroed allocations, so we turned compression of shuffled
+rows off. The tile then took 57 ms, and the query nodes 0.82 cores against 0.84. The LZ4 was mostly the gateway's. We
+left it off, having seen no cost on loopback; on a real network that is untested.
+
+Scans that are summed also get a partition for each two million rows, not each half million. That was not measured alone.
+
+## Where the time is now
+
+- **A fixed cost.** A tile on a tiny table takes 119 ms at the median under the full load, and an hour's 168 ms, against
+  262 ms for a week's. Delta nodes answer 94% of reads without waiting, so it is elsewhere, and not yet found. Alone on a
+  slow VM, a spread query takes 15 ms and about 25 ms of CPU, with a flat profile: threads waking, HTTP/2, planning.
+- **Widening arguments** (0.85 cores), and hashing for a million players (0.55 and its tables).
+- **The tail** is a few seconds in which everything is slow: 1,035 ms at the median in one 5 s period. We have not shown
+  whether the burst of 50 tiles, a fold or a split is the cause.
+
+Next: find the fixed cost by timing each step of one tile under load; sum narrow codes without widening them; and
+give many-grouped integer keys an array of their own.
