@@ -71,18 +71,34 @@ We kept the harsher network, and fixed the system.
 ## The long runs
 
 Seeds 0 to 99,999, on 16 machines of 8 cores, each running `SILT_SEEDS=A..B cargo test --workspace every_promise`'s
-program on a sixteenth of them. A run takes about eight minutes.
+program on a sixteenth of them. A run takes about eight minutes. The last had 20 machines, and was built with
+`-p silt-fold`.
 
 | commit | failed |
 |---|---|
 | `2507d7c` | 4, the lost job above |
 | `83ddb8d`, with that fixed | none |
 | `bb7d45d`, with a faster apply, and pins that outlast a silence | 3, where the test was out of date |
+| `dfe7bae`, with the wait described below | none; one seed needed the wait |
 
 The second took 14 CPU-hours for 49 simulated days: 2.0 million faults, 13.7 million commits, 14.6 million checked
 reads, 36.1 million snapshots, 10.2 million swaps, 159,443 splits and 85,273 unknown outcomes.
 
 Those three (54611, 62191 and 88112) did not come to rest in time. Since `586cf7c`, a query node that dies before a new
-leader has heard from it holds the horizon for 330 s, on purpose. The test now waits that out, when the leader reports a
-pin of a node that is down, and then checks all that it did before. With that, the three pass at `bb7d45d`. The whole
-range has not been run again since.
+leader has heard from it holds the horizon for 330 s, on purpose. The test now waits that out, when the leader reports any
+pin once the clients are down, and then checks all that it did before. With that, the three pass at `bb7d45d`.
+
+The run at `dfe7bae` had 2.0 million faults, 13.7 million commits and 14.6 million checked reads. Only seed 50571 waited,
+and it fails without the wait. The three above no longer reach it: a seed's story changes with the code.
+
+**The wait made the test less strict.** It takes the leader's word that a pin is due, so it also excuses one that is not.
+No check of rows or acknowledgments changed. We planted bugs in `Members::oldest_pin`, and ran seeds 0 to 199:
+
+| planted | storm without the wait | storm with it | the log's `serving` tests |
+|---|---|---|---|
+| A node that is down keeps its ordinary pins for 330 s | caught | **missed**; 47 seeds waited | caught |
+| Every node that is down holds the horizon for 330 s | caught | **missed**; 54 seeds waited | caught |
+| The pin of a node that was never heard does not expire | not run | caught by seed 50571, run alone | **missed** |
+
+To be as strict as before, the storm must know for itself that the leader cannot have heard the node, and otherwise
+require that there is no pin. That is not done yet.
