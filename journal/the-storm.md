@@ -68,6 +68,11 @@ We kept the harsher network, and fixed the system.
   writers were refused all that time. It needs a small budget, earlier failures to double the timeout, and a runner that
   can still be heard: 4 seeds of 100,000 (31920, 63751, 66530 and 93129, at `2507d7c`). The steward now asks the runner.
 
+**One change made it weaker, for a while.** When a query node that no leader had heard began to hold the horizon on
+purpose, three seeds did not come to rest in time. We made the storm wait whenever the leader reported a pin. An
+independent check then planted two wrong pins, and both passed: the code under test was excusing itself. The wait is
+gone. The storm now ends its clients only once the leader has heard them, so no pin has an excuse.
+
 ## The long runs
 
 Seeds 0 to 99,999, on 16 machines of 8 cores, each running `SILT_SEEDS=A..B cargo test --workspace every_promise`'s
@@ -78,6 +83,7 @@ program on a sixteenth of them. A run takes about eight minutes. The last had 20
 |---|---|
 | `2507d7c` | 4, the lost job above |
 | `83ddb8d`, with that fixed | none |
+<<<<<<< HEAD
 | `bb7d45d`, with a faster apply, and pins that outlast a silence | 3, where the test was out of date |
 | `dfe7bae`, with the wait described below | none; one seed needed the wait |
 
@@ -102,3 +108,8 @@ No check of rows or acknowledgments changed. We planted bugs in `Members::oldest
 
 To be as strict as before, the storm must know for itself that the leader cannot have heard the node, and otherwise
 require that there is no pin. That is not done yet.
+=======
+
+The second took 14 CPU-hours for 49 simulated days: 2.0 million faults, 13.7 million commits, 14.6 million checked
+reads, 36.1 million snapshots, 10.2 million swaps, 159,443 splits and 85,273 unknown outcomes.
+>>>>>>> parent of b0eb65b (Let the storm wait out the pin of a query node that a new leader never heard)

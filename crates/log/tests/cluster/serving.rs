@@ -201,6 +201,15 @@ async fn a_member_that_a_new_leader_has_never_heard_may_have_pinned_anything() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_pin_of_a_member_that_was_never_heard_runs_out() {
+    let (mut cluster, client) = Cluster::start(12, tiny()).await;
+    client.heartbeat(Report::new(member("query", Role::Query, "query"))).await.unwrap();
+    cluster.kill(cluster.roles().await[0]);
+    sleep(secs(340)).await;
+    assert_eq!(client.reports().await.unwrap().oldest_pin, None);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_leader_gives_way_if_the_query_nodes_reach_only_its_followers() {
     let (cluster, _) = Cluster::start(9, tiny()).await;
     let query = cluster.client("query").await;

@@ -27,7 +27,6 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use silt_core::Error;
-use silt_core::catalog::{Catalog, MemberState};
 use silt_host::simulated::Lockstep;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -113,20 +112,18 @@ async fn live(seed: u64, mut random: StdRng, lockstep: Lockstep) -> Tally {
     let calmed = Instant::now();
 
     timeout(RESUMES_WITHIN, progress(&oracle)).await.expect("writes and queries did not resume");
+    // A query node that died unheard by the present leader might have pinned anything, and would rightly hold up rest.
+    let heard = async || {
+        let members = cluster.client.log.reports().await?.members;
+        let is_heard = |name: &str| members.iter().any(|report| report.member.name.as_str() == name);
+        QUERY_NODES.into_iter().all(is_heard).then_some(()).ok_or_else(|| Error::retry("a query node is unheard"))
+    };
+    eventually("the leader hears the query nodes", heard).await;
     for name in QUERY_NODES {
         cluster.machines.kill(name).await;
     }
     if rests {
         sleep_until(calmed + Weather::LATEST).await;
-        let is_down = |catalog: &Catalog, name: &str| {
-            catalog.members.get(&name.into()).is_none_or(|it| it.state == MemberState::Down)
-        };
-        cluster.until("the clients are down", |catalog| QUERY_NODES.iter().all(|name| is_down(catalog, name))).await;
-        // A query node that died before a new leader had heard from it might have pinned anything.
-        if cluster.client.log.reports().await.unwrap().oldest_pin.is_some() {
-            oracle.lock().note("pins of the dead", ());
-            sleep(cluster.client.settings.promised_pin).await;
-        }
         assert_comes_to_rest(&cluster).await;
     }
 
