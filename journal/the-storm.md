@@ -83,7 +83,6 @@ program on a sixteenth of them. A run takes about eight minutes. The last had 20
 |---|---|
 | `2507d7c` | 4, the lost job above |
 | `83ddb8d`, with that fixed | none |
-<<<<<<< HEAD
 | `bb7d45d`, with a faster apply, and pins that outlast a silence | 3, where the test was out of date |
 | `dfe7bae`, with the wait described below | none; one seed needed the wait |
 
@@ -108,8 +107,3 @@ No check of rows or acknowledgments changed. We planted bugs in `Members::oldest
 
 To be as strict as before, the storm must know for itself that the leader cannot have heard the node, and otherwise
 require that there is no pin. That is not done yet.
-=======
-
-The second took 14 CPU-hours for 49 simulated days: 2.0 million faults, 13.7 million commits, 14.6 million checked
-reads, 36.1 million snapshots, 10.2 million swaps, 159,443 splits and 85,273 unknown outcomes.
->>>>>>> parent of b0eb65b (Let the storm wait out the pin of a query node that a new leader never heard)
