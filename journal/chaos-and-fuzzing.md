@@ -22,11 +22,13 @@ check that is still exact:
 | A column added, folded, widened and dropped | Its default in every row |
 
 **Results,** on release builds, as eight runs of `silt chaos --seconds 1200` on four 8-core VMs, with three or four
-faults at a time. One run had the default settings, and seven the hurried ones.
+faults at a time. One run had the default settings, and seven the hurried ones. After the audit's fixes we made eight more
+runs, of 900 s each, at `049da77`.
 
 | time | faults | acknowledged | refused | unknown | promises broken |
 |---|---|---|---|---|---|
 | 160 minutes | 3,761 | 2,200,415 | 14,541 | 3,600 | 0 |
+| 120 minutes | 2,927 | 1,594,169 | 10,901 | 2,767 | 0 |
 
 **A wrong guess.** We expected the first runs to fail, and they did not. That says less than it seems to. The log, delta
 and fold had already met their own simulations, and the independent audit then found things that these clients never
