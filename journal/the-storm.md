@@ -76,7 +76,7 @@ gone. The storm now ends its clients only once the leader has heard them, so no 
 ## The long runs
 
 Seeds 0 to 99,999, on 16 machines of 8 cores, each running `SILT_SEEDS=A..B cargo test --workspace every_promise`'s
-program on a sixteenth of them. A run takes about eight minutes. The last had 20 machines, and was built with
+program on a sixteenth of them. A run takes about eight minutes. The last two had 20 machines, and were built with
 `-p silt-fold`.
 
 | commit | failed |
@@ -85,13 +85,14 @@ program on a sixteenth of them. A run takes about eight minutes. The last had 20
 | `83ddb8d`, with that fixed | none |
 | `bb7d45d`, with a faster apply, and pins that outlast a silence | 3, where the test was out of date |
 | `dfe7bae`, with the wait described below | none; one seed needed the wait |
+| `eea9b73`, with that wait gone | **1, not yet explained:** seed 75531, below |
 
 The second took 14 CPU-hours for 49 simulated days: 2.0 million faults, 13.7 million commits, 14.6 million checked
 reads, 36.1 million snapshots, 10.2 million swaps, 159,443 splits and 85,273 unknown outcomes.
 
 Those three (54611, 62191 and 88112) did not come to rest in time. Since `586cf7c`, a query node that dies before a new
-leader has heard from it holds the horizon for 330 s, on purpose. The test now waits that out, when the leader reports any
-pin once the clients are down, and then checks all that it did before. With that, the three pass at `bb7d45d`.
+leader has heard from it holds the horizon for 330 s, on purpose. For a while the test waited that out, when the leader
+reported any pin once the clients were down. With that, the three pass at `bb7d45d`.
 
 The run at `dfe7bae` had 2.0 million faults, 13.7 million commits and 14.6 million checked reads. Only seed 50571 waited,
 and it fails without the wait. The three above no longer reach it: a seed's story changes with the code.
@@ -105,5 +106,12 @@ No check of rows or acknowledgments changed. We planted bugs in `Members::oldest
 | Every node that is down holds the horizon for 330 s | caught | **missed**; 54 seeds waited | caught |
 | The pin of a node that was never heard does not expire | not run | caught by seed 50571, run alone | **missed** |
 
-To be as strict as before, the storm must know for itself that the leader cannot have heard the node, and otherwise
-require that there is no pin. That is not done yet.
+**It is as strict again,** by an independent check at `eea9b73`. All that differs from the storm before the wait is that
+the leader must have heard the query nodes before they end. That took under 100 ms in each of seeds 0 to 1,999. Planted
+again, the first bug failed 16 of 67 seeds and the second 17 of 57, and `serving` caught both. The third passes seeds
+0 to 199, and a new test in `serving` catches it.
+
+**Seed 75531 fails at `eea9b73`, and is open.** It did not come to rest: after `fold_everything`, with the log quiet, one
+tablet still had one tombstone of a file in its delta (`delta_bytes: 4`). Nothing was retired or retained, so it does
+not look like a pin. No answer was wrong up to there, and its last scan did not run. The other 99,999 passed, with
+2.0 million faults, 13.7 million commits and 14.6 million checked reads.
