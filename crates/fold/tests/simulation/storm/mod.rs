@@ -123,7 +123,8 @@ async fn live(seed: u64, mut random: StdRng, lockstep: Lockstep) -> Tally {
         cluster.machines.kill(name).await;
     }
     if rests {
-        sleep_until(calmed + Weather::LATEST).await;
+        // A commit that is still on its way would land after the `CHECKPOINT`, and rightly stay in the delta.
+        sleep_until((calmed + Weather::LATEST).max(Instant::now() + Duration::from_secs(1))).await;
         assert_comes_to_rest(&cluster).await;
     }
 
