@@ -64,12 +64,15 @@ Scans that are summed also get a partition for each two million rows, not each h
 
 ## Where the time is now
 
-- **A fixed cost.** A tile on a tiny table takes 119 ms at the median under the full load, and an hour's 168 ms, against
-  262 ms for a week's. Delta nodes answer 94% of reads without waiting, so it is elsewhere, and not yet found. Alone on a
-  slow VM, a spread query takes 15 ms and about 25 ms of CPU, with a flat profile: threads waking, HTTP/2, planning.
+- **Waiting, we think for cores.** A tile on a tiny table takes 119 ms at the median under the full load, and an hour's
+  168 ms, against 262 ms for a week's. We suspected a fixed wait for the log or the delta. But delta nodes answer 94% of
+  reads at once, and with the same stream and analysts over only 10 million orders, on another machine, a snapshot took
+  1 ms, a tiny table 5 ms and a dashboard 60 to 76 ms. The full run keeps 18.5 of its 24 cores busy on average, and a
+  dashboard is a burst. Some tiny tables are also cold, which is one trip to the store.
+- **Spreading** a query costs about 25 ms of CPU on a slow VM, with a flat profile: threads waking, HTTP/2, planning.
 - **Widening arguments** (0.85 cores), and hashing for a million players (0.55 and its tables).
 - **The tail** is a few seconds in which everything is slow: 1,035 ms at the median in one 5 s period. We have not shown
   whether the burst of 50 tiles, a fold or a split is the cause.
 
-Next: find the fixed cost by timing each step of one tile under load; sum narrow codes without widening them; and
-give many-grouped integer keys an array of their own.
+Next: free cores, since the delta's 6.6 are more than the scans' 6.3; sum narrow codes without widening them; give
+many-grouped integer keys an array of their own; and let short tiles overtake long ones.
