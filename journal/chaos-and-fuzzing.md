@@ -37,6 +37,20 @@ try: a resend whose statements fail the second time, for one. A checker written 
 **What it does not do.** `kill -9` keeps the page cache, so it cannot test a sync; power loss is the audit's and the
 simulation's. Clients are never cut off from query nodes.
 
+## Failures at full load
+
+`silt bench --size quick --run failure --seed 4`, once, on an idle machine at `b0eb65b`: 100 million orders and 400,000
+changes a second. Every answer was right, and the stream was held.
+
+| fault | longest write, ms | longest short tile, ms |
+|---|---|---|
+| A log node killed, paused | 1,533, 1,411 | 2,036, 1,258 |
+| A delta node killed, paused | 166, 157 | 544, 1,101 |
+| A query node killed, paused | 391, 1,808 | 1,400, 2,092 |
+
+With the store away for 30 s, writes and the aggregate tiles went on. The lookups of a few rows were not warm: they waited
+up to 31 s, and 15 tiles failed with `40001`. The nodes peaked at 46.3 GiB, which is close to the limit of 48.
+
 ## Fuzzing
 
 `cargo fuzz` builds every dependency again with its own flags, DataFusion included, and can reach only public functions.

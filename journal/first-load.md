@@ -39,9 +39,14 @@ longer leaves a big delta unfolded meanwhile. Neither was measured alone.
 | before | 20.7 s | 48.2 s | 68.9 s | one, of 3.7 GB |
 | after | 16.0 s | 20.6 s | 36.6 s | six at once, then two; about 0.4 GB each |
 
-The six wrote about 13 million rows in 12.6 s, hand-over included. That is a million a second, on the busy machine. The
-run with 100 million has not been repeated. Jobs were not made wider, so they take no more of the queries' cores than
-they did.
+The six wrote about 13 million rows in 12.6 s, hand-over included. That is a million a second, on the busy machine. Jobs
+were not made wider, so they take no more of the queries' cores than they did.
+
+**With 100 million,** on an idle machine of 32 cores at `b0eb65b`, two loads ran at 784,000 and 848,000 rows a second
+(`silt bench --size quick`, seeds 3 and 4). The `CHECKPOINT` after them took 15.4 and 12.5 s, and the nodes peaked at
+21 GiB. **That misses the million.** The nodes used under 10 cores, and both loads all but stopped for 20 s or more at
+about 25 million rows. We suspect the delta's budget, filled before the first folds end, but have not shown it. Next:
+fold sooner during a load, or let a load into an empty table write files itself.
 
 ## A delta node's memory
 

@@ -42,6 +42,11 @@ alone:** the second also has cheaper probes in the delta and the fix for pins th
 | Delta nodes | 6.6 cores, 30.3 GiB | 6.6 cores, 11.7 GiB |
 | Acknowledgment p99 | 298 ms | 151 ms |
 
+A run of full length at `b0eb65b` (`--size quick --seed 3 --reuse off`, idle machine) was a little worse: p50 278 ms and
+**p99 1,617 ms**, with the stream held, every answer right and 31.4 GiB. Every kind of tile but the two lookups had a p99
+over 990 ms, even an hour's, so the tail is shared and not one tile's. The query nodes reached 32 GiB afterwards, while
+the checker read every row back.
+
 ## Small things, and wrong guesses
 
 **AVX2 was slower.** We expected the comparisons to gain from it, and built a dispatcher. A loop over one block, best of

@@ -85,7 +85,7 @@ program on a sixteenth of them. A run takes about eight minutes. The last two ha
 | `83ddb8d`, with that fixed | none |
 | `bb7d45d`, with a faster apply, and pins that outlast a silence | 3, where the test was out of date |
 | `dfe7bae`, with the wait described below | none; one seed needed the wait |
-| `eea9b73`, with that wait gone | **1, not yet explained:** seed 75531, below |
+| `eea9b73`, with that wait gone | 1, a race in the test: seed 75531, below |
 
 The second took 14 CPU-hours for 49 simulated days: 2.0 million faults, 13.7 million commits, 14.6 million checked
 reads, 36.1 million snapshots, 10.2 million swaps, 159,443 splits and 85,273 unknown outcomes.
@@ -111,7 +111,12 @@ the leader must have heard the query nodes before they end. That took under 100 
 again, the first bug failed 16 of 67 seeds and the second 17 of 57, and `serving` caught both. The third passes seeds
 0 to 199, and a new test in `serving` catches it.
 
-**Seed 75531 fails at `eea9b73`, and is open.** It did not come to rest: after `fold_everything`, with the log quiet, one
+**Seed 75531 failed at `eea9b73`.** It did not come to rest: after `fold_everything`, with the log quiet, one
 tablet still had one tombstone of a file in its delta (`delta_bytes: 4`). Nothing was retired or retained, so it does
 not look like a pin. No answer was wrong up to there, and its last scan did not run. The other 99,999 passed, with
 2.0 million faults, 13.7 million commits and 14.6 million checked reads.
+
+We guessed that `CHECKPOINT` had returned too soon. A traced replay showed otherwise: it had been asked for everything
+through LSN 431, and the table's last write was at 432. That commit was still on its way when the storm killed its
+client, so its tombstone rightly stayed. The storm now leaves at least a second between the two, and asserts what it
+did. The seed passes; the 100,000 have not been run again.
