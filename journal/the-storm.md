@@ -119,4 +119,4 @@ not look like a pin. No answer was wrong up to there, and its last scan did not 
 We guessed that `CHECKPOINT` had returned too soon. A traced replay showed otherwise: it had been asked for everything
 through LSN 431, and the table's last write was at 432. That commit was still on its way when the storm killed its
 client, so its tombstone rightly stayed. The storm now leaves at least a second between the two, and asserts what it
-did. The seed passes; the 100,000 have not been run again.
+did. An independent check agreed. Seeds 75,500 to 75,799 pass; the 100,000 have not been run again.
