@@ -173,7 +173,8 @@ impl Chain {
             let (table, columns) = (table.clone(), table.stored.clone());
             let blocks = partitions.map(|partition| table.scan().blocks(partition)).collect_vec();
             let blocks = futures::stream::select_all(blocks).map_err(to_datafusion);
-            let blocks = blocks.map_ok(move |block| Sifted::new(table.clone(), Arc::new([]), block));
+            let sifter = Sifter { chain: table, tables: Arc::new([]) };
+            let blocks = blocks.map_ok(move |block| sifter.sift(block));
             SmallTable::load(
                 blocks.boxed(),
                 columns,
@@ -193,17 +194,42 @@ pub struct Running {
 }
 
 impl Running {
+    /// Waits for the small tables.
+    pub fn sifter(&self) -> impl Future<Output = Result<Sifter>> + use<> {
+        let chain = self.chain.clone();
+        self.tables.clone().map_ok(|tables| Sifter { chain, tables }).map_err(DataFusionError::Shared)
+    }
+
     pub fn blocks(&self, partition: usize) -> BoxStream<'static, Result<Sifted>> {
-        let (chain, tables) = (self.chain.clone(), self.tables.clone());
+        let (chain, sifter) = (self.chain.clone(), self.sifter());
         let blocks = async move {
             let mut blocks = Box::pin(chain.scan().blocks(partition).map_err(to_datafusion).peekable());
             // Either may have to wait for the delta or the store.
-            let tables = futures::join!(tables, async { blocks.as_mut().peek().await.is_some() })
-                .0
-                .map_err(DataFusionError::Shared)?;
-            Ok(blocks.map_ok(move |block| Sifted::new(chain.clone(), tables.clone(), block)))
+            let sifter = futures::join!(sifter, async { blocks.as_mut().peek().await.is_some() }).0?;
+            Ok(blocks.map_ok(move |block| sifter.sift(block)))
         };
         blocks.try_flatten_stream().boxed()
+    }
+}
+
+/// A chain that is ready for blocks. Cheap to clone.
+#[derive(Clone)]
+pub struct Sifter {
+    chain: Arc<Chain>,
+    tables: Arc<[SmallTable]>,
+}
+
+impl Sifter {
+    /// Takes the rows of `block.live`, whatever they are.
+    pub fn sift(&self, block: Block) -> Sifted {
+        let mut mask = Mask::new(block.id.rows as usize, block.live.as_ref());
+        let is_left = self.chain.steps.iter().map(|step| match step {
+            Step::Filter { predicate, sieve: Some(sieve) } => !sieve.sift(predicate, &block.vectors, &mut mask),
+            _ => true,
+        });
+        let is_left = is_left.collect();
+        let joined = self.tables.iter().flat_map(|table| table.vectors.iter().cloned());
+        Sifted { vectors: block.vectors.into_iter().chain(joined).collect(), mask, is_left, sifter: self.clone() }
     }
 }
 
@@ -213,22 +239,10 @@ pub struct Sifted {
     mask: Mask,
     /// For each step, whether it is still to do.
     is_left: Vec<bool>,
-    chain: Arc<Chain>,
-    tables: Arc<[SmallTable]>,
+    sifter: Sifter,
 }
 
 impl Sifted {
-    fn new(chain: Arc<Chain>, tables: Arc<[SmallTable]>, block: Block) -> Self {
-        let mut mask = Mask::new(block.id.rows as usize, block.live.as_ref());
-        let is_left = chain.steps.iter().map(|step| match step {
-            Step::Filter { predicate, sieve: Some(sieve) } => !sieve.sift(predicate, &block.vectors, &mut mask),
-            _ => true,
-        });
-        let is_left = is_left.collect();
-        let joined = tables.iter().flat_map(|table| table.vectors.iter().cloned());
-        Self { vectors: block.vectors.into_iter().chain(joined).collect(), mask, is_left, chain, tables }
-    }
-
     /// The rows that pass every step. No frame is empty.
     pub fn frames(mut self) -> impl Iterator<Item = Result<Frame>> {
         let frames = std::iter::from_fn(move || {
@@ -240,13 +254,13 @@ impl Sifted {
 
     /// The steps that are left run in the plan's order, so that `a <> 0 AND 1 / a > 0` never divides by zero.
     fn finish(&self, mut frame: Frame) -> Result<Frame> {
-        for (step, _) in self.chain.steps.iter().zip(&self.is_left).filter(|(_, is_left)| **is_left) {
+        for (step, _) in self.sifter.chain.steps.iter().zip(&self.is_left).filter(|(_, is_left)| **is_left) {
             match step {
                 _ if frame.len() == 0 => break,
                 Step::Filter { predicate, .. } => {
                     frame = frame.pick(&truths(&predicate.evaluate(&frame)?[0]).set_indices_u32().collect_vec());
                 }
-                Step::Join { key, .. } => frame = self.tables[frame.rows.len() - 1].join(frame, *key),
+                Step::Join { key, .. } => frame = self.sifter.tables[frame.rows.len() - 1].join(frame, *key),
             }
         }
         Ok(frame)

@@ -49,6 +49,14 @@ pub struct Grouping {
     aggregates: Vec<(Arc<AggregateFunctionExpr>, bool)>,
 }
 
+/// One call of an aggregate function, on [resolved](Chain::resolve) expressions.
+#[derive(Clone)]
+pub struct Aggregate {
+    pub function: Arc<AggregateFunctionExpr>,
+    pub arguments: Vec<Expr>,
+    pub filter: Option<Expr>,
+}
+
 /// A column that the keys use.
 #[derive(PartialEq)]
 struct Digit {
@@ -71,8 +79,19 @@ impl Grouping {
         }
         let resolve = |all: Vec<Expr>| all.iter().map(|expr| chain.resolve(expr)).collect::<Option<Vec<_>>>();
         let keys = resolve(aggregate.group_expr().input_exprs())?;
+        let read = |(function, filter): (&Arc<AggregateFunctionExpr>, &Option<Expr>)| {
+            let (arguments, filter) =
+                (resolve(function.expressions())?, resolve(Vec::from_iter(filter.clone()))?.pop());
+            Some(Aggregate { function: function.clone(), arguments, filter })
+        };
+        let aggregates = aggregate.aggr_expr().iter().zip(aggregate.filter_expr()).map(read);
+        Self::new(chain, &keys, &aggregates.collect::<Option<Vec<_>>>()?)
+    }
+
+    /// The keys must be [resolved](Chain::resolve).
+    pub fn new(chain: &Chain, keys: &[Expr], aggregates: &[Aggregate]) -> Option<Self> {
         let mut digits = Vec::new();
-        for key in &keys {
+        for key in keys {
             let columns = chain.formula(std::slice::from_ref(key))?.inputs;
             let step = if let [column] = columns[..] { step_of(key, column.ty).unwrap_or(1) } else { 1 };
             for digit in columns.into_iter().map(|column| Digit { column, step }) {
@@ -81,13 +100,12 @@ impl Grouping {
                 }
             }
         }
-        let aggregates = aggregate.aggr_expr().iter().zip(aggregate.filter_expr());
-        let arguments = aggregates.clone().flat_map(|(it, filter)| it.expressions().into_iter().chain(filter.clone()));
+        let arguments = aggregates.iter().flat_map(|it| it.arguments.iter().chain(&it.filter).cloned());
         Some(Self {
             digits,
-            keys: chain.formula(&keys)?,
-            arguments: chain.formula(&resolve(arguments.collect())?)?,
-            aggregates: aggregates.map(|(it, filter)| (it.clone(), filter.is_some())).collect(),
+            keys: chain.formula(keys)?,
+            arguments: chain.formula(&arguments.collect_vec())?,
+            aggregates: aggregates.iter().map(|it| (it.function.clone(), it.filter.is_some())).collect(),
         })
     }
 }
@@ -188,15 +206,22 @@ impl Groups {
             if groups.keys.is_empty() {
                 return Ok(None);
             }
-            let Self { grouping, schema, mut keys, accumulators, memory, .. } = groups;
-            let mut columns = keys.emit(EmitTo::All)?;
-            for mut accumulator in accumulators {
-                columns.extend(accumulator.state(EmitTo::All)?);
-            }
-            memory.free();
-            let batch = RecordBatch::try_new(schema.clone(), columns)?;
-            Ok(Some((batch, (Self::new(grouping, schema, memory)?, blocks, time))))
+            Ok(Some((groups.finish()?, (groups, blocks, time))))
         })
+    }
+
+    /// Gives up its groups, each once, and begins afresh.
+    pub fn finish(&mut self) -> Result<RecordBatch> {
+        if self.keys.is_empty() {
+            return Ok(RecordBatch::new_empty(self.schema.clone()));
+        }
+        let fresh = Self::new(self.grouping.clone(), self.schema.clone(), self.memory.new_empty())?;
+        let Self { schema, mut keys, accumulators, .. } = std::mem::replace(self, fresh);
+        let mut columns = keys.emit(EmitTo::All)?;
+        for mut accumulator in accumulators {
+            columns.extend(accumulator.state(EmitTo::All)?);
+        }
+        Ok(RecordBatch::try_new(schema, columns)?)
     }
 
     fn is_full(&self) -> bool {
@@ -204,7 +229,7 @@ impl Groups {
         !self.keys.is_empty() && (self.keys.len() > MOST_GROUPS || self.memory.try_resize(size_bytes).is_err())
     }
 
-    fn add(&mut self, block: Sifted) -> Result<()> {
+    pub fn add(&mut self, block: Sifted) -> Result<()> {
         let grouping = self.grouping.clone();
         let radixes = grouping.digits.iter().map(|digit| digit.radix(&block.vectors[digit.column.vector]));
         let radixes = radixes.collect::<Option<Vec<_>>>();
