@@ -51,6 +51,9 @@ pub struct Args {
     pub sources: Option<u32>,
     #[arg(long, value_name = "N", help_heading = ALTER, value_parser = clap::value_parser!(u32).range(4..=10_000))]
     pub tables: Option<u32>,
+    /// Key `orders` by one more column, a random UUID
+    #[arg(long, help_heading = ALTER, conflicts_with = "feed")]
+    pub random_keys: bool,
     #[arg(long, value_name = "SECONDS", help_heading = ALTER)]
     pub warm_up: Option<u32>,
     #[arg(long, value_name = "SECONDS", help_heading = ALTER, value_parser = clap::value_parser!(u32).range(1..))]
@@ -134,6 +137,7 @@ impl Args {
         }
         plan.shape.sources = self.sources.unwrap_or(plan.shape.sources);
         plan.shape.tables = self.tables.unwrap_or(plan.shape.tables);
+        plan.shape.random_keys = self.random_keys;
         plan.dashboards_per_second = self.dashboards.unwrap_or(plan.dashboards_per_second);
         plan.bursts &= plan.dashboards_per_second > 0.0;
         plan.warm_up = self.warm_up.map_or(plan.warm_up, |seconds| u64::from(seconds) * SECOND);

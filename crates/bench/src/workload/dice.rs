@@ -25,6 +25,7 @@ pub enum Purpose {
     Resend,
     Purge,
     Analysts,
+    Key,
 }
 
 /// A SplitMix64 sequence.

@@ -61,6 +61,8 @@ pub struct Shape {
     pub speed: f64,
     /// Whether a source sends a `DELETE … WHERE` or `UPDATE … WHERE` every second.
     pub purges: bool,
+    /// Whether the key of `orders` is one more column, a random UUID, and not the rising `order_id`.
+    pub random_keys: bool,
 }
 
 /// A [`Shape`], laid out over slots, sources and tables.

@@ -13,9 +13,10 @@ use super::{BusinessTime, DAY, Dice, Purpose, Transaction, Workload};
 const SCHEMA: &str = include_str!("schema.sql");
 
 pub const NULL: &str = "\\N";
-pub const ORDER_COLUMNS: &str = "order_id, source_id, player_id, game_id, item_id, country, platform, \
-    payment_method, currency, status, quantity, amount_cents, discount_cents, coupon, ship_address, receipt, \
-    created_at, updated_at, tag";
+const RANDOM_KEY_AND_ORDER_COLUMNS: &str = "order_key, order_id, source_id, player_id, game_id, item_id, country, \
+    platform, payment_method, currency, status, quantity, amount_cents, discount_cents, coupon, ship_address, \
+    receipt, created_at, updated_at, tag";
+pub const ORDER_COLUMNS: &str = RANDOM_KEY_AND_ORDER_COLUMNS.split_at("order_key, ".len()).1;
 
 const COUNTRIES: &str = "USCNJPDEGBKRFRCABRITESAUMXINNLSEPLTRTWIDCHBEATNODKFIIEPTNZSGTHVNPHMYARCLCOPEZAEGNGKEMASAAEILGRCZ\
     ROHUUABGHRSKLTLVEEISUYCR";
@@ -192,11 +193,28 @@ impl Workload {
             if statement.contains("t0003") {
                 let numbered = FIRST_NUMBERED..self.shape.tables;
                 statements.extend(numbered.map(|table| statement.replace("t0003", &table_name(table))));
+            } else if self.shape.random_keys {
+                let key = "order_key UUID PRIMARY KEY, order_id BIGINT NOT NULL";
+                statements.push(statement.replace("order_id       BIGINT PRIMARY KEY", key));
             } else {
                 statements.push(statement.to_owned());
             }
         }
         statements
+    }
+
+    /// Input for a `COPY` of so many changes to `orders`.
+    fn order_rows(&self, with_deletes: bool, changes: usize) -> Rows {
+        let columns = if self.shape.random_keys { RANDOM_KEY_AND_ORDER_COLUMNS } else { ORDER_COLUMNS };
+        Rows::new("orders", columns, with_deletes, changes * 300)
+    }
+
+    /// The cell that comes before an order's own, if keys are random.
+    fn write_random_key(&self, row: &mut Row, id: u64) {
+        if self.shape.random_keys {
+            let dice = &mut self.dice(Purpose::Key, id, 0);
+            row.hex(dice.next_u64()).hex(dice.next_u64()).text("");
+        }
     }
 
     pub fn write_order(&self, row: &mut Row, id: u64, facts: &Facts, version: &Version) {
@@ -234,9 +252,10 @@ impl Workload {
 
     /// The preloaded orders among some ids, and how many they are.
     pub fn preloaded_orders_text(&self, ids: std::ops::Range<u64>) -> (Rows, u64) {
-        let mut rows = Rows::new("orders", ORDER_COLUMNS, false, (ids.end - ids.start) as usize * 256);
+        let mut rows = self.order_rows(false, (ids.end - ids.start) as usize);
         let (row, mut count) = (&mut Row(&mut rows.text), 0);
         for (id, version) in ids.filter_map(|id| Some((id, self.preloaded(id)?))) {
+            self.write_random_key(row, id);
             self.write_order(row, id, &self.facts(id), &version);
             row.end();
             count += 1;
@@ -262,9 +281,10 @@ impl Workload {
     pub fn transaction_text(&self, transaction: &Transaction) -> Vec<Rows> {
         let mut copies = Vec::new();
         if !transaction.orders.is_empty() {
-            let mut rows = Rows::new("orders", ORDER_COLUMNS, true, transaction.orders.len() * 256);
+            let mut rows = self.order_rows(true, transaction.orders.len());
             let row = &mut Row(&mut rows.text);
             for change in &transaction.orders {
+                self.write_random_key(row, change.id);
                 match &change.version {
                     Some(version) => {
                         self.write_order(row, change.id, &self.facts(change.id), version);
