@@ -15,21 +15,25 @@ use tokio::io::AsyncReadExt;
 use tokio_util::io::ReaderStream;
 
 use crate::buckets::{Attributes, Buckets, Condition, Description, failed, hex};
-use crate::listing::Page;
+use crate::listing::{Listing, Page};
+use crate::spread::Spread;
 use crate::uploads::{UPLOADS, Upload};
 
 const CHUNK_BYTES: u64 = 256 << 10;
 
 type Reply<T> = S3Result<S3Response<T>>;
 
-pub(crate) struct Api(pub Arc<Buckets>);
+pub(crate) struct Api {
+    pub buckets: Arc<Buckets>,
+    pub spread: Spread,
+}
 
 impl Api {
     async fn blocking<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Buckets) -> S3Result<T> + Send + 'static,
     ) -> S3Result<T> {
-        let buckets = self.0.clone();
+        let buckets = self.buckets.clone();
         tokio::task::spawn_blocking(move || work(&buckets)).await.map_err(S3Error::internal_error)?
     }
 
@@ -37,6 +41,12 @@ impl Api {
         let (object, file) = self.blocking(move |buckets| buckets.read(&bucket, &key)).await?;
         condition.check(Some(&object), || s3_error!(NotModified))?;
         Ok((object, file))
+    }
+
+    async fn list(&self, listing: Listing) -> S3Result<Page> {
+        let own = self.buckets.inspect(&listing.bucket, |objects| listing.offer(objects))?;
+        let others = self.spread.ask_others::<Vec<_>>("list", &listing).await.map_err(S3Error::internal_error)?;
+        Ok(listing.page(others.into_iter().flatten().chain(own)))
     }
 
     /// Stores a body, and returns its tag.
@@ -93,7 +103,7 @@ impl S3 for Api {
     async fn list_buckets(&self, _: S3Request<ListBucketsInput>) -> Reply<ListBucketsOutput> {
         let describe =
             |name| Bucket { name: Some(name), creation_date: Some(Timestamp::default()), bucket_region: None };
-        reply(ListBucketsOutput { buckets: Some(self.0.names().into_iter().map(describe).collect()), ..<_>::default() })
+        reply(ListBucketsOutput { buckets: Some(self.buckets.names().into_iter().map(describe).collect()), ..<_>::default() })
     }
 
     async fn create_bucket(&self, request: S3Request<CreateBucketInput>) -> Reply<CreateBucketOutput> {
@@ -102,11 +112,11 @@ impl S3 for Api {
     }
 
     async fn head_bucket(&self, request: S3Request<HeadBucketInput>) -> Reply<HeadBucketOutput> {
-        reply(self.0.inspect(&request.input.bucket, |_| HeadBucketOutput::default())?)
+        reply(self.buckets.inspect(&request.input.bucket, |_| HeadBucketOutput::default())?)
     }
 
     async fn get_bucket_location(&self, request: S3Request<GetBucketLocationInput>) -> Reply<GetBucketLocationOutput> {
-        reply(self.0.inspect(&request.input.bucket, |_| GetBucketLocationOutput::default())?)
+        reply(self.buckets.inspect(&request.input.bucket, |_| GetBucketLocationOutput::default())?)
     }
 
     async fn delete_bucket(&self, request: S3Request<DeleteBucketInput>) -> Reply<DeleteBucketOutput> {
@@ -180,6 +190,7 @@ impl S3 for Api {
     async fn delete_objects(&self, request: S3Request<DeleteObjectsInput>) -> Reply<DeleteObjectsOutput> {
         let DeleteObjectsInput { bucket, delete, .. } = request.input;
         let keys = Vec::from_iter(delete.objects.into_iter().map(|object| object.key));
+        self.spread.ask_others::<()>("delete", &(&bucket, &keys)).await.map_err(S3Error::internal_error)?;
         let keys = self.blocking(move |buckets| buckets.delete(&bucket, &keys).map(|()| keys)).await?;
         let deleted = keys.into_iter().map(|key| DeletedObject { key: Some(key), ..<_>::default() });
         reply(DeleteObjectsOutput {
@@ -190,8 +201,7 @@ impl S3 for Api {
 
     async fn list_objects(&self, request: S3Request<ListObjectsInput>) -> Reply<ListObjectsOutput> {
         let ListObjectsInput { bucket, prefix, delimiter, marker, max_keys, .. } = request.input;
-        let [within, cut_at, after] = [&prefix, &delimiter, &marker].map(|text| text.as_deref().unwrap_or(""));
-        let page = self.0.inspect(&bucket, |objects| Page::of(objects, within, cut_at, after, max_keys))?;
+        let page = self.list(Listing::new(&bucket, [&prefix, &delimiter, &marker], max_keys)).await?;
         reply(ListObjectsOutput {
             name: Some(bucket),
             prefix,
@@ -210,8 +220,7 @@ impl S3 for Api {
         let ListObjectsV2Input { bucket, prefix, delimiter, start_after, continuation_token, max_keys, .. } =
             request.input;
         let after = continuation_token.clone().or(start_after.clone());
-        let [within, cut_at, after] = [&prefix, &delimiter, &after].map(|text| text.as_deref().unwrap_or(""));
-        let page = self.0.inspect(&bucket, |objects| Page::of(objects, within, cut_at, after, max_keys))?;
+        let page = self.list(Listing::new(&bucket, [&prefix, &delimiter, &after], max_keys)).await?;
         reply(ListObjectsV2Output {
             name: Some(bucket),
             prefix,
@@ -245,7 +254,7 @@ impl S3 for Api {
 
     async fn upload_part(&self, request: S3Request<UploadPartInput>) -> Reply<UploadPartOutput> {
         let UploadPartInput { upload_id: id, bucket, key, part_number, body, .. } = request.input;
-        let place = (UPLOADS.into(), Upload { id, bucket, key }.part_key(&self.0, part_number)?);
+        let place = (UPLOADS.into(), Upload { id, bucket, key }.part_key(&self.buckets, part_number)?);
         let e_tag = Some(self.write(place, body, Attributes::default(), Condition::default()).await?);
         reply(UploadPartOutput { e_tag, ..<_>::default() })
     }
@@ -253,7 +262,7 @@ impl S3 for Api {
     async fn upload_part_copy(&self, request: S3Request<UploadPartCopyInput>) -> Reply<UploadPartCopyOutput> {
         let UploadPartCopyInput { upload_id: id, bucket, key, part_number, copy_source, copy_source_range, .. } =
             request.input;
-        let place = (UPLOADS.into(), Upload { id, bucket, key }.part_key(&self.0, part_number)?);
+        let place = (UPLOADS.into(), Upload { id, bucket, key }.part_key(&self.buckets, part_number)?);
         let range = copy_source_range.as_deref().map(Range::parse).transpose().map_err(|_| s3_error!(InvalidRange))?;
         let (_, body) = self.source(copy_source, range).await?;
         let e_tag = Some(self.write(place, Some(body), Attributes::default(), Condition::default()).await?);
@@ -292,7 +301,7 @@ impl S3 for Api {
 
     async fn list_parts(&self, request: S3Request<ListPartsInput>) -> Reply<ListPartsOutput> {
         let ListPartsInput { upload_id: id, bucket, key, .. } = request.input;
-        let parts = Upload { id, bucket, key }.parts(&self.0)?.into_iter().map(|(number, part)| Part {
+        let parts = Upload { id, bucket, key }.parts(&self.buckets)?.into_iter().map(|(number, part)| Part {
             part_number: Some(number),
             size: Some(part.size_bytes as i64),
             e_tag: Some(ETag::Strong(part.etag.clone())),
@@ -307,7 +316,7 @@ impl S3 for Api {
         request: S3Request<ListMultipartUploadsInput>,
     ) -> Reply<ListMultipartUploadsOutput> {
         let ListMultipartUploadsInput { bucket, prefix, .. } = request.input;
-        let mut uploads = Upload::all(&self.0, &bucket)?;
+        let mut uploads = Upload::all(&self.buckets, &bucket)?;
         uploads.retain(|(upload, _)| upload.key.starts_with(prefix.as_deref().unwrap_or("")));
         let uploads = uploads.into_iter().map(|(upload, began)| MultipartUpload {
             key: Some(upload.key),

@@ -1,5 +1,6 @@
 //! The HTTP front: it counts each request, inflicts its fate on it, and answers `/_emulator/*`.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,14 +14,19 @@ use s3s::dto::StreamingBlob;
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{Body, HttpRequest, HttpResponse, StdError};
 use serde::Serialize;
+use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use crate::KEY;
 use crate::api::Api;
 use crate::buckets::Buckets;
+use crate::listing::Listing;
+use crate::spread::Spread;
 use crate::weather::{Outcome, Verb, Weather};
 
-const MOST_FAULTS_BYTES: usize = 64 << 10;
+const CONTROL: &str = "/_emulator/";
+/// Room for a thousand of the longest keys.
+const MOST_CONTROL_BYTES: usize = 2 << 20;
 
 /// The four verbs count the requests that were let in, whether or not they then succeeded.
 #[derive(Clone, Default, Serialize)]
@@ -44,19 +50,23 @@ pub(crate) struct Front {
     buckets: Arc<Buckets>,
     weather: Mutex<Weather>,
     stats: Mutex<Stats>,
+    spread: Spread,
 }
 
 impl Front {
-    pub fn new(buckets: Arc<Buckets>, weather: Weather) -> Self {
-        let mut s3 = S3ServiceBuilder::new(Api(buckets.clone()));
+    pub fn new(buckets: Arc<Buckets>, weather: Weather, spread: Spread) -> Self {
+        let mut s3 = S3ServiceBuilder::new(Api { buckets: buckets.clone(), spread: spread.clone() });
         s3.set_auth(SimpleAuth::from_single(KEY, KEY));
-        Self { s3: s3.build(), buckets, weather: Mutex::new(weather), stats: Mutex::default() }
+        Self { s3: s3.build(), buckets, weather: Mutex::new(weather), stats: Mutex::default(), spread }
     }
 
     /// An error closes the connection without a reply.
     pub async fn answer(self: Arc<Self>, mut request: HttpRequest) -> Result<HttpResponse, StdError> {
-        if request.uri().path().starts_with("/_emulator/") {
+        if request.uri().path().starts_with(CONTROL) {
             return self.control(request).await;
+        }
+        if let Some(owner) = self.spread.other_owner(request.uri().path()) {
+            return self.spread.pass_on(request, owner).await;
         }
         let (verb, method) = (verb_of(&request), request.method().clone());
         let fate = self.weather.lock().deal(verb);
@@ -119,35 +129,50 @@ impl Front {
 
     async fn control(&self, request: HttpRequest) -> Result<HttpResponse, StdError> {
         let (head, mut body) = request.into_parts();
-        let (status, json) = match (head.method, head.uri.path()) {
-            (Method::GET, "/_emulator/stats") => {
-                let (objects, bytes_stored) = self.buckets.totals();
-                let stats = Stats {
-                    objects_created: self.buckets.created(),
-                    objects,
-                    bytes_stored,
-                    ..self.stats.lock().clone()
-                };
-                (StatusCode::OK, serde_json::to_value(stats)?)
-            }
-            (Method::GET, "/_emulator/faults") => {
-                (StatusCode::OK, serde_json::to_value(self.weather.lock().present())?)
-            }
-            (Method::PUT, "/_emulator/faults") => {
-                let faults = body.store_all_limited(MOST_FAULTS_BYTES).await?;
-                let mut weather = self.weather.lock();
-                match weather.set_faults(&faults) {
-                    Ok(()) => (StatusCode::OK, serde_json::to_value(weather.present())?),
-                    Err(error) => (StatusCode::BAD_REQUEST, serde_json::json!({ "error": error.to_string() })),
-                }
-            }
-            _ => (
-                StatusCode::NOT_FOUND,
-                serde_json::json!({ "error": "try GET /_emulator/stats or PUT /_emulator/faults" }),
-            ),
+        let body = body.store_all_limited(MOST_CONTROL_BYTES).await?;
+        let (status, json) = match self.obey(&head.method, head.uri.path(), &body).await {
+            Ok(Some(json)) => (StatusCode::OK, json),
+            Ok(None) => (StatusCode::NOT_FOUND, json!({ "error": "try GET /_emulator/stats or PUT /_emulator/faults" })),
+            Err(error) if error.is::<serde_json::Error>() => (StatusCode::BAD_REQUEST, json!({ "error": error.to_string() })),
+            Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, json!({ "error": error.to_string() })),
         };
         let response = http::Response::builder().status(status).header(header::CONTENT_TYPE, "application/json");
         Ok(response.body(format!("{json}\n").into())?)
+    }
+
+    /// `None` if there is no such page. Those below `own/` are for the other machines.
+    async fn obey(&self, method: &Method, path: &str, body: &[u8]) -> Result<Option<Value>, StdError> {
+        Ok(Some(match (method.as_str(), path.trim_start_matches(CONTROL)) {
+            ("GET", "stats") => {
+                let mut all: BTreeMap<String, u64> = serde_json::from_value(json!(self.own_stats()))?;
+                for (name, count) in self.spread.ask_others::<BTreeMap<_, u64>>("stats", &()).await?.into_iter().flatten() {
+                    *all.entry(name).or_default() += count;
+                }
+                json!(all)
+            }
+            ("GET", "faults") => json!(self.weather.lock().present()),
+            ("PUT", "faults") => {
+                self.weather.lock().set_faults(body)?;
+                self.spread.ask_others::<()>("faults", &serde_json::from_slice::<Value>(body)?).await?;
+                json!(self.weather.lock().present())
+            }
+            ("POST", "own/stats") => json!(self.own_stats()),
+            ("POST", "own/faults") => json!(self.weather.lock().set_faults(body)?),
+            ("POST", "own/list") => {
+                let listing: Listing = serde_json::from_slice(body)?;
+                json!(self.buckets.inspect(&listing.bucket, |objects| listing.offer(objects))?)
+            }
+            ("POST", "own/delete") => {
+                let ((bucket, keys), buckets): ((String, Vec<String>), _) = (serde_json::from_slice(body)?, self.buckets.clone());
+                json!(tokio::task::spawn_blocking(move || buckets.delete(&bucket, &keys)).await??)
+            }
+            _ => return Ok(None),
+        }))
+    }
+
+    fn own_stats(&self) -> Stats {
+        let (objects, bytes_stored) = self.buckets.totals();
+        Stats { objects_created: self.buckets.created(), objects, bytes_stored, ..self.stats.lock().clone() }
     }
 }
 

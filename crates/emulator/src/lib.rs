@@ -3,7 +3,8 @@
 //! ```text
 //! HTTP ─▶ front ─▶ s3s (signatures, XML) ─▶ api ─▶ buckets, uploads ─▶ disk
 //!           │
-//!        weather: how long this request takes, and whether it fails
+//!           ├─ weather: how long this request takes, and whether it fails
+//!           └─ spread: the machine that has its object, if the bucket is on several
 //! ```
 //!
 //! It shares no code with the rest of Silt, which reaches it only over HTTP.
@@ -12,6 +13,7 @@ mod api;
 mod buckets;
 mod front;
 mod listing;
+mod spread;
 mod uploads;
 mod weather;
 
@@ -27,6 +29,7 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
 use self::front::Front;
+pub use self::spread::Spread;
 pub use self::weather::Climate;
 
 /// The bucket that always exists.
@@ -39,10 +42,16 @@ pub struct Emulator(Arc<Front>);
 impl Emulator {
     /// Serves what an earlier run left in `folder`. The same seed deals the same fates, in order of arrival.
     pub fn open(folder: &Path, climate: Climate, seed: u64) -> io::Result<Self> {
+        Self::open_share(folder, climate, seed, Spread::default())
+    }
+
+    /// One of several machines. Each enforces its share of the throttle.
+    pub fn open_share(folder: &Path, climate: Climate, seed: u64, spread: Spread) -> io::Result<Self> {
         let buckets = Arc::new(buckets::Buckets::open(folder)?);
         buckets.create_bucket(BUCKET)?;
         uploads::prepare(&buckets).map_err(io::Error::other)?;
-        Ok(Self(Arc::new(Front::new(buckets, weather::Weather::new(climate, seed)))))
+        let weather = weather::Weather::new(climate, seed, spread.machines());
+        Ok(Self(Arc::new(Front::new(buckets, weather, spread))))
     }
 
     /// Answers until it is dropped.

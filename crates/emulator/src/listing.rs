@@ -1,12 +1,25 @@
 //! One page of a listing, for both versions of the call.
+//!
+//! Each machine offers the objects that would make its own page, and one more. The page is then cut from them all.
 
 use std::ops::Bound;
+use std::sync::Arc;
 
 use s3s::dto::{CommonPrefix, ETag, Object, ObjectStorageClass};
+use serde::{Deserialize, Serialize};
 
-use crate::buckets::Bucket;
+use crate::buckets::{Bucket, Description};
 
 const MOST_KEYS: i32 = 1000;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Listing {
+    pub bucket: String,
+    prefix: String,
+    delimiter: String,
+    after: String,
+    max_keys: i32,
+}
 
 #[derive(Default)]
 pub(crate) struct Page {
@@ -17,27 +30,30 @@ pub(crate) struct Page {
     pub next: Option<String>,
 }
 
-impl Page {
-    pub fn of(bucket: &Bucket, prefix: &str, delimiter: &str, after: &str, max_keys: Option<i32>) -> Self {
-        let mut page = Self { max_keys: max_keys.unwrap_or(MOST_KEYS).clamp(0, MOST_KEYS), ..Self::default() };
-        let start = if after < prefix { Bound::Included(prefix) } else { Bound::Excluded(after) };
-        let mut last = after;
-        for (key, object) in bucket.range::<str, _>((start, Bound::Unbounded)) {
-            let Some(rest) = key.strip_prefix(prefix) else { break };
-            let cut = rest.find(delimiter).filter(|_| !delimiter.is_empty());
-            let folder = cut.map(|at| &key[..prefix.len() + at + delimiter.len()]);
-            if folder == Some(last) {
-                continue;
-            }
+impl Listing {
+    pub fn new(bucket: &str, prefix_delimiter_after: [&Option<String>; 3], max_keys: Option<i32>) -> Self {
+        let [prefix, delimiter, after] = prefix_delimiter_after.map(|text| text.clone().unwrap_or_default());
+        let max_keys = max_keys.unwrap_or(MOST_KEYS).clamp(0, MOST_KEYS);
+        Self { bucket: bucket.into(), prefix, delimiter, after, max_keys }
+    }
+
+    pub fn offer(&self, bucket: &Bucket) -> Vec<Description> {
+        self.entries(bucket).take(self.max_keys as usize + 1).map(|(_, object)| object.clone()).collect()
+    }
+
+    pub fn page(&self, offered: impl IntoIterator<Item = Description>) -> Page {
+        let bucket = Bucket::from_iter(offered.into_iter().map(|object| (object.key.clone(), Arc::new(object))));
+        let (mut page, mut last) = (Page { max_keys: self.max_keys, ..Page::default() }, None);
+        for (folder, object) in self.entries(&bucket) {
             if page.len() == page.max_keys {
-                page.next = (page.max_keys > 0).then(|| last.to_owned());
+                page.next = last.map(str::to_owned);
                 break;
             }
-            last = folder.unwrap_or(key);
+            last = folder.or(Some(&object.key));
             match folder {
                 Some(folder) => page.folders.push(CommonPrefix { prefix: Some(folder.to_owned()) }),
                 None => page.objects.push(Object {
-                    key: Some(key.clone()),
+                    key: Some(object.key.clone()),
                     size: Some(object.size_bytes as i64),
                     e_tag: Some(ETag::Strong(object.etag.clone())),
                     last_modified: Some(object.modified.into()),
@@ -49,6 +65,20 @@ impl Page {
         page
     }
 
+    /// What is listed, in order: an object, or a folder with its first object.
+    fn entries<'a>(&'a self, bucket: &'a Bucket) -> impl Iterator<Item = (Option<&'a str>, &'a Description)> {
+        let (prefix, delimiter, mut last) = (self.prefix.as_str(), self.delimiter.as_str(), self.after.as_str());
+        let start = if last < prefix { Bound::Included(prefix) } else { Bound::Excluded(last) };
+        let below = bucket.range::<str, _>((start, Bound::Unbounded)).take_while(move |(key, _)| key.starts_with(prefix));
+        below.filter_map(move |(key, object)| {
+            let cut = key[prefix.len()..].find(delimiter).filter(|_| !delimiter.is_empty());
+            let folder = cut.map(|at| &key[..prefix.len() + at + delimiter.len()]);
+            (folder != Some(std::mem::replace(&mut last, folder.unwrap_or(key)))).then_some((folder, &**object))
+        })
+    }
+}
+
+impl Page {
     pub fn len(&self) -> i32 {
         (self.objects.len() + self.folders.len()) as i32
     }

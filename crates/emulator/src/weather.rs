@@ -104,12 +104,14 @@ pub(crate) struct Weather {
     random: StdRng,
     reads: Allowance,
     writes: Allowance,
+    /// How many machines share the throttle.
+    machines: f64,
 }
 
 impl Weather {
-    pub fn new(usual: Climate, seed: u64) -> Self {
+    pub fn new(usual: Climate, seed: u64, machines: usize) -> Self {
         let (reads, writes) = (Allowance::full(), Allowance::full());
-        Self { present: usual.clone(), usual, random: StdRng::seed_from_u64(seed), reads, writes }
+        Self { present: usual.clone(), usual, random: StdRng::seed_from_u64(seed), reads, writes, machines: machines as f64 }
     }
 
     pub fn present(&self) -> &Climate {
@@ -146,7 +148,7 @@ impl Weather {
         };
         let outcome = match verb {
             _ if climate.outage => Outcome::Outage,
-            _ if !allowance.take(per_second) => Outcome::Throttled,
+            _ if !allowance.take(per_second / self.machines) => Outcome::Throttled,
             _ if luck < climate.error_rate => Outcome::Failed,
             Verb::Get if luck < climate.error_rate + climate.cut_body_rate => Outcome::CutShort,
             Verb::Put if luck < climate.error_rate + climate.lost_reply_rate => Outcome::ReplyLost,
@@ -186,7 +188,7 @@ mod tests {
 
     /// Requests at an even pace, on Tokio's paused clock.
     async fn deal(seed: u64, verb: Verb, per_millisecond: usize, seconds: usize) -> Vec<Fate> {
-        let (mut weather, mut fates) = (Weather::new(Climate::default(), seed), Vec::new());
+        let (mut weather, mut fates) = (Weather::new(Climate::default(), seed, 1), Vec::new());
         for _ in 0..seconds * 1000 {
             tokio::time::advance(Duration::from_millis(1)).await;
             fates.extend((0..per_millisecond).map(|_| weather.deal(verb)));

@@ -2,14 +2,14 @@
 
 use std::path::Path;
 
-use futures::TryStreamExt;
 use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::multipart::MultipartStore;
 use object_store::{GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion};
 use serde_json::{Value, json};
-use silt_emulator::{BUCKET, Climate, Emulator, KEY};
+use silt_emulator::{BUCKET, Climate, Emulator, KEY, Spread};
 use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
 
@@ -25,6 +25,18 @@ impl Server {
         let url = format!("http://{}", listener.local_addr().unwrap());
         let serving = tokio::spawn(Emulator::open(folder, Climate::calm(), 0).unwrap().serve(listener));
         Self { s3: client(&url, KEY), url, serving }
+    }
+
+    /// Three machines with one bucket.
+    async fn start_three(folder: &Path) -> Vec<Self> {
+        let listeners = join_all([(); 3].map(async |()| TcpListener::bind("127.0.0.1:0").await.unwrap())).await;
+        let machines = Vec::from_iter(listeners.iter().map(|listener| listener.local_addr().unwrap().to_string()));
+        let start = |(place, listener)| {
+            let (spread, url) = (Spread::over(&machines, place).unwrap(), format!("http://{}", machines[place]));
+            let emulator = Emulator::open_share(&folder.join(place.to_string()), Climate::calm(), 0, spread).unwrap();
+            Self { s3: client(&url, KEY), url, serving: tokio::spawn(emulator.serve(listener)) }
+        };
+        listeners.into_iter().enumerate().map(start).collect()
     }
 
     async fn control(&self, method: reqwest::Method, what: &str, body: Value) -> reqwest::Response {
@@ -107,7 +119,11 @@ async fn of_racing_conditional_puts_exactly_one_wins() {
 #[tokio::test]
 async fn listings_page_through_keys_and_folders() {
     let folder = tempfile::tempdir().unwrap();
-    let server = Server::start(folder.path()).await;
+    page_through_keys_and_folders(&Server::start(&folder.path().join("alone")).await).await;
+    page_through_keys_and_folders(&Server::start_three(folder.path()).await[1]).await;
+}
+
+async fn page_through_keys_and_folders(server: &Server) {
     for key in ["p", "p/a", "p/b/1", "p/b/2", "p/c", "p/d/1", "q/a"] {
         server.s3.put(&key.into(), "".into()).await.unwrap();
     }
@@ -152,4 +168,33 @@ async fn faults_switch_on_and_off() {
         server.read("x").await.unwrap();
         assert!(start.elapsed().as_millis() >= 250);
     }
+}
+
+#[tokio::test]
+async fn several_machines_are_one_bucket() {
+    let folder = tempfile::tempdir().unwrap();
+    let servers = Server::start_three(folder.path()).await;
+    let keys = Vec::from_iter((0..30).map(|n| object_store::path::Path::from(format!("a b/{n:02}"))));
+    for key in &keys {
+        let create = servers.iter().map(|server| server.s3.put_opts(key, "0123".into(), PutMode::Create.into()));
+        assert_eq!(join_all(create).await.iter().flatten().count(), 1);
+    }
+    let (big, upload) = ("big".into(), servers[0].s3.create_multipart(&"big".into()).await.unwrap());
+    let first = servers[1].s3.put_part(&big, &upload, 0, vec![b'.'; 5 << 20].into()).await.unwrap();
+    let last = servers[2].s3.put_part(&big, &upload, 1, "end".into()).await.unwrap();
+    servers[0].s3.complete_multipart(&big, &upload, vec![first, last]).await.unwrap();
+    for (place, server) in servers.iter().enumerate() {
+        assert!((3..20).contains(&folder.path().join(format!("{place}/{BUCKET}")).read_dir().unwrap().count()));
+        assert_eq!(server.s3.head(&big).await.unwrap().size, (5 << 20) + 3);
+        assert_eq!(server.s3.get_range(&keys[0], 1..3).await.unwrap(), "12");
+        assert_eq!(server.stats().await["objects"], 31);
+    }
+
+    servers[0].faults(json!({ "outage": true })).await;
+    assert!(join_all(keys.iter().map(|key| servers[1].s3.head(key))).await.iter().all(Result::is_err));
+    servers[2].faults(json!({})).await;
+    let doomed = stream::iter(keys[2..].to_vec()).map(Ok).boxed();
+    servers[1].s3.delete_stream(doomed).try_collect::<Vec<_>>().await.unwrap();
+    let left: Vec<_> = servers[2].s3.list(None).map_ok(|object| object.location).try_collect().await.unwrap();
+    assert_eq!(left, [keys[0].clone(), keys[1].clone(), big]);
 }

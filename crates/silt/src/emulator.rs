@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use silt_emulator::{BUCKET, Climate, Emulator, KEY};
+use silt_emulator::{BUCKET, Climate, Emulator, KEY, Spread};
 
 use crate::{pid_file, process};
 
@@ -18,6 +18,12 @@ pub struct Options {
     /// Listen on this address instead
     #[arg(long, env = "SILT_LISTEN", value_name = "HOST:PORT")]
     listen: Option<String>,
+    /// Spread the bucket over the emulators at these addresses: the same list on each, for as long as the data lasts
+    #[arg(long, env = "SILT_MACHINES", value_name = "HOST:PORT,…", value_delimiter = ',', requires = "machine")]
+    machines: Vec<String>,
+    /// Which of them this is, from 1
+    #[arg(long, env = "SILT_MACHINE", value_name = "K", requires = "machines")]
+    machine: Option<std::num::NonZero<usize>>,
     /// The same seed deals the same latencies and faults, in order of arrival
     #[arg(long, env = "SILT_SEED", default_value_t = 0)]
     seed: u64,
@@ -36,7 +42,10 @@ pub async fn run(options: Options) -> Result<()> {
     }
     let listener = process::listen(&options.listen.unwrap_or(format!("127.0.0.1:{}", options.port))).await?;
     let climate = if options.calm { Climate::calm() } else { Climate::default() };
-    let emulator = Emulator::open(&options.dir, climate, options.seed);
+    let place = options.machine.map(|number| number.get() - 1);
+    let spread = place.map(|place| Spread::over(&options.machines, place)).transpose()?.unwrap_or_default();
+    let seed = options.seed.wrapping_add(place.unwrap_or(0) as u64);
+    let emulator = Emulator::open_share(&options.dir, climate, seed, spread);
     let emulator = emulator.with_context(|| options.dir.display().to_string())?;
     println!(
         "S3 at http://{}, with the bucket {BUCKET}; the access key and the secret are {KEY}",
