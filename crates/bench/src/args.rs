@@ -1,12 +1,13 @@
 //! The command line of `silt bench`.
 
+use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::ensure;
 
 use crate::cluster::ClusterArgs;
-use crate::plan::{Driver, Plan, Side, Size};
-use crate::workload::SECOND;
+use crate::plan::{Driver, Phase, Plan, Side, Size};
+use crate::workload::{Micros, SECOND};
 
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "bench")]
@@ -47,6 +48,10 @@ pub struct Args {
     /// Dashboards a second; 0 also stops the bursts
     #[arg(long, value_name = "RATE", help_heading = ALTER)]
     pub dashboards: Option<f64>,
+    /// Saturate the cluster instead: each driver keeps this many dashboards going
+    #[arg(long, value_name = "N", help_heading = ALTER, conflicts_with_all = ["dashboards", "run", "search", "feed"])]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=50))]
+    pub at_once: Option<u32>,
     #[arg(long, value_name = "N", help_heading = ALTER, value_parser = clap::value_parser!(u32).range(1..=10_000))]
     pub sources: Option<u32>,
     #[arg(long, value_name = "N", help_heading = ALTER, value_parser = clap::value_parser!(u32).range(4..=10_000))]
@@ -58,14 +63,24 @@ pub struct Args {
     pub warm_up: Option<u32>,
     #[arg(long, value_name = "SECONDS", help_heading = ALTER, value_parser = clap::value_parser!(u32).range(1..))]
     pub measure: Option<u32>,
-    /// The query nodes in each phase of the elastic run
+    /// The query nodes in each phase of the elastic run; N@RATE also sets its dashboards a second
     #[arg(long, value_name = "N,…", help_heading = ALTER, value_delimiter = ',', default_value = "2,8,24,2")]
-    pub fleets: Vec<u32>,
+    pub fleets: Vec<Phase>,
 
     /// The query nodes of a running cluster, instead of starting one. PGUSER and PGPASSWORD are honoured
     #[arg(long, value_name = "HOST:PORT,…", help_heading = REMOTE, value_delimiter = ',')]
     pub connect: Vec<String>,
-    /// The preload is already there, from --load-only with the same seed
+    /// Its store, if that is the emulator, for the counters
+    #[arg(long, value_name = "URL", help_heading = REMOTE, requires = "connect")]
+    pub emulator: Option<String>,
+    /// When faults are dealt to it, in seconds from the start; rule 2 does not apply then
+    #[arg(long, value_name = "FROM..TO,…", help_heading = REMOTE, requires = "start_at", conflicts_with = "record")]
+    #[arg(value_delimiter = ',', value_parser = parse_seconds)]
+    pub faults: Vec<Range<Micros>>,
+    /// Do not compare the tables at the end; a later run or --judge on the same database still can
+    #[arg(long, help_heading = REMOTE, requires = "connect")]
+    pub skip_tables: bool,
+    /// The preload is there, from the same seed and options. The stream takes up where any earlier run left it
     #[arg(long, help_heading = REMOTE, requires = "seed")]
     pub skip_load: bool,
     /// Which of several drivers this is, for --load-only or --record
@@ -75,8 +90,8 @@ pub struct Args {
     #[arg(long, value_name = "FILE", help_heading = REMOTE, conflicts_with = "run")]
     #[arg(requires_all = ["connect", "seed", "start_at"])]
     pub record: Option<PathBuf>,
-    /// When all the drivers begin
-    #[arg(long, value_name = "UNIX_SECONDS", help_heading = REMOTE, requires = "record")]
+    /// When the stream begins, for other drivers and for whoever changes the fleet
+    #[arg(long, value_name = "UNIX_SECONDS", help_heading = REMOTE, requires = "connect")]
     pub start_at: Option<u64>,
     /// How far apart the drivers' clocks may be
     #[arg(long, value_name = "MS", help_heading = REMOTE, default_value_t = 2)]
@@ -115,10 +130,10 @@ impl Args {
             "--driver needs --load-only or --record"
         );
         ensure!(self.dashboards.is_none_or(|rate| (0.0..1e5).contains(&rate)), "--dashboards must be a rate");
-        ensure!(self.fleets.iter().all(|&nodes| nodes > 0), "--fleets needs a query node in each phase");
         let is_fresh_each_time = self.connect.is_empty() && self.cluster.dir.is_none();
         ensure!(self.reuse != Reuse::Both || is_fresh_each_time, "--reuse both needs two fresh clusters of its own");
-        let needs_own_cluster = self.run.is_some_and(|side| !matches!(side, Side::Purge));
+        let needs_own_cluster =
+            self.run.is_some_and(|side| !matches!(side, Side::Purge | Side::Elastic | Side::Alone | Side::ManyTables));
         ensure!(!needs_own_cluster || self.connect.is_empty(), "this side run must start its own cluster");
 
         // A seed of 32 bits is easy to copy, and survives any reader of JSON.
@@ -139,10 +154,22 @@ impl Args {
         plan.shape.tables = self.tables.unwrap_or(plan.shape.tables);
         plan.shape.random_keys = self.random_keys;
         plan.dashboards_per_second = self.dashboards.unwrap_or(plan.dashboards_per_second);
+        if let Some(at_once) = self.at_once {
+            (plan.dashboards_at_once, plan.dashboards_per_second) = (at_once, 0.0);
+        }
         plan.bursts &= plan.dashboards_per_second > 0.0;
         plan.warm_up = self.warm_up.map_or(plan.warm_up, |seconds| u64::from(seconds) * SECOND);
         plan.measured = self.measure.map_or(plan.measured, |seconds| u64::from(seconds) * SECOND);
         plan.altered = plan != defined || self.cluster.query_nodes.is_some() || !self.cluster.up.is_empty();
+        if self.run == Some(Side::Elastic) {
+            plan.fleets = self.fleets.clone();
+            plan.bursts &= self.fleets.iter().all(|phase| phase.dashboards_per_second.is_none());
+        }
         Ok(plan)
     }
+}
+
+fn parse_seconds(text: &str) -> Result<Range<Micros>, &'static str> {
+    let micros = |seconds: &str| Some(u64::from(seconds.parse::<u32>().ok()?) * SECOND);
+    text.split_once("..").and_then(|(from, to)| Some(micros(from)?..micros(to)?)).ok_or("expected such as 200..205")
 }

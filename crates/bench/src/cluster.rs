@@ -6,12 +6,10 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
 use parking_lot::Mutex;
-use serde::Deserialize;
 
 use crate::cores::{self, Cores};
+use crate::status::{Counters, Status, by_role};
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "The cluster that it starts")]
@@ -32,32 +30,6 @@ pub struct ClusterArgs {
     pub up: Vec<String>,
 }
 
-#[derive(Clone, Debug, Default, Deserialize)]
-pub struct Status {
-    pub nodes: Vec<NodeStatus>,
-    pub emulator: Option<Emulator>,
-}
-
-#[derive(Clone, Debug, Deserialize)]
-pub struct NodeStatus {
-    pub name: String,
-    pub role: String,
-    pub pid: Option<i32>,
-    pub state: String,
-    pub leader: Option<bool>,
-    pub http: String,
-    pub sql: Option<String>,
-}
-
-#[derive(Clone, Debug, Deserialize)]
-pub struct Emulator {
-    pub pid: Option<i32>,
-    pub url: String,
-}
-
-/// Counters by their Prometheus name, labels included.
-pub type Counters = BTreeMap<String, f64>;
-
 /// Stops its processes when it is dropped.
 pub struct Cluster {
     pub silt: PathBuf,
@@ -65,7 +37,6 @@ pub struct Cluster {
     options: Vec<String>,
     cores: Cores,
     last_status: Mutex<Status>,
-    http: reqwest::Client,
     _temporary: Option<tempfile::TempDir>,
 }
 
@@ -93,7 +64,6 @@ impl Cluster {
             options,
             cores,
             last_status: Mutex::default(),
-            http: reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(5)).build()?,
             _temporary: temporary,
         })
     }
@@ -139,40 +109,9 @@ impl Cluster {
         tokio::time::timeout(Duration::from_secs(300), wait).await.context("a node did not come back")?
     }
 
-    /// The emulator's counters.
-    pub async fn store_stats(&self) -> anyhow::Result<Counters> {
-        let stats: BTreeMap<String, serde_json::Value> =
-            self.http.get(self.emulator_url("stats")?).send().await?.json().await?;
-        Ok(stats.into_iter().filter_map(|(name, value)| Some((name, value.as_f64()?))).collect())
-    }
-
-    pub async fn set_store_faults(&self, faults: serde_json::Value) -> anyhow::Result<()> {
-        self.http.put(self.emulator_url("faults")?).json(&faults).send().await?.error_for_status()?;
-        Ok(())
-    }
-
     /// Each role's metrics, summed over those of its nodes that answer.
     pub async fn metrics(&self) -> BTreeMap<String, Counters> {
-        let scrape = |node: NodeStatus| async move {
-            let reply = self.http.get(format!("http://{}/metrics", node.http)).send().await.ok()?;
-            Some((node.role, reply.text().await.ok()?))
-        };
-        let mut roles: BTreeMap<String, Counters> = BTreeMap::new();
-        for (role, page) in
-            futures::future::join_all(self.last_status().nodes.into_iter().map(scrape)).await.into_iter().flatten()
-        {
-            let counters = roles.entry(role).or_default();
-            for (name, value) in
-                page.lines().filter(|line| line.starts_with("silt_")).filter_map(|line| line.rsplit_once(' '))
-            {
-                *counters.entry(name.to_owned()).or_default() += value.parse().unwrap_or(0.0);
-            }
-        }
-        roles
-    }
-
-    fn emulator_url(&self, page: &str) -> anyhow::Result<String> {
-        Ok(format!("{}/_emulator/{page}", self.last_status().emulator.context("the store is not the emulator")?.url))
+        by_role(&self.last_status().scrape().await)
     }
 
     fn command(&self, verb: &str) -> Command {
@@ -196,24 +135,5 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         // There is no one to tell if this fails, and it does when nothing was started.
         let _ = self.command("down").output();
-    }
-}
-
-impl Status {
-    pub fn sql_addresses(&self) -> Vec<String> {
-        self.nodes.iter().filter(|node| node.state == "up").filter_map(|node| node.sql.clone()).collect()
-    }
-
-    /// The node of a role whose loss hurts most: the leader, if there is one.
-    pub fn victim(&self, role: &str) -> anyhow::Result<NodeStatus> {
-        let running = self.nodes.iter().filter(|node| node.role == role && node.state == "up");
-        running.max_by_key(|node| node.leader).cloned().with_context(|| format!("no {role} node is up"))
-    }
-}
-
-impl NodeStatus {
-    pub fn signal(&self, signal: Signal) -> anyhow::Result<()> {
-        let pid = self.pid.filter(|&pid| pid > 1).with_context(|| format!("{} has no process", self.name))?;
-        Ok(kill(Pid::from_raw(pid), signal)?)
     }
 }

@@ -26,6 +26,7 @@ mod plan;
 mod report;
 mod search;
 mod side;
+mod status;
 mod trial;
 mod watch;
 mod workload;

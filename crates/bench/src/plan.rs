@@ -36,6 +36,8 @@ pub enum Side {
     Purge,
     /// Nodes are killed and paused, and the store goes away
     Failure,
+    /// One tile at a time, without the stream and then with it
+    Alone,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,9 +47,15 @@ pub struct Plan {
     /// Whether any option departs from the definition of the size.
     pub altered: bool,
     pub shape: Shape,
+    /// Where the stream takes up, if an earlier run has played part of it. Like it, `warm_up` counts from its start.
+    pub resumed_at: Micros,
     pub warm_up: Micros,
     pub measured: Micros,
     pub dashboards_per_second: f64,
+    /// If not 0, this many dashboards are kept going instead, each following the last.
+    pub dashboards_at_once: u32,
+    /// For `elastic`: they share the measured time equally.
+    pub fleets: Vec<Phase>,
     pub bursts: bool,
     pub reuse_aggregates: bool,
     /// One answer in this many is replayed.
@@ -90,9 +98,12 @@ impl Plan {
             side: None,
             altered: false,
             shape: size.shape(seed),
+            resumed_at: 0,
             warm_up: warm_up * SECOND,
             measured: measured * SECOND,
             dashboards_per_second: if size == Size::Smoke { 2.0 } else { 5.0 },
+            dashboards_at_once: 0,
+            fleets: Vec::new(),
             bursts: size != Size::Smoke,
             reuse_aggregates: true,
             check_one_in: if size == Size::Large { 100 } else { 1 },
@@ -120,6 +131,7 @@ impl Plan {
                 (shape.changes_per_second, shape.speed) = (shape.changes_per_second / 1000.0, shape.speed / 1000.0);
                 (shape.orders_share, shape.sources) = (1.0, 8);
             }
+            Side::Alone => (self.dashboards_per_second, self.bursts, self.reuse_aggregates) = (0.0, false, false),
             Side::Purge => {
                 shape.purges = true;
                 // A hundred statements must meet a fold, and a quarter of the time has none.
@@ -130,6 +142,39 @@ impl Plan {
 
     pub fn measured_period(&self) -> Range<Micros> {
         self.warm_up..self.warm_up + self.measured
+    }
+
+    /// Each fleet, and when it is wanted.
+    pub fn phases(&self) -> impl Iterator<Item = (Phase, Range<Micros>)> {
+        let begins = |n: u64| self.warm_up + n * self.measured / self.fleets.len() as u64;
+        (0..).zip(&self.fleets).map(move |(n, &phase)| (phase, begins(n)..begins(n + 1)))
+    }
+
+    /// The dashboards a second at some time.
+    pub fn dashboard_rate(&self, at: Micros) -> f64 {
+        let present = self.phases().find(|(_, period)| at < period.end);
+        present.and_then(|(phase, _)| phase.dashboards_per_second).unwrap_or(self.dashboards_per_second)
+    }
+}
+
+/// A size of the fleet of query nodes, and the analysts' rate meanwhile if it is not the usual.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Phase {
+    pub nodes: u32,
+    pub dashboards_per_second: Option<f64>,
+}
+
+impl std::str::FromStr for Phase {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Phase, Self::Err> {
+        let (nodes, rate) = text.split_once('@').map_or((text, None), |(nodes, rate)| (nodes, Some(rate)));
+        match (nodes.parse(), rate.map(str::parse).transpose()) {
+            (Ok(nodes @ 1..), Ok(dashboards_per_second @ (None | Some(0.001..1e5)))) => {
+                Ok(Phase { nodes, dashboards_per_second })
+            }
+            _ => Err("eight nodes are 8, or with 2.5 dashboards a second 8@2.5"),
+        }
     }
 }
 

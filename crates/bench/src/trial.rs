@@ -14,11 +14,11 @@ use crate::cores::Cores;
 use crate::drive::preload::{self, Loaded};
 use crate::drive::{Run, ending};
 use crate::fleet::Fleet;
-use crate::history::{History, NEVER};
+use crate::history::{History, NEVER, Write};
 use crate::plan::{Driver, Plan, Side};
 use crate::report::{Evidence, Report};
 use crate::side::{self, Script};
-use crate::watch::{self, Observations};
+use crate::watch::{self, Observations, Watched};
 use crate::workload::{Micros, SECOND, Workload};
 
 const QUERY_NODES: u32 = 4;
@@ -30,6 +30,8 @@ const HEAD_START: Duration = Duration::from_secs(1);
 pub struct Record {
     pub plan: Plan,
     pub history: History,
+    #[serde(default)]
+    pub observations: Observations,
 }
 
 /// A database to run against, and its processes if they are ours.
@@ -44,7 +46,7 @@ impl Target {
         let (mut cluster, mut addresses) = (None, args.connect.clone());
         if addresses.is_empty() {
             let query_nodes = match plan.side {
-                Some(Side::Elastic) => args.fleets[0],
+                Some(Side::Elastic) => plan.fleets[0].nodes,
                 _ if plan.size == crate::plan::Size::Smoke => 2,
                 _ => QUERY_NODES,
             };
@@ -65,21 +67,48 @@ impl Target {
         eprintln!("Loaded {loaded}");
         Ok(loaded)
     }
+
+    /// Moves the plan past whatever an earlier run played of the stream, and returns that as a driver's history.
+    async fn resume(&self, plan: &mut Plan, driver: Driver) -> anyhow::Result<History> {
+        let played = ending::progress(&self.workload, &self.fleet).await?;
+        ensure!(!played.is_empty(), "the database was not loaded for {} sources", plan.shape.sources);
+        let reached = (0..).zip(&played).map(|(source, &sequence)| self.workload.due(source, sequence)).max();
+        plan.resumed_at = reached.unwrap_or(0).next_multiple_of(SECOND);
+        plan.warm_up += plan.resumed_at;
+        let long_ago = Write { changes: 0, sent: Some(0), acknowledged: Some(0) };
+        let own = |(source, &count)| vec![long_ago; if driver.takes(source) { count as usize } else { 0 }];
+        Ok(History { writes: (0..).zip(&played).map(own).collect(), ..History::default() })
+    }
+
+    fn begin(&self, args: &Args, plan: &Plan, earlier: History) -> anyhow::Result<Arc<Run>> {
+        let from_now = |at| (SystemTime::UNIX_EPOCH + Duration::from_secs(at)).duration_since(SystemTime::now());
+        let wait = args.start_at.map_or(Ok(HEAD_START), from_now).context("--start-at has passed")?;
+        let began = Instant::now() + wait - Duration::from_micros(plan.resumed_at);
+        let end = if side::ends_by_itself(plan) { NEVER } else { plan.measured_period().end };
+        let run = Run::new(plan.clone(), self.workload.clone(), self.fleet.clone(), began, end);
+        *run.history.lock() = earlier;
+        Ok(run)
+    }
+
+    fn watched<'a>(&'a self, args: &'a Args) -> Watched<'a> {
+        self.cluster.as_ref().map_or(Watched::Remote { emulator_url: args.emulator.as_deref() }, Watched::Own)
+    }
 }
 
 pub async fn load_only(args: &Args, plan: &Plan, cores: &Cores) -> anyhow::Result<Loaded> {
     Target::open(args, plan, cores).await?.load(args).await
 }
 
-/// Plays one driver's part in a run on a cluster that is already loaded.
-pub async fn record(args: &Args, plan: Plan, cores: &Cores, file: &Path) -> anyhow::Result<()> {
-    let Target { fleet, workload, .. } = Target::open(args, &plan, cores).await?;
-    let start = SystemTime::UNIX_EPOCH + Duration::from_secs(args.start_at.context("--record needs --start-at")?);
-    let began = Instant::now() + start.duration_since(SystemTime::now()).context("--start-at has passed")?;
-    let run = Run::new(plan.clone(), workload, fleet, began, plan.measured_period().end);
-    with_progress(&run, run.drive(args.driver.unwrap_or(Driver::ONLY))).await;
+/// Plays one driver's part in a run on a cluster that is already loaded. The first driver also watches it.
+pub async fn record(args: &Args, mut plan: Plan, cores: &Cores, file: &Path) -> anyhow::Result<()> {
+    let (target, driver) = (Target::open(args, &plan, cores).await?, args.driver.unwrap_or(Driver::ONLY));
+    let earlier = target.resume(&mut plan, driver).await?;
+    let run = target.begin(args, &plan, earlier)?;
+    let watch =
+        async { if driver.index == 0 { watch::watch(&run, target.watched(args)).await } else { <_>::default() } };
+    let ((), observations) = with_progress(&run, async { tokio::join!(run.drive(driver), watch) }).await;
     let history = History { clock_error: args.clock_error_ms * 1000, ..std::mem::take(&mut *run.history.lock()) };
-    Ok(std::fs::write(file, serde_json::to_vec(&Record { plan, history })?)?)
+    Ok(std::fs::write(file, serde_json::to_vec(&Record { plan, history, observations })?)?)
 }
 
 /// Judges the records of a run's drivers together.
@@ -88,11 +117,14 @@ pub async fn judge(args: &Args, files: &[PathBuf]) -> anyhow::Result<Report> {
         let parse = || anyhow::Ok(serde_json::from_slice(&std::fs::read(file)?)?);
         parse().with_context(|| format!("cannot read {}", file.display()))
     };
-    let Record { plan, mut history } = read(&files[0])?;
+    let Record { plan, mut history, mut observations } = read(&files[0])?;
     for file in &files[1..] {
         let other = read(file)?;
         ensure!(other.plan == plan, "{} is from another run than {}", file.display(), files[0].display());
         history.merge(other.history)?;
+        if observations.data.is_empty() {
+            observations = other.observations;
+        }
     }
     ensure!(history.writes.len() == plan.shape.sources as usize, "the records are not of this plan's sources");
     // A frozen copy has no writes at all.
@@ -103,30 +135,33 @@ pub async fn judge(args: &Args, files: &[PathBuf]) -> anyhow::Result<Report> {
         let fleet = Arc::new(Fleet::new(args.connect.clone(), Duration::from_secs(60)));
         history.ending = Some(ending::read(&workload, &fleet).await?);
     }
-    conclude(plan, workload, history, Observations::default(), Script::default()).await
+    conclude(plan, workload, history, observations, Script::default()).await
 }
 
 pub async fn run(args: &Args, mut plan: Plan, cores: &Cores) -> anyhow::Result<Report> {
     eprintln!("{plan}");
     let target = Target::open(args, &plan, cores).await?;
     let loaded = if args.skip_load { None } else { Some(target.load(args).await?) };
-    let Target { cluster, fleet, workload } = target;
-    side::prepare(&plan, &fleet, cluster.as_ref()).await?;
+    let mut earlier = target.resume(&mut plan, Driver::ONLY).await?;
+    earlier.answers = side::prepare(&plan, &target.workload, &target.fleet, target.cluster.as_ref()).await?;
 
-    let end = if side::ends_by_itself(&plan) { NEVER } else { plan.measured_period().end };
-    let run = Run::new(plan.clone(), workload.clone(), fleet.clone(), Instant::now() + HEAD_START, end);
+    let run = target.begin(args, &plan, earlier)?;
     let script = async {
-        let script = side::perform(&run, cluster.as_ref(), &args.fleets).await;
+        let script = side::perform(&run, target.cluster.as_ref()).await;
         // A script that could not do its part ends the run, whose answers are still checked.
         script.inspect_err(|_| run.end_at(run.now().max(plan.warm_up + SECOND))).unwrap_or_else(Script::failed)
     };
-    let all = async { tokio::join!(run.drive(Driver::ONLY), watch::watch(&run, cluster.as_ref()), script) };
-    let ((), observations, script) = with_progress(&run, all).await;
+    let all = async { tokio::join!(run.drive(Driver::ONLY), watch::watch(&run, target.watched(args)), script) };
+    let ((), observations, mut script) = with_progress(&run, all).await;
+    script.excused.extend(args.faults.iter().map(|span| plan.resumed_at + span.start..plan.resumed_at + span.end));
     plan.measured = run.end().saturating_sub(plan.warm_up);
 
-    eprintln!("Reading every table back");
-    let mut history = std::mem::take(&mut *run.history.lock());
-    let unread = ending::read(&workload, &fleet).await.map(|ending| history.ending = Some(ending)).err();
+    let Target { cluster, fleet, workload } = target;
+    let (mut history, mut unread) = (std::mem::take(&mut *run.history.lock()), None);
+    if !args.skip_tables {
+        eprintln!("Reading every table back");
+        unread = ending::read(&workload, &fleet).await.map(|ending| history.ending = Some(ending)).err();
+    }
     drop(cluster);
     let mut report = Report { preload: loaded, ..conclude(plan, workload, history, observations, script).await? };
     if let Some(error) = unread {
@@ -160,7 +195,7 @@ async fn with_progress<T>(run: &Run, work: impl Future<Output = T>) -> T {
     const INTERVAL: Micros = 5 * SECOND;
     let tell = async {
         loop {
-            run.sleep_until((run.now() / INTERVAL + 1) * INTERVAL).await;
+            run.sleep_until((run.now().max(run.plan.resumed_at) / INTERVAL + 1) * INTERVAL).await;
             eprintln!("{}", run.progress_line());
         }
     };

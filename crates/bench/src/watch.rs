@@ -1,24 +1,32 @@
 //! What the cluster uses while it is measured, from `/proc`, `/metrics`, the emulator and `silt.tables`.
 //!
-//! Watching never fails a run: what cannot be read, from a remote cluster or a dead node, is left out.
+//! Watching never fails a run: what cannot be read is left out. Nodes elsewhere have no `/proc` here, so their cores and
+//! memory come from `/metrics` too, and less often.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::cluster::{Cluster, Counters};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::cluster::Cluster;
 use crate::drive::Run;
+use crate::status::{Counters, NodeStatus, Status, by_role};
 use crate::workload::{Micros, SECOND};
 
 /// Linux reports CPU time in hundredths of a second on every platform.
 const TICKS_A_SECOND: f64 = 100.0;
+const DATA_INTERVAL: Micros = 10 * SECOND;
+const QUERY_PATIENCE: Duration = Duration::from_secs(5);
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Observations {
     pub machine: Vec<MachineSample>,
     pub data: Vec<DataSample>,
 }
 
 /// By role, where the driver and the emulator count as roles.
+#[derive(Serialize, Deserialize)]
 pub struct MachineSample {
     pub at: Micros,
     /// So far, processes that have died included.
@@ -27,6 +35,7 @@ pub struct MachineSample {
     pub loopback_bytes: u64,
 }
 
+#[derive(Serialize, Deserialize)]
 pub struct DataSample {
     pub at: Micros,
     pub tables: Option<Tables>,
@@ -34,7 +43,7 @@ pub struct DataSample {
     pub metrics: BTreeMap<String, Counters>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Tables {
     pub live_rows: u64,
     pub delta_bytes: u64,
@@ -42,13 +51,38 @@ pub struct Tables {
     pub orders_base_bytes: u64,
 }
 
+/// Where the nodes are.
+#[derive(Clone, Copy)]
+pub enum Watched<'a> {
+    Own(&'a Cluster),
+    Remote { emulator_url: Option<&'a str> },
+}
+
 /// Samples from the end of the warm-up to the end of the run.
-pub async fn watch(run: &Run, cluster: Option<&Cluster>) -> Observations {
-    let mut ticks = BTreeMap::new();
-    let machine = every(run, SECOND, async || sample_machine(run.now(), cluster, &mut ticks));
-    let data = every(run, 10 * SECOND, async || sample_data(run, cluster).await);
-    let (machine, data) = tokio::join!(machine, data);
-    Observations { machine, data }
+pub async fn watch(run: &Run, watched: Watched<'_>) -> Observations {
+    match watched {
+        Watched::Own(cluster) => {
+            let mut ticks = BTreeMap::new();
+            let machine = every(run, SECOND, async || sample_machine(run.now(), cluster.last_status(), &mut ticks));
+            let data = every(run, DATA_INTERVAL, async || {
+                sample_data(run, run.now(), &cluster.last_status(), cluster.metrics().await).await
+            });
+            let (machine, data) = tokio::join!(machine, data);
+            Observations { machine, data }
+        }
+        Watched::Remote { emulator_url } => {
+            let (mut status, mut meter) = (Status::default(), RemoteMeter::default());
+            let sample = async || {
+                if let Ok(Ok(fresh)) = timeout(QUERY_PATIENCE, Status::of_remote(&run.fleet, emulator_url)).await {
+                    status = fresh;
+                }
+                let (at, scraped) = (run.now(), status.scrape().await);
+                (meter.sample(at, &scraped), sample_data(run, at, &status, by_role(&scraped)).await)
+            };
+            let (machine, data) = every(run, DATA_INTERVAL, sample).await.into_iter().unzip();
+            Observations { machine, data }
+        }
+    }
 }
 
 async fn every<T>(run: &Run, interval: Micros, mut sample: impl AsyncFnMut() -> T) -> Vec<T> {
@@ -63,8 +97,7 @@ async fn every<T>(run: &Run, interval: Micros, mut sample: impl AsyncFnMut() -> 
     }
 }
 
-fn sample_machine(at: Micros, cluster: Option<&Cluster>, ticks: &mut BTreeMap<(String, i32), u64>) -> MachineSample {
-    let status = cluster.map(Cluster::last_status).unwrap_or_default();
+fn sample_machine(at: Micros, status: Status, ticks: &mut BTreeMap<(String, i32), u64>) -> MachineSample {
     let nodes = status.nodes.into_iter().map(|node| (node.role, node.pid));
     let others = [("emulator", status.emulator.and_then(|e| e.pid)), ("driver", Some(std::process::id() as i32))];
     let mut memory_bytes = BTreeMap::new();
@@ -81,13 +114,32 @@ fn sample_machine(at: Micros, cluster: Option<&Cluster>, ticks: &mut BTreeMap<(S
     MachineSample { at, cpu_seconds, memory_bytes, loopback_bytes: loopback_bytes().unwrap_or(0) }
 }
 
-async fn sample_data(run: &Run, cluster: Option<&Cluster>) -> DataSample {
-    let at = run.now();
-    let (store, metrics) = match cluster {
-        Some(cluster) => (cluster.store_stats().await.unwrap_or_default(), cluster.metrics().await),
-        None => Default::default(),
-    };
-    let tables = tokio::time::timeout(Duration::from_secs(5), Tables::read(&run.fleet)).await;
+/// Adds up what nodes elsewhere say of their own processes, as they come, go and restart.
+#[derive(Default)]
+struct RemoteMeter {
+    last_by_node: BTreeMap<String, f64>,
+    cpu_seconds: BTreeMap<String, f64>,
+}
+
+impl RemoteMeter {
+    fn sample(&mut self, at: Micros, scraped: &[(&NodeStatus, Counters)]) -> MachineSample {
+        let mut memory_bytes = BTreeMap::new();
+        for (node, metrics) in scraped {
+            let so_far = total(metrics, "process_cpu_seconds_total", "");
+            let before = self.last_by_node.insert(node.name.clone(), so_far).filter(|&before| before <= so_far);
+            for role in [&*node.role].into_iter().chain((node.leader == Some(true)).then_some("the log's leader")) {
+                *self.cpu_seconds.entry(role.to_owned()).or_default() += so_far - before.unwrap_or(0.0);
+                *memory_bytes.entry(role.to_owned()).or_default() +=
+                    total(metrics, "process_resident_memory_bytes", "") as u64;
+            }
+        }
+        MachineSample { at, cpu_seconds: self.cpu_seconds.clone(), memory_bytes, loopback_bytes: 0 }
+    }
+}
+
+async fn sample_data(run: &Run, at: Micros, status: &Status, metrics: BTreeMap<String, Counters>) -> DataSample {
+    let store = status.store_stats().await.unwrap_or_default();
+    let tables = timeout(QUERY_PATIENCE, Tables::read(&run.fleet)).await;
     DataSample { at, tables: tables.ok().and_then(Result::ok), store, metrics }
 }
 
@@ -132,12 +184,13 @@ fn loopback_bytes() -> Option<u64> {
 }
 
 impl Observations {
+    pub fn nearest(&self, at: Micros) -> Option<&MachineSample> {
+        self.machine.iter().min_by_key(|sample| sample.at.abs_diff(at))
+    }
+
     /// The CPU time of a role between two times, to the nearest sample.
     pub fn cpu_seconds(&self, role: &str, from: Micros, to: Micros) -> f64 {
-        let by = |at: Micros| {
-            let nearest = self.machine.iter().min_by_key(|sample| sample.at.abs_diff(at));
-            nearest.and_then(|sample| sample.cpu_seconds.get(role)).copied().unwrap_or(0.0)
-        };
+        let by = |at| self.nearest(at).and_then(|sample| sample.cpu_seconds.get(role)).copied().unwrap_or(0.0);
         by(to) - by(from)
     }
 

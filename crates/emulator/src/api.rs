@@ -103,7 +103,10 @@ impl S3 for Api {
     async fn list_buckets(&self, _: S3Request<ListBucketsInput>) -> Reply<ListBucketsOutput> {
         let describe =
             |name| Bucket { name: Some(name), creation_date: Some(Timestamp::default()), bucket_region: None };
-        reply(ListBucketsOutput { buckets: Some(self.buckets.names().into_iter().map(describe).collect()), ..<_>::default() })
+        reply(ListBucketsOutput {
+            buckets: Some(self.buckets.names().into_iter().map(describe).collect()),
+            ..<_>::default()
+        })
     }
 
     async fn create_bucket(&self, request: S3Request<CreateBucketInput>) -> Reply<CreateBucketOutput> {

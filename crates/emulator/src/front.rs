@@ -132,8 +132,12 @@ impl Front {
         let body = body.store_all_limited(MOST_CONTROL_BYTES).await?;
         let (status, json) = match self.obey(&head.method, head.uri.path(), &body).await {
             Ok(Some(json)) => (StatusCode::OK, json),
-            Ok(None) => (StatusCode::NOT_FOUND, json!({ "error": "try GET /_emulator/stats or PUT /_emulator/faults" })),
-            Err(error) if error.is::<serde_json::Error>() => (StatusCode::BAD_REQUEST, json!({ "error": error.to_string() })),
+            Ok(None) => {
+                (StatusCode::NOT_FOUND, json!({ "error": "try GET /_emulator/stats or PUT /_emulator/faults" }))
+            }
+            Err(error) if error.is::<serde_json::Error>() => {
+                (StatusCode::BAD_REQUEST, json!({ "error": error.to_string() }))
+            }
             Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, json!({ "error": error.to_string() })),
         };
         let response = http::Response::builder().status(status).header(header::CONTENT_TYPE, "application/json");
@@ -145,7 +149,9 @@ impl Front {
         Ok(Some(match (method.as_str(), path.trim_start_matches(CONTROL)) {
             ("GET", "stats") => {
                 let mut all: BTreeMap<String, u64> = serde_json::from_value(json!(self.own_stats()))?;
-                for (name, count) in self.spread.ask_others::<BTreeMap<_, u64>>("stats", &()).await?.into_iter().flatten() {
+                for (name, count) in
+                    self.spread.ask_others::<BTreeMap<_, u64>>("stats", &()).await?.into_iter().flatten()
+                {
                     *all.entry(name).or_default() += count;
                 }
                 json!(all)
@@ -163,7 +169,8 @@ impl Front {
                 json!(self.buckets.inspect(&listing.bucket, |objects| listing.offer(objects))?)
             }
             ("POST", "own/delete") => {
-                let ((bucket, keys), buckets): ((String, Vec<String>), _) = (serde_json::from_slice(body)?, self.buckets.clone());
+                let ((bucket, keys), buckets): ((String, Vec<String>), _) =
+                    (serde_json::from_slice(body)?, self.buckets.clone());
                 json!(tokio::task::spawn_blocking(move || buckets.delete(&bucket, &keys)).await??)
             }
             _ => return Ok(None),

@@ -69,7 +69,8 @@ impl Listing {
     fn entries<'a>(&'a self, bucket: &'a Bucket) -> impl Iterator<Item = (Option<&'a str>, &'a Description)> {
         let (prefix, delimiter, mut last) = (self.prefix.as_str(), self.delimiter.as_str(), self.after.as_str());
         let start = if last < prefix { Bound::Included(prefix) } else { Bound::Excluded(last) };
-        let below = bucket.range::<str, _>((start, Bound::Unbounded)).take_while(move |(key, _)| key.starts_with(prefix));
+        let below =
+            bucket.range::<str, _>((start, Bound::Unbounded)).take_while(move |(key, _)| key.starts_with(prefix));
         below.filter_map(move |(key, object)| {
             let cut = key[prefix.len()..].find(delimiter).filter(|_| !delimiter.is_empty());
             let folder = cut.map(|at| &key[..prefix.len() + at + delimiter.len()]);

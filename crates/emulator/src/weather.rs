@@ -111,7 +111,14 @@ pub(crate) struct Weather {
 impl Weather {
     pub fn new(usual: Climate, seed: u64, machines: usize) -> Self {
         let (reads, writes) = (Allowance::full(), Allowance::full());
-        Self { present: usual.clone(), usual, random: StdRng::seed_from_u64(seed), reads, writes, machines: machines as f64 }
+        Self {
+            present: usual.clone(),
+            usual,
+            random: StdRng::seed_from_u64(seed),
+            reads,
+            writes,
+            machines: machines as f64,
+        }
     }
 
     pub fn present(&self) -> &Climate {

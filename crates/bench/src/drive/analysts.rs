@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::FutureExt;
 use tokio::task::JoinSet;
 
 use super::{Run, back_off};
@@ -12,17 +13,27 @@ use crate::fleet::Node;
 use crate::history::{Answer, Wait};
 use crate::plan::{Driver, Side};
 use crate::workload::tiles::{Analysts, Load, Tile};
-use crate::workload::{Micros, Sequence};
+use crate::workload::{Dice, Micros, Purpose, Sequence};
 
 /// A tile that has taken this long has failed.
 const DEADLINE: Duration = Duration::from_secs(60);
 
 pub async fn run(run: Arc<Run>, driver: Driver) {
     let (plan, mut loads) = (&run.plan, JoinSet::new());
-    let rate = plan.dashboards_per_second / f64::from(driver.of);
+    run.sleep_until(plan.resumed_at).await;
+    for group in 0..plan.dashboards_at_once {
+        loads.spawn(run.clone().show_one_after_another(group * driver.of + driver.index));
+    }
+    // Arrivals at the highest rate are thinned to the present one, which leaves a Poisson process.
+    let highest = plan.phases().map(|(_, period)| plan.dashboard_rate(period.start)).reduce(f64::max);
+    let highest = highest.unwrap_or(plan.dashboards_per_second);
+    let (rate, mut dice) = (highest / f64::from(driver.of), Dice::new(plan.shape.seed, Purpose::Thinning, 0, 0));
     for mut load in Analysts::new(&run.workload, driver.index).arrivals(rate, plan.bursts && driver.index == 0) {
         if load.due >= run.end() {
             break;
+        }
+        if load.due < plan.resumed_at || load.is_dashboard && dice.unit() * highest >= plan.dashboard_rate(load.due) {
+            continue;
         }
         if plan.side == Some(Side::Calm) {
             load.tiles.retain(Tile::sums_a_long_window);
@@ -30,7 +41,7 @@ pub async fn run(run: Arc<Run>, driver: Driver) {
         run.sleep_until(load.due).await;
         if !load.tiles.is_empty() {
             run.note_lateness(load.due);
-            loads.spawn(run.clone().show(load));
+            loads.spawn(run.clone().show(load).map(drop));
         }
         while loads.try_join_next().is_some() {}
     }
@@ -38,6 +49,13 @@ pub async fn run(run: Arc<Run>, driver: Driver) {
 }
 
 impl Run {
+    async fn show_one_after_another(self: Arc<Run>, group: u32) {
+        let mut analysts = Analysts::new(&self.workload, group);
+        while self.now() < self.end() {
+            self.clone().show(analysts.dashboard(self.now())).await;
+        }
+    }
+
     /// Runs the tiles of a load, and returns whether all of them were answered.
     pub async fn show(self: Arc<Run>, load: Load) -> bool {
         let first_turn = rand::random::<u32>() as usize;

@@ -9,13 +9,18 @@ use super::preload::in_parallel;
 use crate::check::tables::{self, Digest, Ending};
 use crate::client::Connection;
 use crate::fleet::Fleet;
-use crate::workload::Workload;
+use crate::workload::{Sequence, Workload};
 
 const CONNECTIONS: usize = 16;
 
-pub async fn read(workload: &Workload, fleet: &Arc<Fleet>) -> anyhow::Result<Ending> {
+/// Each source's last transaction. Empty unless there is exactly one row for each.
+pub async fn progress(workload: &Workload, fleet: &Fleet) -> anyhow::Result<Vec<Sequence>> {
     let progress: String = fleet.query(PROGRESS).await?.iter().map(|cells| cells.join("\t") + "\n").collect();
-    let claims = parse_claims(progress.as_bytes(), workload.shape.sources).unwrap_or_default();
+    Ok(parse_claims(progress.as_bytes(), workload.shape.sources).unwrap_or_default())
+}
+
+pub async fn read(workload: &Workload, fleet: &Arc<Fleet>) -> anyhow::Result<Ending> {
+    let claims = progress(workload, fleet).await?;
     let digest = |turn, query: String| {
         let fleet = fleet.clone();
         async move {

@@ -59,13 +59,13 @@ impl Run {
         let writes = vec![Vec::new(); plan.shape.sources as usize];
         Arc::new(Run {
             reuse_aggregates: AtomicBool::new(plan.reuse_aggregates),
+            recent: Mutex::new(Recent { since: plan.resumed_at, ..Recent::default() }),
             plan,
             workload,
             fleet,
             history: Mutex::new(History { writes, ..History::default() }),
             changes_acknowledged: AtomicU64::new(0),
             last_late_write: AtomicU64::new(0),
-            recent: Mutex::default(),
             tile_connections: Semaphore::new(TILE_CONNECTIONS),
             began,
             end: AtomicU64::new(end),
@@ -102,12 +102,12 @@ impl Run {
     pub fn progress_line(&self) -> String {
         let now = self.now();
         let recent = std::mem::replace(&mut *self.recent.lock(), Recent { since: now, ..Recent::default() });
-        let seconds = (now - recent.since).max(1) as f64 / 1e6;
+        let seconds = now.saturating_sub(recent.since).max(1) as f64 / 1e6;
         let (acks, waits) = (Latency::of(recent.acknowledgments), Latency::of(recent.dashboards));
         format!(
             "{:5.0} s {:7.0} changes/s, acknowledged p50 {:4.0} p99 {:4.0} ms | \
              {:4.1} dashboards/s, p50 {:4.0} worst {:4.0} ms{}",
-            now as f64 / 1e6,
+            now.saturating_sub(self.plan.resumed_at) as f64 / 1e6,
             recent.changes as f64 / seconds,
             acks.p50_ms,
             acks.p99_ms,

@@ -9,7 +9,7 @@ use crate::fleet::Node;
 use crate::history::Write;
 use crate::report::ACK_LIMIT;
 use crate::workload::text::Rows;
-use crate::workload::{Micros, SECOND, Transaction};
+use crate::workload::{Micros, SECOND, Sequence, Transaction};
 
 /// After the end, overdue transactions are still sent for this long.
 const CATCH_UP: Micros = 5 * SECOND;
@@ -29,8 +29,8 @@ pub async fn run_source(run: Arc<Run>, id: u32) {
     let node = run.fleet.pick(source.turn);
     source.connection = node.guard(Connection::open(&node.address)).await.ok().map(|connection| (node, connection));
 
-    let mut stopped = false;
-    for sequence in 1.. {
+    let (mut stopped, played) = (false, run.history.lock().writes[id as usize].len());
+    for sequence in played as Sequence + 1.. {
         let due = run.workload.due(id, sequence);
         if due >= run.end() {
             break;

@@ -2,6 +2,7 @@
 
 mod print;
 mod rules;
+mod timeline;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -9,10 +10,10 @@ use std::ops::Range;
 use serde::Serialize;
 
 use crate::check::{Findings, Violation};
-use crate::cluster::Counters;
 use crate::drive::preload::Loaded;
 use crate::history::{Errors, History, NEVER};
 use crate::plan::{Plan, Size};
+use crate::status::Counters;
 use crate::watch::Observations;
 use crate::workload::tiles::{Kind, Window};
 use crate::workload::{Micros, Workload};
@@ -50,6 +51,10 @@ pub struct Report {
     /// The headline's targets, or a side run's.
     pub targets: Vec<Verdict>,
     pub dashboards: Latency,
+    /// Those that ended in the measured time.
+    pub dashboards_per_second: f64,
+    /// All of the query nodes' CPU, the stream's share included, for every eight tiles answered.
+    pub query_cpu_ms_a_dashboard: Option<f64>,
     pub tiles_by_window: BTreeMap<Window, Latency>,
     pub tiles_by_kind: BTreeMap<Kind, BTreeMap<Window, Latency>>,
     pub acknowledgments: Latency,
@@ -65,6 +70,7 @@ pub struct Report {
     pub errors: BTreeMap<String, Errors>,
     pub violations_found: usize,
     pub violations: Vec<Violation>,
+    pub timeline: Vec<timeline::Period>,
     /// What `--search` found.
     pub highest_dashboards_per_second: Option<f64>,
     pub highest_changes_per_second: Option<f64>,
@@ -179,6 +185,10 @@ impl Report {
             observations.machine.iter().map(|at| ROLES.iter().filter_map(|&role| at.memory_bytes.get(role)).sum());
         let peak_memory_bytes = of_nodes.max().unwrap_or(0);
         let loopback = |sample: Option<&crate::watch::MachineSample>| sample.map_or(0, |sample| sample.loopback_bytes);
+        let (period, seconds) = (plan.measured_period(), plan.measured as f64 / 1e6);
+        let ended = history.waits.iter().filter(|wait| wait.finished.is_some_and(|at| period.contains(&at))).count();
+        let tiles = history.answers.iter().filter(|answer| period.contains(&answer.received)).count();
+        let query_cpu = observations.cpu_seconds("query", period.start, period.end);
         let violations_found = findings.violations.len();
         findings.violations.truncate(VIOLATIONS_KEPT);
         Report {
@@ -189,8 +199,14 @@ impl Report {
             changes_per_second: evidence.changes_per_second(),
             plan: (*plan).clone(),
             rules,
-            targets: if plan.side.is_none() { rules::headline(dashboards, peak_memory_bytes) } else { Vec::new() },
+            targets: if plan.side.is_none() {
+                rules::headline(plan, dashboards, peak_memory_bytes)
+            } else {
+                Vec::new()
+            },
             dashboards,
+            dashboards_per_second: ended as f64 / seconds,
+            query_cpu_ms_a_dashboard: (tiles > 0 && query_cpu > 0.0).then(|| 8e3 * query_cpu / tiles as f64),
             tiles_by_window: evidence.tiles(|_, window| window),
             tiles_by_kind,
             acknowledgments,
@@ -204,6 +220,7 @@ impl Report {
             errors: history.errors.clone(),
             violations_found,
             violations: findings.violations,
+            timeline: timeline::of(evidence),
             highest_dashboards_per_second: None,
             highest_changes_per_second: None,
             without_reuse: None,

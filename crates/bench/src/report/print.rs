@@ -22,14 +22,17 @@ impl Display for Plan {
         let side = self.side.map(|side| format!(", {}", name(side))).unwrap_or_default();
         let altered = if self.altered { " (altered by options)" } else { "" };
         writeln!(f, "Lanternfall {}{side}{altered}, seed {}", name(self.size), self.shape.seed)?;
+        let analysts = match self.dashboards_at_once {
+            0 => format!("{} dashboards a second", self.dashboard_rate(0)),
+            at_once => format!("{at_once} dashboards at once"),
+        };
         write!(
             f,
-            "{} orders; {} changes a second from {} sources; {} dashboards a second; {} s + {} s; reuse {}",
+            "{} orders; {} changes a second from {} sources; {analysts}; {} s + {} s; reuse {}",
             self.shape.orders,
             self.shape.changes_per_second,
             self.shape.sources,
-            self.dashboards_per_second,
-            self.warm_up / 1_000_000,
+            (self.warm_up - self.resumed_at) / 1_000_000,
             self.measured / 1_000_000,
             if self.reuse_aggregates { "on" } else { "off" },
         )
@@ -85,13 +88,17 @@ impl Display for Report {
 impl Report {
     fn print_usage(&self, f: &mut Formatter) -> fmt::Result {
         writeln!(f, "{:18}{:.0} changes a second", "stream", self.changes_per_second)?;
+        if let Some(cpu_ms) = self.query_cpu_ms_a_dashboard.filter(|_| self.dashboards.count > 0) {
+            let rate = self.dashboards_per_second;
+            writeln!(f, "{:18}{rate:.2} a second, with {cpu_ms:.0} ms of the query nodes' CPU for each", "dashboards")?;
+        }
         if let Some(loaded) = &self.preload {
             writeln!(f, "{:18}{loaded}", "preload")?;
         }
         for (role, usage) in &self.roles {
             writeln!(f, "{role:18}{:.2} cores, {} at most", usage.cores, bytes(usage.peak_memory_bytes as f64))?;
         }
-        if self.peak_memory_bytes > 0 {
+        if self.network_bytes > 0 {
             writeln!(f, "{:18}{} over loopback", "network", bytes(self.network_bytes as f64))?;
         }
         let Some(store) = &self.store else { return Ok(()) };

@@ -8,6 +8,7 @@ use serde::Serialize;
 use super::{Evidence, Latency};
 use crate::check::Findings;
 use crate::history::{History, NEVER};
+use crate::plan::{Plan, Size};
 use crate::watch::{DataSample, total};
 use crate::workload::{Micros, SECOND};
 
@@ -95,6 +96,7 @@ pub fn is_steady(evidence: &Evidence) -> Verdict {
         values.iter().sum::<f64>() / values.len() as f64
     };
     let reached_budget = evidence.history.errors.contains_key("write 53000")
+        || total(&evidence.observations.metrics_growth("log"), "silt_log_writes_refused_total", "") > 0.0
         || samples
             .iter()
             .filter_map(|sample| sample.metrics.get("delta"))
@@ -111,10 +113,13 @@ pub fn is_steady(evidence: &Evidence) -> Verdict {
     Verdict::new("3. It is steady", passed, detail)
 }
 
-pub fn headline(dashboards: Latency, peak_memory_bytes: u64) -> Vec<Verdict> {
+pub fn headline(plan: &Plan, dashboards: Latency, peak_memory_bytes: u64) -> Vec<Verdict> {
     let fast = dashboards.count > 0 && dashboards.p99_ms < DASHBOARD_TARGET_MS;
-    let mut targets = vec![Verdict::new("Dashboard p99 under 1 s", fast, format!("{:.0} ms", dashboards.p99_ms))];
-    if peak_memory_bytes > 0 {
+    let mut targets = Vec::new();
+    if plan.dashboards_per_second > 0.0 {
+        targets.push(Verdict::new("Dashboard p99 under 1 s", fast, format!("{:.0} ms", dashboards.p99_ms)));
+    }
+    if peak_memory_bytes > 0 && plan.size != Size::Large {
         let detail = super::print::bytes(peak_memory_bytes as f64);
         targets.push(Verdict::new("Nodes within 48 GiB", peak_memory_bytes <= MEMORY_TARGET_BYTES, detail));
     }

@@ -3,6 +3,8 @@
 //! The measured time is cut into one phase for each fleet. The first is left alone, as the yardstick for the smallest
 //! fleet. Each of the others opens with the change of size, a kill and a pause. Its first third, a minute, is for
 //! settling, and its last third shows the steady level that the middle one must already have.
+//!
+//! A cluster elsewhere is changed and harmed from outside, by the same clock, and the clients follow `silt.nodes`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -11,6 +13,7 @@ use super::{RELAXED_TARGET_MS, Script, announce, kill_for, pause_for};
 use crate::cluster::Cluster;
 use crate::drive::Run;
 use crate::report::{ACK_LIMIT, Evidence, Verdict};
+use crate::status::Status;
 use crate::watch::total;
 use crate::workload::{Micros, SECOND};
 
@@ -22,19 +25,19 @@ const NOISE_FACTOR: f64 = 2.0;
 
 type Placement = BTreeMap<(String, String), BTreeSet<String>>;
 
-pub async fn perform(run: &Run, cluster: &Cluster, fleets: &[u32]) -> anyhow::Result<Script> {
-    let length = run.plan.measured / fleets.len() as u64;
-    let phases: Vec<(u32, Range<Micros>)> = (0..)
-        .zip(fleets)
-        .map(|(n, &nodes)| (nodes, run.plan.warm_up + n * length..run.plan.warm_up + (n + 1) * length))
-        .collect();
+pub async fn perform(run: &Run, cluster: Option<&Cluster>) -> anyhow::Result<Script> {
+    let phases = Vec::from_iter(run.plan.phases().map(|(phase, period)| (phase.nodes, period)));
     run.sleep_until(phases[0].1.end.saturating_sub(SECOND)).await;
     let before = placement(run).await?;
 
-    let mut excused = Vec::new();
+    let (mut excused, mut verdicts) = (Vec::new(), Vec::new());
     for (nodes, phase) in &phases[1..] {
         run.sleep_until(phase.start).await;
         announce(run, format!("scaling to {nodes} query nodes"));
+        let Some(cluster) = cluster else {
+            verdicts.push(follow(run, *nodes, phase).await?);
+            continue;
+        };
         cluster.scale(*nodes).await?;
         run.fleet.set(cluster.status().await?.sql_addresses());
         run.sleep_until(run.now() + WELCOME).await;
@@ -50,10 +53,10 @@ pub async fn perform(run: &Run, cluster: &Cluster, fleets: &[u32]) -> anyhow::Re
 
     let judge = move |evidence: &Evidence| {
         let uploaded = total(&evidence.observations.metrics_growth("query"), "silt_store_written_bytes_total", "");
-        let mut verdicts = vec![
+        verdicts.extend([
             Verdict::new("No tablet moves", moved == 0, format!("{moved} of {} did", before.len())),
             Verdict::new("Query nodes upload nothing", uploaded == 0.0, format!("{uploaded} bytes")),
-        ];
+        ]);
         let (first_nodes, undisturbed) = (phases[0].0, evidence.dashboards(phases[0].1.clone()).p99_ms);
         for (nodes, phase) in &phases[1..] {
             let too_small = *nodes == first_nodes && undisturbed >= RELAXED_TARGET_MS && undisturbed.is_finite();
@@ -67,6 +70,21 @@ pub async fn perform(run: &Run, cluster: &Cluster, fleets: &[u32]) -> anyhow::Re
         verdicts
     };
     Ok(Script { excused, ..Script::judged_by(judge) })
+}
+
+/// Keeps the clients on the nodes that are up for a phase, and says when there were first as many as it wants.
+async fn follow(run: &Run, nodes: u32, phase: &Range<Micros>) -> anyhow::Result<Verdict> {
+    let mut reached = None;
+    while run.now() < phase.end {
+        let up = Status::of_remote(&run.fleet, None).await?.sql_addresses();
+        if up.len() == nodes as usize {
+            reached.get_or_insert_with(|| announce(run, format!("{nodes} are up")) - phase.start);
+        }
+        run.fleet.set(up);
+        run.sleep_until(run.now() + SECOND).await;
+    }
+    let detail = reached.map_or("never".to_owned(), |after| format!("after {} s", after / SECOND));
+    Ok(Verdict::new(format!("{nodes} query nodes were up"), reached.is_some(), detail))
 }
 
 fn judge_phase(evidence: &Evidence, nodes: u32, phase: &Range<Micros>, limit_ms: f64) -> [Verdict; 2] {

@@ -40,12 +40,12 @@ pub async fn perform(run: &Run, cluster: &Cluster) -> anyhow::Result<Script> {
     }
 
     let began = announce(run, "the store is five times slower");
-    cluster.set_store_faults(json!({ "latency_factor": 5 })).await?;
+    cluster.last_status().set_store_faults(json!({ "latency_factor": 5 })).await?;
     run.sleep_until(began + 10 * SECOND).await;
     let began = announce(run, "the store is away");
-    cluster.set_store_faults(json!({ "outage": true })).await?;
+    cluster.last_status().set_store_faults(json!({ "outage": true })).await?;
     run.sleep_until(began + 30 * SECOND).await;
-    cluster.set_store_faults(json!({})).await?;
+    cluster.last_status().set_store_faults(json!({})).await?;
     announce(run, "the store is back");
     recover(began).await;
     run.end_at(run.now() + 10 * SECOND);

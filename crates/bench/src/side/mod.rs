@@ -1,5 +1,6 @@
 //! The side runs. Each is a script that acts while the usual load runs, and then says how to judge what happened.
 
+mod alone;
 mod big_delta;
 mod calm;
 mod elastic;
@@ -7,17 +8,20 @@ mod failure;
 mod purge;
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use anyhow::Context;
 use nix::sys::signal::Signal;
 
-use crate::cluster::{Cluster, NodeStatus};
+use crate::cluster::Cluster;
 use crate::drive::Run;
 use crate::fleet::Fleet;
+use crate::history::Answer;
 use crate::plan::{Plan, Side};
 use crate::report::{Evidence, Verdict};
+use crate::status::NodeStatus;
 use crate::watch::Tables;
-use crate::workload::Micros;
+use crate::workload::{Micros, Workload};
 
 /// The wait that dashboards must stay under when the cluster is at a disadvantage.
 const RELAXED_TARGET_MS: f64 = 3000.0;
@@ -54,31 +58,39 @@ pub fn ends_by_itself(plan: &Plan) -> bool {
     matches!(plan.side, Some(Side::BigDelta | Side::Failure))
 }
 
-/// What a side run does between the preload and the stream.
-pub async fn prepare(plan: &Plan, fleet: &Fleet, cluster: Option<&Cluster>) -> anyhow::Result<()> {
+/// What a side run does between the preload and the stream. Returns any answers that it got.
+pub async fn prepare(
+    plan: &Plan,
+    workload: &Arc<Workload>,
+    fleet: &Arc<Fleet>,
+    cluster: Option<&Cluster>,
+) -> anyhow::Result<Vec<Answer>> {
     match (plan.side, cluster) {
-        (Some(Side::BigDelta), _) => set_folding(fleet, "off").await,
+        (Some(Side::Alone), _) => return alone::at_rest(plan, workload, fleet).await,
+        (Some(Side::BigDelta), _) => set_folding(fleet, "off").await?,
         (Some(Side::Cold), Some(cluster)) => {
             let query_nodes = cluster.last_status().sql_addresses().len() as u64;
             let cache_bytes = Tables::read(fleet).await?.orders_base_bytes / 4 / query_nodes;
             eprintln!("Restarting with {cache_bytes} bytes of cache on each query node");
             cluster.down().await?;
-            cluster.up(&["--cache-size".to_owned(), cache_bytes.to_string()]).await
+            cluster.up(&["--cache-size".to_owned(), cache_bytes.to_string()]).await?;
         }
-        _ => Ok(()),
+        _ => {}
     }
+    Ok(Vec::new())
 }
 
-pub async fn perform(run: &std::sync::Arc<Run>, cluster: Option<&Cluster>, fleets: &[u32]) -> anyhow::Result<Script> {
+pub async fn perform(run: &Arc<Run>, cluster: Option<&Cluster>) -> anyhow::Result<Script> {
     let cluster = cluster.context("it needs a cluster of its own");
     match run.plan.side {
         None => Ok(Script::default()),
         Some(Side::Cold) => Ok(Script::judged_by(judge_cold)),
         Some(Side::ManyTables) => Ok(Script::judged_by(judge_many_tables)),
         Some(Side::Calm) => Ok(calm::perform(run).await),
+        Some(Side::Alone) => Ok(alone::perform(run).await),
         Some(Side::Purge) => purge::perform(run).await,
         Some(Side::BigDelta) => big_delta::perform(run, cluster?).await,
-        Some(Side::Elastic) => elastic::perform(run, cluster?, fleets).await,
+        Some(Side::Elastic) => elastic::perform(run, cluster.ok()).await,
         Some(Side::Failure) => failure::perform(run, cluster?).await,
     }
 }
@@ -103,7 +115,7 @@ async fn set_folding(fleet: &Fleet, state: &str) -> anyhow::Result<()> {
 }
 
 fn announce(run: &Run, event: impl std::fmt::Display) -> Micros {
-    eprintln!("{:5.0} s -- {event}", run.now() as f64 / 1e6);
+    eprintln!("{:5.0} s -- {event}", run.now().saturating_sub(run.plan.resumed_at) as f64 / 1e6);
     run.now()
 }
 

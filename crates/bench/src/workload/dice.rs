@@ -26,6 +26,7 @@ pub enum Purpose {
     Purge,
     Analysts,
     Key,
+    Thinning,
 }
 
 /// A SplitMix64 sequence.

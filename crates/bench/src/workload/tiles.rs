@@ -1,6 +1,6 @@
 //! What the analysts ask, and when. The SQL itself, and which tiles make a dashboard, are read from `dashboards.sql`.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::LazyLock;
 
 use serde::de::IntoDeserializer;
@@ -13,6 +13,7 @@ use super::{BusinessTime, DAY, Dice, HOUR, Micros, Purpose, SECOND, Workload};
 
 const ANALYSTS: usize = 50;
 const BURST_TILES: usize = 50;
+const FILTER_KINDS: u64 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -46,7 +47,7 @@ pub enum Window {
     All,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Filter {
     Everything,
@@ -99,7 +100,11 @@ static CATALOGUE: LazyLock<Catalogue> = LazyLock::new(|| {
 
 impl Filter {
     fn draw(dice: &mut Dice) -> Filter {
-        match dice.below(4) {
+        Filter::of_kind(dice.below(FILTER_KINDS), dice)
+    }
+
+    fn of_kind(kind: u64, dice: &mut Dice) -> Filter {
+        match kind {
             0 => Filter::Everything,
             1 => Filter::Game(any_game(dice)),
             2 => Filter::Countries(std::array::from_fn(|_| dice.zipf(COUNTRIES) as u8)),
@@ -178,7 +183,7 @@ impl<'a> Analysts<'a> {
         })
     }
 
-    fn dashboard(&mut self, due: Micros) -> Load {
+    pub fn dashboard(&mut self, due: Micros) -> Load {
         let analyst = self.dice.below(ANALYSTS as u64) as usize;
         if self.dice.one_in(2) {
             self.last_filters[analyst] = Filter::draw(&mut self.dice);
@@ -197,6 +202,13 @@ impl<'a> Analysts<'a> {
             self.tile(kind, window, filter, due)
         };
         Load { due, is_dashboard: false, tiles: (0..BURST_TILES).map(tile).collect() }
+    }
+
+    /// Each tile that any dashboard has, under one filter of each kind.
+    pub fn every_tile(&mut self) -> Vec<(Kind, Window, Filter)> {
+        let tiles = BTreeSet::from_iter(CATALOGUE.dashboards.concat());
+        let filters = (0..FILTER_KINDS).map(|kind| Filter::of_kind(kind, &mut self.dice));
+        filters.flat_map(|filter| tiles.iter().map(move |&(kind, window)| (kind, window, filter))).collect()
     }
 
     pub fn tile(&mut self, kind: Kind, window: Window, filter: Filter, due: Micros) -> Tile {

@@ -66,6 +66,8 @@ fn round(node: &Node) {
         used_bytes: delta_bytes + retained_bytes + staged_bytes,
         heaviest: tables.into_iter().k_largest_by_key(HEAVIEST_TABLES, |&(_, bytes)| bytes).collect(),
     };
+    gauge!("silt_delta_used_bytes").set(report.used_bytes as f64);
+    gauge!("silt_delta_budget_bytes").set(report.budget_bytes as f64);
     *node.status.lock() = Status { is_up, is_in_step, report };
     gauge!("silt_delta_applied_lsn").set(applied.0 as f64);
     gauge!("silt_delta_bytes").set(delta_bytes as f64);
