@@ -11,7 +11,6 @@ import sys
 from pathlib import Path
 
 NAMES = {"silt": "Silt", "clickhouse": "ClickHouse, FINAL", "duckdb": "DuckDB, upserts", "ceiling": "DuckDB, frozen"}
-SLOWER_RUNS = 4
 
 
 def run(system, arguments, options, rate=None):
@@ -28,7 +27,7 @@ def run(system, arguments, options, rate=None):
 def measure(system, arguments, options):
     """The report at the full rate, and at lower ones until the stream is held."""
     reports = [run(system, arguments, options)]
-    while system != "ceiling" and not held(reports[-1]) and len(reports) <= SLOWER_RUNS:
+    while system != "ceiling" and not held(reports[-1]) and len(reports) <= arguments.slower_runs:
         offered, taken = reports[-1]["plan"]["shape"]["changes_per_second"], reports[-1]["changes_per_second"]
         reports.append(run(system, arguments, options, rate=max(10, int(min(offered, taken) / 2))))
     return reports
@@ -50,6 +49,7 @@ def summarise(system, reports):
         "ack_p99_ms": last["ack_p99_ms"],
         "dashboard_p50_ms": last["dashboards"]["p50_ms"],
         "dashboard_p99_ms": last["dashboard_p99_ms"],
+        "cpu_ms_a_dashboard": last["query_cpu_ms_a_dashboard"],
         "answers_checked": last["answers_checked"],
     }
 
@@ -93,6 +93,7 @@ def main():
     parser.add_argument("--systems", default=",".join(NAMES), help="which to run (%(default)s)")
     parser.add_argument("--seed", default=str(random.getrandbits(32)))
     parser.add_argument("--rate", help="the changes a second to try first")
+    parser.add_argument("--slower-runs", type=int, default=4, help="at most so many, after one that lost the stream")
     arguments, options = parser.parse_known_args()
     arguments.out.mkdir(parents=True, exist_ok=True)
 
@@ -106,10 +107,11 @@ def main():
     draw(rows, title, arguments.out / "comparison.svg")
 
     print(f"\n{title}, seed {arguments.seed}\n")
-    print(f"{'':20}{'changes a second':>18}{'p50':>12}{'p99':>12}{'answers checked':>18}")
+    print(f"{'':20}{'changes a second':>18}{'p50':>12}{'p99':>12}{'CPU each':>12}{'answers checked':>18}")
     for row in rows:
         p50, p99 = wait(row["dashboard_p50_ms"]), wait(row["dashboard_p99_ms"])
-        print(f"{row['system']:20}{rate(row):>18}{p50:>12}{p99:>12}{row['answers_checked']:>18}")
+        cpu = wait(row["cpu_ms_a_dashboard"]) if row["cpu_ms_a_dashboard"] else ""
+        print(f"{row['system']:20}{rate(row):>18}{p50:>12}{p99:>12}{cpu:>12}{row['answers_checked']:>18}")
     print(f"\nThe picture is {arguments.out / 'comparison.svg'}")
 
 

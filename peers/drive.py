@@ -29,7 +29,8 @@ class Run:
     def __init__(self, workload, database):
         self.workload, self.database = workload, database
         self.sources = workload.plan["shape"]["sources"]
-        self.end = workload.plan["warm_up"] + workload.plan["measured"]
+        self.warm_up = workload.plan["warm_up"]
+        self.end = self.warm_up + workload.plan["measured"]
         self.history = {"writes": [[] for _ in range(self.sources)], "answers": [], "waits": [], "lateness": []}
         # The sequences that every table is at, or None during a batch. Each batch makes a new list.
         self.settled = [0] * self.sources
@@ -77,16 +78,26 @@ class Run:
             self.history["answers"].append({"tile": tile, "node": "peer", "claims": claims, "rows": rows, **times})
         return received if received <= due + TILE_SECONDS * SECOND else None
 
+    def meter(self):
+        """The CPU seconds of this process, which is the peer, in the measured time."""
+        self.sleep_until(self.warm_up)
+        before = time.process_time()
+        self.sleep_until(self.end)
+        return time.process_time() - before
+
     def measure(self):
         loads, asked = self.workload.loads(self.database.frozen), []
         self.began = time.monotonic()
-        with ThreadPoolExecutor(1) as writer, ThreadPoolExecutor(TILES_AT_ONCE) as readers:
+        with ThreadPoolExecutor(2) as writer, ThreadPoolExecutor(TILES_AT_ONCE) as readers:
+            meter = writer.submit(self.meter)
             stream = writer.submit((lambda: None) if self.database.frozen else self.stream)
             for load in loads:
                 self.sleep_until(load["due"])
                 self.history["lateness"].append(self.now() - load["due"])
                 asked.append([readers.submit(self.ask, *tile, load["due"]) for tile in load["tiles"]])
             stream.result()
+        tiles = sum(self.warm_up <= (tile.result() or -1) < self.end for tiles in asked for tile in tiles)
+        self.cpu_ms_a_dashboard = 8000 * meter.result() / tiles if tiles else None
         for load, tiles in zip(loads, asked):
             if load["is_dashboard"]:
                 received = [tile.result() for tile in tiles]
@@ -111,12 +122,13 @@ def main(peer, report_file, silt, *options):
         os.sched_setaffinity(0, theirs)
         database = PEERS[peer](Path(folder), len(theirs))
         print(f"Loading {peer}", file=sys.stderr)
+        began = time.monotonic()
         workload.preload(database)
         run = Run(workload, database)
-        print(f"Running {peer} for {run.end // SECOND} s", file=sys.stderr)
+        print(f"That took {time.monotonic() - began:.0f} s. Running {peer} for {run.end // SECOND} s", file=sys.stderr)
         run.measure()
         database.close()
-        report = workload.judge(run.history)
+        report = {**workload.judge(run.history), "query_cpu_ms_a_dashboard": run.cpu_ms_a_dashboard}
     print(report.pop("text"))
     if database.frozen:
         print("The ceiling has no stream to hold: only rule 1 applies to it.")
