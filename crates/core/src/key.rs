@@ -86,7 +86,7 @@ impl HashRange {
 
     #[inline]
     pub fn contains(self, hash: KeyHash) -> bool {
-        self.first <= hash && hash <= self.last
+        (self.first <= hash) & (hash <= self.last)
     }
 
     pub fn covers(self, other: Self) -> bool {

@@ -13,7 +13,7 @@ pub mod object;
 pub mod row;
 pub mod schema;
 pub mod value;
-mod varint;
+pub mod varint;
 
 pub use error::{Error, ErrorKind, Result};
 pub use ids::{

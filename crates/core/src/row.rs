@@ -26,19 +26,45 @@ pub fn encode<'a>(values: impl ExactSizeIterator<Item = Datum<'a>>, out: &mut Ve
 }
 
 /// Replaces `values` with the row's, in schema order.
-pub fn decode<'a>(schema: &Schema, mut row: &'a [u8], values: &mut Vec<Datum<'a>>) -> Result<()> {
+pub fn decode<'a>(schema: &Schema, row: &'a [u8], values: &mut Vec<Datum<'a>>) -> Result<()> {
     values.clear();
-    let nulls = varint::take_slice(&mut row, schema.columns.len().div_ceil(8))?;
+    let mut reader = Reader::new(row, schema.columns.len())?;
     for (index, column) in schema.columns.iter().enumerate() {
-        values.push(match column.ty.class() {
-            _ if nulls[index / 8] & (1 << (index % 8)) != 0 => Datum::Null,
-            Class::Int => Datum::Int(varint::take_signed(&mut row)?),
-            Class::Float => Datum::Float(f64::from_le_bytes(varint::take_array(&mut row)?)),
-            Class::Decimal => Datum::Decimal(i128::from_le_bytes(varint::take_array(&mut row)?)),
-            Class::Bytes => Datum::Bytes(varint::take_bytes(&mut row)?),
-        });
+        values.push(reader.next(index, column.ty.class())?);
     }
     Ok(())
+}
+
+/// A row that is being read, one column after another.
+pub struct Reader<'a> {
+    nulls: &'a [u8],
+    rest: &'a [u8],
+}
+
+impl<'a> Reader<'a> {
+    #[inline]
+    pub fn new(mut row: &'a [u8], columns: usize) -> Result<Self> {
+        Ok(Self { nulls: varint::take_slice(&mut row, columns.div_ceil(8))?, rest: row })
+    }
+
+    /// The value of the next column, which is the schema's `index`th.
+    #[inline(always)]
+    pub fn next(&mut self, index: usize, class: Class) -> Result<Datum<'a>> {
+        let rest = &mut self.rest;
+        Ok(match class {
+            _ if self.nulls[index / 8] & (1 << (index % 8)) != 0 => Datum::Null,
+            Class::Int => Datum::Int(varint::take_signed(rest)?),
+            Class::Float => Datum::Float(f64::from_le_bytes(varint::take_array(rest)?)),
+            Class::Decimal => Datum::Decimal(i128::from_le_bytes(varint::take_array(rest)?)),
+            Class::Bytes => Datum::Bytes(varint::take_bytes(rest)?),
+        })
+    }
+
+    /// What has not been read.
+    #[inline]
+    pub fn rest(&self) -> &'a [u8] {
+        self.rest
+    }
 }
 
 #[cfg(test)]

@@ -24,6 +24,21 @@ pub fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
 
 #[inline]
 pub fn take(input: &mut &[u8]) -> Result<u64> {
+    // All at once, since a loop would have to guess where it ends.
+    let word = input.first_chunk().map_or(u64::MAX, |&bytes| u64::from_le_bytes(bytes));
+    let ends = !word & 0x8080_8080_8080_8080;
+    if ends == 0 {
+        return take_bytewise(input);
+    }
+    *input = &input[ends.trailing_zeros() as usize / 8 + 1..];
+    let bytes = word & (ends ^ (ends - 1));
+    let pairs = bytes & 0x007f_007f_007f_007f | (bytes & 0x7f00_7f00_7f00_7f00) >> 1;
+    let fours = pairs & 0x0000_3fff_0000_3fff | (pairs & 0x3fff_0000_3fff_0000) >> 2;
+    Ok(fours & 0x0fff_ffff | (fours & 0x0fff_ffff_0000_0000) >> 4)
+}
+
+#[inline]
+fn take_bytewise(input: &mut &[u8]) -> Result<u64> {
     let mut value = 0;
     for (index, &byte) in input.iter().take(10).enumerate() {
         value |= u64::from(byte & 0x7f) << (7 * index);
@@ -47,7 +62,7 @@ pub fn take_slice<'a>(input: &mut &'a [u8], len: usize) -> Result<&'a [u8]> {
 
 #[inline]
 pub fn take_bytes<'a>(input: &mut &'a [u8]) -> Result<&'a [u8]> {
-    let len = take(input)?;
+    let len = take_bytewise(input)?;
     take_slice(input, len as usize)
 }
 
@@ -61,4 +76,22 @@ pub fn take_array<const N: usize>(input: &mut &[u8]) -> Result<[u8; N]> {
 #[cold]
 fn cut_short() -> Error {
     Error::corrupt("a change is cut short")
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn an_integer_of_any_length_comes_back_whatever_follows(bits: u64, shift in 0..64, rest: Vec<u8>) {
+            let mut bytes = Vec::new();
+            put(&mut bytes, bits >> shift);
+            let rest = &rest[..rest.len() % 10];
+            let mut input = &[&bytes, rest].concat()[..];
+            prop_assert_eq!((take(&mut input), input), (Ok(bits >> shift), rest));
+        }
+    }
 }

@@ -9,10 +9,12 @@ mod file;
 #[cfg(test)]
 mod fuzz;
 pub mod index;
+mod prefetch;
 pub mod vector;
 
 pub use bitmap::DeleteBitmap;
 pub use file::{BlockEncoder, EncodedBlock, FileLayout, FileWriter, WrittenFile};
+pub use prefetch::prefetch;
 pub use vector::{Bounds, Vector, VectorBuilder, arrow_type};
 
 /// A row's place in its block fits 16 bits, and so does a dictionary code.

@@ -5,6 +5,7 @@ use silt_core::catalog::ColumnStats;
 use silt_core::{ColumnId, ColumnType, Datum, Value};
 
 use super::{Values, Vector};
+use crate::index::head;
 
 /// Longer strings are not worth keeping as bounds.
 const MAX_BOUND_BYTES: usize = 64;
@@ -52,7 +53,8 @@ impl Vector {
         let (min, max) = match &self.values {
             _ if nulls == rows => (Datum::Null, Datum::Null),
             Values::Ints { min, max, .. } => (self.int_datum(*min), self.int_datum(*max)),
-            Values::Dictionary { words, .. } => extremes(words.iter().map(Datum::Bytes)),
+            Values::Dictionary { words, .. } => extremes_of_text(words.iter()),
+            Values::Strings(strings) if nulls == 0 => extremes_of_text(strings.iter()),
             _ => extremes(self.iter().filter(|datum| !datum.is_null())),
         };
         let keep = |bound: Datum<'_>| match bound {
@@ -66,4 +68,16 @@ impl Vector {
 fn extremes<'a>(datums: impl Iterator<Item = Datum<'a>>) -> (Datum<'a>, Datum<'a>) {
     use itertools::Itertools;
     datums.minmax_by(|a, b| a.total_cmp(*b)).into_option().unwrap_or((Datum::Null, Datum::Null))
+}
+
+/// Nearly every string is ruled out by its first eight bytes.
+fn extremes_of_text<'a>(mut strings: impl Iterator<Item = &'a [u8]>) -> (Datum<'a>, Datum<'a>) {
+    let Some(first) = strings.next().map(|string| (head(string), string)) else { return (Datum::Null, Datum::Null) };
+    let (mut min, mut max) = (first, first);
+    for string in strings.map(|string| (head(string), string)) {
+        if string.0 <= min.0 || string.0 >= max.0 {
+            (min, max) = (min.min(string), max.max(string));
+        }
+    }
+    (Datum::Bytes(min.1), Datum::Bytes(max.1))
 }

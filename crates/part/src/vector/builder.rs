@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use arrow::buffer::{BooleanBuffer, NullBuffer};
-use silt_core::{Class, Datum, Value};
+use silt_core::{Class, Datum, Result, Value, row};
 
-use super::{Bounds, Values, Vector};
+use super::short_words::ShortWords;
+use super::{Bounds, Strings, Values, Vector, strings};
 
 #[derive(Clone, Debug)]
 pub struct VectorBuilder {
@@ -17,10 +18,19 @@ pub struct VectorBuilder {
 
 #[derive(Clone, Debug)]
 enum Plain {
-    Ints { ints: Vec<i64>, min: i64, max: i64 },
+    Ints {
+        ints: Vec<i64>,
+        min: i64,
+        max: i64,
+    },
     Floats(Vec<f64>),
     Decimals(Vec<i128>),
-    Strings { ends: Vec<u32>, data: Vec<u8> },
+    /// Text starts as this, and becomes `Strings` when it no longer fits.
+    Words(ShortWords),
+    Strings {
+        ends: Vec<u32>,
+        data: Vec<u8>,
+    },
 }
 
 impl VectorBuilder {
@@ -29,7 +39,7 @@ impl VectorBuilder {
             Class::Int => Plain::Ints { ints: Vec::new(), min: i64::MAX, max: i64::MIN },
             Class::Float => Plain::Floats(Vec::new()),
             Class::Decimal => Plain::Decimals(Vec::new()),
-            Class::Bytes => Plain::Strings { ends: Vec::new(), data: Vec::new() },
+            Class::Bytes => Plain::Words(ShortWords::default()),
         };
         Self { values, is_null: Vec::new(), nulls: 0 }
     }
@@ -45,6 +55,7 @@ impl VectorBuilder {
             }
             Plain::Floats(floats) => floats.clear(),
             Plain::Decimals(decimals) => decimals.clear(),
+            Plain::Words(words) => *words = ShortWords::default(),
             Plain::Strings { ends, data } => {
                 ends.clear();
                 data.clear();
@@ -57,6 +68,7 @@ impl VectorBuilder {
             Plain::Ints { ints, .. } => ints.len(),
             Plain::Floats(floats) => floats.len(),
             Plain::Decimals(decimals) => decimals.len(),
+            Plain::Words(words) => words.len(),
             Plain::Strings { ends, .. } => ends.len(),
         }
     }
@@ -65,17 +77,8 @@ impl VectorBuilder {
         self.len() == 0
     }
 
-    /// The bytes of its values. It depends only on what was pushed, so replicas agree on it.
-    pub fn size_bytes(&self) -> usize {
-        match &self.values {
-            Plain::Ints { .. } | Plain::Floats(_) => 8 * self.len(),
-            Plain::Decimals(_) => 16 * self.len(),
-            Plain::Strings { ends, data } => 4 * ends.len() + data.len(),
-        }
-    }
-
     /// The datum must be null or of the builder's class.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, datum: Datum<'_>) {
         match (&mut self.values, datum) {
             (Plain::Ints { ints, min, max }, Datum::Int(int)) => {
@@ -84,24 +87,85 @@ impl VectorBuilder {
             }
             (Plain::Floats(floats), Datum::Float(float)) => floats.push(float),
             (Plain::Decimals(decimals), Datum::Decimal(decimal)) => decimals.push(decimal),
-            (Plain::Strings { ends, data }, Datum::Bytes(bytes)) => {
-                data.extend_from_slice(bytes);
-                ends.push(data.len() as u32);
-            }
+            (_, Datum::Bytes(bytes)) => self.push_bytes(bytes, bytes.len()),
             (_, Datum::Null) => self.push_null(),
             (_, datum) => panic!("{datum:?} is not of its column's class"),
         }
     }
 
+    /// Takes the next value of each row, which is of their `index`th column. Returns how many bytes of text that was.
+    ///
+    /// Rows become columns several times faster this way than a row at a time: each turn of a loop is like the last, and
+    /// none waits for another.
+    pub fn push_from(&mut self, rows: &mut [row::Reader<'_>], index: usize) -> Result<usize> {
+        let mut text_bytes = 0;
+        match self.values {
+            Plain::Ints { .. } => self.push_each(rows, |row| row.next(index, Class::Int))?,
+            Plain::Floats(_) => self.push_each(rows, |row| row.next(index, Class::Float))?,
+            Plain::Decimals(_) => self.push_each(rows, |row| row.next(index, Class::Decimal))?,
+            Plain::Words(_) | Plain::Strings { .. } => {
+                for row in rows {
+                    let before = row.rest();
+                    let Datum::Bytes(text) = row.next(index, Class::Bytes)? else {
+                        self.push_null();
+                        continue;
+                    };
+                    self.push_bytes(&before[before.len() - row.rest().len() - text.len()..], text.len());
+                    text_bytes += text.len();
+                }
+            }
+        }
+        Ok(text_bytes)
+    }
+
+    #[inline(always)]
+    fn push_each<'a>(
+        &mut self,
+        rows: &mut [row::Reader<'a>],
+        next: impl Fn(&mut row::Reader<'a>) -> Result<Datum<'a>>,
+    ) -> Result<()> {
+        for row in rows {
+            self.push(next(row)?);
+        }
+        Ok(())
+    }
+
+    /// Only the first `len` bytes. It is quicker if more follow.
+    #[inline(always)]
+    fn push_bytes(&mut self, bytes: &[u8], len: usize) {
+        match &mut self.values {
+            Plain::Words(words) => {
+                if !words.push(bytes, len) {
+                    self.spell_out(&bytes[..len]);
+                }
+            }
+            Plain::Strings { ends, data } => {
+                data.extend_from_slice(&bytes[..len]);
+                ends.push(data.len() as u32);
+            }
+            _ => panic!("text is not of its column's class"),
+        }
+    }
+
+    /// Gives up the dictionary, for a `last` string that does not fit it.
+    #[cold]
+    fn spell_out(&mut self, last: &[u8]) {
+        let strings = Plain::Strings { ends: Vec::new(), data: Vec::new() };
+        let Plain::Words(words) = std::mem::replace(&mut self.values, strings) else { unreachable!("it had words") };
+        (0..words.len()).map(|row| words.get(row)).chain([last]).for_each(|text| self.push_bytes(text, text.len()));
+    }
+
     fn push_null(&mut self) {
-        self.is_null.resize(self.len(), false);
+        if self.is_null.len() < self.len() {
+            self.is_null.resize(self.len(), false);
+        }
         self.is_null.push(true);
         self.nulls += 1;
         match &mut self.values {
             Plain::Ints { ints, .. } => ints.push(0),
             Plain::Floats(floats) => floats.push(0.0),
             Plain::Decimals(decimals) => decimals.push(0),
-            Plain::Strings { ends, data } => ends.push(data.len() as u32),
+            Plain::Words(_) | Plain::Strings { .. } => self.push_bytes(&[0; 16], 0),
         }
     }
 
@@ -116,6 +180,7 @@ impl VectorBuilder {
             Plain::Ints { ints, .. } => Datum::Int(ints[row]),
             Plain::Floats(floats) => Datum::Float(floats[row]),
             Plain::Decimals(decimals) => Datum::Decimal(decimals[row]),
+            Plain::Words(words) => Datum::Bytes(words.get(row)),
             Plain::Strings { ends, data } => Datum::Bytes(string(ends, data, row)),
         }
     }
@@ -137,7 +202,14 @@ impl VectorBuilder {
             Plain::Ints { ints, .. } => Vector::from_ints(Class::Int, &ints[rows], nulls),
             Plain::Floats(floats) => Vector::new(Class::Float, nulls, Values::Floats(floats[rows].to_vec().into())),
             Plain::Decimals(decimals) => Vector::from_decimals(&decimals[rows], nulls),
-            Plain::Strings { ends, data } => Vector::from_strings(rows.map(|row| string(ends, data, row)), nulls),
+            Plain::Words(words) => words.slice(rows, nulls),
+            Plain::Strings { ends, data } => {
+                let values = match strings::dictionary(rows.clone().map(|row| string(ends, data, row))) {
+                    Some((words, codes)) => Values::Dictionary { words, codes },
+                    None => Values::Strings(Strings::copied(data, start_of(ends, rows.start), &ends[rows])),
+                };
+                Vector::new(Class::Bytes, nulls, values)
+            }
         }
     }
 
@@ -148,6 +220,10 @@ impl VectorBuilder {
 
 #[inline]
 fn string<'a>(ends: &[u32], data: &'a [u8], row: usize) -> &'a [u8] {
-    let start = if row == 0 { 0 } else { ends[row - 1] };
-    &data[start as usize..ends[row] as usize]
+    &data[start_of(ends, row) as usize..ends[row] as usize]
+}
+
+#[inline]
+fn start_of(ends: &[u32], row: usize) -> u32 {
+    if row == 0 { 0 } else { ends[row - 1] }
 }

@@ -16,6 +16,7 @@ mod bounds;
 mod builder;
 mod codes;
 mod interleave;
+mod short_words;
 mod strings;
 mod wire;
 

@@ -7,7 +7,9 @@ use arrow::buffer::{Buffer, OffsetBuffer};
 use hashbrown::HashMap;
 
 use super::Codes;
-use crate::BLOCK_ROWS;
+use crate::{BLOCK_ROWS, prefetch};
+
+const FETCH_AHEAD: usize = 16;
 
 #[derive(Clone, Debug)]
 pub struct Strings {
@@ -18,6 +20,13 @@ pub struct Strings {
 impl Strings {
     pub(super) fn new(array: BinaryArray) -> Self {
         Self { array, is_text: OnceLock::new() }
+    }
+
+    /// A copy of the strings that end at `ends` in `data`. The first starts at `start`.
+    pub(super) fn copied(data: &[u8], start: u32, ends: &[u32]) -> Self {
+        let offsets = std::iter::once(0).chain(ends.iter().map(|end| (end - start) as i32));
+        let data = data[start as usize..ends.last().map_or(start, |&end| end) as usize].to_vec();
+        Self::new(BinaryArray::new(OffsetBuffer::new(offsets.collect()), Buffer::from_vec(data), None))
     }
 
     pub fn len(&self) -> usize {
@@ -60,7 +69,13 @@ impl<'a> FromIterator<&'a [u8]> for Strings {
     fn from_iter<I: IntoIterator<Item = &'a [u8]>>(strings: I) -> Self {
         let strings: Vec<_> = strings.into_iter().collect();
         let offsets = OffsetBuffer::from_lengths(strings.iter().map(|string| string.len()));
-        Self::new(BinaryArray::new(offsets, Buffer::from_vec(strings.concat()), None))
+        let mut data = Vec::with_capacity(offsets[strings.len()] as usize);
+        for (index, string) in strings.iter().enumerate() {
+            // In a fold they come from all over memory.
+            strings.get(index + FETCH_AHEAD).inspect(|later| prefetch(&later[..later.len().min(128)]));
+            data.extend_from_slice(string);
+        }
+        Self::new(BinaryArray::new(offsets, Buffer::from_vec(data), None))
     }
 }
 
@@ -80,10 +95,8 @@ impl<'a> Words<'a> {
         })
     }
 
-    /// Whether a dictionary of this size is still worth having for so many rows. A small one always is, since it lets
-    /// a scan group by code.
     pub fn pay_for(&self, rows: usize) -> bool {
-        self.words.len() <= (rows / 3).clamp(256, BLOCK_ROWS as usize)
+        is_worth_a_dictionary(self.words.len(), rows)
     }
 
     pub fn finish(mut self, codes: &[u32]) -> (Strings, Codes) {
@@ -95,15 +108,21 @@ impl<'a> Words<'a> {
     }
 }
 
+/// A small dictionary is always worth having, since it lets a scan group by code.
+pub(super) fn is_worth_a_dictionary(words: usize, rows: usize) -> bool {
+    words <= (rows / 3).clamp(256, BLOCK_ROWS as usize)
+}
+
 /// Words and codes, unless there are too many words.
 pub(super) fn dictionary<'a>(strings: impl ExactSizeIterator<Item = &'a [u8]>) -> Option<(Strings, Codes)> {
-    /// If hardly any of this many rows repeat, do not hash the rest.
-    const SAMPLE_ROWS: usize = 2048;
+    /// If the first so many rows have more than so many words, do not hash the rest. Even the most words that pay,
+    /// evenly drawn, repeat about as often as the first of these.
+    const SAMPLES: [(usize, usize); 2] = [(2048, 1950), (8192, 6300)];
     let rows = strings.len();
     let (mut words, mut codes) = (Words::default(), Vec::with_capacity(rows));
     for (row, string) in strings.enumerate() {
         codes.push(words.code(string));
-        if !words.pay_for(rows) || (row == SAMPLE_ROWS && words.words.len() > SAMPLE_ROWS * 19 / 20) {
+        if !words.pay_for(rows) || SAMPLES.iter().any(|&(rows, most)| row == rows && words.words.len() > most) {
             return None;
         }
     }
