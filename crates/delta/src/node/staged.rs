@@ -1,8 +1,12 @@
 //! The pieces of big transactions, between their arrival and the end of their commit's apply.
+//!
+//! Every tablet of the table needs each piece. So one that was spilled stays in memory from the first tablet's turn to
+//! the last's, unless the first is too far ahead.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use parking_lot::Mutex;
 use silt_core::Result;
 use silt_core::change::Batch;
 use silt_core::envelope::Format;
@@ -11,52 +15,82 @@ use silt_host::Cores;
 use super::spill::{Scratch, SpillFile};
 
 const FORMAT: Format = Format { name: "a staged batch", magic: *b"SSTG", version: 1 };
+/// The share of the memory limit that pieces which were read back may take besides.
+const READ_BACK_SHARE: u64 = 4;
 
 pub struct Staging {
     scratch: Arc<Scratch>,
-    memory_limit_bytes: u64,
-    in_memory: Arc<AtomicU64>,
-    on_disk: Arc<AtomicU64>,
+    in_memory: Arc<Total>,
+    on_disk: Arc<Total>,
+    read_back: Arc<Total>,
 }
 
 pub struct StagedBatch {
     kept: Kept,
-    size_bytes: u64,
-    /// The total that it counts towards.
-    total: Arc<AtomicU64>,
+    share: Share,
 }
 
 enum Kept {
     InMemory(Batch),
-    OnDisk(SpillFile),
+    OnDisk { file: SpillFile, read_back: Arc<Total>, copy: Mutex<Option<(Batch, Share)>> },
+}
+
+struct Total {
+    bytes: AtomicU64,
+    limit_bytes: u64,
+}
+
+/// It leaves its total when it is dropped.
+struct Share(Arc<Total>, u64);
+
+impl Total {
+    fn new(limit_bytes: u64) -> Arc<Self> {
+        Arc::new(Self { bytes: AtomicU64::new(0), limit_bytes })
+    }
+
+    fn has_room_for(&self, bytes: u64) -> bool {
+        self.bytes.load(Ordering::Relaxed) + bytes <= self.limit_bytes
+    }
+
+    fn add(self: &Arc<Self>, bytes: u64) -> Share {
+        self.bytes.fetch_add(bytes, Ordering::Relaxed);
+        Share(self.clone(), bytes)
+    }
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        self.0.bytes.fetch_sub(self.1, Ordering::Relaxed);
+    }
 }
 
 impl Staging {
     pub fn new(scratch: Arc<Scratch>, memory_limit_bytes: u64) -> Self {
-        Self { scratch, memory_limit_bytes, in_memory: Arc::default(), on_disk: Arc::default() }
+        let [in_memory, on_disk, read_back] =
+            [memory_limit_bytes, u64::MAX, memory_limit_bytes / READ_BACK_SHARE].map(Total::new);
+        Self { scratch, in_memory, on_disk, read_back }
     }
 
     pub fn size_bytes(&self) -> u64 {
-        self.in_memory.load(Ordering::Relaxed) + self.on_disk.load(Ordering::Relaxed)
+        self.in_memory.bytes.load(Ordering::Relaxed) + self.on_disk.bytes.load(Ordering::Relaxed)
     }
 
     pub async fn keep(&self, cores: &Cores, batch: Batch) -> StagedBatch {
         let size_bytes = batch.size_bytes() as u64;
-        let kept = if self.in_memory.load(Ordering::Relaxed) + size_bytes <= self.memory_limit_bytes {
+        let kept = if self.in_memory.has_room_for(size_bytes) {
             Kept::InMemory(batch)
         } else {
-            let scratch = self.scratch.clone();
-            cores.foreground(move || spill(&scratch, batch)).await
+            let (scratch, read_back) = (self.scratch.clone(), self.read_back.clone());
+            cores.foreground(move || spill(&scratch, read_back, batch)).await
         };
         let total = if matches!(kept, Kept::InMemory(_)) { &self.in_memory } else { &self.on_disk };
-        total.fetch_add(size_bytes, Ordering::Relaxed);
-        StagedBatch { kept, size_bytes, total: total.clone() }
+        StagedBatch { kept, share: total.add(size_bytes) }
     }
 }
 
-fn spill(scratch: &Arc<Scratch>, batch: Batch) -> Kept {
+fn spill(scratch: &Arc<Scratch>, read_back: Arc<Total>, batch: Batch) -> Kept {
     match scratch.write(&FORMAT.encode(&batch)) {
-        Ok(file) => Kept::OnDisk(file),
+        Ok(file) => Kept::OnDisk { file, read_back, copy: Mutex::default() },
         Err(error) => {
             // The budget still bounds it.
             tracing::warn!(%error, "cannot spill a staged batch");
@@ -67,20 +101,22 @@ fn spill(scratch: &Arc<Scratch>, batch: Batch) -> Kept {
 
 impl StagedBatch {
     pub fn size_bytes(&self) -> usize {
-        self.size_bytes as usize
+        self.share.1 as usize
     }
 
     /// It may block.
     pub fn load(&self) -> Result<Batch> {
         match &self.kept {
             Kept::InMemory(batch) => Ok(batch.clone()),
-            Kept::OnDisk(file) => FORMAT.decode(&file.read_all()?),
+            Kept::OnDisk { file, read_back, copy } => {
+                let mut copy = copy.lock();
+                if let Some((batch, _)) = &*copy {
+                    return Ok(batch.clone());
+                }
+                let batch: Batch = FORMAT.decode(&file.read_all()?)?;
+                *copy = read_back.has_room_for(self.share.1).then(|| (batch.clone(), read_back.add(self.share.1)));
+                Ok(batch)
+            }
         }
-    }
-}
-
-impl Drop for StagedBatch {
-    fn drop(&mut self) {
-        self.total.fetch_sub(self.size_bytes, Ordering::Relaxed);
     }
 }
