@@ -1,10 +1,10 @@
 //! Damaged vectors, bitmaps and key indexes are refused, or can be read to their ends.
 
 use silt_core::catalog::Bitmap;
-use silt_core::{ColumnType, Datum, Extent, FileId, JobId, KeyHash, Lsn, PartId, Position, UnixMillis};
+use silt_core::{ColumnType, Datum, Extent, FileId, JobId, Lsn, PartId, Position, UnixMillis};
 use silt_fuzz::{fuzz, reseal};
 
-use crate::index::{Entry, IndexReader, IndexWriter};
+use crate::index::{Entry, IndexReader, IndexWriter, Key};
 use crate::{DeleteBitmap, Vector};
 
 #[test]
@@ -56,7 +56,7 @@ fn fuzz_key_index() {
         let pages = itertools::Itertools::tuple_windows(starts).flat_map(|(start, end)| reseal(&pages[start..end]));
         let Ok(index) = IndexReader::from_bytes(pages.chain(trailer.iter().copied()).collect()) else { return };
         index.for_each(|_, _| {}).ok();
-        let mut cursor = index.cursor();
-        keys.iter().step_by(7).for_each(|key| drop(cursor.get(key.as_bytes(), KeyHash::of(key.as_bytes()))));
+        let keys = Vec::from_iter(keys.iter().step_by(7).map(|key| Key::of(key.as_bytes())));
+        drop(index.get_all(&keys, &mut Vec::new()));
     });
 }

@@ -11,7 +11,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use super::Node;
 use super::indexes::Download;
-use super::slot::{Event, Slot, Work};
+use super::slot::{Duty, Event, Slot, Work};
 use super::staged::StagedBatch;
 use crate::checkpoint::rebuild::rebuild;
 use crate::tablet::{Shared, Tablet};
@@ -58,13 +58,16 @@ struct Dealing {
     at: UnixMillis,
     room: Arc<OwnedSemaphorePermit>,
     ready: Vec<Arc<Slot>>,
+    resting: Vec<Arc<Slot>>,
     bytes: usize,
 }
 
 impl Dealing {
     fn give(&mut self, slot: &Arc<Slot>, event: Event) {
-        if slot.push(Work { lsn: self.lsn, at: self.at, event, _room: self.room.clone() }) {
-            self.ready.push(slot.clone());
+        match slot.push(Work { lsn: self.lsn, at: self.at, event, _room: self.room.clone() }) {
+            Duty::None => {}
+            Duty::List => self.resting.push(slot.clone()),
+            Duty::Schedule => self.ready.push(slot.clone()),
         }
     }
 }
@@ -74,6 +77,7 @@ struct ScheduleOnDrop<'a>(&'a Node, Dealing);
 
 impl Drop for ScheduleOnDrop<'_> {
     fn drop(&mut self) {
+        self.0.workers.list(std::mem::take(&mut self.1.resting));
         self.0.workers.schedule(std::mem::take(&mut self.1.ready), self.1.bytes);
     }
 }
@@ -127,7 +131,7 @@ impl Follower {
         let bytes = steps.map(|step| if let Step::Write(batch) = step { batch.size_bytes() } else { 64 }).sum();
         let node = self.node.clone();
         let room = Arc::new(node.workers.make_room(bytes).await);
-        let dealing = Dealing { lsn: self.through, at: UnixMillis::ZERO, room, ready: Vec::new(), bytes };
+        let dealing = Dealing { lsn: self.through, at: UnixMillis::ZERO, room, ready: vec![], resting: vec![], bytes };
         let ScheduleOnDrop(_, dealing) = &mut ScheduleOnDrop(&node, dealing);
         for Record { lsn, at, steps } in records.into_iter().take_while(|record| record.lsn <= through) {
             (dealing.lsn, dealing.at) = (lsn, at);
@@ -144,9 +148,10 @@ impl Follower {
                 // Most batches are a row or two, which concern few of the table's tablets.
                 let table = &self.catalog.tables[&batch.table];
                 let (is_few, write) = (batch.len() < table.tablets.len(), Arc::new((batch, Shared::default())));
+                let share = write.0.len().div_ceil(table.tablets.len());
                 for (id, slot) in table.tablets.values().filter_map(|id| self.slots.get_key_value(id)) {
                     if !is_few || write.0.hashes.iter().any(|hash| table.tablet_of(hash) == *id) {
-                        dealing.give(slot, Event::Write(write.clone()));
+                        dealing.give(slot, Event::Write(write.clone(), share));
                     }
                 }
             }

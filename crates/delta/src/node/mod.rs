@@ -215,6 +215,7 @@ impl Node {
                 Vec::from_iter(tablets.iter().map(|id| served.slots.get(id).cloned().ok_or_else(|| absent(id))))
             };
             let mut slots = self.once_through(at, find).await;
+            self.workers.hurry(slots.iter().flatten(), at);
             for entry in &mut slots {
                 if let Ok(slot) = entry
                     && let Err(error) = slot.reach(at).await

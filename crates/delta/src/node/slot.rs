@@ -2,6 +2,9 @@
 //!
 //! Each tablet has its own queue, so a big commit or a missing index holds up only the tablets that it touches. An
 //! empty queue means "as far as the follower has got": an idle tablet is never told that time has passed.
+//!
+//! A change costs several times less among hundreds than among a few, and an entry brings most tablets only a few. So
+//! writes *rest* in the queue until a reader needs them, or enough have gathered, or the workers come round.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -14,10 +17,12 @@ use tokio::sync::{Notify, OwnedSemaphorePermit};
 
 use super::indexes::Download;
 use super::staged::StagedBatch;
-use crate::tablet::{Shared, Tablet, Usage};
+use crate::tablet::{Shared, Tablet, Usage, Write};
 
 /// A worker gives other tablets a turn after this many bytes of work.
 const TURN_BYTES: usize = 1 << 20;
+/// So many changes are worth a turn. A reader waits for fewer, which take a fraction of a millisecond.
+const WORTH_A_TURN: usize = 512;
 
 pub struct Work {
     pub lsn: Lsn,
@@ -30,14 +35,20 @@ pub struct Work {
 /// A step of the log, as it concerns one tablet.
 #[derive(Clone)]
 pub enum Event {
-    Write(Arc<(Batch, Shared)>),
+    /// With about how many of the batch's changes are this tablet's.
+    Write(Arc<(Batch, Shared)>, usize),
     WriteStaged(Arc<(StagedBatch, Shared)>),
     Alter(Arc<Schema>),
     BeginJob(Arc<Job>),
     AbortJob(JobId),
-    Swap { job: Arc<Job>, indexes: Vec<Arc<Download>> },
+    Swap {
+        job: Arc<Job>,
+        indexes: Vec<Arc<Download>>,
+    },
     BeginSplit(Vec<HashRange>),
-    FinishSplit { children: Vec<Arc<Slot>> },
+    FinishSplit {
+        children: Vec<Arc<Slot>>,
+    },
     Cut,
     Retire,
 }
@@ -46,7 +57,7 @@ impl Event {
     /// Roughly how much work it is.
     pub fn size_bytes(&self) -> usize {
         match self {
-            Self::Write(write) => write.0.size_bytes(),
+            Self::Write(write, _) => write.0.size_bytes(),
             Self::WriteStaged(write) => write.0.size_bytes(),
             Self::BeginJob(_) | Self::Swap { .. } | Self::FinishSplit { .. } => TURN_BYTES,
             _ => 64,
@@ -64,16 +75,28 @@ pub struct Slot {
 
 struct Inbox {
     queue: VecDeque<Work>,
-    /// The LSN of the work that a worker has taken off the queue.
+    /// The first LSN of the work that a worker has taken off the queue.
     applying: Option<Lsn>,
     /// Whether someone will run it, or is doing so. Whoever sets this must see to that.
     scheduled: bool,
+    /// Whether it is in the workers' list of slots to come round to, and the changes that it got while unscheduled.
+    listed: bool,
+    resting_changes: usize,
     failed: Option<Error>,
     /// The LSN of its last work, and the last horizon that it was told of.
     changed_at: Lsn,
     released_to: Lsn,
     /// Absent if the tablet has changed since it was counted.
     usage: Option<Usage>,
+}
+
+/// What the giver of some work must see to.
+#[must_use]
+pub enum Duty {
+    None,
+    /// That the workers come round to the slot before long.
+    List,
+    Schedule,
 }
 
 /// Why a worker has stopped running a slot.
@@ -92,6 +115,8 @@ impl Slot {
             queue: VecDeque::new(),
             applying: tablet.is_none().then_some(Lsn::ZERO),
             scheduled: tablet.is_none(),
+            listed: false,
+            resting_changes: 0,
             failed: None,
             changed_at: Lsn::ZERO,
             released_to: Lsn::ZERO,
@@ -100,31 +125,54 @@ impl Slot {
         Self { id, table, tablet: RwLock::new(tablet), inbox: Mutex::new(inbox), progress: Notify::new() }
     }
 
-    /// Says whether the caller must now schedule it.
-    #[must_use]
-    pub fn push(&self, work: Work) -> bool {
+    pub fn push(&self, work: Work) -> Duty {
         let mut inbox = self.inbox.lock();
         if let Some(error) = inbox.failed.clone() {
             drop(inbox);
             work.abandon(&error);
-            return false;
+            return Duty::None;
         }
+        inbox.resting_changes += if let Event::Write(_, changes) = work.event { changes } else { WORTH_A_TURN };
         inbox.queue.push_back(work);
-        !std::mem::replace(&mut inbox.scheduled, true)
+        if inbox.scheduled {
+            Duty::None
+        } else if inbox.resting_changes >= WORTH_A_TURN {
+            inbox.scheduled = true;
+            Duty::Schedule
+        } else if std::mem::replace(&mut inbox.listed, true) {
+            Duty::None
+        } else {
+            Duty::List
+        }
+    }
+
+    /// Ends its rest, if it has work up to `at`. Says whether the caller must now schedule it.
+    #[must_use]
+    pub fn rouse(&self, at: Lsn) -> bool {
+        let mut inbox = self.inbox.lock();
+        inbox.queue.front().is_some_and(|work| work.lsn <= at) && !std::mem::replace(&mut inbox.scheduled, true)
+    }
+
+    /// The same for all its work, as it leaves the workers' list.
+    #[must_use]
+    pub fn come_round(&self) -> bool {
+        self.inbox.lock().listed = false;
+        self.rouse(Lsn(u64::MAX))
     }
 
     /// Applies queued work for one turn.
     pub fn run(&self) -> Stop {
-        let mut spent = 0;
+        let (mut spent, mut works) = (0, Vec::new());
         let stop = loop {
-            let work = match self.next_work(spent) {
-                Ok(work) => work,
-                Err(stop) => break stop,
-            };
-            spent += work.event.size_bytes();
-            if let Err(error) = self.apply(&work) {
+            if let Err(stop) = self.next_works(&mut spent, &mut works) {
+                break stop;
+            }
+            let outcome = self.apply(&works);
+            let work = works.swap_remove(0);
+            works.clear();
+            if let Err(error) = outcome {
                 work.abandon(&error);
-                self.fail(error.context(format_args!("applying LSN {}", work.lsn)));
+                self.fail(error.context(format_args!("applying the log from LSN {}", work.lsn)));
             } else if let Event::FinishSplit { children } = work.event {
                 break Stop::Split(children);
             }
@@ -133,37 +181,49 @@ impl Slot {
         stop
     }
 
-    fn next_work(&self, spent: usize) -> Result<Work, Stop> {
+    /// Takes as many writes as the turn has time for, or one event of another kind.
+    fn next_works(&self, spent: &mut usize, works: &mut Vec<Work>) -> Result<(), Stop> {
         let mut inbox = self.inbox.lock();
         if let Some(done) = inbox.applying.take() {
-            (inbox.changed_at, inbox.usage) = (done, None);
+            (inbox.changed_at, inbox.usage) = (inbox.changed_at.max(done), None);
             // It may have been told of a horizon that it had yet to reach.
             inbox.released_to = inbox.released_to.min(done);
         }
         let Some(next) = inbox.queue.front() else {
-            inbox.scheduled = false;
+            (inbox.scheduled, inbox.resting_changes) = (false, 0);
             return Err(Stop::Idle);
         };
         if let Event::Swap { indexes, .. } = &next.event
             && let Some(missing) = indexes.iter().find(|index| index.outcome().is_none())
         {
             return Err(Stop::AwaitIndex(missing.clone()));
-        } else if spent >= TURN_BYTES {
+        } else if *spent >= TURN_BYTES {
             return Err(Stop::Yield);
         }
         inbox.applying = Some(next.lsn);
-        Ok(inbox.queue.pop_front().expect("it has a front"))
+        let is_write = |work: &Work| matches!(work.event, Event::Write(..));
+        while let Some(work) = inbox.queue.pop_front_if(|next| {
+            works.last().is_none_or(|last| is_write(last) && is_write(next) && *spent < TURN_BYTES)
+        }) {
+            *spent += work.event.size_bytes();
+            inbox.changed_at = work.lsn;
+            works.push(work);
+        }
+        Ok(())
     }
 
-    fn apply(&self, work: &Work) -> Result<()> {
-        let Work { lsn, at, .. } = *work;
+    fn apply(&self, works: &[Work]) -> Result<()> {
+        let Work { lsn, at, ref event, .. } = works[0];
         let always =
             |change: &dyn Fn(&mut Tablet)| self.tablet.write().as_mut().map(change).ok_or_else(|| self.being_rebuilt());
-        match &work.event {
-            Event::Write(write) => self.lock_for(|tablet| tablet.write(lsn, at, &write.0, &write.1)),
+        match event {
+            Event::Write(..) => {
+                let writes = Vec::from_iter(works.iter().filter_map(Work::as_write));
+                self.lock_for(|tablet| tablet.write(&writes))
+            }
             Event::WriteStaged(write) => {
-                let batch = write.0.load()?;
-                self.lock_for(|tablet| tablet.write(lsn, at, &batch, &write.1))
+                let (batch, shared) = (&write.0.load()?, &write.1);
+                self.lock_for(|tablet| tablet.write(&[Write { lsn, at, batch, shared }]))
             }
             Event::Alter(schema) => always(&|tablet| tablet.alter(schema.clone())),
             Event::BeginJob(job) => always(&|tablet| tablet.begin_job(job)),
@@ -253,7 +313,7 @@ impl Slot {
         }
     }
 
-    /// It must have been given all its work up to `at`.
+    /// It must have been given all its work up to `at`, and then [roused](Self::rouse).
     pub async fn reach(&self, at: Lsn) -> Result<()> {
         loop {
             let progress = self.progress.notified();
@@ -299,6 +359,11 @@ impl Slot {
 }
 
 impl Work {
+    fn as_write(&self) -> Option<Write<'_>> {
+        let Event::Write(write, _) = &self.event else { return None };
+        Some(Write { lsn: self.lsn, at: self.at, batch: &write.0, shared: &write.1 })
+    }
+
     /// The children of a split that will never be applied must not wait for it.
     fn abandon(&self, error: &Error) {
         if let Event::FinishSplit { children } = &self.event {

@@ -2,15 +2,20 @@
 //!
 //! A worker goes on until the line is empty. So a feed that touches a hundred small tables costs one hand-over to a
 //! thread, not a hundred.
+//!
+//! Slots whose few writes are resting are only listed. A reader that needs one puts it at the head of the line. The
+//! others have their turn a few times a second, whenever the line is empty.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use silt_core::Lsn;
 use silt_host::Cores;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
@@ -20,11 +25,17 @@ use super::slot::{Slot, Stop};
 /// Less work than this is not worth waking another thread for.
 const BYTES_PER_WORKER: usize = 256 << 10;
 const MAX_WORKERS: usize = 16;
+/// A reader waits for at most this many tablets in a row, unless it needs more than there are workers for.
+const SLOTS_PER_HURRIED_WORKER: usize = 2;
+const LONGEST_REST: Duration = Duration::from_millis(200);
 
-/// A slot is in at most one of these lists, once, which bounds them.
+/// A slot is in at most one of `ready` and `stalled`, and one of `resting` and `rested`, once. That bounds them.
 pub struct Workers {
     ready: Mutex<VecDeque<Arc<Slot>>>,
     work_came: Notify,
+    resting: Mutex<Vec<Arc<Slot>>>,
+    rest_began: Notify,
+    rested: Mutex<VecDeque<Arc<Slot>>>,
     stalled: Mutex<Vec<(Arc<Slot>, Arc<Download>)>>,
     slot_stalled: Notify,
     /// A permit for each KiB that may be queued.
@@ -38,6 +49,9 @@ impl Workers {
         Self {
             ready: Mutex::default(),
             work_came: Notify::new(),
+            resting: Mutex::default(),
+            rest_began: Notify::new(),
+            rested: Mutex::default(),
             stalled: Mutex::default(),
             slot_stalled: Notify::new(),
             room: Arc::new(Semaphore::new(room_kib as usize)),
@@ -48,6 +62,9 @@ impl Workers {
     /// Waits until this much more may be queued.
     pub async fn make_room(&self, bytes: usize) -> OwnedSemaphorePermit {
         let kib = bytes.div_ceil(1 << 10).min(self.room_kib as usize) as u32;
+        if self.room.available_permits() < kib as usize {
+            self.end_rest();
+        }
         self.room.clone().acquire_many_owned(kib).await.expect("it is never closed")
     }
 
@@ -56,6 +73,40 @@ impl Workers {
         let workers = slots.len().min(1 + bytes / BYTES_PER_WORKER).min(MAX_WORKERS);
         self.ready.lock().extend(slots);
         (0..workers).for_each(|_| self.work_came.notify_one());
+    }
+
+    /// For a reader that is about to wait until these have applied `at`.
+    pub fn hurry<'a>(&self, slots: impl Iterator<Item = &'a Arc<Slot>>, at: Lsn) {
+        let roused = Vec::from_iter(slots.filter(|slot| slot.rouse(at)).cloned());
+        let waiting = {
+            let mut ready = self.ready.lock();
+            roused.into_iter().rev().for_each(|slot| ready.push_front(slot));
+            ready.len()
+        };
+        (0..waiting.div_ceil(SLOTS_PER_HURRIED_WORKER).min(MAX_WORKERS)).for_each(|_| self.work_came.notify_one());
+    }
+
+    /// These have work that can rest.
+    pub fn list(&self, slots: Vec<Arc<Slot>>) {
+        let mut resting = self.resting.lock();
+        if resting.is_empty() && !slots.is_empty() {
+            self.rest_began.notify_one();
+        }
+        resting.extend(slots);
+    }
+
+    fn end_rest(&self) {
+        let resting = std::mem::take(&mut *self.resting.lock());
+        self.rested.lock().extend(resting);
+        self.work_came.notify_one();
+    }
+
+    async fn time_rests(&self) -> Infallible {
+        loop {
+            self.rest_began.notified().await;
+            tokio::time::sleep(LONGEST_REST).await;
+            self.end_rest();
+        }
     }
 
     pub async fn run(self: &Arc<Self>, cores: &Cores) -> Infallible {
@@ -70,12 +121,18 @@ impl Workers {
         tokio::select! {
             biased;
             never = self.resume_stalled() => never,
+            never = self.time_rests() => never,
             _ = workers => unreachable!("workers never end"),
         }
     }
 
+    fn next_slot(&self) -> Option<Arc<Slot>> {
+        let ready = self.ready.lock().pop_front();
+        ready.or_else(|| std::iter::from_fn(|| self.rested.lock().pop_front()).find(|slot| slot.come_round()))
+    }
+
     fn drain(&self) {
-        for slot in std::iter::from_fn(|| self.ready.lock().pop_front()) {
+        while let Some(slot) = self.next_slot() {
             match slot.run() {
                 Stop::Idle => {}
                 Stop::Yield => {

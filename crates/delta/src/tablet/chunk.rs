@@ -4,13 +4,18 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use silt_core::catalog::ColumnStats;
-use silt_core::{ChunkId, ColumnId, ColumnType, Datum, HashRange, JobId, Lsn, Position, Result, Schema, Value, key};
+use silt_core::catalog::{ColumnStats, Rules};
+use silt_core::{
+    ChunkId, ColumnId, ColumnType, Datum, HashRange, JobId, Lsn, Position, Result, Schema, Value, key, row,
+};
 use silt_part::{Bounds, Vector, VectorBuilder};
 
 use super::growth::{Growth, Lifetime};
 use super::keys::KeyList;
 use super::tombstones::Tombstones;
+
+/// What a value counts for in an open chunk, besides any text.
+const VALUE_BYTES: usize = 8;
 
 pub type Shape = Arc<[(ColumnId, ColumnType)]>;
 
@@ -109,10 +114,18 @@ impl Chunk {
         self.body_bytes
     }
 
+    /// Adds a row, but for its values. Those must follow, in the same order, before anyone reads it.
     #[inline]
-    pub fn push(&mut self, lsn: Lsn, key: &[u8], version: Option<i64>, values: &[Datum<'_>]) -> Position {
+    pub fn push_key(&mut self, lsn: Lsn, key: &[u8], version: Option<i64>) -> Position {
+        self.keys.push(key, version);
+        let position = self.rows.now();
+        self.rows.rise(lsn, position + 1);
+        Position(position)
+    }
+
+    pub fn push_values(&mut self, values: &[Datum<'_>]) {
         let Body::Open(builders) = &mut self.body else { panic!("chunk {} is sealed", self.id) };
-        let mut bytes = 8 * values.len();
+        let mut bytes = VALUE_BYTES * values.len();
         for (builder, &value) in builders.iter_mut().zip(values) {
             if let Datum::Bytes(text) = value {
                 bytes += text.len();
@@ -120,10 +133,26 @@ impl Chunk {
             builder.push(value);
         }
         self.body_bytes += bytes as u64;
-        self.keys.push(key, version);
-        let position = self.rows.now();
-        self.rows.rise(lsn, position + 1);
-        Position(position)
+    }
+
+    /// The same, for encoded rows. Each adds at most [`Self::most_bytes`].
+    pub fn push_rows(&mut self, rows: &mut [row::Reader<'_>]) -> Result<()> {
+        let Body::Open(builders) = &mut self.body else { panic!("chunk {} is sealed", self.id) };
+        for (index, builder) in builders.iter_mut().enumerate() {
+            self.body_bytes += (VALUE_BYTES * rows.len() + builder.push_from(rows, index)?) as u64;
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub fn most_bytes(&self, row: &[u8]) -> u64 {
+        (VALUE_BYTES * self.shape.len() + row.len()) as u64
+    }
+
+    /// Whether it would be, with `more_bytes`.
+    #[inline]
+    pub fn is_full(&self, rules: Rules, more_bytes: u64) -> bool {
+        self.rows.now() >= rules.chunk_rows || self.body_bytes + more_bytes >= rules.chunk_bytes
     }
 
     /// If it was open, returns its builders, emptied.
@@ -160,7 +189,8 @@ impl Chunk {
             if open {
                 values.clear();
                 values.extend(vectors.iter().map(|vector| vector.get(row)));
-                self.push(self.life.born, &key, version, &values);
+                self.push_key(self.life.born, &key, version);
+                self.push_values(&values);
             } else {
                 self.keys.push(&key, version);
             }

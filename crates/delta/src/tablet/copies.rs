@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use silt_core::catalog::File;
-use silt_core::{FileId, KeyHash, Lsn, Position, Result};
-use silt_part::index::IndexReader;
+use silt_core::{FileId, Lsn, Position, Result};
+use silt_part::index::{IndexReader, Key};
 
-use super::files::{self, BaseFile, Probe};
+use super::files::{self, BaseFile};
 use super::tombstones::Tombstones;
 
 pub struct Copies {
@@ -30,14 +30,8 @@ impl Copies {
 
     /// Looks up those of the job's dead keys that it has not seen before.
     pub fn find(&mut self, died: &imbl::Vector<Bytes>) -> Result<()> {
-        let keys = (self.places.len()..died.len()).map(|number| &died[number]);
-        // In key order, so that each page is read once even if there is no room to keep it.
-        let mut sorted = Vec::from_iter(keys.map(|key| Probe::new(key, KeyHash::of(key))).zip(self.places.len()..));
-        sorted.sort_unstable_by_key(|(probe, _)| (probe.head, probe.key));
-        let (mut probes, numbers): (Vec<_>, Vec<_>) = sorted.into_iter().unzip();
-        files::probe(self.output.iter(), files::NOW, &mut probes)?;
-        self.places.resize(self.places.len() + probes.len(), None);
-        numbers.into_iter().zip(probes).for_each(|(number, probe)| self.places[number] = probe.live);
+        let keys = Vec::from_iter((self.places.len()..died.len()).map(|number| Key::of(&died[number])));
+        self.places.extend(files::probe(self.output.iter(), files::NOW, &keys)?.iter().map(|probe| probe.live));
         Ok(())
     }
 

@@ -3,14 +3,16 @@
 use std::sync::Arc;
 
 use silt_core::catalog::File;
-use silt_core::{FileId, JobId, KeyHash, Lsn, Position, Result};
-use silt_part::index::{Entry, IndexReader, head};
+use silt_core::{FileId, JobId, Lsn, Position, Result};
+use silt_part::index::{Entry, IndexReader, Key, head};
 
 use super::growth::{Growth, Lifetime};
 use super::tombstones::Tombstones;
 
 /// Past everything that has been applied.
 pub const NOW: Lsn = Lsn(u64::MAX);
+/// In place of the number of a key whose live row has been found.
+const SETTLED: usize = usize::MAX;
 
 #[derive(Clone)]
 pub struct BaseFile {
@@ -33,31 +35,14 @@ impl BaseFile {
         let heads = (head(&file.index.first_key), head(&file.index.last_key));
         Self { file, index, life: Lifetime::from(born), tombstones, published, job: None, heads }
     }
-
-    #[inline]
-    fn spans(&self, probe: &Probe<'_>) -> bool {
-        let ((first, last), index) = (self.heads, &self.file.index);
-        if probe.head == first || probe.head == last {
-            return (&index.first_key[..]..=&index.last_key[..]).contains(&probe.key);
-        }
-        (first < probe.head) & (probe.head < last) & self.file.hashes.contains(probe.hash)
-    }
 }
 
-/// One key of a batch, and what the files have said of it so far.
-pub struct Probe<'a> {
-    pub key: &'a [u8],
-    pub hash: KeyHash,
-    pub head: u64,
+/// What the files have said of one key.
+#[derive(Clone, Copy, Default)]
+pub struct Probe {
     pub live: Option<(FileId, Position)>,
     /// The live row's version, or else the highest of any dead row or marker.
     pub version: Option<i64>,
-}
-
-impl<'a> Probe<'a> {
-    pub fn new(key: &'a [u8], hash: KeyHash) -> Self {
-        Self { key, hash, head: head(key), live: None, version: None }
-    }
 }
 
 /// Looks for the row of each key that is live at `at`, a file at a time.
@@ -67,49 +52,46 @@ impl<'a> Probe<'a> {
 pub fn probe<'a>(
     files: impl DoubleEndedIterator<Item = &'a BaseFile>,
     at: Lsn,
-    probes: &mut [Probe<'_>],
-) -> Result<()> {
-    let (mut sought, mut likely) = (Vec::from_iter(0..probes.len()), Vec::with_capacity(probes.len()));
+    keys: &[Key<'_>],
+) -> Result<Vec<Probe>> {
+    let mut probes = vec![Probe::default(); keys.len()];
+    // In key order, a file's share is one stretch, and each page is read once even if there is no room to keep it.
+    let mut order = Vec::from_iter(keys.iter().map(|key| key.head).zip(0_usize..));
+    order.sort_unstable_by_key(|&(head, _)| head);
+    order.chunk_by_mut(|a, b| a.0 == b.0).for_each(|ties| ties.sort_unstable_by_key(|&(_, number)| keys[number].bytes));
+    let (mut sought, mut numbers): (Vec<_>, Vec<_>) = order.iter().map(|&(_, number)| (keys[number], number)).unzip();
+
+    let mut found = Vec::new();
     for base in files.rev().filter(|base| base.life.contains(at)) {
-        if sought.is_empty() {
-            break;
-        }
-        likely.clone_from(&sought);
-        sift(&mut likely, |index| base.spans(&probes[index]));
-        if likely.is_empty() {
+        let start = sought.partition_point(|key| key.head < base.heads.0);
+        let spanned = &sought[start..sought.partition_point(|key| key.head <= base.heads.1).max(start)];
+        if spanned.is_empty() {
             continue;
         }
-        let (file, mut cursor, is_dead) = (&base.file, base.index.cursor(), base.tombstones.dead_at(at));
-        let blocks = likely.iter().map(|&index| cursor.filter_block(probes[index].key, probes[index].hash));
-        let mut blocks = Vec::from_iter(blocks).into_iter();
-        sift(&mut likely, |index| blocks.next().is_none_or(|block| block.may_contain(probes[index].hash)));
-        for &index in &likely {
-            let probe = &mut probes[index];
-            match cursor.get(probe.key, probe.hash).map_err(|error| error.context(&file.index.object))? {
-                Some(Entry::Row { position, version }) if !is_dead(position) => {
-                    (probe.live, probe.version) = (Some((file.id, position)), Some(version));
+        found.clear();
+        base.index.get_all(spanned, &mut found).map_err(|error| error.context(&base.file.index.object))?;
+        let (is_dead, mut first_settled) = (base.tombstones.dead_at(at), sought.len());
+        for &(place, entry) in &found {
+            let probe = &mut probes[numbers[start + place]];
+            match entry {
+                Entry::Row { position, version } if !is_dead(position) => {
+                    *probe = Probe { live: Some((base.file.id, position)), version: Some(version) };
+                    numbers[start + place] = SETTLED;
+                    first_settled = first_settled.min(start + place);
                 }
-                Some(Entry::Row { version, .. } | Entry::Marker { version, .. }) => {
+                Entry::Row { version, .. } | Entry::Marker { version, .. } => {
                     probe.version = probe.version.max(Some(version));
                 }
-                None => {}
             }
         }
-        if !likely.is_empty() {
-            sift(&mut sought, |index| probes[index].live.is_none());
+        // With no branch on the test, which would be a guess.
+        let mut kept = first_settled;
+        for place in first_settled..sought.len() {
+            (sought[kept], numbers[kept]) = (sought[place], numbers[place]);
+            kept += usize::from(numbers[kept] != SETTLED);
         }
+        sought.truncate(kept);
+        numbers.truncate(kept);
     }
-    Ok(())
-}
-
-/// As [`Vec::retain`], but with no branch on the test, which would be a guess, and would stall the next key's loads.
-#[inline]
-fn sift(indexes: &mut Vec<usize>, mut keep: impl FnMut(usize) -> bool) {
-    let mut kept = 0;
-    for at in 0..indexes.len() {
-        let index = indexes[at];
-        indexes[kept] = index;
-        kept += usize::from(keep(index));
-    }
-    indexes.truncate(kept);
+    Ok(probes)
 }

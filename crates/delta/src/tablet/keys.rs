@@ -1,16 +1,12 @@
-//! The key index of the delta: where each live row is, and which keys were deleted at which version.
-//!
-//! The map holds no keys. An entry is a hash and a place, 16 bytes, and a match is confirmed against the key list of
-//! the chunk that it points into.
+//! What the delta knows of keys besides [where they are](super::key_map): each row's, and which were deleted at which
+//! version.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use hashbrown::{HashMap, HashTable};
-use silt_core::{KeyHash, Position};
+use hashbrown::HashMap;
+use silt_core::Position;
 
-use super::chunk::Chunk;
 use crate::Marker;
 
 /// The keys of a chunk's rows, and their versions if the table has any.
@@ -60,78 +56,6 @@ impl KeyList {
 
     pub fn size_bytes(&self) -> u64 {
         (self.bytes.len() + 4 * self.ends.len() + 8 * self.versions.len()) as u64
-    }
-}
-
-/// A row of the delta: its chunk's serial, and 16 bits of position.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Place(u64);
-
-impl Place {
-    pub fn new(serial: u64, position: Position) -> Self {
-        Self(serial << 16 | u64::from(position.0))
-    }
-
-    pub fn serial(self) -> u64 {
-        self.0 >> 16
-    }
-
-    pub fn position(self) -> Position {
-        Position(self.0 as u16 as u32)
-    }
-}
-
-/// Every live row of a tablet's chunks.
-#[derive(Default)]
-pub struct KeyMap(HashTable<(KeyHash, Place)>);
-
-/// The table tags its entries with a hash's top bits, which all the keys of a tablet share.
-#[inline]
-fn spread(hash: KeyHash) -> u64 {
-    hash.0.wrapping_mul(0x9e37_79b9_7f4a_7c15)
-}
-
-impl KeyMap {
-    #[inline]
-    pub fn get(&self, hash: KeyHash, key: &[u8], chunks: &BTreeMap<u64, Chunk>) -> Option<Place> {
-        let is_it = |&(other, place): &(KeyHash, Place)| {
-            other == hash && chunks[&place.serial()].keys.get(place.position()) == key
-        };
-        self.0.find(spread(hash), is_it).map(|&(_, place)| place)
-    }
-
-    /// Records that the key that was at `old`, if anywhere, is now at `new`, if anywhere.
-    #[inline]
-    pub fn update(&mut self, hash: KeyHash, old: Option<Place>, new: Option<Place>) {
-        let entry = old.map(|old| self.0.find_entry(spread(hash), |&(_, place)| place == old).ok());
-        match (entry.map(|entry| entry.expect("a live row is in the map")), new) {
-            (Some(mut entry), Some(new)) => entry.get_mut().1 = new,
-            (Some(entry), None) => drop(entry.remove()),
-            (None, Some(new)) => drop(self.0.insert_unique(spread(hash), (hash, new), |&(hash, _)| spread(hash))),
-            (None, None) => {}
-        }
-    }
-
-    /// Forgets the rows of chunks before this one.
-    pub fn keep_from(&mut self, serial: u64) {
-        let before = self.len();
-        self.0.retain(|(_, place)| place.serial() >= serial);
-        // A busy tablet will fill the table again at once, and an idle one never.
-        let expected = if self.0.is_empty() { 0 } else { before };
-        self.0.shrink_to(expected, |&(hash, _)| spread(hash));
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = (KeyHash, Place)> {
-        self.0.iter().copied()
-    }
-
-    pub fn len(&self) -> usize {
-        self.0.len()
-    }
-
-    /// With the table's slack, on average.
-    pub fn size_bytes(&self) -> u64 {
-        26 * self.len() as u64
     }
 }
 

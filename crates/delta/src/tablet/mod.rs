@@ -18,6 +18,7 @@ mod copies;
 mod files;
 mod growth;
 pub mod image;
+mod key_map;
 mod keys;
 mod read;
 mod rewrite;
@@ -39,9 +40,10 @@ pub use self::copies::Copies;
 use self::files::BaseFile;
 use self::growth::Lifetime;
 use self::image::Image;
-use self::keys::{KeyMap, Markers};
+use self::key_map::KeyMap;
+use self::keys::Markers;
 use self::rewrite::OpenJob;
-pub use self::write::Shared;
+pub use self::write::{Shared, Write};
 
 pub struct Tablet {
     id: TabletId,

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use hashbrown::HashMap;
 use silt_core::error::SqlState;
 use silt_core::{ChunkId, ColumnId, Error, FileId, JobId, KeyHash, Lsn, PartId, Result};
+use silt_part::index::Key;
 
 use super::chunk::{Chunk, Slice};
 use super::files::{self, Probe};
@@ -79,17 +80,18 @@ impl Tablet {
     pub fn locate(&self, at: Lsn, keys: &[Bytes]) -> Result<Vec<Option<Location>>> {
         self.check(at)?;
         let mut found: HashMap<&[u8], Option<Location>> = HashMap::with_capacity(keys.len());
-        let mut probes = Vec::new();
+        let mut sought = Vec::new();
         for key in keys {
             let hash = KeyHash::of(key);
             let now =
                 self.keys.get(hash, key, &self.chunks).map(|place| (&self.chunks[&place.serial()], place.position()));
             let then = now.filter(|(chunk, position)| chunk.life.contains(at) && position.0 < chunk.rows.at(at));
             found.insert(key, then.map(|(chunk, position)| (PartId::Chunk(chunk.id), position)));
-            probes.extend(then.is_none().then(|| Probe::new(key, hash)));
+            sought.extend(then.is_none().then(|| Key::new(key, hash)));
         }
-        files::probe(self.files.values(), at, &mut probes)?;
-        found.extend(probes.iter().map(|probe| (probe.key, probe.live.map(|(file, row)| (PartId::File(file), row)))));
+        let probes = files::probe(self.files.values(), at, &sought)?;
+        let in_files = probes.iter().map(|probe| probe.live.map(|(file, row)| (PartId::File(file), row)));
+        found.extend(sought.iter().map(|key| key.bytes).zip(in_files));
 
         let unsettled = probes.iter().any(|probe| probe.live.is_none());
         for chunk in self.chunks_at(at).filter(|_| unsettled) {
@@ -113,13 +115,12 @@ impl Tablet {
     /// `None` for a key that is live or unknown.
     pub fn deleted_versions(&self, at: Lsn, keys: &[Bytes]) -> Result<Vec<Option<i64>>> {
         self.check(at)?;
-        let mut probes = Vec::from_iter(keys.iter().map(|key| Probe::new(key, KeyHash::of(key))));
-        files::probe(self.files.values(), files::NOW, &mut probes)?;
-        let version = |probe: &Probe<'_>| {
-            let is_live = probe.live.is_some() || self.keys.get(probe.hash, probe.key, &self.chunks).is_some();
-            self.markers.version(probe.key).or(probe.version).filter(|_| !is_live)
+        let keys = Vec::from_iter(keys.iter().map(|key| Key::of(key)));
+        let version = |(key, probe): (&Key<'_>, Probe)| {
+            let is_live = probe.live.is_some() || self.keys.get(key.hash, key.bytes, &self.chunks).is_some();
+            self.markers.version(key.bytes).or(probe.version).filter(|_| !is_live)
         };
-        Ok(probes.iter().map(version).collect())
+        Ok(keys.iter().zip(files::probe(self.files.values(), files::NOW, &keys)?).map(version).collect())
     }
 
     /// The tablet as an open job found it, and the numbers of the markers that it took.

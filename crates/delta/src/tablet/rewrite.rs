@@ -75,6 +75,9 @@ impl Tablet {
 
     pub(super) fn open_job(&mut self, job: &Job, inputs: Inputs) {
         inputs.chunks.iter().for_each(|&(serial, _)| self.chunk_mut(serial).job = Some(job.id));
+        if let Some(&(last, _)) = inputs.chunks.last() {
+            self.keys.set_apart(last + 1);
+        }
         job.files.iter().for_each(|&file| self.file_mut(file).job = Some(job.id));
         self.jobs.insert(job.id, OpenJob { inputs, died: imbl::Vector::new(), died_bytes: 0, copies: None });
     }
@@ -124,8 +127,8 @@ impl Tablet {
             self.file_mut(file).life.retired = Some(lsn);
         }
         inputs.chunks.iter().for_each(|&(serial, _)| drop(self.chunk_mut(serial).retire(lsn)));
-        if let Some(&(last, _)) = inputs.chunks.last() {
-            self.keys.keep_from(last + 1);
+        if !inputs.chunks.is_empty() {
+            self.keys.forget_those_apart();
         }
         for (file, bitmap) in &output.bitmaps {
             // As in the catalog: the file may have been rewritten since, or have a later bitmap.

@@ -1,12 +1,19 @@
 //! What the random histories in `tests/` do not reach.
 
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use silt_core::ColumnType::{BigInt, Int, Numeric, Text};
 use silt_core::catalog::{File, Job, JobOutput};
-use silt_core::change::{Action, BatchBuilder, Change};
+use silt_core::change::{Action, Batch, BatchBuilder, Change};
 use silt_core::{Datum, Position, TableId, Value, row};
 use silt_part::index::{Entry, IndexReader, IndexWriter};
 
 use super::*;
+
+fn write(tablet: &mut Tablet, lsn: u64, builder: BatchBuilder) {
+    let (batch, shared) = (&builder.finish(TableId(1), tablet.schema.version), &Shared::default());
+    tablet.write(&[Write { lsn: Lsn(lsn), at: UnixMillis::ZERO, batch, shared }]).unwrap();
+}
 
 fn apply(tablet: &mut Tablet, lsn: u64, values: &[Datum<'_>], named: Option<u8>) {
     let (mut row, mut builder, bits) = (Vec::new(), BatchBuilder::default(), [named.unwrap_or(0)]);
@@ -14,9 +21,77 @@ fn apply(tablet: &mut Tablet, lsn: u64, values: &[Datum<'_>], named: Option<u8>)
     let row = &row[..];
     let action = if named.is_some() { Action::Merge { row, named: &bits, hint: None } } else { Action::Upsert { row } };
     builder.push(Change { key: b"k", version: None, action });
-    tablet
-        .write(Lsn(lsn), UnixMillis::ZERO, &builder.finish(TableId(1), tablet.schema.version), &Shared::default())
-        .unwrap();
+    write(tablet, lsn, builder);
+}
+
+/// One file with keys of one byte, from 0 up, all at version 5.
+fn file_of(name: &str, rows: u32, position: impl Fn(u32) -> u32) -> (Vec<Arc<File>>, Vec<Arc<IndexReader>>) {
+    let mut writer = IndexWriter::default();
+    let entry = |key| Entry::Row { position: Position(position(key)), version: 5 };
+    (0..rows).for_each(|key| writer.push(&[key as u8], entry(key)).unwrap());
+    let (bytes, index) = writer.finish(name.into());
+    let (id, hashes) = (FileId { job: JobId(1), serial: 0 }, HashRange::ALL);
+    let (columns, block_bytes) = Default::default();
+    let file = File { id, hashes, rows, footer: None, footer_checksum: 0, block_bytes, index, columns, bitmap: None };
+    (vec![Arc::new(file)], vec![Arc::new(IndexReader::from_bytes(bytes).unwrap())])
+}
+
+fn fold(schema: &Arc<Schema>, output: &[Arc<File>]) -> Job {
+    Job {
+        id: JobId(1),
+        tablet: TabletId(1),
+        begun: Lsn(3),
+        begun_at: UnixMillis::ZERO,
+        folds_delta: true,
+        files: Vec::new(),
+        schema: schema.clone(),
+        cells: vec![HashRange::ALL],
+        runner: "delta".into(),
+        output: Some(Arc::new(JobOutput { files: output.to_vec(), bitmaps: Vec::new() })),
+    }
+}
+
+/// Upserts, deletes and merges of 40 keys, whose versions mostly rise.
+fn random_batch(schema: &Schema, number: i64, random: &mut SmallRng) -> Batch {
+    let mut builder = BatchBuilder::default();
+    for _ in 0..random.random_range(1..8) {
+        let (key, version) = (random.random_range(0..40), random.random_range(0..8) + number / 4);
+        let (mut row, text) = (Vec::new(), vec![b'a'; random.random_range(0..30)]);
+        row::encode([Datum::Int(key.into()), Datum::Int(version), Datum::Bytes(&text)].into_iter(), &mut row);
+        let (row, version) = (&row[..], schema.version_column.map(|_| version));
+        let merge = Action::Merge { row, named: &[0b011], hint: Some(row) };
+        let action = [Action::Upsert { row }, Action::Upsert { row }, Action::Delete, merge][random.random_range(0..4)];
+        builder.push(Change { key: &[key], version, action });
+    }
+    builder.finish(TableId(1), schema.version)
+}
+
+#[test]
+fn how_batches_are_grouped_changes_no_row_position_or_snapshot() {
+    for seed in 0..60 {
+        let mut schema = Schema::new(&[("k", BigInt), ("version", BigInt), ("note", Text)], 1);
+        schema.version_column = (seed % 2 == 0).then_some(schema.columns[1].id);
+        let (schema, mut random, shared) = (Arc::new(schema), SmallRng::seed_from_u64(seed), &Shared::default());
+        let batches = Vec::from_iter((0..200).map(|number| random_batch(&schema, number, &mut random)));
+        let at = UnixMillis::ZERO;
+        let writes = Vec::from_iter(batches.iter().zip(4..).map(|(batch, n)| Write { lsn: Lsn(n), at, batch, shared }));
+        let outcome = |together| {
+            let rules = Rules { chunk_rows: 24, chunk_bytes: 900, compact_dead_rows: 4, ..Rules::default() };
+            let mut tablet = Tablet::new(TabletId(1), HashRange::ALL, Lsn(1), schema.clone(), rules);
+            let (files, indexes) = file_of("base", 30, |key| key);
+            let base = BaseFile::new(files[0].clone(), indexes[0].clone(), Lsn(1), tombstones::Tombstones::none());
+            tablet.files.insert(files[0].id, base);
+            writes.chunks(together).for_each(|writes| tablet.write(writes).unwrap());
+            let contents = |chunk: &Chunk| {
+                let rows = (0..chunk.rows.now()).map(|row| chunk.row(Position(row), &schema).unwrap());
+                (Vec::from_iter(rows), chunk.tombstones.since(Lsn(1)).to_vec())
+            };
+            let snapshots = Vec::from_iter(writes.iter().map(|write| tablet.describe(write.lsn, &[]).unwrap()));
+            let in_file = tablet.files[&files[0].id].tombstones.since(Lsn(1)).to_vec();
+            (snapshots, Vec::from_iter(tablet.chunks.values().map(contents)), in_file, tablet.markers.list().clone())
+        };
+        assert!([7, 200].iter().all(|&together| outcome(together) == outcome(1)), "seed {seed}");
+    }
 }
 
 #[test]
@@ -51,35 +126,12 @@ fn a_swap_kills_the_same_copies_in_the_same_order_however_many_were_found_ahead(
         row::encode([Datum::Int(0)].into_iter(), &mut row);
         keys.chunks(1)
             .for_each(|key| builder.push(Change { key, version: None, action: Action::Upsert { row: &row } }));
-        tablet
-            .write(Lsn(lsn), UnixMillis::ZERO, &builder.finish(TableId(1), schema.version), &Shared::default())
-            .unwrap();
+        write(tablet, lsn, builder);
     };
     // A file of keys 0 to 9, whose rows begin at key `first`.
-    let output = |name: &str, first: u32| {
-        let mut writer = IndexWriter::default();
-        let entry = |key| Entry::Row { position: Position((u32::from(key) + 10 - first) % 10), version: 0 };
-        (0..10).for_each(|key| writer.push(&[key], entry(key)).unwrap());
-        let (bytes, index) = writer.finish(name.into());
-        let (id, hashes) = (FileId { job: JobId(1), serial: 0 }, HashRange::ALL);
-        let (columns, block_bytes) = Default::default();
-        let file =
-            File { id, hashes, rows: 10, footer: None, footer_checksum: 0, block_bytes, index, columns, bitmap: None };
-        (vec![Arc::new(file)], vec![Arc::new(IndexReader::from_bytes(bytes).unwrap())])
-    };
+    let output = |name, first: u32| file_of(name, 10, |key| (key + 10 - first) % 10);
     let (files, indexes) = output("announced", 0);
-    let job = Job {
-        id: JobId(1),
-        tablet: TabletId(1),
-        begun: Lsn(3),
-        begun_at: UnixMillis::ZERO,
-        folds_delta: true,
-        files: Vec::new(),
-        schema: schema.clone(),
-        cells: vec![HashRange::ALL],
-        runner: "delta".into(),
-        output: Some(Arc::new(JobOutput { files: files.clone(), bitmaps: Vec::new() })),
-    };
+    let job = fold(&schema, &files);
     for expected in [None, Some((files.clone(), indexes.clone())), Some(output("another", 4))] {
         let mut tablet = Tablet::new(job.tablet, HashRange::ALL, Lsn(1), schema.clone(), Rules::default());
         upsert(&mut tablet, 2, &Vec::from_iter(0..10));

@@ -2,6 +2,12 @@
 //!
 //! A key has at most one live row. If the delta knows the key, by a live row or by a marker, the files have nothing
 //! newer, and are not asked.
+//!
+//! Nearly all of the cost is waiting for memory. So a tablet takes many batches together, and makes one pass over their
+//! changes for each kind of miss: the changes themselves, the key map, the files. Only then does it apply them in
+//! order, with all that at hand. How batches are grouped changes nothing that comes of them (I3). The files' answer for
+//! a key can change only by a change to that key, and from then on the delta knows it: by its row, or by its marker if
+//! the table has versions. If it has none, all that can be out of date is whether the file's row is still live.
 
 use std::sync::{Arc, OnceLock};
 
@@ -11,13 +17,29 @@ use silt_core::change::{Action, Batch, Change};
 use silt_core::{
     ChunkId, Datum, Error, FileId, HashRange, KeyHash, Lsn, Position, Result, Schema, UnixMillis, Value, row,
 };
+use silt_part::index::Key;
+use silt_part::prefetch;
 
 use super::Tablet;
 use super::chunk::{Chunk, as_version};
 use super::files::{self, Probe};
-use super::keys::Place;
+use super::key_map::Place;
 use super::rewrite::OpenJob;
 use crate::Marker;
+
+/// So many changes are looked up together, and then applied while what that fetched is still near.
+const CHANGES_AT_ONCE: usize = 1024;
+/// So many rows become columns together.
+const ROWS_AT_ONCE: usize = 128;
+
+/// One batch, and its place in the log.
+#[derive(Clone, Copy)]
+pub struct Write<'a> {
+    pub lsn: Lsn,
+    pub at: UnixMillis,
+    pub batch: &'a Batch,
+    pub shared: &'a Shared,
+}
 
 /// What the tablets of a table share when they apply one batch.
 #[derive(Default)]
@@ -40,80 +62,133 @@ enum Live {
     InFile(FileId, Position),
 }
 
-/// What the changes of one batch share.
+/// One of this tablet's changes.
+struct Own<'a> {
+    /// Which write brought it.
+    write: usize,
+    hash: KeyHash,
+    change: Change<'a>,
+}
+
+/// What the changes of one call share.
 struct Writing<'a> {
+    /// Of the batch in hand.
     lsn: Lsn,
     at: UnixMillis,
     schema: &'a Schema,
     version_column: Option<usize>,
     values: Vec<Datum<'a>>,
-    /// Chunks that have become mostly dead.
+    /// For each cell, the rows that its open chunk has only the keys of.
+    owed: Vec<Owed<'a>>,
+    /// Chunks that the batch in hand has left mostly dead.
     wasted: Vec<u64>,
 }
 
-impl Tablet {
-    /// Applies those of the batch's changes that are this tablet's.
-    pub fn write(&mut self, lsn: Lsn, at: UnixMillis, batch: &Batch, shared: &Shared) -> Result<()> {
-        let mut changes = Vec::with_capacity(batch.len().min(64));
-        if self.hashes == HashRange::ALL {
-            batch.iter().try_for_each(|change| change.map(|(hash, change)| changes.push((hash, change, None))))?;
-        } else {
-            let starts = shared.starts.get_or_init(|| batch.starts()).as_ref().map_err(Error::clone)?;
-            for (hash, &start) in batch.hashes.iter().zip(starts).filter(|(hash, _)| self.hashes.contains(*hash)) {
-                changes.push((hash, batch.change_at(start)?, None));
-            }
-        }
-        if let Some(void) = &shared.void {
-            changes.retain(|(_, change, _)| !void.contains(change.key));
-        }
-        if changes.is_empty() {
-            return Ok(());
-        }
-        if batch.schema != self.schema.version {
-            return Err(Error::internal(format!("a write has schema {}, not {}", batch.schema, self.schema.version)));
-        }
-        self.unfolded_since.get_or_insert(at);
+#[derive(Default)]
+struct Owed<'a> {
+    rows: Vec<row::Reader<'a>>,
+    most_bytes: u64,
+}
 
-        let mut probes = Vec::new();
-        if !self.files.is_empty() {
-            for (hash, Change { key, .. }, probe) in &mut changes {
-                if self.keys.get(*hash, key, &self.chunks).is_none() && self.markers.version(key).is_none() {
-                    *probe = Some(probes.len());
-                    probes.push(Probe::new(key, *hash));
-                }
-            }
-            files::probe(self.files.values(), files::NOW, &mut probes)?;
-        }
+impl Tablet {
+    /// Applies those of the batches' changes that are this tablet's, in order.
+    pub fn write(&mut self, writes: &[Write<'_>]) -> Result<()> {
+        let changes = self.own_changes(writes)?;
+        let Some(first) = changes.first().map(|own| writes[own.write]) else { return Ok(()) };
+        self.unfolded_since.get_or_insert(first.at);
 
         let schema = self.schema.clone();
-        let version_column = schema.version_column.and_then(|id| schema.index_of(id));
-        let values = Vec::with_capacity(schema.columns.len());
-        let mut writing = Writing { lsn, at, schema: &schema, version_column, values, wasted: Vec::new() };
-        for (hash, change, probe) in changes {
-            self.change(&mut writing, hash, change, probe.map(|index| &probes[index]))?;
+        let writing = &mut Writing {
+            lsn: first.lsn,
+            at: first.at,
+            schema: &schema,
+            version_column: schema.version_column.and_then(|id| schema.index_of(id)),
+            values: Vec::new(),
+            owed: self.cells.iter().map(|_| Owed::default()).collect(),
+            wasted: Vec::new(),
+        };
+        let mut in_hand = changes[0].write;
+        for changes in changes.chunks(CHANGES_AT_ONCE) {
+            for (own, probe) in changes.iter().zip(self.look_up(changes)?) {
+                if own.write != in_hand {
+                    self.compact_wasted(writing)?;
+                    (in_hand, writing.lsn, writing.at) = (own.write, writes[own.write].lsn, writes[own.write].at);
+                }
+                self.change(writing, own.hash, own.change, probe)?;
+            }
         }
-        for serial in std::mem::take(&mut writing.wasted) {
-            self.compact(&writing, serial)?;
-        }
+        self.compact_wasted(writing)?;
+        self.pay_all(writing)?;
         self.jobs.values_mut().try_for_each(OpenJob::keep_copies_up)
     }
 
-    fn change<'a>(
-        &mut self,
-        writing: &mut Writing<'a>,
-        hash: KeyHash,
-        change: Change<'a>,
-        probe: Option<&Probe<'_>>,
-    ) -> Result<()> {
+    fn own_changes<'a>(&self, writes: &[Write<'a>]) -> Result<Vec<Own<'a>>> {
+        let mut changes = Vec::with_capacity(writes.len());
+        if self.hashes == HashRange::ALL {
+            writes.iter().filter_map(|write| write.batch.changes.first()).for_each(prefetch);
+            for (write, Write { batch, .. }) in writes.iter().enumerate() {
+                for change in batch.iter() {
+                    changes.push(change.map(|(hash, change)| Own { write, hash, change })?);
+                }
+            }
+        } else {
+            let mut places = Vec::new();
+            for (write, Write { batch, shared, .. }) in writes.iter().enumerate() {
+                let starts = shared.starts.get_or_init(|| batch.starts()).as_ref().map_err(Error::clone)?;
+                // With no branch on the test, which would be a guess.
+                let mut kept = places.len();
+                places.resize(kept + batch.len(), (write, KeyHash(0), 0));
+                for (hash, &start) in batch.hashes.iter().zip(starts) {
+                    places[kept] = (write, hash, start);
+                    kept += usize::from(self.hashes.contains(hash));
+                }
+                places.truncate(kept);
+            }
+            places.iter().for_each(|&(write, _, start)| prefetch(&writes[write].batch.changes[start as usize]));
+            changes.reserve(places.len());
+            for (write, hash, start) in places {
+                changes.push(Own { write, hash, change: writes[write].batch.change_at(start)? });
+            }
+        }
+        changes.retain(|own| writes[own.write].shared.void.as_ref().is_none_or(|void| !void.contains(own.change.key)));
+        let mut schemas = changes.iter().map(|own| writes[own.write].batch.schema);
+        match schemas.find(|&schema| schema != self.schema.version) {
+            Some(other) => Err(Error::internal(format!("a write has schema {other}, not {}", self.schema.version))),
+            None => Ok(changes),
+        }
+    }
+
+    /// What the files say of each change's key, or nothing if the delta knows it.
+    fn look_up(&self, changes: &[Own<'_>]) -> Result<Vec<Probe>> {
+        changes.iter().for_each(|own| self.keys.prefetch(own.hash));
+        let mut answers = vec![Probe::default(); changes.len()];
+        if self.files.is_empty() {
+            return Ok(answers);
+        }
+        let (mut unknown, mut numbers) = (Vec::with_capacity(changes.len()), Vec::with_capacity(changes.len()));
+        for (number, &Own { hash, change: Change { key, .. }, .. }) in changes.iter().enumerate() {
+            if self.keys.get(hash, key, &self.chunks).is_none() && self.markers.version(key).is_none() {
+                unknown.push(Key::new(key, hash));
+                numbers.push(number);
+            }
+        }
+        if !unknown.is_empty() {
+            let probes = files::probe(self.files.values(), files::NOW, &unknown)?;
+            numbers.into_iter().zip(probes).for_each(|(number, probe)| answers[number] = probe);
+        }
+        Ok(answers)
+    }
+
+    #[inline]
+    fn change<'a>(&mut self, writing: &mut Writing<'a>, hash: KeyHash, change: Change<'a>, probe: Probe) -> Result<()> {
         let Change { key, version, action } = change;
         let place = self.keys.get(hash, key, &self.chunks);
         if version.is_some() && version < self.last_version(key, place, probe) {
             return Ok(());
         }
-        // The probe was made before the batch began, and an earlier change in it may have killed what it found.
-        let in_file =
-            probe.and_then(|probe| probe.live).filter(|(file, at)| !self.files[file].tombstones.contains(*at));
-        let live = place.map(Live::InChunk).or(in_file.map(|(file, position)| Live::InFile(file, position)));
+        // A change since the probe may have killed what it found.
+        let in_file = || probe.live.filter(|(file, at)| !self.files[file].tombstones.contains(*at));
+        let live = place.map(Live::InChunk).or_else(|| in_file().map(|(file, position)| Live::InFile(file, position)));
 
         let new = match action {
             Action::Delete => {
@@ -122,11 +197,9 @@ impl Tablet {
                 }
                 None
             }
-            Action::Upsert { row } => {
-                row::decode(writing.schema, row, &mut writing.values)?;
-                Some(self.append(writing, hash, key, &writing.values))
-            }
+            Action::Upsert { row } => Some(self.append_row(writing, hash, key, row)?),
             Action::Merge { row, named, hint } => {
+                self.pay_all(writing)?;
                 row::decode(writing.schema, row, &mut writing.values)?;
                 let old = self.row_to_merge_onto(writing.schema, live, hint)?;
                 let mut merged = writing.values.clone();
@@ -135,17 +208,17 @@ impl Tablet {
                         merged[index] = value.as_datum();
                     }
                 }
-                Some(self.append(writing, hash, key, &merged))
+                Some(self.append_values(writing, hash, key, &merged))
             }
         };
         self.keys.update(hash, place, new);
         live.map_or(Ok(()), |live| self.kill(writing, live, key))
     }
 
-    fn last_version(&self, key: &[u8], place: Option<Place>, probe: Option<&Probe<'_>>) -> Option<i64> {
+    fn last_version(&self, key: &[u8], place: Option<Place>, probe: Probe) -> Option<i64> {
         match place {
             Some(place) => self.chunks[&place.serial()].keys.version(place.position()),
-            None => self.markers.version(key).or_else(|| probe?.version),
+            None => self.markers.version(key).or(probe.version),
         }
     }
 
@@ -166,31 +239,70 @@ impl Tablet {
         }
     }
 
+    /// The chunk is owed the row's values until there are enough rows to turn into columns, or it may be full.
     #[inline]
-    fn append(&mut self, writing: &Writing<'_>, hash: KeyHash, key: &[u8], values: &[Datum<'_>]) -> Place {
+    fn append_row<'a>(&mut self, writing: &mut Writing<'a>, hash: KeyHash, key: &[u8], row: &'a [u8]) -> Result<Place> {
+        // From the row, as a fold will take it, and not from the change.
+        let version = match writing.version_column {
+            Some(index) => row::decode(writing.schema, row, &mut writing.values).map(|()| Some(writing.values[index])),
+            None => Ok(None),
+        };
+        let (rules, (cell, chunk)) = (self.rules, self.open_chunk(hash, writing.lsn));
+        let place = Place::new(chunk.id.serial, chunk.push_key(writing.lsn, key, version?.map(as_version)));
+        let owed = &mut writing.owed[cell];
+        prefetch(&row[..row.len().min(256)]);
+        owed.rows.push(row::Reader::new(row, chunk.shape.len())?);
+        owed.most_bytes += chunk.most_bytes(row);
+        if owed.rows.len() == ROWS_AT_ONCE || chunk.is_full(rules, owed.most_bytes) {
+            owed.pay(chunk)?;
+            self.seal_if_full(cell, place.serial());
+        }
+        Ok(place)
+    }
+
+    /// Nothing may be owed.
+    fn append_values(&mut self, writing: &Writing<'_>, hash: KeyHash, key: &[u8], values: &[Datum<'_>]) -> Place {
+        let (cell, chunk) = self.open_chunk(hash, writing.lsn);
+        let version = writing.version_column.map(|index| as_version(values[index]));
+        let place = Place::new(chunk.id.serial, chunk.push_key(writing.lsn, key, version));
+        chunk.push_values(values);
+        self.seal_if_full(cell, place.serial());
+        place
+    }
+
+    /// The key's cell, and its open chunk.
+    #[inline]
+    fn open_chunk(&mut self, hash: KeyHash, lsn: Lsn) -> (usize, &mut Chunk) {
         let cell = self.cells.partition_point(|(cell, _)| cell.last < hash);
         let (hashes, open) = &mut self.cells[cell];
         let serial = *open.get_or_insert_with(|| {
             let id = ChunkId { tablet: self.id, serial: self.next_serial };
             self.next_serial += 1;
             let chunk = match self.spare.take() {
-                Some(builders) => Chunk::open_in(builders, id, *hashes, writing.lsn, self.shape.clone()),
-                None => Chunk::open(id, *hashes, writing.lsn, self.shape.clone()),
+                Some(builders) => Chunk::open_in(builders, id, *hashes, lsn, self.shape.clone()),
+                None => Chunk::open(id, *hashes, lsn, self.shape.clone()),
             };
             self.chunks.insert(id.serial, chunk);
             id.serial
         });
-        let chunk = self.chunks.get_mut(&serial).expect("an open chunk exists");
-        // From the row, as a fold will take it, and not from the change.
-        let version = writing.version_column.map(|index| as_version(values[index]));
-        let position = chunk.push(writing.lsn, key, version, values);
-        if position.0 + 1 >= self.rules.chunk_rows || chunk.body_bytes() >= self.rules.chunk_bytes {
-            self.spare = chunk.seal();
-            *open = None;
-        }
-        Place::new(serial, position)
+        (cell, self.chunk_mut(serial))
     }
 
+    fn seal_if_full(&mut self, cell: usize, serial: u64) {
+        let chunk = self.chunks.get_mut(&serial).expect("an open chunk exists");
+        if chunk.is_full(self.rules, 0) {
+            (self.spare, self.cells[cell].1) = (chunk.seal(), None);
+        }
+    }
+
+    fn pay_all(&mut self, writing: &mut Writing<'_>) -> Result<()> {
+        for (cell, owed) in writing.owed.iter_mut().enumerate().filter(|(_, owed)| !owed.rows.is_empty()) {
+            owed.pay(self.chunk_mut(self.cells[cell].1.expect("only an open chunk is owed rows")))?;
+        }
+        Ok(())
+    }
+
+    #[inline]
     fn kill(&mut self, writing: &mut Writing<'_>, live: Live, key: &[u8]) -> Result<()> {
         let job = match live {
             Live::InChunk(place) => {
@@ -214,15 +326,20 @@ impl Tablet {
         Ok(())
     }
 
+    fn compact_wasted(&mut self, writing: &mut Writing<'_>) -> Result<()> {
+        std::mem::take(&mut writing.wasted).into_iter().try_for_each(|serial| self.compact(writing, serial))
+    }
+
     /// Moves a mostly dead chunk's live rows to the open chunk, so that a small hot table does not drown in versions.
     ///
     /// Rows only move from one chunk that no fold has taken to another, so they all stay on the same side of
     /// `folded_through`.
-    fn compact(&mut self, writing: &Writing<'_>, serial: u64) -> Result<()> {
+    fn compact(&mut self, writing: &mut Writing<'_>, serial: u64) -> Result<()> {
         let is_small = self.keys.len() as u64 <= self.rules.compact_live_rows;
         if !is_small || !is_wasted(&self.chunks[&serial], self.rules.compact_dead_rows) {
             return Ok(());
         }
+        self.pay_all(writing)?;
         self.cells.iter_mut().for_each(|(_, open)| *open = open.filter(|&open| open != serial));
         let keys = self.chunk_mut(serial).retire(writing.lsn);
         for position in (0..self.chunks[&serial].rows.now()).map(Position) {
@@ -230,10 +347,19 @@ impl Tablet {
             if !chunk.tombstones.contains(position) {
                 let (key, row) = (keys.get(position), chunk.row(position, writing.schema)?);
                 let hash = KeyHash::of(key);
-                let new = self.append(writing, hash, key, &Vec::from_iter(row.iter().map(Value::as_datum)));
+                let new = self.append_values(writing, hash, key, &Vec::from_iter(row.iter().map(Value::as_datum)));
                 self.keys.update(hash, Some(Place::new(serial, position)), Some(new));
             }
         }
+        Ok(())
+    }
+}
+
+impl Owed<'_> {
+    fn pay(&mut self, chunk: &mut Chunk) -> Result<()> {
+        chunk.push_rows(&mut self.rows)?;
+        self.rows.clear();
+        self.most_bytes = 0;
         Ok(())
     }
 }

@@ -2,6 +2,8 @@
 
 use silt_core::KeyHash;
 
+use crate::prefetch;
+
 const BLOCK_BYTES: usize = 32;
 const BITS_PER_KEY: usize = 12;
 
@@ -15,23 +17,22 @@ pub fn build(hashes: &[KeyHash]) -> Vec<u8> {
     filter
 }
 
-#[inline]
-pub fn may_contain(filter: &[u8], hash: KeyHash) -> bool {
-    FilterBlock::of(filter, hash).may_contain(hash)
-}
-
 /// The part of a filter that speaks of one key. Finding it does not read it.
 #[derive(Clone, Copy)]
 pub struct FilterBlock<'a>(&'a [u8; BLOCK_BYTES]);
 
 impl<'a> FilterBlock<'a> {
-    pub(super) const ABSENT: Self = Self(&[0; BLOCK_BYTES]);
-    pub(super) const UNKNOWN: Self = Self(&[0xff; BLOCK_BYTES]);
+    const UNKNOWN: Self = Self(&[0xff; BLOCK_BYTES]);
 
     #[inline]
-    pub(super) fn of(filter: &'a [u8], hash: KeyHash) -> Self {
+    pub fn of(filter: &'a [u8], hash: KeyHash) -> Self {
         let (blocks, _) = filter.as_chunks();
         blocks.get(block_of(hash, blocks.len())).map_or(Self::UNKNOWN, Self)
+    }
+
+    #[inline]
+    pub fn prefetch(self) {
+        prefetch(self.0);
     }
 
     #[inline]
@@ -63,7 +64,8 @@ mod tests {
         let mut hashes = (0_u64..).map(|n| KeyHash::of(&n.to_be_bytes())).filter(|hash| hash.0 >> 59 == 5);
         let present: Vec<_> = hashes.by_ref().take(8192).collect();
         let filter = build(&present);
-        assert!(present.iter().all(|&hash| may_contain(&filter, hash)));
-        assert!(hashes.take(50_000).filter(|&hash| may_contain(&filter, hash)).count() < 500);
+        let may_contain = |hash| FilterBlock::of(&filter, hash).may_contain(hash);
+        assert!(present.iter().all(|&hash| may_contain(hash)));
+        assert!(hashes.take(50_000).filter(|&hash| may_contain(hash)).count() < 500);
     }
 }

@@ -19,9 +19,8 @@ mod writer;
 
 use silt_core::{Position, UnixMillis};
 
-pub use self::filter::FilterBlock;
 pub use self::page::head;
-pub use self::reader::{Cursor, IndexReader, Source};
+pub use self::reader::{IndexReader, Key, Source};
 pub use self::resident::Room;
 pub use self::writer::IndexWriter;
 
@@ -52,7 +51,7 @@ mod tests {
 
     use bytes::Bytes;
     use proptest::prelude::*;
-    use silt_core::{KeyHash, Result};
+    use silt_core::Result;
 
     use super::*;
 
@@ -60,6 +59,22 @@ mod tests {
         let mut writer = IndexWriter::default();
         entries.into_iter().for_each(|(key, entry)| writer.push(&key, entry).unwrap());
         writer.finish("index".into()).0
+    }
+
+    fn get_all<'a>(index: &IndexReader, keys: impl IntoIterator<Item = &'a [u8]>) -> Vec<Option<Entry>> {
+        let (keys, mut found) = (Vec::from_iter(keys.into_iter().map(Key::of)), Vec::new());
+        index.get_all(&keys, &mut found).unwrap();
+        let mut entries = vec![None; keys.len()];
+        found.into_iter().for_each(|(at, entry)| assert!(entries[at].replace(entry).is_none()));
+        entries
+    }
+
+    /// With no room for pages, with room but none in memory yet, and with all in memory.
+    fn get_all_ways<'a>(bytes: &Bytes, keys: impl Iterator<Item = &'a [u8]> + Clone) -> Vec<Option<Entry>> {
+        let entries = get_all(&IndexReader::from_bytes(bytes.clone()).unwrap(), keys.clone());
+        let roomy = IndexReader::open(bytes.clone(), bytes.len() as u64, Room::new(u64::MAX)).unwrap();
+        (0..2).for_each(|_| assert!(get_all(&roomy, keys.clone()) == entries));
+        entries
     }
 
     fn row(position: u32) -> Entry {
@@ -99,6 +114,7 @@ mod tests {
             let near = keys.iter().flat_map(|key| [key.clone(), key[..key.len() - 1].to_vec(), [key, &[0][..]].concat()]);
             for key in near.chain(others) {
                 prop_assert_eq!(page.search(&key), keys.binary_search(&key));
+                prop_assert_eq!(page.search_near(&key, page.guess(&key)), keys.binary_search(&key));
             }
         }
 
@@ -107,11 +123,9 @@ mod tests {
             map in prop::collection::btree_map(key(), entry(), 0..700),
             others in prop::collection::vec(key(), 50),
         ) {
-            let index = IndexReader::from_bytes(write(map.clone())).unwrap();
-            let mut cursor = index.cursor();
-            for key in map.keys().chain(&others) {
-                prop_assert_eq!(cursor.get(key, KeyHash::of(key)).unwrap(), map.get(key).copied());
-            }
+            let (bytes, keys) = (write(map.clone()), map.keys().chain(&others).map(Vec::as_slice));
+            prop_assert_eq!(get_all_ways(&bytes, keys.clone()), Vec::from_iter(keys.map(|key| map.get(key).copied())));
+            let index = IndexReader::from_bytes(bytes).unwrap();
             let mut all = BTreeMap::new();
             index.for_each(|key, entry| assert!(all.insert(key.to_vec(), entry).is_none())).unwrap();
             prop_assert_eq!(all, map);
@@ -123,12 +137,9 @@ mod tests {
         let key = |n: u32| (u64::from(n) * 16).to_be_bytes().to_vec();
         let bytes = write((0..100_000).map(|n| (key(n), row(n))));
         assert!(bytes.len() < 400_000, "{} bytes", bytes.len());
-        let index = IndexReader::from_bytes(bytes).unwrap();
-        let mut cursor = index.cursor();
-        for n in 0..1_600_100_u64 {
-            let key = n.to_be_bytes();
-            let expected = (n % 16 == 0 && n < 1_600_000).then(|| row(n as u32 / 16));
-            assert_eq!(cursor.get(&key, KeyHash::of(&key)).unwrap(), expected);
+        let keys = Vec::from_iter((0..1_600_100_u64).map(u64::to_be_bytes));
+        for (entry, n) in get_all_ways(&bytes, keys.iter().map(|key| &key[..])).into_iter().zip(0..) {
+            assert_eq!(entry, (n % 16 == 0 && n < 1_600_000).then(|| row(n / 16)));
         }
     }
 
@@ -137,7 +148,7 @@ mod tests {
         let key = |n: u32| n.to_be_bytes();
         let (bytes, room) = (write((0..100_000).map(|n| (key(n).to_vec(), row(n)))), Room::new(60_000));
         let index = IndexReader::open(bytes.clone(), bytes.len() as u64, room.clone()).unwrap();
-        let get = |n| assert_eq!(index.cursor().get(&key(n), KeyHash::of(&key(n))).unwrap(), Some(row(n)));
+        let get = |n| assert_eq!(get_all(&index, [&key(n)[..]]), [Some(row(n))]);
         (0..100_000).step_by(97).for_each(get);
         assert!(room.is_nearly_full() && room.used_bytes() <= 60_000);
         for _ in 0..5 {

@@ -4,7 +4,7 @@
 //! bytes, which is none if all are equal. Keys of one length need no offsets.
 
 use std::cmp::Ordering;
-use std::hint::{black_box, select_unpredictable};
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -12,11 +12,13 @@ use serde::{Deserialize, Serialize};
 use silt_core::envelope::Format;
 use silt_core::{Error, KeyHash, Result};
 
-use super::filter::{self, FilterBlock};
+use super::filter::FilterBlock;
+use crate::prefetch;
 
 const FORMAT: Format = Format { name: "a page of a key index", magic: *b"SKIX", version: 1 };
 const COLUMNS: usize = 3;
-const PREFETCH_BYTES: usize = 2 << 10;
+/// Among 256 keys that are spread at random, a guess is off by more than half of this about once in twenty times.
+const NEAR_KEYS: usize = 28;
 /// Roughly what a page holds on to besides its body.
 const ENVELOPE_BYTES: usize = 96;
 
@@ -121,6 +123,8 @@ impl PageBuilder {
 pub struct Page {
     header: Header,
     body: Bytes,
+    /// The heads of its first and last suffixes, if all have one length.
+    even: Option<(u64, u64)>,
 }
 
 impl Page {
@@ -134,7 +138,13 @@ impl Page {
             && len <= header.suffixes.len() + 1
             && header.starts.fits(len + 1, body)
             && header.columns.iter().all(|column| column.fits(len, body));
-        if sound { Ok(Self { header, body: envelope.slice_ref(body) }) } else { Err(malformed()) }
+        if !sound {
+            return Err(malformed());
+        }
+        let is_even = header.starts.width == 0 && len > 0 && len * header.stride as usize == header.suffixes.len();
+        let mut page = Self { header, body: envelope.slice_ref(body), even: None };
+        page.even = (is_even && page.header.stride > 0).then(|| (page.even_head(0), page.even_head(len - 1)));
+        Ok(page)
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -146,21 +156,37 @@ impl Page {
     }
 
     #[inline]
-    pub(super) fn may_contain(&self, hash: KeyHash) -> bool {
-        filter::may_contain(self.slice(&self.header.filter), hash)
-    }
-
-    #[inline]
     pub(super) fn filter_block(&self, hash: KeyHash) -> FilterBlock<'_> {
         FilterBlock::of(self.slice(&self.header.filter), hash)
     }
 
-    /// Asks for all of a small page's cache lines at once. A search would miss them one after another.
+    /// Where the key would be if the keys were evenly spread. Asks for the memory that a search there will read.
     #[inline]
-    pub(super) fn prefetch(&self) {
-        if self.body.len() <= PREFETCH_BYTES {
-            black_box(self.body.iter().step_by(64).fold(0, |all, byte| all | byte));
-        }
+    pub(super) fn guess(&self, key: &[u8]) -> Range<usize> {
+        let Header { prefix, suffixes, stride, columns, .. } = &self.header;
+        let Some((first, last)) = self.even else {
+            prefetch(&self.body[..self.body.len().min(1 << 10)]);
+            return 0..self.len();
+        };
+        let wanted = self.even_head_of(key.get(prefix.len()..).unwrap_or_default());
+        let share = wanted.saturating_sub(first) as f32 / last.wrapping_sub(first) as f32;
+        let end = (((share.min(1.0) * self.len() as f32) as usize) + NEAR_KEYS / 2).min(self.len());
+        let near = end.saturating_sub(NEAR_KEYS)..end;
+        let ask = |at: u32, width: usize| prefetch(&self.body[at as usize..][near.start * width..near.end * width]);
+        prefetch(self.slice(prefix));
+        ask(suffixes.start, *stride as usize);
+        columns.iter().filter(|column| column.width > 0).for_each(|column| ask(column.at, column.width.into()));
+        near
+    }
+
+    /// The [`head`] of each key.
+    pub(super) fn heads(&self) -> Box<[u64]> {
+        let mut key = Vec::new();
+        let head_at = |index| {
+            self.key_into(index, &mut key);
+            head(&key)
+        };
+        (0..self.len()).map(head_at).collect()
     }
 
     #[inline]
@@ -177,12 +203,18 @@ impl Page {
     /// As [`slice::binary_search`].
     #[inline]
     pub(super) fn search(&self, key: &[u8]) -> Result<usize, usize> {
+        self.search_near(key, 0..self.len())
+    }
+
+    /// The same, but quicker if the key is among those `near`.
+    #[inline]
+    pub(super) fn search_near(&self, key: &[u8], near: Range<usize>) -> Result<usize, usize> {
         let prefix = self.slice(&self.header.prefix);
         let (lead, tail) = key.split_at(prefix.len().min(key.len()));
         let (mut low, mut high) = match compare(lead, prefix) {
             Ordering::Less => return Err(0),
             Ordering::Greater => return Err(self.len()),
-            Ordering::Equal => self.narrow(tail),
+            Ordering::Equal => self.narrow(tail, near),
         };
         while low < high {
             let middle = (low + high) / 2;
@@ -198,15 +230,19 @@ impl Page {
     /// The keys that `tail` cannot be told from by its [`head`]: seldom more than one. Where suffixes have one length,
     /// this compares integers and takes no branch that depends on them, so the searches of a batch overlap.
     #[inline]
-    fn narrow(&self, tail: &[u8]) -> (usize, usize) {
-        let Header { starts, stride, suffixes, .. } = &self.header;
-        let (len, stride) = (self.len(), *stride as usize);
-        if starts.width != 0 || stride == 0 || len == 0 || len * stride != suffixes.len() {
+    fn narrow(&self, tail: &[u8], near: Range<usize>) -> (usize, usize) {
+        let len = self.len();
+        if self.even.is_none() {
             return (0, len);
         }
-        let (bytes, mask) = (&self.body[suffixes.start as usize..], u64::MAX << (64 - 8 * stride.min(8)));
-        let (head_of, wanted) = (|index: usize| head(&bytes[index * stride..]) & mask, head(tail) & mask);
-        let (mut low, mut size) = (0, len);
+        let (head_of, wanted) = (|index| self.even_head(index), self.even_head_of(tail));
+        let (mut low, mut size) = if near.start > 0 && head_of(near.start) >= wanted {
+            (0, near.start)
+        } else if near.end < len && head_of(near.end - 1) < wanted {
+            (near.end, len - near.end)
+        } else {
+            (near.start, near.len())
+        };
         while size > 1 {
             let half = size / 2;
             low = select_unpredictable(head_of(low + half) < wanted, low + half, low);
@@ -215,6 +251,17 @@ impl Page {
         low += usize::from(head_of(low) < wanted);
         let ties = |index: usize| index < len && head_of(index) == wanted;
         (low, if ties(low + 1) { len } else { low + usize::from(ties(low)) })
+    }
+
+    /// The head of a suffix, where all have one length.
+    #[inline]
+    fn even_head(&self, index: usize) -> u64 {
+        self.even_head_of(&self.body[self.header.suffixes.start as usize + index * self.header.stride as usize..])
+    }
+
+    #[inline]
+    fn even_head_of(&self, bytes: &[u8]) -> u64 {
+        head(bytes) & u64::MAX << (64 - 8 * self.header.stride.min(8))
     }
 
     #[inline]

@@ -6,9 +6,13 @@ use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
 use bytes::Bytes;
 use silt_core::{Error, KeyHash, Position, Result, UnixMillis};
 
-use super::page::Page;
+use super::page::{Page, head};
 use super::resident::{Children, Resident, Room};
-use super::{DELETED_AT, Entry, FilterBlock, MARKER, OFFSET, POSITION, SIZE, VERSION};
+use super::{DELETED_AT, Entry, MARKER, OFFSET, POSITION, SIZE, VERSION};
+use crate::prefetch;
+
+/// So many keys go down the tree together. What is fetched ahead for them fits the nearest cache.
+const KEYS_ABREAST: usize = 128;
 
 /// The bytes of one index.
 pub trait Source: Send + Sync {
@@ -46,13 +50,14 @@ impl IndexReader {
         let root_bytes = u32::from_le_bytes(*source.read(root_end..size_bytes)?.first_chunk().ok_or_else(short)?);
         let root_start = root_end.checked_sub(root_bytes.into()).ok_or_else(short)?;
         let root = Page::decode(source.read(root_start..root_end)?)?;
-        let branches = RwLock::new(Children::new(root.len()));
+        let branches = RwLock::new(Children::of(&root));
         Ok(Self { source: Box::new(source), size_bytes, root, branches, room })
     }
 
-    pub fn cursor(&self) -> Cursor<'_> {
+    /// Adds to `found` the place in `keys` of each one that the index has, in no particular order.
+    pub fn get_all(&self, keys: &[Key<'_>], found: &mut Vec<(usize, Entry)>) -> Result<()> {
         let branches = self.branches.read().unwrap_or_else(PoisonError::into_inner);
-        Cursor { index: self, branches, passing: [None, None] }
+        Cursor { index: self, branches, passing: [None, None] }.get_all(keys, found)
     }
 
     /// Drops the pages that have not been used lately. It leaves alone an index that is being probed just now.
@@ -99,11 +104,11 @@ impl IndexReader {
     fn descend<'a>(
         &self,
         parent: Reached<'a>,
-        key: &[u8],
+        key: &Key<'_>,
         level: Level,
         passing: &'a mut Passing,
     ) -> Result<Option<Reached<'a>>> {
-        let Some(index) = child_for(parent.page, key) else { return Ok(None) };
+        let Some(index) = parent.child_for(key) else { return Ok(None) };
         match parent.children.and_then(|children| children.get(index)) {
             Some(child) => Ok(Some(child.into())),
             None => self.load(parent, index, level, passing).map(Some),
@@ -124,8 +129,7 @@ impl IndexReader {
             None => {
                 let mut page = self.read_child(parent.page, index).inspect_err(|_| self.source.note_damage())?;
                 if let Some(children) = parent.children {
-                    let count = if level == Level::Branch { page.len() } else { 0 };
-                    match children.keep(index, page, count, &self.room) {
+                    match children.keep(index, page, level == Level::Branch, &self.room) {
                         Ok(kept) => return Ok(kept.into()),
                         Err(refused) => page = refused,
                     }
@@ -150,6 +154,19 @@ struct Reached<'a> {
     children: Option<&'a Children>,
 }
 
+impl Reached<'_> {
+    #[inline]
+    fn child_for(self, key: &Key<'_>) -> Option<usize> {
+        if let Some(heads) = self.children.map(Children::heads) {
+            let after = heads.partition_point(|&head| head < key.head);
+            if heads.get(after) != Some(&key.head) {
+                return after.checked_sub(1);
+            }
+        }
+        self.page.search(key.bytes).map_or_else(|after| after.checked_sub(1), Some)
+    }
+}
+
 impl<'a> From<&'a Resident> for Reached<'a> {
     fn from(resident: &'a Resident) -> Self {
         Self { page: &resident.page, children: Some(&resident.children) }
@@ -159,38 +176,112 @@ impl<'a> From<&'a Resident> for Reached<'a> {
 /// The last page of its level for which there was no room, by its offset.
 type Passing = Option<Box<(i64, Page)>>;
 
+/// A key to look for, with what every index will want to know of it.
+#[derive(Clone, Copy)]
+pub struct Key<'a> {
+    pub bytes: &'a [u8],
+    pub hash: KeyHash,
+    pub head: u64,
+}
+
+impl<'a> Key<'a> {
+    #[inline]
+    pub fn new(bytes: &'a [u8], hash: KeyHash) -> Self {
+        Self { bytes, hash, head: head(bytes) }
+    }
+
+    pub fn of(bytes: &'a [u8]) -> Self {
+        Self::new(bytes, KeyHash::of(bytes))
+    }
+}
+
 /// A batch of probes. Even with no room for pages, keys that are near each other share their reads.
-pub struct Cursor<'a> {
+struct Cursor<'a> {
     index: &'a IndexReader,
     branches: RwLockReadGuard<'a, Children>,
     passing: [Passing; 2],
 }
 
 impl Cursor<'_> {
-    /// What the filters that are in memory say of a key. Find the blocks of a whole batch before testing any, and the
-    /// processor waits for all their cache misses at once.
-    #[inline]
-    pub fn filter_block(&self, key: &[u8], hash: KeyHash) -> FilterBlock<'_> {
-        let Some(index) = child_for(&self.index.root, key) else { return FilterBlock::ABSENT };
-        self.branches.get(index).map_or(FilterBlock::UNKNOWN, |branch| branch.page.filter_block(hash))
+    /// The keys go down the tree abreast, a cache miss at a time. Those that meet a page which is not in memory go on
+    /// alone.
+    fn get_all(&mut self, keys: &[Key<'_>], found: &mut Vec<(usize, Entry)>) -> Result<()> {
+        let mut stragglers = Vec::new();
+        for (start, keys) in (0..).step_by(KEYS_ABREAST).zip(keys.chunks(KEYS_ABREAST)) {
+            self.get_resident(keys, |at| stragglers.push(start + at), |at, entry| found.push((start + at, entry)));
+        }
+        stragglers.sort_unstable();
+        for at in stragglers {
+            found.extend(self.get(&keys[at])?.map(|entry| (at, entry)));
+        }
+        Ok(())
     }
 
-    pub fn get(&mut self, key: &[u8], hash: KeyHash) -> Result<Option<Entry>> {
+    #[inline]
+    fn get_resident(&self, keys: &[Key<'_>], mut straggle: impl FnMut(usize), mut found: impl FnMut(usize, Entry)) {
+        let root = Reached { page: &self.index.root, children: Some(&self.branches) };
+        let mut at_branches = Vec::with_capacity(keys.len());
+        for (at, key) in keys.iter().enumerate() {
+            let Some(index) = root.child_for(key) else { continue };
+            let Some(branch) = self.branches.get(index) else {
+                straggle(at);
+                continue;
+            };
+            let block = branch.page.filter_block(key.hash);
+            block.prefetch();
+            at_branches.push((at, branch, block));
+        }
+        // With no branch on the test, which would be a guess.
+        let mut passed = 0;
+        for index in 0..at_branches.len() {
+            let (at, branch, block) = at_branches[index];
+            at_branches[passed] = (at, branch, block);
+            passed += usize::from(block.may_contain(keys[at].hash));
+        }
+        if passed == 0 {
+            return;
+        }
+        at_branches[..passed].iter().for_each(|(_, branch, _)| prefetch(branch.children.heads()));
+
+        let mut at_places = Vec::with_capacity(passed);
+        for &(at, branch, _) in &at_branches[..passed] {
+            let Some(index) = Reached::from(branch).child_for(&keys[at]) else { continue };
+            branch.children.prefetch(index);
+            at_places.push((at, branch, index));
+        }
+        let mut at_leaves = Vec::with_capacity(passed);
+        for (at, branch, index) in at_places {
+            match branch.children.peek(index) {
+                Some(leaf) => {
+                    prefetch(leaf);
+                    at_leaves.push((at, leaf, 0..0));
+                }
+                None => straggle(at),
+            }
+        }
+        for (at, leaf, near) in &mut at_leaves {
+            leaf.warm();
+            *near = leaf.page.guess(keys[*at].bytes);
+        }
+        for (at, leaf, near) in at_leaves {
+            if let Ok(index) = leaf.page.search_near(keys[at].bytes, near) {
+                found(at, entry(&leaf.page, index));
+            }
+        }
+    }
+
+    fn get(&mut self, key: &Key<'_>) -> Result<Option<Entry>> {
         let (root, [branch, leaf]) =
             (Reached { page: &self.index.root, children: Some(&self.branches) }, &mut self.passing);
         let branch = self.index.descend(root, key, Level::Branch, branch)?;
-        let Some(branch) = branch.filter(|branch| branch.page.may_contain(hash)) else { return Ok(None) };
+        let may_contain = |branch: &Reached<'_>| branch.page.filter_block(key.hash).may_contain(key.hash);
+        let Some(branch) = branch.filter(may_contain) else { return Ok(None) };
         let Some(leaf) = self.index.descend(branch, key, Level::Leaf, leaf)? else { return Ok(None) };
-        leaf.page.prefetch();
-        Ok(leaf.page.search(key).ok().map(|index| entry(leaf.page, index)))
+        Ok(leaf.page.search(key.bytes).ok().map(|index| entry(leaf.page, index)))
     }
 }
 
 #[inline]
-fn child_for(parent: &Page, key: &[u8]) -> Option<usize> {
-    parent.search(key).map_or_else(|after| after.checked_sub(1), Some)
-}
-
 fn entry(leaf: &Page, index: usize) -> Entry {
     let version = leaf.value(VERSION, index);
     match leaf.value(POSITION, index).wrapping_add(index as i64) {

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU8, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
 use super::page::Page;
+use crate::prefetch;
 
 /// How many passes a page that was in heavy use outlives.
 const HOTTEST: u8 = 3;
@@ -58,37 +59,64 @@ pub struct Resident {
     _claim: Claim,
 }
 
+impl Resident {
+    #[inline]
+    pub fn warm(&self) {
+        let heat = self.heat.load(Relaxed);
+        if heat < HOTTEST {
+            self.heat.store(heat + 1, Relaxed);
+        }
+    }
+}
+
 /// A place for each child of a page.
-pub struct Children(Box<[Place]>);
+#[derive(Default)]
+pub struct Children {
+    places: Box<[Place]>,
+    /// The head of each child's first key, which is nearly always enough to choose among them.
+    heads: Box<[u64]>,
+}
 type Place = OnceLock<Box<Resident>>;
 
 impl Children {
-    pub fn new(count: usize) -> Self {
-        Self((0..count).map(|_| Place::new()).collect())
+    pub fn of(parent: &Page) -> Self {
+        Self { places: (0..parent.len()).map(|_| Place::new()).collect(), heads: parent.heads() }
+    }
+
+    #[inline]
+    pub fn heads(&self) -> &[u64] {
+        &self.heads
+    }
+
+    #[inline]
+    pub fn prefetch(&self, index: usize) {
+        prefetch(&self.places[index]);
+    }
+
+    /// Does not read the child, or count as a use of it.
+    #[inline]
+    pub fn peek(&self, index: usize) -> Option<&Resident> {
+        self.places[index].get().map(|child| &**child)
     }
 
     #[inline]
     pub fn get(&self, index: usize) -> Option<&Resident> {
-        let child = self.0[index].get()?;
-        let heat = child.heat.load(Relaxed);
-        if heat < HOTTEST {
-            child.heat.store(heat + 1, Relaxed);
-        }
-        Some(child)
+        self.peek(index).inspect(|child| child.warm())
     }
 
     /// Gives the page back if there is no room for it.
     #[expect(clippy::result_large_err)]
-    pub fn keep(&self, index: usize, page: Page, children: usize, room: &Arc<Room>) -> Result<&Resident, Page> {
-        let bytes = size_of::<Resident>() + page.size_bytes() + children * size_of::<Place>();
+    pub fn keep(&self, index: usize, page: Page, is_parent: bool, room: &Arc<Room>) -> Result<&Resident, Page> {
+        let children_bytes = if is_parent { page.len() * size_of::<(Place, u64)>() } else { 0 };
+        let bytes = size_of::<Resident>() + page.size_bytes() + children_bytes;
         let Some(_claim) = room.claim(bytes as u64) else { return Err(page) };
-        let resident = || Box::new(Resident { page, children: Self::new(children), heat: AtomicU8::new(0), _claim });
-        Ok(self.0[index].get_or_init(resident))
+        let children = if is_parent { Children::of(&page) } else { Children::default() };
+        Ok(self.places[index].get_or_init(|| Box::new(Resident { page, children, heat: AtomicU8::new(0), _claim })))
     }
 
     /// One pass of the clock. A branch is used whenever one of its leaves is, so filters are the last to go.
     pub fn cool(&mut self) {
-        for place in &mut self.0 {
+        for place in &mut self.places {
             let Some(child) = place.get_mut() else { continue };
             if let Some(heat) = child.heat.get_mut().checked_sub(1) {
                 *child.heat.get_mut() = heat;

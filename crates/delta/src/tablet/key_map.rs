@@ -1,0 +1,259 @@
+//! The key index of the delta: where each live row of a tablet's chunks is.
+//!
+//! The map holds no keys. An entry is a hash and a place, 16 bytes, and a match is confirmed against the key list of
+//! the chunk that it points into.
+//!
+//! It is not a library's table because of three things that apply needs. An entry's line can be fetched ahead. No call
+//! moves more than a small shard, however big the delta. And the rows that a fold has taken are kept apart, so that its
+//! swap forgets them without visiting any.
+
+use std::collections::BTreeMap;
+
+use silt_core::{KeyHash, Position};
+use silt_part::prefetch;
+
+use super::chunk::Chunk;
+
+/// A table is one shard until it has this many entries, and then that many shards.
+const SHARD_FROM: usize = 8192;
+const SHARDS: usize = 128;
+const FEWEST_SLOTS: usize = 8;
+
+/// A row of the delta: its chunk's serial, and 16 bits of position. Never zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Place(u64);
+
+impl Place {
+    pub fn new(serial: u64, position: Position) -> Self {
+        Self((serial + 1) << 16 | u64::from(position.0))
+    }
+
+    pub fn serial(self) -> u64 {
+        (self.0 >> 16) - 1
+    }
+
+    pub fn position(self) -> Position {
+        Position(self.0 as u16 as u32)
+    }
+}
+
+#[derive(Default)]
+pub struct KeyMap {
+    /// The rows of chunks before `fresh_from`, which a fold has taken, or once took.
+    taken: Table,
+    fresh: Table,
+    fresh_from: u64,
+}
+
+impl KeyMap {
+    #[inline]
+    pub fn prefetch(&self, hash: KeyHash) {
+        self.fresh.prefetch(hash);
+        self.taken.prefetch(hash);
+    }
+
+    #[inline]
+    pub fn get(&self, hash: KeyHash, key: &[u8], chunks: &BTreeMap<u64, Chunk>) -> Option<Place> {
+        let is_it = |place: Place| chunks[&place.serial()].keys.get(place.position()) == key;
+        self.fresh.find(hash, is_it).or_else(|| self.taken.find(hash, is_it))
+    }
+
+    /// Records that the key that was at `old`, if anywhere, is now at `new`, if anywhere.
+    #[inline]
+    pub fn update(&mut self, hash: KeyHash, old: Option<Place>, new: Option<Place>) {
+        if let Some(old) = old {
+            self.table_of(old).remove(hash, old);
+        }
+        if let Some(new) = new {
+            self.table_of(new).insert(hash, new);
+        }
+    }
+
+    /// A fold takes every chunk that there is, which are those before this one.
+    pub fn set_apart(&mut self, serial: u64) {
+        // Something was set apart before only if its fold was aborted.
+        let mut smaller = std::mem::take(&mut self.fresh);
+        if smaller.len > self.taken.len {
+            std::mem::swap(&mut smaller, &mut self.taken);
+        }
+        smaller.iter().for_each(|(hash, place)| self.taken.insert(hash, place));
+        self.fresh_from = serial;
+    }
+
+    pub fn forget_those_apart(&mut self) {
+        self.taken = Table::default();
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (KeyHash, Place)> {
+        self.taken.iter().chain(self.fresh.iter())
+    }
+
+    pub fn len(&self) -> usize {
+        self.taken.len + self.fresh.len
+    }
+
+    /// With the tables' slack, on average.
+    pub fn size_bytes(&self) -> u64 {
+        30 * self.len() as u64
+    }
+
+    #[inline]
+    fn table_of(&mut self, place: Place) -> &mut Table {
+        if place.serial() < self.fresh_from { &mut self.taken } else { &mut self.fresh }
+    }
+}
+
+#[derive(Default)]
+struct Table {
+    /// None, one, or [`SHARDS`]. A hash's lowest bits choose: all the keys of a tablet share its highest.
+    shards: Vec<Shard>,
+    len: usize,
+}
+
+impl Table {
+    #[inline]
+    fn shard_of(&self, hash: KeyHash) -> usize {
+        hash.0 as usize & self.shards.len().wrapping_sub(1)
+    }
+
+    #[inline]
+    fn prefetch(&self, hash: KeyHash) {
+        if let Some(shard) = self.shards.get(self.shard_of(hash)) {
+            prefetch(&shard.slots[shard.home(hash.0)][0]);
+        }
+    }
+
+    #[inline]
+    fn find(&self, hash: KeyHash, is_it: impl Fn(Place) -> bool) -> Option<Place> {
+        let shard = self.shards.get(self.shard_of(hash))?;
+        shard.find(hash, is_it).map(|at| Place(shard.slots[at][1]))
+    }
+
+    #[inline]
+    fn insert(&mut self, hash: KeyHash, place: Place) {
+        if self.shards.is_empty() {
+            self.shards.push(Shard::of(FEWEST_SLOTS));
+        } else if self.len == SHARD_FROM && self.shards.len() == 1 {
+            let shards = (0..SHARDS).map(|_| Shard::of(4 * SHARD_FROM / SHARDS)).collect();
+            let whole = std::mem::replace(self, Self { shards, len: 0 });
+            whole.iter().for_each(|(hash, place)| self.insert(hash, place));
+        }
+        let shard = self.shard_of(hash);
+        self.shards[shard].insert([hash.0, place.0]);
+        self.len += 1;
+    }
+
+    #[inline]
+    fn remove(&mut self, hash: KeyHash, place: Place) {
+        let shard = self.shard_of(hash);
+        let shard = &mut self.shards[shard];
+        shard.remove(shard.find(hash, |other| other == place).expect("a live row is in the map"));
+        self.len -= 1;
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (KeyHash, Place)> {
+        let slots = self.shards.iter().flat_map(|shard| &shard.slots);
+        slots.filter(|slot| **slot != EMPTY).map(|&[hash, place]| (KeyHash(hash), Place(place)))
+    }
+}
+
+/// An entry lies at its hash's home, or after it with no empty slot between. At least a quarter of them are empty.
+struct Shard {
+    slots: Box<[Slot]>,
+    len: usize,
+}
+
+/// A hash and a place.
+type Slot = [u64; 2];
+const EMPTY: Slot = [0; 2];
+
+impl Shard {
+    fn of(slots: usize) -> Self {
+        Self { slots: vec![EMPTY; slots].into(), len: 0 }
+    }
+
+    #[inline]
+    fn wrap(&self, at: usize) -> usize {
+        at & (self.slots.len() - 1)
+    }
+
+    #[inline]
+    fn home(&self, hash: u64) -> usize {
+        self.wrap(hash as usize / SHARDS)
+    }
+
+    #[inline]
+    fn find(&self, hash: KeyHash, is_it: impl Fn(Place) -> bool) -> Option<usize> {
+        let mut at = self.home(hash.0);
+        loop {
+            match self.slots[at] {
+                [_, 0] => return None,
+                [other, place] if other == hash.0 && is_it(Place(place)) => return Some(at),
+                _ => at = self.wrap(at + 1),
+            }
+        }
+    }
+
+    #[inline]
+    fn insert(&mut self, entry: Slot) {
+        if 4 * (self.len + 1) > 3 * self.slots.len() {
+            self.grow();
+        }
+        self.put(entry);
+    }
+
+    #[cold]
+    fn grow(&mut self) {
+        let old = std::mem::replace(self, Self::of(2 * self.slots.len()));
+        old.slots.iter().filter(|slot| **slot != EMPTY).for_each(|&entry| self.put(entry));
+    }
+
+    #[inline]
+    fn put(&mut self, entry: Slot) {
+        let mut at = self.home(entry[0]);
+        while self.slots[at][1] != 0 {
+            at = self.wrap(at + 1);
+        }
+        self.slots[at] = entry;
+        self.len += 1;
+    }
+
+    /// Closes the gap with each later entry that would not be found across it.
+    #[inline]
+    fn remove(&mut self, mut gap: usize) {
+        let mut at = self.wrap(gap + 1);
+        while self.slots[at][1] != 0 {
+            if self.wrap(at.wrapping_sub(self.home(self.slots[at][0]))) >= self.wrap(at.wrapping_sub(gap)) {
+                (self.slots[gap], gap) = (self.slots[at], at);
+            }
+            at = self.wrap(at + 1);
+        }
+        self.slots[gap] = EMPTY;
+        self.len -= 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn a_table_keeps_what_a_list_does_through_collisions_growth_and_sharding() {
+        let (mut random, mut table, mut list) = (SmallRng::seed_from_u64(1), Table::default(), Vec::new());
+        for serial in 0..60_000 {
+            if !list.is_empty() && random.random_ratio(2, 5) {
+                let (hash, place) = list.swap_remove(random.random_range(0..list.len()));
+                table.remove(hash, place);
+                assert_eq!(table.find(hash, |other| other == place), None);
+            } else {
+                list.push((KeyHash::of(&random.random::<u16>().to_le_bytes()), Place::new(serial, Position(0))));
+                table.insert(list[list.len() - 1].0, list[list.len() - 1].1);
+            }
+        }
+        assert!(list.iter().all(|&(hash, place)| table.find(hash, |other| other == place) == Some(place)));
+        assert_eq!((table.shards.len(), table.len, table.iter().count()), (SHARDS, list.len(), list.len()));
+    }
+}
