@@ -1,7 +1,7 @@
 //! Whatever form a column takes, and by whatever road, its values come back the same and within its bounds.
 
 use proptest::prelude::*;
-use silt_core::{Class, ColumnId, ColumnType, Datum, Schema, Value};
+use silt_core::{Class, ColumnId, ColumnType, Datum, KeyHash, Schema, Value};
 use silt_part::{BLOCK_ROWS, Bounds, FileLayout, FileWriter, Vector, VectorBuilder};
 
 fn value(ty: ColumnType) -> BoxedStrategy<Value> {
@@ -19,6 +19,7 @@ fn value(ty: ColumnType) -> BoxedStrategy<Value> {
         ColumnType::Text => prop_oneof!["[ab]{0,2}", ".{0,40}"].prop_map(move |text| bytes(text.into())).boxed(),
         ColumnType::Bytea => any::<Vec<u8>>().prop_map(bytes).boxed(),
         ColumnType::Uuid => any::<[u8; 16]>().prop_map(move |uuid| bytes(uuid.into())).boxed(),
+        ColumnType::Timestamp => (0..64, any::<i64>()).prop_map(|(shift, int)| Value::Int(int >> shift)).boxed(),
         _ => prop_oneof![Just(i64::MIN), Just(i64::MAX), any::<i64>()].prop_map(Value::Int).boxed(),
     }
 }
@@ -43,6 +44,16 @@ fn bounded(bounds: &Bounds, values: &[Value]) -> bool {
     bounds.nulls as usize == values.len() - present().count()
         && (bounds.min == Value::Null || present().all(|datum| bounds.min.as_datum().total_cmp(datum).is_le()))
         && (bounds.max == Value::Null || present().all(|datum| bounds.max.as_datum().total_cmp(datum).is_ge()))
+}
+
+fn through_a_file(ty: ColumnType, vector: Vector) -> (Vector, Bounds) {
+    let mut writer = FileWriter::new(&Schema::new(&[("a.b", ty)], 0)).unwrap();
+    writer.write_block(&[vector]).unwrap();
+    let file = writer.finish().unwrap();
+    let layout = FileLayout::parse(file.bytes.slice(file.footer.start as usize..), file.footer_checksum).unwrap();
+    let range = layout.byte_range(0, ColumnId(1)).unwrap();
+    let vector = layout.decode(0, ColumnId(1), file.bytes.slice(range.start as usize..range.end as usize)).unwrap();
+    (vector, layout.bounds(0, ColumnId(1)).unwrap().clone())
 }
 
 proptest! {
@@ -76,14 +87,27 @@ proptest! {
 
     #[test]
     fn a_vector_survives_a_file((ty, values) in column()) {
-        let mut writer = FileWriter::new(&Schema::new(&[("a.b", ty)], 0)).unwrap();
-        writer.write_block(&[Vector::from_datums(ty.class(), values.iter().map(Value::as_datum))]).unwrap();
-        let file = writer.finish().unwrap();
-        let layout = FileLayout::parse(file.bytes.slice(file.footer.start as usize..), file.footer_checksum).unwrap();
-        let range = layout.byte_range(0, ColumnId(1)).unwrap();
-        let vector = layout.decode(0, ColumnId(1), file.bytes.slice(range.start as usize..range.end as usize)).unwrap();
+        let (vector, bounds) = through_a_file(ty, Vector::from_datums(ty.class(), values.iter().map(Value::as_datum)));
         prop_assert!(holds(&Vector::decode(&vector.to_bytes()).unwrap(), &values));
-        prop_assert!(bounded(layout.bounds(0, ColumnId(1)).unwrap(), &values));
+        prop_assert!(bounded(&bounds, &values));
+    }
+}
+
+/// Whole blocks: text of many pages, compressed or not, and words that stop fitting a growing column's dictionary.
+#[test]
+fn long_columns_of_text_survive_a_builder_and_a_file() {
+    let digest =
+        |row: u32| format!("{:016x}{:016x}", KeyHash::of(&row.to_le_bytes()).0, KeyHash::of(&row.to_be_bytes()).0);
+    let texts: [&dyn Fn(u32) -> String; 4] =
+        [&digest, &|row| format!("{row}, a street with a long name"), &|row| (row / 16).to_string(), &|row| {
+            "w".repeat(row as usize / 4000)
+        }];
+    for (text, nulls_one_in) in texts.into_iter().flat_map(|text| [(text, 7), (text, u32::MAX)]) {
+        let value = |row| if (row + 1) % nulls_one_in == 0 { Value::Null } else { Value::Bytes(text(row).into()) };
+        let values = Vec::from_iter((0..BLOCK_ROWS).map(value));
+        let vector = Vector::from_datums(Class::Bytes, values.iter().map(Value::as_datum));
+        assert!(holds(&vector, &values) && bounded(&vector.bounds(), &values));
+        assert!(holds(&through_a_file(ColumnType::Text, vector).0, &values));
     }
 }
 
@@ -91,7 +115,6 @@ proptest! {
 fn a_file_of_several_blocks_is_streamed_and_checked() {
     let schema = Schema::new(&[("id", ColumnType::BigInt), ("word", ColumnType::Text)], 1);
     let block = |rows: std::ops::Range<u32>| {
-        // So many words that Parquet gives up on its own dictionary half way.
         let words: Vec<_> = rows.clone().map(|row| format!("a rather long word {}", row / 4)).collect();
         [
             Vector::from_datums(Class::Int, rows.map(|row| Datum::Int(row.into()))),

@@ -51,7 +51,7 @@ impl Draft {
         self.rows_are_ended = true;
     }
 
-    pub fn append(&mut self, encoded: EncodedBlock, block: &Block) -> Result<()> {
+    pub fn append(&mut self, encoded: EncodedBlock, block: &Block, file_bytes: u64) -> Result<()> {
         let version_column = self.schema.version_column.and_then(|id| self.schema.index_of(id));
         for (&(piece, row), position) in block.picks.iter().zip(self.parquet.rows()..) {
             let piece = &block.pieces[piece as usize];
@@ -64,7 +64,14 @@ impl Draft {
         }
         self.block_bytes = self.block_bytes.max(block.plain_bytes);
         self.rows_are_ended = block.picks.len() < BLOCK_ROWS as usize;
-        self.parquet.append(encoded)
+        let is_first_of_many = self.parquet.rows() == 0 && !self.rows_are_ended;
+        self.parquet.append(encoded)?;
+        if is_first_of_many {
+            // Growing by doubling would write the file to fresh memory twice over.
+            let block_bytes = self.parquet.size_bytes();
+            self.parquet.reserve(file_bytes + block_bytes);
+        }
+        Ok(())
     }
 
     pub fn add_marker(&mut self, marker: &Marker) {

@@ -96,7 +96,7 @@ impl Rewrite {
         while let Some((encoded, block)) = encoded.try_next().await? {
             let (cell, file_bytes, file_keys) = (block.cell, self.file_bytes, self.settings.file_keys);
             let mut draft = self.draft(cell, |draft| draft.has_room_for_rows(file_bytes, file_keys)).await?;
-            let append = move || draft.append(encoded, &block).map(|()| draft);
+            let append = move || draft.append(encoded, &block, file_bytes).map(|()| draft);
             self.drafts[cell] = Some(self.cores.background(append).await?);
         }
         Ok(())

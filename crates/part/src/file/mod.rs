@@ -5,6 +5,8 @@
 //! catalog holds the checksum of the footer, so every byte that is read is checked before it is decoded.
 
 mod layout;
+mod packing;
+mod pages;
 mod writer;
 
 use base64::Engine;

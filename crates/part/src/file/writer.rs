@@ -7,14 +7,15 @@ use arrow::datatypes::{Field, Schema as ArrowSchema, SchemaRef};
 use bytes::Bytes;
 use parquet::arrow::arrow_writer::{ArrowColumnChunk, ArrowRowGroupWriterFactory, ArrowWriterOptions, compute_leaves};
 use parquet::arrow::{ArrowWriter, PARQUET_FIELD_ID_META_KEY};
-use parquet::basic::{Compression, Encoding};
+use parquet::basic::Compression;
 use parquet::file::metadata::KeyValue;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::SerializedFileWriter;
-use parquet::schema::types::ColumnPath;
+use parquet::schema::types::SchemaDescriptor;
 use silt_core::catalog::ColumnStats;
-use silt_core::{Class, ColumnType, Error, Result, Schema};
+use silt_core::{ColumnType, Error, Result, Schema};
 
+use super::pages::{self, Pages};
 use super::{CONTENTS_KEY, Contents, StoredVector};
 use crate::vector::Values;
 use crate::{BLOCK_ROWS, Bounds, Vector, arrow_type};
@@ -36,12 +37,18 @@ pub struct FileWriter {
 pub struct BlockEncoder {
     columns: Arc<ArrowRowGroupWriterFactory>,
     schema: SchemaRef,
+    stored: SchemaDescriptor,
     types: Arc<[ColumnType]>,
 }
 
 pub struct EncodedBlock {
     rows: u32,
-    columns: Vec<(ArrowColumnChunk, Bounds, bool)>,
+    columns: Vec<(EncodedColumn, Bounds, bool)>,
+}
+
+enum EncodedColumn {
+    Ours(Pages),
+    Library(ArrowColumnChunk),
 }
 
 /// A finished file, and what the catalog should say of it.
@@ -62,12 +69,13 @@ impl FileWriter {
             Field::new(&column.name, arrow_type(column.ty), true).with_metadata(id)
         });
         let arrow_schema = Arc::new(ArrowSchema::new(fields.collect::<Vec<_>>()));
-        let options = ArrowWriterOptions::new().with_properties(properties(schema)).with_skip_arrow_metadata(true);
+        let options = ArrowWriterOptions::new().with_properties(properties()).with_skip_arrow_metadata(true);
         let (parquet, columns) = ArrowWriter::try_new_with_options(Vec::new(), arrow_schema.clone(), options)
             .and_then(ArrowWriter::into_serialized_writer)
             .map_err(Error::internal)?;
         let types = schema.columns.iter().map(|column| column.ty).collect();
-        let encoder = BlockEncoder { columns: Arc::new(columns), schema: arrow_schema, types };
+        let stored = parquet.schema_descr().clone();
+        let encoder = BlockEncoder { columns: Arc::new(columns), schema: arrow_schema, stored, types };
         let columns = schema.columns.iter().map(|column| (column.id, column.ty)).collect();
         Ok(Self { parquet, encoder, contents: Contents { columns, blocks: Vec::new() }, rows: 0, taken_bytes: 0 })
     }
@@ -85,6 +93,11 @@ impl FileWriter {
         self.parquet.bytes_written() as u64
     }
 
+    /// Makes room for a file of this size, which then never has to be moved. Room that is not used costs no memory.
+    pub fn reserve(&mut self, size_bytes: u64) {
+        self.parquet.inner_mut().reserve_exact(size_bytes as usize);
+    }
+
     /// Encodes and appends a block: a vector for each column, in schema order.
     pub fn write_block(&mut self, vectors: &[Vector]) -> Result<()> {
         self.append(self.encoder.encode(vectors)?)
@@ -96,7 +109,11 @@ impl FileWriter {
         let mut group = self.parquet.next_row_group().map_err(Error::internal)?;
         let mut described = Vec::new();
         for (chunk, bounds, is_dictionary) in block.columns {
-            chunk.append_to_row_group(&mut group).map_err(Error::internal)?;
+            let appended = match chunk {
+                EncodedColumn::Ours(pages) => group.append_column(&pages.bytes, pages.described),
+                EncodedColumn::Library(chunk) => chunk.append_to_row_group(&mut group),
+            };
+            appended.map_err(Error::internal)?;
             described.push((bounds, is_dictionary));
         }
         let group = group.close().map_err(Error::internal)?;
@@ -144,33 +161,27 @@ impl BlockEncoder {
         assert!(vectors.len() == self.types.len() && vectors.iter().all(|vector| vector.len() == rows));
         let writers = self.columns.create_column_writers(0).map_err(Error::internal)?;
         let columns = writers.into_iter().enumerate().map(|(index, mut writer)| {
-            let vector = &vectors[index];
-            let array = vector.to_arrow(self.types[index])?;
-            for leaf in compute_leaves(self.schema.field(index), &array).map_err(Error::internal)? {
+            let (vector, ty) = (&vectors[index], self.types[index]);
+            let (bounds, is_dictionary) = (vector.bounds(), matches!(vector.values(), Values::Dictionary { .. }));
+            vector.check_text(ty)?;
+            if let Some(pages) = pages::encode(vector, &bounds, self.stored.column(index)) {
+                return Ok((EncodedColumn::Ours(pages.map_err(Error::internal)?), bounds, is_dictionary));
+            }
+            for leaf in compute_leaves(self.schema.field(index), &vector.to_arrow(ty)?).map_err(Error::internal)? {
                 writer.write(&leaf).map_err(Error::internal)?;
             }
-            let is_dictionary = matches!(vector.values(), Values::Dictionary { .. });
-            Ok((writer.close().map_err(Error::internal)?, vector.bounds(), is_dictionary))
+            Ok((EncodedColumn::Library(writer.close().map_err(Error::internal)?), bounds, is_dictionary))
         });
         Ok(EncodedBlock { rows: rows as u32, columns: columns.collect::<Result<_>>()? })
     }
 }
 
-fn properties(schema: &Schema) -> WriterProperties {
-    let mut properties = WriterProperties::builder()
+fn properties() -> WriterProperties {
+    WriterProperties::builder()
         .set_compression(Compression::LZ4_RAW)
         .set_statistics_enabled(EnabledStatistics::Chunk)
         .set_offset_index_disabled(true)
         .set_data_page_row_count_limit(BLOCK_ROWS as usize)
-        .set_dictionary_page_size_limit(DICTIONARY_PAGE_BYTES);
-    for column in &schema.columns {
-        if column.ty.class() == Class::Int && column.ty != ColumnType::Boolean {
-            // Packed differences are about as small as a dictionary, need no hashing, and gain little from LZ4.
-            let path = ColumnPath::from(column.name.as_str());
-            properties = properties
-                .set_column_dictionary_enabled(path.clone(), false)
-                .set_column_encoding(path, Encoding::DELTA_BINARY_PACKED);
-        }
-    }
-    properties.build()
+        .set_dictionary_page_size_limit(DICTIONARY_PAGE_BYTES)
+        .build()
 }

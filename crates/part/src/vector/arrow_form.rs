@@ -48,6 +48,16 @@ impl Vector {
         self.gather_arrow(&arrow_type(ty), rows.iter().map(|&row| row as usize), nulls)
     }
 
+    /// Fails if `ty` is a kind of text, and any string is not UTF-8.
+    pub(crate) fn check_text(&self, ty: ColumnType) -> Result<()> {
+        match (&self.values, arrow_type(ty)) {
+            (Values::Dictionary { words: strings, .. } | Values::Strings(strings), DataType::Utf8View) => {
+                check(strings)
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// An array of these values, for which no dictionary is worth making.
     pub fn arrow_of<'a>(ty: ColumnType, datums: impl Iterator<Item = Datum<'a>> + Clone) -> Result<ArrayRef> {
         if ty.class() != Class::Bytes {
@@ -172,10 +182,12 @@ fn view(strings: &Strings, index: usize) -> u128 {
     make_view(strings.get(index), 0, strings.offsets()[index] as u32)
 }
 
+fn check(strings: &Strings) -> Result<()> {
+    if strings.is_text() { Ok(()) } else { Err(Error::corrupt("a vector of text is not UTF-8")) }
+}
+
 fn text(strings: &Strings, views: Vec<u128>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
-    if !strings.is_text() {
-        return Err(Error::corrupt("a vector of text is not UTF-8"));
-    }
+    check(strings)?;
     // SAFETY: each view was made by `view` from one whole string of `strings`, which are all UTF-8.
     Ok(Arc::new(unsafe { StringViewArray::new_unchecked(views.into(), vec![strings.data().clone()], nulls) }))
 }
