@@ -17,7 +17,7 @@ pub struct Settings {
     #[serde(rename = "reply_timeout_ms", with = "millis")]
     pub reply_timeout: Duration,
 
-    /// A tablet with this many live bytes in its delta makes a fair file, and folds once `fold_interval` has passed.
+    /// A tablet with this many live bytes in its delta makes a fair file, and folds once in every `fold_interval`.
     pub fair_fold_bytes: u64,
     #[serde(rename = "fold_interval_ms", with = "millis")]
     pub fold_interval: Duration,

@@ -5,6 +5,9 @@
 //!
 //! A fold makes two or three objects however little it holds. So only bytes earn a tablet frequent folds: one that is
 //! written every second but stays small waits for an hour, like one that is written once.
+//!
+//! A table's tablets fill at the same pace. If they folded together, they would take most of the cores for a moment, and
+//! queries would wait. So each has its own [turn](since_turn) in every `fold_interval`.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -12,7 +15,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use silt_core::catalog::{Catalog, Tablet};
-use silt_core::{FileId, NodeName, TabletId};
+use silt_core::{FileId, NodeName, TabletId, UnixMillis};
 use silt_log::JobPlan;
 
 use super::compaction::{self, Candidate};
@@ -29,6 +32,8 @@ pub struct Figures {
     /// How long the oldest of it has waited, and how long it is since a fold began.
     pub waited: Duration,
     pub since_fold: Duration,
+    /// How long it is since its turn came round.
+    pub since_turn: Duration,
     /// A compaction began less than `fold_interval` ago.
     pub just_compacted: bool,
     /// The dead rows of each file that has more than its published bitmap says.
@@ -171,7 +176,7 @@ impl Situation<'_> {
         let settings = self.settings;
         // Tablets that were first written together should not all come of age together.
         let patience = settings.oldest_delta.mul_f64(1.0 - f64::from(tablet.id.0 % 256) / 1024.0);
-        let is_due = figures.since_fold >= settings.fold_interval || figures.is_awaited;
+        let is_due = figures.since_fold >= figures.since_turn + settings.fold_interval / 2 || figures.is_awaited;
         let is_fair = figures.live_bytes >= settings.fair_fold_bytes && is_due;
         match () {
             // A fold publishes no bitmap for another job's inputs, so it can vouch for the tablet only when alone.
@@ -203,6 +208,13 @@ impl Situation<'_> {
         let loads = self.runners.iter().filter_map(|runner| Some((load_if_it_fits(runner)?, runner)));
         loads.min().map(|(_, runner)| runner)
     }
+}
+
+/// Steps of the golden ratio spread any run of ids evenly, and the tablets of one split are such a run.
+pub fn since_turn(tablet: TabletId, now: UnixMillis, settings: &Settings) -> Duration {
+    let interval_ms = (settings.fold_interval.as_millis() as u64).max(1);
+    let offset_ms = (u128::from(tablet.0.wrapping_mul(0x9e37_79b9)) * u128::from(interval_ms)) >> 32;
+    Duration::from_millis((now.0 + offset_ms as u64) % interval_ms)
 }
 
 fn straddles(tablet: &Tablet, file: FileId) -> bool {
@@ -263,6 +275,23 @@ mod tests {
             holding(1, 3600),
         ];
         assert_eq!(reasons(&orders(figures, &[], 0.1)), [(3, Reason::Size), (2, Reason::Size), (5, Reason::Age)]);
+    }
+
+    #[test]
+    fn tablets_that_fill_together_fold_one_after_another() {
+        let (mut last_folds, mut folds) = ([0; 8], Vec::new());
+        for now in (0..60_000).step_by(500) {
+            let figures = (1..).zip(last_folds).map(|(id, last)| Figures {
+                since_fold: Duration::from_millis(now - last),
+                since_turn: since_turn(TabletId(id), UnixMillis(now), &Settings::default()),
+                ..holding(100 * MIB, 1)
+            });
+            for order in orders(figures.collect(), &[], 0.1) {
+                last_folds[order.plan.tablet.0 as usize - 1] = now;
+                folds.extend((now >= 30_000).then_some(now));
+            }
+        }
+        assert!(folds.len() == 16 && folds.windows(2).all(|pair| pair[1] - pair[0] >= 1000), "{folds:?}");
     }
 
     #[test]

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::{backoff, patience};
 use crate::Settings;
-use crate::plan::jobs::{Figures, Order, Reason, Record};
+use crate::plan::jobs::{Figures, Order, Reason, Record, since_turn};
 
 /// Once a table has split, this many rows with new keys count as one change.
 const NEW_KEYS_PER_CHANGE: u64 = 4;
@@ -133,6 +133,7 @@ impl Watched {
             live_bytes: (stats.chunk_bytes as f64 * live_share) as u64,
             waited: Duration::from_millis(stats.unfolded_since.map_or(0, |since| now.0.saturating_sub(since.0))),
             since_fold: self.last_fold.elapsed(),
+            since_turn: since_turn(self.tablet.id, now, settings),
             just_compacted: self.last_compaction.is_some_and(|at| at.elapsed() < settings.fold_interval),
             dead: stats.file_dead.iter().copied().collect(),
             is_awaited: self.clean_through < wanted,
