@@ -12,6 +12,7 @@ use crate::client::Failure;
 use crate::fleet::Node;
 use crate::history::{Answer, Wait};
 use crate::plan::{Driver, Side};
+use crate::workload::text::ORDER_COLUMNS;
 use crate::workload::tiles::{Analysts, Load, Tile};
 use crate::workload::{Dice, Micros, Purpose, Sequence};
 
@@ -103,8 +104,13 @@ impl Run {
         if !self.reuse_aggregates.load(Relaxed) {
             connection.queue("SET silt.reuse_aggregates = off");
         }
-        connection
-            .queue(&format!("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; {PROGRESS}; {}; COMMIT", tile.sql()));
+        // The replay knows an order's columns, and not the random key that may come before them.
+        let sql = if self.plan.shape.random_keys {
+            tile.sql().replace("SELECT *", &format!("SELECT {ORDER_COLUMNS}"))
+        } else {
+            tile.sql()
+        };
+        connection.queue(&format!("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; {PROGRESS}; {sql}; COMMIT"));
         let (mut progress, mut rows) = (Vec::new(), Vec::new());
         let sent = self.now();
         connection.replies(|result, line| [&mut progress, &mut rows][result.min(1)].extend_from_slice(line)).await?;
