@@ -14,12 +14,17 @@ use silt_core::{NodeName, PartId};
 use silt_part::BLOCK_ROWS;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::reader::Part;
 use crate::scan::{Rows, Slice};
 
-/// Long enough to be worth a worker's fixed cost, and short enough to spread one file.
-const RUN_ROWS: u32 = 8 * BLOCK_ROWS;
-/// A chunk is at most a block, so a tablet's consecutive chunks make a run.
-const RUN_CHUNKS: u64 = 4;
+/// A query waits for its busiest node, so runs are short, down to a block. But every node that has a run of a part
+/// follows all of that part's tombstones, so a part is cut into no more runs than this unless they are the longest.
+const RUNS_PER_PART: u32 = 16;
+const LONGEST_RUN_BLOCKS: u32 = 8;
+
+fn run_rows(part: &Part) -> u32 {
+    part.rows.div_ceil(RUNS_PER_PART * BLOCK_ROWS).min(LONGEST_RUN_BLOCKS) * BLOCK_ROWS
+}
 
 /// Some query nodes, in an order of their own.
 #[derive(Clone, Debug)]
@@ -47,12 +52,20 @@ impl Fleet {
         Self::new(self.members.iter().take(count).cloned())
     }
 
-    /// The owners of these slices, the busiest first, but no more of them than leaves each about `rows_each`.
+    /// The owners of these slices, the busiest first. Those who own only parts of a block or less, which are cheap to
+    /// fetch again, are kept only while that leaves each about `rows_each`.
     pub fn narrowed_to<'a>(&self, slices: impl Iterator<Item = &'a Slice>, rows_each: u64) -> Self {
-        let mut rows = vec![0; self.members.len()];
-        slices.flat_map(|slice| self.runs(slice)).for_each(|(owner, run)| rows[owner] += run.len() as u64);
-        let wanted = rows.iter().sum::<u64>().div_ceil(rows_each) as usize;
-        let owners = (0..rows.len()).filter(|&index| rows[index] > 0).sorted_by_key(|&index| Reverse(rows[index]));
+        let (mut rows, mut is_needed) = (vec![0; self.members.len()], vec![false; self.members.len()]);
+        for slice in slices {
+            for (owner, run) in self.runs(slice) {
+                rows[owner] += run.len() as u64;
+                is_needed[owner] |= slice.part.rows > BLOCK_ROWS;
+            }
+        }
+        let needed = is_needed.iter().filter(|is_needed| **is_needed).count();
+        let wanted = needed.max(rows.iter().sum::<u64>().div_ceil(rows_each) as usize);
+        let owners = (0..rows.len()).filter(|&index| rows[index] > 0);
+        let owners = owners.sorted_by_key(|&index| Reverse((is_needed[index], rows[index])));
         Self::new(owners.take(wanted).map(|index| self.members[index].clone()))
     }
 
@@ -90,8 +103,8 @@ impl Fleet {
     }
 
     /// Whether the run that holds this block goes to `node`.
-    pub fn routes_to(&self, part: PartId, block: u32, node: &NodeName) -> bool {
-        !self.members.is_empty() && self.members[self.owner(part, block * BLOCK_ROWS / RUN_ROWS)].name == *node
+    pub fn routes_to(&self, part: &Part, block: u32, node: &NodeName) -> bool {
+        !self.members.is_empty() && self.members[self.owner(part.id, block * BLOCK_ROWS / run_rows(part))].name == *node
     }
 
     fn runs<'a>(&'a self, slice: &'a Slice) -> impl Iterator<Item = (usize, Range<u32>)> + 'a {
@@ -99,9 +112,10 @@ impl Fleet {
             Rows::LiveIn(ranges) => &ranges[..],
             Rows::At(_) => &[],
         };
+        let run_rows = run_rows(&slice.part);
         ranges.iter().flat_map(move |range| {
-            (range.start / RUN_ROWS..range.end.div_ceil(RUN_ROWS)).map(move |run| {
-                let rows = range.start.max(run * RUN_ROWS)..range.end.min((run + 1).saturating_mul(RUN_ROWS));
+            (range.start / run_rows..range.end.div_ceil(run_rows)).map(move |run| {
+                let rows = range.start.max(run * run_rows)..range.end.min((run + 1).saturating_mul(run_rows));
                 (self.owner(slice.part.id, run), rows)
             })
         })
@@ -110,11 +124,15 @@ impl Fleet {
     fn owner(&self, part: PartId, run: u32) -> usize {
         let name = match part {
             PartId::File(file) => [0, file.job.0, u64::from(file.serial) << 32 | u64::from(run)],
-            PartId::Chunk(chunk) => [1, chunk.tablet.0.into(), chunk.serial / RUN_CHUNKS],
+            PartId::Chunk(chunk) => [1, chunk.tablet.0.into(), chunk.serial],
         };
         let hash = xxh3_64(name.map(u64::to_le_bytes).as_flattened());
-        let score = |seed: &&u64| xxh3_64(&(hash ^ **seed).to_le_bytes());
-        self.seeds.iter().position_max_by_key(score).expect("rows are divided among at least one node")
+        // This runs for each run and each node. Both sides are hashes already, so one multiplication mixes enough.
+        let score = |seed: &u64| {
+            let product = u128::from(hash ^ seed) * u128::from(*seed | 1);
+            product as u64 ^ (product >> 64) as u64
+        };
+        self.seeds.iter().map(score).position_max().expect("rows are divided among at least one node")
     }
 }
 
@@ -125,7 +143,8 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::reader::Part;
+
+    const RUN_ROWS: u32 = LONGEST_RUN_BLOCKS * BLOCK_ROWS;
 
     fn fleet(numbers: impl IntoIterator<Item = u32>) -> Fleet {
         Fleet::new(numbers.into_iter().map(|number| {
@@ -174,8 +193,26 @@ mod tests {
         let (old, new) = (pieces(&before, before.divide(&slices)), pieces(&after, after.divide(&slices)));
         let moved = new.iter().filter(|(run, node)| old[run] != **node).map(|(_, node)| node.as_str()).counts();
         assert_eq!(moved.keys().collect_vec(), [&"query-4"]);
-        assert!(new.values().counts().values().all(|runs| (340..460).contains(runs)));
-        assert!(new.iter().all(|(&(part, first, _), node)| after.routes_to(part, first / BLOCK_ROWS + 1, node)));
+        assert!(new.values().counts().values().all(|runs| (1500..1700).contains(runs)));
+        let part = |id| &slices.iter().find(|slice| slice.part.id == id).unwrap().part;
+        assert!(new.iter().all(|(&(id, first, _), node)| after.routes_to(part(id), first / BLOCK_ROWS + 1, node)));
+    }
+
+    /// The busiest node's rows, in hundredths of the mean, over many windows of so many files.
+    fn unevenness(nodes: u32, files_each: usize, file_rows: u32) -> u64 {
+        let (fleet, slices) = (fleet(0..nodes), files(vec![file_rows; 100 * files_each]));
+        let rows = |share: &Vec<Slice>| share.iter().map(Slice::rows_visited).sum::<u64>();
+        let busiest = slices.chunks(files_each).map(|window| fleet.divide(window).iter().map(rows).max().unwrap());
+        busiest.sum::<u64>() * u64::from(nodes) / (files_each as u64 * u64::from(file_rows))
+    }
+
+    #[test]
+    fn a_window_of_a_few_files_spreads_evenly() {
+        let (day, week) = ((20, 6 * BLOCK_ROWS), (50, 14 * BLOCK_ROWS));
+        for (nodes, (files, rows), most) in [(4, day, 125), (4, week, 110), (16, day, 175), (16, week, 132)] {
+            let found = unevenness(nodes, files, rows);
+            assert!(found <= most, "{nodes} nodes, {files} files: {found}");
+        }
     }
 
     #[test]
@@ -183,6 +220,7 @@ mod tests {
         let workers = |slices: Vec<Slice>| fleet(0..200).narrowed_to(slices.iter(), RUN_ROWS.into()).members.len();
         assert_eq!(workers(files([1000; 100])), 1);
         assert_eq!(workers(files([BLOCK_ROWS; 40])), 5);
+        assert_eq!(workers(files([2 * BLOCK_ROWS; 2])), 4, "the blocks of larger files stay with their owners");
         assert_eq!(workers(files([8 * RUN_ROWS; 500])), 200);
     }
 }

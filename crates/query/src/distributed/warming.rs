@@ -150,7 +150,7 @@ impl Distribution {
         let has_room = || reading.bytes_fetched() < self.0.reader.cache_bytes() / 4;
         let warm_part = |part: Arc<Part>| async move {
             let is_gained = |&block: &u32| {
-                !used.is_spread || gain.now.routes_to(part.id, block, me) && !gain.before.routes_to(part.id, block, me)
+                !used.is_spread || gain.now.routes_to(&part, block, me) && !gain.before.routes_to(&part, block, me)
             };
             let blocks = (0..part.rows.div_ceil(BLOCK_ROWS)).filter(is_gained).collect_vec();
             if blocks.is_empty() || !has_room() {
