@@ -103,7 +103,7 @@ def run(options, seed):
     for connection in silt, postgres:
         connection.execute(f"SET TimeZone = '{zone}'")
     for index in range(options.queries):
-        query, distribute = Generator(dice, tables(seed, options.scale)).statement(), dice.choice(["never", "always"])
+        query, distribute = Generator(dice, tables(seed, options.scale)).statement(), dice.choice(["never", "always", "shuffle"])
         expected = answer(postgres, query)
         if isinstance(expected, str):
             counts["PostgreSQL failed"] += 1

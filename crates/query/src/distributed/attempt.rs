@@ -4,6 +4,7 @@
 //! So the coordinator asks: every so often while the query runs, and again once it has failed. Whoever does not answer
 //! is left out of the next attempt, and of other queries until the log has noticed too.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -14,12 +15,12 @@ use futures::future::join_all;
 use futures::{FutureExt, TryStreamExt};
 use metrics::counter;
 use silt_core::{Error, NodeName, Result};
-use tokio::sync::{SetOnce, mpsc};
+use tokio::sync::mpsc;
 
-use super::Distribution;
 use super::crew::Crew;
 use super::guard::unseal;
-use super::lease::{AttemptId, Keep};
+use super::lease::Keep;
+use super::share::Dispatch;
 
 const ASK_EVERY: Duration = Duration::from_millis(250);
 const ANSWER_WITHIN: Duration = Duration::from_millis(1250);
@@ -29,13 +30,10 @@ const ANSWER_WITHIN_ONCE_ROWS_HAVE_LEFT: Duration = Duration::from_secs(4);
 const HELD_ROWS: usize = 4096;
 
 pub struct Attempt {
-    pub(super) distribution: Distribution,
-    pub(super) id: AttemptId,
+    pub(super) dispatch: Arc<Dispatch>,
     pub(super) crew: Arc<Crew>,
     pub(super) plan: Arc<dyn ExecutionPlan>,
     pub(super) context: Arc<TaskContext>,
-    /// Why a stage did not reach its worker: the network, or else that it could not be encoded or decoded.
-    pub(super) undelivered: Arc<SetOnce<Error>>,
     pub(super) rows: Arc<OnceLock<Rows>>,
     /// Whether workers may be running tasks of it.
     pub(super) is_under_way: bool,
@@ -95,15 +93,15 @@ impl Attempt {
             biased;
             outcome = pump => match outcome {
                 Ok(()) => {
-                    self.is_under_way = false;
+                    self.is_under_way = self.dispatch.has_parked.load(Relaxed);
                     return Ok(());
                 }
                 Err(error) => (error, None),
             },
-            error = self.undelivered.wait() => (error.clone(), None),
+            error = self.dispatch.undelivered.wait() => (error.clone(), None),
             name = self.until_one_is_silent() => (Error::retry(format!("lost the worker {name}")), Some(name)),
         };
-        let failure = match self.undelivered.get() {
+        let failure = match self.dispatch.undelivered.get() {
             _ if *self.rows.get_or_init(|| Rows::Withheld) == Rows::Released => return Err(Failure::Final(error)),
             Some(why) if !why.is_retry() => Failure::Unsendable(why.clone()),
             _ if !error.is_retry() => return Err(Failure::Final(error)),
@@ -125,16 +123,16 @@ impl Attempt {
 
     /// Renews every lease, and has the node avoid each worker that does not answer.
     async fn first_silent(&self) -> Option<NodeName> {
-        let keep = || Keep { attempt: self.id, is_wanted: true };
+        let keep = || Keep { attempt: self.dispatch.attempt, is_wanted: true };
         let patience =
             if self.rows.get() == Some(&Rows::Released) { ANSWER_WITHIN_ONCE_ROWS_HAVE_LEFT } else { ANSWER_WITHIN };
-        let (node, request) = (&self.distribution.0, keep());
+        let (node, request) = (&self.dispatch.distribution.0, keep());
         node.leases.keep(keep());
         let ask = self.crew.others().map(|member| {
             node.host.rpc.call(&member.rpc, &request, patience).map(|answer| answer.err().map(|_| member.name.clone()))
         });
         let silent: Vec<_> = join_all(ask.collect::<Vec<_>>()).await.into_iter().flatten().collect();
-        silent.iter().for_each(|name| self.distribution.avoid(name));
+        silent.iter().for_each(|name| self.dispatch.distribution.avoid(name));
         silent.into_iter().next()
     }
 }
@@ -144,10 +142,10 @@ impl Drop for Attempt {
         if !self.is_under_way {
             return;
         }
-        let (node, crew, attempt) = (self.distribution.0.clone(), self.crew.clone(), self.id);
+        let (node, crew, attempt) = (self.dispatch.distribution.0.clone(), self.crew.clone(), self.dispatch.attempt);
         node.leases.keep(Keep { attempt, is_wanted: false });
         // It outlives the query by design, and its timeout bounds it.
-        self.distribution.0.network.spawn(async move {
+        self.dispatch.distribution.0.network.spawn(async move {
             let end = Keep { attempt, is_wanted: false };
             let calls: Vec<_> =
                 crew.others().map(|member| node.host.rpc.call(&member.rpc, &end, ANSWER_WITHIN)).collect();

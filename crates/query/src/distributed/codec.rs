@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use datafusion::common::{Result, not_impl_err};
-use datafusion::execution::TaskContext;
+use datafusion::execution::{FunctionRegistry, SessionState, TaskContext};
+use datafusion::logical_expr::{AggregateUDF, HigherOrderUDF, ScalarUDF};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConverterExtension};
 use serde::{Deserialize, Serialize};
 use silt_core::{Error, NodeName};
 
 use super::guard::GuardExec;
+use super::share::Share;
 use crate::engine::YieldExec;
 use crate::error::to_datafusion;
 use crate::fused::FusedExec;
@@ -17,11 +19,25 @@ use crate::reader::Reader;
 use crate::scan::{ScanExec, ScanSpec};
 
 #[derive(Debug)]
-pub struct Codec(pub Reader);
+pub struct Codec {
+    pub reader: Reader,
+    /// Functions are looked up there, so that no task needs a copy of them all.
+    pub functions: Arc<SessionState>,
+    pub divided: Divided,
+}
+
+/// The scan of a fragment whose slices travel beside it, because they differ from node to node.
+#[derive(Debug)]
+pub enum Divided {
+    None,
+    Leaving(Arc<ScanSpec>),
+    Arriving(Share, NodeName),
+}
 
 #[derive(Serialize, Deserialize)]
 enum Operator {
     Scan { spec: Arc<ScanSpec>, share_of: Option<NodeName> },
+    DividedScan(Box<ScanSpec>),
     Guard,
     Yield,
     Fused,
@@ -35,7 +51,12 @@ impl PhysicalExtensionCodec for Codec {
         _: &dyn PhysicalProtoConverterExtension,
     ) -> Result<()> {
         let operator = if let Some(scan) = node.downcast_ref::<ScanExec>() {
-            Operator::Scan { spec: scan.spec().clone(), share_of: scan.share_of().cloned() }
+            match &self.divided {
+                Divided::Leaving(spec) if Arc::ptr_eq(spec, scan.spec()) => {
+                    Operator::DividedScan(spec.of(Vec::new()).into())
+                }
+                _ => Operator::Scan { spec: scan.spec().clone(), share_of: scan.share_of().cloned() },
+            }
         } else if node.is::<GuardExec>() {
             Operator::Guard
         } else if node.is::<YieldExec>() {
@@ -55,12 +76,29 @@ impl PhysicalExtensionCodec for Codec {
         _: &TaskContext,
         _: &dyn PhysicalProtoConverterExtension,
     ) -> Result<Arc<dyn ExecutionPlan>> {
+        let scan = |spec, share_of| Ok(Arc::new(ScanExec::new(self.reader.clone(), spec, share_of)) as _);
         match (postcard::from_bytes(bytes), inputs) {
-            (Ok(Operator::Scan { spec, share_of }), []) => Ok(Arc::new(ScanExec::new(self.0.clone(), spec, share_of))),
+            (Ok(Operator::Scan { spec, share_of }), []) => scan(spec, share_of),
+            (Ok(Operator::DividedScan(spec)), []) if let Divided::Arriving(share, node) = &self.divided => {
+                let Share { slices, partitions, parts_pruned } = share.clone();
+                scan(Arc::new(ScanSpec { slices, partitions, parts_pruned, ..*spec }), Some(node.clone()))
+            }
             (Ok(Operator::Guard), [input]) => Ok(GuardExec::over(input.clone())),
             (Ok(Operator::Yield), [input]) => Ok(YieldExec::over(input.clone())),
             (Ok(Operator::Fused), [input]) => Ok(FusedExec::over(input.clone())),
             _ => Err(to_datafusion(Error::corrupt("a plan holds an operator that this node does not know"))),
         }
+    }
+
+    fn try_decode_udf(&self, name: &str, _: &[u8]) -> Result<Arc<ScalarUDF>> {
+        self.functions.udf(name)
+    }
+
+    fn try_decode_udaf(&self, name: &str, _: &[u8]) -> Result<Arc<AggregateUDF>> {
+        self.functions.udaf(name)
+    }
+
+    fn try_decode_higher_order_function(&self, name: &str, _: &[u8]) -> Result<Arc<HigherOrderUDF>> {
+        self.functions.higher_order_function(name)
     }
 }

@@ -1,7 +1,8 @@
 //! The nodes that one attempt at a query runs on.
 //!
-//! Each costs the query a millisecond or two of CPU, so their number follows the rows scanned. A small table is read
-//! wherever it is needed. A little of a big one is read where it is cached, unless it is very little.
+//! Each costs the query a few tenths of a millisecond, and a trip to the store costs a hundred times that. So the rows
+//! of a big table's files are read by the nodes that have them, unless they are very few. Other nodes are taken only as
+//! the rows scanned call for them. A small table is read wherever it is needed.
 
 use std::str::FromStr;
 use std::sync::Arc;
@@ -17,14 +18,18 @@ use crate::scan::{Forecast, ScanSpec, Slice};
 const WORKER_ROWS: u64 = 1 << 19;
 /// Caching this many rows twice costs less than a trip to the node that has them.
 const LOCAL_ROWS: u64 = 1 << 16;
+/// One node merges this many partial groups sooner than several could be set up.
+const MERGER_ROWS: u64 = 1 << 22;
 
 /// The setting `silt.distribute`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Distribute {
     #[default]
     Auto,
-    /// Cuts every part among all the nodes, and shuffles among all of them. It is for testing with tiny tables.
+    /// Cuts every part among all the nodes. It is for testing with tiny tables.
     Always,
+    /// The same, and every plan is cut into stages that shuffle among all of them.
+    Shuffle,
     Never,
 }
 
@@ -35,8 +40,12 @@ impl FromStr for Distribute {
         match text.to_ascii_lowercase().as_str() {
             "auto" => Ok(Self::Auto),
             "always" => Ok(Self::Always),
+            "shuffle" => Ok(Self::Shuffle),
             "never" => Ok(Self::Never),
-            _ => Err(Error::invalid(SqlState::INVALID_PARAMETER, "silt.distribute must be auto, always or never")),
+            _ => Err(Error::invalid(
+                SqlState::INVALID_PARAMETER,
+                "silt.distribute must be auto, always, shuffle or never",
+            )),
         }
     }
 }
@@ -47,41 +56,74 @@ pub struct Crew {
     /// How many of them, from the first, are given rows to scan.
     scanners: usize,
     pub coordinator: Arc<Member>,
-    pub groups: u64,
-    pub is_forced: bool,
+    /// How many partial groups its nodes may make between them.
+    partial_groups: u64,
+    partition_rows: u64,
+    mode: Distribute,
 }
 
 impl Crew {
-    /// `None` if the coordinator had better run the query alone.
-    pub fn choose(available: Fleet, coordinator: Arc<Member>, forecast: &Forecast, mode: Distribute) -> Option<Self> {
+    /// `None` if the coordinator had better run the query alone. The fleet is looked at only if it may be of use.
+    pub fn choose(
+        available: impl FnOnce() -> Fleet,
+        coordinator: &Arc<Member>,
+        forecast: &Forecast,
+        mode: Distribute,
+    ) -> Option<Self> {
         let big = || forecast.scans.iter().filter(|scan| scan.is_of_big_table());
+        let rows = big().map(|scan| scan.rows_visited()).sum::<u64>();
+        let available = || Some(available()).filter(|fleet| !fleet.members().is_empty());
         let scanners = match mode {
-            _ if available.members().is_empty() || forecast.scans.is_empty() => return None,
-            Distribute::Always => available,
-            Distribute::Auto if big().map(|scan| scan.rows_visited()).sum::<u64>() > LOCAL_ROWS => {
-                available.narrowed_to(big().flat_map(|scan| &scan.slices), WORKER_ROWS)
+            Distribute::Always | Distribute::Shuffle if !forecast.scans.is_empty() => available()?,
+            Distribute::Auto if rows > LOCAL_ROWS => {
+                available()?.narrowed_to(big().flat_map(|scan| &scan.slices), WORKER_ROWS)
             }
-            Distribute::Auto | Distribute::Never => return None,
+            _ => return None,
         };
         // A stage of one task always runs on the coordinator. To forward it, add a second that has nothing to read.
         let idle = (scanners.members().len() == 1).then(|| coordinator.clone());
-        let fleet = Fleet::new(scanners.members().iter().cloned().chain(idle));
-        let (scanners, groups, is_forced) = (scanners.members().len(), forecast.groups, mode == Distribute::Always);
-        (fleet.members().len() > 1).then_some(Self { fleet, scanners, coordinator, groups, is_forced })
+        let (fleet, scanners) = (Fleet::new(scanners.members().iter().cloned().chain(idle)), scanners.members().len());
+        (fleet.members().len() > 1).then(|| Self {
+            fleet,
+            scanners,
+            coordinator: coordinator.clone(),
+            partial_groups: forecast.groups.saturating_mul(scanners as u64).min(rows),
+            partition_rows: forecast.partition_rows(),
+            mode,
+        })
     }
 
     pub fn size(&self) -> usize {
         self.fleet.members().len()
     }
 
+    pub fn is_forced(&self) -> bool {
+        self.mode != Distribute::Auto
+    }
+
+    pub fn may_gather(&self) -> bool {
+        self.mode != Distribute::Shuffle
+    }
+
+    /// How many nodes the final step of an aggregate is worth.
+    pub fn mergers(&self) -> usize {
+        self.partial_groups.div_ceil(MERGER_ROWS).max(1) as usize
+    }
+
+    /// How many partitions one node's share is worth.
+    pub fn partitions_for(&self, share: &[Slice]) -> usize {
+        let rows: u64 = share.iter().map(Slice::rows_visited).sum();
+        rows.div_ceil(self.partition_rows).max(1) as usize
+    }
+
     pub fn spreads(&self, scan: &ScanSpec) -> bool {
-        self.is_forced || scan.is_of_big_table()
+        self.is_forced() || scan.is_of_big_table()
     }
 
     /// One for each of the first `tasks` members.
     pub fn shares(&self, slices: &[Slice], tasks: usize) -> Vec<Vec<Slice>> {
         let scanners = self.fleet.first(tasks.min(self.scanners));
-        let mut shares = if self.is_forced { scanners.scatter(slices) } else { scanners.divide(slices) };
+        let mut shares = if self.is_forced() { scanners.scatter(slices) } else { scanners.divide(slices) };
         shares.resize(tasks, Vec::new());
         shares
     }

@@ -4,7 +4,8 @@
 //! counts and gives the same answer. That is why a query that loses a worker can simply be run again.
 //!
 //! - [`routing`] says which node reads which rows, and [`crew`] which nodes a query is worth.
-//! - [`stages`] cuts the plan. [`codec`] and [`channels`] carry it to each [`worker`].
+//! - [`gather`] cuts the common kind of plan, and each node runs its [`share`] and sends back [`pages`] of rows.
+//! - [`stages`] cuts any other, and [`channels`] carry it to each [`worker`]. [`codec`] encodes both kinds.
 //! - [`attempt`] watches the workers from the coordinator. [`lease`] and [`guard`] watch the coordinator from them.
 //! - [`warming`] fetches rows before they are needed.
 
@@ -12,9 +13,12 @@ mod attempt;
 mod channels;
 mod codec;
 mod crew;
+mod gather;
 mod guard;
 mod lease;
+mod pages;
 mod routing;
+mod share;
 mod stages;
 mod warming;
 mod worker;
@@ -23,8 +27,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::execution::{SessionState, TaskContext};
 use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::display::DisplayableExecutionPlan;
 use datafusion_distributed::{DistributedExec, DistributedExt, DistributedMetricsFormat, Worker};
 use parking_lot::Mutex;
 use silt_core::catalog::{Catalog, Member, Role};
@@ -36,11 +42,13 @@ use tokio::time::Instant;
 
 pub(crate) use self::attempt::{Attempt, Failure};
 use self::channels::Channels;
-use self::codec::Codec;
+use self::codec::{Codec, Divided};
 pub(crate) use self::crew::Crew;
 pub use self::crew::Distribute;
+use self::gather::GatherExec;
 use self::lease::{AttemptId, Keep, Leases};
 use self::routing::Fleet;
+use self::share::{Dispatch, Parked};
 use self::stages::{Stager, url_of};
 use self::warming::ScannedLately;
 pub(crate) use self::worker::TaskThreads;
@@ -65,6 +73,8 @@ struct Node {
     reader: Reader,
     network: Handle,
     threads: TaskThreads,
+    sessions: Sessions,
+    parked: Parked,
     stager: Stager,
     worker: Worker,
     channels: Channels,
@@ -90,8 +100,12 @@ impl Distribution {
         });
         reader.lend_to_peers(routes);
         routes.on(&reader, |reader, ScannedLately| async move { Ok(reader.usage().lately()) });
-        let tasks =
-            TaskSessions { sessions, reader: reader.clone(), leases: leases.clone(), channels: channels.clone() };
+        let tasks = TaskSessions {
+            sessions: sessions.clone(),
+            reader: reader.clone(),
+            leases: leases.clone(),
+            channels: channels.clone(),
+        };
         let (worker, stager, avoided_until) = (Worker::from_session_builder(tasks), Stager::new(), Mutex::default());
         let this = Self(Arc::new(Node {
             host,
@@ -99,6 +113,8 @@ impl Distribution {
             reader,
             network,
             threads,
+            sessions,
+            parked: Parked::default(),
             stager,
             worker,
             channels,
@@ -106,6 +122,8 @@ impl Distribution {
             avoided_until,
         }));
         routes.on(&this, Self::warm_output);
+        routes.on(&this, Self::run_share);
+        routes.on(&this, Self::next_page);
         this
     }
 
@@ -128,12 +146,13 @@ impl Distribution {
 
     /// The nodes to run a query on, unless this one had better run it alone.
     pub(crate) fn crew(&self, forecast: &Forecast, mode: Distribute) -> Option<Crew> {
-        let (catalog, now) = (self.0.reader.latest_catalog(), Instant::now());
-        let mut avoided = self.0.avoided_until.lock();
-        avoided.retain(|_, until| *until > now);
-        let available = Fleet::new(Fleet::up_in(&catalog).filter(|member| !avoided.contains_key(&member.name)));
-        drop(avoided);
-        Crew::choose(available, self.0.me.clone(), forecast, mode)
+        let available = || {
+            let (catalog, now) = (self.0.reader.latest_catalog(), Instant::now());
+            let mut avoided = self.0.avoided_until.lock();
+            avoided.retain(|_, until| *until > now);
+            Fleet::new(Fleet::up_in(&catalog).filter(|member| !avoided.contains_key(&member.name)))
+        };
+        Crew::choose(available, &self.0.me, forecast, mode)
     }
 
     /// Cuts a plan that was [made](Forecast::configure) for this crew. `None` if all of it has to run here after all.
@@ -141,37 +160,64 @@ impl Distribution {
         &self,
         plan: Arc<dyn ExecutionPlan>,
         crew: Crew,
-        mut state: SessionState,
-        context: &TaskContext,
+        state: SessionState,
+        context: &Arc<TaskContext>,
         with_metrics: bool,
     ) -> Result<Option<Attempt>> {
-        let (node, crew, undelivered) = (&self.0, Arc::new(crew), Arc::default());
-        let id = AttemptId(node.host.random.next_u64());
-        let config = state.config_mut();
-        let settings = config.get_extension::<QuerySettings>().unwrap_or_default();
-        let headers = Briefing { epoch: node.reader.latest_catalog().epoch, attempt: id, settings }.to_headers()?;
-        config.set_distributed_user_codec(Codec(node.reader.clone()));
-        config.set_distributed_channel_resolver(node.channels.reporting_to(Arc::clone(&undelivered)));
-        let cut = async {
-            let config = state.config_mut();
-            config.set_distributed_local_worker_context(node.worker.to_local_worker_context(url_of(&node.me)?));
-            config.set_distributed_passthrough_headers(headers)?;
-            config.set_distributed_metrics_collection(with_metrics)?;
-            // LZ4 sets up megabytes of buffers for each array, however small, and does it on the network's threads.
-            config.set_distributed_compression(None)?;
-            node.stager.cut(plan, &crew, &mut state).await
-        };
-        let plan = cut.await.map_err(from_datafusion)?;
-        Ok(plan.is::<DistributedExec>().then(|| Attempt {
+        let dispatch = Arc::new(Dispatch {
             distribution: self.clone(),
-            id,
+            attempt: AttemptId(self.0.host.random.next_u64()),
+            settings: state.config().get_extension::<QuerySettings>().unwrap_or_default(),
+            with_metrics,
+            undelivered: Arc::default(),
+            has_parked: false.into(),
+        });
+        let crew = Arc::new(crew);
+        // If it cannot be encoded, the stages find that out too, and know what to do.
+        let gathered = crew.may_gather().then(|| gather::cut(&plan, &crew, &dispatch).ok().flatten()).flatten();
+        let cut = match gathered {
+            Some(plan) => Some((plan, context.clone())),
+            None => self.stages(plan, &crew, &dispatch, state, context).await?,
+        };
+        Ok(cut.map(|(plan, context)| Attempt {
+            dispatch,
             crew,
             plan,
-            context: Arc::new(TaskContext::from(&state).with_runtime(context.runtime_env())),
-            undelivered,
+            context,
             rows: Arc::default(),
             is_under_way: false,
         }))
+    }
+
+    async fn stages(
+        &self,
+        plan: Arc<dyn ExecutionPlan>,
+        crew: &Arc<Crew>,
+        dispatch: &Dispatch,
+        mut state: SessionState,
+        context: &TaskContext,
+    ) -> Result<Option<(Arc<dyn ExecutionPlan>, Arc<TaskContext>)>> {
+        let (node, settings) = (&self.0, dispatch.settings.clone());
+        let headers =
+            Briefing { epoch: node.reader.latest_catalog().epoch, attempt: dispatch.attempt, settings }.to_headers()?;
+        let cut = async {
+            let config = state.config_mut();
+            config.set_distributed_user_codec(self.codec(Divided::None));
+            config.set_distributed_channel_resolver(node.channels.reporting_to(dispatch.undelivered.clone()));
+            config.set_distributed_local_worker_context(node.worker.to_local_worker_context(url_of(&node.me)?));
+            config.set_distributed_passthrough_headers(headers)?;
+            config.set_distributed_metrics_collection(dispatch.with_metrics)?;
+            // LZ4 sets up megabytes of buffers for each array, however small, and does it on the network's threads.
+            config.set_distributed_compression(None)?;
+            node.stager.cut(plan, crew, &mut state).await
+        };
+        let plan = cut.await.map_err(from_datafusion)?;
+        let context = || Arc::new(TaskContext::from(&state).with_runtime(context.runtime_env()));
+        Ok(plan.is::<DistributedExec>().then(|| (plan, context())))
+    }
+
+    fn codec(&self, divided: Divided) -> Codec {
+        Codec { reader: self.0.reader.clone(), functions: self.0.sessions.functions().clone(), divided }
     }
 
     fn avoid(&self, worker: &NodeName) {
@@ -185,14 +231,19 @@ impl Distribution {
     }
 }
 
-/// A plan in stages, as `EXPLAIN` shows it. `None` for any other plan.
-pub(crate) async fn explain(plan: &Arc<dyn ExecutionPlan>, has_run: bool) -> Result<Option<String>> {
-    Ok(match plan.is::<DistributedExec>() {
-        false => None,
-        true if has_run => {
-            let explained = datafusion_distributed::explain_analyze(plan.clone(), DistributedMetricsFormat::PerTask);
-            Some(explained.await.map_err(from_datafusion)?)
-        }
-        true => Some(datafusion_distributed::display_plan_ascii(&**plan, false)),
-    })
+/// A plan as `EXPLAIN` shows it, with the parts that run on other nodes.
+pub(crate) async fn explain(plan: &Arc<dyn ExecutionPlan>, has_run: bool) -> Result<String> {
+    if plan.is::<DistributedExec>() && has_run {
+        let explained = datafusion_distributed::explain_analyze(plan.clone(), DistributedMetricsFormat::PerTask);
+        return explained.await.map_err(from_datafusion);
+    } else if plan.is::<DistributedExec>() {
+        return Ok(datafusion_distributed::display_plan_ascii(&**plan, false));
+    }
+    let display = if has_run { DisplayableExecutionPlan::with_metrics } else { DisplayableExecutionPlan::new };
+    let mut text = display(&**plan).indent(false).to_string();
+    let walked = plan.apply(|node| {
+        text.extend(node.downcast_ref::<GatherExec>().map(GatherExec::explain));
+        Ok(TreeNodeRecursion::Continue)
+    });
+    walked.map(|_| text).map_err(from_datafusion)
 }

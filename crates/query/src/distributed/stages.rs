@@ -14,6 +14,7 @@ use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
+use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::repartition::RepartitionExec;
@@ -33,9 +34,6 @@ use super::guard::GuardExec;
 use crate::scan::ScanExec;
 
 type Plan = Arc<dyn ExecutionPlan>;
-
-/// One task merges this many groups sooner than several could be set up.
-const GROUPS_PER_TASK: u64 = 1 << 22;
 
 pub struct Stager(Arc<dyn QueryPlanner + Send + Sync>);
 
@@ -83,8 +81,7 @@ fn task_count(event: DesiredTaskCountEvent) -> Option<Result<DesiredTaskCountEve
         return Some(Ok(DesiredTaskCountEventResponse::desired(tasks)));
     }
     let is_final = *event.plan.downcast_ref::<AggregateExec>()?.mode() == AggregateMode::FinalPartitioned;
-    let tasks = crew.groups.div_ceil(GROUPS_PER_TASK).max(1) as usize;
-    (is_final && !crew.is_forced).then(|| Ok(DesiredTaskCountEventResponse::maximum(tasks)))
+    (is_final && !crew.is_forced()).then(|| Ok(DesiredTaskCountEventResponse::maximum(crew.mergers())))
 }
 
 fn divide(event: ScaleUpLeafNodeEvent) -> Option<Result<ScaleUpLeafNodeEventResponse>> {
@@ -118,13 +115,14 @@ fn read_small_tables_in_place(plan: Plan) -> Result<Transformed<Plan>> {
 }
 
 /// A limit or a `random()` would give each node different rows.
-fn is_the_same_everywhere(plan: &Plan) -> bool {
+pub fn is_the_same_everywhere(plan: &Plan) -> bool {
     let is_steady = if let Some(filter) = plan.downcast_ref::<FilterExec>() {
         !is_volatile(filter.predicate())
     } else if let Some(projection) = plan.downcast_ref::<ProjectionExec>() {
         !projection.expr().iter().any(|column| is_volatile(&column.expr))
     } else {
         plan.is::<crate::fused::FusedExec>()
+            || plan.is::<CoalescePartitionsExec>()
             || plan.downcast_ref::<ScanExec>().is_some_and(|scan| !scan.spec().is_of_big_table())
     };
     is_steady && plan.fetch().is_none() && plan.children().into_iter().all(is_the_same_everywhere)

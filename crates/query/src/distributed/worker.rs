@@ -16,7 +16,7 @@ use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::channels::Channels;
-use super::codec::Codec;
+use super::codec::{Codec, Divided};
 use super::lease::{AttemptId, Leases};
 use crate::engine::{QuerySettings, Sessions};
 use crate::error::to_datafusion;
@@ -62,8 +62,9 @@ impl WorkerSessionBuilder for TaskSessions {
         }
         metrics::counter!("silt_query_tasks_total").increment(1);
         let mut config = task.builder.config().take().unwrap_or_default();
+        let (reader, functions) = (self.reader.clone(), self.sessions.functions().clone());
         config.set_extension(self.leases.take(briefing.attempt));
-        config.set_distributed_user_codec(Codec(self.reader.clone()));
+        config.set_distributed_user_codec(Codec { reader, functions, divided: Divided::None });
         config.set_distributed_channel_resolver(self.channels.clone());
         Ok(self.sessions.for_task(config, &briefing.settings))
     }

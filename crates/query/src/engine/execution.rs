@@ -5,7 +5,6 @@ use std::sync::Arc;
 use datafusion::arrow::array::{ArrayRef, RecordBatch, StringViewArray};
 use datafusion::execution::{SessionState, TaskContext};
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::physical_plan::display::DisplayableExecutionPlan;
 use datafusion::physical_plan::joins::{CrossJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::statistics::{StatisticsArgs, StatisticsContext};
@@ -14,7 +13,7 @@ use futures::TryStreamExt;
 use silt_core::{Error, Result};
 use tokio::sync::mpsc;
 
-use super::{Engine, QuerySettings, subqueries, turns};
+use super::{Engine, QuerySettings, session, subqueries, turns};
 use crate::distributed::{self, Attempt, Distribute, Failure};
 use crate::error::from_datafusion;
 use crate::planner::Wanted;
@@ -37,7 +36,7 @@ pub(super) struct Execution {
 
 impl Execution {
     pub(super) fn new(engine: Engine, state: SessionState) -> Self {
-        let context = Arc::new(TaskContext::from(&state).with_runtime(engine.0.memory.for_query()));
+        let context = session::context(state.config().clone(), engine.0.memory.for_query());
         Self { engine, state, context }
     }
 
@@ -62,11 +61,7 @@ impl Execution {
                 Physical::Spread(attempt) => attempt.plan().clone(),
             }
         };
-        let text = match distributed::explain(&physical, has_run).await? {
-            Some(text) => text,
-            None if has_run => DisplayableExecutionPlan::with_metrics(&*physical).indent(false).to_string(),
-            None => DisplayableExecutionPlan::new(&*physical).indent(false).to_string(),
-        };
+        let text = distributed::explain(&physical, has_run).await?;
         let lines: ArrayRef = Arc::new(StringViewArray::from_iter_values(text.lines()));
         to.send(RecordBatch::try_from_iter([("plan", lines)]).map_err(Error::internal)?).await.ok();
         Ok(())
@@ -86,6 +81,10 @@ impl Execution {
         let crew = distribution.and_then(|distribution| distribution.crew(&forecast, mode));
         let mut state = self.state.clone();
         forecast.configure(state.config_mut(), crew.as_ref().map_or(1, |crew| crew.size()));
+        if crew.as_ref().is_some_and(|crew| crew.may_gather()) && forecast.is_summed() {
+            // So few groups are merged sooner than they could be dealt out to partitions.
+            state.config_mut().options_mut().optimizer.repartition_aggregations = false;
+        }
         let physical = state.query_planner().create_physical_plan(plan, &state).await;
         let fuses = state.config().get_extension::<QuerySettings>().is_some_and(|settings| settings.fuse);
         let physical =

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use datafusion::config::ConfigOptions;
 use datafusion::execution::runtime_env::RuntimeEnv;
-use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder, SessionStateDefaults};
+use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder, SessionStateDefaults, TaskContext};
 use datafusion::logical_expr::planner::ExprPlanner;
 use datafusion::prelude::SessionConfig;
 
@@ -54,23 +54,50 @@ pub(super) fn with_settings(base: &SessionState, settings: &Arc<QuerySettings>) 
 }
 
 fn apply(mut state: SessionState, settings: &Arc<QuerySettings>) -> SessionState {
-    state.config_mut().set_extension(Arc::clone(settings));
-    if !settings.time_zone.is_utc() {
-        state.config_mut().options_mut().execution.time_zone = Some(settings.time_zone.name().to_owned());
-    }
+    configure(state.config_mut(), settings);
     state.mark_start_execution();
     state
 }
 
+fn configure(config: &mut SessionConfig, settings: &Arc<QuerySettings>) {
+    config.set_extension(Arc::clone(settings));
+    if !settings.time_zone.is_utc() {
+        config.options_mut().execution.time_zone = Some(settings.time_zone.name().to_owned());
+    }
+}
+
+/// A plan holds its own functions, so this has none: copying their hundreds of names would cost more than a small scan.
+pub(super) fn context(config: SessionConfig, memory: Arc<RuntimeEnv>) -> Arc<TaskContext> {
+    let (scalar, higher_order, aggregate, window) = Default::default();
+    Arc::new(TaskContext::new(None, String::new(), config, scalar, higher_order, aggregate, window, memory))
+}
+
 /// Makes the session in which a worker runs its task: the coordinator's, with memory of its own.
+#[derive(Clone)]
 pub(crate) struct Sessions {
     threads: usize,
+    base: Arc<SessionState>,
     memory: Memory,
 }
 
 impl Sessions {
     pub(super) fn new(threads: usize, memory: Memory) -> Self {
-        Self { threads, memory }
+        Self { threads, base: Arc::new(build(threads, memory.for_query())), memory }
+    }
+
+    pub(crate) fn functions(&self) -> &Arc<SessionState> {
+        &self.base
+    }
+
+    /// All that it takes to run a plan that is already made.
+    pub(crate) fn context<T: Send + Sync + 'static>(
+        &self,
+        settings: &Arc<QuerySettings>,
+        extension: Arc<T>,
+    ) -> Arc<TaskContext> {
+        let mut config = self.base.config().clone().with_extension(extension);
+        configure(&mut config, settings);
+        context(config, self.memory.for_query())
     }
 
     /// Of `config`, only the extensions are kept.

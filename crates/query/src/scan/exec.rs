@@ -77,13 +77,7 @@ impl ScanExec {
 
     /// The same scan, of only these slices.
     pub fn share(&self, node: NodeName, slices: Vec<Slice>, parts_pruned: usize) -> Self {
-        let ScanSpec { table, table_rows, at, partitions, .. } = *self.spec;
-        let ScanSpec { table_name, columns, key, condition, .. } = &*self.spec;
-        let (table_name, columns, key, condition) =
-            (table_name.clone(), columns.clone(), key.clone(), condition.clone());
-        let spec =
-            ScanSpec { table, table_name, table_rows, at, columns, key, condition, slices, parts_pruned, partitions };
-        Self::new(self.reader.clone(), Arc::new(spec), Some(node))
+        Self::new(self.reader.clone(), Arc::new(ScanSpec { parts_pruned, ..self.spec.of(slices) }), Some(node))
     }
 
     /// One partition's blocks, with a vector for each column of the schema. It yields to other tasks between them.

@@ -61,16 +61,24 @@ impl Forecast {
         Ok(Self { scans, groups: groups.unwrap_or(0).min(rows), is_complete })
     }
 
+    /// How many rows are worth a partition.
+    pub fn partition_rows(&self) -> u64 {
+        if self.is_summed() { SUMMED_PARTITION_ROWS } else { PARTITION_ROWS }
+    }
+
+    /// Whether the rows of at most one big table go into a few groups.
+    pub fn is_summed(&self) -> bool {
+        let big_tables = self.scans.iter().filter(|scan| scan.is_of_big_table()).count();
+        self.is_complete && (1..=FEW_GROUPS).contains(&self.groups) && big_tables <= 1
+    }
+
     /// Sizes the plan for running on this many nodes.
     pub fn configure(&self, config: &mut SessionConfig, nodes: usize) {
         let rows: u64 = self.scans.iter().map(|scan| scan.rows_visited()).sum();
         let options = config.options_mut();
         options.optimizer.hash_join_single_partition_threshold = COLLECTED_BYTES;
         if self.is_complete {
-            let is_summed = (1..=FEW_GROUPS).contains(&self.groups)
-                && self.scans.iter().filter(|scan| scan.is_of_big_table()).count() <= 1;
-            let rows_each = if is_summed { SUMMED_PARTITION_ROWS } else { PARTITION_ROWS };
-            let worth_having = (rows / nodes as u64).div_ceil(rows_each) as usize;
+            let worth_having = (rows / nodes as u64).div_ceil(self.partition_rows()) as usize;
             options.execution.target_partitions = worth_having.clamp(1, options.execution.target_partitions);
             // Scans deal out their own rows evenly.
             options.optimizer.enable_round_robin_repartition = false;

@@ -71,6 +71,12 @@ impl Slice {
 }
 
 impl ScanSpec {
+    /// The same scan, of only these slices.
+    pub fn of(&self, slices: Vec<Slice>) -> Self {
+        let (table_name, columns) = (self.table_name.clone(), self.columns.clone());
+        Self { table_name, columns, key: self.key.clone(), condition: self.condition.clone(), slices, ..*self }
+    }
+
     pub fn rows_visited(&self) -> u64 {
         self.slices.iter().map(Slice::rows_visited).sum()
     }

@@ -29,6 +29,11 @@ async fn spread_over_several_nodes() {
     run_files(Protocol::Simple, "always").await;
 }
 
+#[tokio::test]
+async fn shuffled_among_several_nodes() {
+    run_files(Protocol::Simple, "shuffle").await;
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Protocol {
     Simple,

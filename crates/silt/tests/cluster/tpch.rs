@@ -93,7 +93,7 @@ async fn the_answers_are_duckdbs() {
     }
     let expected = duckdb(&[&history[..], &queries].concat()).await.split_off(history.len());
 
-    for mode in ["never", "always"] {
+    for mode in ["never", "always", "shuffle"] {
         rows(&client, &format!("SET silt.distribute = {mode}")).await;
         for (number, (sql, expected)) in (1..).zip(queries.iter().zip(&expected)) {
             assert!(expected.first().is_some_and(|row| row != "NULL"), "query {number} has no rows to compare");

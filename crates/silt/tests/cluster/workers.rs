@@ -41,7 +41,10 @@ async fn wait_for_tasks(cluster: &Cluster, nodes: &[&str], running: bool) {
 #[tokio::test]
 async fn several_nodes_give_the_answers_and_errors_of_one() {
     let cluster = with_table(3000).await;
-    compare_with_one_node(&cluster, &spreading(&cluster, 3).await).await;
+    let client = spreading(&cluster, 3).await;
+    compare_with_one_node(&cluster, &client).await;
+    rows(&client, "DROP TABLE d; SET silt.distribute = shuffle").await;
+    compare_with_one_node(&cluster, &client).await;
 }
 
 #[tokio::test]
@@ -52,9 +55,9 @@ async fn a_big_table_is_spread_and_a_small_one_read_in_place() {
     compare_with_one_node(&cluster, &client).await;
 
     let plan = async |sql| rows(&client, &format!("EXPLAIN {sql}")).await.join("\n");
-    assert!(!plan("SELECT sum(other) FROM d").await.contains("Stage"));
+    assert!(!plan("SELECT sum(other) FROM d").await.contains("Gather"));
     let joined = plan("SELECT other, sum(v) FROM t JOIN d ON k = id GROUP BY other").await;
-    assert!(joined.matches("─ Stage").count() == 1 && !joined.contains("Broadcast"), "{joined}");
+    assert!(joined.matches("GatherExec").count() == 1 && !joined.contains("Repartition"), "{joined}");
 
     // A little of a big table is read by the node that has it, whichever node is asked.
     rows(&client, "CHECKPOINT").await;
@@ -107,6 +110,9 @@ async fn compare_with_one_node(cluster: &Cluster, spread: &Client) {
         "SELECT a.k, b.k FROM t a JOIN t b ON a.v = b.k ORDER BY a.k, b.k LIMIT 5",
         "SELECT at::date, sum(extract(hour FROM at)), max(at::text) FROM d GROUP BY 1 ORDER BY 1",
         "SELECT k, w FROM t WHERE k IN (1, 2, 13, 2999) ORDER BY k",
+        "SELECT count(*), max(n), min(s) FROM (SELECT k / 3 || w AS s, sum(v) AS n FROM t GROUP BY 1) many",
+        "SELECT k, repeat(w, 2000) FROM t WHERE k < 3000 ORDER BY k DESC",
+        "SELECT count(*), sum(v) FROM t WHERE k < 0 GROUP BY ROLLUP (w)",
     ] {
         assert_eq!(rows(spread, sql).await, rows(&alone, sql).await, "{sql}");
     }
@@ -123,8 +129,18 @@ async fn compare_with_one_node(cluster: &Cluster, spread: &Client) {
 
 #[tokio::test]
 async fn a_worker_that_is_lost_in_mid_query_costs_a_retry() {
+    lose_workers("always").await;
+}
+
+#[tokio::test]
+async fn so_does_one_that_is_lost_in_mid_shuffle() {
+    lose_workers("shuffle").await;
+}
+
+async fn lose_workers(distribute: &str) {
     let cluster = with_table(3000).await;
     let client = spreading(&cluster, 3).await;
+    rows(&client, &format!("SET silt.distribute = {distribute}")).await;
     // Each needs a column that nobody has cached, so the store's outage holds it up.
     for (sql, answer, worker) in [("SELECT max(w) FROM t", "w9", "query-2"), ("SELECT min(w) FROM u", "w0", "query-3")]
     {
@@ -152,21 +168,43 @@ async fn a_worker_that_is_lost_in_mid_query_costs_a_retry() {
 
 #[tokio::test]
 async fn a_query_that_nobody_waits_for_stops_on_every_node() {
+    abandon(ENDLESS).await;
+}
+
+#[tokio::test]
+async fn so_does_a_gathered_one() {
+    abandon("SELECT max(md5(repeat(a.w, 500) || a.k + b.k)) FROM t a JOIN t b ON a.k % 2 = b.k % 2").await;
+}
+
+async fn abandon(endless: &str) {
     let cluster = with_table(30_000).await;
     let client = spreading(&cluster, 3).await;
     let cancel = async {
         wait_for_tasks(&cluster, &NODES, true).await;
         client.cancel_token().cancel_query(NoTls).await.unwrap();
     };
-    assert_eq!(tokio::join!(error_code(&client, ENDLESS), cancel).0, "57014");
+    assert_eq!(tokio::join!(error_code(&client, endless), cancel).0, "57014");
     wait_for_tasks(&cluster, &NODES, false).await;
 
     // A coordinator that is paused closes no connection and sends no word.
     tokio::select! {
-        answer = rows(&client, ENDLESS) => panic!("it ended with {answer:?}"),
+        answer = rows(&client, endless) => panic!("it ended with {answer:?}"),
         () = wait_for_tasks(&cluster, &NODES, true) => cluster.pause("query-1").await,
     }
     wait_for_tasks(&cluster, &NODES[1..], false).await;
+}
+
+#[tokio::test]
+async fn rows_that_a_worker_has_parked_are_dropped_with_their_cursor() {
+    let cluster = with_table(30_000).await;
+    let client = spreading(&cluster, 3).await;
+    let many = "SELECT a.k, b.k FROM t a JOIN t b ON a.w = b.w";
+    assert!(rows(&client, &format!("EXPLAIN {many}")).await.concat().contains("GatherExec"));
+    rows(&client, &format!("BEGIN; DECLARE c CURSOR FOR {many}")).await;
+    assert_eq!(rows(&client, "FETCH 200000 FROM c").await.len(), 200_000);
+    wait_for_tasks(&cluster, &NODES, true).await;
+    rows(&client, "ROLLBACK").await;
+    wait_for_tasks(&cluster, &NODES, false).await;
 }
 
 #[tokio::test]

@@ -1,0 +1,60 @@
+//! Rows on their way from a worker, a page at a time, in Arrow's stream format.
+
+use std::io::Cursor;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
+use datafusion::arrow::error::ArrowError;
+use datafusion::arrow::ipc::reader::StreamReader;
+use datafusion::arrow::ipc::writer::StreamWriter;
+use futures::{Stream, TryStreamExt};
+use silt_core::{Error, Result};
+use tokio::time::{Instant, timeout_at};
+
+/// The coordinator holds one page from each worker at a time.
+const PAGE_BYTES: usize = 1 << 20;
+/// Rows that trickle out wait this long for more, since a `LIMIT` above may need no others.
+const LINGER: Duration = Duration::from_millis(100);
+
+pub struct Page {
+    /// No bytes if there are no rows.
+    pub rows: Bytes,
+    pub is_last: bool,
+}
+
+pub async fn fill(rows: &mut (impl Stream<Item = Result<RecordBatch>> + Unpin)) -> Result<Page> {
+    let Some(first) = rows.try_next().await? else { return Ok(Page { rows: Bytes::new(), is_last: true }) };
+    let mut page = StreamWriter::try_new(Vec::new(), first.schema_ref()).map_err(Error::internal)?;
+    let (mut batch, deadline) = (first, Instant::now() + LINGER);
+    let is_last = loop {
+        compact(&batch).and_then(|batch| page.write(&batch)).map_err(Error::internal)?;
+        if page.get_ref().len() >= PAGE_BYTES {
+            break false;
+        }
+        match timeout_at(deadline, rows.try_next()).await {
+            Ok(Ok(Some(next))) => batch = next,
+            Ok(Ok(None)) => break true,
+            Ok(Err(error)) => return Err(error),
+            Err(_) => break false,
+        }
+    };
+    Ok(Page { rows: page.into_inner().map_err(Error::internal)?.into(), is_last })
+}
+
+/// A few rows of text may point into the buffers of a whole block, which would all be sent.
+fn compact(batch: &RecordBatch) -> Result<RecordBatch, ArrowError> {
+    let compact = |column: &ArrayRef| match (column.as_string_view_opt(), column.as_binary_view_opt()) {
+        (Some(text), _) => Arc::new(text.gc()) as ArrayRef,
+        (_, Some(bytes)) => Arc::new(bytes.gc()),
+        _ => column.clone(),
+    };
+    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+    RecordBatch::try_new_with_options(batch.schema(), batch.columns().iter().map(compact).collect(), &options)
+}
+
+pub fn read(page: Bytes) -> Result<impl Iterator<Item = Result<RecordBatch>> + Send> {
+    let batches = (!page.is_empty()).then(|| StreamReader::try_new(Cursor::new(page), None)).transpose();
+    Ok(batches.map_err(Error::corrupt)?.into_iter().flatten().map(|batch| batch.map_err(Error::corrupt)))
+}
