@@ -117,6 +117,8 @@ pub(crate) trait Question: Serialize + DeserializeOwned + Clone + Send + Sync + 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Ask<Q> {
     pub at: Lsn,
+    /// Every replica has already refused, so it is worth replaying the log for.
+    pub insists: bool,
     pub questions: Vec<(TabletId, Q)>,
 }
 

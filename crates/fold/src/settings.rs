@@ -79,12 +79,12 @@ pub struct Settings {
     /// How far the horizon trails the log, which covers a snapshot until its pin has been reported.
     #[serde(rename = "horizon_lag_ms", with = "millis")]
     pub horizon_lag: Duration,
-    /// How long a query node's pin can hold the horizon back: with room to spare, and past `pressure_share`.
+    /// How long a pin lasts: as a rule, and past `pressure_share` or, for one in the log, while its node is down.
     #[serde(rename = "longest_pin_ms", with = "millis")]
     pub longest_pin: Duration,
     #[serde(rename = "promised_pin_ms", with = "millis")]
     pub promised_pin: Duration,
-    /// Past this share of a delta node's budget, pins last only for `horizon_lag`.
+    /// Past this share of a delta node's budget, pins that are not in the log last only for `horizon_lag`.
     pub unpin_share: f64,
     #[serde(rename = "collect_interval_ms", with = "millis")]
     pub collect_interval: Duration,

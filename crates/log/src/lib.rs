@@ -21,7 +21,7 @@ mod settings;
 mod snapshot;
 pub mod transaction;
 
-pub use self::client::{Incoming, LogClient, Stager};
+pub use self::client::{Incoming, LastingPin, LogClient, Stager};
 pub use self::ddl::{Alteration, Ddl};
 pub use self::ledger::{Ledger, LedgerAtCut, Limits};
 pub use self::maintenance::{Accepted, FoldEverything, JobPlan, Maintenance, WarmOutput};

@@ -40,14 +40,27 @@ pub enum Maintenance {
     },
     /// The cut is the LSN at which this is accepted. The leader first lets open stagings end.
     Cut,
+    /// Only once the pins before its cut are saved.
     FinishCheckpoint(Checkpoint),
-    /// Raises it as far towards `to` as the open jobs allow.
+    /// Raises it as far towards `to` as the open jobs and unsaved pins allow.
     RaiseHorizon {
         to: Lsn,
     },
     ForgetRetired {
         through: Lsn,
     },
+    /// Refused if the horizon or the last checkpoint has passed `at`.
+    Pin {
+        at: Lsn,
+        holder: NodeName,
+    },
+    /// Its objects are named for `open_cut`, and are garbage unless they are published while that is open.
+    SavePin {
+        saved: Checkpoint,
+        open_cut: Lsn,
+    },
+    /// By the entries that made them.
+    Unpin(Vec<Lsn>),
     PutMember(Member),
     RemoveMember {
         name: NodeName,
@@ -63,7 +76,7 @@ impl Maintenance {
         matches!(
             self,
             PutMember(_) | RemoveMember { .. } | Cut | FinishCheckpoint(_) | RaiseHorizon { .. } | ForgetRetired { .. }
-        )
+        ) || matches!(self, Pin { .. } | SavePin { .. } | Unpin(_))
     }
 }
 

@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use silt_core::catalog::Catalog;
 use silt_core::{Epoch, Lsn, NodeName, TableId, UnixMillis};
 use silt_host::rpc::{Lane, Request};
 
@@ -36,6 +37,7 @@ requests! {
     GetSources: "log.sources" on Bulk -> Vec<(String, u64)>;
     IsResend: "log.is_resend" on Quick -> bool;
     GetCut: "log.cut" on Bulk -> LedgerAtCut;
+    GetCatalog: "log.catalog" on Bulk -> Arc<Catalog>;
 }
 
 /// A long poll, which ends early once the node knows a later leader or catalog.
@@ -144,3 +146,6 @@ pub(crate) struct IsResend(pub Source);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetCut(pub Lsn);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetCatalog(pub Lsn);

@@ -8,10 +8,10 @@ use silt_core::{Lsn, TableId};
 pub struct Report {
     /// The leader copies this into the catalog whenever it differs.
     pub member: Member,
-    /// The oldest snapshot that the node is still reading.
+    /// The oldest snapshot that the node is still reading, and has not pinned in the log.
     pub oldest_pinned: Option<Lsn>,
-    /// The oldest of those that belong to a `REPEATABLE READ` transaction.
-    pub oldest_lasting: Option<Lsn>,
+    /// Those of its pins in the log that it no longer wants, by the entries that made them.
+    pub ended_pins: Vec<Lsn>,
     /// From a log node: a client that reaches it has just said that it cannot reach the leader.
     pub hears_stranded: bool,
     /// Queries that are waiting for a core.
@@ -26,7 +26,7 @@ impl Report {
         Self {
             member,
             oldest_pinned: None,
-            oldest_lasting: None,
+            ended_pins: Vec::new(),
             hears_stranded: false,
             load: 0,
             incoming: Vec::new(),
@@ -50,7 +50,7 @@ pub struct DeltaReport {
 pub struct Reports {
     /// The latest of each member that is not down, by name.
     pub members: Vec<Report>,
-    /// The oldest snapshot that should stay readable.
+    /// The oldest snapshot that any of them is reading, but for those pinned in the log.
     pub oldest_pin: Option<Lsn>,
     /// False while a new leader has yet to hear from some member that is not down, and so may be missing a pin.
     pub complete: bool,
@@ -63,4 +63,9 @@ pub struct Reports {
     pub log_pressure: f64,
     /// The log since the last finished checkpoint's cut.
     pub untruncated_bytes: u64,
+}
+
+impl Reports {
+    /// The pressure from which heavy writes are refused.
+    pub const AT_BUDGET: f64 = 0.9;
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Checkpoint, Job, JobOutput, Member, Relation, Retired, Split, Table, Tablet, View};
+use super::{Catalog, Checkpoint, Job, JobOutput, Member, Pin, Relation, Retired, Split, Table, Tablet, View};
 use crate::{HashRange, JobId, Lsn, NodeName, ObjectName, Schema, TableId, TabletId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -76,6 +76,14 @@ pub enum Edit {
         through: Lsn,
     },
 
+    Pin {
+        at: Lsn,
+        holder: NodeName,
+    },
+    /// For the pins at its cut.
+    SavePin(Checkpoint),
+    Unpin(Vec<Lsn>),
+
     PutMember(Arc<Member>),
     RemoveMember {
         name: NodeName,
@@ -138,6 +146,16 @@ impl Catalog {
                     self.retired.pop_front();
                 }
             }
+
+            Edit::Pin { at, holder } => {
+                drop(self.pins.insert(lsn, Pin { at: *at, holder: holder.clone(), saved: None }))
+            }
+            Edit::SavePin(saved) => {
+                for (made, _) in self.pins.clone().iter().filter(|(_, pin)| pin.at == saved.cut) {
+                    self.pins[made].saved.get_or_insert_with(|| saved.clone());
+                }
+            }
+            Edit::Unpin(pins) => pins.iter().for_each(|made| drop(self.pins.remove(made))),
 
             Edit::PutMember(member) => drop(self.members.insert(member.name.clone(), member.clone())),
             Edit::RemoveMember { name } => drop(self.members.remove(name)),

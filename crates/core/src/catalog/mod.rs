@@ -39,8 +39,11 @@ pub struct Catalog {
     pub jobs: OrdMap<JobId, Arc<Job>>,
     #[serde(deserialize_with = "crate::envelope::bounded_map")]
     pub members: OrdMap<NodeName, Arc<Member>>,
-    /// The oldest LSN that can still be read.
+    /// The oldest LSN that can still be read, but for those of pins.
     pub horizon: Lsn,
+    /// By the entry that made each.
+    #[serde(deserialize_with = "crate::envelope::bounded_map")]
+    pub pins: OrdMap<Lsn, Pin>,
     /// The last finished checkpoint. Recovery starts from it.
     pub checkpoint: Option<Checkpoint>,
     /// The cut of the checkpoint that is being written, if any. A newer cut abandons it.
@@ -88,6 +91,17 @@ pub struct Checkpoint {
     pub manifest: ObjectName,
 }
 
+/// A snapshot that has been promised to a client, whatever becomes of the nodes that could answer for it.
+///
+/// Neither the horizon nor a checkpoint passes it until it has been saved, as a checkpoint of its own. From then on it
+/// needs only the bucket.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pin {
+    pub at: Lsn,
+    pub holder: NodeName,
+    pub saved: Option<Checkpoint>,
+}
+
 /// One reference to `object` ended at `at`. Bitmaps share objects, so there may be others.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retired {
@@ -114,6 +128,7 @@ impl Catalog {
             jobs: OrdMap::new(),
             members: OrdMap::new(),
             horizon: Lsn::ZERO,
+            pins: OrdMap::new(),
             checkpoint: None,
             open_cut: None,
             retired: Vector::new(),
@@ -136,6 +151,15 @@ impl Catalog {
 
     pub fn jobs_of(&self, tablet: TabletId) -> impl Iterator<Item = &Arc<Job>> {
         self.jobs.values().filter(move |job| job.tablet == tablet)
+    }
+
+    pub fn oldest_unsaved_pin(&self) -> Option<Lsn> {
+        self.pins.values().filter(|pin| pin.saved.is_none()).map(|pin| pin.at).min()
+    }
+
+    /// Every checkpoint that may yet be read: the last, and those of pins.
+    pub fn checkpoints(&self) -> impl Iterator<Item = &Checkpoint> {
+        self.pins.values().filter_map(|pin| pin.saved.as_ref()).chain(&self.checkpoint)
     }
 
     pub fn members_with(&self, role: Role) -> impl Iterator<Item = &Arc<Member>> {

@@ -7,6 +7,8 @@
 //!
 //! One replica of each tablet adds what is new to packs that many tablets share, so objects follow the bytes written,
 //! not tables × time. [`pieces`] decides what is written again, [`pack`] writes it, and [`rebuild`] reads it back.
+//!
+//! A pinned snapshot that a checkpoint is about to pass gets a manifest of its own, out of mostly the same pieces.
 
 #[cfg(test)]
 mod fuzz;
@@ -15,12 +17,13 @@ mod pieces;
 pub(crate) mod rebuild;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use silt_core::catalog::Checkpoint;
+use silt_core::catalog::{Catalog, Checkpoint};
 use silt_core::envelope::Format;
 use silt_core::object::Publisher;
-use silt_core::{Error, ObjectName, Result, TabletId};
+use silt_core::{Error, Lsn, ObjectName, Result, TabletId};
 use silt_log::LedgerAtCut;
 use silt_store::Store;
 
@@ -33,12 +36,44 @@ const FORMAT: Format = Format { name: "a checkpoint's manifest", magic: *b"SMAN"
 
 /// Has the replicas write packs for an open cut, and writes the manifest. The caller then proposes `FinishCheckpoint`.
 pub async fn write(delta: &DeltaClient, store: &Store, ledger: LedgerAtCut) -> Result<Checkpoint> {
+    let (catalog, open_cut) = (ledger.catalog.clone(), ledger.cut);
+    save(delta, store, &catalog, ledger, Pack { open_cut, others: Vec::from_iter(catalog.checkpoint.clone()) }).await
+}
+
+/// The same for a pin, while a later cut is open. The caller then proposes `SavePin`.
+///
+/// It shares what it can with `others`, each of which must be the last checkpoint, or have been written for this cut.
+pub async fn write_pin(
+    delta: &DeltaClient,
+    store: &Store,
+    latest: &Catalog,
+    (at, catalog): (Lsn, Arc<Catalog>),
+    open_cut: Lsn,
+    others: Vec<Checkpoint>,
+) -> Result<Checkpoint> {
+    save(delta, store, latest, LedgerAtCut { cut: at, catalog, sources: Vec::new() }, Pack { open_cut, others }).await
+}
+
+/// `latest` says whom to ask.
+async fn save(
+    delta: &DeltaClient,
+    store: &Store,
+    latest: &Catalog,
+    ledger: LedgerAtCut,
+    pack: Pack,
+) -> Result<Checkpoint> {
     let (host, catalog, cut) = (&delta.replicas.host, ledger.catalog.clone(), ledger.cut);
-    let questions = catalog.tablets.keys().map(|&tablet| (tablet, Pack { previous: catalog.checkpoint.clone() }));
-    let stored = delta.ask_all(&catalog, cut, questions.collect()).await?;
+    let questions = catalog.tablets.keys().map(|&tablet| (tablet, pack.clone()));
+    let stored = delta.ask_all(latest, cut, questions.collect()).await?;
     let manifest = Manifest { ledger, tablets: catalog.tablets.keys().copied().zip(stored).collect() };
     let bytes = host.cores.foreground(move || manifest.encode()).await;
-    let name = ObjectName::new(catalog.epoch, Publisher::Checkpoint { cut }, host.random.next_u64(), 0, "manifest");
+    let name = ObjectName::new(
+        catalog.epoch,
+        Publisher::Checkpoint { cut: pack.open_cut },
+        host.random.next_u64(),
+        0,
+        "manifest",
+    );
     store.put(&name, bytes.into()).await?;
     Ok(Checkpoint { cut, manifest: name })
 }

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
+use futures::future::try_join_all;
 use futures::{FutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::Checkpoint;
@@ -28,10 +29,12 @@ const BUSY_ITEMS: u64 = 1 << 16;
 /// These packs are most of the memory that a checkpoint takes, and each goes up over several connections.
 const UPLOADS_AT_ONCE: usize = 4;
 
-/// Asked at a cut.
+/// Asked at a cut, or at a pin before it.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Pack {
-    pub previous: Option<Checkpoint>,
+    pub open_cut: Lsn,
+    /// Their pieces need not be written again.
+    pub others: Vec<Checkpoint>,
 }
 
 impl Question for Pack {
@@ -52,14 +55,18 @@ struct Planned {
 
 pub async fn write(node: Arc<Node>, ask: Ask<Pack>) -> Result<Vec<Result<StoredTablet>>> {
     let cut = ask.at;
-    let slots = node.reach(cut, ask.questions.iter().map(|(tablet, _)| *tablet).collect()).await?;
-    let previous = match ask.questions.first().and_then(|(_, pack)| pack.previous.clone()) {
-        Some(checkpoint) => Some((node.store.get(&checkpoint.manifest).await?, checkpoint)),
-        None => None,
+    let tablets = Vec::from_iter(ask.questions.iter().map(|(tablet, _)| *tablet));
+    let is_pin = ask.questions.iter().any(|(_, pack)| pack.open_cut != cut);
+    let revived = if is_pin && ask.insists { node.revive(cut, true, &tablets).await } else { None };
+    let slots = match revived {
+        Some(slots) => slots,
+        None => node.reach(cut, tablets).await?,
     };
+    let Some((_, Pack { open_cut, others })) = ask.questions.into_iter().next() else { return Ok(Vec::new()) };
+    let manifests = try_join_all(others.iter().map(|other| node.store.get(&other.manifest))).await?;
     let planning = node.host.cores.foreground(move || {
-        let previous = previous.map(|(bytes, checkpoint)| Manifest::decode(&bytes, &checkpoint)).transpose()?;
-        Ok::<_, Error>(plan(cut, slots, previous.as_ref()))
+        let others = manifests.iter().zip(&others).map(|(bytes, other)| Manifest::decode(bytes, other));
+        Ok::<_, Error>(plan(cut, is_pin, slots, &others.collect::<Result<Vec<_>>>()?))
     });
     let (mut answers, planned) = planning.await?;
 
@@ -68,7 +75,7 @@ pub async fn write(node: Arc<Node>, ask: Ask<Pack>) -> Result<Vec<Result<StoredT
         if planned.is_empty() {
             return Ok::<_, Error>(None);
         }
-        let name = ObjectName::new(node.epoch, Publisher::Checkpoint { cut }, run, serial, "pack");
+        let name = ObjectName::new(node.epoch, Publisher::Checkpoint { cut: open_cut }, run, serial, "pack");
         let pack_bytes = node.settings.pack_bytes;
         let (pack, planned) = node.host.cores.foreground(move || (fill(cut, &mut planned, pack_bytes), planned)).await;
         Ok(Some((upload(node.store.clone(), name, pack?).boxed(), (node, serial + 1, planned))))
@@ -85,19 +92,24 @@ pub async fn write(node: Arc<Node>, ask: Ask<Pack>) -> Result<Vec<Result<StoredT
 
 fn plan(
     cut: Lsn,
+    is_pin: bool,
     slots: Vec<Result<Arc<Slot>>>,
-    previous: Option<&Manifest>,
+    others: &[Manifest],
 ) -> (Vec<Result<StoredTablet>>, VecDeque<Planned>) {
-    let old: BTreeMap<_, _> = previous.into_iter().flat_map(Manifest::streams).collect();
-    let mostly_dead = pieces::mostly_dead(old.values().copied().flatten());
+    let others = Vec::from_iter(others.iter().map(|other| BTreeMap::from_iter(other.streams())));
+    // A pin ends too soon to be worth tidying for.
+    let tidied = others.iter().filter(|_| !is_pin);
+    let mostly_dead = pieces::mostly_dead(tidied.flat_map(BTreeMap::values).copied().flatten());
     let mut planned = Vec::new();
     let answers = Vec::from_iter(slots.into_iter().enumerate().map(|(answer, slot)| {
         let slot = slot?;
-        let header = slot.read(|tablet| tablet.header(cut).cloned())?;
-        let plans = header
-            .streams
-            .iter()
-            .map(|(stream, needed)| pieces::plan(needed, old.get(stream).copied().unwrap_or_default(), &mostly_dead));
+        let header =
+            slot.read(|tablet| if is_pin { tablet.header_for_reading(cut) } else { tablet.header(cut).cloned() })?;
+        let plans = header.streams.iter().map(|(stream, needed)| {
+            let old = others.iter().filter_map(|other| Some(pieces::usable(needed, other.get(stream)?)));
+            let longest = old.max_by_key(|old| old.last().map(|piece| piece.items.end));
+            pieces::plan(needed, longest.unwrap_or_default(), &mostly_dead)
+        });
         let (kept, new): (Vec<_>, Vec<_>) = plans.unzip();
         let busy = new.iter().flatten().map(|items| items.end - items.start).sum::<u64>() >= BUSY_ITEMS;
         for (stream_index, ((stream, _), new)) in header.streams.iter().zip(new).enumerate() {

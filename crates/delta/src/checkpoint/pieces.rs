@@ -30,6 +30,12 @@ pub fn mostly_dead<'a>(pieces: impl Iterator<Item = &'a Piece>) -> BTreeSet<Obje
     packs.into_iter().filter(|(_, (live, size))| live * 2 < *size).map(|(pack, _)| pack.clone()).collect()
 }
 
+/// Those of a stream's pieces that can stand for the start of `needed`. They may come from a later cut.
+pub fn usable<'a>(needed: &Range<u64>, pieces: &'a [Piece]) -> &'a [Piece] {
+    let has_start = pieces.first().is_some_and(|first| first.items.start <= needed.start);
+    &pieces[..pieces.partition_point(|piece| has_start && piece.items.end <= needed.end)]
+}
+
 /// Covers `needed` with old pieces to keep and ranges to write.
 pub fn plan(needed: &Range<u64>, old: &[Piece], mostly_dead: &BTreeSet<ObjectName>) -> (Vec<Piece>, Vec<Range<u64>>) {
     let mut old = Vec::from_iter(old.iter().filter(|piece| piece.items.end > needed.start));

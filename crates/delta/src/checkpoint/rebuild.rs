@@ -16,7 +16,7 @@ use silt_part::DeleteBitmap;
 
 use super::pieces::Piece;
 use super::{Manifest, pack};
-use crate::node::{Node, Slot};
+use crate::node::{Node, Purpose, Slot};
 use crate::tablet::Tablet;
 use crate::tablet::image::Stream;
 
@@ -34,6 +34,7 @@ struct Wanted {
 pub async fn rebuild(
     node: &Arc<Node>,
     checkpoint: &Checkpoint,
+    purpose: Purpose,
     holds: impl Fn(&catalog::Tablet) -> bool,
 ) -> Result<(Catalog, BTreeMap<TabletId, Arc<Slot>>)> {
     let (bytes, of) = (read(node, || node.store.get(&checkpoint.manifest)).await?, checkpoint.clone());
@@ -60,7 +61,7 @@ pub async fn rebuild(
         let stored = tablets.remove(&entry.id).expect("a manifest has every tablet of its catalog");
         let file = |id| opened.remove(&id).expect("every file was opened");
         let tablet = Tablet::restore(&ledger.catalog, ledger.cut, entry, &stored.header, file);
-        let slot = node.new_slot(entry, Some(tablet));
+        let slot = node.new_slot(entry, Some(tablet), purpose);
         for ((stream, items), pieces) in stored.header.streams.iter().zip(stored.pieces) {
             wanted.push(Wanted { slot: slot.clone(), stream: *stream, first_item: items.start, pieces });
         }

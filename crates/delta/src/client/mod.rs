@@ -156,7 +156,7 @@ impl DeltaClient {
         at: Lsn,
     ) -> BTreeMap<TabletId, TabletStats> {
         let questions = tablets.into_iter().map(|tablet| (tablet, Stats)).collect_vec();
-        let answers = self.replicas.ask(catalog, at, &questions).await;
+        let answers = self.replicas.ask(catalog, at, false, &questions).await;
         questions.iter().zip(answers).filter_map(|((tablet, _), answer)| Some((*tablet, answer.ok()?))).collect()
     }
 
@@ -165,7 +165,7 @@ impl DeltaClient {
         if tablets.is_empty() {
             return tablets;
         }
-        let request = Ask { at, questions: tablets.iter().map(|&tablet| (tablet, Reached)).collect() };
+        let request = Ask { at, insists: false, questions: tablets.iter().map(|&tablet| (tablet, Reached)).collect() };
         let answers = self.replicas.host.rpc.call(&node.rpc, &request, timeout).await.unwrap_or_default();
         tablets.into_iter().zip(answers).filter(|(_, answer)| answer.is_ok()).map(|(tablet, _)| tablet).collect()
     }
@@ -194,7 +194,7 @@ impl DeltaClient {
     ) -> Result<Vec<Q::Answer>> {
         let settings = &self.replicas.settings;
         let deadline = tokio::time::Instant::now() + Duration::from_millis(settings.retry_for_ms);
-        let mut answers = self.replicas.ask(catalog, at, &questions).await;
+        let mut answers = self.replicas.ask(catalog, at, false, &questions).await;
         loop {
             let refused = answers.iter().positions(|answer| answer.as_ref().is_err_and(Error::is_retry)).collect_vec();
             if refused.is_empty() || tokio::time::Instant::now() >= deadline {
@@ -203,7 +203,7 @@ impl DeltaClient {
             tokio::time::sleep(self.replicas.host.random.jitter(Duration::from_millis(settings.hedge_after_ms) * 4))
                 .await;
             let again = refused.iter().map(|&index| questions[index].clone()).collect_vec();
-            for (index, answer) in refused.into_iter().zip(self.replicas.ask(catalog, at, &again).await) {
+            for (index, answer) in refused.into_iter().zip(self.replicas.ask(catalog, at, true, &again).await) {
                 answers[index] = answer;
             }
         }

@@ -44,6 +44,7 @@ impl Replicas {
         &self,
         catalog: &Catalog,
         at: Lsn,
+        insists: bool,
         questions: &[(TabletId, Q)],
     ) -> Vec<Result<Q::Answer>> {
         let mut groups = BTreeMap::<Vec<&NodeName>, Vec<usize>>::new();
@@ -51,7 +52,8 @@ impl Replicas {
             groups.entry(holders(catalog, *tablet)).or_default().push(index);
         }
         let asks = groups.into_iter().map(|(names, indexes)| async move {
-            let request = Ask { at, questions: indexes.iter().map(|&index| questions[index].clone()).collect() };
+            let request =
+                Ask { at, insists, questions: indexes.iter().map(|&index| questions[index].clone()).collect() };
             let answers = self.ask_until_heard(&self.in_order(catalog, &names), &request).await;
             indexes.into_iter().zip(answers)
         });
@@ -99,7 +101,11 @@ impl Replicas {
                 let reply = self
                     .host
                     .rpc
-                    .call(&member.rpc, &Ask { at, questions }, Duration::from_millis(self.settings.timeout_ms))
+                    .call(
+                        &member.rpc,
+                        &Ask { at, insists: request.insists, questions },
+                        Duration::from_millis(self.settings.timeout_ms),
+                    )
                     .await;
                 (member, indexes, reply)
             });
@@ -148,7 +154,7 @@ impl Replicas {
     pub async fn doubt(&self, member: &Member, at: Lsn, tablet: TabletId, lane: Lane) {
         sleep(Duration::from_millis(self.settings.hedge_after_ms)).await;
         if lane == Lane::Bulk {
-            let check = Ask { at, questions: vec![(tablet, Reached)] };
+            let check = Ask { at, insists: false, questions: vec![(tablet, Reached)] };
             let timeout = Duration::from_millis(self.settings.check_timeout_ms);
             while self.host.rpc.call(&member.rpc, &check, timeout).await.is_ok_and(|all| all.iter().all(Result::is_ok))
             {

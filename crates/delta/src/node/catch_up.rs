@@ -4,7 +4,6 @@
 //! placed here or has failed, a second follower rebuilds it from the checkpoint and runs after the first. Once the
 //! second is close, the first stands still, lets it draw level, and adopts its tablets. The others never stop.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -95,9 +94,7 @@ async fn beside<T, S>(side: &mut Option<BoxFuture<'_, S>>, main: impl Future<Out
 }
 
 fn scope_of_missing(follower: &Follower) -> Option<Scope> {
-    let mut ranges = BTreeMap::<_, Vec<_>>::new();
-    follower.missing().for_each(|tablet| ranges.entry(tablet.table).or_default().push(tablet.hashes));
-    (!ranges.is_empty()).then_some(Scope::Ranges(ranges))
+    follower.missing().next().map(|_| Scope::around(follower.missing()))
 }
 
 /// Shows readers how far the follower has got.
@@ -123,7 +120,7 @@ async fn run_after(node: &Arc<Node>, log: &impl LogFeed, scope: Scope) -> Result
     }
 }
 
-async fn run_to(log: &impl LogFeed, mut follower: Follower, target: Lsn) -> Result<Follower> {
+pub async fn run_to(log: &impl LogFeed, mut follower: Follower, target: Lsn) -> Result<Follower> {
     while follower.through < target {
         match log.follow(follower.through).await? {
             Feed::Records { records, through, .. } => follower.advance(records, through.min(target)).await,

@@ -11,7 +11,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use super::Node;
 use super::indexes::Download;
-use super::slot::{Duty, Event, Slot, Work};
+use super::slot::{Duty, Event, Purpose, Slot, Work};
 use super::staged::StagedBatch;
 use crate::checkpoint::rebuild::rebuild;
 use crate::tablet::{Shared, Tablet};
@@ -26,6 +26,12 @@ pub enum Scope {
 }
 
 impl Scope {
+    pub fn around<'a>(tablets: impl Iterator<Item = &'a Arc<catalog::Tablet>>) -> Self {
+        let mut ranges = BTreeMap::<_, Vec<_>>::new();
+        tablets.for_each(|tablet| ranges.entry(tablet.table).or_default().push(tablet.hashes));
+        Self::Ranges(ranges)
+    }
+
     fn holds(&self, node: &Node, tablet: &catalog::Tablet) -> bool {
         let overlaps = |range: &HashRange| range.first <= tablet.hashes.last && tablet.hashes.first <= range.last;
         match self {
@@ -38,6 +44,7 @@ impl Scope {
 pub struct Follower {
     node: Arc<Node>,
     scope: Scope,
+    purpose: Purpose,
     pub catalog: Catalog,
     pub through: Lsn,
     /// Of tablets that are in the catalog.
@@ -84,14 +91,20 @@ impl Drop for ScheduleOnDrop<'_> {
 
 impl Follower {
     /// Starts from a checkpoint, or without one from the log's beginning.
-    pub async fn start(node: &Arc<Node>, scope: Scope, checkpoint: Option<&Checkpoint>) -> Result<Self> {
+    pub async fn start(
+        node: &Arc<Node>,
+        scope: Scope,
+        purpose: Purpose,
+        checkpoint: Option<&Checkpoint>,
+    ) -> Result<Self> {
         let (catalog, slots) = match checkpoint {
-            Some(checkpoint) => rebuild(node, checkpoint, |tablet| scope.holds(node, tablet)).await?,
+            Some(checkpoint) => rebuild(node, checkpoint, purpose, |tablet| scope.holds(node, tablet)).await?,
             None => (node.genesis.clone(), BTreeMap::new()),
         };
         let mut follower = Self {
             node: node.clone(),
             scope,
+            purpose,
             catalog,
             through: checkpoint.map_or(Lsn::ZERO, |checkpoint| checkpoint.cut),
             unpublished: slots.values().cloned().collect(),
@@ -190,7 +203,7 @@ impl Follower {
             Edit::BeginSplit { tablet, cells } => self.give(dealing, *tablet, Event::BeginSplit(cells.clone())),
             Edit::FinishSplit { tablet } if self.slots.contains_key(tablet) => {
                 let children = self.catalog.tablets.range(before.next.tablet..);
-                let children = Vec::from_iter(children.map(|(_, child)| self.node.new_slot(child, None)));
+                let children = Vec::from_iter(children.map(|(_, child)| self.node.new_slot(child, None, self.purpose)));
                 children.iter().for_each(|child| self.add(child.clone()));
                 self.retire(dealing, *tablet, Event::FinishSplit { children });
             }
@@ -217,7 +230,7 @@ impl Follower {
             let entry = &self.catalog.tablets[id];
             if self.scope.holds(&self.node, entry) {
                 let tablet = Tablet::new(*id, entry.hashes, lsn, table.schema.clone(), self.catalog.rules);
-                self.add(self.node.new_slot(entry, Some(tablet)));
+                self.add(self.node.new_slot(entry, Some(tablet), self.purpose));
             }
         }
     }

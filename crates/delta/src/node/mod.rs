@@ -12,6 +12,7 @@
 mod catch_up;
 mod follower;
 mod indexes;
+mod revivals;
 mod serve;
 mod slot;
 mod spill;
@@ -35,7 +36,8 @@ use silt_log::{DeltaReport, Feed, LogClient, Report};
 use silt_store::Store;
 
 use self::indexes::Indexes;
-pub(crate) use self::slot::Slot;
+use self::revivals::Revivals;
+pub(crate) use self::slot::{Purpose, Slot};
 use self::spill::Scratch;
 use self::staged::Staging;
 use self::workers::Workers;
@@ -46,6 +48,10 @@ use crate::tablet::Tablet;
 pub trait LogFeed: Send + Sync + 'static {
     /// A recent catalog.
     fn catalog(&self) -> Arc<Catalog>;
+    /// The catalog at an LSN that no checkpoint has passed. A stand-in that has no pins is never asked.
+    fn catalog_at(&self, at: Lsn) -> impl Future<Output = Result<Arc<Catalog>>> + Send {
+        std::future::ready(Err(Error::retry(format!("the catalog at {at} is not kept"))))
+    }
     /// What comes after `after`. Waits a little if there is nothing yet.
     fn follow(&self, after: Lsn) -> impl Future<Output = Result<Feed>> + Send;
     /// Sends heartbeats until it is dropped.
@@ -55,6 +61,10 @@ pub trait LogFeed: Send + Sync + 'static {
 impl LogFeed for LogClient {
     fn catalog(&self) -> Arc<Catalog> {
         self.latest().catalog
+    }
+
+    async fn catalog_at(&self, at: Lsn) -> Result<Arc<Catalog>> {
+        self.catalog_at(at).await
     }
 
     async fn follow(&self, after: Lsn) -> Result<Feed> {
@@ -94,6 +104,7 @@ impl DeltaNode {
                 biased;
                 never = log.keep_reporting(report) => never,
                 never = node.workers.run(&node.host.cores) => never,
+                never = revivals::run(&node, &log) => never,
                 never = upkeep::run(&node) => never,
                 never = catch_up::follow_for_ever(&node, &log) => never,
             }
@@ -132,6 +143,7 @@ pub(crate) struct Node {
     name: NodeName,
     scratch: Arc<Scratch>,
     staging: Staging,
+    revivals: Revivals,
     workers: Arc<Workers>,
     served: watch::Sender<Served>,
     /// Those that are still being rebuilt too.
@@ -179,6 +191,7 @@ impl Node {
             indexes: Indexes::new(host, store.clone(), &settings),
             staging: Staging::new(scratch.clone(), settings.staged_memory_bytes),
             workers: Arc::new(Workers::new(settings.queue_bytes)),
+            revivals: Revivals::default(),
             served: watch::Sender::new(Served::NOTHING),
             slots: Mutex::default(),
             status: Mutex::new(Status { is_up: false, is_in_step: false, report }),
@@ -201,8 +214,8 @@ impl Node {
     }
 
     /// Without a tablet, the slot waits for its parent's split to bring one.
-    pub fn new_slot(&self, entry: &catalog::Tablet, tablet: Option<Tablet>) -> Arc<Slot> {
-        let slot = Arc::new(Slot::new(entry.id, entry.table, tablet));
+    pub fn new_slot(&self, entry: &catalog::Tablet, tablet: Option<Tablet>, purpose: Purpose) -> Arc<Slot> {
+        let slot = Arc::new(Slot::new(entry.id, entry.table, tablet, purpose));
         self.slots.lock().push(Arc::downgrade(&slot));
         slot
     }

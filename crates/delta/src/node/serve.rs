@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use silt_core::{JobId, Lsn, Result};
+use silt_core::{JobId, Lsn, Result, TabletId};
 use silt_host::rpc::Routes;
 use tokio::time::Instant;
 
@@ -28,24 +28,47 @@ pub fn add_routes(node: &Arc<Node>, routes: &mut Routes) {
 }
 
 trait Read: Question {
+    /// Whether a query may ask it of a pinned snapshot.
+    const REVIVES: bool = false;
+
     fn read(&self, slot: &Slot, at: Lsn) -> Result<Self::Answer>;
 }
 
-async fn answer<Q: Read>(node: Arc<Node>, Ask { at, questions }: Ask<Q>) -> Result<Vec<Result<Q::Answer>>> {
+async fn answer<Q: Read>(node: Arc<Node>, Ask { at, insists, questions }: Ask<Q>) -> Result<Vec<Result<Q::Answer>>> {
     let asked = Instant::now();
     let slots = node.reach(at, questions.iter().map(|(tablet, _)| *tablet).collect()).await;
     metrics::histogram!("silt_delta_read_wait_seconds", "method" => Q::METHOD).record(asked.elapsed());
     let (slots, reached) = (slots?, Instant::now());
+    let (mut answers, questions) = read_all(&node, at, slots, questions).await;
+    metrics::histogram!("silt_delta_answer_seconds", "method" => Q::METHOD).record(reached.elapsed());
+
+    let refused = answers.iter_mut().zip(questions).filter(|(answer, _)| Q::REVIVES && answer.is_err());
+    let (refusals, questions): (Vec<_>, Vec<_>) = refused.unzip();
+    let tablets = Vec::from_iter(questions.iter().map(|(tablet, _)| *tablet));
+    if !tablets.is_empty()
+        && let Some(slots) = node.revive(at, insists, &tablets).await
+    {
+        let (revived, _) = read_all(&node, at, slots, questions).await;
+        refusals.into_iter().zip(revived).for_each(|(refusal, answer)| *refusal = answer);
+    }
+    Ok(answers)
+}
+
+/// It hands the questions back.
+async fn read_all<Q: Read>(
+    node: &Node,
+    at: Lsn,
+    slots: Vec<Result<Arc<Slot>>>,
+    questions: Vec<(TabletId, Q)>,
+) -> (Vec<Result<Q::Answer>>, Vec<(TabletId, Q)>) {
     let answering = node.host.cores.foreground(move || {
         let answers =
-            Vec::from_iter(slots.into_iter().zip(questions).map(|(slot, (_, asked))| asked.read(&*slot?, at)));
+            Vec::from_iter(slots.into_iter().zip(&questions).map(|(slot, (_, asked))| asked.read(&*slot?, at)));
         let sent_bytes = postcard::experimental::serialized_size(&answers).unwrap_or(0);
         metrics::counter!("silt_delta_sent_bytes_total", "method" => Q::METHOD).increment(sent_bytes as u64);
-        answers
+        (answers, questions)
     });
-    let answers = answering.await;
-    metrics::histogram!("silt_delta_answer_seconds", "method" => Q::METHOD).record(reached.elapsed());
-    Ok(answers)
+    answering.await
 }
 
 async fn reached(node: Arc<Node>, ask: Ask<Reached>) -> Result<Vec<Result<()>>> {
@@ -77,18 +100,24 @@ fn find_copies(slot: &Slot, job: JobId, mut copies: Copies) -> Result<()> {
 }
 
 impl Read for Describe {
+    const REVIVES: bool = true;
+
     fn read(&self, slot: &Slot, at: Lsn) -> Result<Self::Answer> {
         slot.read(|tablet| tablet.describe(at, &self.bounded))
     }
 }
 
 impl Read for Want {
+    const REVIVES: bool = true;
+
     fn read(&self, slot: &Slot, at: Lsn) -> Result<Self::Answer> {
         slot.check_disk(slot.read(|tablet| tablet.fetch(at, self))?.load())
     }
 }
 
 impl Read for Locate {
+    const REVIVES: bool = true;
+
     fn read(&self, slot: &Slot, at: Lsn) -> Result<Self::Answer> {
         slot.read(|tablet| tablet.locate(at, &self.keys))
     }

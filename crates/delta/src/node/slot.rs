@@ -65,9 +65,17 @@ impl Event {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    Following,
+    /// It stands still at a pin's LSN. The horizon does not concern it, and nor does the budget.
+    Revived,
+}
+
 pub struct Slot {
     pub id: TabletId,
     pub table: TableId,
+    pub purpose: Purpose,
     tablet: RwLock<Option<Tablet>>,
     inbox: Mutex<Inbox>,
     progress: Notify,
@@ -110,7 +118,7 @@ pub enum Stop {
 }
 
 impl Slot {
-    pub fn new(id: TabletId, table: TableId, tablet: Option<Tablet>) -> Self {
+    pub fn new(id: TabletId, table: TableId, tablet: Option<Tablet>, purpose: Purpose) -> Self {
         let inbox = Inbox {
             queue: VecDeque::new(),
             applying: tablet.is_none().then_some(Lsn::ZERO),
@@ -122,7 +130,7 @@ impl Slot {
             released_to: Lsn::ZERO,
             usage: None,
         };
-        Self { id, table, tablet: RwLock::new(tablet), inbox: Mutex::new(inbox), progress: Notify::new() }
+        Self { id, table, purpose, tablet: RwLock::new(tablet), inbox: Mutex::new(inbox), progress: Notify::new() }
     }
 
     pub fn push(&self, work: Work) -> Duty {

@@ -12,7 +12,7 @@ use tokio::sync::mpsc;
 
 use super::follower::{Follower, Scope};
 use super::spill::SpillFile;
-use super::{LogFeed, Node};
+use super::{LogFeed, Node, Purpose};
 
 const FORMAT: Format = Format { name: "the log's tail", magic: *b"STAL", version: 1 };
 /// Each is at most a few megabytes.
@@ -24,7 +24,7 @@ pub async fn rebuild(node: &Arc<Node>, log: &impl LogFeed, scope: Scope) -> Resu
     let (keep, mut kept) = mpsc::channel::<SpillFile>(MAX_FEEDS);
     let replay = async {
         let is_first = matches!(scope, Scope::Placed);
-        let mut follower = Follower::start(node, scope, checkpoint.as_ref()).await?;
+        let mut follower = Follower::start(node, scope, Purpose::Following, checkpoint.as_ref()).await?;
         while let Ok(file) = kept.try_recv() {
             let (records, through) = node.host.cores.foreground(move || FORMAT.decode(&file.read_all()?)).await?;
             follower.advance(records, through).await;

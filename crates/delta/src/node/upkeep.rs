@@ -11,7 +11,7 @@ use metrics::gauge;
 use silt_core::Lsn;
 use silt_log::DeltaReport;
 
-use super::{Node, Slot, Status};
+use super::{Node, Purpose, Slot, Status};
 use crate::tablet::Spillable;
 
 const HEAVIEST_TABLES: usize = 8;
@@ -43,7 +43,8 @@ fn round(node: &Node) {
     let (mut tables, mut spillable) = (BTreeMap::new(), Vec::new());
     let (mut delta_bytes, mut retained_bytes, mut in_memory) = (0, 0, 0);
     for slot in slots {
-        let Some(usage) = slot.tidy(horizon).filter(|_| !slot.has_failed()) else {
+        let is_revived = slot.purpose == Purpose::Revived;
+        let Some(usage) = slot.tidy(if is_revived { Lsn::ZERO } else { horizon }).filter(|_| !slot.has_failed()) else {
             node.served.send_if_modified(|served| {
                 if served.slots.get(&slot.id).is_some_and(|served| Arc::ptr_eq(served, &slot)) {
                     served.slots.remove(&slot.id);
@@ -52,9 +53,11 @@ fn round(node: &Node) {
             });
             continue;
         };
-        *tables.entry(slot.table).or_insert(0) += usage.delta_bytes + usage.retained_bytes;
-        delta_bytes += usage.delta_bytes;
-        retained_bytes += usage.retained_bytes;
+        if !is_revived {
+            *tables.entry(slot.table).or_insert(0) += usage.delta_bytes + usage.retained_bytes;
+            delta_bytes += usage.delta_bytes;
+            retained_bytes += usage.retained_bytes;
+        }
         in_memory += usage.spillable_bytes;
         spillable.extend((usage.spillable_bytes > 0).then_some(slot));
     }

@@ -91,17 +91,8 @@ pub struct Image {
 
 impl Tablet {
     pub fn cut(&mut self, cut: Lsn) {
-        let (mut chunks, mut streams) = (Vec::new(), vec![(Stream::Markers(self.id), self.markers.numbers())]);
-        for chunk in self.chunks.values().filter(|chunk| chunk.life.is_alive()) {
-            let (id, hashes, shape, open) = (chunk.id, chunk.hashes, chunk.shape.clone(), chunk.is_open());
-            chunks.push(ChunkHeader { id, hashes, shape, open });
-            streams.push((Stream::Rows(id), 0..chunk.rows.now().into()));
-            streams.push((Stream::Tombstones(PartId::Chunk(id)), 0..chunk.tombstones.count().into()));
-        }
-        for (&id, base) in self.files.iter().filter(|(_, base)| base.life.is_alive()) {
-            let unpublished = base.published.now().into()..base.tombstones.count().into();
-            streams.push((Stream::Tombstones(PartId::File(id)), unpublished));
-        }
+        let Header { chunks, mut streams, .. } = self.parts_at(cut);
+        streams.insert(0, (Stream::Markers(self.id), self.markers.numbers()));
         streams.extend(self.jobs.iter().map(|(&id, job)| (Stream::Died(id), 0..job.died.len() as u64)));
         streams.retain(|(_, items)| !items.is_empty());
         let header = Header {
@@ -120,9 +111,37 @@ impl Tablet {
         Ok(&self.image(cut)?.header)
     }
 
+    /// For a pin, whose LSN was not a cut. It leaves out jobs and markers, so what it restores can only be read.
+    pub fn header_for_reading(&self, at: Lsn) -> Result<Header> {
+        self.check(at).map(|()| self.parts_at(at))
+    }
+
+    fn parts_at(&self, at: Lsn) -> Header {
+        let (mut chunks, mut streams) = (Vec::new(), Vec::new());
+        for chunk in self.chunks.values().filter(|chunk| chunk.life.contains(at)) {
+            let (id, hashes, shape, rows) = (chunk.id, chunk.hashes, chunk.shape.clone(), chunk.rows.at(at));
+            chunks.push(ChunkHeader { id, hashes, shape, open: chunk.is_open() || rows < chunk.rows.now() });
+            streams.push((Stream::Rows(id), 0..rows.into()));
+            streams.push((Stream::Tombstones(PartId::Chunk(id)), 0..chunk.tombstones.count_at(at).into()));
+        }
+        for (&id, base) in self.files.iter().filter(|(_, base)| base.life.contains(at)) {
+            let unpublished = base.published.at(at).into()..base.tombstones.count_at(at).into();
+            streams.push((Stream::Tombstones(PartId::File(id)), unpublished));
+        }
+        streams.retain(|(_, items)| !items.is_empty());
+        Header {
+            next_serial: self.next_serial,
+            chunks,
+            jobs: Vec::new(),
+            first_marker: 0,
+            unfolded_since: None,
+            streams,
+        }
+    }
+
     /// Some of the items that the header of this cut needs.
     pub fn excerpt(&self, cut: Lsn, stream: Stream, items: Range<u64>) -> Result<Excerpt> {
-        let (image, narrow) = (self.image(cut)?, items.start as u32..items.end as u32);
+        let narrow = items.start as u32..items.end as u32;
         let excerpt = match stream {
             Stream::Rows(id) => self.chunk(id).map(|chunk| {
                 Excerpt::Rows((0..chunk.shape.len()).map(|column| chunk.slice(column, narrow.clone())).collect())
@@ -132,11 +151,16 @@ impl Tablet {
                 positions.map(|positions| Excerpt::Ready(Items::Tombstones(positions.to_vec())))
             }
             Stream::Markers(_) => {
+                let image = self.image(cut)?;
                 keys::excerpt(&image.markers, image.header.first_marker, items).map(Items::Markers).map(Excerpt::Ready)
             }
-            Stream::Died(job) => {
-                image.died.get(&job).and_then(|died| keys::excerpt(died, 0, items)).map(Items::Died).map(Excerpt::Ready)
-            }
+            Stream::Died(job) => self
+                .image(cut)?
+                .died
+                .get(&job)
+                .and_then(|died| keys::excerpt(died, 0, items))
+                .map(Items::Died)
+                .map(Excerpt::Ready),
         };
         excerpt.ok_or_else(|| Error::retry(format!("tablet {} no longer has {stream:?}", self.id)))
     }

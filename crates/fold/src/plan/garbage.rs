@@ -8,6 +8,8 @@
 //!   readable here │   no snapshot reads it ▶   no replay opens it ▶ garbage
 //! ```
 //!
+//! A pin keeps what was retired after it, as the horizon does.
+//!
 //! Both verdicts are final: once true of one catalog they are true of every later one. So a collector that is paused
 //! between judging and deleting, for however long, does no harm.
 
@@ -20,6 +22,7 @@ use silt_core::{Lsn, ObjectName};
 /// The retired objects to delete, and the LSN through which retirements can then be forgotten.
 pub fn retired(catalog: &Catalog) -> Option<(Vec<ObjectName>, Lsn)> {
     let passed = catalog.horizon.min(catalog.checkpoint.as_ref()?.cut);
+    let passed = catalog.pins.values().map(|pin| pin.at).fold(passed, Lsn::min);
     let due = || catalog.retired.iter().take_while(|retired| retired.at <= passed);
     let through = due().last()?.at;
     // Bitmaps share objects. One that is skipped here comes up again when its last reference is retired.
@@ -28,7 +31,7 @@ pub fn retired(catalog: &Catalog) -> Option<(Vec<ObjectName>, Lsn)> {
     Some((garbage.into_iter().cloned().collect(), through))
 }
 
-/// The orphans among `listed`, judged by the catalog at `lsn` and the objects that its checkpoint needs.
+/// The orphans among `listed`, judged by the catalog at `lsn` and the objects that its checkpoints need.
 pub fn orphans(
     listed: Vec<ObjectName>,
     catalog: &Catalog,
@@ -36,7 +39,7 @@ pub fn orphans(
     checkpoint: &BTreeSet<ObjectName>,
 ) -> Vec<ObjectName> {
     let mut needed = referred_to_after(catalog, Lsn::ZERO);
-    needed.extend(checkpoint.iter().chain(catalog.checkpoint.as_ref().map(|checkpoint| &checkpoint.manifest)));
+    needed.extend(checkpoint.iter().chain(catalog.checkpoints().map(|checkpoint| &checkpoint.manifest)));
     let can_never_be_published = |name: &ObjectName| match name.publisher() {
         Some(Publisher::Job(job)) => job < catalog.next.job && !catalog.jobs.contains_key(&job),
         Some(Publisher::Checkpoint { cut }) => cut <= lsn && catalog.open_cut != Some(cut),

@@ -2,11 +2,16 @@
 //!
 //! It trails the log by a few seconds, and stops at the oldest snapshot that a query node has pinned. But a pin keeps
 //! retired chunks in the delta, so the fuller the delta is, the sooner a pin is given up on.
+//!
+//! A pin in the log is a promise, and is dealt with apart. Once it is saved it needs no room in the delta, and keeps
+//! some only while there is plenty, to spare its queries a revival.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use silt_core::Lsn;
+use silt_core::catalog::{Catalog, Pin};
+use silt_log::Reports;
 
 use crate::Settings;
 
@@ -31,13 +36,37 @@ impl Trail {
             _ if pressure >= settings.pressure_share => (settings.horizon_lag / 3, settings.promised_pin),
             _ => (settings.horizon_lag, settings.longest_pin),
         };
-        let lsn_before = |age: Duration| {
-            let older = self.0.partition_point(|&(at, _)| at + age <= now);
-            older.checked_sub(1).map_or(Lsn::ZERO, |index| self.0[index].1)
-        };
-        let unpinned = lsn_before(lag);
-        oldest_pin.map_or(unpinned, |pin| pin.max(lsn_before(patience)).min(unpinned))
+        let unpinned = self.lsn_before(now, lag);
+        oldest_pin.map_or(unpinned, |pin| pin.max(self.lsn_before(now, patience)).min(unpinned))
     }
+
+    /// The pins in the log that are over, by the entries that made them.
+    pub fn ended_pins(&self, now: Duration, catalog: &Catalog, reports: &Reports, settings: &Settings) -> Vec<Lsn> {
+        let is_full = reports.delta_pressure.max(reports.log_pressure) >= Reports::AT_BUDGET;
+        let has_ended = |&(&made, pin): &(&Lsn, &Pin)| {
+            let report = reports.members.iter().find(|report| report.member.name == pin.holder);
+            let patience = match report {
+                Some(report) if report.ended_pins.binary_search(&made).is_ok() => return true,
+                _ if is_full && pin.saved.is_none() => settings.horizon_lag,
+                Some(_) => settings.longest_pin,
+                // Its holder may only be paused.
+                None => settings.promised_pin,
+            };
+            made <= self.lsn_before(now, patience)
+        };
+        catalog.pins.iter().filter(has_ended).map(|(&made, _)| made).collect()
+    }
+
+    fn lsn_before(&self, now: Duration, age: Duration) -> Lsn {
+        let older = self.0.partition_point(|&(at, _)| at + age <= now);
+        older.checked_sub(1).map_or(Lsn::ZERO, |index| self.0[index].1)
+    }
+}
+
+/// The oldest LSN that open jobs and the pins in the log keep in the delta.
+pub fn oldest_in_use(catalog: &Catalog, pressure: f64, settings: &Settings) -> Option<Lsn> {
+    let is_kept = |pin: &&Pin| pin.saved.is_none() || (pin.at >= catalog.horizon && pressure < settings.pressure_share);
+    catalog.pins.values().filter(is_kept).map(|pin| pin.at).chain(catalog.jobs.values().map(|job| job.begun)).min()
 }
 
 #[cfg(test)]

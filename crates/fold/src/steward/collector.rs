@@ -25,8 +25,8 @@ pub(super) async fn run(context: &Context, chores: &Chores) {
 struct Swept {
     /// When the whole bucket last was.
     everything: Option<Instant>,
-    /// The checkpoint that was the latest when the packs last were.
-    packs: Option<Lsn>,
+    /// The cuts of the checkpoints that were needed when the packs last were.
+    packs: Vec<Lsn>,
 }
 
 async fn collect(context: &Context, chores: &Chores, swept: &mut Swept) -> Result<()> {
@@ -34,14 +34,14 @@ async fn collect(context: &Context, chores: &Chores, swept: &mut Swept) -> Resul
         chores.propose(context, Maintenance::ForgetRetired { through }).await?;
     }
     let catalog = context.log.latest().catalog;
-    let cut = catalog.checkpoint.as_ref().map(|checkpoint| checkpoint.cut);
+    let cuts = Vec::from_iter(catalog.checkpoints().map(|checkpoint| checkpoint.cut));
     if swept.everything.is_none_or(|at| at.elapsed() >= context.settings.sweep_interval) {
         sweep(context, &ObjectName::epoch_prefix(catalog.epoch)).await?;
         swept.everything = Some(Instant::now());
-    } else if swept.packs != cut {
+    } else if swept.packs != cuts {
         sweep(context, &ObjectName::checkpoints_prefix(catalog.epoch)).await?;
     }
-    swept.packs = cut;
+    swept.packs = cuts;
     Ok(())
 }
 
@@ -57,10 +57,10 @@ pub async fn sweep(context: &Context, prefix: &ObjectName) -> Result<()> {
     let listed = context.store.list(prefix).await?.into_iter().map(|listed| listed.name).collect();
     // After the listing, so that the catalog knows of every job and cut that wrote what was listed.
     let snapshot = context.log.snapshot().await?;
-    let needed = match &snapshot.catalog.checkpoint {
-        Some(checkpoint) => Manifest::read(&context.store, checkpoint).await?.objects(),
-        None => BTreeSet::new(),
-    };
+    let mut needed = BTreeSet::new();
+    for checkpoint in Vec::from_iter(snapshot.catalog.checkpoints()) {
+        needed.extend(Manifest::read(&context.store, checkpoint).await?.objects());
+    }
     delete(context, &garbage::orphans(listed, &snapshot.catalog, snapshot.lsn, &needed), "orphan").await
 }
 

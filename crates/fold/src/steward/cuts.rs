@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use silt_core::{Error, Result};
+use silt_core::catalog::Checkpoint;
+use silt_core::{Error, Lsn, Result};
+use silt_delta::checkpoint::write_pin;
 use silt_log::Maintenance;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{Chores, backoff, note_failure, patience};
 use crate::Context;
@@ -32,9 +34,11 @@ async fn cut_if_due(context: &Context, chores: &Chores, last_cut: Instant, failu
     let (reports, catalog) = (log.reports().await?, log.snapshot().await?.catalog);
     let lacks = |lsn| catalog.checkpoint.as_ref().is_none_or(|checkpoint| checkpoint.cut < lsn);
     let is_due = last_cut.elapsed() >= settings.cut_interval && lacks(reports.last_change);
+    let is_pin_costly = reports.delta_pressure >= settings.pressure_share
+        && catalog.oldest_unsaved_pin().is_some_and(|at| at <= catalog.horizon);
     let is_urgent = reports.log_pressure >= settings.cut_share && lacks(chores.last_news(reports.lsn));
     // An open cut that is not ours will never be finished, and delta nodes keep what it needs until another replaces it.
-    if !(is_due || is_urgent || catalog.open_cut.is_some()) {
+    if !(is_due || is_urgent || is_pin_costly || catalog.open_cut.is_some()) {
         return Ok(false);
     }
     let started = Instant::now();
@@ -43,7 +47,33 @@ async fn cut_if_due(context: &Context, chores: &Chores, last_cut: Instant, failu
     let allowed = settings.reply_timeout + Duration::from_secs(reports.untruncated_bytes / SLOWEST_BYTES_PER_SECOND);
     let too_slow = |_| Error::retry(format!("the checkpoint at {cut} took too long"));
     let checkpoint = timeout(patience(allowed, failures), write).await.map_err(too_slow)??;
-    chores.propose(context, Maintenance::FinishCheckpoint(checkpoint)).await?;
     metrics::histogram!("silt_checkpoint_seconds").record(started.elapsed());
+    if !is_urgent {
+        // A snapshot from just before the cut may be about to be pinned.
+        sleep_until(started + settings.horizon_lag / 3).await;
+    }
+    let mut last_saved = None;
+    // Each pin that is saved is progress that lasts, so each has the whole time.
+    while let Some(at) = log.snapshot().await?.catalog.oldest_unsaved_pin().filter(|&at| at < cut) {
+        let saving = save_pin(context, at, &checkpoint, last_saved);
+        last_saved = Some(timeout(patience(allowed, failures), saving).await.map_err(too_slow)??);
+    }
+    chores.propose(context, Maintenance::FinishCheckpoint(checkpoint)).await?;
     Ok(true)
+}
+
+/// What it needs was mostly there at the pin or checkpoint before it, or is still there at the open cut.
+pub async fn save_pin(
+    context: &Context,
+    at: Lsn,
+    open: &Checkpoint,
+    last_saved: Option<Checkpoint>,
+) -> Result<Checkpoint> {
+    let Context { log, delta, store, .. } = context;
+    let latest = log.latest().catalog;
+    let others = last_saved.or(latest.checkpoint.clone()).into_iter().chain([open.clone()]).collect();
+    let saved = write_pin(delta, store, &latest, (at, log.catalog_at(at).await?), open.cut, others).await?;
+    log.propose(Maintenance::SavePin { saved: saved.clone(), open_cut: open.cut }).await?;
+    metrics::counter!("silt_pins_saved_total").increment(1);
+    Ok(saved)
 }

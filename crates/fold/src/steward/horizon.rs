@@ -1,4 +1,4 @@
-//! Raising the horizon, which frees retired chunks and published tombstones in the delta.
+//! Raising the horizon, which frees retired chunks and published tombstones in the delta, and ending pins.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{Chores, note_failure};
 use crate::Context;
-use crate::plan::horizon::Trail;
+use crate::plan::horizon::{Trail, oldest_in_use};
 
 pub(super) async fn run(context: &Context, chores: &Chores) {
     let (started, mut trail) = (Instant::now(), Trail::default());
@@ -28,9 +28,13 @@ async fn raise(context: &Context, chores: &Chores, trail: &mut Trail, now: impl 
     if !reports.complete {
         return Ok(());
     }
-    let allowed = trail.horizon(asked, reports.oldest_pin, reports.delta_pressure, &context.settings);
     let catalog = context.log.latest().catalog;
-    let to = catalog.jobs.values().map(|job| job.begun).fold(allowed, Ord::min);
+    let ended = trail.ended_pins(asked, &catalog, &reports, &context.settings);
+    if !ended.is_empty() {
+        chores.propose(context, Maintenance::Unpin(ended)).await?;
+    }
+    let allowed = trail.horizon(asked, reports.oldest_pin, reports.delta_pressure, &context.settings);
+    let to = oldest_in_use(&catalog, reports.delta_pressure, &context.settings).map_or(allowed, |it| it.min(allowed));
     if to > catalog.horizon {
         chores.propose(context, Maintenance::RaiseHorizon { to }).await?;
     }

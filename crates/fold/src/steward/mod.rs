@@ -21,6 +21,7 @@ use silt_log::{FoldEverything, Maintenance};
 use tokio::sync::watch::Receiver;
 
 pub use self::collector::{collect_retired, sweep};
+pub use self::cuts::save_pin;
 use crate::{Context, Settings};
 
 /// Every log node has one. It works only while its node leads.

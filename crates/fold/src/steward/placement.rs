@@ -62,12 +62,12 @@ async fn place(
         .into_iter()
         .partition(|(tablet, replicas)| replicas.len() < catalog.tablets[tablet].replicas.len());
     // A new replica cannot answer for the time before it came. So the old one stays until the snapshots of that time
-    // have ended, and in any case for one round, in which their pins are reported.
+    // have ended or been saved, and in any case for one round, in which their pins are reported.
     let earlier = std::mem::take(ready_since);
     if !drops.is_empty() {
         let reports = log.reports().await?;
         let is_free = |&(lsn, since): &(Lsn, Instant)| {
-            reports.complete && reports.oldest_pin.is_none_or(|pin| pin >= lsn)
+            reports.complete && reports.oldest_pin.into_iter().chain(catalog.oldest_unsaved_pin()).all(|pin| pin >= lsn)
                 || since.elapsed() >= settings.promised_pin
         };
         for (tablet, replicas) in drops {

@@ -10,9 +10,9 @@ use silt_core::catalog::Catalog;
 use silt_core::{ColumnId, Error, PartId, Value};
 use silt_delta::checkpoint::Manifest;
 use silt_log::Maintenance;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::harness::{Cluster, Row, Settings, Table, Write, eventually, simulate};
+use crate::harness::{Cluster, Moment, Row, Settings, Table, Write, eventually, simulate};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -200,6 +200,66 @@ fn a_pinned_snapshot_lasts_through_folds_and_a_new_leader() {
         moment.check(&cluster).await.unwrap();
         moment.pin = None;
         assert_comes_to_rest(&cluster).await;
+        assert!(moment.check(&cluster).await.is_err());
+    });
+}
+
+/// The delta could hold a tenth of what is written meanwhile.
+#[test]
+fn a_lasting_snapshot_survives_a_full_delta_and_the_loss_of_its_replicas() {
+    simulate(async {
+        let mut settings = Settings::default();
+        settings.delta.budget_bytes = 1 << 20;
+        let mut cluster = Cluster::start(0, settings).await;
+        let mut table = Table::create(&cluster, "t", false).await;
+        table.write(&cluster, &upserts(0..100)).await;
+        cluster.fold_everything().await;
+        table.write(&cluster, &upserts(50..150)).await;
+        let moment = Moment { pin: None, ..table.now(&cluster).await };
+        let pin = cluster.client.log.pin(moment.snapshot.lsn).await.unwrap();
+        for batch in 0..200 {
+            table.write(&cluster, &upserts(batch * 500..batch * 500 + 500)).await;
+            sleep(SECOND / 4).await;
+        }
+        assert!(cluster.snapshot().await.catalog.horizon > moment.snapshot.lsn);
+        moment.check(&cluster).await.unwrap();
+
+        for (old, new) in [("delta-1", "delta-3"), ("delta-2", "delta-4")] {
+            cluster.machines.kill(old).await;
+            cluster.machines.start(new);
+        }
+        let is_gone =
+            |catalog: &Catalog| catalog.tablets.values().all(|it| it.replicas.iter().all(|it| it.as_str() > "delta-2"));
+        let latest = cluster.until("the tablets move", is_gone).await;
+        let tables = moment.snapshot.catalog.tables.clone();
+        let catalog = Catalog { tables, ..Catalog::clone(&latest) };
+        let views = cluster.client.delta.describe(&catalog, table.id, moment.snapshot.lsn, &[]).await.unwrap();
+        assert_eq!(views[0].chunks.iter().map(|chunk| chunk.rows).sum::<u32>(), 100);
+        drop(pin);
+        assert_comes_to_rest(&cluster).await;
+    });
+}
+
+#[test]
+fn the_pins_of_a_silent_node_last_for_five_minutes_and_not_for_six() {
+    simulate(async {
+        let mut cluster = Cluster::start(0, Settings::default()).await;
+        let mut table = Table::create(&cluster, "t", false).await;
+        table.write(&cluster, &upserts(0..10)).await;
+        cluster.machines.restart(&cluster.leader().await).await;
+        let moment = Moment { pin: None, ..table.now(&cluster).await };
+        cluster
+            .client
+            .log
+            .propose(Maintenance::Pin { at: moment.snapshot.lsn, holder: "paused".into() })
+            .await
+            .unwrap();
+        let pinned = Instant::now();
+        table.write(&cluster, &deletes(0..5)).await;
+        cluster.fold_everything().await;
+        sleep_until(pinned + 300 * SECOND).await;
+        moment.check(&cluster).await.unwrap();
+        sleep_until(pinned + 360 * SECOND).await;
         assert!(moment.check(&cluster).await.is_err());
     });
 }

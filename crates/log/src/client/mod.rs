@@ -6,10 +6,12 @@
 //! - [`link`]: knowing the leader, and getting one request to it
 //! - [`commit`]: joining transactions
 //! - [`stager`]: transactions too large for one entry
+//! - [`lasting`]: snapshots that are pinned in the log
 //! - [`search`]: the keys that were written, when the ledger has forgotten
 
 mod commit;
 mod incoming;
+mod lasting;
 mod link;
 mod search;
 mod stager;
@@ -28,10 +30,12 @@ use tokio::time::{Instant, sleep, timeout};
 use self::commit::Joiner;
 pub use self::incoming::Incoming;
 use self::incoming::Totals;
+use self::lasting::Held;
+pub use self::lasting::LastingPin;
 use self::link::Link;
 pub use self::stager::Stager;
 use self::stager::Stagings;
-use crate::messages::{GetCut, GetReports, GetSources, IsResend, Read, ReleaseHold, Stretch, TakeHold};
+use crate::messages::{GetCatalog, GetCut, GetReports, GetSources, IsResend, Read, ReleaseHold, Stretch, TakeHold};
 use crate::settings::ms;
 use crate::{
     Accepted, Feed, FoldEverything, Guard, Hold, HoldId, LedgerAtCut, Maintenance, Report, Reports, Settings, Snapshot,
@@ -54,6 +58,7 @@ struct Parts {
     joiner: Joiner,
     stagings: Arc<Stagings>,
     incoming: Arc<Totals>,
+    lasting: Arc<Held>,
     _tasks: JoinSet<()>,
 }
 
@@ -69,7 +74,8 @@ impl LogClient {
         tasks.spawn(share_reads(link.clone(), waiting));
         tasks.spawn(joining);
         tasks.spawn(stagings.clone().tend(link.clone()));
-        Self(Arc::new(Parts { link, readers, joiner, stagings, incoming: Arc::default(), _tasks: tasks }))
+        let (incoming, lasting) = Default::default();
+        Self(Arc::new(Parts { link, readers, joiner, stagings, incoming, lasting, _tasks: tasks }))
     }
 
     fn link(&self) -> &Link {
@@ -150,6 +156,11 @@ impl LogClient {
         self.link().ask(&GetCut(cut)).await
     }
 
+    /// For any LSN from the last checkpoint's cut on.
+    pub async fn catalog_at(&self, at: Lsn) -> Result<Arc<Catalog>> {
+        self.link().ask(&GetCatalog(at)).await
+    }
+
     /// Once it returns, the member is in the catalog as reported.
     pub async fn heartbeat(&self, report: Report) -> Result<()> {
         self.link().ask(&report).await
@@ -160,13 +171,14 @@ impl LogClient {
         Incoming::new(self.0.incoming.clone())
     }
 
-    /// Sends heartbeats until it is dropped. It fills in [`Report::incoming`].
+    /// Sends heartbeats until it is dropped. It fills in [`Report::incoming`] and [`Report::ended_pins`].
     pub async fn keep_reporting(&self, mut report: impl FnMut() -> Report + Send) -> Infallible {
         let settings = &self.link().settings;
         let mut leader = self.link().leader.subscribe();
         loop {
             leader.mark_unchanged();
-            let report = Report { incoming: self.0.incoming.largest(), ..report() };
+            let mut report = Report { incoming: self.0.incoming.largest(), ..report() };
+            report.ended_pins = self.0.lasting.ended(&report.member.name, &self.latest().catalog);
             // No retry, and no long wait: the next one is fresher.
             timeout(ms(settings.down_after_ms) / 2, self.link().try_leader(&report)).await.ok();
             timeout(ms(settings.report_interval_ms), leader.changed()).await.ok();

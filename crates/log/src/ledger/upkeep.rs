@@ -11,6 +11,8 @@ use super::Ledger;
 use crate::proposal::Decision;
 use crate::{Accepted, JobPlan, Maintenance};
 
+const MAX_PINS: usize = 16_384;
+
 impl Ledger {
     pub(super) fn decide_maintenance(
         &mut self,
@@ -104,16 +106,32 @@ impl Ledger {
             Maintenance::Cut => Some(Edit::Cut),
             Maintenance::FinishCheckpoint(checkpoint) => {
                 require(catalog.open_cut == Some(checkpoint.cut), "that cut is not the open one")?;
+                require(catalog.oldest_unsaved_pin().is_none_or(|at| at >= checkpoint.cut), "a pin is not saved")?;
                 Some(Edit::FinishCheckpoint(checkpoint))
             }
             Maintenance::RaiseHorizon { to } => {
-                let to = catalog.jobs.values().map(|job| job.begun).fold(to.min(self.lsn), Lsn::min);
+                let in_use = catalog.jobs.values().map(|job| job.begun).chain(catalog.oldest_unsaved_pin());
+                let to = in_use.fold(to.min(self.lsn), Lsn::min);
                 (to > catalog.horizon).then_some(Edit::RaiseHorizon { to })
             }
             Maintenance::ForgetRetired { through } => {
                 let through = through.min(catalog.horizon);
                 let any = catalog.retired.front().is_some_and(|retired| retired.at <= through);
                 any.then_some(Edit::ForgetRetired { through })
+            }
+
+            Maintenance::Pin { at, holder } => {
+                let last_cut = catalog.checkpoint.as_ref().map_or(Lsn::ZERO, |checkpoint| checkpoint.cut);
+                require((catalog.horizon.max(last_cut)..self.lsn).contains(&at), "the snapshot is too old to pin")?;
+                require(catalog.pins.len() < MAX_PINS, "too many snapshots are pinned")?;
+                Some(Edit::Pin { at, holder })
+            }
+            Maintenance::SavePin { saved, open_cut } => {
+                require(catalog.open_cut == Some(open_cut), "that cut is not the open one")?;
+                Some(Edit::SavePin(saved))
+            }
+            Maintenance::Unpin(pins) => {
+                pins.iter().any(|made| catalog.pins.contains_key(made)).then_some(Edit::Unpin(pins))
             }
 
             Maintenance::PutMember(member) => {

@@ -103,6 +103,14 @@ impl History {
         (lsn >= self.edits_start).then(|| self.edits.range(seen..).cloned().collect())
     }
 
+    /// It looks at every entry between, so it reaches further back than [`Self::edits_after`].
+    pub fn edits_between(&self, after: Lsn, through: Lsn) -> impl Iterator<Item = (Lsn, &Edit)> {
+        assert!(after >= self.start, "entries are kept from the last checkpoint on");
+        let entries = (after.0 + 1..).zip(self.entries.range(self.position(after)..self.position(through)));
+        let decisions = entries.flat_map(|(lsn, verdict)| verdict.decisions.iter().map(move |it| (Lsn(lsn), it)));
+        decisions.filter_map(|(lsn, it)| if let Decision::Edit(edit) = it { Some((lsn, edit)) } else { None })
+    }
+
     /// No edit is later than this.
     pub fn last_edit(&self) -> Lsn {
         self.edits.back().map_or(self.edits_start, |(lsn, _)| *lsn)

@@ -13,7 +13,9 @@ use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipO
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
+use silt_core::catalog::Catalog;
 use silt_core::envelope::Format;
+use silt_core::error::SqlState;
 use silt_core::{Error, Lsn, Result};
 use silt_host::{Host, watch};
 
@@ -60,6 +62,8 @@ pub(super) struct Applied {
     pub cut: Image,
     /// At the cut of the latest finished checkpoint, until it has been saved.
     checkpointed: Option<Image>,
+    /// That cut, and its catalog.
+    origin: (Lsn, Arc<Catalog>),
 }
 
 impl Image {
@@ -82,7 +86,8 @@ impl Image {
 
 impl Applied {
     fn at(image: Image) -> Self {
-        Self { history: History::after(image.ledger.lsn()), cut: image.clone(), now: image, checkpointed: None }
+        let origin = (image.ledger.lsn(), image.ledger.catalog().clone());
+        Self { history: History::after(origin.0), cut: image.clone(), now: image, checkpointed: None, origin }
     }
 
     pub fn ledger(&self) -> &Ledger {
@@ -92,6 +97,18 @@ impl Applied {
     /// What only a checkpoint can free.
     pub fn untruncated(&self) -> Totals {
         self.history.totals_after(self.ledger().catalog().checkpoint.as_ref().map_or(Lsn::ZERO, |it| it.cut))
+    }
+
+    /// It takes a look at every entry since the last checkpoint, so ask seldom.
+    pub fn catalog_at(&self, at: Lsn) -> Result<Arc<Catalog>> {
+        let (cut, mut catalog) = self.origin.clone();
+        if at > self.ledger().lsn() {
+            return Err(Error::retry(format!("this node has not reached {at}")));
+        } else if at < cut {
+            return Err(Error::invalid(SqlState::OUT_OF_SEQUENCE, format!("a checkpoint has passed {at}")));
+        }
+        self.history.edits_between(cut, at).for_each(|(lsn, edit)| Arc::make_mut(&mut catalog).apply(lsn, edit));
+        Ok(catalog)
     }
 
     pub fn news(&self, known: Option<Lsn>) -> News {
@@ -124,7 +141,10 @@ impl Applied {
         match ledger.catalog().open_cut {
             same if same == open_cut => {}
             Some(_) => self.cut = self.now.clone(),
-            None => self.checkpointed = Some(self.cut.clone()),
+            None => {
+                self.origin = (self.cut.ledger.lsn(), self.cut.ledger.catalog().clone());
+                self.checkpointed = Some(self.cut.clone());
+            }
         }
         Ok(Some(reply))
     }

@@ -7,7 +7,7 @@ use futures::stream;
 use silt_core::catalog::{MemberState, Role};
 use silt_core::{ErrorKind, Lsn};
 use silt_host::Disk;
-use silt_log::{DeltaReport, Guard, GuardKind, Maintenance, Op, Outcome, Report, Step, Transaction};
+use silt_log::{Guard, GuardKind, Maintenance, Op, Outcome, Report, Step, Transaction};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::harness::*;
@@ -173,40 +173,21 @@ async fn a_leader_that_hands_over_costs_writers_no_timeout() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_silent_member_keeps_only_its_lasting_pin_and_only_for_five_minutes() {
-    let (cluster, client) = Cluster::start(8, tiny()).await;
-    let report = Report::new(member("query", Role::Query, "query"));
-    let report = Report { oldest_pinned: Some(Lsn(3)), oldest_lasting: Some(Lsn(5)), ..report };
-    cluster.client("query").await.heartbeat(report).await.unwrap();
-    for (seconds, pin) in [(0, Some(Lsn(3))), (300, Some(Lsn(5))), (40, None)] {
-        sleep(secs(seconds)).await;
-        assert_eq!(client.reports().await.unwrap().oldest_pin, pin);
-    }
-}
+async fn a_silent_member_keeps_only_what_it_has_pinned_in_the_log() {
+    let (mut cluster, client) = Cluster::start(8, tiny()).await;
+    let (at, holder) = (client.snapshot().await.unwrap().lsn, "query".into());
+    client.propose(Maintenance::Pin { at, holder }).await.unwrap();
+    let report = Report { oldest_pinned: Some(Lsn(3)), ..Report::new(member("query", Role::Query, "query")) };
+    client.heartbeat(report).await.unwrap();
+    assert_eq!(client.reports().await.unwrap().oldest_pin, Some(Lsn(3)));
 
-#[tokio::test(start_paused = true)]
-async fn a_member_that_a_new_leader_has_never_heard_may_have_pinned_anything() {
-    let (mut cluster, client) = Cluster::start(12, tiny()).await;
-    client.heartbeat(Report::new(member("query", Role::Query, "query"))).await.unwrap();
+    // The next leader has never heard from it.
     cluster.kill(cluster.roles().await[0]);
-    sleep(secs(300)).await;
-    assert_eq!(client.reports().await.unwrap().oldest_pin, Some(Lsn::ZERO));
-
-    let delta = DeltaReport { applied: client.latest().lsn, budget_bytes: 1000, used_bytes: 600, heaviest: vec![] };
-    client
-        .heartbeat(Report { delta: Some(delta), ..Report::new(member("delta", Role::Delta, "delta")) })
-        .await
-        .unwrap();
-    assert_eq!(client.reports().await.unwrap().oldest_pin, None, "writers come first");
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_pin_of_a_member_that_was_never_heard_runs_out() {
-    let (mut cluster, client) = Cluster::start(12, tiny()).await;
-    client.heartbeat(Report::new(member("query", Role::Query, "query"))).await.unwrap();
-    cluster.kill(cluster.roles().await[0]);
-    sleep(secs(340)).await;
+    sleep(secs(10)).await;
     assert_eq!(client.reports().await.unwrap().oldest_pin, None);
+    write(&client, 1).await;
+    client.propose(Maintenance::RaiseHorizon { to: Lsn(u64::MAX) }).await.unwrap();
+    assert_eq!(client.snapshot().await.unwrap().catalog.horizon, at);
 }
 
 #[tokio::test(start_paused = true)]

@@ -62,7 +62,8 @@ impl Reader {
 
     /// Where the live rows of these keys are.
     pub async fn locate(&self, snapshot: &ReadSnapshot, table: &Table, keys: &[Bytes]) -> Result<Vec<Found>> {
-        let located = self.0.delta.locate(snapshot.catalog(), table.id, keys, snapshot.lsn());
+        let catalog = snapshot.catalog_for_delta();
+        let located = self.0.delta.locate(&catalog, table.id, keys, snapshot.lsn());
         let (locations, view) = try_join(located, self.describe(snapshot, table, &[])).await?;
         let mut by_part = BTreeMap::<PartId, Vec<_>>::new();
         for (key, (part, position)) in locations.into_iter().enumerate().filter_map(|(key, found)| Some((key, found?)))

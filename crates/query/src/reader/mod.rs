@@ -44,7 +44,7 @@ pub use self::keys::Found;
 use self::parts::Descriptions;
 pub use self::parts::{Part, PartView, TableView};
 use self::pins::Pins;
-pub use self::pins::ReadSnapshot;
+pub use self::pins::{Lasting, ReadSnapshot};
 use self::prefixes::Prefixes;
 pub use self::reading::{BlockId, Reading, Traffic};
 use self::residents::Residents;
@@ -72,7 +72,6 @@ struct Inner {
     descriptions: Descriptions,
     residents: Residents,
     pins: Pins,
-    lasting_pins: Pins,
     usage: Usage,
 }
 
@@ -103,7 +102,6 @@ impl Reader {
             descriptions: Descriptions::new(),
             residents: Residents::default(),
             pins: Pins::default(),
-            lasting_pins: Pins::default(),
             usage: Usage::default(),
         }))
     }
@@ -117,18 +115,15 @@ impl Reader {
         self.0.pins.pin(snapshot)
     }
 
-    /// For a `REPEATABLE READ` transaction. It is kept readable even while this node is paused or cut off.
-    pub async fn lasting_snapshot(&self) -> Result<ReadSnapshot> {
-        Ok(self.0.lasting_pins.pin(self.0.log.snapshot().await?))
+    /// For a `REPEATABLE READ` transaction. It is kept readable whichever nodes are paused, cut off or restarted.
+    pub async fn lasting_snapshot(&self) -> Result<(ReadSnapshot, Lasting)> {
+        let snapshot = self.snapshot().await?;
+        Ok((snapshot.clone(), Lasting::new(snapshot, self.0.log.clone())))
     }
 
     /// For this node's heartbeats.
     pub fn oldest_pin(&self) -> Option<Lsn> {
-        self.0.pins.oldest().into_iter().chain(self.oldest_lasting_pin()).min()
-    }
-
-    pub fn oldest_lasting_pin(&self) -> Option<Lsn> {
-        self.0.lasting_pins.oldest()
+        self.0.pins.oldest()
     }
 
     pub fn table(&self, snapshot: &ReadSnapshot, table: TableId) -> Result<Arc<dyn TableProvider>> {

@@ -192,7 +192,8 @@ impl Descriptions {
         let before = known.into_iter().flat_map(|known| known.bounded.iter());
         let bounded: Arc<[_]> = before.chain(bounded).copied().sorted().dedup().collect();
         let views = {
-            let (delta, catalog, table, bounded) = (delta.clone(), catalog.clone(), table.id, bounded.clone());
+            let (delta, catalog, table, bounded) =
+                (delta.clone(), snapshot.catalog_for_delta(), table.id, bounded.clone());
             async move { Ok(delta.describe(&catalog, table, at, &bounded).await?.into()) }.boxed().shared()
         };
         let asked =

@@ -1,43 +1,88 @@
 //! The snapshots that this node is reading, which the horizon should not pass.
 //!
-//! A pin is a request, not a promise: if the horizon passes it anyway, reads are refused and never wrong.
+//! A pin here is a request, not a promise: if the horizon passes it anyway, reads are refused and never wrong. A
+//! `REPEATABLE READ` transaction does have a promise, so its snapshot is [pinned in the log](Lasting) instead.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use silt_core::catalog::{Catalog, Table};
 use silt_core::error::SqlState;
 use silt_core::{Error, Lsn, Result, TableId};
-use silt_log::Snapshot;
+use silt_log::{LastingPin, LogClient, Snapshot};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
-/// How many readers each LSN has. A node has two of these: for statements, and for `REPEATABLE READ` transactions.
+/// Most transactions are over by then, and cost the log nothing. The horizon and checkpoints wait twice as long.
+const LOGGED_AFTER: Duration = Duration::from_millis(500);
+
+/// How many readers each LSN has.
 #[derive(Clone, Default)]
 pub(super) struct Pins(Arc<Mutex<BTreeMap<Lsn, usize>>>);
 
 impl Pins {
     pub fn pin(&self, snapshot: Snapshot) -> ReadSnapshot {
         *self.0.lock().entry(snapshot.lsn).or_default() += 1;
-        ReadSnapshot(Arc::new(Pinned { snapshot, pins: self.clone() }))
+        ReadSnapshot(Arc::new(Pinned { snapshot, pins: self.clone(), logged: OnceLock::new() }))
     }
 
     pub fn oldest(&self) -> Option<Lsn> {
         self.0.lock().keys().next().copied()
+    }
+
+    fn unpin(&self, lsn: Lsn) {
+        let mut pins = self.0.lock();
+        let readers = pins.get_mut(&lsn).expect("a pin is counted until it is dropped or logged");
+        *readers -= 1;
+        if *readers == 0 {
+            pins.remove(&lsn);
+        }
     }
 }
 
 struct Pinned {
     snapshot: Snapshot,
     pins: Pins,
+    logged: OnceLock<(LastingPin, LogClient)>,
 }
 
 impl Drop for Pinned {
     fn drop(&mut self) {
-        let mut pins = self.pins.0.lock();
-        let readers = pins.get_mut(&self.snapshot.lsn).expect("a pin is counted until it is dropped");
-        *readers -= 1;
-        if *readers == 0 {
-            pins.remove(&self.snapshot.lsn);
+        if self.logged.get().is_none() {
+            self.pins.unpin(self.snapshot.lsn);
+        }
+    }
+}
+
+/// Pins a snapshot in the log if it is still open after a moment, or as soon as a client is to rely on it.
+pub struct Lasting {
+    hurry: CancellationToken,
+    task: Option<AbortOnDropHandle<()>>,
+}
+
+impl Lasting {
+    pub(super) fn new(ReadSnapshot(pinned): ReadSnapshot, log: LogClient) -> Self {
+        let hurry = CancellationToken::new();
+        let hurried = hurry.clone().cancelled_owned();
+        let task = tokio::spawn(async move {
+            tokio::time::timeout(LOGGED_AFTER, hurried).await.ok();
+            match log.pin(pinned.snapshot.lsn).await {
+                Ok(pin) => {
+                    pinned.logged.get_or_init(|| (pin, log));
+                    pinned.pins.unpin(pinned.snapshot.lsn);
+                }
+                Err(error) => tracing::warn!(%error, "a snapshot will last only while its replicas do"),
+            }
+        });
+        Self { hurry, task: Some(AbortOnDropHandle::new(task)) }
+    }
+
+    pub async fn secure(&mut self) {
+        self.hurry.cancel();
+        if let Some(task) = self.task.take() {
+            task.await.ok();
         }
     }
 }
@@ -53,6 +98,12 @@ impl ReadSnapshot {
 
     pub fn catalog(&self) -> &Arc<Catalog> {
         &self.0.snapshot.catalog
+    }
+
+    /// For asking the delta: its own tables, but for a lasting one, the replicas that there are now.
+    pub(super) fn catalog_for_delta(&self) -> Arc<Catalog> {
+        let Some((_, log)) = self.0.logged.get() else { return self.catalog().clone() };
+        Arc::new(Catalog { tables: self.catalog().tables.clone(), ..Catalog::clone(&log.latest().catalog) })
     }
 
     pub fn table(&self, id: TableId) -> Result<&Arc<Table>> {

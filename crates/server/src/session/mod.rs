@@ -128,6 +128,10 @@ impl Session {
                 self.is_skipping = !ends_in_ready;
             }
             if ends_in_ready {
+                // A client that has sent more is not yet waiting to hear that its snapshot is open.
+                if let Some(lasting) = self.block.lasting.as_mut().filter(|_| !self.client.has_sent_more()) {
+                    lasting.secure().await;
+                }
                 self.ready();
             }
             if self.is_idle || self.client.is_full() || (ends_in_ready && self.has_rows_to_send) {

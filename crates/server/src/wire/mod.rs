@@ -120,6 +120,10 @@ impl Client {
         Ok(body)
     }
 
+    pub fn has_sent_more(&self) -> bool {
+        !self.input.is_empty()
+    }
+
     /// Waits for the next message to begin, and says whether it is `Sync`.
     pub async fn sync_is_next(&mut self) -> Result<bool> {
         self.fill(1).await?;

@@ -119,12 +119,7 @@ impl Node {
             let waiting = engine.queries_waiting();
             metrics::gauge!("silt_queries_waiting").set(waiting);
             let member = Member { state: state(), ..self.member.clone() };
-            Report {
-                oldest_pinned: reader.oldest_pin(),
-                oldest_lasting: reader.oldest_lasting_pin(),
-                load: waiting.round() as u32,
-                ..Report::new(member)
-            }
+            Report { oldest_pinned: reader.oldest_pin(), load: waiting.round() as u32, ..Report::new(member) }
         };
         let probe = state.clone();
         self.vitals.follow(move || (probe(), false));

@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio_postgres::Client;
 
-use crate::harness::{Cluster, error_code, eventually, rows};
+use crate::harness::{Cluster, error_code, eventually, rows, rows_with_retry};
 
 /// One counter of `EXPLAIN ANALYZE`, for each scan on each node. Big ones are rounded.
 pub async fn counters<const N: usize>(client: &Client, sql: &str, names: [&str; N]) -> [Vec<f64>; N] {
@@ -124,6 +124,38 @@ async fn every_snapshot_reads_its_own_rows_through_folds() {
             assert_eq!(rows(reader, "SELECT count(*) FROM t").await, [model.len().to_string()]);
         }
     }
+}
+
+#[tokio::test]
+async fn a_snapshot_outlasts_checkpoints_and_a_restart_of_both_replicas() {
+    let cluster = Cluster::with(&["--set=fold.cut_interval_ms=200", "--set=fold.tick_ms=50"]).await;
+    let (old, writer) = (cluster.client(0).await, cluster.client(1).await);
+    for table in ["t", "dropped"] {
+        rows(&writer, &format!("CREATE TABLE {table} (k INT PRIMARY KEY, v INT) WITH (tablets = 2)")).await;
+        rows(&writer, &format!("INSERT INTO {table} SELECT n, 1 FROM generate_series(1, 1000) AS s (n)")).await;
+    }
+    rows(&writer, "CHECKPOINT").await;
+    rows(&writer, "UPDATE t SET v = 2 WHERE k <= 100; INSERT INTO dropped VALUES (0, 7)").await;
+    // It reads neither table yet, so nothing of them is cached.
+    rows(&old, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT 1 FROM silt.sources").await;
+
+    rows(&writer, "DROP TABLE dropped").await;
+    let checkpoints = async || cluster.metric(&cluster.leader().await, "silt_checkpoint_seconds_count").await;
+    let before = checkpoints().await;
+    eventually("three more checkpoints", async || {
+        rows_with_retry(&writer, "UPDATE t SET v = v + 1").await;
+        rows_with_retry(&writer, "CHECKPOINT").await;
+        (checkpoints().await >= before + 3.0).then_some(())
+    })
+    .await;
+    for name in ["delta-1", "delta-2"] {
+        cluster.kill(name).await;
+        cluster.wipe(name);
+    }
+    cluster.up().await;
+    assert_eq!(rows(&old, "SELECT v FROM t WHERE k IN (100, 101) ORDER BY k").await, ["2", "1"]);
+    assert_eq!(rows(&old, "SELECT count(*), sum(v) FROM t").await, ["1000|1100"]);
+    assert_eq!(rows(&old, "SELECT count(*), sum(v) FROM dropped").await, ["1001|1007"]);
 }
 
 #[tokio::test]

@@ -90,6 +90,10 @@ impl LogFeed for Tapped {
         self.0.catalog()
     }
 
+    async fn catalog_at(&self, at: Lsn) -> Result<Arc<Catalog>> {
+        self.0.catalog_at(at).await
+    }
+
     async fn follow(&self, after: Lsn) -> Result<Feed> {
         self.0.follow(after).await.inspect(|feed| self.1.iter().for_each(|tap| tap(after, feed)))
     }

@@ -14,6 +14,7 @@
 //! begin split | finish split
 //! cut | horizon | collect             a checkpoint; raising the horizon as far as it goes; garbage collection
 //! restart PREFIX | days N | lose f1.0 bitmap
+//! pin name | unpin                    a snapshot that is pinned in the log; ending all such
 //! snapshot name | scan [name] | parts | objects
 //! ```
 
@@ -28,7 +29,7 @@ use silt_core::catalog::{Catalog, File, JobOutput};
 use silt_core::object::Publisher;
 use silt_core::{Column, ColumnId, ColumnType, FileId, JobId, ObjectName, Result, Schema, TabletId, Value};
 use silt_fold::runner::{RunJob, write_output};
-use silt_fold::steward::{collect_retired, sweep};
+use silt_fold::steward::{collect_retired, save_pin, sweep};
 use silt_log::{Alteration, JobPlan, Maintenance};
 
 use crate::harness::{Cluster, Moment, Row, Settings, Table, Write, simulate};
@@ -134,8 +135,11 @@ impl Story {
             ["cut"] => {
                 let silt_fold::Context { log, delta, store, .. } = &cluster.client;
                 let ledger = log.ledger_at_cut(log.propose(Maintenance::Cut).await?.lsn).await?;
-                self.propose(Maintenance::FinishCheckpoint(silt_delta::checkpoint::write(delta, store, ledger).await?))
-                    .await?;
+                let (checkpoint, mut saved) = (silt_delta::checkpoint::write(delta, store, ledger).await?, None);
+                while let Some(at) = log.snapshot().await?.catalog.oldest_unsaved_pin() {
+                    saved = Some(save_pin(&cluster.client, at, &checkpoint, saved).await?);
+                }
+                self.propose(Maintenance::FinishCheckpoint(checkpoint)).await?;
             }
             ["horizon"] => {
                 self.propose(Maintenance::RaiseHorizon { to: snapshot.lsn }).await?;
@@ -158,6 +162,12 @@ impl Story {
             }
 
             ["snapshot", name] => drop(self.moments.insert(name.into(), table.now(cluster).await)),
+            ["pin", name] => {
+                self.moments.insert(name.into(), table.now(cluster).await);
+                let (at, holder) = (self.moments[name].snapshot.lsn, self.cluster.client.name.clone());
+                self.propose(Maintenance::Pin { at, holder }).await?;
+            }
+            ["unpin"] => self.propose(Maintenance::Unpin(snapshot.catalog.pins.keys().copied().collect())).await?,
             ["scan"] => self.scan(&self.table.now(&self.cluster).await).await?,
             ["scan", name] => self.scan(&self.moments[name].clone()).await?,
             ["parts"] => self.print_parts().await?,

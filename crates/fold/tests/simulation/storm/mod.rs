@@ -5,7 +5,8 @@
 //! 1. [`clients`] write and read while [`faults`] strike, and the [`oracle`] checks all that they are told;
 //! 2. the faults end, and writes and queries must resume;
 //! 3. the clients end, and in some seeds the cluster must come to rest, with an empty delta and no garbage;
-//! 4. every node loses power, and both replicas of every tablet must come back with the right rows.
+//! 4. every node loses power, and both replicas of every tablet must come back with the right rows,
+//!    for the [`lasting`] snapshots too.
 //!
 //! `SILT_SEEDS=1000..2000` runs other seeds. This replays one, and tells its story:
 //!
@@ -15,6 +16,7 @@
 
 mod clients;
 mod faults;
+mod lasting;
 mod oracle;
 mod seeds;
 
@@ -32,6 +34,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::clients::{QUERY_NODES, TABLES, Workload, source_of};
 use self::faults::{Calm, Storm};
+use self::lasting::Lasting;
 use self::oracle::Oracle;
 use self::seeds::{exit_on_trouble, run_all};
 use crate::harness::{Cluster, Machines, Moment, Settings, Table, Weather, eventually};
@@ -59,7 +62,7 @@ fn every_promise_is_kept() {
     // A storm in which nothing gets done proves nothing.
     if total["seeds"] >= 200 {
         let rare = ["resent", "conflict", "unknown", "refused", "over budget", "schema changed", "splits", "moves"];
-        let common = ["committed", "reads", "stagings", "swaps", "checkpoints", "collections"];
+        let common = ["committed", "reads", "stagings", "swaps", "checkpoints", "collections", "pinned reads"];
         assert!(rare.into_iter().all(|what| total.contains_key(what)));
         assert!(common.into_iter().all(|what| total[what] > total["seeds"]));
     }
@@ -95,6 +98,7 @@ async fn live(seed: u64, mut random: StdRng, lockstep: Lockstep) -> Tally {
     let (oracle, stopwatch) = (Arc::new(Mutex::new(Oracle::new())), lockstep.stopwatch());
     let listener = oracle.clone();
     let mut settings = settings(&mut random);
+    let is_budget_small = settings.delta.budget_bytes.min(settings.log.log_budget_bytes) < 1 << 20;
     settings.tap = Some(Arc::new(move |after, feed| listener.lock().overhear(after, feed)));
     let mut cluster = Cluster::on(Machines::new(seed, settings, Some(lockstep))).await;
     for (name, is_versioned) in [("receipts", false)].into_iter().chain(TABLES) {
@@ -108,7 +112,12 @@ async fn live(seed: u64, mut random: StdRng, lockstep: Lockstep) -> Tally {
     let calm = Calm { network_delay: ms(&mut random, &[0, 3, 12]), slowness: ms(&mut random, &[0, 4, 15]) };
     cluster.machines.set_store_latency(ms(&mut random, &[0, 10, 60]));
     let rests = random.random_bool(0.25);
-    Storm::new(&mut cluster.machines, workload, calm, random).blow().await;
+    let mut lasting = Lasting::default();
+    tokio::select! {
+        biased;
+        () = Storm::new(&mut cluster.machines, workload, calm, random).blow() => {}
+        never = lasting.keep_pinning(&cluster.client) => match never {},
+    }
     let calmed = Instant::now();
 
     timeout(RESUMES_WITHIN, progress(&oracle)).await.expect("writes and queries did not resume");
@@ -123,6 +132,7 @@ async fn live(seed: u64, mut random: StdRng, lockstep: Lockstep) -> Tally {
         cluster.machines.kill(name).await;
     }
     if rests {
+        lasting.check_and_end(&cluster.client, &oracle, is_budget_small).await;
         // A commit that is still on its way would land after the `CHECKPOINT`, and rightly stay in the delta.
         sleep_until((calmed + Weather::LATEST).max(Instant::now() + Duration::from_secs(1))).await;
         assert_comes_to_rest(&cluster).await;
@@ -130,6 +140,7 @@ async fn live(seed: u64, mut random: StdRng, lockstep: Lockstep) -> Tally {
 
     cluster.machines.restart("").await;
     cluster.await_up().await;
+    lasting.check_and_end(&cluster.client, &oracle, is_budget_small).await;
     let known = oracle.lock().known.clone();
     let last = cluster.snapshot().await;
     oracle.lock().took(&last, known);

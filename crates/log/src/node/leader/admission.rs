@@ -16,7 +16,7 @@ use silt_core::error::SqlState;
 use silt_core::{Error, TableId};
 
 const SLOW_HEAVY_FROM: f64 = 0.7;
-const REFUSE_HEAVY_FROM: f64 = 0.9;
+const REFUSE_HEAVY_FROM: f64 = crate::Reports::AT_BUDGET;
 /// A table is heavy from this share of what a node uses, and a write from this share of a budget.
 pub(super) const HEAVY_TABLE_SHARE: f64 = 0.25;
 const HEAVY_WRITE_SHARE: f64 = 1.0 / 64.0;

@@ -1,39 +1,27 @@
 //! What the leader has heard from each member, and what follows from it. A new leader starts with nothing.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
+use silt_core::NodeName;
 use silt_core::catalog::{Catalog, Member, MemberState, Role};
-use silt_core::{Lsn, NodeName};
 use tokio::time::Instant;
 
 use crate::{DeltaReport, Maintenance, Report};
 
 /// A node that has been silent for this long is forgotten, unless it is a voter or still has tablets.
 const FORGET_AFTER: Duration = Duration::from_secs(600);
-/// The five minutes that a `REPEATABLE READ` snapshot is promised, and a little more.
-const LASTING_PIN: Duration = Duration::from_secs(330);
-/// Of the fullest delta node's budget.
-const LASTING_PIN_SHARE: f64 = 0.5;
 
 pub(super) struct Members {
     /// Silence counts only from here.
     listening_since: Instant,
     last_review: Instant,
     heard: BTreeMap<NodeName, (Instant, Report)>,
-    /// Query nodes that fell silent along with the last leader, and so may have pinned anything.
-    never_heard: BTreeMap<NodeName, Instant>,
 }
 
 impl Members {
     pub fn new() -> Self {
-        Self {
-            listening_since: Instant::now(),
-            last_review: Instant::now(),
-            heard: BTreeMap::new(),
-            never_heard: BTreeMap::new(),
-        }
+        Self { listening_since: Instant::now(), last_review: Instant::now(), heard: BTreeMap::new() }
     }
 
     pub fn hear(&mut self, report: Report) {
@@ -42,7 +30,6 @@ impl Members {
 
     pub fn forget(&mut self, name: &NodeName) {
         self.heard.remove(name);
-        self.never_heard.remove(name);
     }
 
     /// The latest report of each member that is not down, and whether there is one from them all.
@@ -51,18 +38,6 @@ impl Members {
         let reports: Vec<_> = live.map(|member| Some(self.heard.get(&member.name)?.1.clone())).collect();
         let complete = reports.iter().all(Option::is_some);
         (reports.into_iter().flatten().collect(), complete)
-    }
-
-    /// A member that is down may only be paused, so what it has promised to its clients is kept. But it is more likely
-    /// dead, so that stops well before writers would be slowed, and its other pins do not count.
-    pub fn oldest_pin(&self, catalog: &Catalog, delta_pressure: f64) -> Option<Lsn> {
-        let is_kept = |at: &Instant| at.elapsed() < LASTING_PIN && delta_pressure < LASTING_PIN_SHARE;
-        let pin = |member: &Arc<Member>| match (self.heard.get(&member.name), member.state) {
-            (Some((at, report)), MemberState::Down) => report.oldest_lasting.filter(|_| is_kept(at)),
-            (Some((_, report)), _) => report.oldest_pinned,
-            (None, _) => self.never_heard.get(&member.name).filter(|at| is_kept(at)).map(|_| catalog.horizon),
-        };
-        catalog.members.values().filter_map(pin).min()
     }
 
     /// If no query node reaches this leader: the log nodes that clients do reach.
@@ -95,11 +70,6 @@ impl Members {
         if std::mem::replace(&mut self.last_review, Instant::now()).elapsed() > down_after / 2 {
             // It was this node that stood still.
             self.listening_since = Instant::now();
-        }
-        for member in catalog.members_with(Role::Query).filter(|member| member.state != MemberState::Down) {
-            if !self.heard.contains_key(&member.name) {
-                self.never_heard.insert(member.name.clone(), Instant::now());
-            }
         }
         let review = |member: &Member| {
             let silence = self.silence(member);

@@ -28,7 +28,9 @@ use self::members::Members;
 use self::reads::Rounds;
 use super::raft::Stamped;
 use super::{Node, Voting};
-use crate::messages::{GetCut, GetReports, GetSources, IsResend, Propose, Read, ReleaseHold, TakeHold, TendStagings};
+use crate::messages::{
+    GetCatalog, GetCut, GetReports, GetSources, IsResend, Propose, Read, ReleaseHold, TakeHold, TendStagings,
+};
 use crate::proposal::{Command, Header, Proposal, Reply};
 use crate::settings::ms;
 use crate::{Maintenance, Report, Reports, StagingId};
@@ -86,6 +88,7 @@ pub(super) fn serve(node: &Arc<Node>, routes: &mut Routes) {
         voting.confirm(own.term, &own.reads).await?;
         Ok(voting.machine.applied().ledger().is_resend(&source))
     });
+    routes.on(node, |node, GetCatalog(at)| async move { node.voting()?.lead()?.node.machine.applied().catalog_at(at) });
     routes.on(node, |node, GetCut(cut)| async move {
         let ledger = node.voting()?.lead()?.node.machine.applied().cut.ledger.clone();
         match ledger.lsn().cmp(&cut) {
@@ -148,8 +151,8 @@ impl Lead {
         let pressure = self.pressure();
         let delta_pressure = pressure.deltas.iter().map(|delta| delta.share_with(wanted)).fold(0.0, f64::max);
         let log_pressure = pressure.log_bytes.share_with(wanted).max(pressure.log_entries.share_with(0));
-        let heard = self.own.members.lock();
-        let ((members, complete), oldest_pin) = (heard.reports(&catalog), heard.oldest_pin(&catalog, delta_pressure));
+        let (members, complete) = self.own.members.lock().reports(&catalog);
+        let oldest_pin = members.iter().filter_map(|report| report.oldest_pinned).min();
         Reports { members, oldest_pin, complete, lsn, last_change, delta_pressure, log_pressure, untruncated_bytes }
     }
 

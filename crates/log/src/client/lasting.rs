@@ -1,0 +1,57 @@
+//! Snapshots that are pinned in the log, and so outlast the loss of any node's memory.
+//!
+//! Nothing is proposed to end one. Each heartbeat lists those no longer held, and the steward ends them. That one rule
+//! also covers a proposal that lands after its sender gave up, and the pins of an earlier run of the node.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use silt_core::catalog::Catalog;
+use silt_core::{Error, Lsn, NodeName, Result};
+
+use super::LogClient;
+use crate::Maintenance;
+
+#[derive(Default)]
+pub(super) struct Held {
+    /// The name that this client's heartbeats go by.
+    holder: OnceLock<NodeName>,
+    counts: Mutex<BTreeMap<Lsn, usize>>,
+}
+
+impl Held {
+    /// A pin is counted before it is proposed, so one that is in the catalog and not counted is over.
+    pub fn ended(&self, holder: &NodeName, catalog: &Catalog) -> Vec<Lsn> {
+        self.holder.get_or_init(|| holder.clone());
+        let counts = self.counts.lock();
+        let ended = catalog.pins.iter().filter(|(_, pin)| pin.holder == *holder && !counts.contains_key(&pin.at));
+        ended.map(|(&made, _)| made).collect()
+    }
+}
+
+/// Its snapshot stays readable until it is dropped, or for five minutes at the least.
+pub struct LastingPin(Arc<Held>, Lsn);
+
+impl Drop for LastingPin {
+    fn drop(&mut self) {
+        let mut counts = self.0.counts.lock();
+        let count = counts.get_mut(&self.1).expect("a pin is counted until it is dropped");
+        *count -= 1;
+        if *count == 0 {
+            counts.remove(&self.1);
+        }
+    }
+}
+
+impl LogClient {
+    /// For a snapshot that was taken in the last second or so, by a client that [keeps reporting](Self::keep_reporting).
+    pub async fn pin(&self, at: Lsn) -> Result<LastingPin> {
+        let held = &self.0.lasting;
+        let holder =
+            held.holder.get().cloned().ok_or_else(|| Error::retry("this node has yet to report to the log"))?;
+        *held.counts.lock().entry(at).or_default() += 1;
+        let pin = LastingPin(held.clone(), at);
+        self.propose(Maintenance::Pin { at, holder }).await.map(|_| pin)
+    }
+}
