@@ -2,6 +2,8 @@
 
 use std::path::PathBuf;
 
+use tokio_postgres::Client;
+
 use crate::damage::{Damage, OldCopy, files_in};
 use crate::harness::{Cluster, connect, error_code, eventually, rows_with_retry};
 
@@ -11,6 +13,10 @@ const RIGHT: [&str; 1] = ["900|495450|495550|900"];
 
 fn objects(cluster: &Cluster, kind: &str) -> Vec<PathBuf> {
     Vec::from_iter(files_in(&cluster.dir.join("store")).into_iter().filter(|it| it.extension() == Some(kind.as_ref())))
+}
+
+async fn is_delta_empty(client: &Client) -> bool {
+    rows_with_retry(client, "SELECT delta_bytes FROM silt.tables WHERE name = 't'").await == ["0"]
 }
 
 /// A table that needs an object of every kind: a file and its index, a bitmap, and rows that are only in a pack.
@@ -28,7 +34,9 @@ async fn start(more: &[&str]) -> Cluster {
         "UPDATE t SET v = v + 1 WHERE k > 900",
     ] {
         rows_with_retry(&client, sql).await;
+        assert!(sql != "CHECKPOINT" || is_delta_empty(&client).await);
     }
+    assert_eq!(["parquet", "bitmaps"].map(|kind| objects(&cluster, kind).len()), [1, 1]);
     // The first may have been cut before the update, and the third shows that the second is finished.
     for round in 0..3 {
         let last = objects(&cluster, "manifest").pop();
@@ -56,20 +64,35 @@ async fn a_bad_file_or_bitmap_fails_queries_and_is_never_rewritten_as_good() {
     }
 
     // With the usual settings a fold tries to rewrite so small a table whole, and then does without the bad file.
-    cluster.down().await;
-    let sound = OldCopy::of(&cluster.dir.join("store"));
-    objects(&cluster, "parquet").iter().for_each(|object| Damage::Flipped.apply(object));
-    cluster.silt(&["up", "--set=fold.tick_ms=50"]).await;
-    let client = cluster.client(0).await;
-    rows_with_retry(&client, "ALTER SYSTEM SET folding = on").await;
-    rows_with_retry(&client, "CHECKPOINT").await;
-    let logs = ["log-1", "log-2", "log-3"].map(|name| std::fs::read_to_string(cluster.dir.join(name).join("node.log")));
-    assert!(
+    // It cannot do without a bad bitmap, to which it must add the rows that have died since.
+    let failed_jobs = || {
+        let logs =
+            ["log-1", "log-2", "log-3"].map(|name| std::fs::read_to_string(cluster.dir.join(name).join("node.log")));
         logs.iter()
             .flatten()
             .flat_map(|log| log.lines())
-            .any(|it| it.contains("job failed") && it.contains("checksum"))
-    );
+            .filter(|it| it.contains("job failed") && it.contains("checksum"))
+            .count()
+    };
+    let sound = OldCopy::of(&cluster.dir.join("store"));
+    cluster.down().await;
+    cluster.silt(&["up", "--set=fold.tick_ms=50", "--set=fold.job_timeout_ms=2000"]).await;
+    objects(&cluster, "bitmaps").iter().for_each(|object| Damage::Flipped.apply(object));
+    let client = cluster.client(0).await;
+    rows_with_retry(&client, "ALTER SYSTEM SET folding = on").await;
+    assert_eq!(error_code(&client, "CHECKPOINT").await, "XX001");
+    assert!(failed_jobs() > 0 && !is_delta_empty(&client).await);
+    assert_eq!(error_code(&client, SUMMARY).await, "XX001");
+
+    // Nothing runs while the damage moves to the file, so no fold finds both sound.
+    cluster.down().await;
+    sound.repair();
+    let failed_before = failed_jobs();
+    objects(&cluster, "parquet").iter().for_each(|object| Damage::Flipped.apply(object));
+    cluster.silt(&["up", "--set=fold.tick_ms=50"]).await;
+    let client = cluster.client(0).await;
+    rows_with_retry(&client, "CHECKPOINT").await;
+    assert!(failed_jobs() > failed_before && is_delta_empty(&client).await);
     assert_eq!(error_code(&client, SUMMARY).await, "XX001");
     sound.repair();
     assert_eq!(rows_with_retry(&client, SUMMARY).await, RIGHT);
