@@ -93,6 +93,14 @@ pub enum Alteration {
 }
 
 impl Ddl {
+    /// The existing table that it changes.
+    pub(crate) fn target(&self) -> Option<&str> {
+        match self {
+            Self::AlterTable { name, .. } | Self::Truncate { name } | Self::DropTable { name, .. } => Some(name),
+            _ => None,
+        }
+    }
+
     /// The alias for the `nth` table that a transaction creates. No real table has it.
     pub const fn alias(nth: u32) -> TableId {
         TableId((1 << 31) + nth)

@@ -21,7 +21,7 @@ mod settings;
 mod snapshot;
 pub mod transaction;
 
-pub use self::client::{Incoming, LastingPin, LogClient, Stager};
+pub use self::client::{Hold, Incoming, LastingPin, LogClient, Stager};
 pub use self::ddl::{Alteration, Ddl};
 pub use self::ledger::{Ledger, LedgerAtCut, Limits};
 pub use self::maintenance::{Accepted, FoldEverything, JobPlan, Maintenance, WarmOutput};
@@ -30,4 +30,4 @@ pub use self::record::{Feed, Record, Step};
 pub use self::report::{DeltaReport, Report, Reports};
 pub use self::settings::Settings;
 pub use self::snapshot::Snapshot;
-pub use self::transaction::{Conflict, Guard, GuardKind, Hold, HoldId, Op, Outcome, Source, StagingId, Transaction};
+pub use self::transaction::{Conflict, Guard, GuardKind, HoldId, Op, Outcome, Source, StagingId, Transaction, put_off};

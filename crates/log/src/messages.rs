@@ -11,7 +11,7 @@ use silt_host::rpc::{Lane, Request};
 
 use crate::proposal::{Decision, Proposal, Reply};
 use crate::snapshot::News;
-use crate::{Guard, Hold, HoldId, LedgerAtCut, Report, Reports, Source, StagingId};
+use crate::{Conflict, Guard, HoldId, LedgerAtCut, Report, Reports, Source, StagingId};
 
 macro_rules! requests {
     ($($request:ty: $method:literal on $lane:ident -> $reply:ty;)*) => {
@@ -29,7 +29,8 @@ requests! {
     Follow: "log.follow" on Bulk -> Option<Stretch>;
     Read: "log.read" on Quick -> News;
     Propose: "log.propose" on Bulk -> Proposed;
-    TakeHold: "log.hold" on Quick -> Option<Hold>;
+    TakeHold: "log.hold" on Quick -> Option<Granted>;
+    RenewHold: "log.renew" on Quick -> ();
     ReleaseHold: "log.release" on Quick -> ();
     TendStagings: "log.tend" on Quick -> ();
     Report: "log.heartbeat" on Quick -> ();
@@ -125,6 +126,16 @@ pub(crate) struct TakeHold {
     pub guards: Vec<Guard>,
     pub duration_ms: u64,
 }
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Granted {
+    pub id: HoldId,
+    pub checked: Lsn,
+    pub conflicts: Vec<Conflict>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RenewHold(pub HoldId);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReleaseHold(pub HoldId);

@@ -28,7 +28,7 @@ pub struct Settings {
     pub proposal_bytes: usize,
     /// A staging whose gateway is silent for this long is aborted.
     pub staging_idle_ms: u64,
-    /// The longest that a hold parks other writers. They give up after six request timeouts.
+    /// The longest that a hold parks other writers without word from its holder.
     pub max_hold_ms: u64,
 
     /// Writers are refused when this much of the log is not yet checkpointed.
@@ -62,7 +62,7 @@ impl Default for Settings {
             poll_wait_ms: 500,
             proposal_bytes: 2 << 20,
             staging_idle_ms: 5_000,
-            max_hold_ms: 30_000,
+            max_hold_ms: 2_000,
             log_budget_bytes: 8 << 30,
             log_budget_entries: 2_000_000,
             max_admission_delay_ms: 1_000,

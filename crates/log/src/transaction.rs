@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use silt_core::change::{Batch, KeyHashes};
-use silt_core::{Lsn, TableId};
+use silt_core::{Error, Lsn, TableId};
 
 use crate::Ddl;
 
@@ -103,12 +103,7 @@ pub struct StagingId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HoldId(pub u64);
 
-/// For a moment, the leader parks other writes to some tables. This is for progress alone: guards keep it safe.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Hold {
-    pub id: HoldId,
-    /// Every earlier write to the tables is at or before this.
-    pub checked: Lsn,
-    /// The guards that fail as of `checked`.
-    pub conflicts: Vec<Conflict>,
+/// The error of a write that waited too long for its turn, though the log is well.
+pub fn put_off() -> Error {
+    Error::retry("other writers have kept the log or the table busy for too long; nothing was written")
 }

@@ -67,6 +67,7 @@ impl LogClient {
     /// Turns writes into stagings until the rest fit in one proposal.
     async fn stage_writes(&self, transaction: &mut Transaction) -> Result<Stager> {
         let mut stager = self.stager(size_bytes(transaction) as u64, transaction.source.clone());
+        stager.hold = transaction.hold;
         stager.first =
             transaction.ops.iter().find_map(|op| if let Op::Staged { id, .. } = op { Some(*id) } else { None });
         let mut room_bytes = self.link().settings.proposal_bytes;

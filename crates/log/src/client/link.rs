@@ -21,13 +21,13 @@ use crate::messages::{Follow, Leader, Passage, Propose, Proposed, Read, Stretch,
 use crate::proposal::{Command, Header, Proposal, Reply};
 use crate::settings::ms;
 use crate::snapshot::{CatalogNews, News};
-use crate::{Accepted, Maintenance, Settings, Snapshot};
+use crate::{Accepted, Maintenance, Settings, Snapshot, put_off};
 
 pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// Time for an answer to arrive, beyond what the node may take on purpose.
 const CALL_MARGIN: Duration = Duration::from_secs(3);
 /// A request that the leader keeps putting off is given this many times the usual patience.
-pub(super) const PATIENCE_WHEN_QUEUED: u32 = 6;
+const PATIENCE_WHEN_QUEUED: u32 = 6;
 
 pub(super) struct Link {
     pub host: Host,
@@ -190,7 +190,7 @@ impl Link {
                 Ok(Proposed::Blocked(tables)) if !request.in_doubt => return Ok(Err(tables)),
                 Ok(Proposed::Blocked(_) | Proposed::Later) => {
                     patience = (began.elapsed() + self.patience()).min(PATIENCE_WHEN_QUEUED * self.patience());
-                    Error::retry("the log's leader is too busy")
+                    put_off()
                 }
                 Err(CallError::Lost(why)) => Error::outcome_unknown(why),
                 Err(error) => error.into(),

@@ -6,10 +6,12 @@
 //! - [`link`]: knowing the leader, and getting one request to it
 //! - [`commit`]: joining transactions
 //! - [`stager`]: transactions too large for one entry
+//! - [`holds`]: parking a table's other writers
 //! - [`lasting`]: snapshots that are pinned in the log
 //! - [`search`]: the keys that were written, when the ledger has forgotten
 
 mod commit;
+mod holds;
 mod incoming;
 mod lasting;
 mod link;
@@ -28,6 +30,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::commit::Joiner;
+pub use self::holds::Hold;
 pub use self::incoming::Incoming;
 use self::incoming::Totals;
 use self::lasting::Held;
@@ -35,12 +38,9 @@ pub use self::lasting::LastingPin;
 use self::link::Link;
 pub use self::stager::Stager;
 use self::stager::Stagings;
-use crate::messages::{GetCatalog, GetCut, GetReports, GetSources, IsResend, Read, ReleaseHold, Stretch, TakeHold};
+use crate::messages::{GetCatalog, GetCut, GetReports, GetSources, IsResend, Read, Stretch};
 use crate::settings::ms;
-use crate::{
-    Accepted, Feed, FoldEverything, Guard, Hold, HoldId, LedgerAtCut, Maintenance, Report, Reports, Settings, Snapshot,
-    Source,
-};
+use crate::{Accepted, Feed, FoldEverything, LedgerAtCut, Maintenance, Report, Reports, Settings, Snapshot, Source};
 
 /// Callers past this many wait to join a queue.
 const QUEUE_LENGTH: usize = 4096;
@@ -117,23 +117,6 @@ impl LogClient {
         let unpack = move || entries.iter().map(|it| it.proposal.record(it.lsn, it.at, &it.decisions)).collect();
         let records: Result<_> = self.link().compute(size_bytes, unpack).await;
         Ok(Feed::Records { records: records?, through, committed })
-    }
-
-    /// Parks other writes to the guards' tables for up to `duration`, once those in flight have landed.
-    pub async fn hold(&self, guards: Vec<Guard>, duration: Duration) -> Result<Hold> {
-        let (request, began) = (TakeHold { guards, duration_ms: duration.as_millis() as u64 }, Instant::now());
-        while began.elapsed() < link::PATIENCE_WHEN_QUEUED * self.link().patience() {
-            if let Some(hold) = self.link().ask(&request).await? {
-                return Ok(hold);
-            }
-        }
-        Err(Error::retry("other writers have held the table for too long"))
-    }
-
-    /// Ends a hold that no commit will present.
-    pub async fn release(&self, hold: HoldId) {
-        // If this is lost, the hold runs out by itself.
-        self.link().try_leader(&ReleaseHold(hold)).await.ok();
     }
 
     /// By the time that it returns, [`Self::watch`] may not yet show the edits.

@@ -20,7 +20,7 @@ use super::link::{Link, unexpected};
 use crate::messages::{Passage, TendStagings};
 use crate::proposal::{Command, Packer, Piece, Reply};
 use crate::settings::ms;
-use crate::{Source, StagingId};
+use crate::{HoldId, Source, StagingId};
 
 /// A piece this large is one enormous row, and would keep the log nodes from hearing one another.
 const MAX_PIECE_BYTES: u64 = 256 << 20;
@@ -30,6 +30,8 @@ pub struct Stager {
     client: LogClient,
     total_bytes: u64,
     source: Option<Source>,
+    /// The hold that its transaction has. Its stagings then do not wait for a cut, which may be waiting for a parked one.
+    pub hold: Option<HoldId>,
     pub(super) first: Option<StagingId>,
     own: Vec<StagingId>,
 }
@@ -45,7 +47,7 @@ pub(super) struct Stagings {
 impl LogClient {
     /// For a transaction that stages about `total_bytes` in all. With its `source`, a resend is never refused.
     pub fn stager(&self, total_bytes: u64, source: Option<Source>) -> Stager {
-        Stager { client: self.clone(), total_bytes, source, first: None, own: Vec::new() }
+        Stager { client: self.clone(), total_bytes, source, hold: None, first: None, own: Vec::new() }
     }
 }
 
@@ -85,7 +87,7 @@ impl Stager {
         };
         let send = async {
             while let Some((piece, body)) = to_send.recv().await {
-                let passage = Passage { source: self.source.clone(), ..Passage::default() };
+                let passage = Passage { source: self.source.clone(), hold: self.hold, ..Passage::default() };
                 match link.propose(Command::Stage(piece), body, passage).await? {
                     Ok(Reply::Stage(result)) => result?,
                     other => return Err(unexpected(&other)),

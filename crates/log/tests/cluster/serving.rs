@@ -7,7 +7,7 @@ use futures::stream;
 use silt_core::catalog::{MemberState, Role};
 use silt_core::{ErrorKind, Lsn};
 use silt_host::Disk;
-use silt_log::{Guard, GuardKind, Maintenance, Op, Outcome, Report, Step, Transaction};
+use silt_log::{Ddl, Guard, GuardKind, Maintenance, Op, Outcome, Report, Step, Transaction, put_off};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::harness::*;
@@ -239,11 +239,20 @@ async fn a_search_finds_the_keys_of_a_staging_that_began_before_it() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_writer_outwaits_the_longest_hold() {
+async fn a_hold_lasts_as_long_as_was_asked_but_only_while_its_holder_lives() {
     let (_cluster, client) = Cluster::start(11, tiny()).await;
     let guard = Guard { table: TABLE, since: Lsn::ZERO, keys: None, kind: GuardKind::Unchanged };
     let began = Instant::now();
-    client.hold(vec![guard], secs(3600)).await.unwrap();
+    client.hold(vec![guard.clone()], secs(3600)).await.unwrap();
     write(&client, 1).await;
-    assert!((secs(30)..secs(32)).contains(&began.elapsed()), "{:?}", began.elapsed());
+    assert!((secs(2)..secs(3)).contains(&began.elapsed()), "{:?}", began.elapsed());
+
+    let began = Instant::now();
+    let _hold = client.hold(vec![guard.clone()], secs(200)).await.unwrap();
+    let truncate =
+        Transaction::of([Ddl::Truncate { name: client.latest().catalog.tables[&TABLE].name.clone() }.into()]);
+    let (write, truncate) = tokio::join!(client.commit(upsert(TABLE, [2])), client.commit(truncate));
+    assert_eq!([write, truncate], [Err(put_off()), Err(put_off())]);
+    client.hold(vec![guard], secs(1)).await.unwrap();
+    assert!((secs(200)..secs(204)).contains(&began.elapsed()), "{:?}", began.elapsed());
 }

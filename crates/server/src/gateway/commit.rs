@@ -3,15 +3,15 @@
 //! The log answers a failed guard with the *suspects*: the keys that others may have written since they were read.
 //! Only those are [read again](super::repair), so each round is shorter than the last. If that is not enough, the next round runs under
 //! a hold, during which the log parks the tables' other writers. Guards alone keep it correct; a hold that runs out
-//! costs only another round, with a longer one.
+//! costs only another round, with a longer one. So a lone statement, which can always be done again, wins in the end.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use silt_core::{Error, Result};
-use silt_log::{Ddl, Guard, HoldId, Op, Outcome, Stager};
+use silt_core::{Error, Lsn, Result};
+use silt_log::{Ddl, Guard, Hold, Op, Outcome, Stager, put_off};
 use tokio::time::Instant;
 
 use super::buffer::Share;
@@ -24,6 +24,8 @@ const SHORTEST_HOLD: Duration = Duration::from_millis(20);
 const TOLERABLE_HOLD: Duration = Duration::from_millis(100);
 /// However long the first round took, there is time for this many more like it.
 const FEWEST_ROUNDS: u32 = 4;
+/// A lone statement has at least this many rounds under a hold. Only faults can cost it more than a few.
+const LONE_HOLDS: u32 = 32;
 /// A run with more void keys than this is staged again without them.
 const MAX_VOID_KEYS: usize = 1 << 20;
 
@@ -43,11 +45,12 @@ pub(super) struct Contest {
     round_began: Instant,
     last_round: Duration,
     holds: u32,
-    hold: Option<HoldId>,
+    fewest_holds: u32,
+    hold: Option<Hold>,
 }
 
 impl Contest {
-    pub fn new(shared: &Shared) -> Self {
+    pub fn new(shared: &Shared, is_lone: bool) -> Self {
         let limit = Duration::from_millis(shared.settings.contest_ms);
         Self {
             losses: 0,
@@ -56,23 +59,24 @@ impl Contest {
             round_began: Instant::now(),
             last_round: Duration::MAX,
             holds: 0,
+            fewest_holds: if is_lone { LONE_HOLDS } else { 0 },
             hold: None,
         }
     }
 
     /// Returns how long a hold the next round should have. A hold delays everyone, so the first retry does without.
-    fn lose(&mut self) -> Result<Option<Duration>> {
+    fn lose(&mut self, was_put_off: bool) -> Result<Option<Duration>> {
         metrics::counter!("silt_gateway_conflicts_total").increment(1);
         let round = self.round_began.elapsed();
         if self.first_loss.is_none() {
             self.limit = self.limit.max(FEWEST_ROUNDS * round);
         }
-        if self.first_loss.get_or_insert_with(Instant::now).elapsed() > self.limit {
+        if self.first_loss.get_or_insert_with(Instant::now).elapsed() > self.limit && self.holds >= self.fewest_holds {
             return Err(Error::retry("other writers kept changing the same rows; nothing was written"));
         }
         self.losses += 1;
         let is_catching_up = round > TOLERABLE_HOLD && round < std::mem::replace(&mut self.last_round, round) / 4 * 3;
-        if self.losses == 1 || is_catching_up {
+        if (self.losses == 1 || is_catching_up) && !was_put_off {
             return Ok(None);
         }
         self.holds += 1;
@@ -97,41 +101,38 @@ impl Transaction {
             if self.steps.is_empty() && self.source.is_none() {
                 return Ok(Ending::Committed { rows_dropped });
             }
-            let mut memory = self.shared.pools.working_memory();
-            let ops = self.ops(&mut stager, &mut memory).await?;
             let (guarded, guards) = self.guards();
-            let transaction = silt_log::Transaction {
-                ops,
-                source: self.source.clone(),
-                guards: guards.clone(),
-                hold: contest.hold.take(),
+            let outcome = match self.propose(&mut stager, guards.clone(), contest).await {
+                // It lines up for a hold instead. That wait is longer, and can be cancelled.
+                Err(error) if self.is_lone && !guards.is_empty() && error == put_off() => None,
+                outcome => Some(outcome?),
             };
-            self.commit_in_flight.store(true, Ordering::Release);
-            let outcome = log.commit(transaction).await?;
-            self.commit_in_flight.store(matches!(outcome, Outcome::Committed(_) | Outcome::Resent), Ordering::Release);
+            let is_done = matches!(outcome, Some(Outcome::Committed(_) | Outcome::Resent));
+            self.commit_in_flight.store(is_done, Ordering::Release);
+            let (was_put_off, was_altered) = (outcome.is_none(), matches!(outcome, Some(Outcome::SchemaChanged(_))));
             let (mut checked, mut conflicts) = match outcome {
-                Outcome::Committed(_) | Outcome::Resent => return Ok(Ending::Committed { rows_dropped }),
-                Outcome::Conflict { checked, conflicts } => (checked, conflicts),
-                Outcome::SchemaChanged(_) => {
-                    contest.lose()?;
-                    if !self.whole_reads.is_empty() {
-                        return self.search_again();
-                    }
+                Some(Outcome::Committed(_) | Outcome::Resent) => return Ok(Ending::Committed { rows_dropped }),
+                Some(Outcome::Conflict { checked, conflicts }) => (checked, conflicts),
+                Some(Outcome::SchemaChanged(_)) | None => {
                     stager = None;
                     self.runs_mut().for_each(|run| run.staged = None);
-                    self.refresh().await?;
-                    continue;
+                    (Lsn::ZERO, Vec::new())
                 }
             };
-            if let Some(duration) = contest.lose()? {
-                let hold = log.hold(guards, duration).await?;
-                (contest.hold, checked, conflicts) = (Some(hold.id), hold.checked, hold.conflicts);
+            if let Some(duration) = contest.lose(was_put_off)?.filter(|_| !guards.is_empty()) {
+                let hold = contest.hold.insert(log.hold(guards, duration).await?);
+                (checked, conflicts) = (hold.checked, std::mem::take(&mut hold.conflicts));
             }
             contest.round_began = Instant::now();
-            if conflicts.iter().any(|conflict| conflict.guard < self.whole_reads.len()) {
+            let searched = self.whole_reads.len();
+            if (was_altered && searched > 0) || conflicts.iter().any(|conflict| conflict.guard < searched) {
                 return self.search_again();
             }
-            self.refresh().await?;
+            match self.move_to(log.snapshot().await?).await {
+                // Someone's DDL has left its changes unusable.
+                Err(error) if error.is_retry() && self.is_lone => return Ok(Ending::StartOver),
+                moved => moved?,
+            };
             // From the last, because a repair puts a new step after the one that it repairs.
             for &(step, guard) in guarded.iter().rev() {
                 match self.repair(step, conflicts.iter().find(|conflict| conflict.guard == guard), checked).await? {
@@ -143,12 +144,28 @@ impl Transaction {
         }
     }
 
+    async fn propose(
+        &mut self,
+        stager: &mut Option<Stager>,
+        guards: Vec<Guard>,
+        contest: &mut Contest,
+    ) -> Result<Outcome> {
+        let mut memory = self.shared.pools.working_memory();
+        let ops = self.ops(stager, contest.hold.as_ref(), &mut memory).await?;
+        // The leader ends it when the commit comes, and it must be renewed until then.
+        let hold = contest.hold.take();
+        let transaction =
+            silt_log::Transaction { ops, source: self.source.clone(), guards, hold: hold.as_ref().map(|hold| hold.id) };
+        self.commit_in_flight.store(true, Ordering::Release);
+        self.shared.engine.log().commit(transaction).await
+    }
+
     fn runs_mut(&mut self) -> impl Iterator<Item = &mut Run> {
         self.steps.iter_mut().filter_map(|step| if let Step::Write(run) = step { Some(run) } else { None })
     }
 
     /// Stages the large runs that are not staged yet, and loads the others.
-    async fn ops(&mut self, stager: &mut Option<Stager>, memory: &mut Share) -> Result<Vec<Op>> {
+    async fn ops(&mut self, stager: &mut Option<Stager>, hold: Option<&Hold>, memory: &mut Share) -> Result<Vec<Op>> {
         let total_bytes = self.runs_mut().map(|run| run.size_bytes()).sum();
         let Shared { engine, host, settings, .. } = &*self.shared;
         let mut ops = Vec::with_capacity(self.steps.len());
@@ -172,6 +189,7 @@ impl Transaction {
                 Some(id) if run.void_since_staged.len() <= MAX_VOID_KEYS => id,
                 _ => {
                     let stager = stager.get_or_insert_with(|| engine.log().stager(total_bytes, self.source.clone()));
+                    stager.hold = hold.map(|hold| hold.id);
                     let batches = stream::iter(0..run.pieces.len())
                         .then(|index| run.load(&run.pieces[index], &Keys::All, &host.cores))
                         .boxed();

@@ -55,7 +55,7 @@ pub struct Settings {
     pub stage_bytes: u64,
     /// A commit names at most this many keys in its guards. Beyond that, it guards whole tables.
     pub guard_keys: usize,
-    /// How long a commit keeps repairing conflicts.
+    /// How long a commit keeps repairing conflicts, unless it is of a lone statement.
     pub contest_ms: u64,
 }
 

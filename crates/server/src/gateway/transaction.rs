@@ -150,7 +150,7 @@ impl Transaction {
         }
         self.is_lone = true;
         let statement = self.shared.parsed.statement(sql, &self.shared.host.cores).await?;
-        let mut contest = Contest::new(&self.shared);
+        let mut contest = Contest::new(&self.shared, true);
         loop {
             let bindings = self.begin_statement(parameters, settings);
             self.fresh_catalog().await?;
@@ -170,7 +170,7 @@ impl Transaction {
     }
 
     pub async fn commit(mut self) -> Result<()> {
-        match self.settle(&mut Contest::new(&self.shared)).await? {
+        match self.settle(&mut Contest::new(&self.shared, false)).await? {
             Ending::Committed { .. } => Ok(()),
             Ending::StartOver => Err(Error::internal("only a lone statement starts over")),
         }
@@ -253,9 +253,13 @@ impl Transaction {
         Ok(self.shared.engine.reader().pin(snapshot.clone()))
     }
 
-    /// Takes a new snapshot, and brings the steps so far in line with whatever DDL others have committed.
     pub(super) async fn refresh(&mut self) -> Result<Arc<Catalog>> {
         let snapshot = self.shared.engine.log().snapshot().await?;
+        self.move_to(snapshot).await
+    }
+
+    /// Brings the steps so far in line with whatever DDL others have committed by this new snapshot.
+    pub(super) async fn move_to(&mut self, snapshot: Snapshot) -> Result<Arc<Catalog>> {
         let mut catalog = snapshot.catalog.clone();
         for step in &mut self.steps {
             let run = match step {

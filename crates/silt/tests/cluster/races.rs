@@ -3,13 +3,13 @@
 use futures::future::join_all;
 use tokio_postgres::{Client, SimpleQueryMessage};
 
-use crate::harness::{Cluster, rows, try_rows};
+use crate::harness::{Cluster, rows, rows_with_retry, try_rows};
 use crate::writes::SMALL_BUFFERS;
 
 /// The ledger remembers the keys of only a few writes.
 const FORGETFUL: &str = "--set=log.ledger.recent_bytes=1024";
 
-/// Far too short to do a large statement again under one.
+/// Far too short to do a large statement again under one, unless it is renewed.
 const SHORT_HOLDS: &str = "--set=log.max_hold_ms=200";
 
 /// Runs `writers` clients, spread over both query nodes, and another that repeats `meanwhile` until they finish.
@@ -181,6 +181,37 @@ async fn a_large_update_finishes_under_a_stream_of_staged_writes() {
     })
     .await;
     assert_eq!(rows(&client, "SELECT sum(n) FROM t").await, [increments.iter().sum::<u64>().to_string()]);
+    assert!(cluster.metric("query-1", "silt_gateway_log_searches_total").await > 0.0);
+}
+
+/// Each of these has to start over when it loses, and takes far longer than a lease or the patience of a transaction.
+#[tokio::test]
+async fn a_lone_statement_that_starts_over_still_never_fails() {
+    let options =
+        ["--set=log.max_hold_ms=100", "--set=server.gateway.contest_ms=1", "--set=log.request_timeout_ms=2000"];
+    let (cluster, client) = start(&options).await;
+    rows(&client, "CREATE TABLE t (id INT PRIMARY KEY, n INT, m INT)").await;
+    rows(&client, "INSERT INTO t SELECT i, 0, 0 FROM generate_series(1, 300000) AS g(i)").await;
+    let alter = async |client: &Client| {
+        rows_with_retry(client, "ALTER TABLE t ADD COLUMN passing INT").await;
+        rows_with_retry(client, "ALTER TABLE t DROP COLUMN passing").await;
+    };
+    let move_is_done = std::cell::Cell::new(false);
+    let increments = race(&cluster, 3, alter, async |writer, client| {
+        let mut total = 0;
+        while !move_is_done.get() {
+            if writer == 0 {
+                assert_eq!(count(client, "UPDATE t SET id = id + 1, m = m + 1").await, 300_000);
+                move_is_done.set(true);
+            } else {
+                total += count(client, &format!("UPDATE t SET n = n + 1 WHERE id = {writer}000")).await;
+            }
+        }
+        total
+    })
+    .await;
+    let expected = format!("2|300001|300000|{}", increments.iter().sum::<u64>());
+    assert_eq!(rows(&client, "SELECT min(id), max(id), sum(m), sum(n) FROM t").await, [expected]);
 }
 
 #[tokio::test]

@@ -16,10 +16,10 @@ use tokio::time::{Instant, sleep, timeout};
 use super::Lead;
 use super::admission::{Admission, Budget, HEAVY_TABLE_SHARE, Pressure};
 use super::turns::{Turn, Turns};
-use crate::messages::{Passage, Propose, Proposed, TakeHold};
+use crate::messages::{Granted, Passage, Propose, Proposed, TakeHold};
 use crate::proposal::{Command, Commit, Outline, Piece, Proposal, Reply};
 use crate::settings::ms;
-use crate::{Hold, HoldId, Maintenance, Outcome};
+use crate::{HoldId, Maintenance, Op, Outcome};
 
 /// Of all the proposals that the leader has in hand, parked or in flight.
 const MAX_HELD_BYTES: u64 = 512 << 20;
@@ -74,6 +74,10 @@ impl Door {
     /// The hold ends when what this returns is dropped.
     pub fn release(&self, hold: HoldId) -> Option<Turn> {
         self.holds.lock().remove(&hold.0).map(|(turn, _)| turn)
+    }
+
+    pub fn renew(&self, hold: HoldId, lease: Duration) {
+        self.holds.lock().entry(hold.0).and_modify(|(_, until)| *until = Instant::now() + lease);
     }
 
     pub fn wanted_bytes(&self) -> u64 {
@@ -144,6 +148,13 @@ impl Lead {
             self.find_room(&tables, size_bytes, cost_bytes).await?
         };
 
+        // DDL waits its turn too, or a stream of it could undo every round of the holder.
+        let catalog = self.node.machine.applied().ledger().catalog().clone();
+        let ddl = commits
+            .iter()
+            .flat_map(|commit| &commit.ops)
+            .filter_map(|op| if let Op::Ddl(ddl) = op { ddl.target() } else { None });
+        tables.extend(ddl.filter_map(|name| Some(catalog.table_named(name)?.id)));
         let turn = self.own.door.turns.write(tables);
         if hold.is_none() && !in_doubt {
             let blocked = turn.blocked_at();
@@ -162,7 +173,7 @@ impl Lead {
         }
         let resent = passage.source.is_some_and(|source| self.node.machine.applied().ledger().is_resend(&source));
         let tables: Vec<_> = piece.batches.iter().map(|batch| batch.table).collect();
-        let cut_wanted = || Instant::now() < *self.own.door.cut_wanted_until.lock();
+        let cut_wanted = || passage.hold.is_none() && Instant::now() < *self.own.door.cut_wanted_until.lock();
         // Before finding room and after, so that none is taken up while it waits.
         if !self.wait_until(|| !cut_wanted()).await {
             return Ok(Proposed::Later);
@@ -267,13 +278,13 @@ impl Lead {
         }
     }
 
-    pub(super) async fn hold(&self, TakeHold { guards, duration_ms }: TakeHold) -> Result<Option<Hold>> {
+    pub(super) async fn hold(&self, TakeHold { guards, duration_ms }: TakeHold) -> Result<Option<Granted>> {
         let turn = self.own.door.turns.hold(guards.iter().map(|guard| guard.table).collect());
         if !self.wait_for(&turn).await {
             return Ok(None);
         }
         let ledger = self.node.machine.applied().ledger().clone();
-        let hold = Hold {
+        let hold = Granted {
             id: HoldId(self.node.host.random.next_u64()),
             checked: ledger.lsn(),
             conflicts: ledger.conflicts(&guards),

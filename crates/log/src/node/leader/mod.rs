@@ -29,7 +29,7 @@ use self::reads::Rounds;
 use super::raft::Stamped;
 use super::{Node, Voting};
 use crate::messages::{
-    GetCatalog, GetCut, GetReports, GetSources, IsResend, Propose, Read, ReleaseHold, TakeHold, TendStagings,
+    GetCatalog, GetCut, GetReports, GetSources, IsResend, Propose, Read, ReleaseHold, RenewHold, TakeHold, TendStagings,
 };
 use crate::proposal::{Command, Header, Proposal, Reply};
 use crate::settings::ms;
@@ -70,6 +70,11 @@ pub(super) fn serve(node: &Arc<Node>, routes: &mut Routes) {
     routes.on(node, |node, _: GetReports| async move { Ok(node.voting()?.lead()?.reports()) });
     routes.on(node, |node, ReleaseHold(hold)| async move {
         node.voting()?.lead()?.own.door.release(hold);
+        Ok(())
+    });
+    routes.on(node, |node, RenewHold(hold)| async move {
+        let Lead { node: voting, own } = node.voting()?.lead()?;
+        own.door.renew(hold, ms(voting.settings.max_hold_ms));
         Ok(())
     });
     routes.on(node, |node, Read { known }| async move {

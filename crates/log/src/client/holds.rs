@@ -1,0 +1,56 @@
+//! Holds: making a table's other writers wait, for one round of a statement that keeps losing to them.
+//!
+//! A round may take minutes, but a holder that has died must not stop the table for that long. So the leader grants a
+//! short lease, and the holder renews it until the time that it asked for is up.
+
+use std::time::Duration;
+
+use silt_core::{Lsn, Result};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::LogClient;
+use crate::messages::{Granted, ReleaseHold, RenewHold, TakeHold};
+use crate::settings::ms;
+use crate::{Conflict, Guard, HoldId, put_off};
+
+/// No statement's snapshot lasts longer.
+const LONGEST_WAIT: Duration = Duration::from_secs(3600);
+
+/// Once it is dropped, it runs out within one lease.
+pub struct Hold {
+    pub id: HoldId,
+    /// Nothing that was in flight can land after this. The conflicts are those of the guards as of then.
+    pub checked: Lsn,
+    pub conflicts: Vec<Conflict>,
+    _renewal: Option<AbortOnDropHandle<()>>,
+}
+
+impl LogClient {
+    /// Parks other writes to the guards' tables for up to `duration`, once those in flight have landed.
+    pub async fn hold(&self, guards: Vec<Guard>, duration: Duration) -> Result<Hold> {
+        let (request, began) = (TakeHold { guards, duration_ms: duration.as_millis() as u64 }, Instant::now());
+        while began.elapsed() < LONGEST_WAIT {
+            if let Some(Granted { id, checked, conflicts }) = self.link().ask(&request).await? {
+                let renew = || AbortOnDropHandle::new(tokio::spawn(self.clone().keep_renewing(id, duration)));
+                let _renewal = (request.duration_ms > self.link().settings.max_hold_ms).then(renew);
+                return Ok(Hold { id, checked, conflicts, _renewal });
+            }
+        }
+        Err(put_off())
+    }
+
+    async fn keep_renewing(self, hold: HoldId, duration: Duration) {
+        let (lease, began) = (ms(self.link().settings.max_hold_ms), Instant::now());
+        while began.elapsed() < duration {
+            sleep(lease / 4).await;
+            timeout(lease / 4, self.link().try_leader(&RenewHold(hold))).await.ok();
+        }
+    }
+
+    /// Ends a hold that no commit will present.
+    pub async fn release(&self, hold: Hold) {
+        // If this is lost, the hold runs out by itself.
+        self.link().try_leader(&ReleaseHold(hold.id)).await.ok();
+    }
+}
