@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use silt_core::catalog::{Catalog, Edit, Job, JobOutput, Role, Tablet};
+use silt_core::catalog::{Catalog, Edit, Job, JobOutput, MemberState, Role, Tablet};
 use silt_core::error::SqlState;
 use silt_core::{Error, HashRange, JobId, Lsn, NodeName, Result, TabletId};
 
@@ -136,7 +136,9 @@ impl Ledger {
 
             Maintenance::PutMember(member) => {
                 require(member.role == Role::Delta || !is_replica(catalog, &member.name), "the node holds tablets")?;
-                let known = catalog.members.get(&member.name).is_some_and(|known| **known == member);
+                // A heartbeat that was overtaken by its sender's farewell must not bring it back.
+                let has_left = member.state == MemberState::Draining;
+                let known = catalog.members.get(&member.name).map_or(has_left, |known| **known == member);
                 (!known).then(|| Edit::PutMember(Arc::new(member)))
             }
             Maintenance::RemoveMember { name } => {

@@ -146,6 +146,17 @@ async fn a_member_is_down_while_it_is_silent() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_late_heartbeat_does_not_bring_back_a_member_that_has_left() {
+    let (_cluster, client) = Cluster::start(7, tiny()).await;
+    let mut report = Report::new(member("delta", Role::Delta, "delta"));
+    client.heartbeat(report.clone()).await.unwrap();
+    client.propose(Maintenance::RemoveMember { name: "delta".into() }).await.unwrap();
+    report.member.state = MemberState::Draining;
+    client.heartbeat(report).await.unwrap();
+    assert_eq!(client.snapshot().await.unwrap().catalog.members_with(Role::Delta).count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_leader_that_hands_over_costs_writers_no_timeout() {
     let (mut cluster, client) = Cluster::start(9, tiny()).await;
     let (mut longest, mut key) = (Duration::ZERO, 0);

@@ -88,14 +88,19 @@ impl Node {
             self.retire.cancelled().await;
             tracing::info!("retiring, once two other delta nodes hold each of its tablets");
             node.retire();
-            log.watch().wait_for(|catalog| has_retired(catalog, &self.member.name)).await.ok();
+            // It may be given a tablet that was planned just before. Then the log refuses to let it go.
+            let (mut catalog, name) = (log.watch(), &self.member.name);
+            while catalog.wait_for(|catalog| has_retired(catalog, name)).await.is_ok()
+                && log.propose(Maintenance::RemoveMember { name: name.clone() }).await.is_err()
+            {
+                tokio::time::sleep(FAREWELL_TIMEOUT / 10).await;
+            }
         };
         tokio::select! {
             () = retiring => {}
             never = running => match never {},
             outcome = grpc::serve(rpc, routes, <_>::default()) => outcome?,
         }
-        self.leave(&log).await;
         Ok(())
     }
 
@@ -171,7 +176,7 @@ impl Node {
 
 /// Whether a delta node has no work left, and is known to want no more.
 fn has_retired(catalog: &Catalog, name: &NodeName) -> bool {
-    catalog.members.get(name).is_some_and(|member| member.state == MemberState::Draining)
+    catalog.members.get(name).is_none_or(|member| member.state == MemberState::Draining)
         && catalog.tablets.values().all(|tablet| !tablet.replicas.contains(name))
         && catalog.jobs.values().all(|job| job.runner != *name)
 }
