@@ -8,7 +8,7 @@
 //! ```
 //!
 //! A leaf has 256 keys with their entries. A branch has the first key of each of its leaves, and a filter over all
-//! their keys. Only the root must stay in memory. Filters follow key ranges, so where keys rise with time, those of
+//! their keys. No page need stay in memory. Filters follow key ranges, so where keys rise with time, those of
 //! old keys go cold and can be evicted. A key that is absent nearly always stops at the branch.
 
 mod filter;
@@ -155,8 +155,11 @@ mod tests {
             index.cool();
             [99_999; 2].into_iter().for_each(get);
         }
-        // One branch, and one leaf.
+        // The root, one branch, and one leaf.
         assert!((2_000..5_000).contains(&room.used_bytes()), "{}", room.used_bytes());
+        (0..5).for_each(|_| index.cool());
+        assert_eq!(room.used_bytes(), 0);
+        get(0);
         drop(index);
         assert_eq!(room.used_bytes(), 0);
     }

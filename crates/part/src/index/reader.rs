@@ -1,7 +1,7 @@
 //! Looks keys up in an index, wherever its bytes are.
 
 use std::ops::Range;
-use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
+use std::sync::{Arc, PoisonError, RwLock};
 
 use bytes::Bytes;
 use silt_core::{Error, KeyHash, Position, Result, UnixMillis};
@@ -32,9 +32,9 @@ impl Source for Bytes {
 pub struct IndexReader {
     source: Box<dyn Source>,
     size_bytes: u64,
-    root: Page,
-    /// Probes share the lock, and add pages under it. Only dropping pages excludes them.
-    branches: RwLock<Children>,
+    root: Range<u64>,
+    /// The root's place. Probes share the lock, and add pages under it. Only dropping pages excludes them.
+    top: RwLock<Children>,
     room: Arc<Room>,
 }
 
@@ -49,21 +49,25 @@ impl IndexReader {
         let root_end = size_bytes.checked_sub(4).ok_or_else(short)?;
         let root_bytes = u32::from_le_bytes(*source.read(root_end..size_bytes)?.first_chunk().ok_or_else(short)?);
         let root_start = root_end.checked_sub(root_bytes.into()).ok_or_else(short)?;
-        let root = Page::decode(source.read(root_start..root_end)?)?;
-        let branches = RwLock::new(Children::of(&root));
-        Ok(Self { source: Box::new(source), size_bytes, root, branches, room })
+        let top = RwLock::new(Children::lone());
+        Ok(Self { source: Box::new(source), size_bytes, root: root_start..root_end, top, room })
     }
 
     /// Adds to `found` the place in `keys` of each one that the index has, in no particular order.
     pub fn get_all(&self, keys: &[Key<'_>], found: &mut Vec<(usize, Entry)>) -> Result<()> {
-        let branches = self.branches.read().unwrap_or_else(PoisonError::into_inner);
-        Cursor { index: self, branches, passing: [None, None] }.get_all(keys, found)
+        let top = self.top.read().unwrap_or_else(PoisonError::into_inner);
+        let root = match top.get(0) {
+            Some(root) => Ok(root),
+            None => top.keep(0, self.read_root().inspect_err(|_| self.source.note_damage())?, true, &self.room),
+        };
+        let root = root.as_ref().map_or_else(|page| Reached { page, children: None }, |&root| root.into());
+        Cursor { index: self, root, passing: [None, None] }.get_all(keys, found)
     }
 
     /// Drops the pages that have not been used lately. It leaves alone an index that is being probed just now.
     pub fn cool(&self) {
-        if let Ok(mut branches) = self.branches.try_write() {
-            branches.cool();
+        if let Ok(mut top) = self.top.try_write() {
+            top.cool();
         }
     }
 
@@ -84,13 +88,18 @@ impl IndexReader {
     }
 
     fn for_each_leaf(&self, mut visit: impl FnMut(&Page)) -> Result<()> {
-        for branch in 0..self.root.len() {
-            let branch = self.read_child(&self.root, branch)?;
+        let root = self.read_root()?;
+        for branch in 0..root.len() {
+            let branch = self.read_child(&root, branch)?;
             for leaf in 0..branch.len() {
                 visit(&self.read_child(&branch, leaf)?);
             }
         }
         Ok(())
+    }
+
+    fn read_root(&self) -> Result<Page> {
+        Page::decode(self.source.read(self.root.clone())?)
     }
 
     fn read_child(&self, parent: &Page, index: usize) -> Result<Page> {
@@ -198,7 +207,7 @@ impl<'a> Key<'a> {
 /// A batch of probes. Even with no room for pages, keys that are near each other share their reads.
 struct Cursor<'a> {
     index: &'a IndexReader,
-    branches: RwLockReadGuard<'a, Children>,
+    root: Reached<'a>,
     passing: [Passing; 2],
 }
 
@@ -219,11 +228,11 @@ impl Cursor<'_> {
 
     #[inline]
     fn get_resident(&self, keys: &[Key<'_>], mut straggle: impl FnMut(usize), mut found: impl FnMut(usize, Entry)) {
-        let root = Reached { page: &self.index.root, children: Some(&self.branches) };
+        let Some(branches) = self.root.children else { return (0..keys.len()).for_each(straggle) };
         let mut at_branches = Vec::with_capacity(keys.len());
         for (at, key) in keys.iter().enumerate() {
-            let Some(index) = root.child_for(key) else { continue };
-            let Some(branch) = self.branches.get(index) else {
+            let Some(index) = self.root.child_for(key) else { continue };
+            let Some(branch) = branches.get(index) else {
                 straggle(at);
                 continue;
             };
@@ -271,8 +280,7 @@ impl Cursor<'_> {
     }
 
     fn get(&mut self, key: &Key<'_>) -> Result<Option<Entry>> {
-        let (root, [branch, leaf]) =
-            (Reached { page: &self.index.root, children: Some(&self.branches) }, &mut self.passing);
+        let (root, [branch, leaf]) = (self.root, &mut self.passing);
         let branch = self.index.descend(root, key, Level::Branch, branch)?;
         let may_contain = |branch: &Reached<'_>| branch.page.filter_block(key.hash).may_contain(key.hash);
         let Some(branch) = branch.filter(may_contain) else { return Ok(None) };

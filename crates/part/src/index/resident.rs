@@ -79,7 +79,12 @@ pub struct Children {
 type Place = OnceLock<Box<Resident>>;
 
 impl Children {
-    pub fn of(parent: &Page) -> Self {
+    /// The place of a root.
+    pub fn lone() -> Self {
+        Self { places: Box::new([Place::new()]), heads: Box::default() }
+    }
+
+    fn of(parent: &Page) -> Self {
         Self { places: (0..parent.len()).map(|_| Place::new()).collect(), heads: parent.heads() }
     }
 
