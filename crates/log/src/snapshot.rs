@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use imbl::OrdMap;
+use imbl::ordmap::DiffItem;
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Catalog, Edit};
-use silt_core::{Lsn, TableId};
+use silt_core::{Lsn, TableId, TabletId};
 
 /// Cheap to clone.
 #[derive(Clone, Debug)]
@@ -20,6 +21,16 @@ impl Snapshot {
     /// a swap may have moved them.
     pub fn last_write(&self, table: TableId) -> Lsn {
         self.last_writes.get(&table).copied().unwrap_or(Lsn::ZERO)
+    }
+
+    /// The tables whose last write differs. The cost follows their number, if this grew out of `earlier`.
+    pub fn written_since<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = TableId> {
+        changed(&earlier.last_writes, &self.last_writes)
+    }
+
+    /// The same for the tablets that have come, gone or changed in the catalog.
+    pub fn tablets_changed_since<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = TabletId> {
+        changed(&earlier.catalog.tablets, &self.catalog.tablets)
     }
 
     pub(crate) fn new(lsn: Lsn, catalog: Arc<Catalog>, last_writes: impl IntoIterator<Item = (TableId, Lsn)>) -> Self {
@@ -45,6 +56,12 @@ impl Snapshot {
             }
         }
     }
+}
+
+fn changed<'a, K: Ord + Copy, V: PartialEq>(old: &'a OrdMap<K, V>, new: &'a OrdMap<K, V>) -> impl Iterator<Item = K> {
+    old.diff(new).map(|item| match item {
+        DiffItem::Add(key, _) | DiffItem::Remove(key, _) | DiffItem::Update { new: (key, _), .. } => *key,
+    })
 }
 
 /// What has changed between the asker's LSN and `lsn`.

@@ -112,6 +112,16 @@ impl Situation<'_> {
         granted
     }
 
+    /// Whether it wants no job, and would want none however long it were left alone, short of its [`ripe_age`].
+    pub fn is_content(&self, id: TabletId) -> bool {
+        let (tablet, figures) = (&self.catalog.tablets[&id], &self.figures[&id]);
+        let may_come_to_want = figures.just_compacted
+            || [figures.folds, figures.compactions].contains(&Record::Resting)
+            || (self.catalog.folding && figures.live_bytes >= self.settings.fair_fold_bytes);
+        let is_busy = tablet.split.is_some() || self.running.iter().any(|order| order.plan.tablet == id);
+        !(may_come_to_want || is_busy || self.runners.is_empty()) && self.wanted(tablet, figures, None).is_empty()
+    }
+
     /// Under pressure, the size from which a tablet folds at once.
     fn heavy_bytes(&self) -> Option<u64> {
         let sizes = self.figures.values().filter(|figures| figures.has_delta).map(|figures| figures.delta_bytes);
@@ -174,8 +184,6 @@ impl Situation<'_> {
 
     fn reason_to_fold(&self, tablet: &Tablet, figures: &Figures, is_alone: bool, heavy: Option<u64>) -> Option<Reason> {
         let settings = self.settings;
-        // Tablets that were first written together should not all come of age together.
-        let patience = settings.oldest_delta.mul_f64(1.0 - f64::from(tablet.id.0 % 256) / 1024.0);
         let is_due = figures.since_fold >= figures.since_turn + settings.fold_interval / 2 || figures.is_awaited;
         let is_fair = figures.live_bytes >= settings.fair_fold_bytes && is_due;
         match () {
@@ -189,7 +197,7 @@ impl Situation<'_> {
                 Some(Reason::Size)
             }
             () if tablet.split.as_ref().is_some_and(|split| tablet.folded_through < split.begun) => Some(Reason::Split),
-            () if figures.has_delta && figures.waited >= patience => Some(Reason::Age),
+            () if figures.has_delta && figures.waited >= ripe_age(tablet.id, settings) => Some(Reason::Age),
             () => None,
         }
     }
@@ -208,6 +216,12 @@ impl Situation<'_> {
         let loads = self.runners.iter().filter_map(|runner| Some((load_if_it_fits(runner)?, runner)));
         loads.min().map(|(_, runner)| runner)
     }
+}
+
+/// When a tablet's delta is folded for its age alone. Tablets that were first written together should not all come of
+/// age together.
+pub fn ripe_age(tablet: TabletId, settings: &Settings) -> Duration {
+    settings.oldest_delta.mul_f64(1.0 - f64::from(tablet.0 % 256) / 1024.0)
 }
 
 /// Steps of the golden ratio spread any run of ids evenly, and the tablets of one split are such a run.

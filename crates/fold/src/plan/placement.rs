@@ -18,7 +18,7 @@ use crate::Settings;
 pub const REPLICAS: usize = 2;
 
 /// The delta nodes that tablets may stay on. Any other is draining or lost.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Fleet {
     pub up: BTreeSet<NodeName>,
     /// Starting, or down for too short a time to give up on.

@@ -3,6 +3,7 @@
 //! They do not wait for each other, so a store that is away, or a delta that lags, holds up only what needs it. None
 //! keeps state that the next leader would miss.
 
+mod agenda;
 mod collector;
 mod cuts;
 mod horizon;

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use silt_core::catalog::{Catalog, MemberState, Role};
 use silt_core::{Lsn, NodeName, Result, TabletId};
-use silt_log::Maintenance;
+use silt_log::{Maintenance, Snapshot};
 use tokio::time::{Instant, sleep};
 
 use super::note_failure;
@@ -20,10 +20,10 @@ const PROPOSALS_AT_ONCE: usize = 32;
 type ReadySince = BTreeMap<TabletId, (Lsn, Instant)>;
 
 pub(super) async fn run(context: &Context) {
-    let (mut down_since, mut ready_since) = Default::default();
+    let (mut down_since, mut ready_since, mut settled) = Default::default();
     loop {
         sleep(context.settings.tick).await;
-        if let Err(error) = place(context, &mut down_since, &mut ready_since).await {
+        if let Err(error) = place(context, &mut down_since, &mut ready_since, &mut settled).await {
             note_failure("placement", &error);
         }
     }
@@ -33,11 +33,21 @@ async fn place(
     context: &Context,
     down_since: &mut BTreeMap<NodeName, Instant>,
     ready_since: &mut ReadySince,
+    settled: &mut Option<(Snapshot, Fleet)>,
 ) -> Result<()> {
     let Context { log, delta, settings, .. } = context;
     let snapshot = log.snapshot().await?;
     let catalog = &*snapshot.catalog;
     let fleet = fleet(context, catalog, down_since);
+    // If nothing was to be moved, nothing is, until a node or a tablet comes or goes.
+    if let Some((seen, same)) = settled.take()
+        && same == fleet
+        && snapshot.tablets_changed_since(&seen).all(|id| replicas(catalog, id) == replicas(&seen.catalog, id))
+    {
+        *settled = Some((snapshot, fleet));
+        return Ok(());
+    }
+    metrics::counter!("silt_steward_visits_total").increment(catalog.tablets.len() as u64);
 
     // Only a tablet with a replica to spare can lose one, so only those are asked about.
     let moving = catalog.tablets.values().filter(|tablet| tablet.replicas.len() > REPLICAS).collect_vec();
@@ -61,6 +71,9 @@ async fn place(
     let (drops, mut moves): (Vec<_>, Vec<_>) = placement::moves(catalog, &fleet, has_caught_up, settings)
         .into_iter()
         .partition(|(tablet, replicas)| replicas.len() < catalog.tablets[tablet].replicas.len());
+    if moving.is_empty() && moves.is_empty() {
+        *settled = Some((snapshot.clone(), fleet.clone()));
+    }
     // A new replica cannot answer for the time before it came. So the old one stays until the snapshots of that time
     // have ended or been saved, and in any case for one round, in which their pins are reported.
     let earlier = std::mem::take(ready_since);
@@ -81,6 +94,10 @@ async fn place(
     let proposals =
         moves.into_iter().map(|(tablet, replicas)| log.propose(Maintenance::PlaceTablet { tablet, replicas }));
     stream::iter(proposals.collect_vec()).buffered(PROPOSALS_AT_ONCE).try_for_each(async |_| Ok(())).await
+}
+
+fn replicas(catalog: &Catalog, tablet: TabletId) -> Option<&[NodeName]> {
+    Some(&catalog.tablets.get(&tablet)?.replicas)
 }
 
 fn fleet(context: &Context, catalog: &Catalog, down_since: &mut BTreeMap<NodeName, Instant>) -> Fleet {

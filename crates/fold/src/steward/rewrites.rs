@@ -12,11 +12,12 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use itertools::{Either, Itertools};
 use silt_core::catalog::{Catalog, Job, MemberState, Role};
-use silt_core::{Error, JobId, Lsn, Result, TabletId};
+use silt_core::{Error, JobId, Lsn, Result, TabletId, UnixMillis};
 use silt_log::{Maintenance, Reports, Snapshot};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::agenda::Agenda;
 use super::watched::Watched;
 use super::{Demand, Progress, note_failure, patience};
 use crate::Context;
@@ -28,6 +29,8 @@ pub(super) async fn run(context: &Context, demand: &Demand) {
     let mut rewrites = Rewrites {
         context,
         watched: BTreeMap::new(),
+        agenda: Agenda::default(),
+        folded_through: None,
         running: BTreeMap::new(),
         calls: FuturesUnordered::new(),
         silent_rounds: 0,
@@ -55,6 +58,9 @@ pub(super) async fn run(context: &Context, demand: &Demand) {
 struct Rewrites<'a> {
     context: &'a Context,
     watched: BTreeMap<TabletId, Watched>,
+    agenda: Agenda,
+    /// As of the last `CHECKPOINT`.
+    folded_through: Option<Lsn>,
     running: BTreeMap<JobId, Running>,
     calls: FuturesUnordered<BoxFuture<'static, (JobId, Result<()>)>>,
     /// How often, of late, the delta has given no figures in time.
@@ -74,9 +80,10 @@ impl Rewrites<'_> {
         let Context { log, host, settings, .. } = self.context;
         let snapshot = log.snapshot().await?;
         let catalog = &*snapshot.catalog;
+        let reports = log.reports().await?;
+        self.wake(&snapshot, &reports, wanted);
         let mut known = self.observe(&snapshot).await;
         let progress = self.progress(catalog, &known, wanted, snapshot.lsn);
-        let reports = log.reports().await?;
 
         // What these commands change is left for the next round's catalog to show.
         let commands = self.commands(catalog, &known, &reports);
@@ -87,7 +94,7 @@ impl Rewrites<'_> {
         let now = host.clock.now();
         let budgets = reports.members.iter().filter_map(|report| Some(report.delta.as_ref()?.budget_bytes));
         let runners = catalog.members_with(Role::Delta).filter(|member| member.state == MemberState::Up);
-        let orders = Situation {
+        let situation = Situation {
             catalog,
             figures: &known.iter().map(|&id| (id, self.watched[&id].figures(now, wanted, settings))).collect(),
             runners: &runners.map(|member| member.name.clone()).collect_vec(),
@@ -95,22 +102,53 @@ impl Rewrites<'_> {
             pressure: reports.delta_pressure,
             budget_bytes: budgets.min().unwrap_or(u64::MAX),
             settings,
+        };
+        let orders = situation.orders();
+        if reports.delta_pressure < settings.pressure_share && self.folded_through >= wanted {
+            for id in known.into_iter().filter(|id| self.watched[id].is_still() && situation.is_content(*id)) {
+                self.agenda.put_to_sleep(id, self.watched[&id].ripe_at(settings).filter(|_| catalog.folding));
+            }
         }
-        .orders();
         if !orders.is_empty() {
             self.begin(catalog, orders).await?;
         }
         Ok(progress)
     }
 
+    /// Puts on the agenda whatever may have come to want something.
+    fn wake(&mut self, snapshot: &Snapshot, reports: &Reports, wanted: Option<Lsn>) {
+        let (Context { host, settings, .. }, catalog) = (self.context, &snapshot.catalog);
+        let is_pressed = reports.delta_pressure >= settings.pressure_share;
+        let mut woken = self.agenda.changed(snapshot);
+        woken.extend(self.agenda.alarms_until(if is_pressed { UnixMillis(u64::MAX) } else { host.clock.now() }));
+        let incoming = reports.members.iter().flat_map(|report| &report.incoming);
+        let loaded = incoming.filter_map(|(table, _)| catalog.tables.get(table));
+        woken.extend(loaded.flat_map(|table| table.tablets.values()));
+        let seen = self.agenda.seen.replace(snapshot.clone());
+        if self.folded_through < wanted || seen.as_ref().is_some_and(|seen| seen.catalog.folding != catalog.folding) {
+            woken.extend(catalog.tablets.keys());
+        }
+        for id in woken {
+            let was_asleep = self.agenda.wake(id);
+            if !catalog.tablets.contains_key(&id) {
+                self.agenda.put_to_sleep(id, None);
+                self.watched.remove(&id);
+            } else if let (true, Some(watched), Some(seen)) = (was_asleep, self.watched.get_mut(&id), &seen) {
+                watched.wake(seen.lsn, settings);
+            }
+        }
+        metrics::counter!("silt_steward_rounds_total").increment(1);
+        metrics::counter!("silt_steward_visits_total").increment(self.agenda.awake.len() as u64);
+    }
+
     /// Asks the delta about the tablets that have changed, and returns those whose figures are now the snapshot's.
     async fn observe(&mut self, snapshot: &Snapshot) -> BTreeSet<TabletId> {
         let Snapshot { catalog, lsn, .. } = snapshot;
-        self.watched.retain(|id, _| catalog.tablets.contains_key(id));
         let is_current = |id: &TabletId| self.watched.get(id).is_some_and(|watched| watched.is_current(snapshot));
-        let (mut known, changed): (BTreeSet<_>, Vec<_>) = catalog
-            .tablets
-            .keys()
+        let (mut known, changed): (BTreeSet<_>, Vec<_>) = self
+            .agenda
+            .awake
+            .iter()
             .partition_map(|&id| if is_current(&id) { Either::Left(id) } else { Either::Right(id) });
         let allowed = patience(self.context.settings.reply_timeout, self.silent_rounds);
         let answers = timeout(allowed, self.context.delta.stats_of(catalog, changed, *lsn)).await;
@@ -124,12 +162,17 @@ impl Rewrites<'_> {
             }
             known.insert(id);
         }
-        let current = self.watched.iter_mut().filter(|(id, _)| known.contains(id));
-        current.for_each(|(_, watched)| watched.confirm(*lsn, &self.context.settings));
+        for &id in &known {
+            self.watched.entry(id).and_modify(|watched| watched.confirm(*lsn, &self.context.settings));
+        }
         known
     }
 
     fn progress(&mut self, catalog: &Catalog, known: &BTreeSet<TabletId>, wanted: Option<Lsn>, lsn: Lsn) -> Progress {
+        if self.folded_through >= wanted {
+            self.last_hope = Instant::now();
+            return Progress { folded_through: self.folded_through, stuck: None };
+        }
         let clean_through = |id: &TabletId| {
             let tablet = &catalog.tablets[id];
             let born_empty = tablet.parent.is_none().then(|| Lsn(tablet.born.0.saturating_sub(1)));
@@ -144,8 +187,9 @@ impl Rewrites<'_> {
         if trouble.is_none() {
             self.last_hope = Instant::now();
         }
+        self.folded_through = catalog.tablets.keys().map(clean_through).min().unwrap_or(Some(lsn));
         Progress {
-            folded_through: catalog.tablets.keys().map(clean_through).min().unwrap_or(Some(lsn)),
+            folded_through: self.folded_through,
             stuck: trouble.filter(|_| self.last_hope.elapsed() > self.context.settings.job_timeout),
         }
     }

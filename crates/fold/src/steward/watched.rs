@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::{backoff, patience};
 use crate::Settings;
-use crate::plan::jobs::{Figures, Order, Reason, Record, since_turn};
+use crate::plan::jobs::{Figures, Order, Reason, Record, ripe_age, since_turn};
 
 /// Once a table has split, this many rows with new keys count as one change.
 const NEW_KEYS_PER_CHANGE: u64 = 4;
@@ -76,6 +76,23 @@ impl Watched {
             self.rate =
                 Rate { since: Instant::now(), rows: 0, per_second: self.rate.rows as f64 / window.as_secs_f64() };
         }
+    }
+
+    /// After a sleep, through which its figures were those of `lsn`.
+    pub fn wake(&mut self, lsn: Lsn, settings: &Settings) {
+        self.rate.since = Instant::now();
+        self.confirm(lsn, settings);
+    }
+
+    /// Whether a whole window has gone by with no new row.
+    pub fn is_still(&self) -> bool {
+        self.rate.rows == 0 && self.rate.per_second == 0.0
+    }
+
+    /// When what it holds will have waited long enough to be folded.
+    pub fn ripe_at(&self, settings: &Settings) -> Option<UnixMillis> {
+        let since = self.stats.unfolded_since.filter(|_| self.has_delta())?;
+        Some(UnixMillis(since.0 + ripe_age(self.tablet.id, settings).as_millis() as u64))
     }
 
     /// Returns how long the job may take.

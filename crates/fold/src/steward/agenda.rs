@@ -1,0 +1,45 @@
+//! Which tablets the steward looks at. An idle one *sleeps*, and costs nothing until it changes or its alarm goes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use silt_core::{TabletId, UnixMillis};
+use silt_log::Snapshot;
+
+#[derive(Default)]
+pub(super) struct Agenda {
+    /// That of the last round.
+    pub seen: Option<Snapshot>,
+    pub awake: BTreeSet<TabletId>,
+    /// The sleepers that have anything to fold, and when that comes of age.
+    alarms: BTreeMap<TabletId, UnixMillis>,
+    alarms_in_order: BTreeSet<(UnixMillis, TabletId)>,
+}
+
+impl Agenda {
+    /// The tablets that were written, or have come, gone or changed, since the last round.
+    pub fn changed(&self, snapshot: &Snapshot) -> Vec<TabletId> {
+        let catalog = &snapshot.catalog;
+        let Some(seen) = &self.seen else { return catalog.tablets.keys().copied().collect() };
+        let written = snapshot.written_since(seen).filter_map(|table| catalog.tables.get(&table));
+        let tablets = written.flat_map(|table| table.tablets.values().copied());
+        tablets.chain(snapshot.tablets_changed_since(seen)).collect()
+    }
+
+    pub fn alarms_until(&self, now: UnixMillis) -> impl Iterator<Item = TabletId> {
+        self.alarms_in_order.iter().take_while(move |(at, _)| *at <= now).map(|(_, tablet)| *tablet)
+    }
+
+    /// Says whether it was asleep, or is new.
+    pub fn wake(&mut self, tablet: TabletId) -> bool {
+        if let Some(at) = self.alarms.remove(&tablet) {
+            self.alarms_in_order.remove(&(at, tablet));
+        }
+        self.awake.insert(tablet)
+    }
+
+    pub fn put_to_sleep(&mut self, tablet: TabletId, alarm: Option<UnixMillis>) {
+        self.awake.remove(&tablet);
+        self.alarms.extend(alarm.map(|at| (tablet, at)));
+        self.alarms_in_order.extend(alarm.map(|at| (at, tablet)));
+    }
+}
