@@ -13,6 +13,8 @@ pub struct Settings {
     pub staged_memory_bytes: u64,
     /// The hot pages of key indexes, filters included.
     pub index_cache_bytes: u64,
+    /// The hot pages of the sets of files' dead rows, at a bit a row.
+    pub dead_set_bytes: u64,
     /// Columns read back from spilled chunks.
     pub spill_cache_bytes: u64,
     /// With this much waiting to be applied, the node stops reading the log.
@@ -34,6 +36,7 @@ impl Default for Settings {
             chunk_memory_bytes: 2 << 30,
             staged_memory_bytes: 512 << 20,
             index_cache_bytes: 1 << 30,
+            dead_set_bytes: 256 << 20,
             spill_cache_bytes: 256 << 20,
             queue_bytes: 512 << 20,
             pack_bytes: 32 << 20,

@@ -10,17 +10,18 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use silt_core::catalog::{self, Catalog, Checkpoint};
+use silt_core::catalog::{self, Catalog, Checkpoint, File};
 use silt_core::{Extent, PartId, Result, TabletId};
 use silt_part::DeleteBitmap;
 
 use super::pieces::Piece;
 use super::{Manifest, pack};
 use crate::node::{Node, Purpose, Slot};
-use crate::tablet::Tablet;
 use crate::tablet::image::Stream;
+use crate::tablet::{Tablet, Tombstones};
 
 const READS_AT_ONCE: usize = 4;
+const BITMAPS_AT_ONCE: usize = 512;
 
 /// One stream of one tablet.
 struct Wanted {
@@ -43,17 +44,9 @@ pub async fn rebuild(
 
     let files = held.iter().flat_map(|tablet| tablet.files.values()).collect_vec();
     let downloads = files.iter().map(|file| node.indexes.want(&file.index)).collect_vec();
-    let extents = files.iter().filter_map(|file| Some(file.bitmap.as_ref()?.extent.clone())).collect_vec();
-    let mut bitmaps = read(node, || node.store.get_extents(&extents)).await?.into_iter();
-    let mut opened = BTreeMap::new();
+    let (mut published, mut opened) = (published(node, &files).await?.into_iter(), BTreeMap::new());
     for (file, download) in files.iter().zip(&downloads) {
-        let published = match &file.bitmap {
-            Some(bitmap) => {
-                DeleteBitmap::decode(&bitmaps.next().unwrap_or_default(), PartId::File(file.id), bitmap)?.dead
-            }
-            None => Default::default(),
-        };
-        opened.insert(file.id, (download.finished().await?, published));
+        opened.insert(file.id, (download.finished().await?, published.next().expect("there is one for each")));
     }
 
     let (mut slots, mut wanted) = (Vec::new(), Vec::new());
@@ -83,6 +76,32 @@ pub async fn rebuild(
     });
     try_join_all(finishing.collect_vec()).await?;
     Ok((Catalog::clone(&ledger.catalog), rebuilt))
+}
+
+/// The published tombstones of each file. Those that do not fit in memory go straight to local disk.
+async fn published(node: &Arc<Node>, files: &[&Arc<File>]) -> Result<Vec<Tombstones>> {
+    let mut all = Vec::<Tombstones>::new();
+    for files in files.chunks(BITMAPS_AT_ONCE) {
+        let extents = files.iter().filter_map(|file| Some(file.bitmap.as_ref()?.extent.clone())).collect_vec();
+        let mut bitmaps = read(node, || node.store.get_extents(&extents)).await?.into_iter();
+        let mut resident_bytes: u64 = all.iter().map(|tombstones| tombstones.dead.resident_bytes()).sum();
+        let (shared, files) = (node.clone(), files.iter().copied().cloned().collect_vec());
+        let decode = move |file: Arc<File>| {
+            let Some(bitmap) = &file.bitmap else { return Ok(Tombstones::none()) };
+            let decoded = DeleteBitmap::decode(&bitmaps.next().unwrap_or_default(), PartId::File(file.id), bitmap)?;
+            let mut tombstones = Tombstones::after(decoded.dead);
+            let mut excess_bytes =
+                (resident_bytes + tombstones.dead.resident_bytes()).saturating_sub(shared.settings.dead_set_bytes);
+            // With no disk they stay in memory, and upkeep tries again.
+            tombstones.dead.cool(&mut excess_bytes, &|| shared.scratch.page_file()).ok();
+            resident_bytes += tombstones.dead.resident_bytes();
+            Ok(tombstones)
+        };
+        all.extend(
+            node.host.cores.foreground(move || files.into_iter().map(decode).collect::<Result<Vec<_>>>()).await?,
+        );
+    }
+    Ok(all)
 }
 
 fn batches(wanted: Vec<Wanted>, batch_bytes: u64) -> Vec<Vec<Wanted>> {

@@ -6,6 +6,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -20,7 +21,7 @@ use super::{LogFeed, Node, Served};
 
 /// A follower is close once it takes less than this to get to where the first one just was.
 const CLOSE: Duration = Duration::from_millis(50);
-/// How often to look for tablets that have failed.
+/// How often, at most, to look for tablets that have failed.
 const FAILURE_CHECK: Duration = Duration::from_millis(500);
 
 pub async fn follow_for_ever(node: &Arc<Node>, log: &impl LogFeed) -> Infallible {
@@ -37,7 +38,9 @@ async fn follow(node: &Arc<Node>, log: &impl LogFeed) -> Result<Infallible> {
     let mut chase: Option<BoxFuture<'_, Result<Follower>>> = None;
     let (mut up_at, mut log_end, mut checked) = (None, None, Instant::now());
     loop {
-        if chase.is_none() && (std::mem::take(&mut follower.placement_changed) || checked.elapsed() >= FAILURE_CHECK) {
+        let has_failures =
+            || checked.elapsed() >= FAILURE_CHECK && node.may_lack_tablets.swap(false, Ordering::Relaxed);
+        if chase.is_none() && (std::mem::take(&mut follower.placement_changed) || has_failures()) {
             checked = Instant::now();
             chase = scope_of_missing(&follower).map(|scope| run_after(node, log, scope).boxed());
         }
@@ -100,6 +103,8 @@ fn scope_of_missing(follower: &Follower) -> Option<Scope> {
 /// Shows readers how far the follower has got.
 fn publish(node: &Node, follower: &mut Follower, up_at: Option<Lsn>, log_end: Option<Lsn>) {
     node.served.send_modify(|served| {
+        // One that is already spent must be looked at again, to be taken out.
+        follower.unpublished.iter().for_each(|slot| slot.stir());
         served.slots.extend(follower.unpublished.drain(..).map(|slot| (slot.id, slot)));
         served.horizon = follower.horizon();
         (served.through, served.up_at) = (follower.through, up_at);

@@ -30,6 +30,8 @@ pub struct Indexes {
     /// By the name of the local file.
     downloads: Mutex<BTreeMap<String, Arc<Download>>>,
     swept_leftovers: AtomicBool,
+    /// Whether any may have been let go since the last sweep.
+    has_changed: AtomicBool,
     /// The clock's hand: the name of the index that was cooled last.
     cooled: Mutex<String>,
 }
@@ -92,6 +94,7 @@ impl Indexes {
             shared: Arc::new(shared),
             downloads: Mutex::default(),
             swept_leftovers: AtomicBool::new(false),
+            has_changed: AtomicBool::new(true),
             cooled: Mutex::default(),
         }
     }
@@ -100,6 +103,7 @@ impl Indexes {
     pub fn want(&self, index: &KeyIndex) -> Arc<Download> {
         let name = format!("{PREFIX}{}", index.object.as_str().replace('/', "_"));
         let mut downloads = self.downloads.lock();
+        self.note_change();
         if let Some(download) = downloads.get(&name).filter(|download| download.is_sound()) {
             return download.clone();
         }
@@ -113,13 +117,23 @@ impl Indexes {
         download
     }
 
+    /// Some tablet has gained or lost files.
+    pub fn note_change(&self) {
+        self.has_changed.store(true, Ordering::Relaxed);
+    }
+
     /// Removes the files that nobody holds. It blocks. Racing a new download is harmless: an open file stays readable.
     pub fn sweep(&self) {
+        if !self.has_changed.swap(false, Ordering::Relaxed) {
+            return;
+        }
         let disk = &self.shared.host.disk;
         let is_first = !self.swept_leftovers.swap(true, Ordering::Relaxed);
         let mut unused = BTreeSet::from_iter(if is_first { disk.list().unwrap_or_default() } else { Vec::new() });
         self.downloads.lock().retain(|name, download| {
-            let is_held = Arc::strong_count(download) > 1 || download.is_read();
+            let is_awaited = Arc::strong_count(download) > 1;
+            self.has_changed.fetch_or(is_awaited, Ordering::Relaxed);
+            let is_held = is_awaited || download.is_read();
             if is_held {
                 unused.remove(name)
             } else {

@@ -9,6 +9,7 @@
 //! Its disk is only a cache. There is one way to recover from anything, be it a start, a truncated log, a newly placed
 //! tablet or a damaged file: rebuild from the last checkpoint, and follow the log from there ([`catch_up`]).
 
+mod accounts;
 mod catch_up;
 mod follower;
 mod indexes;
@@ -23,8 +24,8 @@ mod workers;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -35,6 +36,7 @@ use silt_host::{Host, watch};
 use silt_log::{DeltaReport, Feed, LogClient, Report};
 use silt_store::Store;
 
+use self::accounts::Stirred;
 use self::indexes::Indexes;
 use self::revivals::Revivals;
 pub(crate) use self::slot::{Purpose, Slot};
@@ -141,13 +143,15 @@ pub(crate) struct Node {
     /// The catalog before the log's first entry.
     genesis: Catalog,
     name: NodeName,
-    scratch: Arc<Scratch>,
+    pub scratch: Arc<Scratch>,
     staging: Staging,
     revivals: Revivals,
     workers: Arc<Workers>,
     served: watch::Sender<Served>,
     /// Those that are still being rebuilt too.
-    slots: Mutex<Vec<Weak<Slot>>>,
+    stirred: Arc<Stirred>,
+    /// Some tablet has failed since the follower last looked.
+    may_lack_tablets: AtomicBool,
     status: Mutex<Status>,
     is_retiring: AtomicBool,
 }
@@ -193,7 +197,8 @@ impl Node {
             workers: Arc::new(Workers::new(settings.queue_bytes)),
             revivals: Revivals::default(),
             served: watch::Sender::new(Served::NOTHING),
-            slots: Mutex::default(),
+            stirred: Arc::default(),
+            may_lack_tablets: AtomicBool::new(false),
             status: Mutex::new(Status { is_up: false, is_in_step: false, report }),
             is_retiring: AtomicBool::new(false),
             store,
@@ -215,9 +220,7 @@ impl Node {
 
     /// Without a tablet, the slot waits for its parent's split to bring one.
     pub fn new_slot(&self, entry: &catalog::Tablet, tablet: Option<Tablet>, purpose: Purpose) -> Arc<Slot> {
-        let slot = Arc::new(Slot::new(entry.id, entry.table, tablet, purpose));
-        self.slots.lock().push(Arc::downgrade(&slot));
-        slot
+        Slot::new(entry.id, entry.table, tablet, purpose, self.stirred.clone())
     }
 
     /// Waits until these tablets have applied `at`.

@@ -117,6 +117,7 @@ impl Revival {
                 run_to(log, Follower::start(node, scope, Purpose::Revived, earlier.as_ref()).await?, at).await?.slots
             }
         };
+        node.workers.hurry(slots.values(), at);
         let mut size_bytes = 0;
         for slot in slots.values() {
             slot.reach(at).await?;

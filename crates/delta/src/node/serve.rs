@@ -119,7 +119,8 @@ impl Read for Locate {
     const REVIVES: bool = true;
 
     fn read(&self, slot: &Slot, at: Lsn) -> Result<Self::Answer> {
-        slot.read(|tablet| tablet.locate(at, &self.keys))
+        // It may have brought pages of dead rows into memory.
+        slot.read(|tablet| tablet.locate(at, &self.keys)).inspect(|_| slot.stir())
     }
 }
 
@@ -131,7 +132,7 @@ impl Read for Inputs {
 
 impl Read for DeletedVersions {
     fn read(&self, slot: &Slot, at: Lsn) -> Result<Self::Answer> {
-        slot.read(|tablet| tablet.deleted_versions(at, &self.keys))
+        slot.read(|tablet| tablet.deleted_versions(at, &self.keys)).inspect(|_| slot.stir())
     }
 }
 

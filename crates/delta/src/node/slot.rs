@@ -7,7 +7,7 @@
 //! writes *rest* in the queue until a reader needs them, or enough have gathered, or the workers come round.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
 use silt_core::catalog::Job;
@@ -15,6 +15,7 @@ use silt_core::change::Batch;
 use silt_core::{Error, ErrorKind, HashRange, JobId, Lsn, Result, Schema, TableId, TabletId, UnixMillis};
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 
+use super::accounts::Stirred;
 use super::indexes::Download;
 use super::staged::StagedBatch;
 use crate::tablet::{Shared, Tablet, Usage, Write};
@@ -76,6 +77,9 @@ pub struct Slot {
     pub id: TabletId,
     pub table: TableId,
     pub purpose: Purpose,
+    pub serial: u64,
+    this: Weak<Slot>,
+    stirred: Arc<Stirred>,
     tablet: RwLock<Option<Tablet>>,
     inbox: Mutex<Inbox>,
     progress: Notify,
@@ -91,11 +95,11 @@ struct Inbox {
     listed: bool,
     resting_changes: usize,
     failed: Option<Error>,
-    /// The LSN of its last work, and the last horizon that it was told of.
+    /// The LSN of its last work, cuts aside, and the last horizon that it was told of.
     changed_at: Lsn,
     released_to: Lsn,
-    /// Absent if the tablet has changed since it was counted.
-    usage: Option<Usage>,
+    /// Whether upkeep has been told to look at it.
+    is_stirred: bool,
 }
 
 /// What the giver of some work must see to.
@@ -118,7 +122,13 @@ pub enum Stop {
 }
 
 impl Slot {
-    pub fn new(id: TabletId, table: TableId, tablet: Option<Tablet>, purpose: Purpose) -> Self {
+    pub fn new(
+        id: TabletId,
+        table: TableId,
+        tablet: Option<Tablet>,
+        purpose: Purpose,
+        stirred: Arc<Stirred>,
+    ) -> Arc<Self> {
         let inbox = Inbox {
             queue: VecDeque::new(),
             applying: tablet.is_none().then_some(Lsn::ZERO),
@@ -128,9 +138,34 @@ impl Slot {
             failed: None,
             changed_at: Lsn::ZERO,
             released_to: Lsn::ZERO,
-            usage: None,
+            is_stirred: false,
         };
-        Self { id, table, purpose, tablet: RwLock::new(tablet), inbox: Mutex::new(inbox), progress: Notify::new() }
+        let (serial, tablet, inbox, progress) =
+            (stirred.new_serial(), RwLock::new(tablet), Mutex::new(inbox), Notify::new());
+        let slot = Arc::new_cyclic(|this| Self {
+            id,
+            table,
+            purpose,
+            serial,
+            this: this.clone(),
+            stirred,
+            tablet,
+            inbox,
+            progress,
+        });
+        slot.stir();
+        slot
+    }
+
+    /// Has upkeep look at it again.
+    pub fn stir(&self) {
+        self.stir_with(&mut self.inbox.lock());
+    }
+
+    fn stir_with(&self, inbox: &mut Inbox) {
+        if !std::mem::replace(&mut inbox.is_stirred, true) {
+            self.stirred.add(self.serial, self.this.clone());
+        }
     }
 
     pub fn push(&self, work: Work) -> Duty {
@@ -142,6 +177,7 @@ impl Slot {
         }
         inbox.resting_changes += if let Event::Write(_, changes) = work.event { changes } else { WORTH_A_TURN };
         inbox.queue.push_back(work);
+        self.stir_with(&mut inbox);
         if inbox.scheduled {
             Duty::None
         } else if inbox.resting_changes >= WORTH_A_TURN {
@@ -193,7 +229,7 @@ impl Slot {
     fn next_works(&self, spent: &mut usize, works: &mut Vec<Work>) -> Result<(), Stop> {
         let mut inbox = self.inbox.lock();
         if let Some(done) = inbox.applying.take() {
-            (inbox.changed_at, inbox.usage) = (inbox.changed_at.max(done), None);
+            self.stir_with(&mut inbox);
             // It may have been told of a horizon that it had yet to reach.
             inbox.released_to = inbox.released_to.min(done);
         }
@@ -214,7 +250,9 @@ impl Slot {
             works.last().is_none_or(|last| is_write(last) && is_write(next) && *spent < TURN_BYTES)
         }) {
             *spent += work.event.size_bytes();
-            inbox.changed_at = work.lsn;
+            if !matches!(work.event, Event::Cut) {
+                inbox.changed_at = work.lsn;
+            }
             works.push(work);
         }
         Ok(())
@@ -246,7 +284,8 @@ impl Slot {
                 let tablets = self.lock_for(|tablet| tablet.finish_split(lsn, &ids))?;
                 for (child, tablet) in children.iter().zip(tablets) {
                     *child.tablet.write() = Some(tablet);
-                    child.inbox.lock().applying = Some(lsn);
+                    let mut inbox = child.inbox.lock();
+                    (inbox.applying, inbox.changed_at) = (Some(lsn), lsn);
                 }
                 Ok(())
             }
@@ -264,7 +303,7 @@ impl Slot {
     /// Changes the tablet apart from the log's steps. It blocks.
     pub fn update<T>(&self, change: impl FnOnce(&mut Tablet) -> Result<T>) -> Result<T> {
         let outcome = self.lock_for(change);
-        self.inbox.lock().usage = None;
+        self.stir();
         outcome
     }
 
@@ -273,7 +312,7 @@ impl Slot {
         if let Some(tablet) = &mut *self.tablet.write() {
             change(tablet);
         }
-        self.inbox.lock().usage = None;
+        self.stir();
     }
 
     /// It blocks, for as long as one piece of work may take.
@@ -300,6 +339,7 @@ impl Slot {
                 return;
             }
             inbox.failed = Some(error.clone());
+            self.stir_with(&mut inbox);
             std::mem::take(&mut inbox.queue)
         };
         tracing::error!(tablet = %self.id, %error, "giving up a tablet, to rebuild it");
@@ -332,37 +372,44 @@ impl Slot {
         }
     }
 
-    /// Frees what the horizon has passed, and counts what is left. It takes no lock on a tablet that is idle. Nothing
-    /// is returned once the tablet is spent.
+    /// Frees what the horizon has passed, and counts what is left. Nothing is returned once the tablet is spent.
     pub fn tidy(&self, horizon: Lsn) -> Option<Usage> {
-        let (must_release, usage) = {
+        let must_release = {
             let mut inbox = self.inbox.lock();
+            // Any change from here on stirs it again, and work that is waiting does so now: it holds `applied` back.
+            inbox.is_stirred = false;
+            if inbox.applying.is_some() || !inbox.queue.is_empty() {
+                self.stir_with(&mut inbox);
+            }
             let must_release = inbox.released_to < horizon && inbox.released_to <= inbox.changed_at;
             if must_release {
                 inbox.released_to = horizon;
             }
-            // Any change from here on clears this again.
-            let usage = inbox.usage.filter(|_| !must_release);
-            inbox.usage.get_or_insert_default();
-            (must_release, usage)
+            must_release
         };
-        if usage.is_some() {
-            return usage;
-        }
         let count = |tablet: &Tablet| (!tablet.is_spent()).then(|| tablet.usage());
         let usage = if must_release {
             self.lock_for(|tablet| Ok(count(tablet.release(horizon))))
         } else {
             self.read(|tablet| Ok(count(tablet)))
         };
-        let usage = usage.unwrap_or(Some(Usage::default()));
-        let mut inbox = self.inbox.lock();
-        inbox.usage = inbox.usage.and(usage);
-        usage
+        usage.unwrap_or(Some(Usage::default()))
+    }
+
+    /// The horizon at which it should be tidied again, unless it keeps nothing more for older snapshots.
+    pub fn release_due(&self) -> Option<Lsn> {
+        let inbox = self.inbox.lock();
+        (inbox.released_to <= inbox.changed_at).then(|| inbox.released_to.next())
     }
 
     fn being_rebuilt(&self) -> Error {
         Error::retry(format!("tablet {} is being rebuilt", self.id))
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        self.stirred.add(self.serial, Weak::new());
     }
 }
 

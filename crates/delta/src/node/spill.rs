@@ -10,7 +10,7 @@ use silt_core::{Error, Result};
 use silt_host::{Disk, Host};
 use silt_part::Vector;
 
-use crate::tablet::SpilledColumns;
+use crate::tablet::{PageFile, SpilledColumns};
 
 const PREFIX: &str = "spill-";
 /// The cache divides itself into shards by this, and a shard must have room for the widest column.
@@ -64,6 +64,10 @@ impl Scratch {
         Ok(Arc::new(SpilledChunk { file: self.write(&bytes)?, columns }))
     }
 
+    pub fn page_file(self: &Arc<Self>) -> Result<Arc<dyn PageFile>> {
+        Ok(Arc::new(self.write(&[])?))
+    }
+
     fn remove(&self, name: &str) {
         if let Err(error) = self.disk.remove(name) {
             tracing::warn!(name, %error, "cannot remove a spill file");
@@ -91,6 +95,18 @@ impl SpillFile {
 
     fn name(&self) -> String {
         format!("{PREFIX}{:016x}", self.id)
+    }
+}
+
+impl PageFile for SpillFile {
+    fn read_at(&self, offset: u64, len: u64) -> Result<Vec<u8>> {
+        metrics::counter!("silt_delta_dead_pages_read_total").increment(1);
+        self.read(offset..offset + len)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        let gone = || Error::corrupt(format!("{} is gone", self.name()));
+        Ok(self.scratch.disk.open(&self.name())?.ok_or_else(gone)?.write_at(offset, bytes)?)
     }
 }
 

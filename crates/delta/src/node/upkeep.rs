@@ -1,90 +1,115 @@
 //! What a node does a few times a second: free what the horizon has passed, count what is left for the heartbeat, and
-//! spill. None of it changes any answer, so replicas need not do it in step.
+//! spill. None of it changes any answer, so replicas need not do it in step. It looks only at the tablets
+//! that its [`Accounts`] name.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use itertools::Itertools;
-use metrics::gauge;
+use metrics::{counter, gauge};
 use silt_core::Lsn;
 use silt_log::DeltaReport;
 
+use super::accounts::Accounts;
 use super::{Node, Purpose, Slot, Status};
-use crate::tablet::Spillable;
+use crate::tablet::{Spillable, Usage};
 
 const HEAVIEST_TABLES: usize = 8;
 /// A round spills no more than this, so that the heartbeat's figures stay fresh.
 const SPILL_BYTES_PER_ROUND: u64 = 256 << 20;
 
 pub async fn run(node: &Arc<Node>) -> Infallible {
+    let mut accounts = Accounts::default();
     loop {
         let shared = node.clone();
-        node.host.cores.foreground(move || round(&shared)).await;
+        accounts = node.host.cores.foreground(move || round(&shared, accounts)).await;
         tokio::time::sleep(Duration::from_millis(node.settings.upkeep_interval_ms)).await;
     }
 }
 
-fn round(node: &Node) {
-    // Before counting, so that the bytes cover at least this LSN.
-    let (applied, horizon, [is_up, is_in_step]) = {
+fn round(node: &Node, mut accounts: Accounts) -> Accounts {
+    // Before counting, so that the bytes cover at least this LSN. Any slot with work up to `through` has been stirred.
+    let (mut slots, applied, horizon, [is_up, is_in_step]) = {
         let served = node.served.borrow();
-        let pending = served.slots.values().filter_map(|slot| slot.pending().ok()?).filter(|&lsn| lsn > Lsn::ZERO);
-        let applied = pending.map(|lsn| Lsn(lsn.0 - 1)).fold(served.through, Lsn::min);
-        (applied, served.horizon, [served.up_at, served.in_step_at].map(|at| at.is_some_and(|at| applied >= at)))
+        let slots = node.stirred.take();
+        let is_served = |slot: &Arc<Slot>| served.slots.get(&slot.id).is_some_and(|served| Arc::ptr_eq(served, slot));
+        let pending =
+            slots.values().filter_map(Weak::upgrade).filter(is_served).filter_map(|slot| slot.pending().ok()?);
+        let applied = pending.filter(|&lsn| lsn > Lsn::ZERO).map(|lsn| Lsn(lsn.0 - 1)).fold(served.through, Lsn::min);
+        (slots, applied, served.horizon, [served.up_at, served.in_step_at].map(|at| at.is_some_and(|at| applied >= at)))
     };
-    let slots = {
-        let mut slots = node.slots.lock();
-        slots.retain(|slot| slot.strong_count() > 0);
-        slots.iter().filter_map(Weak::upgrade).collect_vec()
-    };
-
-    let (mut tables, mut spillable) = (BTreeMap::new(), Vec::new());
-    let (mut delta_bytes, mut retained_bytes, mut in_memory) = (0, 0, 0);
-    for slot in slots {
-        let is_revived = slot.purpose == Purpose::Revived;
-        let Some(usage) = slot.tidy(if is_revived { Lsn::ZERO } else { horizon }).filter(|_| !slot.has_failed()) else {
-            node.served.send_if_modified(|served| {
-                if served.slots.get(&slot.id).is_some_and(|served| Arc::ptr_eq(served, &slot)) {
-                    served.slots.remove(&slot.id);
-                }
-                false
-            });
-            continue;
-        };
-        if !is_revived {
-            *tables.entry(slot.table).or_insert(0) += usage.delta_bytes + usage.retained_bytes;
-            delta_bytes += usage.delta_bytes;
-            retained_bytes += usage.retained_bytes;
+    slots.extend(accounts.due(horizon));
+    counter!("silt_delta_upkeep_rounds_total").increment(1);
+    counter!("silt_delta_upkeep_visits_total").increment(slots.len() as u64);
+    for (serial, slot) in slots {
+        let before = accounts.close(serial);
+        let after = slot.upgrade().and_then(|slot| tidy(node, &slot, horizon, &mut accounts));
+        if after.map_or(0, |usage| usage.files) != before.files {
+            node.indexes.note_change();
         }
-        in_memory += usage.spillable_bytes;
-        spillable.extend((usage.spillable_bytes > 0).then_some(slot));
     }
 
-    let staged_bytes = node.staging.size_bytes();
+    let (Usage { delta_bytes, retained_bytes, spillable_bytes, dead_set_bytes, .. }, staged_bytes) =
+        (accounts.sum, node.staging.size_bytes());
     let report = DeltaReport {
         applied,
         budget_bytes: node.settings.budget_bytes,
         used_bytes: delta_bytes + retained_bytes + staged_bytes,
-        heaviest: tables.into_iter().k_largest_by_key(HEAVIEST_TABLES, |&(_, bytes)| bytes).collect(),
+        heaviest: accounts.heaviest(HEAVIEST_TABLES),
     };
-    gauge!("silt_delta_used_bytes").set(report.used_bytes as f64);
-    gauge!("silt_delta_budget_bytes").set(report.budget_bytes as f64);
     *node.status.lock() = Status { is_up, is_in_step, report };
     gauge!("silt_delta_applied_lsn").set(applied.0 as f64);
     gauge!("silt_delta_bytes").set(delta_bytes as f64);
     gauge!("silt_delta_retained_bytes").set(retained_bytes as f64);
     gauge!("silt_delta_staged_bytes").set(staged_bytes as f64);
     gauge!("silt_delta_index_cache_bytes").set(node.indexes.cached_bytes() as f64);
+    gauge!("silt_delta_dead_set_bytes").set(dead_set_bytes as f64);
 
-    if let Some(excess) = in_memory.checked_sub(node.settings.chunk_memory_bytes).filter(|&excess| excess > 0) {
-        spill(node, &spillable, excess.min(SPILL_BYTES_PER_ROUND));
+    if let Some(excess @ 1..) = spillable_bytes.checked_sub(node.settings.chunk_memory_bytes) {
+        spill(node, &accounts.with(|usage| usage.spillable_bytes), excess.min(SPILL_BYTES_PER_ROUND));
+    }
+    if let Some(excess @ 1..) = dead_set_bytes.checked_sub(node.settings.dead_set_bytes) {
+        page_out(node, accounts.with(|usage| usage.dead_set_bytes), excess);
     }
     node.indexes.make_room();
     // Until then, a file that nobody holds may be about to be wanted.
     if is_up {
         node.indexes.sweep();
+    }
+    accounts
+}
+
+/// Returns nothing for a slot that is of no more use.
+fn tidy(node: &Node, slot: &Arc<Slot>, horizon: Lsn, accounts: &mut Accounts) -> Option<Usage> {
+    let is_following = slot.purpose == Purpose::Following;
+    let Some(usage) = slot.tidy(if is_following { horizon } else { Lsn::ZERO }).filter(|_| !slot.has_failed()) else {
+        node.may_lack_tablets.fetch_or(slot.has_failed(), Ordering::Relaxed);
+        node.served.send_if_modified(|served| {
+            if served.slots.get(&slot.id).is_some_and(|served| Arc::ptr_eq(served, slot)) {
+                served.slots.remove(&slot.id);
+            }
+            false
+        });
+        return None;
+    };
+    accounts.open(slot, usage, slot.release_due().filter(|_| is_following));
+    Some(usage)
+}
+
+/// It starts anywhere, and a second pass takes warm pages too.
+fn page_out(node: &Node, mut slots: Vec<Arc<Slot>>, mut excess_bytes: u64) {
+    let start = node.host.random.next_u64() as usize % slots.len().max(1);
+    slots.rotate_left(start);
+    for slot in slots.iter().chain(&slots) {
+        let mut outcome = Ok(());
+        slot.change(|tablet| outcome = tablet.cool(&mut excess_bytes, &|| node.scratch.page_file()));
+        if let Err(error) = slot.check_disk(outcome) {
+            return tracing::warn!(%error, "cannot page out dead rows");
+        } else if excess_bytes == 0 {
+            return;
+        }
     }
 }
 

@@ -72,6 +72,9 @@ pub fn probe<'a>(
         base.index.get_all(spanned, &mut found).map_err(|error| error.context(&base.file.index.object))?;
         let (is_dead, mut first_settled) = (base.tombstones.dead_at(at), sought.len());
         for &(place, entry) in &found {
+            if let Entry::Row { position, .. } = entry {
+                base.tombstones.dead.fetch(position.0)?;
+            }
             let probe = &mut probes[numbers[start + place]];
             match entry {
                 Entry::Row { position, version } if !is_dead(position) => {

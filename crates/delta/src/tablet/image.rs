@@ -9,7 +9,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::{self, Catalog};
 use silt_core::{
@@ -177,7 +176,7 @@ impl Tablet {
         cut: Lsn,
         entry: &catalog::Tablet,
         header: &Header,
-        mut file: impl FnMut(FileId) -> (Arc<IndexReader>, RoaringBitmap),
+        mut file: impl FnMut(FileId) -> (Arc<IndexReader>, Tombstones),
     ) -> Self {
         let mut tablet =
             Self::new(entry.id, entry.hashes, cut, catalog.tables[&entry.table].schema.clone(), catalog.rules);
@@ -190,7 +189,7 @@ impl Tablet {
         }
         for (&id, entry) in &entry.files {
             let (index, published) = file(id);
-            tablet.files.insert(id, BaseFile::new(entry.clone(), index, cut, Tombstones::after(published)));
+            tablet.files.insert(id, BaseFile::new(entry.clone(), index, cut, published));
         }
         for (job, inputs) in &header.jobs {
             tablet.open_job(&catalog.jobs[job], inputs.clone());

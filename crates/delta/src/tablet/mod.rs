@@ -15,6 +15,7 @@
 
 mod chunk;
 mod copies;
+mod dead;
 mod files;
 mod growth;
 pub mod image;
@@ -31,18 +32,20 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use silt_core::catalog::Rules;
-use silt_core::{FileId, HashRange, JobId, Lsn, Schema, TabletId, UnixMillis};
+use silt_core::{FileId, HashRange, JobId, Lsn, Result, Schema, TabletId, UnixMillis};
 use silt_part::{Vector, VectorBuilder};
 
 pub use self::chunk::SpilledColumns;
 use self::chunk::{Chunk, Shape};
 pub use self::copies::Copies;
+pub use self::dead::{NewPageFile, PageFile};
 use self::files::BaseFile;
 use self::growth::Lifetime;
 use self::image::Image;
 use self::key_map::KeyMap;
 use self::keys::Markers;
 use self::rewrite::OpenJob;
+pub use self::tombstones::Tombstones;
 pub use self::write::{Shared, Write};
 
 pub struct Tablet {
@@ -80,6 +83,9 @@ pub struct Usage {
     pub retained_bytes: u64,
     /// Of all these, the sealed chunks that are in memory.
     pub spillable_bytes: u64,
+    /// Apart from those, the pages of its files' dead rows that are in memory.
+    pub dead_set_bytes: u64,
+    pub files: usize,
 }
 
 /// A sealed chunk that is in memory.
@@ -167,6 +173,8 @@ impl Tablet {
             usage.chunk_bytes += if chunk.life.is_alive() { chunk.body_bytes() } else { 0 };
             usage.spillable_bytes += chunk.spillable().map_or(0, |_| chunk.body_bytes());
         }
+        usage.dead_set_bytes = self.files.values().map(|file| file.tombstones.dead.resident_bytes()).sum();
+        usage.files = self.files.len();
         usage.delta_bytes += self.jobs.values().map(OpenJob::size_bytes).sum::<u64>();
         usage
     }
@@ -182,6 +190,11 @@ impl Tablet {
         if let Some(chunk) = self.chunks.get_mut(&serial) {
             chunk.spill(spilled);
         }
+    }
+
+    /// Pages out cold dead rows, those of the oldest files first, and counts `excess_bytes` down.
+    pub fn cool(&mut self, excess_bytes: &mut u64, new_file: NewPageFile<'_>) -> Result<()> {
+        self.files.values_mut().try_for_each(|file| file.tombstones.dead.cool(excess_bytes, new_file))
     }
 
     fn seal_open_chunks(&mut self) {

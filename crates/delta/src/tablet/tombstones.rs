@@ -16,42 +16,22 @@ use std::ops::Range;
 use roaring::RoaringBitmap;
 use silt_core::{Error, Lsn, Position, Result};
 
+use super::dead::DeadRows;
 use super::growth::Growth;
 
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Tombstones {
     /// How many have been forgotten.
     first: u32,
     positions: Vec<Position>,
     count: Growth,
-    dead: Bits,
-}
-
-/// A bit for each row up to the last dead one. A compressed set would take less room, but several cache misses and a
-/// move of kilobytes for each death.
-#[derive(Clone, Debug, Default)]
-struct Bits(Vec<u64>);
-
-impl Bits {
-    #[inline]
-    fn contains(&self, row: u32) -> bool {
-        self.0.get(row as usize / 64).is_some_and(|word| word >> (row % 64) & 1 == 1)
-    }
-
-    #[inline]
-    fn insert(&mut self, row: u32) {
-        let word = row as usize / 64;
-        if word >= self.0.len() {
-            self.0.resize(word + 1, 0);
-        }
-        self.0[word] |= 1 << (row % 64);
-    }
+    pub dead: DeadRows,
 }
 
 impl Tombstones {
     pub fn after(published: RoaringBitmap) -> Self {
-        let (first, mut dead) = (published.len() as u32, Bits::default());
-        // The last comes first, so that there is one allocation.
+        let (first, mut dead) = (published.len() as u32, DeadRows::default());
+        // The last comes first, so that there is one allocation for each page.
         published.into_iter().rev().for_each(|row| dead.insert(row));
         Self { first, positions: Vec::new(), count: Growth::new(first), dead }
     }
@@ -62,6 +42,7 @@ impl Tombstones {
 
     #[inline]
     pub fn push(&mut self, lsn: Lsn, position: Position) -> Result<()> {
+        self.dead.fetch(position.0)?;
         if self.contains(position) {
             return Err(Error::internal(format!("row {position} died twice")));
         }
@@ -71,6 +52,7 @@ impl Tombstones {
         Ok(())
     }
 
+    /// A row of a file must have been [fetched](DeadRows::fetch), as a probe does for each that it finds.
     #[inline]
     pub fn contains(&self, position: Position) -> bool {
         self.dead.contains(position.0)

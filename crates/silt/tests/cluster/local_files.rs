@@ -11,6 +11,7 @@ const LITTLE_MEMORY: &[&str] = &[
     "--set=log.ledger.rules.chunk_rows=8",
     "--set=delta.chunk_memory_bytes=0",
     "--set=delta.index_cache_bytes=0",
+    "--set=delta.dead_set_bytes=0",
     "--set=delta.spill_cache_bytes=0",
     "--set=cache.memory_bytes=8000",
     "--set=cache.disk_bytes=4000000",

@@ -3,6 +3,7 @@
 mod damage;
 mod harness;
 mod load;
+mod upkeep;
 mod wire;
 
 mod benchmark;
