@@ -13,7 +13,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [Read-modify-write is validated by key](guards-by-key.md), and [what a statement does when its guard fails](when-to-hold.md)
 - [Reading `COPY`](copy-and-buffers.md), and [a session that nothing can hurt](sessions.md)
 - The log: [recovery](log-recovery.md), [admission](log-admission.md) and [speed](log-speed.md)
-- The delta: [the cost of apply](the-cost-of-apply.md), and [packs and rebuilds](packs-and-rebuilds.md)
+- The delta: [the cost of apply](the-cost-of-apply.md), [packs and rebuilds](packs-and-rebuilds.md), and [memory that does not follow the base](bounded-memory.md)
 
 **Rewriting**
 - [A steward that remembers nothing](stateless-steward.md)
@@ -28,6 +28,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [PostgreSQL's meaning on DataFusion](postgresql-on-datafusion.md), and [what random queries found](random-queries.md)
 
 **Keeping the promises**
+- [A snapshot that outlasts its replicas](lasting-snapshots.md)
 - [Every bug found](bugs-found.md), and [twelve that others shipped](bugs-of-others.md)
 - [The simulation](the-storm.md), [chaos and fuzzing](chaos-and-fuzzing.md), and [bad disks](real-disks.md)
 

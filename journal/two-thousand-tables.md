@@ -35,3 +35,9 @@ not quite free, because the steward and the delta nodes' upkeep still walk their
 | 2,000 idle tables: 0.10 | 0.043 | 0.015 |
 
 That is 25 µs a second for a table. We left it. At 100,000 tables it would be worth a list of those that have changed.
+
+Later we made those lists, since the promise is *no* background work. Five loops had walked every tablet: the steward's
+jobs and placement, the delta's count and its search for failed tablets, and the sweep of indexes. The steward now takes
+the difference of two catalogs, which share structure, and keeps alarms for what time alone can change. A slot tells
+upkeep when it changes. `an_idle_table_is_not_looked_at_until_something_concerns_it` counts the visits. While other tables
+are being written, an idle one still has its line in each checkpoint's manifest.

@@ -61,6 +61,20 @@ will wait. A gateway asks for a multiple of its last round, so small statements 
 that a gateway that dies under a long hold stops that table's writers for up to 30 s. Beyond the limit the statement
 still fails, and `docs/sql.md` says so. Redoing only the moved keys that conflict would end that; it is not built.
 
+## No longest hold
+
+That limit broke the promise, so it went. Redoing only the moved keys would not have been enough: a repair runs the
+statement's subqueries again, and those too can take any time. The limit had served two ends, which are now apart. A
+gateway asks for as long as it needs, and the leader grants 2 s at a time, which the gateway renews. So a dead gateway
+stops a table for 2 s, where it was 30.
+
+Reading for other ways to the same `40001` found five. A lone statement gave up after two minutes of losses. It gave up
+after a minute behind someone else's hold; it now lines up for one of its own. DDL did not wait for a hold, and could
+undo every round. Some DDL made its changes unusable, where it can simply start over. And a holder could not begin to
+stage while a cut waited for the staging of a writer that the hold had parked.
+
+The price is that an `UPDATE` of millions of contended keys stops its table's writers for its whole length.
+
 ## Long transactions
 
 Each `UPDATE` replayed all of its transaction's changes into an overlay, and had a guard of its own. Now one that names
