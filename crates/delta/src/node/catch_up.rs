@@ -33,6 +33,13 @@ pub async fn follow_for_ever(node: &Arc<Node>, log: &impl LogFeed) -> Infallible
     }
 }
 
+pub async fn find_end(node: &Node, log: &impl LogFeed) -> Infallible {
+    while log.end().await.map(|end| node.first_end.set(end)).is_err() {
+        node.pause().await;
+    }
+    std::future::pending().await
+}
+
 async fn follow(node: &Arc<Node>, log: &impl LogFeed) -> Result<Infallible> {
     let mut follower = rebuild(node, log, Scope::Placed).await?;
     let mut chase: Option<BoxFuture<'_, Result<Follower>>> = None;

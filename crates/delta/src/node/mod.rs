@@ -24,8 +24,8 @@ mod workers;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -50,6 +50,10 @@ use crate::tablet::Tablet;
 pub trait LogFeed: Send + Sync + 'static {
     /// A recent catalog.
     fn catalog(&self) -> Arc<Catalog>;
+    /// An LSN that covers all that was committed before the call. A stand-in whose feed never lags need not say.
+    fn end(&self) -> impl Future<Output = Result<Lsn>> + Send {
+        std::future::ready(Ok(Lsn::ZERO))
+    }
     /// The catalog at an LSN that no checkpoint has passed. A stand-in that has no pins is never asked.
     fn catalog_at(&self, at: Lsn) -> impl Future<Output = Result<Arc<Catalog>>> + Send {
         std::future::ready(Err(Error::retry(format!("the catalog at {at} is not kept"))))
@@ -63,6 +67,10 @@ pub trait LogFeed: Send + Sync + 'static {
 impl LogFeed for LogClient {
     fn catalog(&self) -> Arc<Catalog> {
         self.latest().catalog
+    }
+
+    async fn end(&self) -> Result<Lsn> {
+        Ok(self.snapshot().await?.lsn)
     }
 
     async fn catalog_at(&self, at: Lsn) -> Result<Arc<Catalog>> {
@@ -107,6 +115,7 @@ impl DeltaNode {
                 never = log.keep_reporting(report) => never,
                 never = node.workers.run(&node.host.cores) => never,
                 never = revivals::run(&node, &log) => never,
+                never = catch_up::find_end(&node, &log) => never,
                 never = upkeep::run(&node) => never,
                 never = catch_up::follow_for_ever(&node, &log) => never,
             }
@@ -152,6 +161,8 @@ pub(crate) struct Node {
     stirred: Arc<Stirred>,
     /// Some tablet has failed since the follower last looked.
     may_lack_tablets: AtomicBool,
+    /// Where the log truly ended when the node started. A log node that is itself replaying knows less.
+    first_end: OnceLock<Lsn>,
     status: Mutex<Status>,
     is_retiring: AtomicBool,
 }
@@ -199,6 +210,7 @@ impl Node {
             served: watch::Sender::new(Served::NOTHING),
             stirred: Arc::default(),
             may_lack_tablets: AtomicBool::new(false),
+            first_end: OnceLock::new(),
             status: Mutex::new(Status { is_up: false, is_in_step: false, report }),
             is_retiring: AtomicBool::new(false),
             store,

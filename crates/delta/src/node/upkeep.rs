@@ -38,7 +38,8 @@ fn round(node: &Node, mut accounts: Accounts) -> Accounts {
         let pending =
             slots.values().filter_map(Weak::upgrade).filter(is_served).filter_map(|slot| slot.pending().ok()?);
         let applied = pending.filter(|&lsn| lsn > Lsn::ZERO).map(|lsn| Lsn(lsn.0 - 1)).fold(served.through, Lsn::min);
-        (slots, applied, served.horizon, [served.up_at, served.in_step_at].map(|at| at.is_some_and(|at| applied >= at)))
+        let up_at = served.up_at.zip(node.first_end.get()).map(|(at, &end)| at.max(end));
+        (slots, applied, served.horizon, [up_at, served.in_step_at].map(|at| at.is_some_and(|at| applied >= at)))
     };
     slots.extend(accounts.due(horizon));
     counter!("silt_delta_upkeep_rounds_total").increment(1);

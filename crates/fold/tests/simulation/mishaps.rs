@@ -82,3 +82,22 @@ fn a_job_whose_request_vanishes_is_soon_begun_again() {
         assert_eq!(catalog.next.job.0, 3, "the first job was to be lost");
     });
 }
+
+/// After a power cut, every log node is like that for a while.
+#[test]
+fn a_delta_node_is_not_up_for_having_caught_up_with_a_log_node_that_lags() {
+    stage(Settings::default(), async |mut cluster, mut table| {
+        let (leader, network) = (cluster.leader().await, cluster.machines.world.network.clone());
+        let laggard = LOG_NODES.into_iter().find(|node| *node != leader).unwrap();
+        for other in LOG_NODES.into_iter().filter(|other| *other != laggard) {
+            network.cut(other, laggard);
+            network.cut(other, "delta-1");
+        }
+        table.write(&cluster, &[upsert(2)]).await;
+        cluster.machines.restart("delta-1").await;
+        sleep(10 * SECOND).await;
+        assert!(!cluster.machines.delta_node("delta-1").unwrap().is_up());
+        network.heal();
+        cluster.await_up().await;
+    });
+}

@@ -90,6 +90,10 @@ impl LogFeed for Tapped {
         self.0.catalog()
     }
 
+    async fn end(&self) -> Result<Lsn> {
+        self.0.end().await
+    }
+
     async fn catalog_at(&self, at: Lsn) -> Result<Arc<Catalog>> {
         self.0.catalog_at(at).await
     }
