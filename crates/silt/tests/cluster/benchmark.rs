@@ -56,3 +56,24 @@ async fn the_demo_streams_orders_and_stops_its_cluster_on_ctrl_c() {
     let status = cluster.status().await;
     assert!(status.nodes.iter().all(|node| node.pid.is_none()) && status.emulator.unwrap().pid.is_none());
 }
+
+#[tokio::test]
+async fn a_run_on_a_cluster_elsewhere_is_watched_and_can_be_resumed() {
+    let cluster = Cluster::with(&["--store=emulator", "--calm"]).await;
+    let (file, emulator) = (cluster.dir.join("report.json"), cluster.status().await.emulator.unwrap().url);
+    let bench = async |options: &[&str]| {
+        let mut command = Command::new(SILT);
+        command.args("bench --size=smoke --seed=1 --orders=20000 --random-keys --warm-up=0 --measure=2".split(' '));
+        command.args([format!("--connect=127.0.0.1:{}", cluster.port), format!("--emulator={emulator}")]);
+        let output = command.arg("--json").arg(&file).args(options).kill_on_drop(true).output();
+        let output = timeout(3 * PATIENCE, output).await.expect("the benchmark did not end").unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stderr, output.stdout].concat()));
+        serde_json::from_slice::<serde_json::Value>(&std::fs::read(&file).unwrap()).unwrap()
+    };
+    assert_eq!(bench(&["--skip-tables"]).await["plan"]["resumed_at"], 0);
+    let second = bench(&["--skip-load", "--at-once=2"]).await;
+    assert!(second["plan"]["resumed_at"].as_u64().unwrap() > 0);
+    assert!(second["answers_checked"].as_u64().unwrap() >= 16);
+    assert!(second["roles"]["delta"]["peak_memory_bytes"].as_u64().unwrap() > 0);
+    assert!(second["timeline"][0]["objects"].as_f64().unwrap() > 0.0);
+}
