@@ -133,25 +133,28 @@ class ClickHouse:
                 ENGINE = ReplacingMergeTree(_version, _deleted) {layout}
             """)
 
-    def load(self, files):
-        self.batches += 1
-
+    def insert(self, files, version, settings):
         def insert(name):
             structure = ", ".join([*self.columns(name), "_deleted UInt8"]).replace("'", "\\'")
-            self.run(f"""
-                INSERT INTO {name} SELECT *, bitShiftLeft(toUInt64({self.batches}), 32) + rowNumberInAllBlocks()
-                FROM file('{files[name]}', TSV, '{structure}') SETTINGS max_threads = 1, max_parsing_threads = 8
-            """)
+            rows = f"file('{files[name]}', TSV, '{structure}')"
+            self.run(f"INSERT INTO {name} SELECT *, {version} FROM {rows} SETTINGS {settings}")
 
         list(self.writers.map(insert, files))
 
+    def load(self, files):
+        # No key comes twice, so order does not matter.
+        self.insert(files, 0, "max_insert_threads = 8, min_insert_block_size_rows = 250000")
+
     def settle(self):
-        for name in self.tables:
-            self.run(f"OPTIMIZE TABLE {name} FINAL SETTINGS max_execution_time = 0")
+        partitions = self.run("SELECT DISTINCT table, partition_id FROM system.parts WHERE database = currentDatabase()")
+        merge = "OPTIMIZE TABLE {} PARTITION ID '{}' FINAL SETTINGS max_execution_time = 0"
+        list(self.writers.map(self.run, [merge.format(*line.split()) for line in partitions.splitlines()]))
 
     def apply(self, files, statements):
         assert not statements, "only the headline is run against ClickHouse"
-        self.load(files)
+        self.batches += 1
+        in_order = f"bitShiftLeft(toUInt64({self.batches}), 32) + rowNumberInAllBlocks()"
+        self.insert(files, in_order, "max_threads = 1, max_parsing_threads = 8")
 
     def query(self, sql):
         sql = sql.replace("SELECT *", "SELECT * EXCEPT (_deleted, _version)").replace("TIMESTAMP '", "'")
