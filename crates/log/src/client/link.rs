@@ -26,6 +26,7 @@ use crate::{Accepted, Maintenance, Settings, Snapshot, put_off};
 pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// Time for an answer to arrive, beyond what the node may take on purpose.
 const CALL_MARGIN: Duration = Duration::from_secs(3);
+const LETDOWN_REMEMBERED: Duration = Duration::from_secs(5);
 /// A request that the leader keeps putting off is given this many times the usual patience.
 const PATIENCE_WHEN_QUEUED: u32 = 6;
 
@@ -40,6 +41,15 @@ pub(super) struct Link {
     addresses: Mutex<Vec<String>>,
     /// The nodes whose last poll was answered: when, and how far they had got.
     in_touch: Mutex<BTreeMap<String, (Instant, Lsn)>>,
+    feeding: Mutex<Feeding>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Feeding {
+    /// Whether the last stretch had an entry as big as a compressed piece of a load.
+    is_bulk: bool,
+    /// When a follower last failed to give one.
+    last_letdown: Option<Instant>,
 }
 
 impl Link {
@@ -69,6 +79,7 @@ impl Link {
             known: Mutex::new(known),
             addresses: Mutex::new(addresses),
             in_touch: Mutex::default(),
+            feeding: Mutex::default(),
         }
     }
 
@@ -210,8 +221,37 @@ impl Link {
         }
     }
 
-    /// From the leader, which learns of commits first, unless it is out of touch.
+    /// A load goes as fast as the leader can send it, and the leader already sends it twice. So after a piece of one,
+    /// the next stretch comes from a follower. That is a few milliseconds later, which a stream is spared.
     pub async fn follow(&self, after: Lsn) -> Result<Option<Stretch>> {
+        let stretch = match self.follow_a_follower(after).await {
+            Some(stretch) => Some(stretch),
+            None => self.follow_the_leader(after).await?,
+        };
+        let mut sizes = stretch.iter().flat_map(|it| &it.entries).map(|entry| entry.proposal.size_bytes());
+        self.feeding.lock().is_bulk = sizes.any(|bytes| bytes >= self.settings.proposal_bytes as u64 / 4);
+        Ok(stretch)
+    }
+
+    async fn follow_a_follower(&self, after: Lsn) -> Option<Stretch> {
+        let Feeding { is_bulk, last_letdown } = *self.feeding.lock();
+        if !is_bulk || last_letdown.is_some_and(|at| at.elapsed() < LETDOWN_REMEMBERED) {
+            return None;
+        }
+        let leader = self.leader.borrow().as_ref()?.address.clone();
+        let followers = Vec::from_iter(self.in_touch.lock().keys().filter(|&address| *address != leader).cloned());
+        let follower = &followers[(self.host.random.next_u64() as usize).checked_rem(followers.len())?];
+        // It holds a request for this long when it has nothing new, so one that is behind runs out of time too.
+        let reply = self.host.rpc.call(follower, &Follow { after }, ms(self.settings.poll_wait_ms)).await;
+        let stretch = reply.ok().flatten();
+        if stretch.is_none() {
+            self.feeding.lock().last_letdown = Some(Instant::now());
+        }
+        stretch
+    }
+
+    /// It learns of commits first. Another stands in if it is out of touch.
+    async fn follow_the_leader(&self, after: Lsn) -> Result<Option<Stretch>> {
         let (request, began) = (Follow { after }, Instant::now());
         let wait = ms(self.settings.poll_wait_ms) + CALL_MARGIN;
         loop {

@@ -232,6 +232,25 @@ async fn a_leader_gives_way_if_the_query_nodes_reach_only_its_followers() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_load_is_fed_by_the_followers_or_failing_them_by_the_leader() {
+    let (cluster, client) = Cluster::start(11, tiny()).await;
+    let start = client.snapshot().await.unwrap().lsn;
+    for piece in 0..30 {
+        let keys = (0..120).map(|key: u64| (piece * 120 + key).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        client.commit(upsert(TABLE, keys)).await.unwrap();
+    }
+    let ([leader, one, other], end) = (cluster.roles().await, client.snapshot().await.unwrap().lsn);
+    for (name, silent, limit_ms) in [("a", &[leader][..], 400), ("b", &[one, other], 1000)] {
+        let delta = cluster.client(name).await;
+        sleep(secs(1)).await;
+        records(&delta, start, start.next()).await;
+        silent.iter().for_each(|&node| cluster.world.network.cut(name, &cluster.addresses[node]));
+        let rest = timeout(Duration::from_millis(limit_ms), records(&delta, start, end)).await;
+        assert_eq!(keys(&rest.expect("the feed waited for a silent node")).len(), 30 * 120);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_search_finds_the_keys_of_a_staging_that_began_before_it() {
     let (_cluster, client) = Cluster::start(10, tiny()).await;
     checkpoint(&client).await.unwrap();
