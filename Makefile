@@ -9,6 +9,7 @@ export PATH := $(CURDIR)/.venv/bin:$(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 test: tools lint
 	cargo test --workspace --locked --no-fail-fast
 	crates/fold/tests/simulation/storm/planted_bugs.py --check
+	.venv/bin/python oracle/written.py
 	.venv/bin/python -m unittest discover peers
 	.venv/bin/python -m unittest discover audit
 
