@@ -4,7 +4,7 @@
 
 export PATH := $(CURDIR)/.venv/bin:$(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 
-.PHONY: test quick fuzz lint tools compare oracle
+.PHONY: test quick fuzz lint tools compare oracle tpch
 
 test: tools lint
 	cargo test --workspace --locked --no-fail-fast
@@ -38,3 +38,11 @@ fuzz:
 oracle: tools
 	cargo build --workspace --locked
 	oracle/run target/debug/silt $(OPTIONS)
+
+# TPC-H against stock DataFusion. It needs 25 GB of memory and of disk. For example: make tpch OPTIONS="--scale 1"
+tpch:
+	cargo build --workspace --locked --release --bin silt --bench tpch
+	dir=$$(mktemp -d) && trap 'target/release/silt down --now --dir $$dir/silt; rm -rf $$dir' EXIT && \
+	target/release/silt up --dir $$dir/silt --port 18000 && \
+	cargo bench --workspace --locked --bench tpch -- \
+		--url postgres://silt@127.0.0.1:18000/silt --parquet $$dir/parquet $(OPTIONS)

@@ -1,43 +1,18 @@
 //! TPC-H's 22 queries, on tables that have been updated and partly folded, must give DuckDB's answers: on one node,
 //! and spread over three.
 
-use std::fmt::Display;
+#[path = "../tpch/workload.rs"]
+mod workload;
+
 use std::path::Path;
 
 use bytes::Bytes;
 use futures::SinkExt;
-use tpchgen::generators::*;
-use tpchgen::q_and_a::queries::query;
 
+use self::workload::{SCHEMA, TABLES};
 use crate::harness::{Cluster, rows};
 
 const SCALE: f64 = 0.02;
-
-/// The specification's validation values, but for those of queries 11, 18 and 20, which would find no rows.
-const PARAMETERS: [&str; 22] = [
-    "90",
-    "15,BRASS,EUROPE",
-    "BUILDING,1995-03-15",
-    "1993-07-01",
-    "ASIA,1994-01-01",
-    "1994-01-01,0.06,24",
-    "FRANCE,GERMANY",
-    "BRAZIL,AMERICA,ECONOMY ANODIZED STEEL",
-    "green",
-    "1993-10-01",
-    "GERMANY,0.002",
-    "MAIL,SHIP,1994-01-01",
-    "special,requests",
-    "1995-09-01",
-    "1996-01-01",
-    "Brand#45,MEDIUM POLISHED,49,14,23,45,19,3,36,9",
-    "Brand#23,MED BOX",
-    "260",
-    "Brand#12,Brand#23,Brand#34,1,10,20",
-    "f,1994-01-01,CANADA",
-    "SAUDI ARABIA",
-    "13,31,23,29,30,18,17",
-];
 
 /// These run twice, with `{n}` 0 and then 1. The first round is folded, and the second stays in the delta.
 const CHANGES: [&str; 7] = [
@@ -54,12 +29,11 @@ const CHANGES: [&str; 7] = [
 async fn the_answers_are_duckdbs() {
     let cluster = Cluster::with(&["--query-nodes=3"]).await;
     let (client, folder) = (cluster.client(0).await, tempfile::tempdir().unwrap());
-    let schema = include_str!("../tpch/schema.sql");
-    let mut history = vec![schema.to_owned()];
+    let mut history = vec![SCHEMA.to_owned()];
     rows(&client, "ALTER SYSTEM SET folding = off").await;
-    rows(&client, &schema.replace(");\n", ") WITH (tablets = 3);\n")).await;
-    for (table, text) in tables() {
-        let path = folder.path().join(table);
+    rows(&client, &SCHEMA.replace(");\n", ") WITH (tablets = 3);\n")).await;
+    for table in TABLES {
+        let (text, path) = (workload::text(table, SCALE, 1, 1), folder.path().join(table));
         std::fs::write(&path, &text).unwrap();
         history.push(format!("COPY {table} FROM '{}' (FORMAT csv, DELIMITER '|', HEADER false)", path.display()));
         let mut copy =
@@ -77,20 +51,14 @@ async fn the_answers_are_duckdbs() {
     let mixed = "SELECT files > 0 AND delta_bytes > 0 AND dead_rows > 0 FROM silt.tables WHERE name = 'lineitem'";
     assert_eq!(rows(&client, mixed).await, ["t"]);
 
-    let mut queries = Vec::new();
-    for (number, parameters) in (1..).zip(PARAMETERS) {
-        let mut sql = query(number).unwrap().replace("day (3)", "day").replace(":s", "");
-        for (index, value) in Vec::from_iter(parameters.split(',')).into_iter().enumerate().rev() {
-            sql = sql.replace(&format!(":{}", index + 1), value);
-        }
-        // Query 15 comes between the making and the dropping of a view.
-        if let [create, select, _drop, ..] = Vec::from_iter(sql.split(';'))[..] {
-            rows(&client, create).await;
-            history.push(create.to_owned());
-            sql = select.to_owned();
-        }
-        queries.push(sql);
+    let mut parameters = workload::parameters(SCALE);
+    // At this scale, the specification's values for these would find no rows.
+    for (number, values) in [(11, "GERMANY,0.002"), (18, "260"), (20, "f,1994-01-01,CANADA")] {
+        parameters[number - 1] = values.to_owned();
     }
+    let (view, queries) = workload::queries(parameters);
+    rows(&client, &view).await;
+    history.push(view);
     let expected = duckdb(&[&history[..], &queries].concat()).await.split_off(history.len());
 
     for mode in ["never", "always", "shuffle"] {
@@ -116,22 +84,6 @@ fn is_same(ours: &str, theirs: &str) -> bool {
         (Ok(ours), Ok(theirs)) if is_quotient => (ours - theirs).abs() <= 1e-12 * theirs.abs(),
         _ => ours == theirs,
     }
-}
-
-fn tables() -> [(&'static str, String); 8] {
-    fn text(rows: impl Iterator<Item = impl Display>) -> String {
-        rows.map(|row| row.to_string().trim_end_matches('|').to_owned() + "\n").collect()
-    }
-    [
-        ("region", text(RegionGenerator::new(SCALE, 1, 1).iter())),
-        ("nation", text(NationGenerator::new(SCALE, 1, 1).iter())),
-        ("part", text(PartGenerator::new(SCALE, 1, 1).iter())),
-        ("supplier", text(SupplierGenerator::new(SCALE, 1, 1).iter())),
-        ("partsupp", text(PartSuppGenerator::new(SCALE, 1, 1).iter())),
-        ("customer", text(CustomerGenerator::new(SCALE, 1, 1).iter())),
-        ("orders", text(OrderGenerator::new(SCALE, 1, 1).iter())),
-        ("lineitem", text(LineItemGenerator::new(SCALE, 1, 1).iter())),
-    ]
 }
 
 /// The rows of each statement. `make test` puts the repository's own Python first on the path.
