@@ -40,3 +40,4 @@ each new one, at the end. Bugs that were planted on purpose are not here.
 | A huge `LIMIT` above a `GROUP BY` was allocated for at once. | Any client could end every query node. | Random queries | The same |
 | DataFusion dropped a join's key that reads two tables, and did not sort by a constant that an outer join had made null, or by a running `max`. | Wrong answers | Random queries | The same |
 | `f >= 0 AND f > '-0'` keeps the zeros. | A wrong answer | Random queries, seed 170 | A comparison names only `0`. `random_finds.slt` |
+| The operator at the top of a gathered fragment was not checked for a limit of over 32 bits. | Missing rows below a subquery's `OFFSET`, only when spread | Random queries, seed 1006, within minutes of its landing | One check, before any plan is cut. `random_finds.slt` |

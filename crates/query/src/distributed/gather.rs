@@ -117,9 +117,7 @@ fn divided_scan<'a>(plan: &'a Plan, crew: &Crew) -> Option<&'a Arc<ScanSpec>> {
             || plan.is::<LocalLimitExec>()
             || plan.is::<YieldExec>()
     };
-    // A limit is sent as 32 bits, whatever it is.
-    let can_be_sent = plan.fetch().is_none_or(|rows| u32::try_from(rows).is_ok());
-    (is_indifferent && can_be_sent).then(|| divided_scan(plan.children().last()?, crew))?
+    is_indifferent.then(|| divided_scan(plan.children().last()?, crew))?
 }
 
 /// Runs a fragment of the plan on several nodes, each over its own share of one scan.

@@ -164,6 +164,11 @@ impl Distribution {
         context: &Arc<TaskContext>,
         with_metrics: bool,
     ) -> Result<Option<Attempt>> {
+        // A limit is sent as 32 bits, whatever it is.
+        let has_huge_limit = plan.exists(|node| Ok(node.fetch().is_some_and(|rows| u32::try_from(rows).is_err())));
+        if has_huge_limit.map_err(from_datafusion)? {
+            return Ok(None);
+        }
         let dispatch = Arc::new(Dispatch {
             distribution: self.clone(),
             attempt: AttemptId(self.0.host.random.next_u64()),

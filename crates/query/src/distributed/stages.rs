@@ -46,10 +46,6 @@ impl Stager {
 
     /// Returns the plan as it is, if all of it would run in one task. Otherwise it must run under `state`'s config.
     pub async fn cut(&self, plan: Plan, crew: &Arc<Crew>, state: &mut SessionState) -> Result<Plan> {
-        // A limit is sent as 32 bits, whatever it is.
-        if plan.exists(|node| Ok(node.fetch().is_some_and(|rows| u32::try_from(rows).is_err())))? {
-            return Ok(plan);
-        }
         let config = state.config_mut();
         config.set_extension(crew.clone());
         config.set_extension(Arc::new(Whole(plan)));
