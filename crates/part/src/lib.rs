@@ -14,7 +14,7 @@ pub mod vector;
 
 pub use bitmap::DeleteBitmap;
 pub use file::{BlockEncoder, EncodedBlock, FileLayout, FileWriter, WrittenFile};
-pub use prefetch::prefetch;
+pub use prefetch::{prefetch, prefetch_ahead};
 pub use vector::{Bounds, Vector, VectorBuilder, arrow_type};
 
 /// A row's place in its block fits 16 bits, and so does a dictionary code.

@@ -15,6 +15,15 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     }
 }
 
+/// For a loop that is walking through `slice`, and is at `index`: asks for what it will reach in a little while.
+///
+/// The processor does that by itself only for a walk with no gaps, and stops at the end of each page.
+#[inline(always)]
+pub fn prefetch_ahead<T>(slice: &[T], index: usize) {
+    const AHEAD_BYTES: usize = 2048;
+    prefetch_line(slice.as_ptr().wrapping_add(index).cast::<u8>().wrapping_add(AHEAD_BYTES));
+}
+
 #[cfg(target_arch = "x86_64")]
 #[inline(always)]
 fn prefetch_line(line: *const u8) {

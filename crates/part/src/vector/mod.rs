@@ -16,9 +16,12 @@ mod bounds;
 mod builder;
 mod codes;
 mod interleave;
+mod scatter;
 mod short_words;
 mod strings;
 mod wire;
+
+use std::sync::OnceLock;
 
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use silt_core::{Class, ColumnType, Datum};
@@ -27,6 +30,7 @@ pub use self::arrow_form::arrow_type;
 pub use self::bounds::Bounds;
 pub use self::builder::VectorBuilder;
 pub use self::codes::{Code, Codes};
+pub use self::scatter::Scattered;
 pub use self::strings::Strings;
 use crate::with_codes;
 
@@ -37,6 +41,7 @@ pub struct Vector {
     /// Absent when no row is null.
     nulls: Option<NullBuffer>,
     values: Values,
+    is_sorted: OnceLock<bool>,
 }
 
 #[derive(Clone, Debug)]
@@ -59,7 +64,7 @@ pub enum Values {
 
 impl Vector {
     fn new(class: Class, nulls: Option<NullBuffer>, values: Values) -> Self {
-        Self { class, nulls: nulls.filter(|nulls| nulls.null_count() > 0), values }
+        Self { class, nulls: nulls.filter(|nulls| nulls.null_count() > 0), values, is_sorted: OnceLock::new() }
     }
 
     pub fn from_datums<'a>(class: Class, datums: impl IntoIterator<Item = Datum<'a>>) -> Self {
@@ -105,6 +110,12 @@ impl Vector {
 
     pub fn is_empty(&self) -> bool {
         self.len() == 0
+    }
+
+    /// Whether it is of integers whose offsets never fall, null rows' included. Checked once, however many scans ask.
+    pub fn is_sorted(&self) -> bool {
+        let Values::Ints { offsets, .. } = &self.values else { return false };
+        *self.is_sorted.get_or_init(|| with_codes!(offsets, offsets => offsets.is_sorted()))
     }
 
     /// The memory that it holds.

@@ -46,7 +46,7 @@ impl Strings {
         (0..self.len()).map(|index| self.get(index))
     }
 
-    pub(super) fn size_bytes(&self) -> usize {
+    pub fn size_bytes(&self) -> usize {
         self.array.get_buffer_memory_size()
     }
 
@@ -93,6 +93,13 @@ impl<'a> Words<'a> {
             self.words.push(word);
             self.words.len() as u32 - 1
         })
+    }
+
+    /// Numbers these in turn, whether they are new or not, and returns the first number.
+    pub fn append(&mut self, words: impl Iterator<Item = &'a [u8]>) -> u32 {
+        let first = self.words.len() as u32;
+        self.words.extend(words);
+        first
     }
 
     pub fn pay_for(&self, rows: usize) -> bool {
