@@ -3,6 +3,7 @@
 //! None has state, so a worker finds each by its name alone. The time zone comes from the task's configuration.
 
 pub(crate) mod arithmetic;
+pub(crate) mod bitmaps;
 pub(crate) mod casts;
 pub(crate) mod corrected;
 pub(crate) mod extremes;
@@ -29,7 +30,9 @@ use crate::error::{from_datafusion, to_datafusion};
 use crate::types::TimeZone;
 
 pub(crate) fn scalar_functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
-    [arithmetic::all(), casts::all(), corrected::all(), guards::all(), json::all()].into_iter().flatten()
+    [arithmetic::all(), bitmaps::all(), casts::all(), corrected::all(), guards::all(), json::all()]
+        .into_iter()
+        .flatten()
 }
 
 pub(crate) fn aggregate_functions() -> impl Iterator<Item = Arc<AggregateUDF>> {

@@ -25,6 +25,7 @@ mod calls;
 mod collectors;
 mod correlated;
 mod dialect;
+mod distinct;
 mod grammar;
 pub(crate) mod names;
 mod operands;

@@ -38,6 +38,7 @@ pub(crate) fn rules() -> Vec<Rule> {
             "extract_equijoin_predicate" => Arc::new(Guarded(rule, extract_join_keys)),
             "eliminate_cross_join" => Arc::new(Guarded(rule, reorder_joins)),
             "propagate_empty_relation" => Arc::new(Guarded(rule, propagate_emptiness)),
+            "single_distinct_aggregation_to_group_by" => Arc::new(Guarded(rule, count_distinct)),
             _ => rule,
         }
     };
@@ -174,6 +175,16 @@ fn propagate_emptiness(
         LogicalPlan::Aggregate(totals) if has_sets(totals) => Ok(Transformed::no(node)),
         _ => rule.rewrite(node, config),
     }
+}
+
+fn count_distinct(rule: &Rule, node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    if let (LogicalPlan::Aggregate(totals), Some(functions)) = (&node, config.function_registry())
+        && !has_sets(totals)
+        && let Some(by_bitmaps) = super::distinct::by_bitmaps(totals, functions)?
+    {
+        return Ok(Transformed::yes(by_bitmaps));
+    }
+    rule.rewrite(node, config)
 }
 
 fn has_sets(totals: &Aggregate) -> bool {

@@ -15,6 +15,7 @@ use silt_core::Result;
 use super::spec::ScanSpec;
 use super::table::SiltTable;
 use crate::error::from_datafusion;
+use crate::functions::bitmaps::{BITMAP_WORD, WORD_BITS};
 
 /// A partition is a task, and in most plans a hash table and a channel to every other. It should have this many rows.
 const PARTITION_ROWS: u64 = 1 << 19;
@@ -95,8 +96,12 @@ impl Forecast {
 /// Columns are matched by name. An expression, or a column of which nothing is known, is taken to have few values.
 fn groups_of<'a>(aggregate: &Aggregate, tables: impl Iterator<Item = &'a SiltTable> + Clone) -> u64 {
     let values = |expr: &Expr| {
-        let Expr::Column(column) = expr.clone().unalias() else { return None };
-        tables.clone().filter_map(|table| table.most_values(&column.name)).max()
+        let (column, step) = match expr.clone().unalias() {
+            Expr::ScalarFunction(mut call) if call.func == *BITMAP_WORD => (call.args.pop()?, WORD_BITS as u64),
+            other => (other, 1),
+        };
+        let Expr::Column(column) = column else { return None };
+        tables.clone().filter_map(|table| table.most_values(&column.name, step)).max()
     };
     aggregate.group_expr.iter().filter_map(values).fold(1, u64::saturating_mul)
 }

@@ -54,12 +54,13 @@ impl SiltTable {
         Ok(spec)
     }
 
-    /// A limit on the number of distinct values in a column, if the catalog gives one.
-    pub(super) fn most_values(&self, name: &str) -> Option<u64> {
+    /// A limit on the number of distinct values in a column, if the catalog gives one. Integers that lie between the
+    /// same multiples of `step` count as one.
+    pub(super) fn most_values(&self, name: &str, step: u64) -> Option<u64> {
         let column = self.table.schema.column_named(name)?.id;
         let files = || self.snapshot.catalog().tablets_of(&self.table).flat_map(|tablet| tablet.files.values());
         let rows = files().map(|file| u64::from(file.rows)).sum();
-        if self.table.schema.key == [column] {
+        if step == 1 && self.table.schema.key == [column] {
             return Some(rows);
         }
         let stats = files().filter_map(|file| file.columns.iter().find(|stats| stats.id == column));
@@ -67,7 +68,7 @@ impl SiltTable {
             Value::Int(int) => Some(*int),
             _ => None,
         });
-        ints.minmax().into_option().map(|(min, max)| max.abs_diff(min).saturating_add(1).min(rows))
+        ints.minmax().into_option().map(|(min, max)| (max.abs_diff(min) / step).saturating_add(1).min(rows))
     }
 
     async fn spec(&self, condition: Condition) -> Result<ScanSpec> {

@@ -1,0 +1,65 @@
+//! `count(DISTINCT integer)`, as the bits that are set in a bitmap.
+//!
+//! DataFusion makes a group of each distinct value, and then counts the groups. Here a group is 64 neighbouring values,
+//! and has a bit for each. So ids that lie close together make up to 64 times fewer groups to keep and to shuffle, and
+//! others make no more. The groups are ordinary ones, which spill and spread over nodes like any.
+//!
+//! ```text
+//! SELECT k, count(DISTINCT x), max(y) FROM t GROUP BY k
+//!
+//! SELECT k, sum(bitmap_count(bits)), max(most)
+//! FROM (SELECT k, bit_or(bitmap_bit(x)) AS bits, max(y) AS most FROM t GROUP BY k, bitmap_word(x)) GROUP BY k
+//! ```
+
+use datafusion::common::Result;
+use datafusion::logical_expr::expr::AggregateFunction;
+use datafusion::logical_expr::registry::FunctionRegistry;
+use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, ident, lit, when};
+use itertools::Itertools;
+
+use crate::functions::bitmaps::{BITMAP_BIT, BITMAP_COUNT, BITMAP_WORD};
+
+/// `None` unless it counts the distinct values of one integer, and its other aggregates can be taken in two steps.
+pub(super) fn by_bitmaps(totals: &Aggregate, functions: &dyn FunctionRegistry) -> Result<Option<LogicalPlan>> {
+    let Some(calls) = totals.aggr_expr.iter().map(in_two_steps).collect::<Option<Vec<_>>>() else { return Ok(None) };
+    let counted = calls.iter().filter(|call| call.params.distinct).map(|call| &call.params.args[0]).all_equal_value();
+    let Ok(counted) = counted else { return Ok(None) };
+    if counted.is_volatile() || !counted.get_type(totals.input.schema())?.is_signed_integer() {
+        return Ok(None);
+    }
+
+    let name = |index: usize| format!("__distinct{index}");
+    let keys = totals.group_expr.iter().cloned().map(Expr::unalias).chain([BITMAP_WORD.call(vec![counted.clone()])]);
+    let keys = keys.enumerate().map(|(index, key)| key.alias(name(index))).collect_vec();
+    let outer_keys = (0..keys.len() - 1).map(|index| ident(name(index))).collect_vec();
+    let (mut inner, mut outer, mut results) = (Vec::new(), Vec::new(), outer_keys.clone());
+    for (name, call) in (keys.len()..).map(name).zip(calls.iter().copied()) {
+        let (mut first, mut partial, counts) = (call.clone(), ident(&name), call.func.name() == "count");
+        if std::mem::take(&mut first.params.distinct) {
+            (first.func, first.params.args) = (functions.udaf("bit_or")?, vec![BITMAP_BIT.call(vec![counted.clone()])]);
+            partial = BITMAP_COUNT.call(vec![partial]);
+        }
+        let second = if counts { functions.udaf("sum")? } else { call.func.clone() };
+        let total = ident(format!("{name}_total"));
+        inner.push(Expr::AggregateFunction(first).alias(&name));
+        outer.push(second.call(vec![partial]).alias(format!("{name}_total")));
+        results.push(if counts { when(total.clone().is_not_null(), total).otherwise(lit(0_i64))? } else { total });
+    }
+    let named = results.into_iter().zip(totals.schema.iter());
+    let named = named.map(|(result, (table, field))| result.alias_qualified(table.cloned(), field.name()));
+    let words = LogicalPlan::Aggregate(Aggregate::try_new(totals.input.clone(), keys, inner)?);
+    let groups = LogicalPlan::Aggregate(Aggregate::try_new(words.into(), outer_keys, outer)?);
+    LogicalPlanBuilder::from(groups).project(named)?.build().map(Some)
+}
+
+/// A sum is not among them: a part of it may overflow where the whole does not.
+fn in_two_steps(aggregate: &Expr) -> Option<&AggregateFunction> {
+    match aggregate {
+        Expr::Alias(alias) => in_two_steps(&alias.expr),
+        Expr::AggregateFunction(call) if call.params.args.len() == 1 && call.params.order_by.is_empty() => {
+            let is_extreme = matches!(call.func.name(), "min" | "max") && !call.params.distinct;
+            (is_extreme || call.func.name() == "count").then_some(call)
+        }
+        _ => None,
+    }
+}
