@@ -23,7 +23,8 @@ use silt_part::{Vector, arrow_type};
 
 use super::formula::{Formula, Frame, Input, substitute, truths};
 use super::lookup::SmallTable;
-use super::sieve::{Mask, Sieve};
+use super::mask::Mask;
+use super::sieve::Sieve;
 use super::{Expr, Plan};
 use crate::engine::YieldExec;
 use crate::error::to_datafusion;
@@ -223,11 +224,14 @@ impl Sifter {
     /// Takes the rows of `block.live`, whatever they are.
     pub fn sift(&self, block: Block) -> Sifted {
         let mut mask = Mask::new(block.id.rows as usize, block.live.as_ref());
-        let is_left = self.chain.steps.iter().map(|step| match step {
-            Step::Filter { predicate, sieve: Some(sieve) } => !sieve.sift(predicate, &block.vectors, &mut mask),
-            _ => true,
+        let mut is_left = vec![true; self.chain.steps.len()];
+        let sieves = self.chain.steps.iter().zip(&mut is_left).filter_map(|(step, is_left)| match step {
+            Step::Filter { predicate, sieve: Some(sieve), .. } => Some((predicate, sieve, is_left)),
+            _ => None,
         });
-        let is_left = is_left.collect();
+        for (predicate, sieve, is_left) in sieves.sorted_by_key(|(_, sieve, _)| sieve.cost(&block.vectors)) {
+            *is_left = mask.count() > 0 && !sieve.sift(predicate, &block.vectors, &mut mask);
+        }
         let joined = self.tables.iter().flat_map(|table| table.vectors.iter().cloned());
         Sifted { vectors: block.vectors.into_iter().chain(joined).collect(), mask, is_left, sifter: self.clone() }
     }
@@ -243,10 +247,25 @@ pub struct Sifted {
 }
 
 impl Sifted {
+    /// No more rows than this can pass.
+    pub fn count(&self) -> usize {
+        self.mask.count()
+    }
+
+    /// Those of them that also pass this, if their codes can tell.
+    pub fn passing(&self, predicate: &Formula, sieve: &Sieve) -> Option<Mask> {
+        let mut mask = self.mask.clone();
+        sieve.sift(predicate, &self.vectors, &mut mask).then_some(mask)
+    }
+
     /// The rows that pass every step. No frame is empty.
-    pub fn frames(mut self) -> impl Iterator<Item = Result<Frame>> {
+    pub fn frames(self) -> impl Iterator<Item = Result<Frame>> {
+        self.frames_of(FRAME_ROWS)
+    }
+
+    pub fn frames_of(mut self, about_rows: usize) -> impl Iterator<Item = Result<Frame>> {
         let frames = std::iter::from_fn(move || {
-            let rows = self.mask.take_rows(FRAME_ROWS)?;
+            let rows = self.mask.take_rows(about_rows)?;
             Some(self.finish(Frame { vectors: self.vectors.clone(), rows: vec![rows] }))
         });
         frames.filter_ok(|frame| frame.len() > 0)

@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
 use datafusion::arrow::buffer::BooleanBuffer;
-use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
+use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::utils::collect_columns;
 use itertools::Itertools;
 use silt_core::ColumnType;
+use silt_part::vector::{Codes, Values};
 use silt_part::{Vector, arrow_type};
 
 use super::Expr;
@@ -70,9 +71,13 @@ impl Formula {
         Some(Self { schema: Arc::new(Schema::new(fields.collect_vec())), inputs, expressions })
     }
 
-    /// How many expressions it has.
-    pub fn width(&self) -> usize {
-        self.expressions.len()
+    pub fn expressions(&self) -> &[Expr] {
+        &self.expressions
+    }
+
+    /// Of one of its expressions, or a piece of one.
+    pub fn type_of(&self, expr: &Expr) -> Option<DataType> {
+        expr.data_type(&self.schema).ok()
     }
 
     pub fn evaluate(&self, frame: &Frame) -> Result<Vec<ArrayRef>> {
@@ -91,6 +96,12 @@ impl Formula {
     }
 }
 
+/// The least and the greatest, and each row's offset from the least, of a vector that is known to be of integers.
+pub fn integers(vector: &Vector) -> (i64, i64, &Codes) {
+    let Values::Ints { min, max, offsets } = vector.values() else { unreachable!("it is not of integers") };
+    (*min, *max, offsets)
+}
+
 /// Replaces each column of an expression.
 pub fn substitute(expr: &Expr, replace: impl Fn(&Column) -> Expr) -> Option<Expr> {
     let replace = |expr: Expr| Ok(expr.downcast_ref().map(&replace).map_or(Transformed::no(expr), Transformed::yes));
@@ -101,4 +112,16 @@ pub fn substitute(expr: &Expr, replace: impl Fn(&Column) -> Expr) -> Option<Expr
 pub fn truths(result: &ArrayRef) -> BooleanBuffer {
     let Some(result) = result.as_boolean_opt() else { return BooleanBuffer::new_unset(result.len()) };
     result.nulls().map_or_else(|| result.values().clone(), |nulls| result.values() & nulls.inner())
+}
+
+/// [`Vec::retain`] with no branch to mispredict.
+pub fn retain(mut picks: Vec<u32>, is_kept: impl Fn(usize) -> bool) -> Vec<u32> {
+    let mut kept = 0;
+    for index in 0..picks.len() {
+        let pick = picks[index];
+        picks[kept] = pick;
+        kept += usize::from(is_kept(pick as usize));
+    }
+    picks.truncate(kept);
+    picks
 }

@@ -1,25 +1,32 @@
-//! A join to a small table on its integer key, as a look-up in an array.
+//! A join to a small table on its integer key, as a subtraction.
 //!
 //! The table's columns stay narrow, and a joined row is only a number. So grouping by one of them uses its codes, just
-//! as with a column of the scan.
+//! as with a column of the scan. If the keys lie close together, each row is put in the place that its key says, and
+//! there is nothing to look up:
+//!
+//! ```text
+//! keys 12 10 13, tiers gold tin tin     →     least 10, tiers [tin, ?, gold, tin], filled 1 0 1 1
+//! ```
 
 use std::sync::Arc;
 
+use datafusion::arrow::buffer::BooleanBuffer;
 use datafusion::common::Result;
 use datafusion::execution::memory_pool::MemoryReservation;
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use hashbrown::HashMap;
 use itertools::Itertools;
-use silt_part::vector::{Code, Values};
+use silt_part::vector::{Code, Scattered};
 use silt_part::{Vector, with_codes};
 
 use super::chain::Sifted;
-use super::formula::{Frame, Input};
+use super::formula::{Frame, Input, integers, retain};
 
 const NO_MATCH: u32 = u32::MAX;
-/// An array is used unless it would have more than this many slots for each row.
-const SLOTS_PER_ROW: u64 = 16;
+/// Rows are placed by key unless that would take more than this many places for each that was read.
+const PLACES_PER_ROW: u64 = 4;
+const FREE_PLACES: u64 = 1 << 14;
 
 /// Its live rows that passed its filters.
 pub struct SmallTable {
@@ -29,8 +36,13 @@ pub struct SmallTable {
 }
 
 enum Index {
-    Dense { min: i64, rows: Vec<u32> },
-    Sparse(HashMap<i64, u32>),
+    /// `filled` is absent if every place is.
+    ByKey {
+        least: i64,
+        greatest: i64,
+        filled: Option<BooleanBuffer>,
+    },
+    Hashed(HashMap<i64, u32>),
 }
 
 impl SmallTable {
@@ -40,60 +52,67 @@ impl SmallTable {
         key: Input,
         memory: MemoryReservation,
     ) -> Result<Self> {
-        let (mut sources, mut picks) = (Vec::new(), Vec::new());
+        let (mut frames, mut rows_read) = (Vec::new(), 0);
         while let Some(block) = blocks.try_next().await? {
-            let (source, vectors) = (sources.len() as u32, block.vectors.clone());
-            memory.try_grow(vectors.iter().map(|vector| vector.size_bytes()).sum())?;
-            for frame in block.frames() {
-                picks.extend(frame?.rows[0].iter().map(|&row| (source, row)));
-            }
-            sources.push(vectors);
+            let size_bytes: usize = block.vectors.iter().map(|vector| vector.size_bytes()).sum();
+            memory.try_grow(size_bytes + block.count() * 2 * size_of::<u32>())?;
+            rows_read += block.vectors[key.vector].len() as u64;
+            frames.extend(block.frames_of(usize::MAX).next().transpose()?);
         }
-        let gather = |column: &Input| {
-            let sources = sources.iter().map(|vectors| &*vectors[column.vector]).collect_vec();
-            Arc::new(Vector::interleave(column.ty.class(), &sources, &picks))
-        };
-        let vectors = columns.iter().map(gather).collect_vec();
+        let rows: usize = frames.iter().map(Frame::len).sum();
+        let bounds = frames.iter().map(|frame| integers(frame.column(key).0)).map(|(min, max, _)| (min, max));
+        let (least, greatest) = bounds.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1))).unwrap_or((0, 0));
 
-        let (min, max, offsets) = integers(&vectors[key.vector]);
-        let index = if max.abs_diff(min) / SLOTS_PER_ROW <= picks.len() as u64 {
-            let slots = max.abs_diff(min) as usize + 1;
-            memory.try_grow(slots * size_of::<u32>())?;
-            let mut rows = vec![NO_MATCH; slots];
-            with_codes!(offsets, offsets => (0..).zip(offsets).for_each(|(row, at)| rows[at.wide() as usize] = row));
-            Index::Dense { min, rows }
+        let is_dense = greatest.abs_diff(least) < (rows_read * PLACES_PER_ROW + FREE_PLACES).min(NO_MATCH.into());
+        let (len, places, index) = if is_dense {
+            let len = greatest.abs_diff(least) as usize + 1;
+            memory.try_grow(len * columns.len() * size_of::<u64>())?;
+            let places = frames.iter().map(|frame| place(frame, key, |key| key.abs_diff(least) as u32)).collect_vec();
+            let filled = (rows < len).then(|| {
+                let mut filled = vec![false; len];
+                places.iter().flatten().for_each(|&place| filled[place as usize] = true);
+                BooleanBuffer::collect_bool(len, |place| filled[place])
+            });
+            (len, places, Index::ByKey { least, greatest, filled })
         } else {
-            memory.try_grow(picks.len() * 2 * size_of::<(i64, u32)>())?;
-            Index::Sparse(
-                (0..offsets.len()).map(|row| (min.wrapping_add_unsigned(offsets.get(row)), row as u32)).collect(),
-            )
+            memory.try_grow(rows * (2 * size_of::<(i64, u32)>() + columns.len() * size_of::<u64>()))?;
+            let mut index = HashMap::with_capacity(rows);
+            let mut next = |key| {
+                let place = index.len() as u32;
+                *index.entry(key).or_insert(place)
+            };
+            (rows, frames.iter().map(|frame| place(frame, key, &mut next)).collect(), Index::Hashed(index))
         };
-        Ok(Self { vectors, index, _memory: memory })
+        let lay_out = |&column: &Input| {
+            let sources = frames.iter().map(|frame| frame.column(column)).zip(&places);
+            let sources = sources.map(|((vector, rows), places)| Scattered { vector, rows, places }).collect_vec();
+            Arc::new(Vector::scatter(column.ty.class(), len, &sources))
+        };
+        Ok(Self { vectors: columns.iter().map(lay_out).collect(), index, _memory: memory })
     }
 
     /// Gives each row of the frame its match, and drops those that have none.
     pub fn join(&self, mut frame: Frame, key: Input) -> Frame {
         let (keys, rows) = frame.column(key);
-        let (base, _, offsets) = integers(keys);
-        let mut matches: Vec<u32> = with_codes!(offsets, offsets => {
-            let keys = rows.iter().map(|&row| base.wrapping_add_unsigned(offsets[row as usize].wide()));
-            match &self.index {
-                // A key below `min` wraps round to far past the end.
-                Index::Dense { min, rows } => {
-                    keys.map(|key| rows.get(key.wrapping_sub(*min) as usize).copied().unwrap_or(NO_MATCH)).collect()
-                }
-                Index::Sparse(rows) => keys.map(|key| rows.get(&key).copied().unwrap_or(NO_MATCH)).collect(),
+        let (min, max, _) = integers(keys);
+        let mut matches = match self.index {
+            Index::ByKey { least, greatest, filled: None } if least <= min && max <= greatest => {
+                place(&frame, key, |key| key.wrapping_sub(least) as u32)
             }
-        });
+            Index::ByKey { least, greatest, ref filled } => place(&frame, key, |key| {
+                // A key below the least wraps round to far past the end.
+                let (place, last) = (key.wrapping_sub(least) as u64, greatest.abs_diff(least));
+                let is_filled = filled.as_ref().is_none_or(|filled| filled.value(place.min(last) as usize));
+                std::hint::select_unpredictable(is_filled & (place <= last), place as u32, NO_MATCH)
+            }),
+            Index::Hashed(ref places) => place(&frame, key, |key| places.get(&key).copied().unwrap_or(NO_MATCH)),
+        };
         if let Some(nulls) = keys.nulls() {
-            matches
-                .iter_mut()
-                .zip(rows)
-                .filter(|(_, row)| nulls.is_null(**row as usize))
-                .for_each(|(it, _)| *it = NO_MATCH);
+            let nulls = matches.iter_mut().zip(rows).filter(|(_, row)| nulls.is_null(**row as usize));
+            nulls.for_each(|(it, _)| *it = NO_MATCH);
         }
-        let matched = matches.contains(&NO_MATCH).then(|| matches.iter().positions(|&row| row != NO_MATCH));
-        let matched = matched.map(|matched| matched.map(|index| index as u32).collect_vec());
+        let is_matched = |index: usize| matches[index] != NO_MATCH;
+        let matched = matches.contains(&NO_MATCH).then(|| retain((0..matches.len() as u32).collect(), is_matched));
         frame.rows.push(matches);
         match matched {
             Some(matched) => frame.pick(&matched),
@@ -102,7 +121,11 @@ impl SmallTable {
     }
 }
 
-fn integers(vector: &Vector) -> (i64, i64, &silt_part::vector::Codes) {
-    let Values::Ints { min, max, offsets } = vector.values() else { unreachable!("only integer keys are looked up") };
-    (*min, *max, offsets)
+/// The place of each row's key.
+fn place(frame: &Frame, key: Input, mut place: impl FnMut(i64) -> u32) -> Vec<u32> {
+    let (keys, rows) = frame.column(key);
+    let (min, _, offsets) = integers(keys);
+    with_codes!(offsets, offsets => {
+        rows.iter().map(|&row| place(min.wrapping_add_unsigned(offsets[row as usize].wide()))).collect()
+    })
 }

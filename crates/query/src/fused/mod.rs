@@ -1,25 +1,33 @@
 //! Filters, joins to small tables, and partial aggregates, run inside the scan on its narrow codes.
 //!
-//! What is slow in a dashboard's plan is not its arithmetic. It is widening rows that a filter then drops, and hashing
-//! and comparing values that are already small numbers. So only those steps are ours:
+//! What is slow in a dashboard's plan is widening rows that a filter then drops, hashing and comparing values that are
+//! already small numbers, and copying every column once for each operator. So those steps are ours:
 //!
 //! ```text
-//! block ─▶ sieve            ─▶ lookup              ─▶ groups               ─▶ DataFusion's accumulators
-//!          codes to a mask     a key to a row number   codes to group numbers
+//! block ─▶ sieve           ─▶ mask           ─▶ lookup          ─▶ digit, table    ─▶ term, tally
+//!          codes to bits      bits to rows      a key to a row     codes to slots     sums of codes
 //! ```
 //!
-//! Every expression still means what DataFusion says it means. It is evaluated by DataFusion, only on far fewer rows:
-//! a dictionary's words, or one row of each group.
+//! Each step takes a block only if its codes and bounds allow, and otherwise leaves it to DataFusion's expressions,
+//! hash tables and accumulators. Predicates and keys are always evaluated by DataFusion, only on far fewer rows: a
+//! dictionary's words, or one row of each group.
 //!
 //! [`FusedExec`] stands above the ordinary operators, and leaves them in the plan. When it runs, it reads them into a
 //! [`Chain`] and does their work itself; if it cannot, it just runs them. So it has nothing to send to a worker, and
 //! `SET silt.fuse = off` gives the plan that it is tested against.
 
 mod chain;
+mod digit;
 mod formula;
+mod grouping;
 mod groups;
+mod hashed;
 mod lookup;
+mod mask;
 mod sieve;
+mod table;
+mod tally;
+mod term;
 
 use std::fmt;
 use std::sync::{Arc, OnceLock};
@@ -40,7 +48,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use self::chain::{Chain, Running};
 use self::formula::Formula;
-use self::groups::{Grouping, Groups};
+use self::grouping::Grouping;
+use self::groups::Groups;
 
 type Plan = Arc<dyn ExecutionPlan>;
 type Expr = Arc<dyn PhysicalExpr>;

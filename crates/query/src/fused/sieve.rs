@@ -10,8 +10,6 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use datafusion::arrow::buffer::BooleanBuffer;
-use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::expressions::{BinaryExpr, Column, Literal};
 use itertools::Itertools;
@@ -21,6 +19,8 @@ use silt_part::{Vector, arrow_type, with_codes};
 
 use super::Expr;
 use super::formula::{Formula, Input, truths};
+use super::mask::Mask;
+use super::term::integer_of;
 
 /// Up to this many codes are compared with, which is done many rows at a time. More are looked up, a row at a time.
 const MOST_COMPARISONS: usize = 4;
@@ -36,6 +36,12 @@ impl Sieve {
         Some(Self { column, range: range_of(conjunct, column) })
     }
 
+    /// The bytes that it may read for each row. Cheap sieves go first, since rows that they drop may not be read again.
+    pub fn cost(&self, vectors: &[Arc<Vector>]) -> usize {
+        let vector = &vectors[self.column.vector];
+        if self.range.is_some() && vector.is_sorted() { 0 } else { vector.size_bytes() / vector.len() }
+    }
+
     /// Says whether it could. If not, the mask is as it was.
     pub fn sift(&self, predicate: &Formula, vectors: &[Arc<Vector>], mask: &mut Mask) -> bool {
         let vector = &vectors[self.column.vector];
@@ -45,15 +51,18 @@ impl Sieve {
         let (min, max) = (i128::from(min), i128::from(max));
         let (low, high) = ((*range.start()).max(min) - min, (*range.end()).min(max) - min);
         if low > high {
-            mask.words.fill(0);
+            mask.keep_rows(0..0);
         } else if high - low < max - min {
-            with_codes!(offsets, codes => mask.keep(codes, between(low as u64, high as u64)));
+            let (low, high) = (low as u64, high as u64);
+            with_codes!(offsets, codes => match vector.is_sorted() {
+                true => mask.keep_rows(
+                    codes.partition_point(|code| code.wide() < low)..codes.partition_point(|code| code.wide() <= high),
+                ),
+                false => mask.keep(codes, between(low, high)),
+            });
         }
         if let Some(valid) = vector.nulls() {
-            mask.words
-                .iter_mut()
-                .zip(valid.inner().bit_chunks().iter_padded())
-                .for_each(|(word, valid)| *word &= valid);
+            mask.keep_valid(valid);
         }
         true
     }
@@ -75,19 +84,20 @@ impl Sieve {
         let passes = truths(&predicate.evaluate_on(vec![array], values.len() + 1).ok()?[0]).iter().collect_vec();
         let (&null_passes, passes) = passes.split_last()?;
 
-        let before = vector.nulls().map(|valid| (mask.words.clone(), valid.inner().bit_chunks()));
+        let before = vector.nulls().filter(|_| null_passes).map(|valid| (mask.clone(), valid));
+        if let Some(valid) = vector.nulls() {
+            mask.keep_valid(valid);
+        }
         let passing = passes.iter().filter(|&&passes| passes).count();
         let rare = passing * 2 <= passes.len();
         match passes.iter().positions(|&passes| passes == rare).take(MOST_COMPARISONS + 1).collect_vec()[..] {
-            [] if rare => mask.words.fill(0),
+            [] if rare => mask.keep_rows(0..0),
             [] => {}
             ref few if few.len() <= MOST_COMPARISONS => with_codes!(codes, codes => mask.keep(codes, among(few, rare))),
-            _ => with_codes!(codes, codes => mask.keep(codes, |code| passes[code.wide() as usize])),
+            _ => with_codes!(codes, codes => mask.keep_each(codes, |code| passes[code.wide() as usize])),
         }
         if let Some((before, valid)) = before {
-            for ((word, before), valid) in mask.words.iter_mut().zip(before).zip(valid.iter_padded()) {
-                *word = *word & valid | if null_passes { before & !valid } else { 0 };
-            }
+            mask.restore_nulls(&before, valid);
         }
         Some(())
     }
@@ -108,14 +118,7 @@ fn among<C: Code>(few: &[usize], wanted: bool) -> impl Fn(C) -> bool {
 fn range_of(conjunct: &Expr, column: Input) -> Option<RangeInclusive<i128>> {
     let comparison = conjunct.downcast_ref::<BinaryExpr>().filter(|binary| binary.left().is::<Column>())?;
     let constant = comparison.right().downcast_ref::<Literal>()?.value();
-    let value = match *constant {
-        _ if constant.data_type() != arrow_type(column.ty) => return None,
-        ScalarValue::Int16(value) => i128::from(value?),
-        ScalarValue::Int32(value) | ScalarValue::Date32(value) => i128::from(value?),
-        ScalarValue::Int64(value) | ScalarValue::TimestampMicrosecond(value, _) => i128::from(value?),
-        ScalarValue::Decimal128(value, ..) => value?,
-        _ => return None,
-    };
+    let value = integer_of(constant).filter(|_| constant.data_type() == arrow_type(column.ty))?;
     const FAR: i128 = i128::MAX / 2;
     let value = value.clamp(-FAR, FAR);
     match comparison.op() {
@@ -126,81 +129,4 @@ fn range_of(conjunct: &Expr, column: Input) -> Option<RangeInclusive<i128>> {
         Operator::GtEq => Some(value..=FAR),
         _ => None,
     }
-}
-
-/// A bit for each row of a block, set while the row is wanted.
-pub struct Mask {
-    words: Vec<u64>,
-    /// How many words have been turned into rows.
-    taken: usize,
-}
-
-impl Mask {
-    pub fn new(rows: usize, live: Option<&BooleanBuffer>) -> Self {
-        let words = |bits: &BooleanBuffer| bits.bit_chunks().iter_padded().take(rows.div_ceil(64)).collect();
-        Self { words: live.map_or_else(|| words(&BooleanBuffer::new_set(rows)), words), taken: 0 }
-    }
-
-    fn count(&self) -> usize {
-        self.words.iter().map(|word| word.count_ones() as usize).sum()
-    }
-
-    /// There may be more codes than rows, if a later snapshot has extended the chunk.
-    fn keep<C: Code>(&mut self, codes: &[C], passes: impl Fn(C) -> bool) {
-        let (whole, rest) = codes.as_chunks::<64>();
-        for (word, codes) in self.words.iter_mut().zip(whole) {
-            if *word != 0 {
-                *word &= bits(codes, &passes);
-            }
-        }
-        if let Some(word) = self.words.get_mut(whole.len()) {
-            *word &= rest.iter().rev().fold(0, |bits, &code| bits << 1 | u64::from(passes(code)));
-        }
-    }
-
-    /// The next wanted rows, about `most` of them, until there are none.
-    pub fn take_rows(&mut self, most: usize) -> Option<Vec<u32>> {
-        let (mut rows, mut count) = (vec![0; most + 64], 0);
-        while let Some(&word) = self.words.get(self.taken).filter(|_| count < most) {
-            if word != 0 {
-                // Eight places are written for each byte, and only those of its set bits are kept. So no branch
-                // depends on which rows are dead.
-                for (first, byte) in (self.taken as u32 * 64..).step_by(8).zip(word.to_le_bytes()) {
-                    for (row, bit) in rows[count..count + 8].iter_mut().zip(SET_BITS[usize::from(byte)]) {
-                        *row = first + bit;
-                    }
-                    count += byte.count_ones() as usize;
-                }
-            }
-            self.taken += 1;
-        }
-        rows.truncate(count);
-        (count > 0).then_some(rows)
-    }
-}
-
-/// For each byte, the numbers of its set bits.
-static SET_BITS: [[u32; 8]; 256] = {
-    let (mut table, mut index) = ([[0; 8]; 256], 0);
-    while index < 256 * 8 {
-        let (byte, bit) = (index / 8, index % 8);
-        if byte >> bit & 1 == 1 {
-            table[byte][(byte & ((1_usize << bit) - 1)).count_ones() as usize] = bit as u32;
-        }
-        index += 1;
-    }
-    table
-};
-
-/// A byte for each row vectorises, where a bit would not. The product then gathers the low bits of eight bytes.
-#[inline(always)]
-fn bits<C: Code>(codes: &[C; 64], passes: impl Fn(C) -> bool) -> u64 {
-    let (mut bytes, mut bits) = ([0; 64], 0);
-    for (byte, &code) in bytes.iter_mut().zip(codes) {
-        *byte = passes(code).into();
-    }
-    for (index, eight) in bytes.as_chunks().0.iter().enumerate() {
-        bits |= u64::from_le_bytes(*eight).wrapping_mul(0x0102_0408_1020_4080) >> 56 << (8 * index);
-    }
-    bits
 }

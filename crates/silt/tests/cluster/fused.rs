@@ -4,26 +4,32 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tokio_postgres::Client;
+use tokio_postgres::error::SqlState;
 
 use crate::harness::{Cluster, rows, try_rows};
 
 const TABLES: &str = "
     CREATE TABLE facts (id BIGINT PRIMARY KEY, tiny SMALLINT, mid INT, wide BIGINT, price NUMERIC(30, 2), word TEXT,
-        many TEXT, flag BOOLEAN, at TIMESTAMP, zoned TIMESTAMPTZ, day DATE, ratio DOUBLE PRECISION) WITH (order_by = 'at');
+        many TEXT, flag BOOLEAN, at TIMESTAMP, zoned TIMESTAMPTZ, day DATE, ratio DOUBLE PRECISION,
+        rate NUMERIC(5, 3), huge BIGINT, edge BIGINT, era TEXT) WITH (order_by = 'at');
     CREATE TABLE near (k INT PRIMARY KEY, label TEXT, size INT);
     CREATE TABLE far (k BIGINT PRIMARY KEY, label TEXT, size INT);
+    CREATE TABLE whole (k INT PRIMARY KEY, label TEXT, weight REAL, size NUMERIC(25, 1));
+    INSERT INTO whole SELECT g, 'u' || g, nullif(g % 3, 1), nullif(g % 9, 2) FROM generate_series(-30, 600) g;
     INSERT INTO near SELECT g, nullif('n' || g % 7, 'n3'), g % 11 FROM generate_series(-20, 900) g WHERE g % 5 <> 0;
     INSERT INTO far SELECT g * 1000003 - 90000000000, 'f' || g, nullif(g % 4, 1) FROM generate_series(0, 9000, 3) g";
 
-/// Each batch has other ranges, and so other widths of code. Only some have nulls.
-fn fill(first: u32, count: u32, spread: u32) -> String {
-    let last = first + count;
+/// Each batch has other ranges, and so other widths of code. Only some have nulls. `edge` lies just inside `limit`, and
+/// `huge` reaches it, so that some sums fill a 64-bit cell in two blocks and others in two rows.
+fn fill(first: u32, count: u32, spread: u32, limit: i64) -> String {
+    let (last, sign) = (first + count, limit.signum());
     format!(
-        "INSERT INTO facts (id, tiny, mid, wide, price, word, many, flag, at, zoned, day, ratio)
+        "INSERT INTO facts (id, tiny, mid, wide, price, word, many, flag, at, zoned, day, ratio, rate, huge, edge, era)
          SELECT g, h % 9 - 4, nullif(h % {spread} - 30, 7), h % 9001 * 1000003 - 90000000000,
-                CASE WHEN g = 70001 THEN 99999999999999999999999.5 ELSE h % {spread} * 0.25 END,
+                CASE WHEN g = 140001 THEN 99999999999999999999999.5 ELSE h % {spread} * 0.25 END,
                 nullif('w' || h % 13, 'w{}'), 'm' || h % 50021, nullif(h % 3, 2) = 1,
-                t, t, DATE '2024-01-01' + CAST(h % 40 AS INT), h % 8 * 0.5
+                t, t, DATE '2024-01-01' + CAST(h % 40 AS INT), h % 8 * 0.5,
+                h % 1999 * 0.001 - 1, ({limit}) / (1 + h % 50 / 49), ({limit}) - h % 70 * {sign}, 'e' || (g / 9000 + h % 3)
          FROM (SELECT g, g * 2654435761 % 1000003 AS h,
                       to_timestamp_micros((g - {spread}) * 1700000 + g % 7 * 999999) AS t
                FROM generate_series({first}, {last}) g) s",
@@ -40,18 +46,28 @@ const FILTERS: &[&str] = &[
     "flag", "NOT flag", "flag IS NOT TRUE", "at >= TIMESTAMP '1970-01-01 0#:30:00'", "at < TIMESTAMP '1970-01-02'",
     "day > DATE '2024-01-1#'", "ratio > 1.#", "tiny < mid", "(tiny = 1 OR word = 'w#')", "id % 7 = #", "id > 6#000",
     "CASE WHEN tiny <> 0 THEN 12 / tiny END > #", "100 / (added - 3) > #", "added = 5", "added > #",
+    "at > TIMESTAMP '1970-01-01 1#:00:00'", "huge > #", "edge <= -9223372036854775800", "era <> 'e#'", "rate < 0.#",
+    "mid % 3 = 1", "id BETWEEN #0000 AND #0100",
 ];
 #[rustfmt::skip]
 const KEYS: &[&str] = &[
     "tiny", "mid", "word", "flag", "day", "many", "price", "ratio", "added", "upper(word)", "tiny + mid", "mid % 5",
     "CASE WHEN flag THEN word END", "date_trunc('hour', at)", "date_trunc('minute', at)", "date_trunc('week', at)",
-    "date_trunc('day', zoned)", "CAST(at AS DATE)", "CAST(zoned AS DATE)",
+    "date_trunc('day', zoned)", "CAST(at AS DATE)", "CAST(zoned AS DATE)", "date_trunc('second', at)", "rate", "edge",
+    "era", "id", "id / 5000",
 ];
 #[rustfmt::skip]
 const AGGREGATES: &[&str] = &[
     "count(*)", "count(mid)", "sum(mid)", "sum(wide - tiny)", "sum(price)", "avg(tiny)", "min(at)", "max(word)",
     "sum(ratio)", "bool_or(flag)", "count(*) FILTER (WHERE word = 'w#')", "sum(id) FILTER (WHERE flag)",
-    "count(DISTINCT word)", "count(DISTINCT mid)",
+    "count(DISTINCT word)", "count(word)", "count(ratio)", "sum(1)", "max(mid)", "min(tiny)", "max(day)", "max(zoned)",
+    "min(rate)", "max(price)", "avg(price)", "avg(mid + tiny)", "sum(tiny * mid - #)", "sum(price * (1 - rate))",
+    "sum(rate + tiny)", "max(rate * rate * #.5)", "sum(huge)", "avg(huge)", "min(huge)", "max(edge)", "min(edge - tiny)",
+    "max(huge * tiny)", "max(mid * mid)", "min(CAST(mid AS SMALLINT))", "max(CAST(mid AS NUMERIC(6, 2)))", "sum(-edge)",
+    "min(mid) FILTER (WHERE tiny < mid)", "avg(wide) FILTER (WHERE mid IS NULL)", "sum(tiny) FILTER (WHERE id > #0000)",
+    // The oracle has `::text` for `~`, which keeps it from bitmaps.
+    "count(DISTINCT mid~)", "count(DISTINCT id~)", "count(DISTINCT edge~)", "count(DISTINCT tiny~)",
+    "count(DISTINCT wide~)", "count(DISTINCT (id % 1#0 - 50)~)", "count(DISTINCT mid~) FILTER (WHERE flag)",
 ];
 /// Each with a column for keys and one for filters. The third is not on a key, and has many matches.
 const JOINS: &[(&str, &str, &str)] = &[
@@ -59,6 +75,8 @@ const JOINS: &[(&str, &str, &str)] = &[
     ("JOIN far b ON b.k = wide AND b.size <> tiny", "b.size", "b.label LIKE '%#'"),
     ("JOIN (SELECT * FROM near WHERE k < 9) c ON c.size = tiny", "c.label", "c.k <> #"),
     ("JOIN near d ON d.k = tiny", "d.k", "d.size + mid > #"),
+    ("JOIN whole f ON f.k = mid", "f.label", "f.weight > 0"),
+    ("JOIN (SELECT * FROM whole WHERE k > #00) g ON g.k = mid", "g.size", "g.k < #00"),
     ("LEFT JOIN near e ON e.k = mid", "e.label", "e.size IS NULL"),
 ];
 
@@ -67,13 +85,15 @@ fn query(random: &mut StdRng) -> String {
         let count = random.random_range(least..=most);
         Vec::from_iter(from.choose_multiple(random, count).copied())
     };
-    let (mut filters, mut keys, aggregates) = (some(FILTERS, 0, 3), some(KEYS, 0, 2), some(AGGREGATES, 1, 3));
+    let (mut filters, mut keys) = (some(FILTERS, 0, 3), some(KEYS, 0, 2));
+    let mut aggregates = Vec::from_iter(some(AGGREGATES, 1, 3).into_iter().map(String::from));
     let mut from = "facts".to_owned();
     for &(join, key, filter) in JOINS {
-        if random.random_bool(0.15) {
+        if random.random_bool(0.1) {
             from = format!("{from} {join}");
             keys.extend(random.random_bool(0.7).then_some(key));
             filters.extend(random.random_bool(0.3).then_some(filter));
+            aggregates.extend(random.random_bool(0.5).then(|| format!("sum({}.size * tiny)", &key[..1])));
         }
     }
     let filter = [&["true"][..], &filters].concat().join(" AND ");
@@ -85,8 +105,12 @@ fn query(random: &mut StdRng) -> String {
     query.chars().map(|it| if it == '#' { random.random_range('0'..='9') } else { it }).collect()
 }
 
+/// An overflow is an answer too.
 async fn answer(client: &Client, query: &str) -> Vec<String> {
-    let mut rows = try_rows(client, query).await.unwrap_or_else(|error| panic!("{query}: {error:?}"));
+    let mut rows = match try_rows(client, query).await {
+        Err(error) if error.code() == Some(&SqlState::NUMERIC_VALUE_OUT_OF_RANGE) => vec!["out of range".to_owned()],
+        rows => rows.unwrap_or_else(|error| panic!("{query}: {error:?}")),
+    };
     rows.sort();
     rows
 }
@@ -98,10 +122,12 @@ async fn random_queries_agree_with_the_ordinary_operators() {
     rows(&plain, "SET silt.fuse = off").await;
     for step in [
         TABLES,
-        &fill(0, 70_000, 200),
+        &fill(0, 140_000, 200, 100_000_000_000_000),
         "CHECKPOINT; ALTER SYSTEM SET folding = off",
         "ALTER TABLE facts ADD COLUMN added INT DEFAULT 5",
-        &fill(60_000, 20_000, 100_000),
+        &fill(130_000, 20_000, 100_000, i64::MIN),
+        &fill(150_001, 46_000, 700, i64::MIN),
+        &fill(200_000, 3000, 40, i64::MAX),
         "UPDATE facts SET added = tiny * 2, word = 'w3' WHERE id % 11 = 0",
         "DELETE FROM facts WHERE id % 5 = 3 OR id BETWEEN 1000 AND 2000",
         "DELETE FROM near WHERE k % 13 = 0",
@@ -115,7 +141,7 @@ async fn random_queries_agree_with_the_ordinary_operators() {
     let groups = "SELECT word, count(*), sum(mid) FROM facts WHERE tiny > 0 AND word <> 'w1' GROUP BY word";
     rows(&old, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT count(*) FROM near").await;
     let before = answer(&plain, groups).await;
-    rows(&plain, &fill(90_000, 1000, 50)).await;
+    rows(&plain, &fill(210_000, 1000, 50, i64::MAX)).await;
     assert_ne!(answer(&fused, groups).await, before);
     assert_eq!(answer(&old, groups).await, before);
 
@@ -132,7 +158,8 @@ async fn random_queries_agree_with_the_ordinary_operators() {
         rows(&fused, &format!("SET TIME ZONE '{zone}'; SET silt.distribute = {distribute}")).await;
         rows(&plain, &format!("SET TIME ZONE '{zone}'")).await;
         let query = query(&mut random);
-        let (ours, theirs) = tokio::join!(answer(&fused, &query), answer(&plain, &query));
+        let (oracle, query) = (query.replace('~', "::text"), query.replace('~', ""));
+        let (ours, theirs) = tokio::join!(answer(&fused, &query), answer(&plain, &oracle));
         assert!(ours == theirs, "in {zone}, distributing {distribute}, the answers differ: {query}");
         with_rows += usize::from(ours.len() > 1);
     }

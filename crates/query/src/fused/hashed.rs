@@ -1,0 +1,78 @@
+//! Groups as DataFusion would keep them: for blocks whose keys have no digits, and for adding tables together.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{ArrayRef, RecordBatch};
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::Result;
+use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
+use datafusion::physical_plan::aggregates::group_values::{GroupValues, new_group_values};
+use datafusion::physical_plan::aggregates::order::GroupOrdering;
+use itertools::Itertools;
+
+use super::chain::Sifted;
+use super::grouping::Grouping;
+
+pub struct Hashed {
+    grouping: Arc<Grouping>,
+    /// `None` if there are no keys.
+    keys: Option<Box<dyn GroupValues>>,
+    accumulators: Vec<Box<dyn GroupsAccumulator>>,
+    pub groups: usize,
+    /// The group of each of the latest rows.
+    numbers: Vec<usize>,
+}
+
+impl Hashed {
+    /// `schema` is the keys and then the aggregates' states.
+    pub fn new(grouping: Arc<Grouping>, schema: &SchemaRef) -> Result<Self> {
+        let keys = Arc::new(schema.project(&(0..grouping.keys.expressions().len()).collect_vec())?);
+        let keys = (!keys.fields().is_empty()).then(|| new_group_values(keys, &GroupOrdering::None)).transpose()?;
+        let accumulators = grouping.calls.iter().map(|call| call.function.create_groups_accumulator()).try_collect()?;
+        Ok(Self { grouping, keys, accumulators, groups: 0, numbers: Vec::new() })
+    }
+
+    pub fn add(&mut self, block: Sifted) -> Result<()> {
+        for frame in block.frames() {
+            let frame = frame?;
+            self.number(&self.grouping.keys.evaluate(&frame)?, frame.len())?;
+            for (call, accumulator) in self.grouping.calls.iter().zip(&mut self.accumulators) {
+                call.accumulate(&mut **accumulator, &frame, &self.numbers, self.groups)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes keys and partial states.
+    pub fn merge(&mut self, groups: &RecordBatch) -> Result<()> {
+        let (keys, mut rest) = groups.columns().split_at(self.grouping.keys.expressions().len());
+        self.number(keys, groups.num_rows())?;
+        for (call, accumulator) in self.grouping.calls.iter().zip(&mut self.accumulators) {
+            let states = rest.split_off(..call.function.state_fields()?.len()).expect("it has the schema");
+            accumulator.merge_batch(states, &self.numbers, self.groups)?;
+        }
+        Ok(())
+    }
+
+    fn number(&mut self, keys: &[ArrayRef], rows: usize) -> Result<()> {
+        match &mut self.keys {
+            Some(known) => known.intern(keys, &mut self.numbers)?,
+            None => self.numbers.resize(rows, 0),
+        }
+        self.groups = self.keys.as_ref().map_or(1, |keys| keys.len());
+        Ok(())
+    }
+
+    /// The keys and then the partial states. It must have some groups.
+    pub fn finish(self) -> Result<Vec<ArrayRef>> {
+        let mut arrays = self.keys.map_or(Ok(Vec::new()), |mut keys| keys.emit(EmitTo::All))?;
+        for mut accumulator in self.accumulators {
+            arrays.extend(accumulator.state(EmitTo::All)?);
+        }
+        Ok(arrays)
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.keys.iter().map(|keys| keys.size()).chain(self.accumulators.iter().map(|it| it.size())).sum()
+    }
+}

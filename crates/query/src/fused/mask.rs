@@ -1,0 +1,160 @@
+//! A bit for each row of a block, set while the row is wanted, and then the list of those rows.
+
+use std::ops::Range;
+
+use datafusion::arrow::buffer::{BooleanBuffer, NullBuffer};
+use silt_part::vector::Code;
+
+#[derive(Clone)]
+pub struct Mask {
+    words: Vec<u64>,
+    /// How many bits are set.
+    count: usize,
+    /// How many words have been turned into rows.
+    taken: usize,
+}
+
+impl Mask {
+    pub fn new(rows: usize, live: Option<&BooleanBuffer>) -> Self {
+        let Some(live) = live else { return Self::new(rows, Some(&BooleanBuffer::new_set(rows))) };
+        let chunks = live.bit_chunks();
+        let mut words = Vec::with_capacity(rows.div_ceil(64));
+        words.extend(chunks.iter());
+        words.extend((chunks.remainder_len() > 0).then(|| chunks.remainder_bits()));
+        let mut mask = Self { words, count: 0, taken: 0 };
+        mask.recount();
+        mask
+    }
+
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    fn recount(&mut self) {
+        self.count = self.words.iter().map(|word| word.count_ones() as usize).sum();
+    }
+
+    #[inline]
+    pub fn contains(&self, row: u32) -> bool {
+        self.words[row as usize / 64] >> (row % 64) & 1 == 1
+    }
+
+    pub fn keep_rows(&mut self, rows: Range<usize>) {
+        let below = |row: usize, first: usize| !u64::MAX.unbounded_shl(row.saturating_sub(first) as u32);
+        for (word, first) in self.words.iter_mut().zip((0..).step_by(64)) {
+            *word &= below(rows.end, first) & !below(rows.start, first);
+        }
+        self.recount();
+    }
+
+    pub fn keep_valid(&mut self, valid: &NullBuffer) {
+        self.words.iter_mut().zip(valid.inner().bit_chunks().iter_padded()).for_each(|(word, valid)| *word &= valid);
+        self.recount();
+    }
+
+    /// Takes back the rows of `before` that are null.
+    pub fn restore_nulls(&mut self, before: &Self, valid: &NullBuffer) {
+        let nulls = before.words.iter().zip(valid.inner().bit_chunks().iter_padded());
+        self.words.iter_mut().zip(nulls).for_each(|(word, (before, valid))| *word |= before & !valid);
+        self.recount();
+    }
+
+    /// Keeps the rows whose codes pass. There may be more codes than rows, if a later snapshot has extended the chunk.
+    pub fn keep<C: Code>(&mut self, codes: &[C], passes: impl Fn(C) -> bool) {
+        let (whole, rest) = codes.as_chunks::<64>();
+        for (word, codes) in self.words.iter_mut().zip(whole) {
+            if *word != 0 {
+                *word &= bits(codes, &passes);
+            }
+        }
+        if let Some(word) = self.words.get_mut(whole.len()) {
+            *word &= rest.iter().rev().fold(0, |bits, &code| bits << 1 | u64::from(passes(code)));
+        }
+        self.recount();
+    }
+
+    /// The same, for a test that cannot be made of many rows at once. It is made only of those that are wanted.
+    pub fn keep_each<C: Code>(&mut self, codes: &[C], passes: impl Fn(C) -> bool) {
+        if self.count * 4 > codes.len() {
+            return self.keep(codes, passes);
+        }
+        for (word, codes) in self.words.iter_mut().zip(codes.chunks(64)) {
+            let mut left = std::mem::take(word);
+            while left != 0 {
+                let bit = left.trailing_zeros();
+                *word |= u64::from(passes(codes[bit as usize])) << bit;
+                left &= left - 1;
+            }
+        }
+        self.recount();
+    }
+
+    /// The next wanted rows, about `most` of them, until there are none.
+    ///
+    /// More places are written than are kept, so that hardly any branch depends on which rows are wanted.
+    pub fn take_rows(&mut self, most: usize) -> Option<Vec<u32>> {
+        let most = most.min(self.count);
+        let is_sparse = self.count < self.words.len() * 6;
+        let (mut rows, mut count, mut taken) = (vec![0; most + 64], 0, self.taken);
+        while let Some(&word) = self.words.get(taken).filter(|_| count < most) {
+            let (first, places) = (taken as u32 * 64, &mut rows[count..count + 64]);
+            taken += 1;
+            if word == 0 {
+                continue;
+            }
+            let ends = running_counts(word);
+            count += usize::from(ends[7]);
+            if is_sparse && ends[7] <= 8 {
+                let mut left = word;
+                for row in &mut places[..8] {
+                    *row = first + (left | 1 << 63).trailing_zeros();
+                    left &= left.wrapping_sub(1);
+                }
+                continue;
+            }
+            let starts = (u64::from_le_bytes(ends) << 8).to_le_bytes();
+            for (index, (byte, start)) in word.to_le_bytes().into_iter().zip(starts).enumerate() {
+                let set = SET_BITS[usize::from(byte)].map(|bit| first + index as u32 * 8 + bit);
+                places[usize::from(start)..][..8].copy_from_slice(&set);
+            }
+        }
+        self.taken = taken;
+        rows.truncate(count);
+        (count > 0).then_some(rows)
+    }
+}
+
+/// For each byte of a word, how many bits are set in it and in those below it.
+#[inline(always)]
+fn running_counts(word: u64) -> [u8; 8] {
+    const ONES: u64 = u64::MAX / 255;
+    let twos = word - (word >> 1 & (ONES * 0x55));
+    let fours = (twos & (ONES * 0x33)) + (twos >> 2 & (ONES * 0x33));
+    ((fours + (fours >> 4)) & (ONES * 0x0f)).wrapping_mul(ONES).to_le_bytes()
+}
+
+/// For each byte, the numbers of its set bits.
+static SET_BITS: [[u32; 8]; 256] = {
+    let (mut table, mut index) = ([[0; 8]; 256], 0);
+    while index < 256 * 8 {
+        let (byte, bit) = (index / 8, index % 8);
+        if byte >> bit & 1 == 1 {
+            table[byte][(byte & ((1_usize << bit) - 1)).count_ones() as usize] = bit as u32;
+        }
+        index += 1;
+    }
+    table
+};
+
+/// A byte for each row vectorises, where a bit would not. The product then gathers the low bits of eight bytes.
+#[inline(always)]
+fn bits<C: Code>(codes: &[C; 64], passes: impl Fn(C) -> bool) -> u64 {
+    let (mut bytes, mut bits) = ([0; 64], 0);
+    for (byte, &code) in bytes.iter_mut().zip(codes) {
+        *byte = passes(code).into();
+    }
+    for (index, eight) in bytes.as_chunks().0.iter().enumerate() {
+        bits |= u64::from_le_bytes(*eight).wrapping_mul(0x0102_0408_1020_4080) >> 56 << (8 * index);
+    }
+    bits
+}
