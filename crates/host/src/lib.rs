@@ -11,6 +11,7 @@ pub mod grpc;
 mod random;
 pub mod rpc;
 pub mod simulated;
+pub mod tcp;
 pub mod watch;
 
 use std::path::Path;
@@ -36,7 +37,7 @@ impl Host {
     /// This machine, with the node's files in `folder`.
     pub fn real(folder: &Path) -> std::io::Result<Self> {
         Ok(Self {
-            rpc: Rpc::new(Arc::new(grpc::GrpcNetwork::default())),
+            rpc: Rpc::new(Arc::new(tcp::TcpNetwork::default())),
             disk: Arc::new(disk::Folder::open(folder)?),
             clock: Clock::system(),
             cores: Cores::threads()?,

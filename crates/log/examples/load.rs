@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use silt_core::catalog::{Checkpoint, Member, MemberState, Role};
 use silt_core::change::{Action, Batch, BatchBuilder, Change};
 use silt_core::{ColumnType, Lsn, Schema, SchemaVersion, TableId};
-use silt_host::{Host, Random, grpc};
+use silt_host::{Host, Random, tcp};
 use silt_log::{Ddl, Feed, LogClient, LogNode, Maintenance, Op, Settings, Source, Transaction};
 use silt_store::Store;
 use tokio::runtime::Runtime;
@@ -53,7 +53,7 @@ fn main() {
         let host = Host::real(&folder.join(&rpc)).unwrap();
         let mut routes = host.rpc.routes();
         log.spawn(LogNode::start(host, store.clone(), me, join.clone(), settings.clone(), &mut routes).1);
-        log.spawn(async { grpc::serve(tokio::net::TcpListener::bind(rpc).await?, routes, Default::default()).await });
+        log.spawn(async { tcp::serve(tokio::net::TcpListener::bind(rpc).await?, routes, Default::default()).await });
     }
     let connect = |runtime: &Runtime| {
         runtime.block_on(LogClient::connect(&Host::real(&folder).unwrap(), &join, settings.clone()))
