@@ -147,9 +147,8 @@ async fn send_joined(link: Arc<Link>, mut joined: Vec<Waiting>) {
     for late in joined.extract_if(.., |waiting| waiting.since.elapsed() > link.patience()) {
         late.reply.send(Joined::Decided(Err(Error::retry("the log has no leader")))).ok();
     }
-    if joined.is_empty() {
-        return;
-    }
+    let Some(oldest) = joined.first() else { return };
+    metrics::histogram!("silt_log_joining_seconds").record(oldest.since.elapsed());
     let passage = Passage { joined: true, ..Passage::default() };
     let transactions: Vec<_> = joined.iter().map(|waiting| &waiting.transaction).collect();
     let outcomes = match send(&link, transactions, passage).await {
@@ -177,7 +176,10 @@ async fn send(
     let mut packer = Packer::default();
     let commits = transactions.into_iter().map(|transaction| packer.commit(transaction)).collect();
     let body = link.compute(packer.size_bytes(), || packer.body()).await;
-    link.propose(Command::Commit(commits), body, passage).await
+    let began = Instant::now();
+    let reply = link.propose(Command::Commit(commits), body, passage).await;
+    metrics::histogram!("silt_log_proposal_seconds").record(began.elapsed());
+    reply
 }
 
 fn size_bytes(transaction: &Transaction) -> usize {

@@ -89,7 +89,9 @@ impl LogClient {
             self.0.readers.send(reader).await.ok()?;
             read.await.ok()
         };
+        let began = Instant::now();
         let result = timeout(self.link().patience(), shared).await.ok().flatten();
+        metrics::histogram!("silt_log_snapshot_seconds").record(began.elapsed());
         result.unwrap_or_else(|| Err(Error::retry("the log has no leader")))
     }
 

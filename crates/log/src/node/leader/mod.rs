@@ -205,7 +205,9 @@ impl Lead {
         {
             return Err(Error::retry("the log has no quorum"));
         }
+        let began = Instant::now();
         let written = raft.client_write(Stamped { at: host.clock.now(), proposal }).await;
+        metrics::histogram!("silt_log_consensus_seconds").record(began.elapsed());
         written.map_err(Error::outcome_unknown)?.data.ok_or_else(|| Error::outcome_unknown("the ledger gave no reply"))
     }
 }
