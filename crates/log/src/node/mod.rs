@@ -142,7 +142,7 @@ impl Node {
         *self.voting.write() = Some(voting.clone());
         let mut tasks = JoinSet::new();
         tasks.spawn(wal.clone().keep_syncing());
-        tasks.spawn(wal.clone().keep_removing());
+        tasks.spawn(wal.clone().keep_spares());
         tasks.spawn(self.clone().catch_up(voting.clone(), wal));
         tasks.spawn(self.clone().track_leader(voting.clone()));
         tasks.spawn(self.clone().report());

@@ -8,6 +8,7 @@
 //! share a sync. After any failed write the node stops: a sync that fails once may later claim a success that is false.
 
 mod segments;
+mod spares;
 #[cfg(test)]
 mod tests;
 
@@ -27,6 +28,7 @@ use silt_host::{Host, watch};
 use tokio::sync::Notify;
 
 use self::segments::{Place, Segments};
+use self::spares::Spares;
 use super::raft::{Entry, LogId, Types, Vote};
 use crate::Settings;
 
@@ -46,7 +48,7 @@ struct Shared {
     /// Held for each write, so that they reach the disk in order. `None` after one has failed.
     segments: tokio::sync::Mutex<Option<Segments>>,
     appended: Notify,
-    purged: Notify,
+    spares: Arc<Spares>,
     synced: watch::Sender<LogId>,
 }
 
@@ -61,7 +63,6 @@ struct State {
     tail: VecDeque<Entry>,
     tail_bytes: u64,
     awaiting_sync: Vec<IOFlushed<Types>>,
-    spent_files: Vec<String>,
 }
 
 pub(super) fn size_bytes(entry: &Entry) -> u64 {
@@ -108,16 +109,17 @@ impl State {
 
 impl Wal {
     pub async fn open(host: &Host, settings: &Settings, snapshot: LogId) -> Result<Self> {
-        let (disk, segment_bytes) = (host.disk.clone(), settings.segment_bytes);
+        let spares = Arc::<Spares>::default();
+        let (its_host, its_spares, segment_bytes) = (host.clone(), spares.clone(), settings.segment_bytes);
         let open = move || {
             // A damaged vote is a forgotten one, which recovery makes good.
-            let vote = disk.read(VOTE_FILE)?.and_then(|bytes| VOTE.decode(&bytes).ok());
-            Ok::<_, Error>((vote, Segments::open(disk, segment_bytes, snapshot)?))
+            let vote = its_host.disk.read(VOTE_FILE)?.and_then(|bytes| VOTE.decode(&bytes).ok());
+            Ok::<_, Error>((vote, Segments::open(its_host, its_spares, segment_bytes, snapshot)?))
         };
         let (vote, (segments, found)) = host.cores.foreground(open).await?;
         let (ids, places) = found.into_iter().unzip();
-        let (tail, awaiting_sync, spent_files) = Default::default();
-        let state = State { vote, purged: snapshot, ids, places, tail, tail_bytes: 0, awaiting_sync, spent_files };
+        let (tail, awaiting_sync) = Default::default();
+        let state = State { vote, purged: snapshot, ids, places, tail, tail_bytes: 0, awaiting_sync };
         Ok(Self(Arc::new(Shared {
             host: host.clone(),
             settings: settings.clone(),
@@ -125,7 +127,7 @@ impl Wal {
             state: Mutex::new(state),
             segments: tokio::sync::Mutex::new(Some(segments)),
             appended: Notify::new(),
-            purged: Notify::new(),
+            spares,
         })))
     }
 
@@ -148,13 +150,8 @@ impl Wal {
         }
     }
 
-    /// Apart from syncing, because removing a large file takes a while.
-    pub async fn keep_removing(self) -> Result<()> {
-        loop {
-            self.0.purged.notified().await;
-            let (disk, names) = (self.0.host.disk.clone(), std::mem::take(&mut self.0.state.lock().spent_files));
-            self.0.host.cores.foreground(move || names.iter().try_for_each(|name| disk.remove(name))).await?;
-        }
+    pub async fn keep_spares(self) -> Result<()> {
+        self.0.spares.tend(&self.0.host).await
     }
 
     /// The first of these entries that come to about `max_bytes`, and at least one. None if the first is not here.
@@ -331,14 +328,13 @@ impl RaftLogStorage<Types> for Wal {
             state.ids.drain(..count);
             state.places.drain(..count);
             state.purged = state.purged.max(through);
-            state.spent_files.extend(segments.iter_mut().flat_map(|files| files.release_through(through.index)));
+            segments.iter_mut().for_each(|files| files.release_through(through.index));
             overtaken
         };
         if overtaken {
             self.write(&mut segments, Segments::clear).await.map_err(io::Error::other)?;
             self.0.synced.send_replace(through);
         }
-        self.0.purged.notify_one();
         Ok(())
     }
 }

@@ -1,105 +1,147 @@
 //! The log's files. Every call blocks.
 //!
 //! ```text
-//! wal-00000000000000000001   length | entry 1, in an envelope | length | entry 2 …
-//! wal-00000000000000004711   length | entry 4711 …
+//! wal-00000000000000000001            length | entry 1, in an envelope | length | entry 2 …
+//! wal-00000000000000004711-9f3c21d7   length | entry 4711 … | what the file held in an earlier life
 //! ```
+//!
+//! The second was a [spare](super::spares). Its name ends with a random mask, which all its lengths are XORed with. So
+//! nothing that it held before can pass for an entry, not even a row that a client made to look like one.
 //!
 //! Opening keeps the longest run of sound entries that continues the snapshot, and removes the rest. It need not tell a
 //! torn tail from a flipped bit: either way the disk is just an old one, which the recovery rule makes safe.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use silt_core::envelope::Format;
 use silt_core::{Error, Result};
-use silt_host::Disk;
 use silt_host::disk::File;
+use silt_host::{Disk, Host, Random};
 
+use super::spares::{self, Spares};
 use crate::node::raft::{Entry, LogId};
 
 const ENTRY: Format = Format { name: "a log entry", magic: *b"SLOG", version: 1 };
 const PREFIX: &str = "wal-";
 const LENGTH_BYTES: usize = 4;
+const PAGE_BYTES: u64 = 4096;
 
 pub(super) struct Segments {
     disk: Arc<dyn Disk>,
+    random: Random,
+    spares: Arc<Spares>,
     segment_bytes: u64,
-    /// Each with its first index, oldest first.
-    files: VecDeque<(u64, Arc<dyn File>)>,
-    /// Of the last file.
+    /// Oldest first.
+    files: VecDeque<Arc<Segment>>,
+    /// Where the last file's entries end, and where its earlier contents do.
     size_bytes: u64,
+    stale_bytes: u64,
     buffer: Vec<u8>,
+}
+
+pub(super) struct Segment {
+    /// The index of its first entry.
+    pub first: u64,
+    /// Zero for a file that was new.
+    mask: u32,
+    file: Arc<dyn File>,
 }
 
 /// Where an entry lies, its length included.
 #[derive(Clone)]
 pub(super) struct Place {
-    file: Arc<dyn File>,
+    segment: Arc<Segment>,
     offset: u64,
     pub size_bytes: u32,
 }
 
-fn name(first: u64) -> String {
-    format!("{PREFIX}{first:020}")
+impl Segment {
+    pub fn name(&self) -> String {
+        name(self.first, self.mask)
+    }
+
+    fn place(self: &Arc<Self>, offset: u64, size_bytes: usize) -> Place {
+        Place { segment: self.clone(), offset, size_bytes: size_bytes as u32 }
+    }
+}
+
+fn name(first: u64, mask: u32) -> String {
+    if mask == 0 { format!("{PREFIX}{first:020}") } else { format!("{PREFIX}{first:020}-{mask:08x}") }
+}
+
+fn first_and_mask(name: &str) -> Option<(u64, u32)> {
+    let numbers = name.strip_prefix(PREFIX)?;
+    let (first, mask) = numbers.split_once('-').unwrap_or((numbers, "0"));
+    first.parse().ok().zip(u32::from_str_radix(mask, 16).ok())
 }
 
 /// The entry at the start of `bytes`, and its size.
-fn decode(bytes: &[u8]) -> Result<(Entry, usize)> {
+fn decode(bytes: &[u8], mask: u32) -> Result<(Entry, usize)> {
     let short = || Error::corrupt("a log entry is cut short");
     let (length, rest) = bytes.split_first_chunk().ok_or_else(short)?;
-    let envelope = rest.get(..u32::from_le_bytes(*length) as usize).ok_or_else(short)?;
+    let envelope = rest.get(..(u32::from_le_bytes(*length) ^ mask) as usize).ok_or_else(short)?;
     Ok((ENTRY.decode(envelope)?, LENGTH_BYTES + envelope.len()))
 }
 
 impl Segments {
     /// Also returns the entries after `snapshot`, all of them synced.
-    pub fn open(disk: Arc<dyn Disk>, segment_bytes: u64, snapshot: LogId) -> Result<(Self, Vec<(LogId, Place)>)> {
-        let firsts: Vec<u64> = disk.list()?.iter().filter_map(|name| name.strip_prefix(PREFIX)?.parse().ok()).collect();
-        let mut segments = Self { disk, segment_bytes, files: VecDeque::new(), size_bytes: 0, buffer: Vec::new() };
-        let mut found = Vec::new();
-        let mut next = firsts.iter().copied().rfind(|&first| first <= snapshot.index + 1);
-        while let Some(first) = next
-            && let Some(file) = segments.disk.open(&name(first))?
+    pub fn open(
+        host: Host,
+        spares: Arc<Spares>,
+        segment_bytes: u64,
+        snapshot: LogId,
+    ) -> Result<(Self, Vec<(LogId, Place)>)> {
+        let (Host { disk, random, .. }, mut files, mut found) = (host, VecDeque::new(), Vec::new());
+        let (names, mut size_bytes) = (disk.list()?, 0);
+        let masks: BTreeMap<_, _> = names.iter().filter_map(|name| first_and_mask(name)).collect();
+        let mut next = masks.range(..=snapshot.index + 1).next_back();
+        while let Some((&first, &mask)) = next
+            && let Some(file) = disk.open(&name(first, mask))?
         {
-            let (bytes, before) = (file.read_at(0, file.size_bytes()? as usize)?, found.len());
+            let (bytes, segment) =
+                (file.read_at(0, file.size_bytes()? as usize)?, Arc::new(Segment { first, mask, file }));
             let (mut offset, mut index) = (0, first);
-            while let Some((entry, size)) = decode(&bytes[offset..]).ok().filter(|(it, _)| it.log_id.index == index) {
-                found
-                    .push((entry.log_id, Place { file: file.clone(), offset: offset as u64, size_bytes: size as u32 }));
+            while let Ok((entry, size)) = decode(&bytes[offset..], mask)
+                && entry.log_id.index == index
+            {
+                found.push((entry.log_id, segment.place(offset as u64, size)));
                 (offset, index) = (offset + size, index + 1);
             }
             if offset < bytes.len() {
-                tracing::warn!(file = name(first), offset, "the log is torn or damaged from here");
-                file.truncate(offset as u64)?;
+                tracing::info!(file = segment.name(), offset, "the log is stale, torn or damaged from here");
+                // Sound entries may follow a torn one, and must not come back behind its successor.
+                segment.file.truncate(offset as u64)?;
             }
             // After a mere kill, what was read may be only in the page cache.
-            file.sync()?;
-            next = (offset == bytes.len() && found.len() > before).then_some(index);
-            segments.files.push_back((first, file));
-            segments.size_bytes = offset as u64;
+            segment.file.sync()?;
+            next = masks.get_key_value(&index).filter(|_| index > first);
+            files.push_back(segment);
+            size_bytes = offset as u64;
         }
         let covered = found.partition_point(|(id, _)| id.index <= snapshot.index);
         if found.drain(..covered).next_back().is_some_and(|(id, _)| id != snapshot) || found.is_empty() {
             found.clear();
-            segments.files.clear();
+            files.clear();
         }
-        for first in firsts.into_iter().filter(|first| !segments.files.iter().any(|(kept, _)| kept == first)) {
-            segments.disk.remove(&name(first))?;
+        let is_kept = |name| files.iter().any(|kept| Some((kept.first, kept.mask)) == first_and_mask(name));
+        for name in names.iter().filter(|name| name.starts_with(PREFIX) || name.starts_with(spares::PREFIX)) {
+            if !is_kept(name) {
+                disk.remove(name)?;
+            }
         }
-        segments.disk.sync_names()?;
-        Ok((segments, found))
+        disk.sync_names()?;
+        let (stale_bytes, buffer) = (0, Vec::new());
+        Ok((Self { disk, random, spares, segment_bytes, files, size_bytes, stale_bytes, buffer }, found))
     }
 
     /// Writes them all, with one sync.
     pub fn append(&mut self, entries: &[Entry]) -> Result<Vec<Place>> {
         let Some(first) = entries.first().map(|entry| entry.log_id.index) else { return Ok(Vec::new()) };
         if self.files.is_empty() || self.size_bytes >= self.segment_bytes {
-            self.files.push_back((first, self.disk.create(&name(first))?));
-            self.size_bytes = 0;
-            self.disk.sync_names()?;
+            self.start_segment(first)?;
         }
-        let (file, buffer) = (&self.files[self.files.len() - 1].1, &mut self.buffer);
+        let (segment, buffer) = (&self.files[self.files.len() - 1], &mut self.buffer);
         buffer.clear();
         let encode = |entry| {
             let start = buffer.len();
@@ -108,53 +150,68 @@ impl Segments {
                 postcard::to_io(entry, out).expect("writing to memory cannot fail");
             });
             let length = (buffer.len() - start - LENGTH_BYTES) as u32;
-            buffer[start..][..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
-            Place {
-                file: file.clone(),
-                offset: self.size_bytes + start as u64,
-                size_bytes: length + LENGTH_BYTES as u32,
-            }
+            buffer[start..][..LENGTH_BYTES].copy_from_slice(&(length ^ segment.mask).to_le_bytes());
+            segment.place(self.size_bytes + start as u64, buffer.len() - start)
         };
         let places = entries.iter().map(encode).collect();
-        file.write_at(self.size_bytes, buffer)?;
-        file.sync()?;
-        self.size_bytes += buffer.len() as u64;
+        let end = self.size_bytes + buffer.len() as u64;
+        // To change only part of a page that has left the cache, the kernel would first read it.
+        let padded_end = end.next_multiple_of(PAGE_BYTES).min(self.stale_bytes).max(end);
+        buffer.resize((padded_end - self.size_bytes) as usize, 0);
+        segment.file.write_at(self.size_bytes, buffer)?;
+        segment.file.sync()?;
+        self.size_bytes = end;
         buffer.clear();
         buffer.shrink_to(self.segment_bytes as usize);
         Ok(places)
     }
 
-    /// Removes the entry `index`, which lies at `place`, and all after it.
-    pub fn truncate(&mut self, index: u64, place: &Place) -> Result<()> {
-        while let Some((first, _)) = self.files.pop_back_if(|(first, _)| *first > index) {
-            self.disk.remove(&name(first))?;
-        }
-        self.disk.sync_names()?;
-        place.file.truncate(place.offset)?;
-        self.size_bytes = place.offset;
-        Ok(place.file.sync()?)
-    }
-
-    pub fn clear(&mut self) -> Result<()> {
-        self.files.drain(..).try_for_each(|(first, _)| self.disk.remove(&name(first)))?;
+    fn start_segment(&mut self, first: u64) -> Result<()> {
+        let (mask, file) = match self.spares.take() {
+            None => (0, self.disk.create(&name(first, 0))?),
+            Some(spare) => {
+                let mask = (self.random.next_u64() as u32).max(1);
+                self.disk.rename(&spare, &name(first, mask))?;
+                (mask, self.disk.open(&name(first, mask))?.ok_or_else(|| Error::corrupt("a segment has vanished"))?)
+            }
+        };
+        (self.size_bytes, self.stale_bytes) = (0, file.size_bytes()?);
+        self.files.push_back(Arc::new(Segment { first, mask, file }));
         Ok(self.disk.sync_names()?)
     }
 
-    /// Lets go of the files that hold nothing after `index`, and returns their names for the caller to remove.
-    pub fn release_through(&mut self, index: u64) -> Vec<String> {
-        let spent = self.files.iter().skip(1).take_while(|(first, _)| *first <= index + 1).count();
-        self.files.drain(..spent).map(|(first, _)| name(first)).collect()
+    /// Removes the entry `index`, which lies at `place`, and all after it.
+    pub fn truncate(&mut self, index: u64, place: &Place) -> Result<()> {
+        while let Some(segment) = self.files.pop_back_if(|segment| segment.first > index) {
+            self.disk.remove(&segment.name())?;
+        }
+        self.disk.sync_names()?;
+        place.segment.file.truncate(place.offset)?;
+        (self.size_bytes, self.stale_bytes) = (place.offset, 0);
+        Ok(place.segment.file.sync()?)
+    }
+
+    pub fn clear(&mut self) -> Result<()> {
+        self.files.drain(..).try_for_each(|segment| self.disk.remove(&segment.name()))?;
+        Ok(self.disk.sync_names()?)
+    }
+
+    /// Makes spares of the files that hold nothing after `index`.
+    pub fn release_through(&mut self, index: u64) {
+        let spent = self.files.iter().skip(1).take_while(|segment| segment.first <= index + 1).count();
+        self.spares.add(self.files.drain(..spent).collect());
     }
 }
 
 /// Reads neighbours with one call.
 pub(super) fn read(places: &[Place]) -> Result<Vec<Entry>> {
     let mut entries = Vec::with_capacity(places.len());
-    for run in places.chunk_by(|a, b| Arc::ptr_eq(&a.file, &b.file)) {
-        let bytes = run[0].file.read_at(run[0].offset, run.iter().map(|place| place.size_bytes as usize).sum())?;
+    for run in places.chunk_by(|a, b| Arc::ptr_eq(&a.segment, &b.segment)) {
+        let bytes =
+            run[0].segment.file.read_at(run[0].offset, run.iter().map(|place| place.size_bytes as usize).sum())?;
         let mut rest = &bytes[..];
-        for _ in run {
-            let (entry, size) = decode(rest)?;
+        for place in run {
+            let (entry, size) = decode(rest, place.segment.mask)?;
             rest = &rest[size..];
             entries.push(entry);
         }
@@ -190,9 +247,9 @@ mod tests {
         let payload = EntryPayload::Normal(Stamped { at: UnixMillis(5), proposal });
 
         silt_fuzz::fuzz(&[ENTRY.encode(&Entry { log_id: log_id(1, 2), payload })], |input| {
-            decode(input).ok();
+            decode(input, 0).ok();
             let envelope = silt_fuzz::reseal(input);
-            let Ok((entry, _)) = decode(&[&(envelope.len() as u32).to_le_bytes()[..], &envelope].concat()) else {
+            let Ok((entry, _)) = decode(&[&(envelope.len() as u32).to_le_bytes()[..], &envelope].concat(), 0) else {
                 return;
             };
             let EntryPayload::Normal(Stamped { at, proposal }) = entry.payload else { return };

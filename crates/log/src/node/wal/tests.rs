@@ -1,8 +1,11 @@
+use std::time::Duration;
+
 use openraft::EntryPayload;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use silt_core::UnixMillis;
 use silt_host::Disk;
 use silt_host::simulated::{MemoryDisk, World};
+use tokio::time::timeout;
 
 use super::Wal;
 use crate::Settings;
@@ -19,6 +22,15 @@ async fn open(world: &World, disk: &MemoryDisk, snapshot: LogId) -> Wal {
     Wal::open(&world.host("log", disk), &settings, snapshot).await.unwrap()
 }
 
+async fn purge(wal: &mut Wal, through: LogId) {
+    wal.purge(through).await.unwrap();
+    timeout(Duration::from_millis(1), wal.clone().keep_spares()).await.unwrap_err();
+}
+
+fn files(disk: &MemoryDisk, prefix: &str) -> usize {
+    disk.list().unwrap().iter().filter(|name| name.starts_with(prefix)).count()
+}
+
 async fn append(wal: &mut Wal, ids: &[LogId]) -> bool {
     wal.append(ids.iter().copied().map(entry).collect::<Vec<_>>(), IOFlushed::noop()).await.unwrap();
     wal.settled().await.is_ok()
@@ -30,7 +42,7 @@ async fn contents(wal: &mut Wal) -> Vec<LogId> {
     entries.iter().map(|entry| entry.log_id).collect()
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_crash_keeps_all_that_was_synced_and_nothing_that_was_truncated() {
     for seed in 0..50 {
         let world = World::new(seed);
@@ -49,7 +61,7 @@ async fn a_crash_keeps_all_that_was_synced_and_nothing_that_was_truncated() {
                     // Either a checkpoint, or a leader's snapshot from beyond the end.
                     snapshot = *expected.get(below(expected.len() + 1)).unwrap_or(&next[next.len() - 1]);
                     expected.retain(|id| id.index > snapshot.index);
-                    wal.purge(snapshot).await.unwrap();
+                    purge(&mut wal, snapshot).await;
                 }
                 2 => {
                     disk.fail_syncs(true);
@@ -86,4 +98,41 @@ async fn a_flipped_bit_anywhere_leaves_a_prefix() {
             assert!(found.len() < ids.len() && ids.starts_with(&found), "{name} at {offset}");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn spent_segments_are_written_over_and_removed_if_they_are_not_needed() {
+    let world = World::new(0);
+    let (disk, ids) = (world.disk(), Vec::from_iter((1..=30).map(|index| log_id(1, index))));
+    let mut wal = open(&world, &disk, genesis()).await;
+    for segment in ids[..20].chunks(5) {
+        append(&mut wal, segment).await;
+    }
+    let slow_read = wal.0.state.lock().places[10].clone();
+    purge(&mut wal, ids[14]).await;
+    append(&mut wal, &ids[20..25]).await;
+    assert_eq!((files(&disk, "wal-"), files(&disk, "spare-")), (2, 1));
+    assert_eq!(super::segments::read(&[slow_read]).unwrap()[0].log_id, ids[10]);
+    timeout(Duration::from_secs(100), wal.clone().keep_spares()).await.unwrap_err();
+    assert_eq!(files(&disk, "spare-"), 0);
+    assert_eq!(contents(&mut open(&world, &disk.crash(), ids[14]).await).await, ids[15..25]);
+}
+
+/// As a client could arrange, whose row holds the bytes of an entry to come.
+#[tokio::test(start_paused = true)]
+async fn what_a_segment_held_before_is_never_taken_for_an_entry() {
+    let world = World::new(0);
+    let (disk, forger, ids) = (world.disk(), world.disk(), Vec::from_iter((1..=12).map(|index| log_id(1, index))));
+    append(&mut open(&world, &forger, ids[9]).await, &ids[10..]).await;
+    let forgery = forger.read(&forger.list().unwrap()[0]).unwrap().unwrap();
+    let mut wal = open(&world, &disk, genesis()).await;
+    for segment in ids[..10].chunks(5) {
+        append(&mut wal, segment).await;
+    }
+    purge(&mut wal, ids[4]).await;
+    let file = disk.open("spare-1").unwrap().unwrap();
+    append(&mut wal, &ids[10..11]).await;
+    // The padding after entry 11 is lost, as in a torn write.
+    file.write_at(forgery.len() as u64 / 2, &forgery[forgery.len() / 2..]).unwrap();
+    assert_eq!(contents(&mut open(&world, &disk.copy(), ids[4]).await).await, ids[5..11]);
 }

@@ -1,0 +1,74 @@
+//! Spent segments, kept to be written over.
+//!
+//! To sync a file that has grown, a file system must find blocks and store its own records too, often behind other
+//! files'. To sync one that was overwritten, it only writes the data. Nor is there a burst of freeing at each checkpoint.
+//!
+//! A new segment is made only when there is no spare, so the log's files never take more room than they did at its
+//! longest. Spares that go unused are removed, slowly.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use silt_core::Result;
+use silt_host::Host;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
+
+use super::segments::Segment;
+
+pub(super) const PREFIX: &str = "spare-";
+/// Longer than from one checkpoint to the next.
+const KEPT_FOR: Duration = Duration::from_secs(60);
+const REMOVAL_PAUSE: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub(super) struct Spares {
+    spent: Mutex<Vec<Arc<Segment>>>,
+    has_spent: Notify,
+    /// Oldest first.
+    ready: Mutex<VecDeque<(Instant, String)>>,
+}
+
+impl Spares {
+    /// No entry of theirs may be in the log any longer.
+    pub fn add(&self, spent: Vec<Arc<Segment>>) {
+        self.spent.lock().extend(spent);
+        self.has_spent.notify_one();
+    }
+
+    /// The newest, so that those which are not needed grow old.
+    pub fn take(&self) -> Option<String> {
+        self.ready.lock().pop_back().map(|(_, name)| name)
+    }
+
+    /// Apart from syncing, because removing a large file takes a while.
+    pub async fn tend(&self, host: &Host) -> Result<()> {
+        loop {
+            if self.ready.lock().is_empty() {
+                self.has_spent.notified().await;
+            } else {
+                timeout(REMOVAL_PAUSE, self.has_spent.notified()).await.ok();
+            }
+            let (disk, spent) = (host.disk.clone(), std::mem::take(&mut *self.spent.lock()));
+            let unused = self.ready.lock().pop_front_if(|(since, _)| since.elapsed() > KEPT_FOR);
+            if spent.is_empty() && unused.is_none() {
+                continue;
+            }
+            let set_aside = move || {
+                unused.iter().try_for_each(|(_, name)| disk.remove(name))?;
+                // A read that began before the purge still holds its file, and must find there what it expects.
+                let (free, held): (Vec<_>, _) = spent.into_iter().partition(|it| Arc::strong_count(it) == 1);
+                held.iter().try_for_each(|segment| disk.remove(&segment.name()))?;
+                let rename = |segment: Arc<Segment>| {
+                    let spare = format!("{PREFIX}{}", segment.first);
+                    disk.rename(&segment.name(), &spare).map(|()| spare)
+                };
+                free.into_iter().map(rename).collect::<std::io::Result<Vec<_>>>()
+            };
+            let names = host.cores.foreground(set_aside).await?;
+            self.ready.lock().extend(names.into_iter().map(|name| (Instant::now(), name)));
+        }
+    }
+}
