@@ -20,7 +20,7 @@ use silt_core::catalog::{Checkpoint, Member, MemberState, Role};
 use silt_core::change::{Action, Batch, BatchBuilder, Change};
 use silt_core::{ColumnType, Lsn, Schema, SchemaVersion, TableId};
 use silt_host::{Host, Random, tcp};
-use silt_log::{Ddl, Feed, LogClient, LogNode, Maintenance, Op, Settings, Source, Transaction};
+use silt_log::{Ddl, Feed, LogClient, LogNode, Maintenance, Op, Pace, Settings, Source, Transaction};
 use silt_store::Store;
 use tokio::runtime::Runtime;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -122,7 +122,10 @@ fn batch(random: &Random, table: u32, rows: usize) -> Batch {
 }
 
 async fn commit(client: &LogClient, measures: &Measures, batches: &[Batch], source: Option<Source>, due: Instant) {
-    client.commit(Transaction { source, ..Transaction::of(batches.iter().cloned().map(Op::Write)) }).await.unwrap();
+    client
+        .commit(Transaction { source, pace: Pace::Patient, ..Transaction::of(batches.iter().cloned().map(Op::Write)) })
+        .await
+        .unwrap();
     measures.acknowledgments.lock().push(due.elapsed());
     measures.bytes.fetch_add(batches.iter().map(|batch| batch.size_bytes() as u64).sum(), Ordering::Relaxed);
 }

@@ -8,6 +8,7 @@
 //! Read [`transaction`] and [`maintenance`] for what can be asked, [`Ledger`] for how it is decided, [`record`] for
 //! what followers see, and then [`LogClient`] and [`LogNode`].
 
+mod beat;
 mod client;
 pub mod ddl;
 mod ledger;
@@ -21,6 +22,7 @@ mod settings;
 mod snapshot;
 pub mod transaction;
 
+pub use self::beat::Pace;
 pub use self::client::{Hold, Incoming, LastingPin, LogClient, Stager};
 pub use self::ddl::{Alteration, Ddl};
 pub use self::ledger::{Ledger, LedgerAtCut, Limits};

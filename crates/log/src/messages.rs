@@ -11,7 +11,7 @@ use silt_host::rpc::{Lane, Request};
 
 use crate::proposal::{Decision, Proposal, Reply};
 use crate::snapshot::News;
-use crate::{Conflict, Guard, HoldId, LedgerAtCut, Report, Reports, Source, StagingId};
+use crate::{Conflict, Guard, HoldId, LedgerAtCut, Pace, Report, Reports, Source, StagingId};
 
 macro_rules! requests {
     ($($request:ty: $method:literal on $lane:ident -> $reply:ty;)*) => {
@@ -107,6 +107,7 @@ pub(crate) struct Passage {
     /// It holds the transactions of several writers, so one that has to wait must not hold up the others.
     pub joined: bool,
     pub hold: Option<HoldId>,
+    pub pace: Pace,
     /// For a piece: its transaction's source.
     pub source: Option<Source>,
 }

@@ -24,6 +24,8 @@ pub struct Settings {
     /// How long a long poll waits for something to say.
     pub poll_wait_ms: u64,
 
+    /// How long patient requests may wait for others to share their round.
+    pub beat_ms: u64,
     /// Transactions are joined into proposals of about this size, and larger ones are staged in pieces of it.
     pub proposal_bytes: usize,
     /// A staging whose gateway is silent for this long is aborted.
@@ -60,6 +62,7 @@ impl Default for Settings {
             down_after_ms: 1500,
             request_timeout_ms: 10_000,
             poll_wait_ms: 500,
+            beat_ms: 4,
             proposal_bytes: 2 << 20,
             staging_idle_ms: 5_000,
             max_hold_ms: 2_000,

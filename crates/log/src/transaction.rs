@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use silt_core::change::{Batch, KeyHashes};
 use silt_core::{Error, Lsn, TableId};
 
-use crate::Ddl;
+use crate::{Ddl, Pace};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Transaction {
@@ -18,6 +18,7 @@ pub struct Transaction {
     pub guards: Vec<Guard>,
     /// Lets it past this hold, and ends the hold.
     pub hold: Option<HoldId>,
+    pub pace: Pace,
 }
 
 impl Transaction {

@@ -16,14 +16,17 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 use super::link::{Link, unexpected};
-use super::{LogClient, QUEUE_LENGTH, Stager};
+use super::{LogClient, Stager};
 use crate::messages::Passage;
 use crate::proposal::{Command, Packer, Reply};
-use crate::{Op, Outcome, Transaction};
+use crate::settings::ms;
+use crate::{Op, Outcome, Pace, Transaction};
 
 const ALONE_AFTER_BLOCKING: Duration = Duration::from_millis(100);
 const OVERLAP_AFTER: Duration = Duration::from_millis(4);
 const MAX_IN_FLIGHT: usize = 4;
+/// Callers past this many wait to join the queue.
+const QUEUE_LENGTH: usize = 4096;
 const MAX_JOINED: usize = 1024;
 
 pub(super) struct Joiner {
@@ -101,7 +104,8 @@ impl Joiner {
             while let Some(first) = waiting.recv().await {
                 while in_flight.try_join_next().is_some() {}
                 // Every entry costs each log node some calls and a sync, so overlap only with one that is slow.
-                timeout(OVERLAP_AFTER, in_flight.join_next()).await.ok();
+                let beat_ms = if first.transaction.pace == Pace::Patient { link.settings.beat_ms } else { 0 };
+                timeout(OVERLAP_AFTER + ms(beat_ms), in_flight.join_next()).await.ok();
                 while in_flight.len() >= MAX_IN_FLIGHT {
                     in_flight.join_next().await;
                 }
@@ -149,7 +153,8 @@ async fn send_joined(link: Arc<Link>, mut joined: Vec<Waiting>) {
     }
     let Some(oldest) = joined.first() else { return };
     metrics::histogram!("silt_log_joining_seconds").record(oldest.since.elapsed());
-    let passage = Passage { joined: true, ..Passage::default() };
+    let pace = joined.iter().map(|waiting| waiting.transaction.pace).fold(Pace::Patient, Pace::with);
+    let passage = Passage { joined: true, pace, ..Passage::default() };
     let transactions: Vec<_> = joined.iter().map(|waiting| &waiting.transaction).collect();
     let outcomes = match send(&link, transactions, passage).await {
         Ok(Ok(Reply::Commit(outcomes))) => outcomes,

@@ -38,12 +38,11 @@ pub use self::lasting::LastingPin;
 use self::link::Link;
 pub use self::stager::Stager;
 use self::stager::Stagings;
+use crate::beat::{Beat, Pace};
 use crate::messages::{GetCatalog, GetCut, GetReports, GetSources, IsResend, Read, Stretch};
 use crate::settings::ms;
 use crate::{Accepted, Feed, FoldEverything, LedgerAtCut, Maintenance, Report, Reports, Settings, Snapshot, Source};
 
-/// Callers past this many wait to join a queue.
-const QUEUE_LENGTH: usize = 4096;
 const MAX_FOLD_WAIT: Duration = Duration::from_secs(30 * 60);
 /// Packing or unpacking more than this would stall an async thread.
 const INLINE_BYTES: u64 = 256 << 10;
@@ -52,9 +51,11 @@ const INLINE_BYTES: u64 = 256 << 10;
 #[derive(Clone)]
 pub struct LogClient(Arc<Parts>);
 
+type Reader = oneshot::Sender<Result<Snapshot>>;
+
 struct Parts {
     link: Arc<Link>,
-    readers: mpsc::Sender<oneshot::Sender<Result<Snapshot>>>,
+    readers: mpsc::Sender<(Reader, Pace)>,
     joiner: Joiner,
     stagings: Arc<Stagings>,
     incoming: Arc<Totals>,
@@ -66,7 +67,7 @@ impl LogClient {
     /// Waits until one of the log nodes at `join` answers, and enters its epoch.
     pub async fn connect(host: &Host, join: &[String], settings: Settings) -> Self {
         let link = Arc::new(Link::connect(host.clone(), join, settings).await);
-        let (readers, waiting) = mpsc::channel(QUEUE_LENGTH);
+        let (readers, waiting) = Beat::new(ms(link.settings.beat_ms));
         let (joiner, joining) = Joiner::start(link.clone());
         let stagings = Arc::<Stagings>::default();
         let mut tasks = JoinSet::new();
@@ -84,14 +85,20 @@ impl LogClient {
 
     /// Sees everything that was acknowledged, or seen by anyone, before this call.
     pub async fn snapshot(&self) -> Result<Snapshot> {
+        self.paced_snapshot(Pace::Hurried).await
+    }
+
+    pub async fn paced_snapshot(&self, pace: Pace) -> Result<Snapshot> {
         let (reader, read) = oneshot::channel();
         let shared = async {
-            self.0.readers.send(reader).await.ok()?;
+            self.0.readers.send((reader, pace)).await.ok()?;
             read.await.ok()
         };
         let began = Instant::now();
         let result = timeout(self.link().patience(), shared).await.ok().flatten();
-        metrics::histogram!("silt_log_snapshot_seconds").record(began.elapsed());
+        if pace == Pace::Hurried {
+            metrics::histogram!("silt_log_snapshot_seconds").record(began.elapsed());
+        }
         result.unwrap_or_else(|| Err(Error::retry("the log has no leader")))
     }
 
@@ -188,13 +195,12 @@ impl LogClient {
 }
 
 /// Serves all who are waiting with one read. It starts after they asked, so whoever comes meanwhile waits for the next.
-async fn share_reads(link: Arc<Link>, mut waiting: mpsc::Receiver<oneshot::Sender<Result<Snapshot>>>) {
-    let mut readers = Vec::new();
-    while waiting.recv_many(&mut readers, QUEUE_LENGTH).await > 0 {
+async fn share_reads(link: Arc<Link>, mut waiting: Beat<Reader>) {
+    while let Some(readers) = waiting.next().await {
         let snapshot = link.ask(&Read { known: link.known_lsn() }).await.map(|news| {
             link.learn(news);
             link.latest()
         });
-        readers.drain(..).for_each(|reader| drop(reader.send(snapshot.clone())));
+        readers.into_iter().for_each(|reader| drop(reader.send(snapshot.clone())));
     }
 }

@@ -26,6 +26,7 @@ use silt_core::{Error, Lsn, Result};
 use silt_host::rpc::Routes;
 use silt_host::{Host, watch};
 use silt_store::Store;
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -34,11 +35,12 @@ use self::cluster::Roll;
 use self::leader::Leadership;
 use self::machine::{Image, Machine};
 use self::peers::Peer;
-use self::raft::{Raft, Seat};
+use self::raft::{Append, Raft, Seat};
 use self::recovery::Floor;
 use self::runtime::seeded;
 use self::stall::Stall;
 use self::wal::Wal;
+use crate::beat::{Beat, Pace};
 use crate::messages::{Follow, Leader, Stretch, View, Watch};
 use crate::settings::ms;
 use crate::{LogClient, Report, Settings};
@@ -70,6 +72,7 @@ struct Voting {
     voters: usize,
     peers: Peer,
     raft: Raft,
+    appends: mpsc::Sender<(Append, Pace)>,
     machine: Machine,
     floor: Floor,
     /// The term and seat of the leader, if there is one.
@@ -138,7 +141,8 @@ impl Node {
     }
 
     async fn run(self: &Arc<Self>, store: Store) -> Result<()> {
-        let (voting, wal) = self.start_voting(&store).await?;
+        let (appends, beat) = Beat::new(ms(self.settings.beat_ms));
+        let (voting, wal) = self.start_voting(&store, appends).await?;
         *self.voting.write() = Some(voting.clone());
         let mut tasks = JoinSet::new();
         tasks.spawn(wal.clone().keep_syncing());
@@ -147,11 +151,12 @@ impl Node {
         tasks.spawn(self.clone().track_leader(voting.clone()));
         tasks.spawn(self.clone().report());
         tasks.spawn(voting.clone().truncate());
+        tasks.spawn(voting.clone().keep_appending(beat));
         tasks.spawn(voting.keep_house());
         tasks.join_next().await.expect("there are tasks").map_err(Error::internal)?
     }
 
-    async fn start_voting(&self, store: &Store) -> Result<(Arc<Voting>, Wal)> {
+    async fn start_voting(&self, store: &Store, appends: mpsc::Sender<(Append, Pace)>) -> Result<(Arc<Voting>, Wal)> {
         let Self { host, settings, me, .. } = self;
         let config = Arc::new(raft::config(settings)?);
         let roll = Roll::open(host, &me.name).await?;
@@ -190,6 +195,7 @@ impl Node {
             voters: cluster.voters.len(),
             peers: peer,
             raft: raft.map_err(Error::internal)?,
+            appends,
             machine,
             floor,
             leader: watch::Sender::default(),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use openraft::impls::leader_id_std::LeaderId;
-use openraft::type_config::alias::{CommittedLeaderIdOf, EntryOf, LogIdOf, SnapshotMetaOf, VoteOf};
+use openraft::type_config::alias::{CommittedLeaderIdOf, EntryOf, LogIdOf, SnapshotMetaOf, VoteOf, WriteResponderOf};
 use openraft::{EmptyNode, Membership, SnapshotPolicy, StoredMembership};
 use serde::{Deserialize, Serialize};
 use silt_core::{Error, Result, UnixMillis};
@@ -30,6 +30,8 @@ pub(super) type Raft = openraft::Raft<Types, Machine>;
 pub(super) type Entry = EntryOf<Types>;
 pub(super) type LogId = LogIdOf<Types>;
 pub(super) type Vote = VoteOf<Types>;
+/// An entry to be, and where its outcome goes.
+pub(super) type Append = (Stamped, Option<WriteResponderOf<Types>>);
 
 /// A proposal, with the leader's clock.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use silt_core::catalog::Checkpoint;
 use silt_core::{ErrorKind, Lsn};
-use silt_log::{Feed, LogClient, Maintenance, Outcome, Record};
+use silt_log::{Feed, LogClient, Maintenance, Outcome, Pace, Record, Transaction};
 use tokio::time::sleep;
 
 use crate::harness::*;
@@ -18,6 +18,7 @@ type Told = Result<Outcome, ErrorKind>;
 
 #[derive(Default)]
 struct Observed {
+    pace: Pace,
     stop: Cell<bool>,
     /// The latest LSN that anyone has been acknowledged at, or has read at.
     latest: Cell<u64>,
@@ -30,7 +31,8 @@ struct Observed {
 async fn write_on(client: &LogClient, seen: &Observed, writer: u64) {
     for round in (0..).take_while(|_| !seen.stop.get()) {
         let (first, count) = ((writer << 40) + round * 1000, if round % 16 == 0 { 500 } else { 1 });
-        let outcome = client.commit(upsert(TABLE, first..first + count)).await.map_err(|error| error.kind);
+        let transaction = Transaction { pace: seen.pace, ..upsert(TABLE, first..first + count) };
+        let outcome = client.commit(transaction).await.map_err(|error| error.kind);
         if let Ok(Outcome::Committed(lsn)) = outcome {
             seen.latest.set(seen.latest.get().max(lsn.0));
         }
@@ -42,7 +44,7 @@ async fn write_on(client: &LogClient, seen: &Observed, writer: u64) {
 async fn read_on(client: &LogClient, seen: &Observed) {
     while !seen.stop.get() {
         let before = seen.latest.get();
-        if let Ok(snapshot) = client.snapshot().await {
+        if let Ok(snapshot) = client.paced_snapshot(seen.pace).await {
             assert!(snapshot.lsn.0 >= before, "a snapshot at {} missed {before}", snapshot.lsn);
             seen.latest.set(seen.latest.get().max(snapshot.lsn.0));
         }
@@ -129,9 +131,9 @@ async fn revive(cluster: &mut Cluster, index: usize) {
     }
 }
 
-async fn run(seed: u64, hands_over: bool) -> Vec<Record> {
+async fn run(seed: u64, hands_over: bool, pace: Pace) -> Vec<Record> {
     let (mut cluster, client) = Cluster::start(seed, tiny()).await;
-    let (other, seen) = (cluster.client("other").await, Observed::default());
+    let (other, seen) = (cluster.client("other").await, Observed { pace, ..Observed::default() });
     let faults = async {
         break_things(&mut cluster, hands_over).await;
         cluster.all_up().await;
@@ -161,14 +163,14 @@ async fn run(seed: u64, hands_over: bool) -> Vec<Record> {
     feed
 }
 
-fn simulate(seed: u64, hands_over: bool) -> Vec<Record> {
+fn simulate(seed: u64, hands_over: bool, pace: Pace) -> Vec<Record> {
     eprintln!("seed {seed}");
     tokio::runtime::Builder::new_current_thread()
         .enable_time()
         .start_paused(true)
         .build()
         .unwrap()
-        .block_on(run(seed, hands_over))
+        .block_on(run(seed, hands_over, pace))
 }
 
 fn seeds() -> std::ops::Range<u64> {
@@ -179,15 +181,21 @@ fn seeds() -> std::ops::Range<u64> {
 
 #[test]
 fn no_acknowledged_write_is_lost_and_no_snapshot_is_stale() {
-    seeds().for_each(|seed| drop(simulate(seed, false)));
+    seeds().for_each(|seed| drop(simulate(seed, false, Pace::Hurried)));
 }
 
 #[test]
 fn nor_when_leaders_hand_over_among_the_faults() {
-    seeds().for_each(|seed| drop(simulate(seed, true)));
+    seeds().for_each(|seed| drop(simulate(seed, true, Pace::Hurried)));
+}
+
+#[test]
+fn nor_when_requests_wait_for_the_beat() {
+    seeds().for_each(|seed| drop(simulate(seed, true, Pace::Patient)));
+    assert!(simulate(0, true, Pace::Patient) == simulate(0, true, Pace::Patient));
 }
 
 #[test]
 fn a_seed_replays_exactly() {
-    assert!(simulate(0, false) == simulate(0, false));
+    assert!(simulate(0, false, Pace::Hurried) == simulate(0, false, Pace::Hurried));
 }

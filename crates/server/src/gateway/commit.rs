@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use silt_core::{Error, Lsn, Result};
-use silt_log::{Ddl, Guard, Hold, Op, Outcome, Stager, put_off};
+use silt_log::{Ddl, Guard, Hold, Op, Outcome, Pace, Stager, put_off};
 use tokio::time::Instant;
 
 use super::buffer::Share;
@@ -154,8 +154,14 @@ impl Transaction {
         let ops = self.ops(stager, contest.hold.as_ref(), &mut memory).await?;
         // The leader ends it when the commit comes, and it must be renewed until then.
         let hold = contest.hold.take();
-        let transaction =
-            silt_log::Transaction { ops, source: self.source.clone(), guards, hold: hold.as_ref().map(|hold| hold.id) };
+        let pace = if guards.is_empty() { self.pace } else { Pace::Hurried };
+        let transaction = silt_log::Transaction {
+            ops,
+            source: self.source.clone(),
+            guards,
+            hold: hold.as_ref().map(|hold| hold.id),
+            pace,
+        };
         self.commit_in_flight.store(true, Ordering::Release);
         self.shared.engine.log().commit(transaction).await
     }

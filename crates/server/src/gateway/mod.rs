@@ -32,6 +32,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use silt_host::Host;
+use silt_log::Pace;
 use silt_query::Engine;
 
 use self::buffer::Pools;
@@ -93,7 +94,7 @@ impl Gateway {
     }
 
     /// Costs nothing until the first statement. Dropping the transaction rolls it back.
-    pub fn begin(&self) -> Transaction {
-        Transaction::new(self.0.clone())
+    pub fn begin(&self, pace: Pace) -> Transaction {
+        Transaction::new(self.0.clone(), pace)
     }
 }

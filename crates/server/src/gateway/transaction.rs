@@ -12,7 +12,7 @@ use silt_core::catalog::Catalog;
 use silt_core::change::Batch;
 use silt_core::error::SqlState;
 use silt_core::{Column, Error, ErrorKind, Result, TableId, Value};
-use silt_log::{Ddl, Guard, Incoming, Snapshot, Source};
+use silt_log::{Ddl, Guard, Incoming, Pace, Snapshot, Source};
 use silt_query::reader::ReadSnapshot;
 use silt_query::types::{Parameter, PgType};
 use silt_query::{Query, QuerySettings, Rows, Scope};
@@ -37,6 +37,8 @@ pub struct Transaction {
     /// Tables that its DDL has searched, and that nobody else may write before it commits.
     pub(super) whole_reads: Vec<Guard>,
     pub(super) source: Option<Source>,
+    /// Of its first snapshot, and of its commit if that can meet no conflict.
+    pub(super) pace: Pace,
     pub(super) buffer: Buffer,
     /// Pays for the overlays that its latest query reads.
     pub(super) overlay_memory: Option<Share>,
@@ -87,7 +89,7 @@ impl Effect {
 }
 
 impl Transaction {
-    pub(super) fn new(shared: Arc<Shared>) -> Self {
+    pub(super) fn new(shared: Arc<Shared>, pace: Pace) -> Self {
         let began_micros = chrono::Utc::now().timestamp_micros();
         let buffer = Buffer::new(&shared.pools, &shared.settings);
         Self {
@@ -96,6 +98,7 @@ impl Transaction {
             steps: vec![],
             whole_reads: vec![],
             source: None,
+            pace,
             buffer,
             overlay_memory: None,
             is_lone: false,
@@ -254,7 +257,8 @@ impl Transaction {
     }
 
     pub(super) async fn refresh(&mut self) -> Result<Arc<Catalog>> {
-        let snapshot = self.shared.engine.log().snapshot().await?;
+        let pace = if self.view.is_none() { self.pace } else { Pace::Hurried };
+        let snapshot = self.shared.engine.log().paced_snapshot(pace).await?;
         self.move_to(snapshot).await
     }
 

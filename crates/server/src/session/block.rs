@@ -11,17 +11,22 @@
 //! Writes wait in the gateway until the commit, so rolling back is forgetting them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
-use silt_log::Source;
+use silt_log::{Pace, Source};
 use silt_query::Scope;
 use silt_query::reader::Lasting;
+use tokio::time::Instant;
 
 use super::Session;
 use super::statement::{Isolation, Modes};
 use super::variables::{self, Values};
 use crate::gateway::Transaction;
+
+/// Long beside the wait that a patient transaction may have.
+const PATIENT_AFTER: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum State {
@@ -108,7 +113,13 @@ impl Session {
         if self.block.pinned.is_some() || self.isolation() == Isolation::Serializable {
             return Err(self.mixed());
         }
-        Ok(self.block.writes.take().unwrap_or_else(|| self.server.gateway.begin()))
+        Ok(self.block.writes.take().unwrap_or_else(|| self.begin_writes()))
+    }
+
+    /// A client that writes back to back is held up by every millisecond. One that pauses in between is not.
+    fn begin_writes(&mut self) -> Transaction {
+        let pause = std::mem::replace(&mut self.last_began_writing, Instant::now()).elapsed();
+        self.server.gateway.begin(if pause > PATIENT_AFTER { Pace::Patient } else { Pace::Hurried })
     }
 
     fn mixed(&self) -> Error {

@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock};
 
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
+use silt_log::Pace;
 use silt_query::{Parameter, PgType, ResultColumn};
 
 use super::block::State;
@@ -211,7 +212,7 @@ impl Session {
                 (description.parameters.into_iter().map(Some).collect(), columns)
             }
             Statement::Write(sql) => {
-                let mut fresh = self.server.gateway.begin();
+                let mut fresh = self.server.gateway.begin(Pace::Hurried);
                 let writes = self.block.writes.as_mut().unwrap_or(&mut fresh);
                 match self.client.watch(writes.describe(sql, &self.values.query)).await {
                     Ok(types) => (types, None),

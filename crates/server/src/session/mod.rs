@@ -23,7 +23,7 @@ use silt_core::error::SqlState;
 use silt_core::{Error, ErrorKind, Result};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use self::block::{Block, State};
 use self::extended::{Portal, Prepared};
@@ -54,6 +54,7 @@ struct Session {
     is_idle: bool,
     /// Whether the client is likely to be waiting for what is buffered, even if it has sent more.
     has_rows_to_send: bool,
+    last_began_writing: Instant,
 }
 
 pub(crate) async fn run(socket: TcpStream, server: Arc<Server>) {
@@ -92,6 +93,7 @@ impl Session {
             is_skipping: false,
             is_idle: true,
             has_rows_to_send: false,
+            last_began_writing: Instant::now(),
         }
     }
 

@@ -164,7 +164,7 @@ impl Lead {
                 return Ok(Proposed::Later);
             }
         }
-        self.append(proposal).await.map(Proposed::Decided)
+        self.paced_append(proposal, passage.pace).await.map(Proposed::Decided)
     }
 
     async fn stage(&self, proposal: Proposal, piece: &Piece, passage: Passage, in_doubt: bool) -> Result<Proposed> {

@@ -17,6 +17,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use openraft::impls::ProgressResponder;
 use parking_lot::Mutex;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
@@ -26,8 +27,9 @@ use tokio::time::{Instant, sleep, timeout};
 use self::door::Door;
 use self::members::Members;
 use self::reads::Rounds;
-use super::raft::Stamped;
+use super::raft::{Append, Stamped};
 use super::{Node, Voting};
+use crate::beat::{Beat, Pace};
 use crate::messages::{
     GetCatalog, GetCut, GetReports, GetSources, IsResend, Propose, Read, ReleaseHold, RenewHold, TakeHold, TendStagings,
 };
@@ -110,6 +112,15 @@ impl Voting {
         let own = self.leadership.read().clone();
         let own = own.filter(|own| own.term == self.machine.applied().now.last.leader_id.term);
         Ok(Lead { node: self, own: own.ok_or_else(|| Error::retry("the log has no leader yet"))? })
+    }
+
+    /// Hands proposals to Raft a round at a time, so that they share its messages and syncs.
+    pub(super) async fn keep_appending(self: Arc<Self>, mut beat: Beat<Append>) -> Result<()> {
+        while let Some(round) = beat.next().await {
+            // This fails only if Raft has stopped, which the node is about to learn with its reason.
+            self.raft.write_many(round).await.ok();
+        }
+        Ok(())
     }
 
     /// Marks silent members down, aborts the stagings that nobody vouches for, and gives way if it is out of reach.
@@ -197,7 +208,11 @@ impl Lead {
     }
 
     async fn append(&self, proposal: Proposal) -> Result<Reply> {
-        let Voting { raft, host, settings, .. } = &*self.node;
+        self.paced_append(proposal, Pace::Hurried).await
+    }
+
+    async fn paced_append(&self, proposal: Proposal, pace: Pace) -> Result<Reply> {
+        let Voting { raft, host, settings, appends, .. } = &*self.node;
         // openraft would refuse it too, but in words that leave open whether it was appended.
         let quorum_heard = raft.metrics().borrow().last_quorum_acked;
         if self.node.voters > 1
@@ -205,8 +220,9 @@ impl Lead {
         {
             return Err(Error::retry("the log has no quorum"));
         }
-        let began = Instant::now();
-        let written = raft.client_write(Stamped { at: host.clock.now(), proposal }).await;
+        let (began, (responder, written)) = (Instant::now(), ProgressResponder::complete_only());
+        appends.send(((Stamped { at: host.clock.now(), proposal }, Some(responder)), pace)).await.ok();
+        let written = written.await.map_err(Error::outcome_unknown)?;
         metrics::histogram!("silt_log_consensus_seconds").record(began.elapsed());
         written.map_err(Error::outcome_unknown)?.data.ok_or_else(|| Error::outcome_unknown("the ledger gave no reply"))
     }

@@ -141,7 +141,8 @@ impl Segments {
         if self.files.is_empty() || self.size_bytes >= self.segment_bytes {
             self.start_segment(first)?;
         }
-        let (segment, buffer) = (&self.files[self.files.len() - 1], &mut self.buffer);
+        let segment = &self.files[self.files.len() - 1];
+        let (file, buffer) = (&segment.file, &mut self.buffer);
         buffer.clear();
         let encode = |entry| {
             let start = buffer.len();
@@ -158,8 +159,8 @@ impl Segments {
         // To change only part of a page that has left the cache, the kernel would first read it.
         let padded_end = end.next_multiple_of(PAGE_BYTES).min(self.stale_bytes).max(end);
         buffer.resize((padded_end - self.size_bytes) as usize, 0);
-        segment.file.write_at(self.size_bytes, buffer)?;
-        segment.file.sync()?;
+        file.write_at(self.size_bytes, buffer)?;
+        file.sync()?;
         self.size_bytes = end;
         buffer.clear();
         buffer.shrink_to(self.segment_bytes as usize);
