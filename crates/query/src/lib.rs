@@ -8,6 +8,7 @@ mod engine;
 pub mod error;
 mod functions;
 mod fused;
+mod joins;
 mod planner;
 pub mod reader;
 pub mod scan;

@@ -16,6 +16,7 @@ use tokio::sync::mpsc;
 use super::{Engine, QuerySettings, session, subqueries, turns};
 use crate::distributed::{self, Attempt, Distribute, Failure};
 use crate::error::from_datafusion;
+use crate::joins::{self, Runner};
 use crate::planner::Wanted;
 use crate::scan::Forecast;
 
@@ -69,7 +70,8 @@ impl Execution {
 
     async fn optimise(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
         let plan = subqueries::evaluate(plan, self).await?;
-        self.state.optimizer().optimize(plan, &self.state, |_, _| {}).map_err(from_datafusion)
+        let plan = self.state.optimizer().optimize(plan, &self.state, |_, _| {}).map_err(from_datafusion)?;
+        joins::transfer(plan, matches!(self.distribute(), Distribute::Always | Distribute::Shuffle), self).await
     }
 
     fn distribute(&self) -> Distribute {
@@ -145,6 +147,12 @@ impl Execution {
             self.engine.0.threads.run_large(pump).await?;
         }
         Ok(physical)
+    }
+}
+
+impl Runner for Execution {
+    async fn run(&self, plan: LogicalPlan, batches: mpsc::Sender<RecordBatch>) -> Result<()> {
+        self.stream(&plan, batches, false).await.map(drop)
     }
 }
 

@@ -19,6 +19,7 @@ use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 
 use crate::functions::casts::NAMED_CAST;
+use crate::joins::choose_sides;
 
 type Plan = Arc<dyn ExecutionPlan>;
 
@@ -26,6 +27,8 @@ pub(crate) fn rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
     let mut rules = PhysicalOptimizer::new().rules;
     // It finds columns by name, and so reads `a.x OR b.x` as `a.x OR a.x`. The logical rule has done its work already.
     rules.retain(|rule| !rule.name().starts_with("FilterPushdown"));
+    let selection = rules.iter().position(|rule| rule.name() == "join_selection").expect("it is DataFusion's own");
+    rules.insert(selection + 1, Arc::new(Repair("ChooseSides", choose_sides)));
     rules.insert(0, Arc::new(Repair("HideOuterConstants", hide_outer_constants)));
     rules.insert(0, Arc::new(Repair("HideRunningExtremes", hide_running_extremes)));
     rules.push(Arc::new(Repair("SeparateThresholds", separate_thresholds)));

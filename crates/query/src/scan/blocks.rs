@@ -162,13 +162,22 @@ pub(super) fn read(spec: Arc<ScanSpec>, reading: Reading, wanted: Vec<Wanted>) -
         let load = async move {
             let (ids, masks): (Vec<_>, Vec<_>) = batch.into_iter().map(|block| (block.id, block.live)).unzip();
             let vectors = reading.vectors(&ids, &spec.columns).await?;
-            let blocks =
-                itertools::izip!(ids, vectors, masks).map(|(id, vectors, live)| Ok(Block { id, vectors, live }));
+            let blocks = itertools::izip!(ids, vectors, masks).map(|(id, vectors, live)| Block { id, vectors, live });
+            let blocks = blocks.filter_map(move |block| with_partners(&spec, block).map(Ok));
             Ok::<_, Error>(stream::iter(blocks))
         };
         unattended(load.boxed())
     };
     stream::iter(batches).map(load).buffered(batches_ahead).try_flatten().boxed()
+}
+
+/// The block less the rows that the key filters drop, unless that is all of them.
+fn with_partners(spec: &ScanSpec, mut block: Block) -> Option<Block> {
+    for (column, keys) in &spec.key_filters {
+        let live = block.live.unwrap_or_else(|| BooleanBuffer::new_set(block.id.rows as usize));
+        block.live = Some(Some(keys.keep(&block.vectors[*column], &live)).filter(BooleanBuffer::has_true)?);
+    }
+    Some(block)
 }
 
 /// Starts a read now, and lets it go on while its consumer is busy. One that the cache can answer needs no task.

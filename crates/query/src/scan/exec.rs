@@ -185,7 +185,7 @@ impl ExecutionPlan for ScanExec {
         args: &StatisticsArgs,
     ) -> DataFusionResult<Arc<Statistics>> {
         let spec = &self.spec;
-        let live = spec.slices.iter().map(Slice::live_rows).sum::<u64>() as usize;
+        let live = spec.live_rows() as usize;
         let num_rows = match args.partition() {
             None if self.share_of.is_none() && spec.condition.is_always_met() => Precision::Exact(live),
             None => Precision::Inexact(live),
@@ -207,7 +207,8 @@ impl DisplayAs for ScanExec {
         }
         let columns = spec.columns.iter().map(|column| &column.name).join(", ");
         let by_key = if spec.is_lookup() && !spec.slices.is_empty() { " by key" } else { "" };
-        write!(f, ", columns=[{columns}], parts={}, rows={}{by_key}", spec.slices.len(), spec.rows_visited())
+        write!(f, ", columns=[{columns}], parts={}, rows={}{by_key}", spec.slices.len(), spec.rows_visited())?;
+        spec.key_filters.iter().try_for_each(|(column, keys)| write!(f, ", {} in {keys:?}", spec.columns[*column].name))
     }
 }
 

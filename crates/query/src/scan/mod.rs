@@ -15,11 +15,13 @@ mod condition;
 mod counters;
 mod exec;
 mod forecast;
+mod key_filter;
 mod spec;
 mod table;
 
 pub use self::blocks::Block;
 pub use self::exec::ScanExec;
 pub use self::forecast::Forecast;
+pub use self::key_filter::KeyFilter;
 pub use self::spec::{Rows, SMALL_TABLE_ROWS, ScanSpec, Slice};
 pub use self::table::SiltTable;

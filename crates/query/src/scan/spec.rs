@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use silt_core::{Column, Lsn, TableId};
 
 use super::condition::Condition;
+use super::key_filter::KeyFilter;
 use crate::reader::Part;
 
 /// A table of up to this many rows is read whole by each node that needs it. A bigger one is spread over the nodes.
@@ -26,6 +27,10 @@ pub struct ScanSpec {
     /// The table's primary key.
     pub key: Vec<silt_core::ColumnId>,
     pub condition: Condition,
+    /// Rows whose values these lack would find no partner in a join, and are dropped. Each has its place in `columns`.
+    pub key_filters: Vec<(usize, Arc<KeyFilter>)>,
+    /// How many rows are expected to pass those and the query's own filters, if a join has asked.
+    pub expected_rows: Option<u64>,
     /// At most one for each part.
     pub slices: Vec<Slice>,
     /// How many parts the planner ruled out.
@@ -74,11 +79,16 @@ impl ScanSpec {
     /// The same scan, of only these slices.
     pub fn of(&self, slices: Vec<Slice>) -> Self {
         let (table_name, columns) = (self.table_name.clone(), self.columns.clone());
-        Self { table_name, columns, key: self.key.clone(), condition: self.condition.clone(), slices, ..*self }
+        let (condition, key_filters) = (self.condition.clone(), self.key_filters.clone());
+        Self { table_name, columns, key: self.key.clone(), condition, key_filters, slices, ..*self }
     }
 
     pub fn rows_visited(&self) -> u64 {
         self.slices.iter().map(Slice::rows_visited).sum()
+    }
+
+    pub fn live_rows(&self) -> u64 {
+        self.slices.iter().map(Slice::live_rows).sum()
     }
 
     pub fn is_of_big_table(&self) -> bool {

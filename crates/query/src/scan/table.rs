@@ -17,6 +17,7 @@ use silt_core::{Result, Value};
 use super::condition::{Condition, Span};
 use super::exec::{ScanExec, arrow_schema_of};
 use super::forecast::WillBeDivided;
+use super::key_filter::KeyFilter;
 use super::spec::{Rows, ScanSpec, Slice};
 use crate::error::to_datafusion;
 use crate::reader::{Found, PartView, ReadSnapshot, Reader};
@@ -24,27 +25,36 @@ use crate::reader::{Found, PartView, ReadSnapshot, Reader};
 /// A partition is a task, and in most plans a hash table. It is not worth having for fewer rows than this.
 const MIN_PARTITION_ROWS: u64 = 1 << 17;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct SiltTable {
     reader: Reader,
     snapshot: ReadSnapshot,
     table: Arc<Table>,
     schema: SchemaRef,
     /// The scans that were [foreseen](Self::foresee), so that planning them asks nothing again.
-    foreseen: Mutex<Vec<Arc<ScanSpec>>>,
+    foreseen: Arc<Mutex<Vec<Arc<ScanSpec>>>>,
+    /// By the names of their columns.
+    key_filters: Vec<(String, Arc<KeyFilter>)>,
+    expected_rows: Option<u64>,
 }
 
 impl SiltTable {
     pub fn new(reader: Reader, snapshot: ReadSnapshot, table: Arc<Table>) -> Self {
-        Self { reader, snapshot, schema: arrow_schema_of(&table.schema.columns), table, foreseen: Mutex::default() }
+        let (schema, foreseen) = (arrow_schema_of(&table.schema.columns), Arc::default());
+        Self { reader, snapshot, table, schema, foreseen, key_filters: Vec::new(), expected_rows: None }
     }
 
-    pub(super) fn from_provider(provider: Arc<dyn TableProvider>) -> Option<Arc<Self>> {
+    /// The table as one scan of a join is to see it.
+    pub(crate) fn narrowed(&self, key_filters: Vec<(String, Arc<KeyFilter>)>, expected_rows: u64) -> Self {
+        Self { key_filters, expected_rows: Some(expected_rows), ..self.clone() }
+    }
+
+    pub(crate) fn from_provider(provider: Arc<dyn TableProvider>) -> Option<Arc<Self>> {
         (provider as Arc<dyn Any + Send + Sync>).downcast().ok()
     }
 
     /// What a scan under these filters has to visit. It has no columns yet, and one partition.
-    pub(super) async fn foresee(&self, filters: &[Expr]) -> Result<Arc<ScanSpec>> {
+    pub(crate) async fn foresee(&self, filters: &[Expr]) -> Result<Arc<ScanSpec>> {
         let condition = Condition::from_filters(filters, &self.table.schema);
         if let Some(known) = self.foreseen.lock().iter().find(|spec| spec.condition == condition) {
             return Ok(known.clone());
@@ -56,7 +66,7 @@ impl SiltTable {
 
     /// A limit on the number of distinct values in a column, if the catalog gives one. Integers that lie between the
     /// same multiples of `step` count as one.
-    pub(super) fn most_values(&self, name: &str, step: u64) -> Option<u64> {
+    pub(crate) fn most_values(&self, name: &str, step: u64) -> Option<u64> {
         let column = self.table.schema.column_named(name)?.id;
         let files = || self.snapshot.catalog().tablets_of(&self.table).flat_map(|tablet| tablet.files.values());
         let rows = files().map(|file| u64::from(file.rows)).sum();
@@ -81,6 +91,8 @@ impl SiltTable {
             columns: Vec::new(),
             key: schema.key.clone(),
             condition,
+            key_filters: Vec::new(),
+            expected_rows: None,
             slices: Vec::new(),
             parts_pruned: 0,
             partitions: 1,
@@ -131,6 +143,12 @@ impl TableProvider for SiltTable {
             Some(indexes) => indexes.iter().map(|&index| columns[index].clone()).collect(),
             None => columns.clone(),
         };
+        spec.expected_rows = self.expected_rows;
+        for (name, keys) in &self.key_filters {
+            let Some((index, column)) = spec.columns.iter().find_position(|it| it.name == *name) else { continue };
+            spec.condition = Condition::All(vec![spec.condition, keys.bounds(column.id)]);
+            spec.key_filters.push((index, keys.clone()));
+        }
         let worth_having = spec.rows_visited().div_ceil(MIN_PARTITION_ROWS) as usize;
         let fewest = if session.config().get_extension::<WillBeDivided>().is_some() { 2 } else { 1 };
         spec.partitions = worth_having.min(session.config().target_partitions()).max(fewest);

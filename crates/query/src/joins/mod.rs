@@ -1,0 +1,23 @@
+//! Joins of big tables, made small before they run.
+//!
+//! DataFusion joins tables in the order written, and guesses their sizes. We neither keep statistics nor search for an
+//! order. Instead a table's filters are carried to the tables that it is joined to, as sets of keys:
+//!
+//! ```text
+//! region ──▶ nation ──▶ customer ──▶ orders ──▶ lineitem
+//! 'ASIA'     5 of 25    1 in 5       1 in 35    1 in 35 of its rows leave the scan
+//! ```
+//!
+//! Nearly every row that a scan then gives has a partner, so every order of joins is about as good, and little is
+//! shuffled. The sets are found first, by small queries at the same snapshot, so they reach any node inside its scan.
+//!
+//! - [`partners`] says which scan's keys may filter which, without changing the answer.
+//! - [`transfer`] chooses those that are worth finding, and finds them.
+//! - [`sides`] uses the counts that it saw to choose what each join builds its table from.
+
+mod partners;
+mod sides;
+mod transfer;
+
+pub(crate) use self::sides::choose_sides;
+pub(crate) use self::transfer::{Runner, transfer};

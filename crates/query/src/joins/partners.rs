@@ -1,0 +1,189 @@
+//! Which scanned columns must have a partner in which others, for their rows to matter.
+//!
+//! Each column of each operator gets two lists of columns below it, from the leaves up. Its *sources* each have every
+//! value that it has. Its *dependants* are scanned, and can lose all their rows outside any set of values: the operator
+//! then loses only rows that are outside that set. Where a join ignores one side's unmatched rows, the other side's
+//! sources may filter that side's dependants.
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::tree_node::TreeNode;
+use datafusion::common::{DFSchema, JoinType, NullEquality};
+use datafusion::logical_expr::{Expr, ExprSchemable, Join, LogicalPlan};
+use itertools::Itertools;
+
+/// A plan that can be run for its keys: a scan, or groups with a `HAVING`.
+pub struct Input<'a> {
+    pub plan: &'a LogicalPlan,
+    /// Its scans, as numbers of inputs.
+    pub scans: Vec<usize>,
+}
+
+/// A column of an input.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Place {
+    pub input: usize,
+    pub column: usize,
+}
+
+/// The rows of `to` whose values `from` lacks can be dropped.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Link {
+    pub from: Place,
+    pub to: Place,
+}
+
+#[derive(Default)]
+pub struct Partners<'a> {
+    /// The scans among them are in the order that a walk of the plan meets them.
+    pub inputs: Vec<Input<'a>>,
+    pub links: Vec<Link>,
+}
+
+#[derive(Clone, Default)]
+struct Lineage {
+    sources: Vec<Place>,
+    dependants: Vec<Place>,
+}
+
+impl<'a> Partners<'a> {
+    pub fn of(plan: &'a LogicalPlan) -> Self {
+        let mut partners = Self::default();
+        partners.trace(plan);
+        partners.links = partners.links.into_iter().unique().collect();
+        partners
+    }
+
+    /// One for each of the plan's columns.
+    fn trace(&mut self, plan: &'a LogicalPlan) -> Vec<Lineage> {
+        let first = self.inputs.len();
+        let mut inputs = plan.inputs().into_iter().map(|input| self.trace(input)).collect_vec();
+        let through = |exprs: &[Expr], input: &LogicalPlan| {
+            let lineage = |expr| column_of(expr, input.schema()).map(|column| inputs[0][column].clone());
+            exprs.iter().map(|expr| lineage(expr).unwrap_or_default()).collect_vec()
+        };
+        let mut columns = match plan {
+            LogicalPlan::TableScan(_) => self.scan(plan),
+            LogicalPlan::Filter(filter) if matches!(*filter.input, LogicalPlan::Aggregate(_)) && is_steady(plan) => {
+                self.having(plan, first, inputs.remove(0))
+            }
+            LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) => inputs.remove(0),
+            LogicalPlan::Projection(projection) => through(&projection.expr, &projection.input),
+            LogicalPlan::Aggregate(totals) if !totals.group_expr.iter().any(is_grouping_set) => {
+                through(&totals.group_expr, &totals.input)
+            }
+            LogicalPlan::Join(join) if !join.null_aware => self.join(join, inputs.remove(0), inputs.remove(0)),
+            // Under a limit or a window, one row's fate depends on the others.
+            _ => Vec::new(),
+        };
+        columns.resize(plan.schema().fields().len(), Lineage::default());
+        columns
+    }
+
+    fn scan(&mut self, plan: &'a LogicalPlan) -> Vec<Lineage> {
+        let input = self.inputs.len();
+        self.inputs.push(Input { plan, scans: vec![input] });
+        let lineage = |(column, ty): (usize, &DataType)| {
+            let is_key = (ty.is_signed_integer() || *ty == DataType::Date32) && is_steady(plan);
+            let itself = Vec::from_iter(is_key.then_some(Place { input, column }));
+            Lineage { sources: itself.clone(), dependants: itself }
+        };
+        plan.schema().fields().iter().map(|field| field.data_type()).enumerate().map(lineage).collect()
+    }
+
+    /// Its keys filter its own scans too, so that running it a second time costs little.
+    fn having(&mut self, plan: &'a LogicalPlan, first: usize, mut columns: Vec<Lineage>) -> Vec<Lineage> {
+        let input = self.inputs.len();
+        let scans = (first..input).filter(|&below| matches!(self.inputs[below].plan, LogicalPlan::TableScan(_)));
+        self.inputs.push(Input { plan, scans: scans.collect() });
+        for (column, lineage) in columns.iter_mut().enumerate().filter(|(_, it)| !it.sources.is_empty()) {
+            let itself = Lineage { sources: vec![Place { input, column }], dependants: Vec::new() };
+            self.link(&itself, lineage);
+            lineage.absorb(&itself);
+        }
+        columns
+    }
+
+    fn join(&mut self, join: &Join, mut left: Vec<Lineage>, mut right: Vec<Lineage>) -> Vec<Lineage> {
+        use JoinType::*;
+        let (needs_left_partner, needs_right_partner) = match join.join_type {
+            Inner | LeftSemi | RightSemi => (true, true),
+            Left | LeftAnti | LeftMark => (true, false),
+            Right | RightAnti | RightMark => (false, true),
+            Full => (false, false),
+        };
+        let keys = join.on.iter().filter(|_| join.null_equality == NullEquality::NullEqualsNothing);
+        let keys = keys.filter_map(|(l, r)| column_of(l, join.left.schema()).zip(column_of(r, join.right.schema())));
+        let (below_left, below_right) = (left.clone(), right.clone());
+        for (l, r) in keys {
+            let (below_left, below_right) = (&below_left[l], &below_right[r]);
+            if needs_left_partner {
+                self.link(below_left, below_right);
+            }
+            if needs_right_partner {
+                self.link(below_right, below_left);
+            }
+            if needs_left_partner && needs_right_partner {
+                left[l].absorb(below_right);
+                right[r].absorb(below_left);
+            }
+        }
+        // Dropping a row of an outer join's optional side would make a row of nulls.
+        let optional =
+            |side: Vec<Lineage>| side.into_iter().map(|it| Lineage { dependants: Vec::new(), ..it }).collect();
+        match join.join_type {
+            Inner => [left, right].concat(),
+            Left => [left, optional(right)].concat(),
+            Right => [optional(left), right].concat(),
+            Full => [optional(left), optional(right)].concat(),
+            LeftSemi | LeftAnti | LeftMark => left,
+            RightSemi | RightAnti | RightMark => right,
+        }
+    }
+
+    fn link(&mut self, from: &Lineage, to: &Lineage) {
+        self.links.extend(from.sources.iter().cartesian_product(&to.dependants).map(|(&from, &to)| Link { from, to }));
+    }
+}
+
+impl Lineage {
+    /// For a column that now equals the other in every row.
+    fn absorb(&mut self, other: &Self) {
+        self.sources = self.sources.iter().chain(&other.sources).copied().unique().collect();
+        self.dependants = self.dependants.iter().chain(&other.dependants).copied().unique().collect();
+    }
+}
+
+/// Whether it gives the same rows each time. A sum of floats, or a limit, depends on the order in which they come.
+fn is_steady(plan: &LogicalPlan) -> bool {
+    let is_exact = |call: &Expr| match call.clone().unalias() {
+        Expr::AggregateFunction(call) => ["count", "sum", "avg", "min", "max"].contains(&call.func.name()),
+        _ => false,
+    };
+    let varies = |node: &LogicalPlan| {
+        let is_known = match node {
+            LogicalPlan::Aggregate(totals) => {
+                let has_floats = totals.schema.fields().iter().any(|field| field.data_type().is_floating());
+                !has_floats && totals.aggr_expr.iter().all(is_exact)
+            }
+            LogicalPlan::TableScan(_) | LogicalPlan::Filter(_) | LogicalPlan::Join(_) => true,
+            _ => matches!(node, LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_)),
+        };
+        Ok(!is_known || node.expressions().iter().any(Expr::is_volatile))
+    };
+    plan.exists(varies).is_ok_and(|varies| !varies)
+}
+
+fn is_grouping_set(key: &Expr) -> bool {
+    matches!(key.clone().unalias(), Expr::GroupingSet(_))
+}
+
+/// The column whose values an expression has.
+fn column_of(expr: &Expr, schema: &DFSchema) -> Option<usize> {
+    let is_integer = |expr: &Expr| expr.get_type(schema).is_ok_and(|ty| ty.is_signed_integer());
+    match expr {
+        Expr::Column(column) => schema.maybe_index_of_column(column),
+        Expr::Alias(alias) => column_of(&alias.expr, schema),
+        Expr::Cast(cast) if is_integer(expr) && is_integer(&cast.expr) => column_of(&cast.expr, schema),
+        _ => None,
+    }
+}

@@ -1,0 +1,150 @@
+//! The values of a join's key that one table has, for the scan of another to drop the rows that could not match.
+//!
+//! Keys that lie close together have a bit each. Others share bits by their hashes, so a few strangers pass as well,
+//! and the join drops them.
+
+use std::fmt;
+use std::ops::Bound::Included;
+
+use bytes::Bytes;
+use datafusion::arrow::array::{Array, Int64Array};
+use datafusion::arrow::buffer::BooleanBuffer;
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use silt_core::{ColumnId, Value};
+use silt_part::vector::{Code, Values};
+use silt_part::{Vector, with_codes};
+
+use super::condition::Condition;
+
+/// A filter is sent to every node that scans.
+const MOST_BITS: u64 = 1 << 26;
+/// Up to this many bits for each key, exactness is worth its size.
+const EXACT_BITS_PER_KEY: u64 = 1 << 7;
+const HASHED_BITS_PER_KEY: u64 = 1 << 5;
+/// A filter sized for this many still fits the processor's cache.
+const FEWEST_KEYS: u64 = 1 << 14;
+const SCATTER: u64 = 0x9E37_79B9_7F4A_7C15;
+
+#[derive(Serialize, Deserialize)]
+pub struct KeyFilter {
+    min: i64,
+    max: i64,
+    /// A key's bit is `(key - min) × factor >> shift`.
+    factor: u64,
+    shift: u32,
+    bits: Bytes,
+    keys: u64,
+    /// A null has no partner in a join, but it is a group's key like any other.
+    has_null: bool,
+}
+
+impl KeyFilter {
+    pub fn of(columns: &[Int64Array]) -> Self {
+        let keys = || columns.iter().flatten().flatten();
+        let has_null = columns.iter().any(|column| column.null_count() > 0);
+        let (min, max) = keys().minmax().into_option().unwrap_or((0, 0));
+        let count = FEWEST_KEYS.max(columns.iter().map(|column| column.len() as u64).sum());
+        let (bits, factor, shift) = if max.abs_diff(min) < MOST_BITS.min(count * EXACT_BITS_PER_KEY) {
+            (max.abs_diff(min) + 1, 1, 0)
+        } else {
+            let bits = MOST_BITS.min((count * HASHED_BITS_PER_KEY).next_power_of_two());
+            (bits, SCATTER, u64::BITS - bits.ilog2())
+        };
+        let mut filter = Self { min, max, factor, shift, bits: Bytes::new(), keys: 0, has_null };
+        let mut bytes = vec![0_u8; bits.div_ceil(8) as usize];
+        for key in keys() {
+            let bit = filter.bit_of(key.abs_diff(min));
+            let byte = &mut bytes[(bit / 8) as usize];
+            filter.keys += u64::from(!*byte >> (bit % 8) & 1);
+            *byte |= 1 << (bit % 8);
+        }
+        Self { bits: bytes.into(), ..filter }
+    }
+
+    /// About how many distinct keys it has.
+    pub fn keys(&self) -> u64 {
+        self.keys
+    }
+
+    /// What blocks are pruned by.
+    pub(super) fn bounds(&self, column: ColumnId) -> Condition {
+        let within = Condition::Within(column, Included(Value::Int(self.min)), Included(Value::Int(self.max)));
+        if self.has_null { Condition::Any(vec![within, Condition::IsNull(column)]) } else { within }
+    }
+
+    fn bit_of(&self, above_min: u64) -> u64 {
+        above_min.wrapping_mul(self.factor) >> self.shift
+    }
+
+    /// Those of the wanted rows whose keys it may have. The vector is of integers, and may have more rows.
+    pub(super) fn keep(&self, vector: &Vector, wanted: &BooleanBuffer) -> BooleanBuffer {
+        let Values::Ints { min, offsets, .. } = vector.values() else { return wanted.clone() };
+        // A key below the filter's least wraps round to far past its last bit.
+        let (base, bits) = (min.wrapping_sub(self.min) as u64, &self.bits[..]);
+        let has = |offset: u64| {
+            let bit = self.bit_of(base.wrapping_add(offset));
+            bits.get((bit / 8) as usize).map_or(0, |byte| u64::from(byte >> (bit % 8) & 1))
+        };
+        let mut words = wanted.bit_chunks().iter_padded().collect_vec();
+        with_codes!(offsets, codes => {
+            for (word, codes) in words.iter_mut().zip(codes.chunks(64)) {
+                if word.count_ones() > 24 {
+                    *word &= codes.iter().rev().fold(0, |bits, code| bits << 1 | has(code.wide()));
+                    continue;
+                }
+                let mut left = std::mem::take(word);
+                while left != 0 {
+                    *word |= has(codes[left.trailing_zeros() as usize].wide()) << left.trailing_zeros();
+                    left &= left - 1;
+                }
+            }
+        });
+        let kept = BooleanBuffer::new(words.into(), 0, wanted.len());
+        match vector.nulls().map(|valid| valid.inner().slice(0, wanted.len())) {
+            Some(valid) if self.has_null => &kept | &(wanted & &!&valid),
+            Some(valid) => &kept & &valid,
+            None => kept,
+        }
+    }
+}
+
+impl fmt::Debug for KeyFilter {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} keys", self.keys())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use silt_core::{Class, Datum};
+
+    use super::*;
+
+    fn key() -> impl Strategy<Value = Option<i64>> {
+        let key = prop_oneof![20 => -40..40_i64, 1 => Just(i64::MIN), 1 => Just(i64::MAX), 1 => any::<i64>()];
+        prop::option::weighted(0.9, key)
+    }
+
+    proptest! {
+        #[test]
+        fn no_partner_is_dropped_and_close_keys_are_exact(
+            keys in prop::collection::vec(key(), 0..12),
+            rows in prop::collection::vec((key(), 0..10), 1..200),
+            density in 1..11,
+            later_rows in 0..70_usize,
+        ) {
+            let datums = rows.iter().map(|(key, _)| key.map_or(Datum::Null, Datum::Int));
+            let vector = Vector::from_datums(Class::Int, datums.chain(std::iter::repeat_n(Datum::Int(0), later_rows)));
+            let wanted = BooleanBuffer::from_iter(rows.iter().map(|(_, draw)| *draw < density));
+            let kept = KeyFilter::of(&[keys.clone().into()]).keep(&vector, &wanted);
+            let is_exact = keys.iter().flatten().all(|key| (-40..40).contains(key));
+            for (row, (key, _)) in rows.iter().enumerate() {
+                let is_partner = wanted.value(row) && keys.contains(key);
+                let may_stay = is_partner || !is_exact && wanted.value(row) && key.is_some();
+                prop_assert!(kept.value(row) == is_partner || kept.value(row) && may_stay);
+            }
+        }
+    }
+}
