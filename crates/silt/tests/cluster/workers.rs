@@ -74,24 +74,26 @@ async fn a_big_table_is_spread_and_a_small_one_read_in_place() {
 
 #[tokio::test]
 async fn explain_analyze_says_what_each_node_did() {
-    let cluster = with_table(300_000).await;
+    let cluster = with_table(3).await;
     let client = spreading(&cluster, 3).await;
     rows(&client, "ALTER SYSTEM SET folding = off").await;
-    fill(&client, "t", 500_000..500_300).await;
-    rows(&client, "DELETE FROM t WHERE k % 1000 = 0").await;
+    rows(&client, "CREATE TABLE u (k BIGINT PRIMARY KEY, v BIGINT, w TEXT)").await;
+    fill(&client, "u", 0..3000).await;
+    rows(&client, "CHECKPOINT").await;
+    fill(&client, "u", 10_000..10_300).await;
+    let is_on_each = |counter: &Vec<f64>| counter.len() == NODES.len() && !counter.contains(&0.0);
 
-    let sql = "SELECT max(w) FROM t";
+    let sql = "SELECT max(w) FROM u";
+    let cold = counters(&client, sql, ["store_bytes", "delta_bytes", "parts_read"]).await;
+    assert!(cold.iter().all(is_on_each), "{cold:?}");
+    rows(&client, "DELETE FROM u WHERE k % 10 = 0").await;
+    let warm = counters(&client, sql, ["dead_rows_skipped", "cache_hits"]).await;
+    assert!(warm.iter().all(is_on_each) && warm[0].iter().sum::<f64>() == 330.0, "{warm:?}");
+    let [pruned] = counters(&client, &format!("{sql} WHERE k >= 10000"), ["parts_pruned"]).await;
+    assert!(pruned.len() == NODES.len() && pruned.iter().sum::<f64>() > 0.0, "{pruned:?}");
+
     let plan = rows(&client, &format!("EXPLAIN ANALYZE {sql}")).await.join("\n");
     assert!(NODES.iter().all(|node| plan.contains(&format!("node={node}"))), "{plan}");
-    let [read, hits, dead] = counters(&client, sql, ["parts_read", "cache_hits", "dead_rows_skipped"]).await;
-    assert!([&read, &hits, &dead].iter().all(|each| each.len() == 3 && !each.contains(&0.0)), "{plan}");
-    assert_eq!(dead.iter().sum::<f64>(), 301.0);
-
-    // No node has read this column yet.
-    let [store, delta] = counters(&client, "SELECT max(v) FROM t", ["store_bytes", "delta_bytes"]).await;
-    assert!([&store, &delta].iter().all(|each| each.len() == 3 && !each.contains(&0.0)), "{store:?} {delta:?}");
-    let [pruned] = counters(&client, "SELECT max(w) FROM t WHERE k >= 500000", ["parts_pruned"]).await;
-    assert!(pruned.len() == 3 && pruned.iter().sum::<f64>() > 0.0, "{pruned:?}");
 }
 
 async fn compare_with_one_node(cluster: &Cluster, spread: &Client) {
