@@ -41,3 +41,4 @@ each new one, at the end. Bugs that were planted on purpose are not here.
 | DataFusion dropped a join's key that reads two tables, and did not sort by a constant that an outer join had made null, or by a running `max`. | Wrong answers | Random queries | The same |
 | `f >= 0 AND f > '-0'` keeps the zeros. | A wrong answer | Random queries, seed 170 | A comparison names only `0`. `random_finds.slt` |
 | The operator at the top of a gathered fragment was not checked for a limit of over 32 bits. | Missing rows below a subquery's `OFFSET`, only when spread | Random queries, seed 1006, within minutes of its landing | One check, before any plan is cut. `random_finds.slt` |
+| An item of an `IN` list was still taken for a constant if the one column that hid it from DataFusion was itself one. | A wrong answer | Random queries, seed 1049 | All its columns hide it. `random_finds.slt` |

@@ -12,6 +12,7 @@ use datafusion::functions::expr_fn::{abs, octet_length, random};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, cast, lit, when};
+use itertools::Itertools;
 
 use super::{ordering, rewrite};
 use crate::error::to_datafusion;
@@ -91,8 +92,10 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
         // DataFusion takes an item for a constant if it is one when there are no rows, as a CASE may be.
         Expr::InList(mut within) => {
             for item in within.list.iter_mut().filter(|item| item.try_as_col().is_none()) {
-                if let Some(column) = item.column_refs().into_iter().min().cloned() {
-                    *item = NAMED_CAST.call(vec![std::mem::take(item), column.into()]);
+                // Some of its columns may yet turn out to be constants.
+                let columns = item.column_refs().into_iter().sorted().cloned().map(Expr::Column).collect_vec();
+                if !columns.is_empty() {
+                    *item = NAMED_CAST.call([vec![std::mem::take(item)], columns].concat());
                 }
             }
             Expr::InList(within)
