@@ -18,6 +18,7 @@ from decimal import Decimal
 
 import psycopg
 
+import tiles
 from queries import Generator
 from tables import history, tables
 
@@ -88,12 +89,30 @@ def shrink(query, differs):
 def load(options):
     """A CHECKPOINT folds every table, so the seeds take each step together."""
     silt, postgres = connect(options.silt), connect(options.postgres)
+    for connection in silt, postgres:
+        connection.execute("SET statement_timeout = '10min'")
     silt.execute("ALTER SYSTEM SET folding = off")
-    for step in zip(*(history(random.Random(seed), tables(seed, options.scale)) for seed in range(*options.seeds))):
+    steps, sizes = (tiles.long_history, tiles.tables) if options.tiles else (history, tables)
+    for step in zip(*(steps(random.Random(seed), sizes(seed, options.scale)) for seed in range(*options.seeds))):
         silt.execute("CHECKPOINT")
         for statement in sum(step, []):
             silt.execute(statement)
             postgres.execute(statement.split(" WITH ")[0])
+
+
+def asked(options, seed, dice, connections):
+    """Each query, and how it is to be spread."""
+    for _ in range(options.queries):
+        if not options.tiles:
+            yield Generator(dice, tables(seed, options.scale)).statement(), dice.choice(["never", "always", "shuffle"])
+            continue
+        sizes = tiles.tables(seed, options.scale)
+        query, distribute = tiles.Tiles(dice, sizes).statement(), dice.choice(["never", "never", "always"])
+        for _ in range(4):
+            yield query, distribute
+            write = tiles.change(dice, sizes)
+            for connection in connections:
+                connection.execute(f"SET LOCAL statement_timeout = '1min'; {write}")
 
 
 def run(options, seed):
@@ -102,8 +121,7 @@ def run(options, seed):
     zone = dice.choice(ZONES)
     for connection in silt, postgres:
         connection.execute(f"SET TimeZone = '{zone}'")
-    for index in range(options.queries):
-        query, distribute = Generator(dice, tables(seed, options.scale)).statement(), dice.choice(["never", "always", "shuffle"])
+    for index, (query, distribute) in enumerate(asked(options, seed, dice, [silt, postgres])):
         expected = answer(postgres, query)
         if isinstance(expected, str):
             counts["PostgreSQL failed"] += 1
@@ -121,7 +139,9 @@ def run(options, seed):
         if found := difference(query, expected, actual):
             counts["differed"] += 1
             differs = lambda: not isinstance(rows := answer(postgres, query), str) and difference(query, rows, answer(silt, query))
-            shrink(query, differs)
+            # One that came from a cache may not happen again.
+            if differs():
+                shrink(query, differs)
             print(f"{query}; -- {seed}/{index} {zone} {distribute}: {differs() or found}", flush=True)
     return counts
 
@@ -133,6 +153,7 @@ def main():
     parser.add_argument("--seeds", type=int, nargs=2, default=[0, 10], metavar=("FROM", "TO"))
     parser.add_argument("--queries", type=int, default=1000, help="for each seed")
     parser.add_argument("--scale", type=int, default=1, help="times more rows")
+    parser.add_argument("--tiles", action="store_true", help="a dashboard's queries, on 240,000 rows that change")
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--errors", metavar="REGEX", help="also print the queries that fail like this")
     options = parser.parse_args()
