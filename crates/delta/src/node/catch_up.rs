@@ -13,7 +13,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use silt_core::{Lsn, Result};
 use silt_log::Feed;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use super::follower::{Follower, Scope};
 use super::tail::{rebuild, truncated};
@@ -21,6 +21,9 @@ use super::{LogFeed, Node, Served};
 
 /// A follower is close once it takes less than this to get to where the first one just was.
 const CLOSE: Duration = Duration::from_millis(50);
+/// A busy log is asked no more often than this, unless a reader is waiting. Each answer wakes several threads here and
+/// at the log, which costs more than its few rows.
+const ASK_INTERVAL: Duration = Duration::from_millis(4);
 /// How often, at most, to look for tablets that have failed.
 const FAILURE_CHECK: Duration = Duration::from_millis(500);
 
@@ -44,6 +47,7 @@ async fn follow(node: &Arc<Node>, log: &impl LogFeed) -> Result<Infallible> {
     let mut follower = rebuild(node, log, Scope::Placed).await?;
     let mut chase: Option<BoxFuture<'_, Result<Follower>>> = None;
     let (mut up_at, mut log_end, mut checked) = (None, None, Instant::now());
+    let mut ask_at = Instant::now();
     loop {
         let has_failures =
             || checked.elapsed() >= FAILURE_CHECK && node.may_lack_tablets.swap(false, Ordering::Relaxed);
@@ -55,7 +59,14 @@ async fn follow(node: &Arc<Node>, log: &impl LogFeed) -> Result<Infallible> {
         publish(node, &mut follower, up_at, log_end);
 
         let is_chased = chase.is_some();
-        let (feed, chaser) = beside(&mut chase, log.follow(follower.through)).await;
+        let ask = async {
+            if log_end == Some(follower.through) && !is_chased {
+                timeout_at(ask_at, node.awaited.subscribe().wait_for(|&at| at > follower.through)).await.ok();
+            }
+            ask_at = Instant::now() + ASK_INTERVAL;
+            log.follow(follower.through).await
+        };
+        let (feed, chaser) = beside(&mut chase, ask).await;
         let chaser = match feed {
             Ok(Feed::Records { records, through, committed }) => {
                 log_end = Some(committed);

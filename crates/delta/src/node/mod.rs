@@ -157,6 +157,8 @@ pub(crate) struct Node {
     revivals: Revivals,
     workers: Arc<Workers>,
     served: watch::Sender<Served>,
+    /// The highest LSN that anyone has waited for.
+    awaited: watch::Sender<Lsn>,
     /// Those that are still being rebuilt too.
     stirred: Arc<Stirred>,
     /// Some tablet has failed since the follower last looked.
@@ -208,6 +210,7 @@ impl Node {
             workers: Arc::new(Workers::new(settings.queue_bytes)),
             revivals: Revivals::default(),
             served: watch::Sender::new(Served::NOTHING),
+            awaited: watch::Sender::new(Lsn::ZERO),
             stirred: Arc::default(),
             may_lack_tablets: AtomicBool::new(false),
             first_end: OnceLock::new(),
@@ -264,6 +267,7 @@ impl Node {
             if let Some(seen) = Some(receiver.borrow_and_update()).filter(|it| it.through >= at).map(|it| look(&it)) {
                 return seen;
             }
+            self.awaited.send_if_modified(|awaited| std::mem::replace(awaited, at.max(*awaited)) < at);
             receiver.changed().await.expect("the node has the sender");
         }
     }

@@ -8,12 +8,14 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use silt_core::catalog::Job;
 use silt_core::change::Batch;
 use silt_core::{Error, ErrorKind, HashRange, JobId, Lsn, Result, Schema, TableId, TabletId, UnixMillis};
 use tokio::sync::{Notify, OwnedSemaphorePermit};
+use tokio::time::Instant;
 
 use super::accounts::Stirred;
 use super::indexes::Download;
@@ -24,6 +26,7 @@ use crate::tablet::{Shared, Tablet, Usage, Write};
 const TURN_BYTES: usize = 1 << 20;
 /// So many changes are worth a turn. A reader waits for fewer, which take a fraction of a millisecond.
 const WORTH_A_TURN: usize = 512;
+const LONG_HOLD: Duration = Duration::from_millis(1);
 
 pub struct Work {
     pub lsn: Lsn,
@@ -55,6 +58,15 @@ pub enum Event {
 }
 
 impl Event {
+    fn name(&self) -> &'static str {
+        match self {
+            Self::Write(..) | Self::WriteStaged(_) => "write",
+            Self::BeginJob(_) => "begin",
+            Self::Swap { .. } => "swap",
+            _ => "other",
+        }
+    }
+
     /// Roughly how much work it is.
     pub fn size_bytes(&self) -> usize {
         match self {
@@ -211,7 +223,7 @@ impl Slot {
             if let Err(stop) = self.next_works(&mut spent, &mut works) {
                 break stop;
             }
-            let outcome = self.apply(&works);
+            let outcome = holding(works[0].event.name(), || self.apply(&works));
             let work = works.swap_remove(0);
             works.clear();
             if let Err(error) = outcome {
@@ -317,8 +329,8 @@ impl Slot {
 
     /// It blocks, for as long as one piece of work may take.
     pub fn read<T>(&self, read: impl FnOnce(&Tablet) -> Result<T>) -> Result<T> {
-        let outcome = self.tablet.read().as_ref().ok_or_else(|| self.being_rebuilt()).and_then(read);
-        self.check_disk(outcome)
+        let outcome = self.tablet.read().as_ref().map(|tablet| holding("read", || read(tablet)));
+        self.check_disk(outcome.unwrap_or_else(|| Err(self.being_rebuilt())))
     }
 
     /// If a read met a damaged local file, gives the tablet up. The other replica can answer meanwhile.
@@ -389,7 +401,7 @@ impl Slot {
         };
         let count = |tablet: &Tablet| (!tablet.is_spent()).then(|| tablet.usage());
         let usage = if must_release {
-            self.lock_for(|tablet| Ok(count(tablet.release(horizon))))
+            holding("release", || self.lock_for(|tablet| Ok(count(tablet.release(horizon)))))
         } else {
             self.read(|tablet| Ok(count(tablet)))
         };
@@ -411,6 +423,15 @@ impl Drop for Slot {
     fn drop(&mut self) {
         self.stirred.add(self.serial, Weak::new());
     }
+}
+
+/// Runs something that others may be waiting behind, and counts it if it takes long.
+fn holding<T>(what: &'static str, work: impl FnOnce() -> T) -> T {
+    let (began, outcome) = (Instant::now(), work());
+    if let Some(took) = Some(began.elapsed()).filter(|&took| took >= LONG_HOLD) {
+        metrics::histogram!("silt_delta_long_hold_seconds", "for" => what).record(took);
+    }
+    outcome
 }
 
 impl Work {
