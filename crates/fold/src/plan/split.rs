@@ -5,7 +5,7 @@
 //!
 //! ```text
 //! tablets                     1       4       8      16
-//! changes a second, in all   50 k   400 k   1.1 M   3.2 M
+//! changes a second, in all   50 k   400 k   1.6 M   6.4 M
 //! live rows, in all           4 M   256 M     2 G    16 G
 //! ```
 //!
@@ -31,7 +31,7 @@ pub fn cells(
     let tablets = (u64::MAX as f64 / (hashes.last.0 - hashes.first.0) as f64).round() as u32;
     let is_enough = |pieces: u32| {
         let (tablets, pieces) = (f64::from(tablets) * f64::from(pieces), f64::from(pieces));
-        changes_per_second / pieces <= settings.busy_changes_per_second * tablets.sqrt()
+        changes_per_second / pieces <= settings.busy_changes_per_second * tablets.sqrt().max(tablets / 2.0)
             && live_rows as f64 / pieces <= settings.big_tablet_rows as f64 * tablets * tablets
     };
     let most = MOST_PIECES.min(settings.most_tablets / tablets);
@@ -70,7 +70,7 @@ mod tests {
         assert_eq!(settles_at(1_000_000, 10_000.0), 1);
         assert_eq!(settles_at(5_000_000, 0.0), 4);
         assert_eq!(settles_at(0, 60_000.0), 4);
-        assert_eq!(settles_at(100_000_000, 1_000_000.0), 8);
+        assert_eq!(settles_at(100_000_000, 1_500_000.0), 8);
         assert_eq!(settles_at(u64::MAX, 1e12), 32);
     }
 
