@@ -52,6 +52,13 @@ impl KeyMap {
         self.taken.prefetch(hash);
     }
 
+    /// Whether some row has this hash. If so, it asks for that row's key, which [`Self::get`] will compare.
+    #[inline]
+    pub fn may_have(&self, hash: KeyHash, chunks: &BTreeMap<u64, Chunk>) -> bool {
+        let place = self.fresh.find(hash, |_| true).or_else(|| self.taken.find(hash, |_| true));
+        place.inspect(|place| prefetch(chunks[&place.serial()].keys.get(place.position()))).is_some()
+    }
+
     #[inline]
     pub fn get(&self, hash: KeyHash, key: &[u8], chunks: &BTreeMap<u64, Chunk>) -> Option<Place> {
         let is_it = |place: Place| chunks[&place.serial()].keys.get(place.position()) == key;
@@ -62,6 +69,10 @@ impl KeyMap {
     #[inline]
     pub fn update(&mut self, hash: KeyHash, old: Option<Place>, new: Option<Place>) {
         if let Some(old) = old {
+            // A row that replaces another is always in a fresh chunk.
+            if let Some(new) = new.filter(|_| old.serial() >= self.fresh_from) {
+                return self.fresh.repoint(hash, old, new);
+            }
             self.table_of(old).remove(hash, old);
         }
         if let Some(new) = new {
@@ -119,7 +130,8 @@ impl Table {
     #[inline]
     fn prefetch(&self, hash: KeyHash) {
         if let Some(shard) = self.shards.get(self.shard_of(hash)) {
-            prefetch(&shard.slots[shard.home(hash.0)][0]);
+            let home = shard.home(hash.0);
+            prefetch(&shard.slots[home..shard.slots.len().min(home + 3)]);
         }
     }
 
@@ -144,11 +156,23 @@ impl Table {
     }
 
     #[inline]
+    fn repoint(&mut self, hash: KeyHash, old: Place, new: Place) {
+        let (shard, at) = self.slot_of(hash, old);
+        shard.slots[at][1] = new.0;
+    }
+
+    #[inline]
     fn remove(&mut self, hash: KeyHash, place: Place) {
-        let shard = self.shard_of(hash);
-        let shard = &mut self.shards[shard];
-        shard.remove(shard.find(hash, |other| other == place).expect("a live row is in the map"));
+        let (shard, at) = self.slot_of(hash, place);
+        shard.remove(at);
         self.len -= 1;
+    }
+
+    #[inline]
+    fn slot_of(&mut self, hash: KeyHash, place: Place) -> (&mut Shard, usize) {
+        let shard = self.shard_of(hash);
+        let at = self.shards[shard].find(hash, |other| other == place).expect("a live row is in the map");
+        (&mut self.shards[shard], at)
     }
 
     fn iter(&self) -> impl Iterator<Item = (KeyHash, Place)> {

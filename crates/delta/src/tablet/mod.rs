@@ -21,6 +21,7 @@ mod growth;
 pub mod image;
 mod key_map;
 mod keys;
+mod lookahead;
 mod read;
 mod rewrite;
 #[cfg(test)]
@@ -44,9 +45,9 @@ use self::growth::Lifetime;
 use self::image::Image;
 use self::key_map::KeyMap;
 use self::keys::Markers;
+pub use self::lookahead::{Shared, Write};
 use self::rewrite::OpenJob;
 pub use self::tombstones::Tombstones;
-pub use self::write::{Shared, Write};
 
 pub struct Tablet {
     id: TabletId,

@@ -1,29 +1,20 @@
 //! Applying changes. Keys are resolved here, once (I5): find the live row, tombstone it, append the new one.
 //!
 //! A key has at most one live row. If the delta knows the key, by a live row or by a marker, the files have nothing
-//! newer, and are not asked.
+//! newer, and are not asked. What the changes will need is [fetched ahead](super::lookahead).
 //!
-//! Nearly all of the cost is waiting for memory. So a tablet takes many batches together, and makes one pass over their
-//! changes for each kind of miss: the changes themselves, the key map, the files. Only then does it apply them in
-//! order, with all that at hand. How batches are grouped changes nothing that comes of them (I3). The files' answer for
-//! a key can change only by a change to that key, and from then on the delta knows it: by its row, or by its marker if
-//! the table has versions. If it has none, all that can be out of date is whether the file's row is still live.
-
-use std::sync::{Arc, OnceLock};
+//! A chunk gets each row's key at once, and is *owed* its values until there are enough rows to turn into columns.
 
 use bytes::Bytes;
-use hashbrown::HashSet;
-use silt_core::change::{Action, Batch, Change};
-use silt_core::{
-    ChunkId, Datum, Error, FileId, HashRange, KeyHash, Lsn, Position, Result, Schema, UnixMillis, Value, row,
-};
-use silt_part::index::Key;
+use silt_core::change::{Action, Change};
+use silt_core::{ChunkId, Datum, Error, FileId, KeyHash, Lsn, Position, Result, Schema, UnixMillis, Value, row};
 use silt_part::prefetch;
 
 use super::Tablet;
 use super::chunk::{Chunk, as_version};
-use super::files::{self, Probe};
+use super::files::Probe;
 use super::key_map::Place;
+use super::lookahead::Write;
 use super::rewrite::OpenJob;
 use crate::Marker;
 
@@ -32,42 +23,10 @@ const CHANGES_AT_ONCE: usize = 1024;
 /// So many rows become columns together.
 const ROWS_AT_ONCE: usize = 128;
 
-/// One batch, and its place in the log.
-#[derive(Clone, Copy)]
-pub struct Write<'a> {
-    pub lsn: Lsn,
-    pub at: UnixMillis,
-    pub batch: &'a Batch,
-    pub shared: &'a Shared,
-}
-
-/// What the tablets of a table share when they apply one batch.
-#[derive(Default)]
-pub struct Shared {
-    /// Keys whose changes are to be skipped.
-    void: Option<Arc<HashSet<Bytes>>>,
-    /// Found by the first tablet, so that the others need not walk through changes that are not theirs.
-    starts: OnceLock<Result<Vec<u32>>>,
-}
-
-impl Shared {
-    pub fn skipping(void: &Arc<HashSet<Bytes>>) -> Self {
-        Self { void: (!void.is_empty()).then(|| void.clone()), ..Self::default() }
-    }
-}
-
 #[derive(Clone, Copy)]
 enum Live {
     InChunk(Place),
     InFile(FileId, Position),
-}
-
-/// One of this tablet's changes.
-struct Own<'a> {
-    /// Which write brought it.
-    write: usize,
-    hash: KeyHash,
-    change: Change<'a>,
 }
 
 /// What the changes of one call share.
@@ -120,63 +79,6 @@ impl Tablet {
         self.compact_wasted(writing)?;
         self.pay_all(writing)?;
         self.jobs.values_mut().try_for_each(OpenJob::keep_copies_up)
-    }
-
-    fn own_changes<'a>(&self, writes: &[Write<'a>]) -> Result<Vec<Own<'a>>> {
-        let mut changes = Vec::with_capacity(writes.len());
-        if self.hashes == HashRange::ALL {
-            writes.iter().filter_map(|write| write.batch.changes.first()).for_each(prefetch);
-            for (write, Write { batch, .. }) in writes.iter().enumerate() {
-                for change in batch.iter() {
-                    changes.push(change.map(|(hash, change)| Own { write, hash, change })?);
-                }
-            }
-        } else {
-            let mut places = Vec::new();
-            for (write, Write { batch, shared, .. }) in writes.iter().enumerate() {
-                let starts = shared.starts.get_or_init(|| batch.starts()).as_ref().map_err(Error::clone)?;
-                // With no branch on the test, which would be a guess.
-                let mut kept = places.len();
-                places.resize(kept + batch.len(), (write, KeyHash(0), 0));
-                for (hash, &start) in batch.hashes.iter().zip(starts) {
-                    places[kept] = (write, hash, start);
-                    kept += usize::from(self.hashes.contains(hash));
-                }
-                places.truncate(kept);
-            }
-            places.iter().for_each(|&(write, _, start)| prefetch(&writes[write].batch.changes[start as usize]));
-            changes.reserve(places.len());
-            for (write, hash, start) in places {
-                changes.push(Own { write, hash, change: writes[write].batch.change_at(start)? });
-            }
-        }
-        changes.retain(|own| writes[own.write].shared.void.as_ref().is_none_or(|void| !void.contains(own.change.key)));
-        let mut schemas = changes.iter().map(|own| writes[own.write].batch.schema);
-        match schemas.find(|&schema| schema != self.schema.version) {
-            Some(other) => Err(Error::internal(format!("a write has schema {other}, not {}", self.schema.version))),
-            None => Ok(changes),
-        }
-    }
-
-    /// What the files say of each change's key, or nothing if the delta knows it.
-    fn look_up(&self, changes: &[Own<'_>]) -> Result<Vec<Probe>> {
-        changes.iter().for_each(|own| self.keys.prefetch(own.hash));
-        let mut answers = vec![Probe::default(); changes.len()];
-        if self.files.is_empty() {
-            return Ok(answers);
-        }
-        let (mut unknown, mut numbers) = (Vec::with_capacity(changes.len()), Vec::with_capacity(changes.len()));
-        for (number, &Own { hash, change: Change { key, .. }, .. }) in changes.iter().enumerate() {
-            if self.keys.get(hash, key, &self.chunks).is_none() && self.markers.version(key).is_none() {
-                unknown.push(Key::new(key, hash));
-                numbers.push(number);
-            }
-        }
-        if !unknown.is_empty() {
-            let probes = files::probe(self.files.values(), files::NOW, &unknown)?;
-            numbers.into_iter().zip(probes).for_each(|(number, probe)| answers[number] = probe);
-        }
-        Ok(answers)
     }
 
     #[inline]
@@ -239,7 +141,7 @@ impl Tablet {
         }
     }
 
-    /// The chunk is owed the row's values until there are enough rows to turn into columns, or it may be full.
+    /// A chunk that may be full is paid at once, so that it ends at the same row however the batches were grouped.
     #[inline]
     fn append_row<'a>(&mut self, writing: &mut Writing<'a>, hash: KeyHash, key: &[u8], row: &'a [u8]) -> Result<Place> {
         // From the row, as a fold will take it, and not from the change.

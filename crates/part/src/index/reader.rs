@@ -229,17 +229,23 @@ impl Cursor<'_> {
     #[inline]
     fn get_resident(&self, keys: &[Key<'_>], mut straggle: impl FnMut(usize), mut found: impl FnMut(usize, Entry)) {
         let Some(branches) = self.root.children else { return (0..keys.len()).for_each(straggle) };
-        let mut at_branches = Vec::with_capacity(keys.len());
+        let mut at_root = Vec::with_capacity(keys.len());
         for (at, key) in keys.iter().enumerate() {
             let Some(index) = self.root.child_for(key) else { continue };
-            let Some(branch) = branches.get(index) else {
-                straggle(at);
-                continue;
-            };
-            let block = branch.page.filter_block(key.hash);
-            block.prefetch();
-            at_branches.push((at, branch, block));
+            match branches.peek(index) {
+                Some(branch) => {
+                    prefetch(branch);
+                    at_root.push((at, branch));
+                }
+                None => straggle(at),
+            }
         }
+        let mut at_branches = Vec::from_iter(at_root.into_iter().map(|(at, branch)| {
+            branch.warm();
+            let block = branch.page.filter_block(keys[at].hash);
+            block.prefetch();
+            (at, branch, block)
+        }));
         // With no branch on the test, which would be a guess.
         let mut passed = 0;
         for index in 0..at_branches.len() {

@@ -11,9 +11,25 @@ use super::{Bounds, Strings, Values, Vector, strings};
 #[derive(Clone, Debug)]
 pub struct VectorBuilder {
     values: Plain,
+    nulls: Nulls,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Nulls {
     /// Ends at the last null, so a column without any pays nothing.
     is_null: Vec<bool>,
-    nulls: u32,
+    count: u32,
+}
+
+impl Nulls {
+    #[inline]
+    fn add(&mut self, row: usize) {
+        if self.is_null.len() < row {
+            self.is_null.resize(row, false);
+        }
+        self.is_null.push(true);
+        self.count += 1;
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -41,13 +57,13 @@ impl VectorBuilder {
             Class::Decimal => Plain::Decimals(Vec::new()),
             Class::Bytes => Plain::Words(ShortWords::default()),
         };
-        Self { values, is_null: Vec::new(), nulls: 0 }
+        Self { values, nulls: Nulls::default() }
     }
 
     /// Forgets its rows, but keeps its memory.
     pub fn clear(&mut self) {
-        self.is_null.clear();
-        self.nulls = 0;
+        self.nulls.is_null.clear();
+        self.nulls.count = 0;
         match &mut self.values {
             Plain::Ints { ints, min, max } => {
                 ints.clear();
@@ -99,10 +115,20 @@ impl VectorBuilder {
     /// none waits for another.
     pub fn push_from(&mut self, rows: &mut [row::Reader<'_>], index: usize) -> Result<usize> {
         let mut text_bytes = 0;
-        match self.values {
-            Plain::Ints { .. } => self.push_each(rows, |row| row.next(index, Class::Int))?,
-            Plain::Floats(_) => self.push_each(rows, |row| row.next(index, Class::Float))?,
-            Plain::Decimals(_) => self.push_each(rows, |row| row.next(index, Class::Decimal))?,
+        match &mut self.values {
+            Plain::Ints { ints, min, max } => {
+                let (start, mut bounds) = (ints.len(), (*min, *max));
+                ints.resize(start + rows.len(), 0);
+                for ((row, int), at) in rows.iter_mut().zip(&mut ints[start..]).zip(start..) {
+                    match row.next(index, Class::Int)? {
+                        Datum::Int(value) => (*int, bounds) = (value, (value.min(bounds.0), value.max(bounds.1))),
+                        _ => self.nulls.add(at),
+                    }
+                }
+                (*min, *max) = bounds;
+            }
+            Plain::Floats(_) => self.push_each(rows, index, Class::Float)?,
+            Plain::Decimals(_) => self.push_each(rows, index, Class::Decimal)?,
             Plain::Words(_) | Plain::Strings { .. } => {
                 for row in rows {
                     let before = row.rest();
@@ -119,15 +145,8 @@ impl VectorBuilder {
     }
 
     #[inline(always)]
-    fn push_each<'a>(
-        &mut self,
-        rows: &mut [row::Reader<'a>],
-        next: impl Fn(&mut row::Reader<'a>) -> Result<Datum<'a>>,
-    ) -> Result<()> {
-        for row in rows {
-            self.push(next(row)?);
-        }
-        Ok(())
+    fn push_each(&mut self, rows: &mut [row::Reader<'_>], index: usize, class: Class) -> Result<()> {
+        rows.iter_mut().try_for_each(|row| row.next(index, class).map(|datum| self.push(datum)))
     }
 
     /// Only the first `len` bytes. It is quicker if more follow.
@@ -156,11 +175,7 @@ impl VectorBuilder {
     }
 
     fn push_null(&mut self) {
-        if self.is_null.len() < self.len() {
-            self.is_null.resize(self.len(), false);
-        }
-        self.is_null.push(true);
-        self.nulls += 1;
+        self.nulls.add(self.len());
         match &mut self.values {
             Plain::Ints { ints, .. } => ints.push(0),
             Plain::Floats(floats) => floats.push(0.0),
@@ -170,7 +185,7 @@ impl VectorBuilder {
     }
 
     fn is_null(&self, row: usize) -> bool {
-        self.is_null.get(row) == Some(&true)
+        self.nulls.is_null.get(row) == Some(&true)
     }
 
     #[inline]
@@ -191,13 +206,13 @@ impl VectorBuilder {
             Plain::Ints { min, max, .. } if min <= max => (Value::Int(min), Value::Int(max)),
             _ => (Value::Null, Value::Null),
         };
-        Bounds { min, max, nulls: self.nulls, rows: self.len() as u32 }
+        Bounds { min, max, nulls: self.nulls.count, rows: self.len() as u32 }
     }
 
     /// A narrow copy of some rows.
     pub fn slice(&self, rows: Range<usize>) -> Vector {
         let valid = || BooleanBuffer::collect_bool(rows.len(), |row| !self.is_null(rows.start + row));
-        let nulls = (self.is_null.len() > rows.start).then(|| NullBuffer::new(valid()));
+        let nulls = (self.nulls.is_null.len() > rows.start).then(|| NullBuffer::new(valid()));
         match &self.values {
             Plain::Ints { ints, .. } => Vector::from_ints(Class::Int, &ints[rows], nulls),
             Plain::Floats(floats) => Vector::new(Class::Float, nulls, Values::Floats(floats[rows].to_vec().into())),
