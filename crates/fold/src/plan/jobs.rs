@@ -7,7 +7,8 @@
 //! written every second but stays small waits for an hour, like one that is written once.
 //!
 //! A table's tablets fill at the same pace. If they folded together, they would take most of the cores for a moment, and
-//! queries would wait. So each has its own [turn](since_turn) in every `fold_interval`.
+//! queries would wait. So each has its own [turn](since_turn) in every `fold_interval`. Their files come due
+//! together too, so a runner does one big compaction at a time, but for a tablet that is half way between its turns.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -206,11 +207,16 @@ impl Situation<'_> {
     /// starves the other.
     fn runner_for(&self, order: &Order, granted: &[Order]) -> Option<&NodeName> {
         let is_big = |order: &Order| order.input_bytes > self.settings.fair_fold_bytes;
+        let Settings { fold_interval, tick, big_jobs_per_runner, .. } = *self.settings;
+        let half_way = fold_interval / 2..fold_interval / 2 + 2 * tick;
+        let can_wait =
+            order.reason == Reason::Upkeep && !half_way.contains(&self.figures[&order.plan.tablet].since_turn);
+        let most_rivals = if can_wait { 1 } else { big_jobs_per_runner };
         let load_if_it_fits = |runner: &NodeName| {
             let jobs = self.running.iter().copied().chain(granted).filter(|other| other.plan.runner == *runner);
             let rivals = jobs.clone().filter(|other| is_big(other) && other.plan.folds_delta == order.plan.folds_delta);
             let fits = jobs.clone().count() < self.settings.jobs_per_runner
-                && (!is_big(order) || rivals.count() < self.settings.big_jobs_per_runner);
+                && (!is_big(order) || rivals.count() < most_rivals);
             fits.then(|| jobs.map(|other| other.input_bytes + 1).sum::<u64>())
         };
         let loads = self.runners.iter().filter_map(|runner| Some((load_if_it_fits(runner)?, runner)));
