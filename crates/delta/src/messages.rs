@@ -110,6 +110,8 @@ pub struct TabletStats {
 pub(crate) trait Question: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
     const METHOD: &'static str;
     const LANE: Lane;
+    /// Whether a long silence is a reason to ask again. If not, the caller must have a deadline.
+    const IS_REPEATED: bool = true;
     type Answer: Serialize + DeserializeOwned + Send + 'static;
 }
 

@@ -63,9 +63,13 @@ async fn save(
     pack: Pack,
 ) -> Result<Checkpoint> {
     let (host, catalog, cut) = (&delta.replicas.host, ledger.catalog.clone(), ledger.cut);
-    let questions = catalog.tablets.keys().map(|&tablet| (tablet, pack.clone()));
-    let stored = delta.ask_all(latest, cut, questions.collect()).await?;
-    let manifest = Manifest { ledger, tablets: catalog.tablets.keys().copied().zip(stored).collect() };
+    // A request goes to one replica. Most of the bytes are in tables that have split, so those are shared out.
+    let goes_second = |tablet: &TabletId| catalog.tablets[tablet].parent.is_some() && tablet.0 % 2 == 1;
+    let (second, first): (Vec<_>, Vec<_>) = catalog.tablets.keys().copied().partition(goes_second);
+    let ask = |tablets: &[TabletId]| delta.ask_all(latest, cut, tablets.iter().map(|&id| (id, pack.clone())).collect());
+    let stored = futures::try_join!(ask(&first), ask(&second))?;
+    let tablets = first.into_iter().zip(stored.0).chain(second.into_iter().zip(stored.1)).collect();
+    let manifest = Manifest { ledger, tablets };
     let bytes = host.cores.foreground(move || manifest.encode()).await;
     let name = ObjectName::new(
         catalog.epoch,

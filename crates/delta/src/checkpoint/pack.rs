@@ -40,6 +40,8 @@ pub struct Pack {
 impl Question for Pack {
     const METHOD: &'static str = "delta.pack";
     const LANE: Lane = Lane::Bulk;
+    /// Gigabytes of packs rightly take long, and each asking would write them all.
+    const IS_REPEATED: bool = false;
     type Answer = StoredTablet;
 }
 
