@@ -19,7 +19,7 @@ pub mod steward;
 use std::sync::Arc;
 
 use silt_core::NodeName;
-use silt_delta::DeltaClient;
+use silt_delta::{DeltaClient, DeltaNode};
 use silt_host::Host;
 use silt_log::LogClient;
 use silt_store::Store;
@@ -35,6 +35,8 @@ pub struct Context {
     pub host: Host,
     pub log: LogClient,
     pub delta: DeltaClient,
+    /// The delta node in this process, if any.
+    pub local: Option<DeltaNode>,
     pub store: Store,
     pub settings: Arc<Settings>,
 }

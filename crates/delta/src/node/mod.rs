@@ -34,6 +34,7 @@ use silt_core::{Epoch, Error, Lsn, NodeName, Result, TabletId};
 use silt_host::rpc::Routes;
 use silt_host::{Host, watch};
 use silt_log::{DeltaReport, Feed, LogClient, Report};
+use silt_part::Vector;
 use silt_store::Store;
 
 use self::accounts::Stirred;
@@ -43,8 +44,8 @@ pub(crate) use self::slot::{Purpose, Slot};
 use self::spill::Scratch;
 use self::staged::Staging;
 use self::workers::Workers;
-use crate::Settings;
-use crate::tablet::Tablet;
+use crate::tablet::{Found, Slice, Tablet};
+use crate::{Settings, Want};
 
 /// What a delta node needs of the log. A test can stand in for it.
 pub trait LogFeed: Send + Sync + 'static {
@@ -135,6 +136,17 @@ impl DeltaNode {
     /// From now on it reports that it is draining, so that its tablets are moved. It serves each until it has gone.
     pub fn retire(&self) {
         self.0.is_retiring.store(true, Ordering::Relaxed);
+    }
+
+    /// Columns of a sealed chunk, for a job that runs on this node: what a fetch would give, but with nothing copied.
+    /// `None` if it cannot give them at once.
+    pub async fn columns(&self, tablet: TabletId, at: Lsn, rows: Want) -> Option<Vec<Vector>> {
+        let slot = self.0.served.borrow().slots.get(&tablet).cloned()?;
+        let read = move || match slot.read(|tablet| tablet.fetch(at, &rows)).ok()? {
+            Found::Rows(slices) => slot.check_disk(slices.into_iter().map(Slice::load).collect()).ok(),
+            Found::Ready(_) => None,
+        };
+        self.0.host.cores.foreground(read).await
     }
 
     /// Every tablet that it holds had applied this much at the last upkeep.

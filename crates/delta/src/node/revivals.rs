@@ -121,7 +121,7 @@ impl Revival {
         let mut size_bytes = 0;
         for slot in slots.values() {
             slot.reach(at).await?;
-            size_bytes += slot.update(|tablet| Ok(tablet.release(at).usage().delta_bytes))?;
+            size_bytes += slot.update(|tablet| Ok((tablet.release(at), tablet.usage())))?.1.delta_bytes;
         }
         metrics::counter!("silt_delta_revivals_total").increment(slots.len() as u64);
         Ok(Revived { slots, size_bytes })

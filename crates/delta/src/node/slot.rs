@@ -187,7 +187,12 @@ impl Slot {
             work.abandon(&error);
             return Duty::None;
         }
-        inbox.resting_changes += if let Event::Write(_, changes) = work.event { changes } else { WORTH_A_TURN };
+        inbox.resting_changes += match work.event {
+            Event::Write(_, changes) => changes,
+            // Every tablet gets it at once, and no reader should have to queue behind them all.
+            Event::Cut => 0,
+            _ => WORTH_A_TURN,
+        };
         inbox.queue.push_back(work);
         self.stir_with(&mut inbox);
         if inbox.scheduled {
@@ -401,7 +406,8 @@ impl Slot {
         };
         let count = |tablet: &Tablet| (!tablet.is_spent()).then(|| tablet.usage());
         let usage = if must_release {
-            holding("release", || self.lock_for(|tablet| Ok(count(tablet.release(horizon)))))
+            let release = |tablet: &mut Tablet| Ok((tablet.release(horizon), count(tablet)));
+            self.lock_for(|tablet| holding("release", || release(tablet))).map(|(_litter, usage)| usage)
         } else {
             self.read(|tablet| Ok(count(tablet)))
         };

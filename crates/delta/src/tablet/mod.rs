@@ -36,8 +36,8 @@ use silt_core::catalog::Rules;
 use silt_core::{FileId, HashRange, JobId, Lsn, Result, Schema, TabletId, UnixMillis};
 use silt_part::{Vector, VectorBuilder};
 
-pub use self::chunk::SpilledColumns;
 use self::chunk::{Chunk, Shape};
+pub use self::chunk::{Slice, SpilledColumns};
 pub use self::copies::Copies;
 pub use self::dead::{NewPageFile, PageFile};
 use self::files::BaseFile;
@@ -46,6 +46,7 @@ use self::image::Image;
 use self::key_map::KeyMap;
 use self::keys::Markers;
 pub use self::lookahead::{Shared, Write};
+pub use self::read::Found;
 use self::rewrite::OpenJob;
 pub use self::tombstones::Tombstones;
 
@@ -71,7 +72,11 @@ pub struct Tablet {
     unfolded_since: Option<UnixMillis>,
     /// How it stood at the last cut.
     image: Option<Image>,
+    litter: Litter,
 }
+
+/// What a tablet has done with. Freeing it takes milliseconds, so that is left to upkeep, once it has let go of the lock.
+pub type Litter = Vec<Box<dyn Send + Sync>>;
 
 /// Where the bytes are. Spilled chunks count too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -117,6 +122,7 @@ impl Tablet {
             jobs: BTreeMap::new(),
             unfolded_since: None,
             image: None,
+            litter: Vec::new(),
         }
     }
 
@@ -137,21 +143,22 @@ impl Tablet {
         self.life.retired = Some(lsn);
     }
 
-    /// Frees what only snapshots before `horizon` need. Replicas do this at different times, so nothing that
+    /// Gives up what only snapshots before `horizon` need. Replicas do this at different times, so nothing that
     /// applying the log decides may depend on it.
-    pub fn release(&mut self, horizon: Lsn) -> &Self {
+    pub fn release(&mut self, horizon: Lsn) -> Litter {
         self.life.born = self.life.born.max(horizon);
-        self.image.take_if(|image| image.cut < horizon);
-        self.chunks.retain(|_, chunk| {
+        let image = self.image.take_if(|image| image.cut < horizon);
+        let chunks = self.chunks.extract_if(.., |_, chunk| {
             chunk.rows.settle(horizon);
             chunk.tombstones.release(horizon, 0);
-            !chunk.life.ended_by(horizon)
+            chunk.life.ended_by(horizon)
         });
-        self.files.retain(|_, file| {
+        let files = self.files.extract_if(.., |_, file| {
             file.tombstones.release(horizon, file.published.settle(horizon));
-            !file.life.ended_by(horizon)
+            file.life.ended_by(horizon)
         });
-        self
+        self.litter.push(Box::new((image, Vec::from_iter(chunks), Vec::from_iter(files))));
+        std::mem::take(&mut self.litter)
     }
 
     /// Whether it has retired, and the horizon has passed that.

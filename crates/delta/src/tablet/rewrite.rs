@@ -115,6 +115,7 @@ impl Tablet {
         let found_ahead = copies.filter(|copies| copies.are_in(&output.files));
         let mut copies = found_ahead.unwrap_or_else(|| Copies::new(&output.files, &indexes));
         copies.find(&died)?;
+        self.litter.push(Box::new(died));
         for (file, index) in output.files.iter().zip(indexes) {
             self.files.insert(file.id, BaseFile::new(file.clone(), index, lsn, Tombstones::none()));
         }

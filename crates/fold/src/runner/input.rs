@@ -128,16 +128,23 @@ impl Inputs {
         let schema = self.job.schema.clone();
         let columns = chunk.columns.iter().copied().filter(|(id, _)| schema.column(*id).is_some()).collect_vec();
         let ids = columns.iter().map(|&(id, _)| id).collect();
-        let rows = self.fetch(Want::Rows { chunk: chunk.id, columns: ids, rows: 0..chunk.rows });
+        let rows = self.columns(Want::Rows { chunk: chunk.id, columns: ids, rows: 0..chunk.rows });
         let dead = self.add_tombstones(PartId::Chunk(chunk.id), chunk.rows, RoaringBitmap::new(), chunk.dead);
-        let (Fetched::Rows(encoded), dead) = futures::try_join!(rows, dead)? else {
-            return Err(Error::retry(format!("{} has left the delta", chunk.id)));
+        let (vectors, dead) = futures::try_join!(rows, dead)?;
+        self.context.host.cores.background(move || piece(&schema, &columns, vectors, 0..chunk.rows, &dead)).await
+    }
+
+    /// A runner is usually one of the tablet's replicas, and then shares their memory.
+    async fn columns(&self, rows: Want) -> Result<Vec<Vector>> {
+        if let Some(node) = &self.context.local
+            && let Some(vectors) = node.columns(self.job.tablet, self.job.begun, rows.clone()).await
+        {
+            return Ok(vectors);
+        }
+        let Fetched::Rows(encoded) = self.fetch(rows).await? else {
+            return Err(Error::retry(format!("a chunk of tablet {} has left the delta", self.job.tablet)));
         };
-        let decode = move || {
-            let vectors = encoded.iter().map(|bytes| Vector::decode(bytes)).try_collect()?;
-            piece(&schema, &columns, vectors, 0..chunk.rows, &dead)
-        };
-        self.context.host.cores.background(decode).await
+        self.context.host.cores.background(move || encoded.iter().map(|bytes| Vector::decode(bytes)).collect()).await
     }
 
     async fn file_run(&self, file: &File) -> Result<Run> {

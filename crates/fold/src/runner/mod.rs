@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Catalog, Job, JobOutput};
 use silt_core::{Error, JobId, Result};
+use silt_delta::DeltaNode;
 use silt_host::rpc::{Request, Routes};
 use silt_log::Maintenance;
 
@@ -65,10 +66,10 @@ impl Jobs {
 }
 
 /// Makes this node a runner.
-pub fn serve_jobs(context: &Context, routes: &mut Routes) {
+pub fn serve_jobs(context: &Context, node: DeltaNode, routes: &mut Routes) {
     let jobs = Jobs::default();
     routes.on(&jobs, Jobs::has);
-    routes.on(&(Context { store: context.store.background(), ..context.clone() }, jobs), run);
+    routes.on(&(Context { store: context.store.background(), local: Some(node), ..context.clone() }, jobs), run);
 }
 
 async fn run((context, jobs): (Context, Jobs), request: RunJob) -> Result<()> {

@@ -78,10 +78,10 @@ impl Node {
 
     async fn delta(&self, rpc: TcpListener) -> Result<()> {
         let (log, mut routes) = (self.connect().await, self.host.rpc.routes());
-        silt_fold::serve_jobs(&self.fold_context(log.clone()), &mut routes);
         let (store, settings) = (self.store.clone(), self.settings.delta.clone());
         let (node, running) =
             DeltaNode::start(&self.host, store, log.clone(), self.member.clone(), settings, &mut routes);
+        silt_fold::serve_jobs(&self.fold_context(log.clone()), node.clone(), &mut routes);
         let probe = node.clone();
         self.vitals.follow(move || (probe.state(), false));
         let retiring = async {
@@ -156,6 +156,7 @@ impl Node {
 
     fn fold_context(&self, log: LogClient) -> silt_fold::Context {
         silt_fold::Context {
+            local: None,
             name: self.member.name.clone(),
             host: self.host.clone(),
             log,

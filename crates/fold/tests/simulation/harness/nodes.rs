@@ -65,8 +65,8 @@ impl Equipment {
         let context = self.connect().await;
         let (store, log) = (context.store.clone(), Tapped(context.log.clone(), self.settings.tap));
         let (node, run) = DeltaNode::start(&self.host, store, log, me, self.settings.delta, &mut routes);
-        started(node);
-        silt_fold::serve_jobs(&context, &mut routes);
+        started(node.clone());
+        silt_fold::serve_jobs(&context, node, &mut routes);
         let _serving = self.network.serve(&self.name, routes);
         run.await;
     }
@@ -75,7 +75,7 @@ impl Equipment {
         let (name, host, settings) = (self.name.as_str().into(), self.host.clone(), self.settings.fold.clone());
         let log = LogClient::connect(&host, &join(), self.settings.log.clone()).await;
         let delta = DeltaClient::new(&host, Default::default());
-        Context { name, host, log, delta, store: self.store(), settings: Arc::new(settings) }
+        Context { name, host, log, delta, local: None, store: self.store(), settings: Arc::new(settings) }
     }
 
     fn store(&self) -> Store {
