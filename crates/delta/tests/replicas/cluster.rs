@@ -95,7 +95,10 @@ impl Cluster {
 
     /// Each of its reads of the store takes this long.
     pub fn run_with_latency(&mut self, name: &'static str, disk: MemoryDisk, latency: Duration) {
-        let slowness = ThrottleConfig { wait_get_per_call: latency, ..ThrottleConfig::default() };
+        self.run_throttled(name, disk, ThrottleConfig { wait_get_per_call: latency, ..ThrottleConfig::default() });
+    }
+
+    pub fn run_throttled(&mut self, name: &'static str, disk: MemoryDisk, slowness: ThrottleConfig) {
         let store =
             Store::new(Arc::new(ThrottledStore::new(self.objects.clone(), slowness)), self.world.random.clone());
         self.nodes.remove(name);

@@ -8,8 +8,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use object_store::throttle::ThrottleConfig;
 use silt_core::catalog::{JobOutput, KeyIndex};
 use silt_core::{JobId, TabletId};
+use silt_delta::checkpoint::{self, Manifest};
 use silt_delta::{Fetched, Settings, TabletStats, Want};
 use silt_host::Disk;
 use silt_log::{JobPlan, Maintenance, Op, Transaction};
@@ -170,6 +172,33 @@ async fn many_quiet_tables_share_few_packs() {
     let packs = cluster.packs().await;
     cluster.checkpoint(cluster.cut()).await.unwrap();
     assert_eq!(cluster.packs().await, packs);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_checkpoint_writes_each_pack_once() {
+    let mut cluster =
+        Cluster::start(1, &["delta-1"], Settings { pack_bytes: 1, ..Settings::default() }, <_>::default());
+    let slowness = ThrottleConfig { wait_put_per_call: Duration::from_secs(1), ..ThrottleConfig::default() };
+    cluster.run_throttled("delta-1", cluster.world.disk(), slowness);
+    (0..80)
+        .for_each(|n| write(&cluster, &mut Table::create(&cluster, &format!("t{n}"), 1, false), 0..1, Write::Upsert));
+    let began = Instant::now();
+    let written = checkpoint::write(&cluster.client, &cluster.store, cluster.cut()).await.unwrap();
+    assert!(began.elapsed() > Duration::from_secs(15));
+    assert_eq!(cluster.packs().await.len(), Manifest::read(&cluster.store, &written).await.unwrap().objects().len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_does_not_wait_for_writes_to_finish_resting() {
+    let cluster = two_nodes();
+    let mut table = Table::create(&cluster, "t", 1, false);
+    cluster.settle().await;
+    for rows in 1..20 {
+        write(&cluster, &mut table, rows..rows + 1, Write::Upsert);
+        let began = Instant::now();
+        let view = cluster.client.describe(&cluster.catalog(), table.id, cluster.lsn(), &[]).await.unwrap().remove(0);
+        assert!(view.chunks[0].rows == rows && began.elapsed() < Duration::from_millis(20));
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -330,6 +330,21 @@ mod tests {
     }
 
     #[test]
+    fn a_second_big_compaction_waits_for_its_tablets_moment() {
+        let mut order = orders(vec![holding(200 * MIB, 1)], &[], 0.1).remove(0);
+        (order.reason, order.plan.folds_delta) = (Reason::Upkeep, false);
+        let has_runner = |since_turn_ms, running: &[&Order]| {
+            let figures = Figures { since_turn: Duration::from_millis(since_turn_ms), ..Figures::default() };
+            let (catalog, figures) = (&Catalog::new(Epoch(1)), &BTreeMap::from([(order.plan.tablet, figures)]));
+            let (runners, settings) = (&["a".into()], &Settings::default());
+            let situation = Situation { catalog, figures, runners, running, pressure: 0.0, budget_bytes: 0, settings };
+            situation.runner_for(&order, &[]).is_some()
+        };
+        assert!(has_runner(0, &[]) && !has_runner(0, &[&order]));
+        assert!(has_runner(8000, &[&order]) && !has_runner(8000, &[&order; 3]));
+    }
+
+    #[test]
     fn a_checkpoint_is_not_starved_by_busier_tablets() {
         let awaited = Figures { is_awaited: true, ..holding(100 * MIB, 1) };
         let figures = [vec![holding(200 * MIB, 1); 10], vec![awaited]].concat();
