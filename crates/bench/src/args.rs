@@ -56,6 +56,9 @@ pub struct Args {
     pub sources: Option<u32>,
     #[arg(long, value_name = "N", help_heading = ALTER, value_parser = clap::value_parser!(u32).range(4..=10_000))]
     pub tables: Option<u32>,
+    /// Create `orders` with this many tablets
+    #[arg(long, value_name = "N", help_heading = ALTER)]
+    pub tablets: Option<u32>,
     /// Key `orders` by one more column, a random UUID
     #[arg(long, help_heading = ALTER, conflicts_with = "feed")]
     pub random_keys: bool,
@@ -152,7 +155,7 @@ impl Args {
         }
         plan.shape.sources = self.sources.unwrap_or(plan.shape.sources);
         plan.shape.tables = self.tables.unwrap_or(plan.shape.tables);
-        plan.shape.random_keys = self.random_keys;
+        (plan.shape.random_keys, plan.shape.tablets) = (self.random_keys, self.tablets);
         plan.dashboards_per_second = self.dashboards.unwrap_or(plan.dashboards_per_second);
         if let Some(at_once) = self.at_once {
             (plan.dashboards_at_once, plan.dashboards_per_second) = (at_once, 0.0);

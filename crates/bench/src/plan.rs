@@ -76,6 +76,7 @@ impl Size {
             speed: 1000.0,
             purges: false,
             random_keys: false,
+            tablets: None,
         };
         match self {
             Size::Smoke => Shape { orders: 200_000, changes_per_second: 800.0, sources: 8, tables: 50, ..stand_in },

@@ -63,6 +63,8 @@ pub struct Shape {
     pub purges: bool,
     /// Whether the key of `orders` is one more column, a random UUID, and not the rising `order_id`.
     pub random_keys: bool,
+    /// How many tablets `orders` starts with, if that is not left to the database.
+    pub tablets: Option<u32>,
 }
 
 /// A [`Shape`], laid out over slots, sources and tables.

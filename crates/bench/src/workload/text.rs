@@ -193,14 +193,23 @@ impl Workload {
             if statement.contains("t0003") {
                 let numbered = FIRST_NUMBERED..self.shape.tables;
                 statements.extend(numbered.map(|table| statement.replace("t0003", &table_name(table))));
-            } else if self.shape.random_keys {
-                let key = "order_key UUID PRIMARY KEY, order_id BIGINT NOT NULL";
-                statements.push(statement.replace("order_id       BIGINT PRIMARY KEY", key));
             } else {
-                statements.push(statement.to_owned());
+                statements.push(self.altered(statement.to_owned()));
             }
         }
         statements
+    }
+
+    /// A statement of the schema, with the shape's departures for `orders`.
+    fn altered(&self, mut statement: String) -> String {
+        if self.shape.random_keys {
+            let key = "order_key UUID PRIMARY KEY, order_id BIGINT NOT NULL";
+            statement = statement.replace("order_id       BIGINT PRIMARY KEY", key);
+        }
+        if let Some(tablets) = self.shape.tablets {
+            statement = statement.replace("WITH (", &format!("WITH (tablets = {tablets}, "));
+        }
+        statement
     }
 
     /// Input for a `COPY` of so many changes to `orders`.
