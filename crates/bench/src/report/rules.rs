@@ -95,16 +95,20 @@ pub fn is_steady(evidence: &Evidence) -> Verdict {
         let values: Vec<f64> = samples.iter().filter(|sample| period.contains(&sample.at)).filter_map(figure).collect();
         values.iter().sum::<f64>() / values.len() as f64
     };
-    let reached_budget = evidence.history.errors.contains_key("write 53000")
-        || total(&evidence.observations.metrics_growth("log"), "silt_log_writes_refused_total", "") > 0.0
-        || samples
-            .iter()
-            .filter_map(|sample| sample.metrics.get("delta"))
-            .any(|metrics| total(metrics, "silt_delta_used_bytes", "") > total(metrics, "silt_delta_budget_bytes", ""));
-    let mut passed = !reached_budget;
-    let mut detail = format!("the delta {} its budget", if reached_budget { "reached" } else { "stayed under" });
+    let share_of_budget = |sample: &DataSample| {
+        let delta = sample.metrics.get("delta")?;
+        Some(delta.get("silt_delta_used_bytes")? / delta.get("silt_delta_budget_bytes")?)
+    };
+    // A figure that could not be read gives no number, and fails.
+    let fullest = samples.iter().filter_map(share_of_budget).fold(f64::NAN, f64::max);
+    let refused = evidence.history.errors.contains_key("write 53000")
+        || total(&evidence.observations.metrics_growth("log"), "silt_log_writes_refused_total", "") > 0.0;
+    let mut passed = fullest < 1.0 && !refused;
+    let mut detail = format!("the delta took at most {:.0}% of its budget", 100.0 * fullest);
+    if refused {
+        detail += ", and writes were refused";
+    }
     for (name, figure) in figures {
-        // A figure that could not be read gives no number, and fails.
         let ratio =
             average(figure, end.saturating_sub(STEADY_WINDOW)..NEVER) / average(figure, start..start + STEADY_WINDOW);
         passed &= ratio <= 1.2;
