@@ -7,6 +7,8 @@ use std::time::Duration;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
+use crate::Urgency;
+
 #[derive(Clone)]
 pub struct Cores(Kind);
 
@@ -22,7 +24,8 @@ impl Cores {
     /// Real threads. Background work may take up to half of this process's cores.
     pub fn threads() -> std::io::Result<Self> {
         let threads = std::thread::available_parallelism()?.get().div_ceil(2);
-        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "background".into()).build();
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "background".into());
+        let pool = pool.start_handler(|_| Urgency::Background.adopt()).build();
         Ok(Self(Kind::Threads(Arc::new(pool.map_err(std::io::Error::other)?))))
     }
 

@@ -12,6 +12,7 @@ mod random;
 pub mod rpc;
 pub mod simulated;
 pub mod tcp;
+mod urgency;
 pub mod watch;
 
 use std::path::Path;
@@ -22,6 +23,7 @@ pub use self::cores::Cores;
 pub use self::disk::Disk;
 pub use self::random::Random;
 pub use self::rpc::Rpc;
+pub use self::urgency::Urgency;
 
 /// Cheap to clone.
 #[derive(Clone)]

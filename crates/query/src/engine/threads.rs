@@ -1,8 +1,8 @@
 //! The threads that queries run on: one set for planning and small queries, and one for large queries.
 //!
 //! Tokio runs tasks in turn, and a scan's turn is long. On shared threads, a small query would wait behind every
-//! partition of a large one at each of its steps. On threads of its own it waits only for the kernel, which favours
-//! threads that have been asleep.
+//! partition of a large one at each of its steps. On threads of its own it waits only for the kernel, which is told
+//! to put it first.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use silt_core::{Error, Result};
+use silt_host::Urgency;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
@@ -36,7 +37,8 @@ pub(super) struct Threads {
 impl Threads {
     pub(super) fn start(count: usize) -> Result<Self> {
         let count = if count > 0 { count } else { std::thread::available_parallelism()?.get() };
-        let (small, large) = (Pool::start("small-query", count)?, Pool::start("large-query", count)?);
+        let (small, large) =
+            (Pool::start("small-query", count, || {})?, Pool::start("large-query", count, || Urgency::Scan.adopt())?);
         let (turns, queue) = (Semaphore::new(count * TURNS_PER_THREAD), Mutex::new(Queue::new(Instant::now())));
         Ok(Self { small, large, turns, queue: Arc::new(queue), running: Arc::default() })
     }
@@ -100,11 +102,11 @@ impl Threads {
 struct Pool(Option<Runtime>);
 
 impl Pool {
-    fn start(name: &str, threads: usize) -> Result<Self> {
+    fn start(name: &str, threads: usize, on_start: fn()) -> Result<Self> {
         let mut builder = Builder::new_multi_thread();
         // New queries arrive on the global queue, and must not wait for dozens of long turns before it is looked at.
         builder.worker_threads(threads).thread_name(name).thread_stack_size(STACK_BYTES).global_queue_interval(2);
-        Ok(Self(Some(builder.enable_all().build()?)))
+        Ok(Self(Some(builder.on_thread_start(on_start).enable_all().build()?)))
     }
 
     fn has_idle_thread(&self) -> bool {

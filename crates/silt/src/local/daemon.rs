@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use futures::future::{join_all, try_join_all};
-use nix::sys::signal::{Signal, kill};
+use nix::sys::signal::{SigHandler, Signal, kill, signal};
 use nix::unistd::Pid;
 use silt_core::catalog::{MemberState, Role};
 use tokio::process::{Child, Command};
@@ -123,9 +123,11 @@ impl Daemon {
                 None => command.env_remove(name),
             };
         }
-        // SAFETY: `setsid` is safe to call between fork and exec. It lets the node outlive our terminal.
-        unsafe { command.pre_exec(|| Ok(nix::unistd::setsid().map(drop)?)) };
-        Ok(command.spawn()?)
+        // It outlives our terminal as under `nohup`, and not in a session of its own. Linux may share the cores equally
+        // among sessions, and one node's fold would then count for as much as another's commit.
+        // SAFETY: `signal` is safe to call between fork and exec, and this installs no handler.
+        unsafe { command.pre_exec(|| Ok(signal(Signal::SIGHUP, SigHandler::SigIgn).map(drop)?)) };
+        Ok(command.process_group(0).spawn()?)
     }
 
     async fn stop(&self, grace: Duration) -> Result<()> {

@@ -1,0 +1,28 @@
+//! Which threads give way when the cores are all busy.
+//!
+//! A query takes a dozen short steps (the network, the log, apply) for each long one. If those wait behind scans and
+//! folds, every query pays that wait a dozen times, and so does every write. So the threads that do long work lower
+//! their own priority. They still get a share, which a fold needs if the delta is not to fill.
+
+/// Threads that never say otherwise come before all of these.
+#[derive(Clone, Copy)]
+pub enum Urgency {
+    /// Long work that a client is waiting for.
+    Scan,
+    /// Work that nobody is waiting for.
+    Background,
+}
+
+impl Urgency {
+    /// For the calling thread, and those that it starts. Only on Linux does each thread have a priority of its own.
+    pub fn adopt(self) {
+        let steps = match self {
+            Self::Scan => 5,
+            Self::Background => 10,
+        };
+        if cfg!(target_os = "linux") {
+            // SAFETY: it takes no pointer. If it is refused, the thread keeps the priority that it had.
+            unsafe { nix::libc::nice(steps) };
+        }
+    }
+}
