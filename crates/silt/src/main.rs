@@ -1,5 +1,6 @@
 //! The one binary: a node of any role, the commands that run a cluster of them on one machine, and the S3 emulator.
 
+mod allocator;
 mod emulator;
 mod local;
 mod node;
@@ -11,9 +12,6 @@ mod size;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const EXAMPLE: &str = "\
 To begin:
@@ -76,6 +74,7 @@ impl Command {
 }
 
 fn main() -> ExitCode {
+    allocator::keep_freed_memory();
     match Arguments::parse().command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
