@@ -71,7 +71,8 @@ proptest! {
 
         let cut = cut.index(values.len());
         let (head, tail) = (builder.slice(0..cut), builder.slice(cut..values.len()));
-        prop_assert!(holds(&Vector::concat(&[&head, &tail]), &values));
+        let joined = Vector::concat(&[&head, &tail]);
+        prop_assert!(holds(&Vector::decode(&joined.to_bytes()).unwrap(), &values) && bounded(&joined.bounds(), &values));
         let mut bounds = head.bounds();
         bounds.include(&tail.bounds());
         prop_assert!(bounded(&bounds, &values));

@@ -1,4 +1,4 @@
-//! New vectors from the rows of others: what a fold does after sorting, and a reader when an open chunk has grown.
+//! New vectors from the rows of others: what a fold does after sorting.
 //!
 //! Dictionaries stay dictionaries. Each source word is hashed once, not once for each row.
 
@@ -19,18 +19,6 @@ impl Vector {
     #[must_use]
     pub fn take(&self, rows: &[u32]) -> Self {
         gather(self.class, &[self], rows.iter().map(|&row| (0, row as usize)))
-    }
-
-    /// All rows of each source in turn. There must be at least one.
-    pub fn concat(sources: &[&Vector]) -> Self {
-        let class = sources[0].class;
-        if !sources.iter().all(|source| matches!(source.values, Values::Ints { .. }) && source.nulls.is_none()) {
-            let rows = |(index, source): (u32, &&Vector)| (0..source.len() as u32).map(move |row| (index, row));
-            return Self::interleave(class, sources, &(0..).zip(sources).flat_map(rows).collect::<Vec<_>>());
-        }
-        let mut ints = Vec::with_capacity(sources.iter().map(|source| source.len()).sum());
-        sources.iter().for_each(|source| source.extend_ints(&mut ints));
-        Self::from_ints(class, &ints, None)
     }
 }
 

@@ -15,6 +15,7 @@ mod arrow_form;
 mod bounds;
 mod builder;
 mod codes;
+mod concat;
 mod interleave;
 mod scatter;
 mod short_words;
@@ -158,12 +159,6 @@ impl Vector {
             return self.clone();
         }
         Self::from_datums(to.class(), self.iter().map(|datum| from.widen(datum, to)))
-    }
-
-    /// Appends every row's integer, null rows' included. For vectors of [`Values::Ints`] only.
-    fn extend_ints(&self, out: &mut Vec<i64>) {
-        let Values::Ints { min, offsets, .. } = &self.values else { panic!("not a vector of integers") };
-        with_codes!(offsets, offsets => out.extend(offsets.iter().map(|at| min.wrapping_add_unsigned(at.wide()))));
     }
 
     #[inline]
