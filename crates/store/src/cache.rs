@@ -32,7 +32,7 @@ impl<K: Clone + Eq + Hash + Serialize + Send + Sync + 'static> CacheKey for K {}
 
 /// Every hit is a clone, so make it cheap: an `Arc`, or an enum of them.
 pub trait Cached: Clone + Send + Sync + 'static {
-    /// The memory that it holds.
+    /// The memory that it holds. It must never change.
     fn weight_bytes(&self) -> usize;
     fn encode(&self, out: &mut Vec<u8>);
     /// Sees only bytes that passed their checksum.

@@ -115,7 +115,7 @@ impl Distribution {
         let published =
             published.filter_map(|(id, bitmap)| Part::of_file(tablet.id, tablet.files.get(id)?, bitmap.dead));
         let published = published.map(Arc::new).collect_vec();
-        tokio::try_join!(self.warm(&reading, &catalog, &used, new, &gain), reading.masks(&published)).map(drop)
+        tokio::try_join!(self.warm(&reading, &catalog, &used, new, &gain), reading.tombstones(&published)).map(drop)
     }
 
     async fn warm_tables(&self, gain: Gain) {
@@ -157,7 +157,7 @@ impl Distribution {
                 return Ok(());
             }
             reading.touch(std::iter::once(&*part));
-            let (footer, _) = tokio::try_join!(reading.footer(&part), reading.masks(std::slice::from_ref(&part)))?;
+            let (footer, _) = tokio::try_join!(reading.footer(&part), reading.tombstones(std::slice::from_ref(&part)))?;
             let id = |&block: &u32| BlockId {
                 part: part.clone(),
                 block,

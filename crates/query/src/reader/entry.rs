@@ -36,7 +36,7 @@ pub(super) enum Entry {
     Footer(Arc<Footer>),
     /// In the type that it was written as.
     Vector(Arc<Vector>),
-    Tombstones(Arc<Tombstones>),
+    Tombstones(Tombstones),
 }
 
 /// A file's footer, and the rest of the file too if it is small.
@@ -71,7 +71,7 @@ impl Entry {
         vector
     }
 
-    pub fn into_tombstones(self) -> Arc<Tombstones> {
+    pub fn into_tombstones(self) -> Tombstones {
         let Self::Tombstones(tombstones) = self else { unreachable!("the key of tombstones holds tombstones") };
         tombstones
     }
@@ -86,14 +86,14 @@ impl Cached for Entry {
         match self {
             Self::Footer(footer) => footer.layout.size_bytes() + footer.bytes.len(),
             Self::Vector(vector) => vector.size_bytes(),
-            Self::Tombstones(tombstones) => tombstones.size_bytes(),
+            Self::Tombstones(tombstones) => tombstones.size_bytes,
         }
     }
 
     fn encode(&self, out: &mut Vec<u8>) {
         let written = match self {
             Self::Footer(footer) => postcard::to_io(&(FOOTER, &footer.bytes, footer.start, footer.checksum), out),
-            Self::Tombstones(tombstones) => postcard::to_io(&(TOMBSTONES, Flat::from(&**tombstones)), out),
+            Self::Tombstones(tombstones) => postcard::to_io(&(TOMBSTONES, Flat::from(tombstones)), out),
             Self::Vector(vector) => {
                 out.push(VECTOR);
                 return vector.encode(out);
@@ -110,7 +110,7 @@ impl Cached for Entry {
             }
             Some((&VECTOR, rest)) => Self::Vector(Arc::new(Vector::decode(rest)?)),
             Some((&TOMBSTONES, rest)) => {
-                Self::Tombstones(Arc::new(postcard::from_bytes::<Flat>(rest).map_err(Error::corrupt)?.into()))
+                Self::Tombstones(postcard::from_bytes::<Flat>(rest).map_err(Error::corrupt)?.try_into()?)
             }
             _ => return Err(Error::corrupt("a cache entry of no known kind")),
         })

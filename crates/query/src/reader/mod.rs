@@ -48,7 +48,7 @@ pub use self::pins::{Lasting, ReadSnapshot};
 use self::prefixes::Prefixes;
 pub use self::reading::{BlockId, Reading, Traffic};
 use self::residents::Residents;
-pub use self::tombstones::Masks;
+pub use self::tombstones::{Mask, Tombstones};
 pub use self::usage::{TableUse, Usage};
 use crate::scan::SiltTable;
 

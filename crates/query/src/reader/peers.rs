@@ -47,10 +47,7 @@ impl Reader {
     /// It never fetches, nor waits for a fetch, which may be the one that is borrowing.
     async fn at_hand(&self, key: &Key) -> Option<Entry> {
         match key.item {
-            Item::Tombstones => {
-                let first = self.0.prefixes.peek(key)?.into_tombstones().first(key.length)?;
-                Some(Entry::Tombstones(first.into()))
-            }
+            Item::Tombstones => self.0.prefixes.peek(key)?.into_tombstones().first(key.length).map(Entry::Tombstones),
             Item::Footer | Item::Vector { .. } => self.0.cache.get_without_fetching(key).await,
         }
     }

@@ -55,6 +55,11 @@ impl BlockId {
     }
 }
 
+/// The columns that each block was written with.
+fn written<'a>(blocks: &'a [BlockId], columns: &'a [Column]) -> impl Iterator<Item = (&'a BlockId, &'a Column)> {
+    blocks.iter().cartesian_product(columns).filter(|(block, column)| block.written_as(column.id).is_some())
+}
+
 /// One column of one block.
 pub(super) type VectorId = (BlockId, ColumnId);
 
@@ -92,8 +97,7 @@ impl Reading {
 
     /// For each block, a vector of each column in its present type.
     pub async fn vectors(&self, blocks: &[BlockId], columns: &[Column]) -> Result<Vec<Vec<Arc<Vector>>>> {
-        let ids =
-            blocks.iter().cartesian_product(columns).filter(|(block, column)| block.written_as(column.id).is_some());
+        let ids = written(blocks, columns);
         let (in_files, in_chunks): (Vec<_>, Vec<_>) = ids.partition_map(|(block, column)| match block.part.origin {
             Origin::File { .. } => Either::Left((block.clone(), column.id)),
             Origin::Chunk { .. } => Either::Right((block.clone(), column.id)),
@@ -114,6 +118,12 @@ impl Reading {
             if written_as.is_held_like(column.ty) { vector } else { Arc::new(vector.widen(written_as, column.ty)) }
         };
         Ok(blocks.iter().map(|block| columns.iter().map(|column| present(block, column)).collect()).collect())
+    }
+
+    /// Only brings them into the cache.
+    pub async fn fetch_chunks(&self, chunks: &[BlockId], columns: &[Column]) -> Result<()> {
+        let ids = written(chunks, columns).map(|(chunk, column)| (chunk.clone(), column.id));
+        self.chunk_vectors(ids.collect(), &self.traffic.cache_misses).await.map(drop)
     }
 
     async fn file_vectors(&self, ids: Vec<VectorId>, missed: Count) -> Result<Vec<Entry>> {

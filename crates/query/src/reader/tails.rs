@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use datafusion::physical_plan::metrics::Count;
+use futures::TryFutureExt;
 use futures::future::{try_join, try_join_all};
 use itertools::Itertools;
 use silt_core::{ColumnId, Error, PartId, Result, TabletId};
@@ -14,7 +15,7 @@ use super::entry::{Entry, Item};
 use super::parts::Part;
 use super::prefixes::{Gap, Prefix};
 use super::reading::{Reading, VectorId};
-use super::tombstones::{Masks, Tombstones};
+use super::tombstones::Tombstones;
 
 impl Reading {
     /// Each vector has at least its block's rows.
@@ -66,8 +67,8 @@ impl Reading {
         pieces.into_iter().map(decode).collect()
     }
 
-    /// The live rows of each part, which are exactly `rows - dead`.
-    pub async fn masks(&self, parts: &[Arc<Part>]) -> Result<Vec<Masks>> {
+    /// Exactly the first `dead` of each part.
+    pub async fn tombstones(&self, parts: &[Arc<Part>]) -> Result<Vec<Tombstones>> {
         let with_dead = parts.iter().filter(|part| part.dead > 0).collect_vec();
         let keys = with_dead.iter().map(|part| self.key(part, Item::Tombstones, part.dead)).collect_vec();
         let fill = |gaps: Vec<Gap>| {
@@ -75,20 +76,16 @@ impl Reading {
                 .extend_tombstones(gaps.into_iter().map(|gap| (with_dead[gap.want].clone(), gap.before)).collect())
         };
         let mut kept = self.reader.0.prefixes.get(&keys, fill).await?.into_iter();
-        let masks = parts.iter().map(|part| {
-            let masks = match part.dead {
-                0 => Some(Masks::all_live()),
-                dead => kept.next().expect("it was asked for").into_tombstones().masks_at(dead),
-            };
-            async move {
-                match masks {
-                    Some(masks) => Ok(masks),
-                    // What is kept starts from a bitmap that is newer than this snapshot.
-                    None => Ok(self.tombstones_afresh(part).await?.masks_at(part.dead).expect("it ends at that count")),
-                }
-            }
+        let found = parts.iter().map(|part| match part.dead {
+            0 => Some(Tombstones::none()),
+            dead => kept.next().expect("it was asked for").into_tombstones().first(dead),
         });
-        try_join_all(masks.collect_vec()).await
+        let mut found = found.collect_vec();
+        // What is kept of these starts from a bitmap that is newer than this snapshot.
+        let too_new = found.iter_mut().zip(parts).filter(|(found, _)| found.is_none());
+        let afresh = too_new.map(|(found, part)| self.tombstones_afresh(part).map_ok(|afresh| *found = Some(afresh)));
+        try_join_all(afresh.collect_vec()).await?;
+        Ok(found.into_iter().flatten().collect())
     }
 
     async fn extend_tombstones(self, gaps: Vec<(Arc<Part>, Option<Prefix>)>) -> Result<Vec<Entry>> {
@@ -98,15 +95,15 @@ impl Reading {
         let lacking = gaps.iter().map(|gap| (&*gap.0, from(gap))).collect_vec();
         let start = async |(part, before): &(Arc<Part>, Option<Prefix>)| match before {
             Some(before) => Ok(before.clone().entry().await?.into_tombstones()),
-            None => self.published_tombstones(part).await.map(Arc::new),
+            None => self.published_tombstones(part).await,
         };
         let (starts, tails) = try_join(try_join_all(gaps.iter().map(start)), self.fetch_tombstones(&lacking)).await?;
-        let finish = async |part: &Part, start: Arc<Tombstones>, tail: Option<Vec<u32>>| {
+        let finish = async |part: &Part, start: Tombstones, tail: Option<Vec<u32>>| {
             let tombstones = match tail {
                 Some(tail) => start.extended(&tail, part.rows).map_err(|error| error.context(part.id))?,
                 None => self.tombstones_afresh(part).await?,
             };
-            Ok(Entry::Tombstones(Arc::new(tombstones)))
+            Ok(Entry::Tombstones(tombstones))
         };
         let finished = itertools::izip!(&gaps, starts, tails).map(|((part, _), start, tail)| finish(part, start, tail));
         try_join_all(finished.collect_vec()).await
@@ -121,14 +118,14 @@ impl Reading {
     }
 
     async fn published_tombstones(&self, part: &Part) -> Result<Tombstones> {
-        let Some(bitmap) = part.bitmap() else { return Tombstones::from_bitmap([], part.rows) };
+        let Some(bitmap) = part.bitmap() else { return Ok(Tombstones::none()) };
         let read = async {
             let bytes = self.read_store(std::slice::from_ref(&bitmap.extent)).await?.remove(0);
             let tombstones = Tombstones::from_bitmap(DeleteBitmap::decode(&bytes, part.id, bitmap)?.dead, part.rows)?;
-            Ok(vec![Entry::Tombstones(Arc::new(tombstones))])
+            Ok(vec![Entry::Tombstones(tombstones)])
         };
         let mut entries = self.reader.read_or_borrow(&[self.key(part, Item::Tombstones, bitmap.dead)], read).await?;
-        Ok(Arc::unwrap_or_clone(entries.remove(0).into_tombstones()))
+        Ok(entries.remove(0).into_tombstones())
     }
 
     /// Each part's tombstones from that count to the snapshot's. `None` where the first have left the delta.

@@ -1,14 +1,17 @@
 //! Which rows of a part are live, at any count of its tombstones.
 //!
-//! Nearly every query sees a different count, so masks are never built afresh. They are kept at the highest count
-//! that this node has seen, beside the tombstones that led there. A newer snapshot clears a few more bits and an
-//! older one sets a few again, and either copies only the blocks that it changes.
+//! Nearly every query sees a different count, and reads only some of the part's blocks. So tombstones are filed by block
+//! as they arrive, and a block's mask is brought to a count only when a query asks for it: a newer snapshot clears a few
+//! more bits, and an older one sets a few again. The mask is copied only if another query is still reading it.
 //!
 //! ```text
-//! bitmap {3}, then 7 40 8       kept at 4: {3, 7, 8, 40} dead       at 2: revive 40 and 8
+//! bitmap {3}, then 7 40 8       last asked at 4: {3, 7, 8, 40} dead       now at 2: revive 40 and 8
 //! ```
 
+use std::sync::Arc;
+
 use datafusion::arrow::buffer::{BooleanBuffer, Buffer};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use silt_core::{Error, Result};
 use silt_part::BLOCK_ROWS;
@@ -17,113 +20,161 @@ const BLOCK_WORDS: usize = BLOCK_ROWS as usize / 64;
 
 /// The first tombstones of one part. It has no `Default`: "not loaded yet" is not "nothing deleted".
 #[derive(Clone)]
-pub(super) struct Tombstones {
-    /// How many came as a bitmap, whose order is unknown. No lower count can be served.
-    base: u32,
-    /// The positions of the rest, in the order that they died.
-    tail: imbl::Vector<u32>,
-    masks: Masks,
+pub struct Tombstones {
+    count: u32,
+    /// Shared with longer and shorter prefixes. It only grows, so what they add changes nothing here.
+    history: Arc<Mutex<History>>,
+    /// As of when this was made. The cache needs a weight that never changes.
+    pub(super) size_bytes: usize,
 }
 
-/// A bit for each row of each block, set while the row lives. A block in which nothing has died has no mask.
-#[derive(Clone)]
-pub struct Masks(Vec<Option<Buffer>>);
+struct History {
+    /// How many came as a bitmap, whose order is unknown. No lower count can be served.
+    base: u32,
+    count: u32,
+    blocks: Vec<Block>,
+}
+
+#[derive(Default)]
+struct Block {
+    /// The tombstones after the bitmap: each one's number among the part's, and its row.
+    deaths: Vec<(u32, u16)>,
+    /// A bit for each row, set while it lives, under the first `applied` of them. Absent until a row is dead.
+    mask: Option<Buffer>,
+    applied: usize,
+    dead_in_bitmap: u32,
+}
+
+/// The live rows of a block in which some have died.
+pub struct Mask {
+    pub live: BooleanBuffer,
+    pub dead: u32,
+}
 
 impl Tombstones {
-    /// From the positions in a published bitmap, which may be none.
-    pub fn from_bitmap(dead: impl IntoIterator<Item = u32>, rows: u32) -> Result<Self> {
-        let mut masks = Masks::all_live();
-        let mut base = 0;
-        masks.flip(dead.into_iter().inspect(|_| base += 1), rows, true)?;
-        Ok(Self { base, tail: imbl::Vector::new(), masks })
+    pub(super) fn none() -> Self {
+        Self::of_masks(Vec::new())
     }
 
-    pub fn count(&self) -> u32 {
-        self.base + self.tail.len() as u32
+    /// From the positions in a published bitmap.
+    pub(super) fn from_bitmap(dead: impl IntoIterator<Item = u32>, rows: u32) -> Result<Self> {
+        let mut masks = vec![None; rows.div_ceil(BLOCK_ROWS) as usize];
+        for position in dead {
+            let (block, row) = place(position, rows)?;
+            flip(masks[block].get_or_insert_with(all_live), row, true)?;
+        }
+        Ok(Self::of_masks(masks))
+    }
+
+    fn of_masks(masks: Vec<Option<Vec<u64>>>) -> Self {
+        let block = |mask: Option<Vec<u64>>| Block {
+            dead_in_bitmap: mask.iter().flatten().map(|word| word.count_zeros()).sum(),
+            mask: mask.map(Buffer::from_vec),
+            ..Block::default()
+        };
+        let blocks = Vec::from_iter(masks.into_iter().map(block));
+        let count = blocks.iter().map(|block| block.dead_in_bitmap).sum();
+        let size_bytes = blocks.iter().map(Block::size_bytes).sum();
+        Self { count, history: Arc::new(Mutex::new(History { base: count, count, blocks })), size_bytes }
     }
 
     /// With the tombstones that come next, in a part of this many rows.
-    pub fn extended(&self, positions: &[u32], rows: u32) -> Result<Self> {
-        let mut extended = self.clone();
-        extended.masks.flip(positions.iter().copied(), rows, true)?;
-        extended.tail.extend(positions.iter().copied());
-        Ok(extended)
+    pub(super) fn extended(&self, positions: &[u32], rows: u32) -> Result<Self> {
+        let history = &mut *self.history.lock();
+        let blocks = history.blocks.len().max(rows.div_ceil(BLOCK_ROWS) as usize);
+        history.blocks.resize_with(blocks, Block::default);
+        // Another query may have brought some of them already.
+        for &position in positions.iter().skip((history.count - self.count) as usize) {
+            let (block, row) = place(position, rows)?;
+            history.blocks[block].deaths.push((history.count, row));
+            history.count += 1;
+        }
+        let size_bytes = history.blocks.iter().map(Block::size_bytes).sum();
+        Ok(Self { count: self.count + positions.len() as u32, history: self.history.clone(), size_bytes })
     }
 
-    /// The masks under the first `dead` tombstones, unless that count is out of reach.
-    pub fn masks_at(&self, dead: u32) -> Option<Masks> {
-        let later = self.count().checked_sub(dead).filter(|_| dead >= self.base)?;
-        let mut masks = self.masks.clone();
-        masks.flip(self.tail.iter().rev().take(later as usize).copied(), u32::MAX, false).ok()?;
-        Some(masks)
+    /// Only the first `count`, unless that is out of reach.
+    pub(super) fn first(&self, count: u32) -> Option<Self> {
+        let is_in_reach = (self.history.lock().base..=self.count).contains(&count);
+        is_in_reach.then(|| Self { count, ..self.clone() })
     }
 
-    /// Only the first `dead`, as if they had come in a bitmap.
-    pub fn first(&self, dead: u32) -> Option<Self> {
-        Some(Self { base: dead, tail: imbl::Vector::new(), masks: self.masks_at(dead)? })
-    }
-
-    pub fn size_bytes(&self) -> usize {
-        let masks = self.masks.0.iter().flatten().count() * BLOCK_WORDS * size_of::<u64>();
-        masks + self.masks.0.len() * size_of::<Buffer>() + self.tail.len() * size_of::<u32>()
+    /// Of a block that has so many rows. `None` if all are live.
+    pub fn mask(&self, block: u32, rows: u32) -> Result<Option<Mask>> {
+        let mut history = self.history.lock();
+        let Some(block) = history.blocks.get_mut(block as usize) else { return Ok(None) };
+        block.bring_to(self.count)?;
+        let dead = block.dead_in_bitmap + block.applied as u32;
+        let mask = block.mask.clone().filter(|_| dead > 0);
+        Ok(mask.map(|mask| Mask { live: BooleanBuffer::new(mask, 0, rows as usize), dead }))
     }
 }
 
-impl Masks {
-    pub fn all_live() -> Self {
-        Self(Vec::new())
+impl Block {
+    /// As it will be once its mask has been asked for.
+    fn size_bytes(&self) -> usize {
+        let mask_words = if self.mask.is_some() || !self.deaths.is_empty() { BLOCK_WORDS } else { 0 };
+        size_of::<Self>() + mask_words * size_of::<u64>() + self.deaths.capacity() * size_of::<(u32, u16)>()
     }
 
-    /// The live ones among the first `rows` rows of a block. `None` means all of them.
-    pub fn block(&self, block: u32, rows: u32) -> Option<BooleanBuffer> {
-        let mask = self.0.get(block as usize)?.clone()?;
-        Some(BooleanBuffer::new(mask, 0, rows as usize))
-    }
-
-    /// Kills live rows, or revives dead ones. Every bit must change, which is what makes the dead count exact.
-    fn flip(&mut self, positions: impl Iterator<Item = u32>, rows: u32, were_live: bool) -> Result<()> {
-        let mut copies: Vec<Option<Vec<u64>>> = Vec::new();
-        for position in positions {
-            if position >= rows {
-                return Err(Error::corrupt(format!("a tombstone names row {position} of {rows}")));
-            }
-            let (block, row) = ((position / BLOCK_ROWS) as usize, (position % BLOCK_ROWS) as usize);
-            if block >= copies.len() {
-                copies.resize(block + 1, None);
-                self.0.resize(self.0.len().max(block + 1), None);
-            }
-            let words = copies[block].get_or_insert_with(|| match &self.0[block] {
-                Some(mask) => mask.typed_data().to_vec(),
-                None => vec![u64::MAX; BLOCK_WORDS],
-            });
-            let (word, bit) = (&mut words[row / 64], 1 << (row % 64));
-            if (*word & bit != 0) != were_live {
-                return Err(Error::corrupt(format!("row {position} has two tombstones")));
-            }
-            *word ^= bit;
+    fn bring_to(&mut self, count: u32) -> Result<()> {
+        let wanted = self.deaths.partition_point(|&(number, _)| number < count);
+        if wanted == self.applied {
+            return Ok(());
         }
-        for (mask, copy) in self.0.iter_mut().zip(copies) {
-            if let Some(words) = copy {
-                *mask = Some(Buffer::from_vec(words));
-            }
+        let own = |mask: Buffer| mask.into_vec().unwrap_or_else(|shared| shared.typed_data().to_vec());
+        let mut words = self.mask.take().map_or_else(all_live, own);
+        let mut outcome = Ok(());
+        while outcome.is_ok() && self.applied != wanted {
+            let kills = self.applied < wanted;
+            let next = if kills { self.applied } else { self.applied - 1 };
+            outcome =
+                flip(&mut words, self.deaths[next].1, kills).inspect(|()| self.applied = next + usize::from(kills));
         }
-        Ok(())
+        self.mask = Some(Buffer::from_vec(words));
+        outcome
     }
 }
 
-/// The form that the disk cache holds.
+fn all_live() -> Vec<u64> {
+    vec![u64::MAX; BLOCK_WORDS]
+}
+
+fn place(position: u32, rows: u32) -> Result<(usize, u16)> {
+    if position >= rows {
+        return Err(Error::corrupt(format!("a tombstone names row {position} of {rows}")));
+    }
+    Ok(((position / BLOCK_ROWS) as usize, (position % BLOCK_ROWS) as u16))
+}
+
+/// Kills a live row, or revives a dead one. The bit must change, which is what makes the dead count exact.
+#[inline]
+fn flip(words: &mut [u64], row: u16, was_live: bool) -> Result<()> {
+    let (word, bit) = (&mut words[usize::from(row / 64)], 1 << (row % 64));
+    if (*word & bit != 0) != was_live {
+        return Err(Error::corrupt(format!("row {row} of a block has two tombstones")));
+    }
+    *word ^= bit;
+    Ok(())
+}
+
+/// The form that the disk cache holds and peers lend: as if all had come in a bitmap.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Flat(u32, imbl::Vector<u32>, Vec<Option<Vec<u64>>>);
+pub(super) struct Flat(Result<Vec<Option<Vec<u64>>>>);
 
 impl From<&Tombstones> for Flat {
-    fn from(Tombstones { base, tail, masks }: &Tombstones) -> Self {
-        Self(*base, tail.clone(), masks.0.iter().map(|mask| Some(mask.as_ref()?.typed_data().to_vec())).collect())
+    fn from(tombstones: &Tombstones) -> Self {
+        let blocks = tombstones.history.lock().blocks.len() as u32;
+        let words = |mask: Mask| mask.live.inner().typed_data().to_vec();
+        Self((0..blocks).map(|block| Ok(tombstones.mask(block, BLOCK_ROWS)?.map(words))).collect())
     }
 }
 
-impl From<Flat> for Tombstones {
-    fn from(Flat(base, tail, masks): Flat) -> Self {
-        Self { base, tail, masks: Masks(masks.into_iter().map(|words| words.map(Buffer::from_vec)).collect()) }
+impl TryFrom<Flat> for Tombstones {
+    type Error = Error;
+
+    fn try_from(Flat(masks): Flat) -> Result<Self> {
+        masks.map(Self::of_masks)
     }
 }
 
@@ -136,38 +187,59 @@ mod tests {
 
     const ROWS: u32 = 2 * BLOCK_ROWS + 100;
 
-    fn dead_rows(masks: &Masks) -> Vec<u32> {
-        let dead = |block: u32| {
-            let dead = masks.block(block, BLOCK_ROWS).map(|live| Vec::from_iter((!&live).set_indices_u32()));
-            dead.into_iter().flatten().map(move |row| block * BLOCK_ROWS + row)
-        };
-        (0..3).flat_map(dead).collect()
+    fn masks(tombstones: &Tombstones) -> Vec<Option<Mask>> {
+        (0..3).map(|block| tombstones.mask(block, BLOCK_ROWS).unwrap()).collect()
+    }
+
+    fn dead_rows(masks: &[Option<Mask>]) -> Vec<u32> {
+        let mut rows = Vec::new();
+        for (block, Mask { live, dead }) in (0..).zip(masks).filter_map(|(block, mask)| Some((block, mask.as_ref()?))) {
+            assert_eq!(live.count_set_bits() as u32 + dead, BLOCK_ROWS);
+            rows.extend((!live).set_indices_u32().map(|row| block * BLOCK_ROWS + row));
+        }
+        rows
     }
 
     proptest! {
         #[test]
-        fn every_count_from_the_bitmap_on_is_a_prefix(order in prop::collection::vec(0..ROWS, 5..40), step in 1_usize..9) {
+        fn every_count_from_the_bitmap_on_is_a_prefix(
+            order in prop::collection::vec(0..ROWS, 5..40),
+            steps in prop::collection::vec((any::<prop::sample::Index>(), 0_usize..9), 1..20),
+            counts in prop::collection::vec(0_u32..40, 1..20),
+        ) {
             let order = Vec::from_iter(order.into_iter().unique());
+            let first = |count: u32| Vec::from_iter(order[..count as usize].iter().copied().sorted());
             let mut kept = vec![Tombstones::from_bitmap(order[..2].iter().copied(), ROWS).unwrap()];
-            for next in order[2..].chunks(step) {
-                kept.push(kept.last().unwrap().extended(next, ROWS).unwrap());
+            // Any prefix may be extended, not only the longest.
+            for (which, more) in steps {
+                let next = Vec::from_iter(order[which.get(&kept).count as usize..].iter().copied().take(more));
+                kept.push(which.get(&kept).extended(&next, ROWS).unwrap());
             }
-            kept.push(Flat::from(kept.last().unwrap()).into());
-            // The earlier ones are checked too: queries still hold them, so extending must not have changed them.
-            for (tombstones, dead) in kept.iter().cartesian_product(0..=order.len()) {
-                let served = (2..=tombstones.count() as usize).contains(&dead);
-                let expected = served.then(|| Vec::from_iter(order[..dead].iter().copied().sorted()));
-                prop_assert_eq!(tombstones.masks_at(dead as u32).as_ref().map(dead_rows), expected);
+            let mut held = Vec::new();
+            for (tombstones, &count) in kept.iter().cartesian_product(&counts) {
+                let served = tombstones.first(count);
+                prop_assert_eq!(served.is_some(), (2..=tombstones.count).contains(&count));
+                let Some(served) = served else { continue };
+                let flattened = Tombstones::try_from(Flat::from(&served)).unwrap();
+                prop_assert_eq!((flattened.count, dead_rows(&masks(&flattened))), (count, first(count)));
+                prop_assert_eq!(dead_rows(&masks(&served)), first(count));
+                held.extend((count % 3 == 0).then(|| (count, masks(&served))));
+            }
+            // Queries were still reading these, so nothing since may have changed them.
+            for (count, masks) in held {
+                prop_assert_eq!(dead_rows(&masks), first(count));
             }
         }
     }
 
     #[test]
     fn a_tombstone_that_would_spoil_the_count_is_refused() {
-        let tombstones = Tombstones::from_bitmap([3], 10).unwrap();
-        assert!(tombstones.extended(&[9], 10).is_ok());
-        for spoiled in [&[3][..], &[4, 4], &[10]] {
-            assert!(tombstones.extended(spoiled, 10).is_err());
-        }
+        let is_refused = |next: &[u32]| {
+            let before = Tombstones::from_bitmap([3], 10).unwrap();
+            let outcome = before.extended(next, 10).and_then(|after| after.mask(0, 10));
+            assert_eq!(dead_rows(&masks(&before)), [3]);
+            outcome.is_err()
+        };
+        assert_eq!([&[9][..], &[3], &[4, 4], &[10]].map(is_refused), [false, true, true, true]);
     }
 }

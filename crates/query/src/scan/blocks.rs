@@ -9,16 +9,16 @@ use std::sync::Arc;
 use datafusion::arrow::array::BooleanBufferBuilder;
 use datafusion::arrow::buffer::BooleanBuffer;
 use datafusion::common::runtime::SpawnedTask;
-use futures::future::{BoxFuture, try_join, try_join_all};
+use futures::future::{BoxFuture, try_join_all, try_join3};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use silt_core::{Class, Error, Result};
+use silt_core::{Class, Error, PartId, Result};
 use silt_part::{BLOCK_ROWS, Vector};
 
 use super::condition::Span;
 use super::counters::ScanCounters;
 use super::spec::{Rows, ScanSpec, Slice};
-use crate::reader::{BlockId, Footer, Masks, Reading};
+use crate::reader::{BlockId, Footer, Mask, Part, Reading, Tombstones};
 
 /// About how much is asked for at once.
 const BATCH_BYTES: u64 = 4 << 20;
@@ -54,17 +54,19 @@ pub(super) async fn survey(spec: &ScanSpec, reading: &Reading, counters: &ScanCo
         async |slice: &Slice| if spec.columns.is_empty() { Ok(None) } else { reading.footer(&slice.part).await };
     let masked = spec.slices.iter().filter(|slice| matches!(slice.rows, Rows::LiveIn(_)));
     let masked: Vec<_> = masked.map(|slice| slice.part.clone()).collect();
-    let (footers, masks) = try_join(try_join_all(spec.slices.iter().map(footer)), reading.masks(&masked)).await?;
+    let footers = try_join_all(spec.slices.iter().map(footer));
+    let (footers, masks, ()) =
+        try_join3(footers, reading.tombstones(&masked), fetch_newest(spec, reading, &masked)).await?;
 
     let (mut wanted, mut masks) = (Vec::new(), masks.into_iter());
     counters.parts_pruned.add(spec.parts_pruned);
     for (slice, footer) in spec.slices.iter().zip(footers) {
         let candidates = match &slice.rows {
-            Rows::LiveIn(ranges) => live_blocks(slice, ranges, &masks.next().expect("it was asked for")),
+            Rows::LiveIn(ranges) => live_blocks(slice, ranges, &masks.next().expect("it was asked for"))?,
             Rows::At(positions) => picked_blocks(slice, positions),
         };
         let before = wanted.len();
-        for Candidate { block, live, dead } in candidates {
+        for Candidate { block, live, live_rows, dead } in candidates {
             let id =
                 BlockId { part: slice.part.clone(), block, rows: slice.part.block_rows(block), footer: footer.clone() };
             if footer.as_ref().is_some_and(|footer| !may_match(spec, footer, block)) {
@@ -72,7 +74,7 @@ pub(super) async fn survey(spec: &ScanSpec, reading: &Reading, counters: &ScanCo
                 continue;
             }
             counters.dead_rows_skipped.add(dead);
-            if live.as_ref().is_none_or(|live| live.count_set_bits() > 0) {
+            if live_rows > 0 {
                 wanted.push(Wanted { size_bytes: guess_size(spec, &id), id, live });
             }
         }
@@ -81,23 +83,38 @@ pub(super) async fn survey(spec: &ScanSpec, reading: &Reading, counters: &ScanCo
     Ok(deal(wanted, spec.partitions))
 }
 
+/// Each tablet's last chunk has probably grown. Asking now, beside the tombstones, saves a trip to the delta.
+async fn fetch_newest(spec: &ScanSpec, reading: &Reading, parts: &[Arc<Part>]) -> Result<()> {
+    let newest = parts.chunk_by(|a, b| a.tablet == b.tablet).filter_map(|parts| parts.last());
+    let chunks = newest.filter(|part| matches!(part.id, PartId::Chunk(_)));
+    let mut size_bytes = 0;
+    let ids =
+        chunks.map(|part| BlockId { part: part.clone(), block: 0, rows: part.rows, footer: None }).take_while(|id| {
+            size_bytes += guess_size(spec, id);
+            size_bytes <= READ_AHEAD_BYTES
+        });
+    reading.fetch_chunks(&Vec::from_iter(ids), &spec.columns).await
+}
+
 struct Candidate {
     block: u32,
     live: Option<BooleanBuffer>,
+    live_rows: u32,
     dead: usize,
 }
 
-fn live_blocks(slice: &Slice, ranges: &[Range<u32>], masks: &Masks) -> Vec<Candidate> {
+fn live_blocks(slice: &Slice, ranges: &[Range<u32>], tombstones: &Tombstones) -> Result<Vec<Candidate>> {
     let candidate = |range: &Range<u32>, block: u32| {
         let (first, rows) = (block * BLOCK_ROWS, slice.part.block_rows(block));
         let inside = range.start.saturating_sub(first)..(range.end - first).min(rows);
-        let mut live = masks.block(block, rows);
+        let mask = tombstones.mask(block, rows).map_err(|error| error.context(slice.part.id))?;
+        let (mut live, mut live_rows) = mask.map_or((None, rows), |Mask { live, dead }| (Some(live), rows - dead));
         if inside.len() < rows as usize {
             let inside = BooleanBuffer::collect_bool(rows as usize, |row| inside.contains(&(row as u32)));
-            live = Some(live.map_or(inside.clone(), |live| &live & &inside));
+            let both = live.map_or(inside.clone(), |live| &live & &inside);
+            (live_rows, live) = (both.count_set_bits() as u32, Some(both));
         }
-        let dead = live.as_ref().map_or(0, |live| inside.len() - live.count_set_bits());
-        Candidate { block, live, dead }
+        Ok(Candidate { block, live, live_rows, dead: inside.len() - live_rows as usize })
     };
     let blocks = |range: &Range<u32>| range.start / BLOCK_ROWS..range.end.div_ceil(BLOCK_ROWS);
     ranges.iter().flat_map(|range| blocks(range).map(move |block| candidate(range, block))).collect()
@@ -109,7 +126,7 @@ fn picked_blocks(slice: &Slice, positions: &[u32]) -> Vec<Candidate> {
         let mut live = BooleanBufferBuilder::new(0);
         live.append_n(slice.part.block_rows(block) as usize, false);
         positions.iter().for_each(|position| live.set_bit((position % BLOCK_ROWS) as usize, true));
-        Candidate { block, live: Some(live.finish()), dead: 0 }
+        Candidate { block, live: Some(live.finish()), live_rows: positions.len() as u32, dead: 0 }
     };
     positions.chunk_by(|a, b| a / BLOCK_ROWS == b / BLOCK_ROWS).map(candidate).collect()
 }
