@@ -10,9 +10,10 @@
 //! 3. [`reading`]: footers and vectors, under the present schema. [`entry`] is how the cache holds them, and
 //!    [`peers`] stand in for a store that is away.
 //! 4. [`tails`]: what the delta has gained, which [`prefixes`] fetches once and [`tombstones`] turns into masks.
-//! 5. [`residents`]: retired parts leave the cache.
+//! 5. [`residents`]: retired parts leave the cache. So do blocks that only had [`glances`].
 
 mod entry;
+mod glances;
 mod keys;
 mod parts;
 mod peers;
@@ -40,6 +41,7 @@ use tokio::sync::watch;
 
 use self::entry::Cache;
 pub use self::entry::Footer;
+use self::glances::Glances;
 pub use self::keys::Found;
 use self::parts::Descriptions;
 pub use self::parts::{Part, PartView, TableView};
@@ -71,6 +73,7 @@ struct Inner {
     prefixes: Arc<Prefixes>,
     descriptions: Descriptions,
     residents: Residents,
+    glances: Glances,
     pins: Pins,
     usage: Usage,
 }
@@ -101,6 +104,7 @@ impl Reader {
             cache_bytes: size.memory_bytes + size.disk_bytes,
             descriptions: Descriptions::new(),
             residents: Residents::default(),
+            glances: Glances::new(size.memory_bytes),
             pins: Pins::default(),
             usage: Usage::default(),
         }))

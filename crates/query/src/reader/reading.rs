@@ -10,14 +10,14 @@ use datafusion::physical_plan::metrics::Count;
 use futures::future::{try_join, try_join_all};
 use itertools::{Either, Itertools};
 use metrics::counter;
-use silt_core::{Column, ColumnId, ColumnType, Error, ErrorKind, Extent, Lsn, Result, TabletId};
+use silt_core::{Column, ColumnId, ColumnType, Error, ErrorKind, Extent, Lsn, Result, TableId, TabletId};
 use silt_delta::{Fetched, Want};
 use silt_part::Vector;
 use silt_store::Store;
 
-use super::Reader;
 use super::entry::{Entry, Footer, Item, Key};
 use super::parts::{Origin, Part};
+use super::{Inner, Reader};
 
 /// A file of up to this size comes whole with its footer: more bytes, but one request.
 const SMALL_FILE_BYTES: u64 = 2 << 20;
@@ -118,6 +118,17 @@ impl Reading {
             if written_as.is_held_like(column.ty) { vector } else { Arc::new(vector.widen(written_as, column.ty)) }
         };
         Ok(blocks.iter().map(|block| columns.iter().map(|column| present(block, column)).collect()).collect())
+    }
+
+    /// For a look-up that has read these columns of a block, and wanted only a few of its rows.
+    pub fn note_glance(&self, table: TableId, block: &BlockId, columns: &[Column], vectors: &[Arc<Vector>]) {
+        let Inner { usage, glances, cache, .. } = &*self.reader.0;
+        let scanned = usage.of(table).map_or(Vec::new(), |used| used.columns);
+        let unscanned =
+            columns.iter().zip(vectors).filter(|(it, _)| block.footer.is_some() && !scanned.contains(&it.id));
+        let size_bytes = unscanned.clone().map(|(_, vector)| vector.size_bytes() as u64).sum();
+        let keys = unscanned.map(|(column, _)| self.vector_key(&(block.clone(), column.id))).collect();
+        glances.note((block.part.id, block.block), keys, size_bytes).iter().for_each(|key| cache.remove(key));
     }
 
     /// Only brings them into the cache.

@@ -179,6 +179,9 @@ pub(super) fn read(spec: Arc<ScanSpec>, reading: Reading, wanted: Vec<Wanted>) -
         let load = async move {
             let (ids, masks): (Vec<_>, Vec<_>) = batch.into_iter().map(|block| (block.id, block.live)).unzip();
             let vectors = reading.vectors(&ids, &spec.columns).await?;
+            for (id, read) in ids.iter().zip(&vectors).filter(|_| spec.is_lookup()) {
+                reading.note_glance(spec.table, id, &spec.columns, read);
+            }
             let blocks = itertools::izip!(ids, vectors, masks).map(|(id, vectors, live)| Block { id, vectors, live });
             let blocks = blocks.filter_map(move |block| with_partners(&spec, block).map(Ok));
             Ok::<_, Error>(stream::iter(blocks))

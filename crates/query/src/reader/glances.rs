@@ -1,0 +1,81 @@
+//! Keeps look-ups by key from filling the cache.
+//!
+//! To read one row of a file is to read its whole block, which may be megabytes in columns that no scan wants. One
+//! random look-up a second would soon take more memory than all the dashboards. So a block that has been looked into
+//! only once is on trial, and those on trial share a small part of the cache. A second look-up makes it an ordinary one.
+
+use std::collections::VecDeque;
+
+use parking_lot::Mutex;
+use silt_core::PartId;
+
+use super::entry::Key;
+
+/// Of the cache's memory.
+const SHARE: u64 = 16;
+const BLOCKS_REMEMBERED: usize = 1 << 14;
+
+type BlockName = (PartId, u32);
+
+pub(super) struct Glances {
+    most_bytes: u64,
+    state: Mutex<State>,
+}
+
+struct State {
+    /// Whether each was looked into again. That is remembered for longer than the block stays.
+    seen_again: quick_cache::unsync::Cache<BlockName, bool>,
+    /// Oldest first, each with its size.
+    on_trial: VecDeque<(BlockName, Vec<Key>, u64)>,
+    size_bytes: u64,
+}
+
+impl Glances {
+    pub fn new(cache_memory_bytes: u64) -> Self {
+        let seen_again = quick_cache::unsync::Cache::new(BLOCKS_REMEMBERED);
+        let state = Mutex::new(State { seen_again, on_trial: VecDeque::new(), size_bytes: 0 });
+        Self { most_bytes: cache_memory_bytes / SHARE, state }
+    }
+
+    /// A look-up has read these vectors of one block. Returns those that should now leave the cache.
+    pub fn note(&self, block: BlockName, vectors: Vec<Key>, size_bytes: u64) -> Vec<Key> {
+        let state = &mut *self.state.lock();
+        let is_again = state.seen_again.contains_key(&block);
+        state.seen_again.insert(block, is_again);
+        let mut leaving = Vec::new();
+        if is_again || vectors.is_empty() {
+            return leaving;
+        }
+        while state.size_bytes + size_bytes > self.most_bytes
+            && let Some((oldest, vectors, size_bytes)) = state.on_trial.pop_front()
+        {
+            state.size_bytes -= size_bytes;
+            if state.seen_again.peek(&oldest) != Some(&true) {
+                leaving.extend(vectors);
+            }
+        }
+        state.size_bytes += size_bytes;
+        state.on_trial.push_back((block, vectors, size_bytes));
+        leaving
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use silt_core::{ColumnId, Epoch};
+
+    use super::*;
+    use crate::reader::Part;
+    use crate::reader::entry::Item;
+
+    #[test]
+    fn a_block_leaves_unless_it_is_looked_into_again() {
+        let (glances, part) = (Glances::new(2 * SHARE), Part::made_up(1, 1).id);
+        let look_into = |block: u32| {
+            let key = Key { epoch: Epoch(1), part, item: Item::Vector { block, column: ColumnId(1) }, length: block };
+            Vec::from_iter(glances.note((part, block), vec![key], 1).iter().map(|key| key.length))
+        };
+        let left = [1, 2, 2, 3, 4, 1, 5, 6, 7].map(look_into);
+        assert_eq!(left, [&[][..], &[], &[], &[1], &[], &[], &[3], &[4], &[5]]);
+    }
+}
