@@ -135,8 +135,7 @@ impl Args {
         ensure!(self.dashboards.is_none_or(|rate| (0.0..1e5).contains(&rate)), "--dashboards must be a rate");
         let is_fresh_each_time = self.connect.is_empty() && self.cluster.dir.is_none();
         ensure!(self.reuse != Reuse::Both || is_fresh_each_time, "--reuse both needs two fresh clusters of its own");
-        let needs_own_cluster =
-            self.run.is_some_and(|side| !matches!(side, Side::Purge | Side::Elastic | Side::Alone | Side::ManyTables));
+        let needs_own_cluster = self.run.is_some_and(|side| matches!(side, Side::Cold | Side::Calm | Side::Failure));
         ensure!(!needs_own_cluster || self.connect.is_empty(), "this side run must start its own cluster");
 
         // A seed of 32 bits is easy to copy, and survives any reader of JSON.

@@ -6,10 +6,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::ensure;
 
 use super::{Script, announce, set_folding, stream_catches_up};
-use crate::cluster::Cluster;
 use crate::drive::Run;
 use crate::plan::Plan;
 use crate::report::{Evidence, Verdict};
+use crate::status::{Status, by_role};
 use crate::watch::{Tables, total};
 use crate::workload::tiles::{Analysts, Filter, Kind, Load, Window};
 use crate::workload::{Micros, SECOND};
@@ -20,14 +20,15 @@ const ROUNDS: usize = 5;
 const AT_BUDGET: Micros = 20 * SECOND;
 const RECOVERY: Micros = 600 * SECOND;
 
-/// Room for the versions at 200 bytes each with half as much again, and for the million players.
+/// Room for the versions at 200 bytes each with half as much again, and for the million players. A cluster that was
+/// started by hand should be given this too.
 pub fn budget_bytes(plan: &Plan) -> u64 {
     plan.delta_versions * 300 + (32 << 20)
 }
 
-pub async fn perform(run: &Arc<Run>, cluster: &Cluster) -> anyhow::Result<Script> {
+pub async fn perform(run: &Arc<Run>) -> anyhow::Result<Script> {
     // The smaller tables were folded after their preload, and jobs read as queries do.
-    let sent_to_folds = sent_bytes(cluster).await;
+    let sent_to_folds = sent_bytes(run).await?;
     let first_refusal = || run.history.lock().errors.get("write 53000").map(|errors| errors.first_at);
     // From empty tables the stream starts at a fifth of its rate, and how versions are stored is the engine's affair.
     let deadline = (20.0 * budget_bytes(&run.plan) as f64 / 200.0 / run.plan.shape.changes_per_second * 1e6) as Micros;
@@ -50,7 +51,7 @@ pub async fn perform(run: &Arc<Run>, cluster: &Cluster) -> anyhow::Result<Script
         let tiles = kinds.map(|kind| analysts.tile(kind, Window::All, Filter::Everything, due)).collect();
         answered &= run.clone().show(Load { due, is_dashboard: false, tiles }).await;
     }
-    let sent = sent_bytes(cluster).await - sent_to_folds;
+    let sent = sent_bytes(run).await? - sent_to_folds;
     let held = Tables::read(&run.fleet).await?.delta_bytes as f64;
 
     wait_for("the budget", &|| first_refusal().is_some()).await?;
@@ -93,6 +94,7 @@ pub async fn perform(run: &Arc<Run>, cluster: &Cluster) -> anyhow::Result<Script
     Ok(Script { excused, ..Script::judged_by(judge) })
 }
 
-async fn sent_bytes(cluster: &Cluster) -> f64 {
-    cluster.metrics().await.get("delta").map_or(0.0, |delta| total(delta, "silt_delta_sent_bytes_total", ""))
+async fn sent_bytes(run: &Run) -> anyhow::Result<f64> {
+    let metrics = by_role(&Status::of_remote(&run.fleet, None).await?.scrape().await);
+    Ok(metrics.get("delta").map_or(0.0, |delta| total(delta, "silt_delta_sent_bytes_total", "")))
 }

@@ -89,7 +89,7 @@ pub async fn perform(run: &Arc<Run>, cluster: Option<&Cluster>) -> anyhow::Resul
         Some(Side::Calm) => Ok(calm::perform(run).await),
         Some(Side::Alone) => Ok(alone::perform(run).await),
         Some(Side::Purge) => purge::perform(run).await,
-        Some(Side::BigDelta) => big_delta::perform(run, cluster?).await,
+        Some(Side::BigDelta) => big_delta::perform(run).await,
         Some(Side::Elastic) => elastic::perform(run, cluster.ok()).await,
         Some(Side::Failure) => failure::perform(run, cluster?).await,
     }
