@@ -33,7 +33,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::display::DisplayableExecutionPlan;
 use datafusion_distributed::{DistributedExec, DistributedExt, DistributedMetricsFormat, Worker};
 use parking_lot::Mutex;
-use silt_core::catalog::{Catalog, Member, Role};
+use silt_core::catalog::{Catalog, Member, MemberState, Role};
 use silt_core::{NodeName, Result};
 use silt_host::Host;
 use silt_host::rpc::Routes;
@@ -53,7 +53,7 @@ use self::stages::{Stager, url_of};
 use self::warming::ScannedLately;
 pub(crate) use self::worker::TaskThreads;
 use self::worker::{Briefing, TaskSessions};
-use crate::engine::{QuerySettings, Sessions};
+use crate::engine::{ListQueries, QuerySettings, Running, Sessions};
 use crate::error::from_datafusion;
 use crate::reader::Reader;
 use crate::scan::Forecast;
@@ -125,6 +125,21 @@ impl Distribution {
         routes.on(&this, Self::run_share);
         routes.on(&this, Self::next_page);
         this
+    }
+
+    /// This node's queries, and those of every peer that answers soon.
+    pub(crate) async fn running(&self, own: Vec<Running>) -> Vec<(NodeName, Vec<Running>)> {
+        let (Node { host, me, reader, .. }, wait) = (&*self.0, Duration::from_secs(1));
+        let catalog = reader.latest_catalog();
+        let peers = catalog.members_with(Role::Query).filter(|it| it.name != me.name && it.state != MemberState::Down);
+        let asks = Vec::from_iter(peers.cloned().map(|peer| {
+            let rpc = host.rpc.clone();
+            // Connections belong to the runtime that makes them.
+            self.0
+                .network
+                .spawn(async move { Some((peer.name.clone(), rpc.call(&peer.rpc, &ListQueries, wait).await.ok()?)) })
+        }));
+        futures::future::join_all(asks).await.into_iter().flatten().flatten().chain([(me.name.clone(), own)]).collect()
     }
 
     /// To be served at this node's `rpc` address, beside its routes.

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use silt_host::rpc::Request;
 
 use super::{Query, Sql};
 
@@ -14,14 +16,24 @@ pub(crate) struct Activity(Mutex<Listing>);
 #[derive(Default)]
 struct Listing {
     last_id: u64,
-    running: BTreeMap<u64, Running>,
+    running: BTreeMap<u64, (Instant, Running)>,
 }
 
-#[derive(Clone)]
+/// Asks a node what it is running.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListQueries;
+
+impl Request for ListQueries {
+    const METHOD: &'static str = "query.list";
+    type Reply = Vec<Running>;
+}
+
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Running {
     pub id: u64,
     pub connection: i32,
-    pub started: Instant,
+    /// As of when it was listed.
+    pub elapsed: Duration,
     /// Absent for the reading half of a write.
     pub text: Option<Arc<str>>,
 }
@@ -38,23 +50,23 @@ impl Activity {
         let mut listing = self.0.lock();
         listing.last_id += 1;
         let id = listing.last_id;
-        listing
-            .running
-            .insert(id, Running { id, connection: query.settings.connection, started: Instant::now(), text });
+        let running = Running { id, connection: query.settings.connection, elapsed: Duration::ZERO, text };
+        listing.running.insert(id, (Instant::now(), running));
         metrics::gauge!("silt_queries_running").set(listing.running.len() as f64);
         Listed { activity: self, id }
     }
 
     pub(crate) fn running(&self) -> Vec<Running> {
-        self.0.lock().running.values().cloned().collect()
+        let listed = |(started, query): &(Instant, Running)| Running { elapsed: started.elapsed(), ..query.clone() };
+        self.0.lock().running.values().map(listed).collect()
     }
 }
 
 impl Drop for Listed<'_> {
     fn drop(&mut self) {
         let mut listing = self.activity.0.lock();
-        if let Some(query) = listing.running.remove(&self.id) {
-            metrics::histogram!("silt_query_seconds").record(query.started.elapsed());
+        if let Some((started, _)) = listing.running.remove(&self.id) {
+            metrics::histogram!("silt_query_seconds").record(started.elapsed());
         }
         metrics::gauge!("silt_queries_running").set(listing.running.len() as f64);
     }

@@ -28,13 +28,14 @@ use datafusion::execution::SessionState;
 use datafusion::sql::sqlparser::ast;
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Catalog, Member};
-use silt_core::{Result, Schema};
+use silt_core::{NodeName, Result, Schema};
 use silt_delta::DeltaClient;
 use silt_host::Host;
 use silt_host::rpc::Routes;
 use silt_log::LogClient;
 
 use self::activity::Activity;
+pub(crate) use self::activity::{ListQueries, Running};
 use self::execution::Execution;
 use self::memory::Memory;
 pub use self::rows::Rows;
@@ -195,6 +196,7 @@ impl Engine {
     pub fn distribute(&self, host: &Host, me: Member, routes: &mut Routes) -> &Distribution {
         let Shared { reader, memory, threads, distribution, .. } = &*self.0;
         let sessions = Sessions::new(threads.count(), memory.clone());
+        routes.on(self, |engine, ListQueries| async move { Ok(engine.0.activity.running()) });
         distribution
             .get_or_init(|| Distribution::new(host.clone(), me, reader.clone(), sessions, threads.for_tasks(), routes))
     }
@@ -211,8 +213,11 @@ impl Engine {
         &self.0.delta
     }
 
-    pub(crate) fn activity(&self) -> &Activity {
-        &self.0.activity
+    /// What each query node is running.
+    pub(crate) async fn running(&self) -> Vec<(Option<NodeName>, Vec<Running>)> {
+        let own = self.0.activity.running();
+        let Some(distribution) = self.0.distribution.get() else { return vec![(None, own)] };
+        distribution.running(own).await.into_iter().map(|(node, queries)| (Some(node), queries)).collect()
     }
 
     /// How many queries have lately been waiting for a core, on average. It samples, so ask a few times a second.

@@ -45,7 +45,7 @@ const TABLES: [(&str, Columns, Fill); 11] = [
     ("sources", &[("name", Text), ("sequence", BigInt)], |source| source.sources().boxed()),
     ("jobs", &[("job", BigInt), ("kind", Text), ("table_name", Text), ("tablet", BigInt), ("node", Text),
         ("input_files", BigInt), ("begun_lsn", BigInt), ("begun_at", TimestampTz)], |source| source.jobs().boxed()),
-    ("queries", &[("id", BigInt), ("connection", Int), ("elapsed_seconds", Double), ("query", Text)],
+    ("queries", &[("id", BigInt), ("connection", Int), ("elapsed_seconds", Double), ("query", Text), ("node", Text)],
         |source| source.queries().boxed()),
     ("settings", &[("name", Text), ("value", Text)], |source| source.settings().boxed()),
     ("relations", &[("oid", BigInt), ("name", Text), ("kind", Text), ("table_oid", BigInt), ("key", Text),
@@ -209,10 +209,18 @@ impl Source {
     }
 
     async fn queries(&self) -> Result<Vec<Row>> {
-        let running = self.engine.activity().running();
-        let rows = running.iter().map(|query| {
-            row![query.id, query.connection, query.started.elapsed().as_secs_f64(), query.text.as_deref()]
-        });
+        let nodes = self.engine.running().await;
+        let rows = nodes.iter().flat_map(|(node, queries)| queries.iter().map(move |query| (node, query))).map(
+            |(node, query)| {
+                row![
+                    query.id,
+                    query.connection,
+                    query.elapsed.as_secs_f64(),
+                    query.text.as_deref(),
+                    node.as_ref().map(|it| it.as_str())
+                ]
+            },
+        );
         Ok(rows.collect())
     }
 

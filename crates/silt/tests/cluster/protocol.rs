@@ -181,6 +181,17 @@ async fn a_query_stops_when_it_is_cancelled_or_late_or_its_client_goes() {
 }
 
 #[tokio::test]
+async fn one_node_lists_the_queries_of_another() {
+    let cluster = Cluster::start().await;
+    let (busy, other) = (cluster.client(0).await, cluster.client(1).await);
+    let listed = "SELECT node FROM silt.queries WHERE query LIKE 'SELECT sum%'";
+    tokio::select! {
+        ended = rows(&busy, ENDLESS) => panic!("{ended:?}"),
+        () = eventually("the query", async || (rows(&other, listed).await == ["query-1"]).then_some(())) => {}
+    }
+}
+
+#[tokio::test]
 async fn a_large_query_spills_or_fails_alone() {
     let (cluster, _wire) = start(&["--set=engine.memory_bytes=100000000", "--set=engine.threads=4"]).await;
     let client = cluster.client(0).await;
