@@ -14,7 +14,7 @@ use super::literal::Bindings;
 use super::on_conflict::{self, OnConflict};
 use super::rows::{self, RowWriter};
 use super::run::Run;
-use super::transaction::{Effect, Places};
+use super::transaction::{Done, Places};
 use super::{Transaction, syntax};
 
 /// How many rows of `VALUES` are evaluated together, and how many expressions one query to the engine takes.
@@ -36,7 +36,7 @@ enum Source<'a> {
 
 impl<'a> Target<'a> {
     fn read(catalog: &Catalog, insert: &'a Insert, with: Option<&ast::With>) -> Result<Self> {
-        syntax::refuse(insert.returning.is_some() || insert.output.is_some(), "RETURNING")?;
+        syntax::refuse(insert.output.is_some(), "OUTPUT")?;
         let is_foreign = insert.or.is_some() || insert.ignore || insert.overwrite || insert.replace_into;
         syntax::refuse(is_foreign || insert.partitioned.is_some() || !insert.assignments.is_empty(), "this INSERT")?;
         let TableObject::TableName(name) = &insert.table else { return Err(syntax::unsupported("this INSERT")) };
@@ -109,7 +109,7 @@ impl Transaction {
         insert: &Insert,
         with: Option<&ast::With>,
         bindings: &Bindings,
-    ) -> Result<Effect> {
+    ) -> Result<Done> {
         let mut target = Target::read(&*self.catalog().await?, insert, with)?;
         let mut on_conflict = OnConflict::read(&target.table, insert)?;
         if !matches!((&target.source, &on_conflict), (Source::Values(_), OnConflict::Replace)) {
@@ -165,7 +165,7 @@ impl Transaction {
         let run = self.apply_on_conflict(on_conflict, run, missing, bindings).await?;
         let count = run.len() as u64;
         self.push_run(run);
-        Ok(Effect::counted("INSERT 0", count))
+        Ok(Done::counted("INSERT 0", count))
     }
 
     /// The values of these rows, one row after another. Only those that are not literals go to the engine.

@@ -22,6 +22,7 @@ mod on_conflict;
 mod overlay;
 mod point;
 mod repair;
+mod returning;
 mod rewrite;
 mod rows;
 mod run;
@@ -37,8 +38,9 @@ use silt_query::Engine;
 
 use self::buffer::Pools;
 pub use self::copy::CopyIn;
+pub use self::returning::Returned;
 use self::syntax::Parsed;
-pub use self::transaction::{Done, Transaction};
+pub use self::transaction::{Done, Mark, Transaction};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

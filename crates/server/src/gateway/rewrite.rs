@@ -26,7 +26,7 @@ use super::literal::Bindings;
 use super::overlay::{self, Substitute};
 use super::rows::RowWriter;
 use super::run::{Basis, Repair, Run};
-use super::transaction::{Effect, Places};
+use super::transaction::{Done, Places};
 use super::{Transaction, assign, point, syntax};
 
 /// The relation that takes the target's place when only some of its rows are read.
@@ -54,7 +54,7 @@ impl<'a> Request<'a> {
                     .as_ref()
                     .map(|(UpdateTableFromKind::AfterSet(from) | UpdateTableFromKind::BeforeSet(from))| from);
                 let is_limited = update.limit.is_some() || !update.order_by.is_empty() || update.or.is_some();
-                let returns = update.returning.is_some() || update.output.is_some();
+                let returns = update.output.is_some();
                 (
                     std::slice::from_ref(&update.table),
                     Some(&update.assignments),
@@ -67,12 +67,12 @@ impl<'a> Request<'a> {
             Statement::Delete(delete) => {
                 let (FromTable::WithFromKeyword(from) | FromTable::WithoutKeyword(from)) = &delete.from;
                 let is_limited = delete.limit.is_some() || !delete.order_by.is_empty() || !delete.tables.is_empty();
-                let returns = delete.returning.is_some() || delete.output.is_some();
+                let returns = delete.output.is_some();
                 (&from[..], None, delete.using.as_ref(), &delete.selection, returns, is_limited)
             }
             _ => return Err(Error::internal("not an UPDATE or a DELETE")),
         };
-        syntax::refuse(returns, "RETURNING")?;
+        syntax::refuse(returns, "OUTPUT")?;
         syntax::refuse(is_limited, "ORDER BY or LIMIT in an UPDATE or DELETE")?;
         let [TableWithJoins { relation: TableFactor::Table { name, alias, args: None, sample: None, .. }, joins }] =
             targets
@@ -164,7 +164,7 @@ impl Transaction {
         statement: &Statement,
         with: Option<&ast::With>,
         bindings: &Bindings,
-    ) -> Result<Effect> {
+    ) -> Result<Done> {
         let request = Request::read(&*self.fresh_catalog().await?, statement, with)?;
         let rewrite = Arc::new(self.prepare(&request, bindings).await?);
         let repair = match (self.is_lone, rewrite.moves_keys) {
@@ -183,7 +183,7 @@ impl Transaction {
         // All leave before any arrives, so that `SET id = id + 1` does not delete what it has just written.
         self.push_run(departures);
         self.push_run(run);
-        Ok(Effect::counted(if rewrite.deletes { "DELETE" } else { "UPDATE" }, count))
+        Ok(Done::counted(if rewrite.deletes { "DELETE" } else { "UPDATE" }, count))
     }
 
     pub(super) async fn prepare(&mut self, request: &Request<'_>, bindings: &Bindings) -> Result<Rewrite> {

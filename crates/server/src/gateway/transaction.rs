@@ -15,7 +15,7 @@ use silt_core::{Column, Error, ErrorKind, Result, TableId, Value};
 use silt_log::{Ddl, Guard, Incoming, Pace, Snapshot, Source};
 use silt_query::reader::ReadSnapshot;
 use silt_query::types::{Parameter, PgType};
-use silt_query::{Query, QuerySettings, Rows, Scope};
+use silt_query::{Query, QuerySettings, ResultColumn, Rows, Scope};
 
 use super::assign::{self, Output};
 use super::buffer::{Buffer, Share};
@@ -23,6 +23,7 @@ use super::commit::{Contest, Ending};
 use super::insert::{self, Assigned};
 use super::literal::{self, Bindings};
 use super::overlay::Substitute;
+use super::returning::{Returned, Returning};
 use super::rewrite::Request;
 use super::rows::RowWriter;
 use super::run::{self, Keys, Repair, Run};
@@ -45,12 +46,16 @@ pub struct Transaction {
     /// It is one statement, whose client has been told nothing yet. So a conflict may still change its result.
     pub(super) is_lone: bool,
     pub(super) commit_in_flight: Arc<AtomicBool>,
+    /// The steps before this must stay as they are, so later writes do not join them.
+    marked_steps: usize,
     incoming: Incoming,
     view: Option<(Snapshot, Arc<Catalog>)>,
     /// The snapshot was taken during the present statement.
     is_fresh: bool,
     began_micros: i64,
 }
+
+type Description = (Vec<Option<PgType>>, Option<Vec<ResultColumn>>);
 
 pub(super) enum Step {
     /// With the table that it truncates, if it does.
@@ -63,28 +68,29 @@ fn truncated_by(ddl: &Ddl, catalog: &Catalog) -> Option<TableId> {
     catalog.table_named(name).map(|table| table.id)
 }
 
-/// What the client is told of a statement.
-#[derive(Debug)]
-pub struct Done {
-    /// Such as `INSERT 0 3`.
-    pub tag: String,
-    pub notice: Option<String>,
+/// How far a transaction had got. The default is its start.
+#[derive(Clone, Copy, Default)]
+pub struct Mark {
+    steps: usize,
+    whole_reads: usize,
 }
 
-pub(super) struct Effect {
+/// What the client is told of a statement.
+pub struct Done {
+    /// Such as `INSERT 0`, which a count may follow.
     pub verb: &'static str,
     pub rows: Option<u64>,
     pub notice: Option<String>,
+    pub returned: Option<Returned>,
 }
 
-impl Effect {
-    pub fn counted(verb: &'static str, rows: u64) -> Self {
-        Self { verb, rows: Some(rows), notice: None }
+impl Done {
+    pub(super) fn counted(verb: &'static str, rows: u64) -> Self {
+        Self { verb, rows: Some(rows), notice: None, returned: None }
     }
 
-    fn done(self) -> Done {
-        let tag = self.rows.map_or_else(|| self.verb.to_owned(), |rows| format!("{} {rows}", self.verb));
-        Done { tag, notice: self.notice }
+    pub fn tag(&self) -> String {
+        self.rows.map_or_else(|| self.verb.to_owned(), |rows| format!("{} {rows}", self.verb))
     }
 }
 
@@ -103,6 +109,7 @@ impl Transaction {
             overlay_memory: None,
             is_lone: false,
             commit_in_flight: Arc::default(),
+            marked_steps: 0,
             view: None,
             is_fresh: false,
             began_micros,
@@ -119,11 +126,23 @@ impl Transaction {
         self.commit_in_flight.clone()
     }
 
+    pub fn mark(&mut self) -> Mark {
+        self.marked_steps = self.steps.len();
+        Mark { steps: self.steps.len(), whole_reads: self.whole_reads.len() }
+    }
+
+    /// Forgets whatever came after the mark, even half a statement.
+    pub fn roll_back_to(&mut self, mark: Mark) {
+        self.steps.truncate(mark.steps);
+        self.whole_reads.truncate(mark.whole_reads);
+        (self.marked_steps, self.view, self.is_fresh) = (self.steps.len(), None, false);
+    }
+
     pub fn set_source(&mut self, source: Source) {
         self.source = Some(source);
     }
 
-    /// Runs DDL, `INSERT`, `UPDATE` or `DELETE`. After an error, the transaction must be dropped.
+    /// Runs DDL, `INSERT`, `UPDATE` or `DELETE`. After an error, the transaction must be dropped or rolled back.
     pub async fn execute(
         &mut self,
         sql: &str,
@@ -132,12 +151,12 @@ impl Transaction {
     ) -> Result<Done> {
         let statement = self.shared.parsed.statement(sql, &self.shared.host.cores).await?;
         let bindings = self.begin_statement(parameters, settings);
-        let mut effect = self.perform(&statement, &bindings).await;
-        if self.may_be_stale(&effect) {
+        let mut done = self.perform(&statement, &bindings).await;
+        if self.may_be_stale(&done) {
             self.refresh().await?;
-            effect = self.perform(&statement, &bindings).await;
+            done = self.perform(&statement, &bindings).await;
         }
-        effect.map(Effect::done)
+        done
     }
 
     /// Runs a last statement, and commits. If it is also the first, other writers cannot make it fail.
@@ -157,16 +176,16 @@ impl Transaction {
         loop {
             let bindings = self.begin_statement(parameters, settings);
             self.fresh_catalog().await?;
-            let mut effect = self.perform(&statement, &bindings).await?;
+            let mut done = self.perform(&statement, &bindings).await?;
             match self.settle(&mut contest).await? {
                 Ending::Committed { rows_dropped } => {
-                    effect.rows = effect.rows.map(|rows| rows.saturating_sub(rows_dropped));
-                    return Ok(effect.done());
+                    done.rows = done.rows.map(|rows| rows.saturating_sub(rows_dropped));
+                    return Ok(done);
                 }
                 Ending::StartOver => {
                     self.incoming = self.shared.engine.log().incoming();
-                    self.whole_reads.clear();
-                    (self.steps, self.buffer) = (vec![], Buffer::new(&self.shared.pools, &self.shared.settings));
+                    self.roll_back_to(Mark::default());
+                    self.buffer = Buffer::new(&self.shared.pools, &self.shared.settings);
                 }
             }
         }
@@ -179,13 +198,13 @@ impl Transaction {
         }
     }
 
-    /// The types that a statement's parameters take from their places in it.
-    pub async fn describe(&mut self, sql: &str, settings: &Arc<QuerySettings>) -> Result<Vec<Option<PgType>>> {
+    /// The types that a statement's parameters take from their places in it, and the columns that it returns.
+    pub async fn describe(&mut self, sql: &str, settings: &Arc<QuerySettings>) -> Result<Description> {
         let statement = self.shared.parsed.statement(sql, &self.shared.host.cores).await?;
         let bindings = self.begin_statement(&[], settings);
         let (with, statement) = split_with(&statement);
         let catalog = self.fresh_catalog().await?;
-        let places = match statement {
+        let mut places = match statement {
             Statement::Insert(insert) => insert::places(&catalog, insert, with)?,
             Statement::Update(_) | Statement::Delete(_) => {
                 let mut places = Places::default();
@@ -194,6 +213,14 @@ impl Transaction {
             }
             _ => Places::default(),
         };
+        let mut columns = None;
+        if let Some(returning) = Returning::read(&catalog, statement, with)? {
+            let mut scope = self.scope_of(&returning.query).await?;
+            scope.substitutes.push(returning.substitute(&[])?);
+            columns = Some(self.shared.engine.describe(bindings.query(returning.query.clone(), &scope)).await?.columns);
+            places.substitutes.push(returning.substitute(&[])?);
+            places.queries.push(returning.query);
+        }
         let mut types = Vec::new();
         let mut learn = |index: usize, ty| {
             types.resize(types.len().max(index + 1), None);
@@ -211,11 +238,29 @@ impl Transaction {
                     .for_each(|(at, ty)| learn(at, ty));
             }
         }
-        Ok(types)
+        Ok((types, columns))
     }
 
-    async fn perform(&mut self, statement: &Statement, bindings: &Bindings) -> Result<Effect> {
-        match split_with(statement) {
+    async fn perform(&mut self, statement: &Statement, bindings: &Bindings) -> Result<Done> {
+        let (with, statement) = split_with(statement);
+        if Returning::is_in(statement)
+            && let Some(returning) = Returning::read(&*self.fresh_catalog().await?, statement, with)?
+        {
+            let (scope, first) = (self.scope_of(&returning.query).await?, self.mark().steps);
+            let done = self.add_steps(statement, with, bindings).await?;
+            let returned = Box::pin(self.returned(&returning, first, &scope, bindings)).await?;
+            return Ok(Done { returned: Some(returned), ..done });
+        }
+        self.add_steps(statement, with, bindings).await
+    }
+
+    async fn add_steps(
+        &mut self,
+        statement: &Statement,
+        with: Option<&ast::With>,
+        bindings: &Bindings,
+    ) -> Result<Done> {
+        match (with, statement) {
             (with, Statement::Insert(insert)) => self.insert(insert, with, bindings).await,
             (with, change @ (Statement::Update(_) | Statement::Delete(_))) => {
                 self.rewrite(change, with, bindings).await
@@ -319,7 +364,7 @@ impl Transaction {
 
     /// Order matters only within a table, so writes that read nothing join that table's last such run.
     pub(super) fn push_run(&mut self, mut run: Run) {
-        let since_ddl = self.steps.iter_mut().rev().map_while(|step| match step {
+        let since_ddl = self.steps[self.marked_steps..].iter_mut().rev().map_while(|step| match step {
             Step::Write(run) => Some(run),
             Step::Ddl(..) => None,
         });

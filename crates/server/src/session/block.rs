@@ -21,6 +21,7 @@ use silt_query::reader::Lasting;
 use tokio::time::Instant;
 
 use super::Session;
+use super::savepoints::Savepoint;
 use super::statement::{Isolation, Modes};
 use super::variables::{self, Values};
 use crate::gateway::Transaction;
@@ -53,8 +54,18 @@ pub(super) struct Block {
     pub resent: Option<Source>,
     /// The session's variables, if it has set any.
     restore: Option<Restore>,
+    pub savepoints: Vec<Savepoint>,
 }
 
+/// What `SET` has done to a block.
+#[derive(Clone)]
+pub(super) struct Settings {
+    read_only: Option<bool>,
+    source: (Option<String>, Option<u64>, Option<u64>),
+    restore: Option<Restore>,
+}
+
+#[derive(Clone)]
 struct Restore {
     on_rollback: Arc<Values>,
     /// Without the effects of `SET LOCAL`.
@@ -62,6 +73,16 @@ struct Restore {
 }
 
 impl Block {
+    pub fn settings(&self) -> Settings {
+        let source = (self.source.clone(), self.sequence, self.previous_sequence);
+        Settings { read_only: self.modes.read_only, source, restore: self.restore.clone() }
+    }
+
+    pub fn restore_settings(&mut self, Settings { read_only, source, restore }: Settings) {
+        (self.modes.read_only, self.restore) = (read_only, restore);
+        (self.source, self.sequence, self.previous_sequence) = source;
+    }
+
     /// Its last statement has committed it.
     pub fn forget_source(&mut self) {
         (self.source, self.sequence, self.previous_sequence) = (None, None, None);
@@ -104,7 +125,7 @@ impl Session {
         self.block.modes.read_only.unwrap_or(self.values.read_only)
     }
 
-    /// Makes sure that the block may write, and takes its writes so far. Put them back unless the statement fails.
+    /// Makes sure that the block may write, and takes its writes so far. Put them back even if the statement fails.
     pub(super) fn take_writes(&mut self) -> Result<Transaction> {
         if self.is_read_only() {
             return Err(Error::invalid(SqlState::READ_ONLY_TRANSACTION, "cannot write in a read-only transaction"));
@@ -196,10 +217,12 @@ impl Session {
         self.end(false);
     }
 
-    /// After an error. An explicit block then refuses everything until the client ends it.
+    /// After an error. An explicit block then refuses everything until the client ends it, or goes back to a savepoint.
     pub(super) fn abort(&mut self) {
         let is_explicit = self.block.state != State::Implicit;
-        self.rollback();
+        if self.block.savepoints.is_empty() {
+            self.rollback();
+        }
         if is_explicit {
             self.block.state = State::Failed;
         }

@@ -30,8 +30,10 @@ impl Session {
     pub(super) async fn copy_in(&mut self, sql: &str) -> Result<u64> {
         let mut stage = Stage::Unannounced;
         if self.block.resent.is_none() {
-            let writes = self.take_writes()?;
-            match self.add_copy(writes, sql, &mut stage).await {
+            let mut writes = self.take_writes()?;
+            let copied = self.add_copy(&mut writes, sql, &mut stage).await;
+            self.block.writes = Some(writes);
+            match copied {
                 Err(error) => self.excuse(error).await?,
                 done => return done,
             }
@@ -44,7 +46,7 @@ impl Session {
         Ok(0)
     }
 
-    async fn add_copy(&mut self, mut writes: Transaction, sql: &str, stage: &mut Stage) -> Result<u64> {
+    async fn add_copy(&mut self, writes: &mut Transaction, sql: &str, stage: &mut Stage) -> Result<u64> {
         let mut copy = self.client.watch(writes.copy_in(sql, &self.values.query)).await?;
         self.client.replies.begin_copy_in(copy.is_binary(), copy.columns());
         *stage = Stage::Receiving;
@@ -52,9 +54,7 @@ impl Session {
             writes.copy_data(&mut copy, data).await?;
         }
         *stage = Stage::Received;
-        let rows = writes.copy_done(copy).await?;
-        self.block.writes = Some(writes);
-        Ok(rows)
+        writes.copy_done(copy).await
     }
 
     /// `None` at its end.

@@ -10,6 +10,7 @@ use silt_core::{Error, Result};
 use silt_query::types::output::Printer;
 use silt_query::{PgType, ResultColumn, Rows, TimeZone};
 
+use crate::gateway::Returned;
 use crate::wire::{Client, Formats, Replies};
 
 /// PostgreSQL's limit. The protocol's is not much higher.
@@ -34,6 +35,13 @@ impl Cursor {
             printers: vec![],
             rows: 0..0,
         })
+    }
+
+    pub fn of_returned(mut returned: Returned, zone: &TimeZone) -> Self {
+        let columns = returned.columns.clone();
+        // The stream owns it whole, and so its share of memory.
+        let batches = stream::iter(std::iter::from_fn(move || returned.next_batch().map(Ok))).boxed();
+        Self { columns, batches, zone: zone.clone(), printers: vec![], rows: 0..0 }
     }
 
     /// Columns of text, each with its name.

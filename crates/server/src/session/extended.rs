@@ -15,7 +15,7 @@ use super::block::State;
 use super::cursor::{Cursor, check_width};
 use super::perform::{Outcome, Place};
 use super::statement::Statement;
-use super::words::split;
+use super::words::{Words, split};
 use super::{Session, resend};
 use crate::wire::{Bind, Formats, Target, violation};
 
@@ -164,7 +164,13 @@ impl Session {
                 ) {
                     self.start(&mut portal).await?;
                 }
-                let columns = portal.outcome.as_ref().and_then(|outcome| self.columns_of(outcome)).map(<[_]>::to_vec);
+                let columns = match &self.underlying(&portal.prepared)?.statement {
+                    // Starting it would write.
+                    Statement::Write(sql) if Words::new(sql).find_outermost(&["returning"]).is_some() => {
+                        Box::pin(self.described(&portal.prepared)).await?.columns.clone()
+                    }
+                    _ => portal.outcome.as_ref().and_then(|outcome| self.columns_of(outcome)).map(<[_]>::to_vec),
+                };
                 self.client.replies.columns(columns.as_deref(), &portal.formats);
                 self.portals.insert(name, portal);
             }
@@ -215,7 +221,7 @@ impl Session {
                 let mut fresh = self.server.gateway.begin(Pace::Hurried);
                 let writes = self.block.writes.as_mut().unwrap_or(&mut fresh);
                 match self.client.watch(writes.describe(sql, &self.values.query)).await {
-                    Ok(types) => (types, None),
+                    Ok(description) => description,
                     Err(error) => self.excuse(error).await.map(|()| (vec![None; resend::parameters_in(sql)], None))?,
                 }
             }
@@ -244,6 +250,7 @@ impl Session {
         // The client decodes rows by the types that it was told, perhaps before an `ALTER TABLE`.
         let oids = |columns: &[ResultColumn]| columns.iter().map(|column| column.ty.oid()).collect::<Vec<_>>();
         if let Some(described) = portal.prepared.described.get()
+            && self.block.resent.is_none()
             && described.columns.as_deref().map(oids) != self.columns_of(&outcome).map(oids)
         {
             return Err(Error::unsupported("cached plan must not change result type"));

@@ -10,6 +10,7 @@ mod cursor;
 mod extended;
 mod perform;
 mod resend;
+mod savepoints;
 mod startup;
 mod statement;
 mod variables;

@@ -56,9 +56,7 @@ impl Session {
                 return Ok(Outcome::Rows { cursor: self.query(sql, parameters).await?, verb: "SELECT" });
             }
             // Boxed, so that a `BEGIN` does not pay for moving their large futures.
-            Statement::Write(sql) => {
-                return Ok(Outcome::Done(Box::pin(self.write(sql, parameters, place)).await?.into()));
-            }
+            Statement::Write(sql) => return Box::pin(self.write(sql, parameters, place)).await,
             Statement::CopyIn(sql) => return Ok(copied(Box::pin(self.copy_in(sql)).await?)),
             Statement::CopyOut(sql) => return Ok(copied(Box::pin(self.copy_out(sql)).await?)),
             Statement::Begin(modes) => self.begin(*modes).map(|()| "BEGIN")?,
@@ -73,6 +71,9 @@ impl Session {
                     "ROLLBACK"
                 }
             }
+            Statement::Savepoint(name) => self.savepoint(name).map(|()| "SAVEPOINT")?,
+            Statement::Release(name) => self.release(name).map(|()| "RELEASE")?,
+            Statement::RollbackTo(name) => self.roll_back_to(name).map(|()| "ROLLBACK")?,
             Statement::SetTransaction(modes) => self.set_modes(*modes).map(|()| "SET")?,
             Statement::SetDefaults(modes) => {
                 if let Some(level) = modes.isolation {
@@ -153,7 +154,10 @@ impl Session {
 
     pub(super) fn refuse_if_failed(&self, statement: &Statement) -> Result<()> {
         if self.block.state != State::Failed
-            || matches!(statement, Statement::Commit | Statement::Rollback | Statement::Empty)
+            || matches!(
+                statement,
+                Statement::Commit | Statement::Rollback | Statement::RollbackTo(_) | Statement::Empty
+            )
         {
             return Ok(());
         }
@@ -215,8 +219,7 @@ impl Session {
         arguments.collect()
     }
 
-    /// Returns its tag.
-    async fn write(&mut self, sql: &str, parameters: &[Parameter], place: Place) -> Result<String> {
+    async fn write(&mut self, sql: &str, parameters: &[Parameter], place: Place) -> Result<Outcome> {
         if self.block.resent.is_none() {
             let writes = self.take_writes()?;
             match self.add_write(writes, sql, parameters, place).await {
@@ -224,7 +227,7 @@ impl Session {
                 done => return done,
             }
         }
-        Ok(resend::tag_of(sql))
+        Ok(Outcome::Done(resend::tag_of(sql).into()))
     }
 
     async fn add_write(
@@ -233,7 +236,7 @@ impl Session {
         sql: &str,
         parameters: &[Parameter],
         place: Place,
-    ) -> Result<String> {
+    ) -> Result<Outcome> {
         let settings = Arc::clone(&self.values.query);
         let done = if place.is_last && self.block.state == State::Implicit {
             if let Some(source) = self.source()? {
@@ -255,14 +258,17 @@ impl Session {
             self.block.forget_source();
             done
         } else {
-            let done = self.client.watch(writes.execute(sql, parameters, &settings)).await?;
+            let done = self.client.watch(writes.execute(sql, parameters, &settings)).await;
             self.block.writes = Some(writes);
-            done
+            done?
         };
-        if let Some(notice) = done.notice {
-            self.client.replies.notice(&notice);
+        if let Some(notice) = &done.notice {
+            self.client.replies.notice(notice);
         }
-        Ok(done.tag)
+        Ok(match done.returned {
+            Some(rows) => Outcome::Rows { cursor: Cursor::of_returned(rows, &settings.time_zone), verb: done.verb },
+            None => Outcome::Done(done.tag().into()),
+        })
     }
 
     pub(super) fn columns_of<'a>(&'a self, outcome: &'a Outcome) -> Option<&'a [ResultColumn]> {

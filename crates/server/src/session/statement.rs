@@ -21,6 +21,9 @@ pub(super) enum Statement {
     Begin(Modes),
     Commit,
     Rollback,
+    Savepoint(String),
+    Release(String),
+    RollbackTo(String),
     SetTransaction(Modes),
     /// `SET SESSION CHARACTERISTICS`.
     SetDefaults(Modes),
@@ -136,9 +139,8 @@ impl Statement {
             b"analyze" => return Ok(Self::Needless("ANALYZE")),
             b"vacuum" => return Ok(Self::Needless("VACUUM")),
             b"unlisten" => return Ok(Self::Needless("UNLISTEN")),
-            // Drivers wrap nested blocks in savepoints. Only going back to one is refused.
-            b"savepoint" => return Ok(Self::Needless("SAVEPOINT")),
-            b"release" => return Ok(Self::Needless("RELEASE")),
+            b"savepoint" => Self::Savepoint(words.text()?.into_owned()),
+            b"release" => Self::Release(savepoint(&mut words)?),
             b"grant" | b"revoke" | b"listen" | b"notify" | b"lock" | b"merge" | b"call" | b"do" | b"comment"
             | b"refresh" | b"reindex" | b"cluster" | b"move" | b"load" | b"import" => {
                 return Err(Error::unsupported(format!("{} is not supported", first.to_uppercase())));
@@ -162,11 +164,19 @@ impl Statement {
 
 fn end(words: &mut Words<'_>, statement: Statement) -> Result<Statement> {
     words.eat_any(&["transaction", "work"]);
+    if statement == Statement::Rollback && words.eat("to") {
+        return savepoint(words).map(Statement::RollbackTo);
+    }
     words.eat("and no chain");
-    if words.eat_any(&["to", "and chain", "prepared"]) {
-        return Err(Error::unsupported("ROLLBACK TO, and chained and prepared transactions, are not supported"));
+    if words.eat_any(&["and chain", "prepared"]) {
+        return Err(Error::unsupported("chained and prepared transactions are not supported"));
     }
     Ok(statement)
+}
+
+fn savepoint(words: &mut Words<'_>) -> Result<String> {
+    words.eat("savepoint");
+    Ok(words.text()?.into_owned())
 }
 
 fn modes(words: &mut Words<'_>) -> Result<Modes> {

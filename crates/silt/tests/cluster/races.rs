@@ -75,6 +75,26 @@ async fn concurrent_increments_lose_nothing_and_never_fail() {
 }
 
 #[tokio::test]
+async fn racing_increments_each_return_a_number_of_their_own() {
+    let (cluster, client) = start(&[]).await;
+    rows(&client, "CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 0)").await;
+    let numbers = race(&cluster, 4, fold, async |writer, client| {
+        let sql = [
+            "UPDATE t SET n = n + $1 WHERE id = 1 RETURNING n",
+            "INSERT INTO t VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET n = t.n + $1 RETURNING n",
+        ];
+        let mut numbers = Vec::new();
+        for _ in 0..25 {
+            numbers.push(client.query_one(sql[writer / 2], &[&1]).await.unwrap().get::<_, i32>(0));
+        }
+        numbers
+    });
+    let mut numbers = numbers.await.concat();
+    numbers.sort();
+    assert_eq!(numbers, Vec::from_iter(1..=100));
+}
+
+#[tokio::test]
 async fn each_row_is_counted_by_exactly_one_of_the_statements_that_race_for_it() {
     let (cluster, client) = start(&[]).await;
     rows(&client, "CREATE TABLE t (id INT PRIMARY KEY, owner INT)").await;

@@ -12,11 +12,11 @@ use silt_log::Ddl;
 
 pub(super) use self::table::column_type;
 use super::literal::Bindings;
-use super::transaction::Effect;
+use super::transaction::Done;
 use super::{Transaction, syntax};
 
 impl Transaction {
-    pub(super) async fn define(&mut self, statement: &Statement, bindings: &Bindings) -> Result<Effect> {
+    pub(super) async fn define(&mut self, statement: &Statement, bindings: &Bindings) -> Result<Done> {
         let catalog = self.fresh_catalog().await?;
         let mut not_null = None;
         let (verb, ddls) = match statement {
@@ -79,7 +79,7 @@ impl Transaction {
                 self.set_not_null(&table, &column, bindings).await?;
             }
         }
-        Ok(Effect { verb, rows: None, notice })
+        Ok(Done { verb, rows: None, notice, returned: None })
     }
 }
 
