@@ -60,6 +60,8 @@ fn round(node: &Node, mut accounts: Accounts) -> Accounts {
         used_bytes: delta_bytes + retained_bytes + staged_bytes,
         heaviest: accounts.heaviest(HEAVIEST_TABLES),
     };
+    gauge!("silt_delta_used_bytes").set(report.used_bytes as f64);
+    gauge!("silt_delta_budget_bytes").set(report.budget_bytes as f64);
     *node.status.lock() = Status { is_up, is_in_step, report };
     gauge!("silt_delta_applied_lsn").set(applied.0 as f64);
     gauge!("silt_delta_bytes").set(delta_bytes as f64);
