@@ -8,10 +8,10 @@
 //!
 //! So every request must be safe to repeat, even while an earlier attempt is still on its way.
 
-use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::{Either, select};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use metrics::{counter, histogram};
 use parking_lot::Mutex;
 use silt_core::{Error, Result};
@@ -23,6 +23,8 @@ use crate::pace::{Class, Hedging, Window};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
+const SOONEST_OVERDUE: Duration = Duration::from_millis(500);
+const MOST_HEDGES: u32 = 2;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Priority {
@@ -108,7 +110,7 @@ impl Sender {
         })
     }
 
-    /// An attempt, and its hedge if it needs one. They share a slot.
+    /// An attempt, and its hedges if it needs them. They share a slot.
     async fn take_turn<T, F>(&self, request: Request, attempt: &impl Fn() -> F) -> Result<T, Failure>
     where
         F: Future<Output = Result<T, Failure>>,
@@ -117,15 +119,20 @@ impl Sender {
         let _slot = self.all.enter().await;
         let (class, started) = (Class::of(request.kind, request.size_bytes), Instant::now());
 
-        let first = pin!(self.attempt(request, attempt));
-        let slow = pin!(self.wait_to_hedge(request, class));
-        let answer = match select(first, slow).await {
-            Either::Left((outcome, _)) => outcome?,
-            Either::Right(((), first)) => {
-                counter!("silt_store_hedges_total", "kind" => request.kind).increment(1);
-                match select(first, pin!(self.attempt(request, attempt))).await.factor_first() {
-                    (Err(Failure::Throttled(_) | Failure::Passing(_)), other) => other.await?,
-                    (outcome, _) => outcome?,
+        let (mut attempts, mut hedges) = (FuturesUnordered::from_iter([self.attempt(request, attempt)]), 0);
+        let answer = loop {
+            let outcome = tokio::select! {
+                biased;
+                outcome = attempts.next() => outcome,
+                () = self.wait_to_hedge(request, class, hedges) => None,
+            };
+            match outcome {
+                Some(Err(Failure::Throttled(_) | Failure::Passing(_))) if !attempts.is_empty() => {}
+                Some(outcome) => break outcome?,
+                None => {
+                    counter!("silt_store_hedges_total", "kind" => request.kind).increment(1);
+                    attempts.push(self.attempt(request, attempt));
+                    hedges += 1;
                 }
             }
         };
@@ -137,15 +144,20 @@ impl Sender {
         Ok(answer)
     }
 
-    async fn wait_to_hedge(&self, request: Request, class: Class) {
-        if !request.hedged {
+    /// A first hedge is paid for from savings, of which a busy or throttled process has none. But a query waits for
+    /// its slowest read, so a request that is long overdue is hedged regardless, and again if that did not help.
+    async fn wait_to_hedge(&self, request: Request, class: Class, hedges: u32) {
+        if !request.hedged || hedges == MOST_HEDGES {
             return std::future::pending().await;
         }
         let slow_after = self.hedging.lock().slow_after(class);
-        sleep(slow_after).await;
-        while !self.hedging.lock().spend() {
+        let afforded = async {
             sleep(slow_after).await;
-        }
+            while hedges > 0 || !self.hedging.lock().spend() {
+                sleep(slow_after).await;
+            }
+        };
+        timeout(SOONEST_OVERDUE.max(slow_after * 3), afforded).await.ok();
     }
 
     async fn attempt<T, F>(&self, request: Request, attempt: &impl Fn() -> F) -> Result<T, Failure>

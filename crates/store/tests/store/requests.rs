@@ -104,6 +104,20 @@ async fn hedges_are_a_bounded_share() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_stuck_request_is_hedged_without_savings_and_after_a_hedge_has_failed() {
+    let script = |n, _| match n {
+        // Being throttled takes all the savings.
+        20 | 22 => Fate::Fails("503 SlowDown"),
+        21 => Fate::Takes(Duration::from_secs(10)),
+        _ => Fate::Takes(USUAL),
+    };
+    let (_, store) = Scripted::start(script).await;
+    for _ in 0..21 {
+        assert!(timed(&store).await < Duration::from_millis(1200));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn throttling_lowers_the_load_for_a_while() {
     let start = Instant::now();
     let throttling = move || start.elapsed() < Duration::from_secs(60);
