@@ -127,6 +127,7 @@ def run(options, seed):
             counts["PostgreSQL failed"] += 1
             continue
         silt.execute(f"SET silt.distribute = {distribute}")
+        silt.execute(f"SET plan_cache_mode = force_{'generic' if index % 2 else 'custom'}_plan")
         actual = answer(silt, query)
         if isinstance(actual, str):
             counts["Silt failed"] += 1

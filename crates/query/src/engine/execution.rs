@@ -18,6 +18,7 @@ use crate::distributed::{self, Attempt, Distribute, Failure};
 use crate::error::from_datafusion;
 use crate::joins::{self, Runner};
 use crate::planner::Wanted;
+use crate::planner::generic::Bound;
 use crate::scan::Forecast;
 
 /// Each attempt but the last has lost a different worker.
@@ -42,7 +43,12 @@ impl Execution {
     }
 
     pub(super) async fn send_rows(&self, plan: LogicalPlan, batches: mpsc::Sender<RecordBatch>) -> Result<()> {
-        self.stream(&self.optimise(plan).await?, batches, false).await.map(drop)
+        self.stream(&self.optimise(plan).await?, None, batches, false).await.map(drop)
+    }
+
+    pub(super) async fn send_bound_rows(&self, bound: Bound, batches: mpsc::Sender<RecordBatch>) -> Result<()> {
+        metrics::counter!("silt_query_generic_plans_total").increment(1);
+        self.stream(&self.with_key_filters(bound.plan.clone()).await?, Some(&bound), batches, false).await.map(drop)
     }
 
     pub(super) async fn send_plan(
@@ -55,9 +61,10 @@ impl Execution {
         let has_run = wanted == Wanted::PlanWithMetrics;
         let physical = if has_run {
             let (batches, mut unwanted) = mpsc::channel(1);
-            tokio::join!(self.stream(&plan, batches, true), async { while unwanted.recv().await.is_some() {} }).0?
+            tokio::join!(self.stream(&plan, None, batches, true), async { while unwanted.recv().await.is_some() {} })
+                .0?
         } else {
-            match self.physical(&plan, self.distribute(), false).await? {
+            match self.physical(&plan, None, self.distribute(), false).await? {
                 Physical::Here(physical) => physical,
                 Physical::Spread(attempt) => attempt.plan().clone(),
             }
@@ -71,6 +78,11 @@ impl Execution {
     async fn optimise(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
         let plan = subqueries::evaluate(plan, self).await?;
         let plan = self.state.optimizer().optimize(plan, &self.state, |_, _| {}).map_err(from_datafusion)?;
+        self.with_key_filters(plan).await
+    }
+
+    /// It changes only what the plan's tables know.
+    async fn with_key_filters(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
         joins::transfer(plan, matches!(self.distribute(), Distribute::Always | Distribute::Shuffle), self).await
     }
 
@@ -78,7 +90,13 @@ impl Execution {
         self.state.config().get_extension::<QuerySettings>().map_or(Distribute::Never, |settings| settings.distribute)
     }
 
-    async fn physical(&self, plan: &LogicalPlan, mode: Distribute, with_metrics: bool) -> Result<Physical> {
+    async fn physical(
+        &self,
+        plan: &LogicalPlan,
+        bound: Option<&Bound>,
+        mode: Distribute,
+        with_metrics: bool,
+    ) -> Result<Physical> {
         let (forecast, distribution) = (Forecast::of(plan).await?, self.engine.0.distribution.get());
         let crew = distribution.and_then(|distribution| distribution.crew(&forecast, mode));
         let mut state = self.state.clone();
@@ -87,7 +105,10 @@ impl Execution {
             // So few groups are merged sooner than they could be dealt out to partitions.
             state.config_mut().options_mut().optimizer.repartition_aggregations = false;
         }
-        let physical = state.query_planner().create_physical_plan(plan, &state).await;
+        let physical = match bound {
+            Some(bound) if let Some(physical) = bound.operators(plan, &state).await.transpose() => physical,
+            _ => state.query_planner().create_physical_plan(plan, &state).await,
+        };
         let fuses = state.config().get_extension::<QuerySettings>().is_some_and(|settings| settings.fuse);
         let physical =
             physical.and_then(|plan| if fuses { crate::fused::fuse(plan, forecast.groups) } else { Ok(plan) });
@@ -102,12 +123,13 @@ impl Execution {
     async fn stream(
         &self,
         plan: &LogicalPlan,
+        bound: Option<&Bound>,
         batches: mpsc::Sender<RecordBatch>,
         with_metrics: bool,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         let (mut mode, mut attempts) = (self.distribute(), 0);
         loop {
-            let attempt = match self.physical(plan, mode, with_metrics).await? {
+            let attempt = match self.physical(plan, bound, mode, with_metrics).await? {
                 Physical::Here(physical) => return self.stream_here(physical, batches).await,
                 Physical::Spread(attempt) => attempt,
             };
@@ -152,7 +174,7 @@ impl Execution {
 
 impl Runner for Execution {
     async fn run(&self, plan: LogicalPlan, batches: mpsc::Sender<RecordBatch>) -> Result<()> {
-        self.stream(&plan, batches, false).await.map(drop)
+        self.stream(&plan, None, batches, false).await.map(drop)
     }
 }
 

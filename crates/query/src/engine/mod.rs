@@ -43,6 +43,7 @@ pub(crate) use self::session::Sessions;
 use self::threads::Threads;
 pub(crate) use self::turns::YieldExec;
 use crate::distributed::{Distribute, Distribution};
+use crate::planner::generic::{Bound, GenericPlan, GenericPlans, Known, PlanCacheMode, Shape};
 use crate::planner::{self, Relations, ResultColumn, Wanted};
 use crate::reader::{ReadSnapshot, Reader};
 use crate::types::{Parameter, PgType, TimeZone};
@@ -75,6 +76,8 @@ pub struct QuerySettings {
     pub distribute: Distribute,
     /// Whether filters, joins and aggregates may run inside the scan.
     pub fuse: bool,
+    #[serde(skip)]
+    pub plan_cache_mode: PlanCacheMode,
     /// The number that the client knows its connection by.
     pub connection: i32,
     /// Every setting as `SHOW` shows it, by its name in lower case. Only planning reads them, so workers get none.
@@ -89,6 +92,7 @@ impl Default for QuerySettings {
             reuse_aggregates: true,
             distribute: Distribute::Auto,
             fuse: true,
+            plan_cache_mode: PlanCacheMode::Auto,
             connection: 0,
             variables: Arc::default(),
         }
@@ -165,8 +169,8 @@ struct Shared {
     log: LogClient,
     delta: DeltaClient,
     settings: EngineSettings,
-    /// Built once. Each query takes a copy.
-    session: SessionState,
+    sessions: Sessions,
+    generic_plans: GenericPlans,
     memory: Memory,
     threads: Threads,
     activity: Activity,
@@ -177,13 +181,14 @@ struct Shared {
 impl Engine {
     pub fn new(reader: Reader, log: LogClient, delta: DeltaClient, settings: EngineSettings) -> Result<Self> {
         let (memory, threads) = (Memory::new(&settings)?, Threads::start(settings.threads)?);
-        let session = session::build(threads.count(), memory.for_query());
+        let sessions = Sessions::new(threads.count(), memory.clone());
         Ok(Self(Arc::new(Shared {
             reader,
             log,
             delta,
             settings,
-            session,
+            sessions,
+            generic_plans: GenericPlans::new(),
             memory,
             threads,
             activity: Activity::default(),
@@ -194,8 +199,8 @@ impl Engine {
     /// From now on, spreads big queries over the query nodes and takes its share of theirs. Call it on the runtime that
     /// serves the network.
     pub fn distribute(&self, host: &Host, me: Member, routes: &mut Routes) -> &Distribution {
-        let Shared { reader, memory, threads, distribution, .. } = &*self.0;
-        let sessions = Sessions::new(threads.count(), memory.clone());
+        let Shared { reader, sessions, threads, distribution, .. } = &*self.0;
+        let sessions = sessions.clone();
         routes.on(self, |engine, ListQueries| async move { Ok(engine.0.activity.running()) });
         distribution
             .get_or_init(|| Distribution::new(host.clone(), me, reader.clone(), sessions, threads.for_tasks(), routes))
@@ -225,18 +230,21 @@ impl Engine {
         self.0.threads.queries_waiting()
     }
 
-    /// DataFusion, set up as these settings ask. A worker builds the same for its share of a query.
-    pub fn session(&self, settings: &Arc<QuerySettings>) -> SessionState {
-        session::with_settings(&self.0.session, settings)
+    pub(crate) fn functions(&self) -> &SessionState {
+        self.0.sessions.functions()
     }
 
     /// Returns once the query is planned and its columns are known. Dropping the future or the rows stops it.
-    pub async fn run(&self, query: Query) -> Result<Rows> {
+    pub async fn run(&self, mut query: Query) -> Result<Rows> {
         let engine = self.clone();
         Rows::from_task(&self.0.threads, async move |output| {
             let _listed = engine.0.activity.list(&query);
+            let state = engine.0.sessions.for_query(&query.settings);
+            if let Some(bound) = engine.generic_plan(&mut query, &state).await? {
+                let rows = output.begin(bound.generic.columns.clone());
+                return Execution::new(engine.clone(), state).send_bound_rows(bound, rows).await;
+            }
             let (syntax, wanted, scope) = engine.open(query.sql, query.scope).await?;
-            let state = engine.session(&query.settings);
             let (plan, columns) = {
                 let relations = Relations::new(&engine, &state, &query.settings, scope.as_ref());
                 planner::plan(syntax, &query.parameters, &relations)?
@@ -255,14 +263,46 @@ impl Engine {
         let engine = self.clone();
         let task = self.0.threads.spawn_small(async move {
             let (syntax, wanted, scope) = engine.open(query.sql, query.scope).await?;
-            let state = engine.session(&query.settings);
+            let state = engine.0.sessions.for_query(&query.settings);
             let relations = Relations::new(&engine, &state, &query.settings, scope.as_ref());
             let (parameters, columns) = planner::describe_parameters(syntax, &query.parameters, &relations)?;
             let columns = if wanted == Wanted::Rows { columns } else { plan_columns() };
-            let named = relations.into_named();
+            let named = relations.named();
             Ok(Description { parameters, columns, relations: named.directly, tables: named.all })
         });
         task.await
+    }
+
+    /// The plan for the query's shape, with its values, if there is one or it is time to make one. Either way, the
+    /// query may be left with its snapshot.
+    async fn generic_plan(&self, query: &mut Query, state: &SessionState) -> Result<Option<Bound>> {
+        let (plans, settings) = (&self.0.generic_plans, &query.settings);
+        // A transaction that has written sees tables of its own.
+        let is_plain = |it: &Scope| it.substitutes.is_empty() && Arc::ptr_eq(&it.catalog, it.snapshot.catalog());
+        let shape = match &query.sql {
+            _ if settings.plan_cache_mode == PlanCacheMode::ForceCustom => None,
+            Sql::Text(text) if query.scope.as_ref().is_none_or(is_plain) => Shape::of(text, &settings.time_zone),
+            _ => None,
+        };
+        let Some(shape) = shape else { return Ok(None) };
+        let Some(known) = plans.find(&shape, settings.plan_cache_mode) else { return Ok(None) };
+        if matches!(known, Known::NotYet) && !shape.query().is_some_and(|query| planner::names_a_relation(&query)) {
+            plans.keep(&shape, None);
+            return Ok(None);
+        }
+        let scope = match query.scope.take() {
+            Some(scope) => query.scope.insert(scope),
+            None => query.scope.insert(Scope::at(self.0.reader.snapshot().await?)),
+        };
+        let plan = match known {
+            Known::Made(plan) if plan.holds_in(&scope.catalog) => Some(plan),
+            _ => {
+                let made = GenericPlan::make(&shape, Relations::new(self, state, settings, Some(scope))).map(Arc::new);
+                plans.keep(&shape, made.clone());
+                made
+            }
+        };
+        Ok(plan.and_then(|plan| plan.bind(&shape, &settings.time_zone, &self.0.reader, &scope.snapshot)))
     }
 
     async fn open(&self, sql: Sql, scope: Option<Scope>) -> Result<(Box<ast::Query>, Wanted, Option<Scope>)> {

@@ -13,8 +13,8 @@ use super::memory::Memory;
 use crate::functions;
 use crate::planner::{Operators, optimiser, physical};
 
-/// The state that all queries start from. It has no catalog, file formats or table factories.
-pub(super) fn build(threads: usize, runtime: Arc<RuntimeEnv>) -> SessionState {
+/// It has no catalog, file formats, table factories or functions.
+fn builder(threads: usize, runtime: Arc<RuntimeEnv>) -> SessionStateBuilder {
     let mut config = SessionConfig::new().with_target_partitions(threads).with_create_default_catalog_and_schema(false);
     let options = config.options_mut();
     // They lose rows when column names repeat (DataFusion #25262, #25264 and #25296).
@@ -31,28 +31,32 @@ pub(super) fn build(threads: usize, runtime: Arc<RuntimeEnv>) -> SessionState {
 
     let mut planners: Vec<Arc<dyn ExprPlanner>> = vec![Arc::new(Operators)];
     planners.extend(SessionStateDefaults::default_expr_planners());
-    let mut state = SessionStateBuilder::new()
+    SessionStateBuilder::new()
         .with_config(config)
         .with_runtime_env(runtime)
         .with_expr_planners(planners)
         .with_optimizer_rules(optimiser::rules())
         .with_physical_optimizer_rules(physical::rules())
+}
+
+fn build(threads: usize, runtime: Arc<RuntimeEnv>) -> SessionState {
+    let builder = builder(threads, runtime)
         .with_scalar_functions(SessionStateDefaults::default_scalar_functions())
         .with_higher_order_functions(SessionStateDefaults::default_higher_order_functions())
-        .with_aggregate_functions(SessionStateDefaults::default_aggregate_functions())
         .with_window_functions(SessionStateDefaults::default_window_functions())
-        .with_table_function_list(SessionStateDefaults::default_table_functions())
-        .build();
+        .with_table_function_list(SessionStateDefaults::default_table_functions());
+    let mut state = with_aggregates(builder);
     functions::scalar_functions().for_each(|function| drop(state.register_udf(function)));
+    state
+}
+
+fn with_aggregates(builder: SessionStateBuilder) -> SessionState {
+    let mut state = builder.with_aggregate_functions(SessionStateDefaults::default_aggregate_functions()).build();
     functions::aggregate_functions().for_each(|function| drop(state.register_udaf(function)));
     state
 }
 
 /// Scans and optimiser rules find the settings among the configuration's extensions.
-pub(super) fn with_settings(base: &SessionState, settings: &Arc<QuerySettings>) -> SessionState {
-    apply(base.clone(), settings)
-}
-
 fn apply(mut state: SessionState, settings: &Arc<QuerySettings>) -> SessionState {
     configure(state.config_mut(), settings);
     state.mark_start_execution();
@@ -72,21 +76,29 @@ pub(super) fn context(config: SessionConfig, memory: Arc<RuntimeEnv>) -> Arc<Tas
     Arc::new(TaskContext::new(None, String::new(), config, scalar, higher_order, aggregate, window, memory))
 }
 
-/// Makes the session in which a worker runs its task: the coordinator's, with memory of its own.
+/// Makes the sessions of queries, and of the tasks that run their parts. Cheap to clone.
 #[derive(Clone)]
 pub(crate) struct Sessions {
     threads: usize,
+    functions: Arc<SessionState>,
+    /// Each query takes a copy, so it has only the functions that optimiser rules look up: aggregates.
     base: Arc<SessionState>,
     memory: Memory,
 }
 
 impl Sessions {
     pub(super) fn new(threads: usize, memory: Memory) -> Self {
-        Self { threads, base: Arc::new(build(threads, memory.for_query())), memory }
+        let functions = Arc::new(build(threads, memory.for_query()));
+        let base = Arc::new(with_aggregates(builder(threads, memory.for_query())));
+        Self { threads, functions, base, memory }
+    }
+
+    pub(super) fn for_query(&self, settings: &Arc<QuerySettings>) -> SessionState {
+        apply(SessionState::clone(&self.base), settings)
     }
 
     pub(crate) fn functions(&self) -> &Arc<SessionState> {
-        &self.base
+        &self.functions
     }
 
     /// All that it takes to run a plan that is already made.

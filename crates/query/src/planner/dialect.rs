@@ -1,5 +1,6 @@
 //! PostgreSQL's spellings that DataFusion lacks, or reads with another meaning, respelled in the syntax tree.
 
+use std::cell::{Cell, OnceCell};
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
@@ -23,14 +24,36 @@ use crate::{QuerySettings, system};
 /// An operand that is written more than once doubles with each level of nesting.
 pub(super) const MAX_COPIED_BYTES: usize = 16 << 10;
 
-pub(super) fn respell(query: &mut ast::Query, settings: &QuerySettings, now: &str) -> Result<()> {
-    outcome(query.visit(&mut Dialect { settings, now, windows: Vec::new() }))
+pub(super) fn respell(query: &mut ast::Query, moment: &Moment<'_>) -> Result<()> {
+    outcome(query.visit(&mut Dialect { moment, windows: Vec::new() }))
+}
+
+/// What a query may ask of its session and the clock. Having been asked, its plan is of no use to another.
+pub(super) struct Moment<'a> {
+    settings: &'a QuerySettings,
+    /// The text of a `TIMESTAMPTZ`.
+    now: OnceCell<String>,
+    pub was_asked: Cell<bool>,
+}
+
+impl<'a> Moment<'a> {
+    pub fn new(settings: &'a QuerySettings) -> Self {
+        Self { settings, now: OnceCell::new(), was_asked: Cell::new(false) }
+    }
+
+    fn settings(&self) -> &QuerySettings {
+        self.was_asked.set(true);
+        self.settings
+    }
+
+    fn now(&self) -> &str {
+        self.was_asked.set(true);
+        self.now.get_or_init(|| chrono::Utc::now().format("%F %T%.6f+00").to_string())
+    }
 }
 
 struct Dialect<'a> {
-    settings: &'a QuerySettings,
-    /// The text of a `TIMESTAMPTZ`.
-    now: &'a str,
+    moment: &'a Moment<'a>,
     /// The `WINDOW` clause of each enclosing `SELECT`, innermost last.
     windows: Vec<Vec<NamedWindowDefinition>>,
 }
@@ -203,8 +226,8 @@ impl Dialect<'_> {
         if let Some(WindowType::WindowSpec(spec)) = &mut function.over {
             inherit(spec, self.windows.last().map_or(&[], Vec::as_slice))?;
         }
-        let now = || cast(string(self.now), DataType::Timestamp(None, TimezoneInfo::Tz));
-        let variable = |name: &str| self.settings.variables.get(&name.to_lowercase()).map(string);
+        let now = || cast(string(self.moment.now()), DataType::Timestamp(None, TimezoneInfo::Tz));
+        let variable = |name: &str| self.moment.settings().variables.get(&name.to_lowercase()).map(string);
         Ok(match &*last_name(&function.name) {
             // They become constants here, so that all workers agree on them.
             "now" | "current_timestamp" | "statement_timestamp" | "transaction_timestamp" | "clock_timestamp" => {
@@ -215,7 +238,7 @@ impl Dialect<'_> {
             "current_user" | "session_user" | "user" | "current_role" => variable("session_authorization"),
             "current_database" | "current_catalog" => Some(string(crate::DATABASE)),
             "current_schema" => Some(string("public")),
-            "pg_backend_pid" => Some(cast(number(self.settings.connection), DataType::Int(None))),
+            "pg_backend_pid" => Some(cast(number(self.moment.settings().connection), DataType::Int(None))),
             "version" => {
                 let (postgres, silt) = (crate::POSTGRES_VERSION, env!("CARGO_PKG_VERSION"));
                 Some(string(format!("PostgreSQL {postgres} (Silt {silt})")))

@@ -19,6 +19,8 @@
 //! | [`strict`] | swaps in checked arithmetic and PostgreSQL's casts, after it |
 //! | [`ordering`] | says what to sort by, where DataFusion would choose badly |
 //! | [`optimiser`] and [`physical`] | keep its rules from what they get wrong |
+//!
+//! A query whose shape has been seen before skips all of it, and takes a [`generic`] plan.
 
 mod allow;
 mod calls;
@@ -26,6 +28,7 @@ mod collectors;
 mod correlated;
 mod dialect;
 mod distinct;
+pub(crate) mod generic;
 mod grammar;
 pub(crate) mod names;
 mod operands;

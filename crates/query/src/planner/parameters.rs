@@ -143,7 +143,7 @@ fn index_of(expr: &Expr) -> Option<usize> {
     if let Value::Placeholder(name) = literal(expr)? { index_in(name) } else { None }
 }
 
-fn index_in(name: &str) -> Option<usize> {
+pub(super) fn index_in(name: &str) -> Option<usize> {
     name.strip_prefix('$')?.parse::<usize>().ok()?.checked_sub(1).filter(|&index| index < MAX_PARAMETERS)
 }
 

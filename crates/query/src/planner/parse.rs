@@ -22,7 +22,11 @@ const MAX_TEXT_BYTES: usize = 16 << 20;
 
 /// Parses one statement.
 pub fn parse(sql: &str) -> Result<Statement> {
-    let tokens = tokens(sql)?;
+    parse_tokens(tokens(sql)?)
+}
+
+/// They must have come from [`tokens`], which bounds their depth.
+pub(super) fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Statement> {
     let grammar = Grammar::for_tokens(tokens.len());
     let mut parser = Parser::new(&grammar).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);
     match parser.parse_statements().map(<[_; 1]>::try_from) {
@@ -34,7 +38,7 @@ pub fn parse(sql: &str) -> Result<Statement> {
     }
 }
 
-fn tokens(sql: &str) -> Result<Vec<TokenWithSpan>> {
+pub(super) fn tokens(sql: &str) -> Result<Vec<TokenWithSpan>> {
     if sql.len() > MAX_TEXT_BYTES {
         return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "the statement is longer than 16 MiB"));
     }

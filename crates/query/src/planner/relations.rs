@@ -28,6 +28,7 @@ use silt_core::catalog::{Catalog, Relation};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
+use super::dialect::Moment;
 use super::{TypeNames, allow, dialect, parse, query_of, using};
 use crate::error::{from_datafusion, to_datafusion};
 use crate::{Engine, QuerySettings, Scope, system};
@@ -49,7 +50,7 @@ pub(crate) struct Relations<'a> {
     pub(super) settings: &'a Arc<QuerySettings>,
     /// Absent if the query names no relation.
     scope: Option<&'a Scope>,
-    now: String,
+    moment: Moment<'a>,
     found: RefCell<HashMap<String, Arc<dyn TableProvider>>>,
     /// The views that are being planned, outermost first.
     open_views: RefCell<Vec<String>>,
@@ -63,23 +64,27 @@ impl<'a> Relations<'a> {
         settings: &'a Arc<QuerySettings>,
         scope: Option<&'a Scope>,
     ) -> Self {
-        let now = chrono::Utc::now().format("%F %T%.6f+00").to_string();
         let (found, open_views, named) = Default::default();
-        Self { engine, state, settings, scope, now, found, open_views, named }
+        Self { engine, state, settings, scope, moment: Moment::new(settings), found, open_views, named }
     }
 
-    pub(crate) fn into_named(self) -> Named {
-        self.named.into_inner()
+    pub(crate) fn named(&self) -> Named {
+        self.named.borrow().clone()
     }
 
-    pub(super) fn catalog(&self) -> Option<&Catalog> {
+    /// Whether what was planned depends on more than the user's tables and views.
+    pub(super) fn is_fleeting(&self) -> bool {
+        self.moment.was_asked.get()
+    }
+
+    pub(super) fn catalog(&self) -> Option<&'a Catalog> {
         self.scope.map(|scope| &*scope.catalog)
     }
 
     /// DataFusion's first plan of a query or a view.
     pub(super) fn plan(&self, mut query: Box<ast::Query>) -> Result<LogicalPlan> {
         allow::check_size(&query)?;
-        dialect::respell(&mut query, self.settings, &self.now)?;
+        dialect::respell(&mut query, &self.moment)?;
         using::spell_out(&mut query, self)?;
         SqlToRel::new(self).sql_statement_to_plan(ast::Statement::Query(query)).map_err(from_datafusion)
     }
@@ -94,6 +99,7 @@ impl<'a> Relations<'a> {
         let scope =
             self.scope.filter(|_| name.catalog().is_none_or(|name| name == crate::DATABASE)).ok_or_else(missing)?;
         let system_view = |schema| {
+            self.moment.was_asked.set(true);
             system::view(schema, name.table()).map(|sql| self.view(&format!("{schema}.{}", name.table()), sql))
         };
         match name.schema() {
@@ -178,8 +184,12 @@ impl ContextProvider for Relations<'_> {
 
     fn get_table_function_source(&self, name: &str, arguments: Vec<Expr>) -> DataFusionResult<Arc<dyn TableSource>> {
         let name = name.to_lowercase();
-        let function =
-            self.state.table_functions().get(&name).filter(|_| ["generate_series", "range"].contains(&&*name));
+        let function = self
+            .engine
+            .functions()
+            .table_functions()
+            .get(&name)
+            .filter(|_| ["generate_series", "range"].contains(&&*name));
         let function = function.ok_or_else(|| {
             to_datafusion(Error::invalid(SqlState::UNDEFINED_FUNCTION, format!("function {name} does not exist")))
         })?;
@@ -201,22 +211,23 @@ impl ContextProvider for Relations<'_> {
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
-        self.state.scalar_functions().get(name).cloned().or_else(|| {
+        self.engine.functions().scalar_functions().get(name).cloned().or_else(|| {
             let latest = || self.engine.log().latest().catalog;
             system::function(name, self.scope.map_or_else(latest, |scope| Arc::clone(&scope.catalog)))
+                .inspect(|_| self.moment.was_asked.set(true))
         })
     }
 
     fn get_higher_order_meta(&self, name: &str) -> Option<Arc<HigherOrderUDF>> {
-        self.state.higher_order_functions().get(name).cloned()
+        self.engine.functions().higher_order_functions().get(name).cloned()
     }
 
     fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
-        self.state.aggregate_functions().get(name).cloned()
+        self.engine.functions().aggregate_functions().get(name).cloned()
     }
 
     fn get_window_meta(&self, name: &str) -> Option<Arc<WindowUDF>> {
-        self.state.window_functions().get(name).cloned()
+        self.engine.functions().window_functions().get(name).cloned()
     }
 
     fn get_variable_type(&self, _: &[String]) -> Option<DataType> {
@@ -228,18 +239,18 @@ impl ContextProvider for Relations<'_> {
     }
 
     fn udf_names(&self) -> Vec<String> {
-        self.state.scalar_functions().keys().cloned().collect()
+        self.engine.functions().scalar_functions().keys().cloned().collect()
     }
 
     fn higher_order_function_names(&self) -> Vec<String> {
-        self.state.higher_order_functions().keys().cloned().collect()
+        self.engine.functions().higher_order_functions().keys().cloned().collect()
     }
 
     fn udaf_names(&self) -> Vec<String> {
-        self.state.aggregate_functions().keys().cloned().collect()
+        self.engine.functions().aggregate_functions().keys().cloned().collect()
     }
 
     fn udwf_names(&self) -> Vec<String> {
-        self.state.window_functions().keys().cloned().collect()
+        self.engine.functions().window_functions().keys().cloned().collect()
     }
 }

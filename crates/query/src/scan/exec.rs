@@ -36,6 +36,8 @@ pub struct ScanExec {
     spec: Arc<ScanSpec>,
     /// The node that reads these slices, if other nodes read others.
     share_of: Option<NodeName>,
+    /// Whether a plan may rely on how many rows its table has.
+    has_exact_count: bool,
     properties: Arc<PlanProperties>,
     metrics: ExecutionPlanMetricsSet,
     started: OnceLock<Started>,
@@ -59,6 +61,7 @@ impl ScanExec {
         );
         Self {
             reader,
+            has_exact_count: share_of.is_none() && spec.condition.is_always_met(),
             spec,
             share_of,
             properties: Arc::new(properties.with_scheduling_type(SchedulingType::Cooperative)),
@@ -78,6 +81,16 @@ impl ScanExec {
     /// The same scan, of only these slices.
     pub fn share(&self, node: NodeName, slices: Vec<Slice>, parts_pruned: usize) -> Self {
         Self::new(self.reader.clone(), Arc::new(ScanSpec { parts_pruned, ..self.spec.of(slices) }), Some(node))
+    }
+
+    /// For planning what will also run on other snapshots.
+    pub fn without_exact_count(&self) -> Arc<dyn ExecutionPlan> {
+        Arc::new(Self { has_exact_count: false, ..Self::new(self.reader.clone(), self.spec.clone(), None) })
+    }
+
+    /// For keeping such a plan.
+    pub fn without_rows(&self) -> Arc<dyn ExecutionPlan> {
+        Arc::new(Self::new(self.reader.clone(), Arc::new(self.spec.of(Vec::new())), None))
     }
 
     /// One partition's blocks, with a vector for each column of the schema. It yields to other tasks between them.
@@ -187,7 +200,7 @@ impl ExecutionPlan for ScanExec {
         let spec = &self.spec;
         let live = spec.live_rows() as usize;
         let num_rows = match args.partition() {
-            None if self.share_of.is_none() && spec.condition.is_always_met() => Precision::Exact(live),
+            None if self.has_exact_count => Precision::Exact(live),
             None => Precision::Inexact(live),
             Some(_) => Precision::Inexact(live / spec.partitions),
         };

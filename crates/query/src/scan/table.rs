@@ -12,7 +12,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use silt_core::catalog::Table;
-use silt_core::{Result, Value};
+use silt_core::{Result, TableId, Value};
 
 use super::condition::{Condition, Span};
 use super::exec::{ScanExec, arrow_schema_of};
@@ -51,6 +51,10 @@ impl SiltTable {
 
     pub(crate) fn from_provider(provider: Arc<dyn TableProvider>) -> Option<Arc<Self>> {
         (provider as Arc<dyn Any + Send + Sync>).downcast().ok()
+    }
+
+    pub(crate) fn id(&self) -> TableId {
+        self.table.id
     }
 
     /// What a scan under these filters has to visit. It has no columns yet, and one partition.

@@ -18,7 +18,7 @@ const MAX_VARIABLES: usize = 256;
 const MAX_BYTES: usize = 4_096;
 
 /// Each with its default.
-const KNOWN: [(&str, &str); 32] = [
+const KNOWN: [(&str, &str); 33] = [
     ("application_name", ""),
     ("bytea_output", "hex"),
     ("client_encoding", "UTF8"),
@@ -36,6 +36,7 @@ const KNOWN: [(&str, &str); 32] = [
     ("lock_timeout", "0"),
     ("max_identifier_length", "63"),
     ("max_index_keys", "32"),
+    ("plan_cache_mode", "auto"),
     ("row_security", "on"),
     ("search_path", "public"),
     ("server_encoding", "UTF8"),
@@ -111,6 +112,10 @@ impl Values {
             "timezone" => {
                 query.time_zone = time_zone(value)?;
                 query.time_zone.name().to_owned()
+            }
+            "plan_cache_mode" => {
+                query.plan_cache_mode = value.parse()?;
+                lower
             }
             "silt.distribute" => {
                 query.distribute = value.parse()?;

@@ -16,6 +16,7 @@ mod local_files;
 mod log_disks;
 mod objects;
 mod outages;
+mod plans;
 mod protocol;
 mod races;
 mod scans;

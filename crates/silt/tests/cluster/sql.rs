@@ -1,4 +1,5 @@
-//! Runs every file of `tests/sql/` on a real cluster, by each protocol, and spread over several nodes.
+//! Runs every file of `tests/sql/` on a real cluster, by each protocol, with generic plans and without, and spread
+//! over several nodes.
 //! `SLT=joins` runs only `joins.slt`.
 //!
 //! The files are in sqllogictest's format, and each starts with no tables. Values are shown as psql shows them, but
@@ -16,22 +17,22 @@ const QUERY_NODES: u16 = 3;
 
 #[tokio::test]
 async fn by_the_simple_protocol() {
-    run_files(Protocol::Simple, "never").await;
+    run_files(Protocol::Simple, "never", "force_generic_plan").await;
 }
 
 #[tokio::test]
 async fn by_the_extended_protocol() {
-    run_files(Protocol::Extended, "never").await;
+    run_files(Protocol::Extended, "never", "force_custom_plan").await;
 }
 
 #[tokio::test]
 async fn spread_over_several_nodes() {
-    run_files(Protocol::Simple, "always").await;
+    run_files(Protocol::Simple, "always", "force_generic_plan").await;
 }
 
 #[tokio::test]
 async fn shuffled_among_several_nodes() {
-    run_files(Protocol::Simple, "shuffle").await;
+    run_files(Protocol::Simple, "shuffle", "auto").await;
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -40,7 +41,7 @@ enum Protocol {
     Extended,
 }
 
-async fn run_files(protocol: Protocol, distribute: &'static str) {
+async fn run_files(protocol: Protocol, distribute: &'static str, plans: &'static str) {
     let cluster = Cluster::with(&[&format!("--query-nodes={QUERY_NODES}")]).await;
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/sql");
     let mut files = Vec::from_iter(folder.read_dir().unwrap().map(|entry| entry.unwrap().path()));
@@ -53,7 +54,8 @@ async fn run_files(protocol: Protocol, distribute: &'static str) {
         let mut ports = (0..QUERY_NODES).map(|node| cluster.port + node).cycle();
         let mut runner = Runner::new(|| {
             let port = ports.next().unwrap();
-            async move { Ok(Session { wire: Wire::connect_with(port, &[("silt.distribute", distribute)]).await, protocol }) }
+            let settings = [("silt.distribute", distribute), ("plan_cache_mode", plans)];
+            async move { Ok(Session { wire: Wire::connect_with(port, &settings).await, protocol }) }
         });
         runner.add_label(if protocol == Protocol::Simple { "simple" } else { "extended" });
         failures.extend(runner.run_file_async(&file).await.err().map(|error| error.to_string()));
