@@ -4,20 +4,21 @@
 //! So the coordinator asks: every so often while the query runs, and again once it has failed. Whoever does not answer
 //! is left out of the next attempt, and of other queries until the log has noticed too.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use datafusion::arrow::array::RecordBatch;
 use datafusion::execution::TaskContext;
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
+use datafusion_distributed::DistributedExec;
 use futures::future::join_all;
 use futures::{FutureExt, TryStreamExt};
+use itertools::Itertools;
 use metrics::counter;
+use silt_core::catalog::Member;
 use silt_core::{Error, NodeName, Result};
 use tokio::sync::mpsc;
 
-use super::crew::Crew;
 use super::guard::unseal;
 use super::lease::Keep;
 use super::share::Dispatch;
@@ -31,7 +32,6 @@ const HELD_ROWS: usize = 4096;
 
 pub struct Attempt {
     pub(super) dispatch: Arc<Dispatch>,
-    pub(super) crew: Arc<Crew>,
     pub(super) plan: Arc<dyn ExecutionPlan>,
     pub(super) context: Arc<TaskContext>,
     pub(super) rows: Arc<OnceLock<Rows>>,
@@ -93,7 +93,8 @@ impl Attempt {
             biased;
             outcome = pump => match outcome {
                 Ok(()) => {
-                    self.is_under_way = self.dispatch.has_parked.load(Relaxed);
+                    // Stages end by themselves. A share whose rows were not all wanted does not.
+                    self.is_under_way = !self.plan.is::<DistributedExec>() && !self.workers().is_empty();
                     return Ok(());
                 }
                 Err(error) => (error, None),
@@ -112,6 +113,10 @@ impl Attempt {
         Err(failure)
     }
 
+    fn workers(&self) -> Vec<Arc<Member>> {
+        self.dispatch.awaited.lock().iter().unique_by(|member| &member.name).cloned().collect()
+    }
+
     async fn until_one_is_silent(&self) -> NodeName {
         loop {
             tokio::time::sleep(ASK_EVERY).await;
@@ -128,7 +133,8 @@ impl Attempt {
             if self.rows.get() == Some(&Rows::Released) { ANSWER_WITHIN_ONCE_ROWS_HAVE_LEFT } else { ANSWER_WITHIN };
         let (node, request) = (&self.dispatch.distribution.0, keep());
         node.leases.keep(keep());
-        let ask = self.crew.others().map(|member| {
+        let workers = self.workers();
+        let ask = workers.iter().map(|member| {
             node.host.rpc.call(&member.rpc, &request, patience).map(|answer| answer.err().map(|_| member.name.clone()))
         });
         let silent: Vec<_> = join_all(ask.collect::<Vec<_>>()).await.into_iter().flatten().collect();
@@ -142,13 +148,13 @@ impl Drop for Attempt {
         if !self.is_under_way {
             return;
         }
-        let (node, crew, attempt) = (self.dispatch.distribution.0.clone(), self.crew.clone(), self.dispatch.attempt);
+        let (node, workers, attempt) = (self.dispatch.distribution.0.clone(), self.workers(), self.dispatch.attempt);
         node.leases.keep(Keep { attempt, is_wanted: false });
         // It outlives the query by design, and its timeout bounds it.
         self.dispatch.distribution.0.network.spawn(async move {
             let end = Keep { attempt, is_wanted: false };
             let calls: Vec<_> =
-                crew.others().map(|member| node.host.rpc.call(&member.rpc, &end, ANSWER_WITHIN)).collect();
+                workers.iter().map(|member| node.host.rpc.call(&member.rpc, &end, ANSWER_WITHIN)).collect();
             join_all(calls).await;
         });
     }

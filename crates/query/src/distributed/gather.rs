@@ -39,6 +39,7 @@ use itertools::Itertools;
 use silt_core::catalog::Member;
 
 use super::crew::Crew;
+use super::merge::MergeExec;
 use super::share::{Dispatch, Report, Share};
 use super::stages::is_the_same_everywhere;
 use crate::engine::YieldExec;
@@ -79,7 +80,8 @@ fn cut_below(plan: &Plan, crew: &Crew, dispatch: &Arc<Dispatch>) -> Result<Optio
     if children.iter().zip(plan.children()).all(|(new, old)| Arc::ptr_eq(new, old)) {
         return Ok(Some(plan.clone()));
     }
-    plan.clone().replace_children(children, ReplaceChildrenOptions::new(ChildrenPropertiesMode::Keep)).map(Some)
+    let keep = ReplaceChildrenOptions::new(ChildrenPropertiesMode::Keep);
+    Ok(Some(MergeExec::over(plan.clone().replace_children(children, keep)?)))
 }
 
 fn coalesced(plan: &Plan) -> Plan {

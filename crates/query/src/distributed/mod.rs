@@ -5,6 +5,7 @@
 //!
 //! - [`routing`] says which node reads which rows, and [`crew`] which nodes a query is worth.
 //! - [`gather`] cuts the common kind of plan, and each node runs its [`share`] and sends back [`pages`] of rows.
+//!   The coordinator [`merge`]s their groups.
 //! - [`stages`] cuts any other, and [`channels`] carry it to each [`worker`]. [`codec`] encodes both kinds.
 //! - [`attempt`] watches the workers from the coordinator. [`lease`] and [`guard`] watch the coordinator from them.
 //! - [`warming`] fetches rows before they are needed.
@@ -16,6 +17,7 @@ mod crew;
 mod gather;
 mod guard;
 mod lease;
+mod merge;
 mod pages;
 mod routing;
 mod share;
@@ -190,7 +192,7 @@ impl Distribution {
             settings: state.config().get_extension::<QuerySettings>().unwrap_or_default(),
             with_metrics,
             undelivered: Arc::default(),
-            has_parked: false.into(),
+            awaited: Mutex::default(),
         });
         let crew = Arc::new(crew);
         // If it cannot be encoded, the stages find that out too, and know what to do.
@@ -199,14 +201,7 @@ impl Distribution {
             Some(plan) => Some((plan, context.clone())),
             None => self.stages(plan, &crew, &dispatch, state, context).await?,
         };
-        Ok(cut.map(|(plan, context)| Attempt {
-            dispatch,
-            crew,
-            plan,
-            context,
-            rows: Arc::default(),
-            is_under_way: false,
-        }))
+        Ok(cut.map(|(plan, context)| Attempt { dispatch, plan, context, rows: Arc::default(), is_under_way: false }))
     }
 
     async fn stages(
@@ -218,6 +213,7 @@ impl Distribution {
         context: &TaskContext,
     ) -> Result<Option<(Arc<dyn ExecutionPlan>, Arc<TaskContext>)>> {
         let (node, settings) = (&self.0, dispatch.settings.clone());
+        dispatch.awaited.lock().extend(crew.others().cloned());
         let headers =
             Briefing { epoch: node.reader.latest_catalog().epoch, attempt: dispatch.attempt, settings }.to_headers()?;
         let cut = async {

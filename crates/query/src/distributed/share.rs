@@ -5,7 +5,6 @@
 //! The coordinator's own share is run in place, and is never encoded as rows.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -97,8 +96,8 @@ pub struct Dispatch {
     pub with_metrics: bool,
     /// Why a plan did not reach its worker: the network, or else that it could not be encoded or decoded.
     pub undelivered: Arc<SetOnce<Error>>,
-    /// Whether some worker has parked rows, and so must be told if they are not wanted after all.
-    pub has_parked: AtomicBool,
+    /// Each other node, once for every share of its that has not ended. Only they need watching, or stopping.
+    pub awaited: Mutex<Vec<Arc<Member>>>,
 }
 
 impl Dispatch {
@@ -128,6 +127,7 @@ impl Dispatch {
         if member.name == self.distribution.0.me.name {
             return async move { this.run_here(run, context, report) }.try_flatten_stream().boxed();
         }
+        self.awaited.lock().push(member.clone());
         enum Next {
             Run(Run),
             More(More),
@@ -143,12 +143,11 @@ impl Dispatch {
                 } {
                     Reply::Last { rows, report: text } => {
                         text.into_iter().for_each(|text| drop(report.set(text)));
+                        let mut awaited = this.awaited.lock();
+                        awaited.iter().position(|it| it.name == member.name).map(|at| awaited.swap_remove(at));
                         (rows, None)
                     }
-                    Reply::Some { rows, more } => {
-                        this.has_parked.store(true, Relaxed);
-                        (rows, Some(Next::More(more)))
-                    }
+                    Reply::Some { rows, more } => (rows, Some(Next::More(more))),
                     Reply::Undecodable(why) => return Err(this.undecodable(why)),
                 };
                 Ok(Some((stream::iter(pages::read(rows)?), next)))

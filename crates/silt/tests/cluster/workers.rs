@@ -135,6 +135,7 @@ async fn compare_with_one_node(cluster: &Cluster, spread: &Client) {
         "SELECT at::date, sum(extract(hour FROM at)), max(at::text) FROM d GROUP BY 1 ORDER BY 1",
         "SELECT k, w FROM t WHERE k IN (1, 2, 13, 2999) ORDER BY k",
         "SELECT count(*), max(n), min(s) FROM (SELECT k / 3 || w AS s, sum(v) AS n FROM t GROUP BY 1) many",
+        "SELECT count(*), sum(n), max(n) FROM (SELECT k % 100000 || w, count(v) AS n FROM t GROUP BY 1) many",
         "SELECT k, repeat(w, 2000) FROM t WHERE k < 3000 ORDER BY k DESC",
         "SELECT count(*), sum(v) FROM t WHERE k < 0 GROUP BY ROLLUP (w)",
     ] {
