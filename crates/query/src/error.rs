@@ -7,6 +7,7 @@ use datafusion::arrow::error::ArrowError;
 use datafusion::common::{DataFusionError, SchemaError};
 use silt_core::Error;
 use silt_core::error::SqlState;
+use tokio::task::JoinError;
 
 pub fn to_datafusion(error: Error) -> DataFusionError {
     DataFusionError::External(Box::new(error))
@@ -27,6 +28,7 @@ pub fn from_datafusion(error: DataFusionError) -> Error {
         DataFusionError::Execution(message) => by_wording(message, SqlState::DATA_EXCEPTION),
         DataFusionError::SchemaError(error, _) => from_schema(error),
         DataFusionError::ArrowError(error, _) => from_arrow(error),
+        DataFusionError::ExecutionJoin(error) => from_join(error),
         DataFusionError::ResourcesExhausted(message) => Error::invalid(SqlState::OUT_OF_MEMORY, message),
         // Some mistakes in a query are reported as bugs in DataFusion.
         DataFusionError::Internal(message) => match code_of(message) {
@@ -37,6 +39,15 @@ pub fn from_datafusion(error: DataFusionError) -> Error {
             Error::invalid(SqlState::INVALID_PARAMETER, error)
         }
         other => Error::internal(other),
+    }
+}
+
+/// A task that someone still waits for is cancelled only when its node shuts down.
+pub(crate) fn from_join(error: &JoinError) -> Error {
+    if error.is_cancelled() {
+        Error::retry("a node that ran the query is shutting down")
+    } else {
+        Error::internal(error)
     }
 }
 

@@ -32,6 +32,7 @@ use super::guard::{GuardExec, unseal};
 use super::lease::{AttemptId, Lease};
 use super::pages::{self, Page};
 use crate::engine::QuerySettings;
+use crate::error::from_join;
 use crate::scan::{ScanSpec, Slice};
 
 type Plan = Arc<dyn ExecutionPlan>;
@@ -197,7 +198,7 @@ impl Distribution {
     /// Dropping it stops the share.
     pub(super) async fn run_share(self, run: Run) -> Result<Reply> {
         let running = self.0.threads.running.clone();
-        AbortOnDropHandle::new(running.spawn(self.first_page(run))).await.map_err(Error::internal)?
+        AbortOnDropHandle::new(running.spawn(self.first_page(run))).await.map_err(|error| from_join(&error))?
     }
 
     async fn first_page(self, Run { attempt, settings, with_metrics, fragment, share }: Run) -> Result<Reply> {

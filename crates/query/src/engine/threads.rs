@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use silt_core::{Error, Result};
+use silt_core::Result;
 use silt_host::Urgency;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
@@ -17,6 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::queue::Queue;
 use crate::distributed::TaskThreads;
+use crate::error::from_join;
 
 /// Address space, not memory. Plans are walked recursively.
 const STACK_BYTES: usize = 128 << 20;
@@ -94,7 +95,7 @@ impl Threads {
             queue.lock().add_wait(Instant::now(), queued.elapsed());
             work.await
         });
-        AbortOnDropHandle::new(task).map(|joined| joined.unwrap_or_else(|panic| Err(Error::internal(panic))))
+        AbortOnDropHandle::new(task).map(|joined| joined.unwrap_or_else(|error| Err(from_join(&error))))
     }
 }
 
