@@ -52,13 +52,6 @@ impl KeyMap {
         self.taken.prefetch(hash);
     }
 
-    /// Whether some row has this hash. If so, it asks for that row's key, which [`Self::get`] will compare.
-    #[inline]
-    pub fn may_have(&self, hash: KeyHash, chunks: &BTreeMap<u64, Chunk>) -> bool {
-        let place = self.fresh.find(hash, |_| true).or_else(|| self.taken.find(hash, |_| true));
-        place.inspect(|place| prefetch(chunks[&place.serial()].keys.get(place.position()))).is_some()
-    }
-
     #[inline]
     pub fn get(&self, hash: KeyHash, key: &[u8], chunks: &BTreeMap<u64, Chunk>) -> Option<Place> {
         let is_it = |place: Place| chunks[&place.serial()].keys.get(place.position()) == key;

@@ -20,8 +20,6 @@ use silt_part::prefetch;
 use super::Tablet;
 use super::files::{self, Probe};
 
-const FETCH_AHEAD: usize = 16;
-
 /// One batch, and its place in the log.
 #[derive(Clone, Copy)]
 pub struct Write<'a> {
@@ -102,20 +100,14 @@ impl Tablet {
 
     /// What the files say of each change's key, or nothing if the delta knows it.
     pub(super) fn look_up(&self, changes: &[Own<'_>]) -> Result<Vec<Probe>> {
-        changes.iter().take(FETCH_AHEAD).for_each(|own| self.keys.prefetch(own.hash));
-        let may_have = |(number, own): (usize, &Own<'_>)| {
-            changes.get(number + FETCH_AHEAD).inspect(|later| self.keys.prefetch(later.hash));
-            self.keys.may_have(own.hash, &self.chunks)
-        };
-        let may_have = Vec::from_iter(changes.iter().enumerate().map(may_have));
+        changes.iter().for_each(|own| self.keys.prefetch(own.hash));
         let mut answers = vec![Probe::default(); changes.len()];
         if self.files.is_empty() {
             return Ok(answers);
         }
         let (mut unknown, mut numbers) = (Vec::with_capacity(changes.len()), Vec::with_capacity(changes.len()));
         for (number, &Own { hash, change: Change { key, .. }, .. }) in changes.iter().enumerate() {
-            let is_live = may_have[number] && self.keys.get(hash, key, &self.chunks).is_some();
-            if !is_live && self.markers.version(key).is_none() {
+            if self.keys.get(hash, key, &self.chunks).is_none() && self.markers.version(key).is_none() {
                 unknown.push(Key::new(key, hash));
                 numbers.push(number);
             }
