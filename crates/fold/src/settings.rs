@@ -21,7 +21,7 @@ pub struct Settings {
     pub fair_fold_bytes: u64,
     #[serde(rename = "fold_interval_ms", with = "millis")]
     pub fold_interval: Duration,
-    /// With this many, it folds at once.
+    /// With this many, which make about one full file, it folds at once.
     pub full_fold_bytes: u64,
     /// Whatever has waited about this long is folded, however little it is.
     #[serde(rename = "oldest_delta_ms", with = "millis")]
@@ -107,7 +107,7 @@ impl Default for Settings {
 
             fair_fold_bytes: 16 * MIB,
             fold_interval: Duration::from_secs(15),
-            full_fold_bytes: 192 * MIB,
+            full_fold_bytes: 104 * MIB,
             oldest_delta: Duration::from_secs(3600),
             pressure_share: 0.5,
             fair_bitmap_tombstones: 4096,
@@ -126,7 +126,7 @@ impl Default for Settings {
             most_tablets: 32,
 
             jobs_per_runner: 48,
-            big_jobs_per_runner: 3,
+            big_jobs_per_runner: 4,
             job_timeout: Duration::from_secs(30),
             slice_bytes: 256 * MIB,
             block_bytes: 256 * MIB,

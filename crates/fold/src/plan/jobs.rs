@@ -325,7 +325,7 @@ mod tests {
     fn big_jobs_are_spread_and_bounded_and_small_ones_pass_them() {
         let figures = [vec![holding(200 * MIB, 1); 10], vec![holding(1, 3600)]].concat();
         let first = orders(figures.clone(), &[], 0.1);
-        assert_eq!(first.iter().map(|order| &order.plan.runner).join(""), "abababa");
+        assert_eq!(first.iter().map(|order| &order.plan.runner).join(""), "ababababa");
         assert_eq!(reasons(&orders(figures, &first[1..].iter().collect_vec(), 0.1)), [(1, Reason::Size)]);
     }
 
@@ -341,7 +341,7 @@ mod tests {
             situation.runner_for(&order, &[]).is_some()
         };
         assert!(has_runner(0, &[]) && !has_runner(0, &[&order]));
-        assert!(has_runner(8000, &[&order]) && !has_runner(8000, &[&order; 3]));
+        assert!(has_runner(8000, &[&order]) && !has_runner(8000, &[&order; 4]));
     }
 
     #[test]
