@@ -82,7 +82,7 @@ pub async fn write(node: Arc<Node>, ask: Ask<Pack>) -> Result<Vec<Result<StoredT
         let (pack, planned) = node.host.cores.foreground(move || (fill(cut, &mut planned, pack_bytes), planned)).await;
         Ok(Some((upload(node.store.clone(), name, pack?).boxed(), (node, serial + 1, planned))))
     });
-    let written: Vec<_> = packs.try_buffered(UPLOADS_AT_ONCE).try_concat().boxed().await?;
+    let written: Vec<_> = packs.try_buffer_unordered(UPLOADS_AT_ONCE).try_concat().boxed().await?;
     for (planned, piece) in written {
         if let Ok(stored) = &mut answers[planned.answer] {
             let pieces = &mut stored.pieces[planned.stream_index];

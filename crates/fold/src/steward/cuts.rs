@@ -1,11 +1,15 @@
 //! Checkpoints, which let the log be truncated and retired objects be deleted.
+//!
+//! An open cut keeps all that was in the delta then, until it has been packed. A load can fold those gigabytes sooner,
+//! and then stand still for a budget that is full of rows which are already in files. So such a cut is replaced by a
+//! later one, which needs none of them. That is never done twice in a row, or no checkpoint might ever finish.
 
 use std::time::Duration;
 
-use silt_core::catalog::Checkpoint;
+use silt_core::catalog::{Catalog, Checkpoint};
 use silt_core::{Error, Lsn, Result};
 use silt_delta::checkpoint::write_pin;
-use silt_log::Maintenance;
+use silt_log::{Maintenance, Reports};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{Chores, backoff, note_failure, patience};
@@ -46,7 +50,14 @@ async fn cut_if_due(context: &Context, chores: &Chores, last_cut: Instant, failu
     let write = silt_delta::checkpoint::write(delta, store, log.ledger_at_cut(cut).await?);
     let allowed = settings.reply_timeout + Duration::from_secs(reports.untruncated_bytes / SLOWEST_BYTES_PER_SECOND);
     let too_slow = |_| Error::retry(format!("the checkpoint at {cut} took too long"));
-    let checkpoint = timeout(patience(allowed, failures), write).await.map_err(too_slow)??;
+    let checkpoint = tokio::select! {
+        biased;
+        written = timeout(patience(allowed, failures), write) => written.map_err(too_slow)??,
+        () = until_overtaken(context, cut), if catalog.open_cut.is_none() => {
+            tracing::info!(%cut, "folds have overtaken a checkpoint, which gives way to a later one");
+            return Ok(false);
+        }
+    };
     metrics::histogram!("silt_checkpoint_seconds").record(started.elapsed());
     if !is_urgent {
         // A snapshot from just before the cut may be about to be pinned.
@@ -60,6 +71,25 @@ async fn cut_if_due(context: &Context, chores: &Chores, last_cut: Instant, failu
     }
     chores.propose(context, Maintenance::FinishCheckpoint(checkpoint)).await?;
     Ok(true)
+}
+
+async fn until_overtaken(context: &Context, cut: Lsn) {
+    loop {
+        sleep(context.settings.tick).await;
+        if let Ok(reports) = context.log.reports().await
+            && reports.delta_pressure >= context.settings.unpin_share
+            && heaviest_has_folded(&reports, &context.log.latest().catalog, cut)
+        {
+            return;
+        }
+    }
+}
+
+/// Whether the table that takes the most of any delta node has folded all that it had at the cut.
+fn heaviest_has_folded(reports: &Reports, catalog: &Catalog, cut: Lsn) -> bool {
+    let tables = reports.members.iter().filter_map(|report| report.delta.as_ref()).flat_map(|delta| &delta.heaviest);
+    let heaviest = tables.max_by_key(|(_, bytes)| bytes).and_then(|(table, _)| catalog.tables.get(table));
+    heaviest.is_some_and(|table| catalog.tablets_of(table).all(|tablet| tablet.folded_through > cut))
 }
 
 /// What it needs was mostly there at the pin or checkpoint before it, or is still there at the open cut.

@@ -283,6 +283,35 @@ fn a_small_budget_makes_room_for_itself_even_under_a_pin() {
 }
 
 #[test]
+fn a_slow_checkpoint_gives_way_once_to_a_load_that_has_overtaken_it() {
+    simulate(async {
+        let mut settings = Settings::default();
+        (settings.delta.budget_bytes, settings.delta.pack_bytes) = (1 << 20, 1);
+        (settings.fold.cut_interval, settings.fold.reply_timeout) = (10 * SECOND, 600 * SECOND);
+        let cluster = Cluster::start(0, settings).await;
+        // A pack for each, so a checkpoint takes a minute.
+        for number in 0..240 {
+            Table::create(&cluster, &format!("t{number}"), false).await.write(&cluster, &upserts(0..1)).await;
+        }
+        let mut table = Table::create(&cluster, "load", false).await;
+        cluster.machines.set_store_latency(SECOND);
+        let first = cluster.until("a cut opens", |catalog| catalog.open_cut.is_some()).await.open_cut;
+        let mut cuts = BTreeSet::new();
+        for batch in 0..1000 {
+            table.write(&cluster, &upserts(batch * 500..batch * 500 + 500)).await;
+            let catalog = cluster.snapshot().await.catalog;
+            if catalog.checkpoint.is_some() {
+                break;
+            }
+            cuts.extend(catalog.open_cut);
+        }
+        let finished = cluster.snapshot().await.catalog.checkpoint.as_ref().map(|checkpoint| checkpoint.cut);
+        assert!(cuts.len() == 2 && finished > first, "{cuts:?}, {finished:?}");
+        table.check(&cluster).await;
+    });
+}
+
+#[test]
 fn a_file_that_is_dying_fast_is_not_rewritten_at_every_turn() {
     simulate(async {
         let mut settings = Settings::default();
