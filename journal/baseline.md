@@ -6,7 +6,7 @@ spills, and document the SQL". Nothing had run above 5 million orders before it.
 **Every answer is right and the stream is held, but the dashboards are not: their p99 is infinite.** The query nodes answer
 about half of the tiles, after 50 s each, and the rest reach the 60 s limit. The nodes take 61 GiB, against a target of 48.
 
-`full` has not been taken yet. Each column below is a single run, so the spread is unknown.
+At [`full`](#full) the stream is lost too. Each column below is a single run, so the spread is unknown.
 
 ## How it was taken
 
@@ -120,6 +120,61 @@ In cores: samples over 99 × 30. In `quick` the nodes use all of their 24.
 | | `memmove` | 0.21 | 0.26 |
 
 The profile has no call stacks, so it does not say whose iterators the first rows are.
+
+## Full
+
+No machine of 32 cores could be spared for 45 minutes, so **this layout is not the headline's**. The nodes had three virtual
+machines of 8 AMD EPYC cores and 32 GiB: a log, a delta and a query node on each of two, and a log and two query nodes on the
+third. The driver had a fourth, and the emulator was spread over that and two small ones. Their network is tunnelled, which with
+the machines' other upkeep took about 2 of the 24 cores.
+
+The nodes ran the baseline's source, built without some dependencies that it never used. The driver and the emulator were newer,
+since the baseline's can neither watch a cluster elsewhere nor spread a bucket.
+
+```
+silt node --role query --cache-memory 6GiB …      # as `silt up` sets it; otherwise the defaults
+silt bench --size full --seed 1 --connect a:5432,b:5432,c:5432,c:5433 --emulator http://d:9000
+```
+
+Beside it is `f8332fd`, 86 commits later, run at the same time on machines like them, with `--reuse off --check-one-in 20`.
+
+| | baseline | `f8332fd` |
+|---|---|---|
+| rule 1, answers are right | pass: 9,532 answers, 228,659,614 rows | pass: 3,566 of 74,220 answers, 230,318,391 rows |
+| rule 2, the stream is held | **fail**: 61 of 120 periods | **fail**: 15 of 120, at worst a p99 of 1,268 ms |
+| rule 3, it is steady | **fail**: the delta reached its budget | pass |
+| delta bytes; stored bytes a row; objects a row | × 2.25; 0.99; 0.72 | × 0.96; 0.98; 0.75 |
+| **dashboard p50 / p99**, of 6,032 | **infinite / infinite** | 747 / 4,926 ms |
+| changes a second | 390,691 | 400,006 |
+| acknowledgment p50 / p99 | 160 ms / infinite | 69 / 453 ms |
+| query nodes | 10.35 cores, 46.8 GiB | 7.54 cores, 31.7 GiB |
+| delta nodes | 6.17 cores, 25.9 GiB | 5.87 cores, 17.1 GiB |
+| log nodes | 1.26 cores, 2.3 GiB | 1.32 cores, 2.3 GiB |
+| all nodes, at their peak | 70.2 GiB | 49.5 GiB |
+| store requests in 20 minutes | 71,678 GET, 26,572 PUT: $0.49 an hour | 81,158 GET, 27,973 PUT: $0.52 an hour |
+| write amplification | 1.31 | 1.43 |
+| preload, rows a second | 609,050 | 669,764 |
+
+**The baseline collapses in three steps.** Dashboards reach the 60 s limit after the first minute, and stay there. From 9 minutes
+the delta is at its budget, and writes are refused, 52,996 times in all. We think that the waiting queries' snapshots keep folded
+chunks alive, but did not record it. Delta nodes fell behind the log and rebuilt themselves eight times. At 29 minutes the kernel
+killed a query node that had grown to 23 GiB. No answer was wrong through any of it.
+
+**What only the half hour showed of `f8332fd`** is that memory does not level off. Between the 10th minute and the 30th the query
+nodes went from 19.6 to 31.7 GiB, with caches of 24 in all, and the delta nodes from 12.2 to 17.1, around a delta of about 1 GB.
+
+The baseline's profile, for 30 s in the 13th minute, in cores over the three machines:
+
+| threads | | dearest symbols |
+|---|---|---|
+| query: large queries | 11.44 | `Vec::from_iter` 2.14, the kernel 1.79, `Map::fold` 1.43, `_mi_page_malloc_zero` 0.63 |
+| query: small queries | 0.56 | |
+| query: the main runtime | 1.64 | |
+| delta: the main runtime | 4.35 | the kernel 1.07, `Cache::get` 0.96, `Cursor::get` 0.39, `Page::search` 0.31 |
+| delta: `background` | 1.10 | |
+| log | 1.19 | the kernel 0.33, `memmove` 0.25 |
+
+The symbols are those of the whole role. It is the profile of `quick` again, with fewer cores to spend.
 
 ## What follows
 

@@ -41,3 +41,27 @@ harness works: it is a thirtieth of the rows and an eighth of the stream. Every 
 | ClickHouse 26.12 | 93 | 256 | 369 |
 | DuckDB, still with `MERGE` | 40 | 471 | 1,599 |
 | DuckDB, frozen | 17 | 42 | |
+
+## A quarter of the size
+
+```
+peers/compare.py --seed 1 --size quick --orders 25000000 --rate 100000 --sources 200 --tables 500 \
+    --dashboards 0.5 --warm-up 20 --measure 60 --slower-runs 0
+```
+
+On an 8-core VM, of which each database had 6. One run each, of 35 dashboards, so a p99 is the worst of them. Silt is `f8332fd`.
+Every checked answer was right.
+
+| | changes a second | acknowledgment p99 | dashboard p50 | p99 | CPU a dashboard |
+|---|---|---|---|---|---|
+| ClickHouse | 91,804, late | 14.9 s | 2.64 s | 15.06 s | 6.90 s |
+| ClickHouse again | 94,828, late | 16.9 s | 2.68 s | 16.94 s | |
+| ClickHouse at half of that | 47,388, still late | 8.7 s | 1.43 s | 8.93 s | 5.51 s |
+| DuckDB | 73,332, late | infinite | 0.18 s | 3.01 s | 2.62 s |
+| DuckDB, frozen | | | 0.08 s | 0.24 s | 0.43 s |
+| Silt | 99,896 | 0.09 s | 0.20 s | 0.48 s | 1.68 s |
+
+The CPU includes the stream's: all of it for a peer, and the gateway's for Silt. At so few dashboards that is most of Silt's, and
+of DuckDB's. The measured minute includes a burst of 50 tiles, and ClickHouse's median acknowledgment at half the rate was 0.33 s, so
+it is probably the burst that loses it the stream. The preloads took 66 to 70 s each. Inserting and merging on several threads brought
+ClickHouse's to 48 s.
