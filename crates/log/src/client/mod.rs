@@ -22,12 +22,15 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
+use parking_lot::Mutex;
 use silt_core::catalog::Catalog;
 use silt_core::{Error, Lsn, NodeName, Result};
 use silt_host::Host;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use self::commit::Joiner;
 pub use self::holds::Hold;
@@ -60,8 +63,12 @@ struct Parts {
     stagings: Arc<Stagings>,
     incoming: Arc<Totals>,
     lasting: Arc<Held>,
+    read_ahead: Mutex<Option<ReadAhead>>,
     _tasks: JoinSet<()>,
 }
+
+/// The stretch of the feed after an LSN, on its way.
+type ReadAhead = (Lsn, AbortOnDropHandle<Result<Option<Stretch>>>);
 
 impl LogClient {
     /// Waits until one of the log nodes at `join` answers, and enters its epoch.
@@ -75,8 +82,8 @@ impl LogClient {
         tasks.spawn(share_reads(link.clone(), waiting));
         tasks.spawn(joining);
         tasks.spawn(stagings.clone().tend(link.clone()));
-        let (incoming, lasting) = Default::default();
-        Self(Arc::new(Parts { link, readers, joiner, stagings, incoming, lasting, _tasks: tasks }))
+        let (incoming, lasting, read_ahead) = Default::default();
+        Self(Arc::new(Parts { link, readers, joiner, stagings, incoming, lasting, read_ahead, _tasks: tasks }))
     }
 
     fn link(&self) -> &Link {
@@ -119,9 +126,18 @@ impl LogClient {
 
     /// What comes after `after`. Waits a little if there is nothing yet.
     pub async fn follow(&self, after: Lsn) -> Result<Feed> {
-        let Some(Stretch { entries, through, committed }) = self.link().follow(after).await? else {
-            return Ok(Feed::Truncated);
+        let ahead = self.0.read_ahead.lock().take_if(|(from, _)| *from == after);
+        let stretch = match OptionFuture::from(ahead.map(|(_, fetch)| fetch)).await {
+            Some(Ok(Ok(stretch))) => stretch,
+            _ => self.link().follow(after).await?,
         };
+        let Some(Stretch { entries, through, committed }) = stretch else { return Ok(Feed::Truncated) };
+        if through < committed {
+            // The caller is behind, and would otherwise leave the network idle while this is unpacked and dealt out.
+            let link = self.0.link.clone();
+            let fetch = AbortOnDropHandle::new(tokio::spawn(async move { link.follow(through).await }));
+            *self.0.read_ahead.lock() = Some((through, fetch));
+        }
         let size_bytes = entries.iter().map(|entry| entry.proposal.size_bytes()).sum();
         let unpack = move || entries.iter().map(|it| it.proposal.record(it.lsn, it.at, &it.decisions)).collect();
         let records: Result<_> = self.link().compute(size_bytes, unpack).await;
