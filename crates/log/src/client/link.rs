@@ -46,8 +46,8 @@ pub(super) struct Link {
 
 #[derive(Clone, Copy, Default)]
 struct Feeding {
-    /// Whether the last stretch had an entry as big as a compressed piece of a load.
-    is_bulk: bool,
+    /// When a stretch last had an entry as big as a compressed piece of a load. Small entries come between those.
+    last_piece: Option<Instant>,
     /// When a follower last failed to give one.
     last_letdown: Option<Instant>,
 }
@@ -221,28 +221,30 @@ impl Link {
         }
     }
 
-    /// A load goes as fast as the leader can send it, and the leader already sends it twice. So after a piece of one,
-    /// the next stretch comes from a follower. That is a few milliseconds later, which a stream is spared.
+    /// A load goes as fast as the leader can send it, and the leader already sends it twice. So while there is one,
+    /// the feed comes from the followers. That is a few milliseconds later, which a stream is spared.
     pub async fn follow(&self, after: Lsn) -> Result<Option<Stretch>> {
         let stretch = match self.follow_a_follower(after).await {
             Some(stretch) => Some(stretch),
             None => self.follow_the_leader(after).await?,
         };
         let mut sizes = stretch.iter().flat_map(|it| &it.entries).map(|entry| entry.proposal.size_bytes());
-        self.feeding.lock().is_bulk = sizes.any(|bytes| bytes >= self.settings.proposal_bytes as u64 / 4);
+        if sizes.any(|bytes| bytes >= self.settings.proposal_bytes as u64 / 4) {
+            self.feeding.lock().last_piece = Some(Instant::now());
+        }
         Ok(stretch)
     }
 
     async fn follow_a_follower(&self, after: Lsn) -> Option<Stretch> {
-        let Feeding { is_bulk, last_letdown } = *self.feeding.lock();
-        if !is_bulk || last_letdown.is_some_and(|at| at.elapsed() < LETDOWN_REMEMBERED) {
+        let (Feeding { last_piece, last_letdown }, wait) = (*self.feeding.lock(), ms(self.settings.poll_wait_ms));
+        if last_piece?.elapsed() > wait || last_letdown.is_some_and(|at| at.elapsed() < LETDOWN_REMEMBERED) {
             return None;
         }
         let leader = self.leader.borrow().as_ref()?.address.clone();
         let followers = Vec::from_iter(self.in_touch.lock().keys().filter(|&address| *address != leader).cloned());
         let follower = &followers[(self.host.random.next_u64() as usize).checked_rem(followers.len())?];
         // It holds a request for this long when it has nothing new, so one that is behind runs out of time too.
-        let reply = self.host.rpc.call(follower, &Follow { after }, ms(self.settings.poll_wait_ms)).await;
+        let reply = self.host.rpc.call(follower, &Follow { after }, wait).await;
         let stretch = reply.ok().flatten();
         if stretch.is_none() {
             self.feeding.lock().last_letdown = Some(Instant::now());
