@@ -4,6 +4,7 @@
 //! can be warm in the cluster, and yet cold where it runs. A key means the same value on every node (I7), so whoever has
 //! it may lend it. The store is always asked first, and the borrowing races it.
 
+use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,6 +22,9 @@ use super::entry::{Entry, Item, Key};
 /// Hardly any read of a sound store takes this long.
 const BORROW_AFTER: Duration = Duration::from_millis(700);
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
+/// When a large fleet is cold, most reads are slow and nobody has anything. Each would soon have asked every node.
+const PEERS_ASKED_IN_HASTE: usize = 8;
+const PACE: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
 struct Borrow(Vec<Key>);
@@ -69,9 +73,15 @@ impl Reader {
     async fn borrow(&self, keys: &[Key]) -> Option<Vec<Entry>> {
         tokio::time::sleep(BORROW_AFTER).await;
         let catalog = self.latest_catalog();
-        let peers = catalog.members_with(Role::Query).filter(|peer| peer.state == MemberState::Up).collect_vec();
+        let mut peers = catalog.members_with(Role::Query).filter(|peer| peer.state == MemberState::Up).collect_vec();
+        // Or everyone would ask the same few.
+        let first = RandomState::new().hash_one(()) as usize % peers.len().max(1);
+        peers.rotate_left(first);
         let mut found = vec![None; keys.len()];
-        for peer in peers {
+        for (asked, peer) in peers.into_iter().enumerate() {
+            if asked >= PEERS_ASKED_IN_HASTE {
+                tokio::time::sleep(PACE).await;
+            }
             let lacking = found.iter().positions(Option::is_none).collect_vec();
             let request = Borrow(lacking.iter().map(|&index| keys[index]).collect());
             let lent = self.0.rpc.call(&peer.rpc, &request, PEER_TIMEOUT).await.unwrap_or_default();
