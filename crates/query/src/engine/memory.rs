@@ -17,6 +17,7 @@ use silt_core::Result;
 
 use super::EngineSettings;
 use crate::error::from_datafusion;
+use crate::fused::Shelf;
 
 /// Unbounded, the first partition to merge its spilled files takes all the memory that the others need for theirs.
 const MAX_FILES_MERGED: usize = 8;
@@ -26,6 +27,8 @@ pub(super) struct Memory {
     node: Arc<Budget>,
     /// What the queries' environments share: the spill folder.
     shared: RuntimeEnv,
+    /// What outlives them. It has a bound of its own.
+    pub(super) shelf: Arc<Shelf>,
 }
 
 #[derive(Debug)]
@@ -51,7 +54,8 @@ impl Memory {
         let shared =
             RuntimeEnvBuilder::new().with_disk_manager_builder(disk).with_object_store_registry(Arc::new(stores));
         let node = Arc::new(Budget { limit_bytes: settings.memory_bytes, used_bytes: AtomicUsize::new(0) });
-        Ok(Self { node, shared: shared.build().map_err(from_datafusion)? })
+        let shelf = Arc::new(Shelf::new(settings.reuse_bytes));
+        Ok(Self { node, shared: shared.build().map_err(from_datafusion)?, shelf })
     }
 
     pub(super) fn for_query(&self) -> Arc<RuntimeEnv> {

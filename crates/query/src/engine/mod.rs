@@ -43,6 +43,7 @@ pub(crate) use self::session::Sessions;
 use self::threads::Threads;
 pub(crate) use self::turns::YieldExec;
 use crate::distributed::{Distribute, Distribution};
+use crate::fused::Reuse;
 use crate::planner::generic::{Bound, GenericPlan, GenericPlans, Known, PlanCacheMode, Shape};
 use crate::planner::{self, Relations, ResultColumn, Wanted};
 use crate::reader::{ReadSnapshot, Reader};
@@ -56,6 +57,8 @@ pub struct EngineSettings {
     /// Where they go past that. Without it, the system's temporary folder.
     pub spill_folder: Option<PathBuf>,
     pub spill_bytes: u64,
+    /// What the partial aggregates that are kept between queries may take, besides.
+    pub reuse_bytes: u64,
     /// How many cores queries use. Zero means all that the process may.
     pub threads: usize,
     /// A query that reads more rows than this runs on threads apart from the small ones.
@@ -64,7 +67,14 @@ pub struct EngineSettings {
 
 impl Default for EngineSettings {
     fn default() -> Self {
-        Self { memory_bytes: 4 << 30, spill_folder: None, spill_bytes: 32 << 30, threads: 0, small_query_rows: 1 << 20 }
+        Self {
+            memory_bytes: 4 << 30,
+            spill_folder: None,
+            spill_bytes: 32 << 30,
+            reuse_bytes: 256 << 20,
+            threads: 0,
+            small_query_rows: 1 << 20,
+        }
     }
 }
 
@@ -72,7 +82,7 @@ impl Default for EngineSettings {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct QuerySettings {
     pub time_zone: TimeZone,
-    pub reuse_aggregates: bool,
+    pub reuse_aggregates: Reuse,
     pub distribute: Distribute,
     /// Whether filters, joins and aggregates may run inside the scan.
     pub fuse: bool,
@@ -89,7 +99,7 @@ impl Default for QuerySettings {
     fn default() -> Self {
         Self {
             time_zone: TimeZone::utc(),
-            reuse_aggregates: true,
+            reuse_aggregates: Reuse::On,
             distribute: Distribute::Auto,
             fuse: true,
             plan_cache_mode: PlanCacheMode::Auto,

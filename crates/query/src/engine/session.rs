@@ -89,8 +89,9 @@ pub(crate) struct Sessions {
 impl Sessions {
     pub(super) fn new(threads: usize, memory: Memory) -> Self {
         let functions = Arc::new(build(threads, memory.for_query()));
-        let base = Arc::new(with_aggregates(builder(threads, memory.for_query())));
-        Self { threads, functions, base, memory }
+        let mut base = with_aggregates(builder(threads, memory.for_query()));
+        base.config_mut().set_extension(memory.shelf.clone());
+        Self { threads, functions, base: Arc::new(base), memory }
     }
 
     pub(super) fn for_query(&self, settings: &Arc<QuerySettings>) -> SessionState {
@@ -119,7 +120,7 @@ impl Sessions {
         let extensions = std::mem::take(&mut config.options_mut().extensions);
         *config.options_mut() = ConfigOptions::clone(state.config_options());
         config.options_mut().extensions = extensions;
-        *state.config_mut() = config;
+        *state.config_mut() = config.with_extension(self.memory.shelf.clone());
         apply(state, settings)
     }
 }

@@ -10,7 +10,7 @@ pub(crate) mod extremes;
 pub(crate) mod guards;
 pub(crate) mod json;
 mod sliding;
-mod sum;
+pub(crate) mod sum;
 
 use std::fmt;
 use std::hash::{Hash, Hasher};
@@ -67,9 +67,28 @@ impl Function {
         returns: impl Fn(&[&DataType]) -> Option<DataType> + Send + Sync + 'static,
         body: impl Fn(&Call) -> Result<ArrayRef> + Send + Sync + 'static,
     ) -> Arc<ScalarUDF> {
-        let signature =
-            Signature::one_of(vec![TypeSignature::VariadicAny, TypeSignature::Nullary], Volatility::Immutable);
-        Arc::new(Self { name, signature, nulls, returns: Box::new(returns), body: Box::new(body) }.into())
+        Self::of(Volatility::Immutable, name, nulls, Box::new(returns), Box::new(body))
+    }
+
+    /// One whose results may differ in another query, so that they must not be kept.
+    pub(crate) fn stable(
+        name: &'static str,
+        nulls: Nulls,
+        returns: impl Fn(&[&DataType]) -> Option<DataType> + Send + Sync + 'static,
+        body: impl Fn(&Call) -> Result<ArrayRef> + Send + Sync + 'static,
+    ) -> Arc<ScalarUDF> {
+        Self::of(Volatility::Stable, name, nulls, Box::new(returns), Box::new(body))
+    }
+
+    fn of(
+        volatility: Volatility,
+        name: &'static str,
+        nulls: Nulls,
+        returns: Box<Returns>,
+        body: Box<Body>,
+    ) -> Arc<ScalarUDF> {
+        let signature = Signature::one_of(vec![TypeSignature::VariadicAny, TypeSignature::Nullary], volatility);
+        Arc::new(Self { name, signature, nulls, returns, body }.into())
     }
 }
 

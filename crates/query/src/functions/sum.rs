@@ -12,7 +12,7 @@
 //! Floats and intervals go to DataFusion's own functions.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use datafusion::arrow::array::{
     Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Int64Array, ListArray, PrimitiveArray, UInt64Array,
@@ -35,10 +35,10 @@ use super::arithmetic::{QUOTIENT_SCALE, exact_scale, overflow, quotient};
 use super::sliding::FloatFrame;
 use crate::error::to_datafusion;
 
+pub(crate) static EXACT_SUM: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Exact::udaf(false, sum_udaf()));
+
 pub(super) fn all() -> [Arc<AggregateUDF>; 2] {
-    [(false, sum_udaf()), (true, avg_udaf())].map(|(averages, inexact)| {
-        Arc::new(Exact { averages, inexact, signature: Signature::user_defined(Volatility::Immutable) }.into())
-    })
+    [Arc::clone(&EXACT_SUM), Exact::udaf(true, avg_udaf())]
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -50,6 +50,10 @@ struct Exact {
 }
 
 impl Exact {
+    fn udaf(averages: bool, inexact: Arc<AggregateUDF>) -> Arc<AggregateUDF> {
+        Arc::new(Self { averages, inexact, signature: Signature::user_defined(Volatility::Immutable) }.into())
+    }
+
     fn totals(&self, arguments: &AccumulatorArgs) -> Option<Totals> {
         let scale = exact_scale(arguments.expr_fields[0].data_type())?;
         let result = arguments.return_type().clone();

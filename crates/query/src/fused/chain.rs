@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DataFusionError, JoinSide, JoinType, Result, SharedResult};
 use datafusion::execution::TaskContext;
@@ -18,7 +19,7 @@ use futures::future::{BoxFuture, Shared, try_join_all};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use itertools::Itertools;
-use silt_core::Class;
+use silt_core::{Class, ColumnType};
 use silt_part::{Vector, arrow_type};
 
 use super::formula::{Formula, Frame, Input, substitute, truths};
@@ -45,6 +46,7 @@ pub struct Chain {
 
 enum Step {
     Filter {
+        conjunct: Expr,
         predicate: Formula,
         sieve: Option<Sieve>,
     },
@@ -54,6 +56,14 @@ enum Step {
         table: Arc<Chain>,
         table_key: Input,
     },
+}
+
+/// A step, as its plan put it.
+#[derive(Clone, Copy)]
+pub enum Clause<'a> {
+    Filter(&'a Expr),
+    /// On this key.
+    Join(Input),
 }
 
 impl Chain {
@@ -118,7 +128,8 @@ impl Chain {
     fn filter(&mut self, resolved: &Expr) -> Option<()> {
         for conjunct in split_conjunction(resolved) {
             let predicate = self.formula(std::slice::from_ref(conjunct))?;
-            self.steps.push(Step::Filter { sieve: Sieve::read(conjunct, &predicate), predicate });
+            let sieve = Sieve::read(conjunct, &predicate);
+            self.steps.push(Step::Filter { conjunct: conjunct.clone(), predicate, sieve });
         }
         Some(())
     }
@@ -157,7 +168,48 @@ impl Chain {
         Some(self.project(join.projection.as_deref()))
     }
 
-    fn scan(&self) -> &ScanExec {
+    pub fn clauses(&self) -> impl Iterator<Item = Clause<'_>> {
+        self.steps.iter().map(|step| match step {
+            Step::Filter { conjunct, .. } => Clause::Filter(conjunct),
+            Step::Join { key, .. } => Clause::Join(*key),
+        })
+    }
+
+    /// Of the stored columns.
+    pub fn schema(&self) -> SchemaRef {
+        Arc::new(Schema::new(self.stored.iter().map(|it| Field::new("", arrow_type(it.ty), true)).collect_vec()))
+    }
+
+    /// Some of the steps, with all of the joins or none, for blocks that have other columns than the scan's. `place` says
+    /// where each stored column that they use is now: the joined tables' still come last.
+    pub fn restated(
+        &self,
+        columns: &[ColumnType],
+        place: impl Fn(usize) -> usize,
+        is_wanted: impl Fn(usize) -> bool,
+    ) -> Option<Self> {
+        let own = columns.iter().map(|&ty| Input { vector: 0, table: 0, ty });
+        let stored = own.chain(self.stored.iter().copied().filter(|input| input.table > 0));
+        let stored = stored.enumerate().map(|(vector, input)| Input { vector, ..input }).collect();
+        let mut chain = Self { scan: self.scan.clone(), stored, steps: Vec::new(), outputs: Vec::new() };
+        for (_, step) in self.steps.iter().enumerate().filter(|&(index, _)| is_wanted(index)) {
+            match step {
+                Step::Filter { conjunct, .. } => {
+                    chain.filter(&substitute(conjunct, |it| Arc::new(Column::new(it.name(), place(it.index()))))?)?;
+                }
+                &Step::Join { key, ref table, table_key } => {
+                    chain.steps.push(Step::Join {
+                        key: chain.stored[place(key.vector)],
+                        table: table.clone(),
+                        table_key,
+                    });
+                }
+            }
+        }
+        Some(chain)
+    }
+
+    pub fn scan(&self) -> &ScanExec {
         self.scan.downcast_ref().expect("a chain starts at a scan")
     }
 
@@ -195,6 +247,10 @@ pub struct Running {
 }
 
 impl Running {
+    pub fn chain(&self) -> &Arc<Chain> {
+        &self.chain
+    }
+
     /// Waits for the small tables.
     pub fn sifter(&self) -> impl Future<Output = Result<Sifter>> + use<> {
         let chain = self.chain.clone();
@@ -221,6 +277,16 @@ pub struct Sifter {
 }
 
 impl Sifter {
+    pub fn chain(&self) -> &Chain {
+        &self.chain
+    }
+
+    /// For a [restated](Chain::restated) chain, with the same small tables.
+    pub fn with_chain(&self, chain: Chain) -> Self {
+        let tables = if chain.joins().next().is_some() { self.tables.clone() } else { Arc::new([]) };
+        Self { chain: Arc::new(chain), tables }
+    }
+
     /// Takes the rows of `block.live`, whatever they are.
     pub fn sift(&self, block: Block) -> Sifted {
         let mut mask = Mask::new(block.id.rows as usize, block.live.as_ref());

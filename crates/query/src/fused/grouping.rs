@@ -24,7 +24,14 @@ pub struct Aggregate {
     pub filter: Option<Expr>,
 }
 
+/// A grouping, as its plan put it.
+pub struct Asked {
+    pub keys: Vec<Expr>,
+    pub aggregates: Vec<Aggregate>,
+}
+
 pub struct Grouping {
+    pub asked: Asked,
     pub keys: Formula,
     /// One for each input of the keys.
     pub sources: Vec<Source>,
@@ -91,6 +98,7 @@ impl Grouping {
         };
         let calls = aggregates.iter().map(call).collect::<Option<_>>()?;
         Some(Self {
+            asked: Asked { keys: keys.to_vec(), aggregates: aggregates.to_vec() },
             keys: all,
             sources,
             is_one_to_one: keys.iter().all(|key| key.is::<Column>() || is_bitmap_word(key)),

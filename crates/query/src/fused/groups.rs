@@ -150,7 +150,6 @@ impl Groups {
     }
 
     /// The same, with each key once.
-    #[expect(dead_code)]
     pub fn finish(&mut self) -> Result<RecordBatch> {
         let mut batches = self.flush()?;
         self.memory.free();
@@ -161,7 +160,7 @@ impl Groups {
         self.hashed_batch()
     }
 
-    fn size_bytes(&self) -> usize {
+    pub fn size_bytes(&self) -> usize {
         let done: usize = self.done.iter().map(RecordBatch::get_array_memory_size).sum();
         done + self.table.as_ref().map_or(0, Table::size_bytes) + self.hashed.as_ref().map_or(0, Hashed::size_bytes)
     }

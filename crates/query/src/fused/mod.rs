@@ -24,6 +24,7 @@ mod groups;
 mod hashed;
 mod lookup;
 mod mask;
+mod reuse;
 mod sieve;
 mod table;
 mod tally;
@@ -50,6 +51,8 @@ use self::chain::{Chain, Running};
 use self::formula::Formula;
 use self::grouping::Grouping;
 use self::groups::Groups;
+use self::reuse::Reusing;
+pub use self::reuse::{Reuse, Shelf};
 
 type Plan = Arc<dyn ExecutionPlan>;
 type Expr = Arc<dyn PhysicalExpr>;
@@ -106,12 +109,14 @@ pub struct FusedExec {
     operators: Plan,
     /// Shared by the partitions, so that a small table is read once. `None` if the operators must run themselves.
     running: OnceLock<Option<(Running, Ending)>>,
+    reusing: OnceLock<Option<Reusing>>,
     metrics: ExecutionPlanMetricsSet,
 }
 
 impl FusedExec {
     pub fn over(operators: Plan) -> Plan {
-        Arc::new(Self { operators, running: OnceLock::new(), metrics: ExecutionPlanMetricsSet::new() })
+        let (running, reusing) = Default::default();
+        Arc::new(Self { operators, running, reusing, metrics: ExecutionPlanMetricsSet::new() })
     }
 }
 
@@ -157,7 +162,10 @@ impl ExecutionPlan for FusedExec {
             }
             Ending::Groups(grouping) => {
                 let memory = MemoryConsumer::new(self.name()).register(context.memory_pool());
-                Groups::new(grouping.clone(), schema.clone(), memory)?.consume(blocks, time).boxed()
+                match self.reusing.get_or_init(|| Reusing::start(running, grouping, &context, &self.metrics)) {
+                    Some(reusing) => reusing.groups(partition, running, schema.clone(), memory, time),
+                    None => Groups::new(grouping.clone(), schema.clone(), memory)?.consume(blocks, time).boxed(),
+                }
             }
         };
         Ok(Box::pin(RecordBatchStreamAdapter::new(schema, batches.map_ok(move |batch| batch.record_output(&metrics)))))

@@ -3,6 +3,7 @@
 //! A cold scan waits twice, however many files and columns it has: once for all footers and tombstones, and once for
 //! each window of blocks that it reads ahead. A warm one waits only for what the delta has gained.
 
+use std::borrow::Borrow;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -12,10 +13,10 @@ use datafusion::common::runtime::SpawnedTask;
 use futures::future::{BoxFuture, try_join_all, try_join3};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use silt_core::{Class, Error, PartId, Result};
+use silt_core::{Class, ColumnId, Error, PartId, Result};
 use silt_part::{BLOCK_ROWS, Vector};
 
-use super::condition::Span;
+use super::condition::{Condition, Span};
 use super::counters::ScanCounters;
 use super::spec::{Rows, ScanSpec, Slice};
 use crate::reader::{BlockId, Footer, Mask, Part, Reading, Tombstones};
@@ -37,15 +38,28 @@ pub struct Block {
 
 /// A block that could not be ruled out.
 #[derive(Clone)]
-pub(super) struct Wanted {
-    id: BlockId,
-    live: Option<BooleanBuffer>,
+pub struct Wanted {
+    pub id: BlockId,
+    pub live: Option<BooleanBuffer>,
+    pub live_rows: u32,
     /// A guess at the memory that its vectors take.
-    size_bytes: u64,
+    pub size_bytes: u64,
+}
+
+impl Wanted {
+    /// Whether its bounds show that every row meets the condition. A chunk has none.
+    pub fn lies_within(&self, condition: &Condition, spec: &ScanSpec) -> bool {
+        condition.must_hold(&|column| span(spec, self.id.footer.as_ref()?, self.id.block, column))
+    }
+}
+
+/// Dead or alive.
+pub fn rows_of(blocks: &[impl Borrow<Wanted>]) -> u64 {
+    blocks.iter().map(|block| u64::from(block.borrow().id.rows)).sum()
 }
 
 /// Each partition's blocks.
-pub(super) type Dealt = Arc<[Vec<Wanted>]>;
+pub type Dealt = Arc<[Vec<Wanted>]>;
 
 /// Finds the blocks to read, with their masks, and deals each partition an even run of them.
 pub(super) async fn survey(spec: &ScanSpec, reading: &Reading, counters: &ScanCounters) -> Result<Dealt> {
@@ -69,13 +83,13 @@ pub(super) async fn survey(spec: &ScanSpec, reading: &Reading, counters: &ScanCo
         for Candidate { block, live, live_rows, dead } in candidates {
             let id =
                 BlockId { part: slice.part.clone(), block, rows: slice.part.block_rows(block), footer: footer.clone() };
-            if footer.as_ref().is_some_and(|footer| !may_match(spec, footer, block)) {
+            if footer.as_ref().is_some_and(|footer| !spec.condition.may_hold(&|id| span(spec, footer, block, id))) {
                 counters.blocks_pruned.add(1);
                 continue;
             }
             counters.dead_rows_skipped.add(dead);
             if live_rows > 0 {
-                wanted.push(Wanted { size_bytes: guess_size(spec, &id), id, live });
+                wanted.push(Wanted { size_bytes: guess_size(spec, &id), id, live, live_rows });
             }
         }
         if wanted.len() > before { &counters.parts_read } else { &counters.parts_pruned }.add(1);
@@ -132,11 +146,9 @@ fn picked_blocks(slice: &Slice, positions: &[u32]) -> Vec<Candidate> {
 }
 
 /// A column that the file lacks was already judged, with the whole file, by its backfill.
-fn may_match(spec: &ScanSpec, footer: &Footer, block: u32) -> bool {
-    spec.condition.may_hold(&|id| {
-        let column = spec.columns.iter().find(|column| column.id == id)?;
-        Some(Span::of_block(column, footer.layout.column_type(id)?, footer.layout.bounds(block, id)?))
-    })
+fn span<'a>(spec: &ScanSpec, footer: &'a Footer, block: u32, id: ColumnId) -> Option<Span<'a>> {
+    let column = spec.columns.iter().find(|column| column.id == id)?;
+    Some(Span::of_block(column, footer.layout.column_type(id)?, footer.layout.bounds(block, id)?))
 }
 
 fn guess_size(spec: &ScanSpec, id: &BlockId) -> u64 {
@@ -150,7 +162,7 @@ fn guess_size(spec: &ScanSpec, id: &BlockId) -> u64 {
 
 /// Neighbours stay together, so that their reads can be joined.
 fn deal(wanted: Vec<Wanted>, partitions: usize) -> Dealt {
-    let total: u64 = wanted.iter().map(|block| u64::from(block.id.rows)).sum();
+    let total = rows_of(&wanted);
     let (mut dealt, mut rows_before) = (vec![Vec::new(); partitions], 0);
     for block in wanted {
         let rows = u64::from(block.id.rows);

@@ -90,7 +90,11 @@ impl Condition {
     }
 
     fn compare(left: &Expr, op: Operator, right: &Expr, schema: &Schema) -> Option<Self> {
-        let (column, literal) = (column_of(left, schema)?, right.as_literal()?);
+        Self::comparing(column_of(left, schema)?, op, right.as_literal()?)
+    }
+
+    /// It is met by just the rows that pass the comparison.
+    pub fn comparing(column: &Column, op: Operator, literal: &ScalarValue) -> Option<Self> {
         let value = (literal.data_type() == silt_part::arrow_type(column.ty)).then(|| value_of(literal))??;
         let (low, high) = match op {
             Operator::Eq => (Included(value.clone()), Included(value)),
@@ -111,6 +115,19 @@ impl Condition {
             Self::IsNull(column) => span(*column).is_none_or(|span| span.has_nulls),
             Self::Within(column, low, high) => span(*column).is_none_or(|span| {
                 span.has_values && reaches(span.max, low, Ordering::Greater) && reaches(span.min, high, Ordering::Less)
+            }),
+        }
+    }
+
+    /// Whether all rows whose columns have these spans are sure to meet it.
+    pub fn must_hold<'a>(&self, span: &impl Fn(ColumnId) -> Option<Span<'a>>) -> bool {
+        match self {
+            Self::All(all) => all.iter().all(|member| member.must_hold(span)),
+            Self::Any(any) => any.iter().any(|member| member.must_hold(span)),
+            Self::IsNull(column) => span(*column).is_some_and(|span| !span.has_values),
+            Self::Within(column, low, high) => span(*column).is_some_and(|Span { min, max, has_nulls, .. }| {
+                let is_known = !has_nulls && !min.is_null() && !max.is_null();
+                is_known && reaches(min, low, Ordering::Greater) && reaches(max, high, Ordering::Less)
             }),
         }
     }
@@ -224,6 +241,9 @@ mod tests {
             let span = Span { min: Datum::Int(min), max: Datum::Int(min + width), has_nulls: true, has_values: true };
             let condition = Condition::from_filters(&[binary_expr(left, op, right)], &schema());
             prop_assert_eq!(condition.may_hold(&|_| Some(span)), (min..=min + width).map(order).any(passes));
+            prop_assert!(!condition.must_hold(&|_| Some(span)));
+            let span = Span { has_nulls: false, ..span };
+            prop_assert_eq!(condition.must_hold(&|_| Some(span)), (min..=min + width).map(order).all(passes));
         }
     }
 

@@ -24,7 +24,7 @@ use itertools::Itertools;
 use silt_core::{Class, Column, Error, NodeName, Result};
 use silt_part::arrow_type;
 
-use super::blocks::{self, Block, Dealt};
+use super::blocks::{self, Block, Dealt, Wanted};
 use super::counters::ScanCounters;
 use super::spec::{ScanSpec, Slice};
 use crate::error::to_datafusion;
@@ -93,16 +93,37 @@ impl ScanExec {
         Arc::new(Self::new(self.reader.clone(), Arc::new(self.spec.of(Vec::new())), None))
     }
 
+    pub fn reader(&self) -> &Reader {
+        &self.reader
+    }
+
     /// One partition's blocks, with a vector for each column of the schema. It yields to other tasks between them.
     pub fn blocks(&self, partition: usize) -> BoxStream<'static, Result<Block>> {
-        let Started { reading, counters, survey } = self.started.get_or_init(|| self.start()).clone();
+        let read = self.blocks_of();
+        self.survey().map_ok(move |dealt| read(dealt[partition].clone())).try_flatten_stream().boxed()
+    }
+
+    /// The first half of [`Self::blocks`], for an operator that may not need to read them all.
+    pub fn survey(&self) -> impl Future<Output = Result<Dealt>> + use<> {
+        let (table, reader) = (self.spec.table, self.reader.clone());
+        self.started.get_or_init(|| self.start()).survey.clone().inspect_err(move |_| reader.forget(table))
+    }
+
+    /// The second half. It takes any blocks of the scan's parts, under any masks.
+    pub fn read(&self, wanted: Vec<Wanted>) -> BoxStream<'static, Result<Block>> {
+        self.blocks_of()(wanted)
+    }
+
+    fn blocks_of(&self) -> impl FnOnce(Vec<Wanted>) -> BoxStream<'static, Result<Block>> + use<> {
+        let Started { reading, counters, .. } = self.started.get_or_init(|| self.start()).clone();
         let (spec, table, reader) = (self.spec.clone(), self.spec.table, self.reader.clone());
-        let blocks = survey.map_ok(move |dealt| blocks::read(spec, reading, dealt[partition].clone()));
-        let paced = blocks.try_flatten_stream().and_then(move |block| {
-            counters.blocks_read.add(1);
-            tokio::task::yield_now().map(|()| Ok(block))
-        });
-        paced.inspect_err(move |_| reader.forget(table)).boxed()
+        move |wanted| {
+            let paced = blocks::read(spec, reading, wanted).and_then(move |block| {
+                counters.blocks_read.add(1);
+                tokio::task::yield_now().map(|()| Ok(block))
+            });
+            paced.inspect_err(move |_| reader.forget(table)).boxed()
+        }
     }
 
     fn start(&self) -> Started {

@@ -19,7 +19,8 @@ mod key_filter;
 mod spec;
 mod table;
 
-pub use self::blocks::Block;
+pub use self::blocks::{Block, Dealt, Wanted, rows_of};
+pub use self::condition::Condition;
 pub use self::exec::ScanExec;
 pub use self::forecast::Forecast;
 pub use self::key_filter::KeyFilter;

@@ -98,7 +98,7 @@ pub(crate) fn function(name: &str, catalog: Arc<Catalog>) -> Option<Arc<ScalarUD
                 ["bytes", "kB", "MB", "GB", "TB"][unit]
             ))
         }),
-        "pg_table_size" | "pg_relation_size" | "pg_total_relation_size" => Function::udf(
+        "pg_table_size" | "pg_relation_size" | "pg_total_relation_size" => Function::stable(
             "pg_table_size",
             Nulls::Whenever,
             |_| Some(DataType::Int64),
@@ -117,11 +117,11 @@ pub(crate) fn function(name: &str, catalog: Arc<Catalog>) -> Option<Arc<ScalarUD
         ),
         "to_regclass" => text("to_regclass", move |call| Ok(relation_names(&oids(call, &catalog, false)?, &catalog))),
         // `::regclass` gives the OID of a name, or the name of an OID. Likewise `::regtype`.
-        "regclass" => Function::udf("regclass", Nulls::Whenever, other_form, move |call| {
+        "regclass" => Function::stable("regclass", Nulls::Whenever, other_form, move |call| {
             let oids = oids(call, &catalog, true)?;
             Ok(if call.result_type().is_string() { relation_names(&oids, &catalog) } else { Arc::new(oids) })
         }),
-        "regtype" | "to_regtype" => Function::udf("regtype", Nulls::Whenever, other_form, |call| {
+        "regtype" | "to_regtype" => Function::stable("regtype", Nulls::Whenever, other_form, |call| {
             if call.result_type().is_string() {
                 return format_type(call);
             }
@@ -174,7 +174,7 @@ fn format_type(call: &Call) -> Result<ArrayRef> {
 
 fn constant(name: &'static str, value: ScalarValue) -> Arc<ScalarUDF> {
     let ty = value.data_type();
-    Function::udf(
+    Function::stable(
         name,
         Nulls::Whenever,
         move |_| Some(ty.clone()),
@@ -183,7 +183,7 @@ fn constant(name: &'static str, value: ScalarValue) -> Arc<ScalarUDF> {
 }
 
 fn text(name: &'static str, body: impl Fn(&Call) -> Result<ArrayRef> + Send + Sync + 'static) -> Arc<ScalarUDF> {
-    Function::udf(name, Nulls::Whenever, |types| (!types.is_empty()).then_some(DataType::Utf8View), body)
+    Function::stable(name, Nulls::Whenever, |types| (!types.is_empty()).then_some(DataType::Utf8View), body)
 }
 
 fn by_oid(name: &'static str, describe: impl Fn(i64) -> Option<String> + Send + Sync + 'static) -> Arc<ScalarUDF> {

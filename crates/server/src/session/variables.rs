@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
-use silt_query::{POSTGRES_VERSION, QuerySettings, TimeZone};
+use silt_query::{POSTGRES_VERSION, QuerySettings, Reuse, TimeZone};
 
 use super::statement::Isolation;
 use crate::wire::Replies;
@@ -125,9 +125,13 @@ impl Values {
                 query.fuse = boolean(name, value)?;
                 on_off(query.fuse).to_owned()
             }
+            "silt.reuse_aggregates" if lower == "always" => {
+                query.reuse_aggregates = Reuse::Always;
+                lower
+            }
             "silt.reuse_aggregates" => {
-                query.reuse_aggregates = boolean(name, value)?;
-                on_off(query.reuse_aggregates).to_owned()
+                query.reuse_aggregates = if boolean(name, value)? { Reuse::On } else { Reuse::Off };
+                on_off(query.reuse_aggregates == Reuse::On).to_owned()
             }
             "statement_timeout" => {
                 values.statement_timeout = duration(name, value)?;

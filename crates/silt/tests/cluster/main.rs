@@ -19,6 +19,7 @@ mod outages;
 mod plans;
 mod protocol;
 mod races;
+mod reuse;
 mod scans;
 mod sql;
 mod tpch;

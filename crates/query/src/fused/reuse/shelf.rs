@@ -1,0 +1,118 @@
+//! What a node remembers between queries: the shapes that it has seen, and each one's account with each part.
+//!
+//! All of it may be forgotten at any time. Summaries never change, so a query works on those that it was handed without
+//! a lock, and of two that correct the same one at once, the second to finish leaves its own.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use metrics::gauge;
+use parking_lot::Mutex;
+use quick_cache::Weighter;
+use quick_cache::unsync::Cache;
+use silt_core::PartId;
+use tokio::time::Instant;
+
+use super::cost::Rates;
+use super::summary::Summary;
+
+/// Windows of different lengths cut a part at different blocks, and would otherwise undo each other's work.
+const SUMMARIES_EACH: usize = 3;
+const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
+/// What the cache spends on an entry, roughly.
+const ENTRY_BYTES: usize = 192;
+
+/// One for each query node. Sessions have it among their extensions.
+pub struct Shelf(Mutex<Inner>);
+
+struct Inner {
+    habits: Cache<Vec<u8>, Arc<Habit>, ByBytes>,
+    accounts: Cache<(u64, PartId), Account, ByBytes>,
+    habits_made: u64,
+    swept: Instant,
+}
+
+/// A shape that has been asked for.
+pub struct Habit {
+    /// Never used again, so that if it is forgotten its accounts are only ever evicted.
+    number: u64,
+    pub rates: Mutex<Rates>,
+}
+
+/// One shape's dealings with one part.
+#[derive(Clone, Default)]
+pub struct Account {
+    pub credit_ns: f64,
+    /// The part's rows and tombstones together, when the shape was last asked of it.
+    pub changes_seen: Option<u64>,
+    /// The last to be made is first.
+    pub summaries: Vec<Arc<Summary>>,
+}
+
+impl Shelf {
+    pub fn new(size_bytes: u64) -> Self {
+        let for_habits = size_bytes / 16;
+        Self(Mutex::new(Inner {
+            habits: Cache::with_weighter(1 << 12, for_habits, ByBytes),
+            accounts: Cache::with_weighter(1 << 14, size_bytes - for_habits, ByBytes),
+            habits_made: 0,
+            swept: Instant::now(),
+        }))
+    }
+
+    /// Also says whether it is new.
+    pub(super) fn habit(&self, name: &[u8]) -> (Arc<Habit>, bool) {
+        let mut inner = self.0.lock();
+        if let Some(habit) = inner.habits.get(name) {
+            return (habit.clone(), false);
+        }
+        inner.habits_made += 1;
+        let habit = Arc::new(Habit { number: inner.habits_made, rates: Mutex::default() });
+        inner.habits.insert(name.to_vec(), habit.clone());
+        (habit, true)
+    }
+
+    pub(super) fn account(&self, habit: &Habit, part: PartId) -> Account {
+        self.0.lock().accounts.get(&(habit.number, part)).cloned().unwrap_or_default()
+    }
+
+    pub(super) fn amend(&self, habit: &Habit, part: PartId, amend: impl FnOnce(&mut Account)) {
+        let (mut inner, key) = (self.0.lock(), (habit.number, part));
+        let mut account = inner.accounts.peek(&key).cloned().unwrap_or_default();
+        amend(&mut account);
+        inner.accounts.insert(key, account);
+    }
+
+    /// Now and then, drops the accounts of parts that are gone, so that they do not crowd out the rest.
+    pub(super) fn sweep(&self, is_alive: impl Fn(PartId) -> bool) {
+        let mut inner = self.0.lock();
+        if inner.swept.elapsed() >= SWEEP_INTERVAL {
+            inner.swept = Instant::now();
+            inner.accounts.retain(|&(_, part), _| is_alive(part));
+        }
+        gauge!("silt_reuse_memory_bytes").set((inner.habits.weight() + inner.accounts.weight()) as f64);
+    }
+}
+
+impl Account {
+    pub fn keep(&mut self, summary: Arc<Summary>) {
+        self.summaries.retain(|other| !other.has_the_blocks_of(&summary));
+        self.summaries.truncate(SUMMARIES_EACH - 1);
+        self.summaries.insert(0, summary);
+    }
+}
+
+#[derive(Clone)]
+struct ByBytes;
+
+impl Weighter<Vec<u8>, Arc<Habit>> for ByBytes {
+    fn weight(&self, name: &Vec<u8>, _: &Arc<Habit>) -> u64 {
+        (ENTRY_BYTES + name.len()) as u64
+    }
+}
+
+impl Weighter<(u64, PartId), Account> for ByBytes {
+    fn weight(&self, _: &(u64, PartId), account: &Account) -> u64 {
+        (ENTRY_BYTES + account.summaries.iter().map(|summary| summary.size_bytes()).sum::<usize>()) as u64
+    }
+}
