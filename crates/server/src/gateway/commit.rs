@@ -120,7 +120,7 @@ impl Transaction {
                 }
             };
             if let Some(duration) = contest.lose(was_put_off)?.filter(|_| !guards.is_empty()) {
-                let hold = contest.hold.insert(log.hold(guards, duration).await?);
+                let hold = contest.hold.insert(Box::pin(log.hold(guards, duration)).await?);
                 (checked, conflicts) = (hold.checked, std::mem::take(&mut hold.conflicts));
             }
             contest.round_began = Instant::now();
@@ -135,7 +135,8 @@ impl Transaction {
             };
             // From the last, because a repair puts a new step after the one that it repairs.
             for &(step, guard) in guarded.iter().rev() {
-                match self.repair(step, conflicts.iter().find(|conflict| conflict.guard == guard), checked).await? {
+                let conflict = conflicts.iter().find(|conflict| conflict.guard == guard);
+                match Box::pin(self.repair(step, conflict, checked)).await? {
                     Some(dropped) => rows_dropped += dropped,
                     None => return Ok(Ending::StartOver),
                 }
@@ -199,7 +200,7 @@ impl Transaction {
                     let batches = stream::iter(0..run.pieces.len())
                         .then(|index| run.load(&run.pieces[index], &Keys::All, &host.cores))
                         .boxed();
-                    let id = stager.stage(batches).await?;
+                    let id = Box::pin(stager.stage(batches)).await?;
                     run.void_since_staged.clear();
                     *run.staged.insert(id)
                 }

@@ -98,7 +98,10 @@ pub(super) fn column(table: &Table, name: &str) -> Result<usize> {
 pub(super) fn columns(table: &Table, names: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Vec<usize>> {
     let mut indexes = Vec::new();
     for name in names {
-        let (name, index) = (name.as_ref(), column(table, name.as_ref())?);
+        // They usually come in the table's order.
+        let (name, next) = (name.as_ref(), indexes.last().map_or(0, |last| last + 1));
+        let is_next = table.schema.columns.get(next).is_some_and(|column| column.name == name);
+        let index = if is_next { next } else { column(table, name)? };
         if indexes.contains(&index) {
             let message = format!("column \"{name}\" of relation \"{}\" is given more than once", table.name);
             return Err(Error::invalid(SqlState::DUPLICATE_COLUMN, message));

@@ -286,7 +286,7 @@ impl Transaction {
     pub(super) async fn catalog(&mut self) -> Result<Arc<Catalog>> {
         match &self.view {
             Some((_, catalog)) => Ok(catalog.clone()),
-            None => self.refresh().await,
+            None => Box::pin(self.refresh()).await,
         }
     }
 
@@ -397,7 +397,7 @@ impl Transaction {
         }
         let count = (4 * writer.rows_ended).clamp(16, MAX_DRAW);
         for (column, values) in writer.drawn.iter_mut().filter(|(_, values)| values.is_empty()) {
-            *values = self.draw_defaults(&writer.table.schema.columns[*column], count, bindings).await?;
+            *values = Box::pin(self.draw_defaults(&writer.table.schema.columns[*column], count, bindings)).await?;
         }
         Ok(())
     }

@@ -182,7 +182,7 @@ impl Session {
 
     /// Ends the block, even if it fails. Nothing interrupts the commit, because only the log can say how it ended.
     pub(super) async fn commit(&mut self) -> Result<()> {
-        let committed = self.commit_writes().await;
+        let committed = Box::pin(self.commit_writes()).await;
         self.end(committed.is_ok());
         committed
     }

@@ -148,8 +148,9 @@ impl Session {
         match request {
             Request::Query(sql) => self.simple_query(&sql).await,
             Request::Parse { name, sql, type_oids } => self.parse(name, &sql, type_oids),
-            Request::Bind(bind) => self.bind(bind).await,
-            Request::Describe(target) => self.describe(target).await,
+            // As in `perform`, large futures are boxed so that other requests need not move them.
+            Request::Bind(bind) => Box::pin(self.bind(bind)).await,
+            Request::Describe(target) => Box::pin(self.describe(target)).await,
             Request::Execute { portal, max_rows } => self.execute(portal, max_rows).await,
             Request::Close(target) => {
                 self.close(target);

@@ -53,7 +53,7 @@ impl Session {
         let tag = match statement {
             Statement::Empty => "",
             Statement::Query(sql) => {
-                return Ok(Outcome::Rows { cursor: self.query(sql, parameters).await?, verb: "SELECT" });
+                return Ok(Outcome::Rows { cursor: Box::pin(self.query(sql, parameters)).await?, verb: "SELECT" });
             }
             // Boxed, so that a `BEGIN` does not pay for moving their large futures.
             Statement::Write(sql) => return Box::pin(self.write(sql, parameters, place)).await,
@@ -137,7 +137,7 @@ impl Session {
                 "DEALLOCATE ALL"
             }
             Statement::Declare { name, query } => {
-                let cursor = self.query(query, parameters).await?;
+                let cursor = Box::pin(self.query(query, parameters)).await?;
                 self.declare(name.clone(), cursor).map(|()| "DECLARE CURSOR")?
             }
             Statement::Fetch { name, max_rows } => {

@@ -65,7 +65,7 @@ impl Transaction {
         };
         let mut loader = open(self.catalog().await?);
         if self.may_be_stale(&loader) {
-            loader = open(self.refresh().await?);
+            loader = open(Box::pin(self.refresh()).await?);
         }
         let loader = loader?;
         Ok(CopyIn { run: Run::new(&loader.row.writer.table, None), loader, bindings })
