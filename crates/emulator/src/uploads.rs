@@ -98,6 +98,8 @@ impl Upload {
                 return Err(s3_error!(EntityTooSmall));
             }
             size_bytes += io::copy(&mut file.take(part.size_bytes), &mut draft.file).map_err(failed)?;
+            // A log node may share this disk, and its sync would wait behind one of the whole object.
+            draft.file.sync_data().map_err(failed)?;
             digest.update(&u128::from_str_radix(&part.etag, 16).unwrap_or(0).to_be_bytes());
         }
         let etag = format!("{}-{}", hex(&digest.finalize()), parts.len());
