@@ -1,20 +1,27 @@
-//! gRPC, for libraries that bring their own services. Silt's own calls go by [`tcp`](crate::tcp), on the same port.
+//! The real network: each call is a unary gRPC call to `/silt/{method}`, whose payload gRPC does not interpret.
 
-use std::convert::Infallible;
+use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures::stream;
+use async_trait::async_trait;
+use axum::extract::{Path, State};
+use bytes::{Buf, BufMut, Bytes};
+use parking_lot::Mutex;
 use silt_core::{Error, Result};
-use tokio::net::TcpStream;
-use tokio::sync::mpsc;
-use tonic::service::Routes;
+use tokio::net::TcpListener;
+use tonic::Status;
+use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
+use tonic::transport::server::TcpIncoming;
 use tonic::transport::{Channel, Endpoint, Server};
 
-use crate::tcp::CONNECT_TIMEOUT;
+use crate::rpc::{CallError, Lane, Network, Routes};
 
+const MAX_MESSAGE_BYTES: usize = 1 << 30;
 const STREAM_WINDOW_BYTES: u32 = 16 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
 const FRAME_BYTES: u32 = 1 << 20;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A peer that is paused or cut off closes nothing, so only an unanswered ping reveals it.
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 const PING_TIMEOUT: Duration = Duration::from_secs(5);
@@ -34,8 +41,55 @@ pub fn channel(address: &str) -> Result<Channel> {
         .connect_lazy())
 }
 
-pub(crate) async fn serve(mut connections: mpsc::Receiver<TcpStream>, services: Routes) -> Result<()> {
-    let incoming = stream::poll_fn(|context| connections.poll_recv(context).map(|it| it.map(Ok::<_, Infallible>)));
+pub struct GrpcNetwork {
+    channels: Mutex<HashMap<(String, Lane), Channel>>,
+    /// Connections are driven where the network was made, not by whichever busy threads first call a peer.
+    runtime: Option<tokio::runtime::Handle>,
+}
+
+impl Default for GrpcNetwork {
+    fn default() -> Self {
+        Self { channels: Mutex::default(), runtime: tokio::runtime::Handle::try_current().ok() }
+    }
+}
+
+impl GrpcNetwork {
+    fn channel(&self, address: &str, lane: Lane) -> Result<Channel> {
+        use std::collections::hash_map::Entry;
+        Ok(match self.channels.lock().entry((address.to_owned(), lane)) {
+            Entry::Occupied(known) => known.get().clone(),
+            Entry::Vacant(unknown) => {
+                let _driven_there = self.runtime.as_ref().map(|runtime| runtime.enter());
+                unknown.insert(channel(address)?).clone()
+            }
+        })
+    }
+}
+
+#[async_trait]
+impl Network for GrpcNetwork {
+    async fn exchange(&self, address: &str, method: &str, lane: Lane, request: Bytes) -> Result<Bytes, CallError> {
+        let not_sent = |why: &dyn std::fmt::Display| CallError::NotSent(format!("cannot reach {address}: {why}"));
+        let path = format!("/silt/{method}").try_into().map_err(|error| not_sent(&error))?;
+        let channel = self.channel(address, lane).map_err(|error| not_sent(&error))?;
+        let mut client = tonic::client::Grpc::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
+        client.ready().await.map_err(|error| not_sent(&error))?;
+        match client.unary(tonic::Request::new(request), path, Opaque).await {
+            Ok(reply) => Ok(reply.into_inner()),
+            Err(status) if failed_to_connect(&status) => Err(not_sent(&status.message())),
+            Err(status) => Err(CallError::Lost(format!("lost {address}: {}", status.message()))),
+        }
+    }
+}
+
+fn failed_to_connect(status: &Status) -> bool {
+    let mut causes = std::iter::successors(Some(status as &dyn std::error::Error), |error| error.source());
+    causes.any(|cause| cause.is::<tonic::ConnectError>())
+}
+
+/// Answers `routes`, and any `other` gRPC services, until it is dropped.
+pub async fn serve(listener: TcpListener, routes: Routes, other: tonic::service::Routes) -> Result<()> {
+    let ours = axum::routing::post(answer).with_state(Arc::new(routes));
     Server::builder()
         .http2_keepalive_interval(Some(PING_INTERVAL))
         .http2_keepalive_timeout(Some(PING_TIMEOUT))
@@ -44,8 +98,57 @@ pub(crate) async fn serve(mut connections: mpsc::Receiver<TcpStream>, services: 
         .max_frame_size(FRAME_BYTES)
         // Hedged and timed-out calls are cancelled all the time; that is not an attack.
         .http2_max_pending_accept_reset_streams(Some(1 << 16))
-        .add_routes(services)
-        .serve_with_incoming(incoming)
+        .add_routes(other.into_axum_router().route("/silt/{method}", ours).into())
+        .serve_with_incoming(TcpIncoming::from(listener).with_nodelay(Some(true)))
         .await
         .map_err(Error::internal)
+}
+
+async fn answer(
+    State(routes): State<Arc<Routes>>,
+    Path(method): Path<String>,
+    request: axum::extract::Request,
+) -> http::Response<tonic::body::Body> {
+    let service = tower::service_fn(|request: tonic::Request<Bytes>| {
+        let (routes, method) = (routes.clone(), method.clone());
+        async move { Ok(tonic::Response::new(routes.answer(&method, request.into_inner()).await)) }
+    });
+    tonic::server::Grpc::new(Opaque).max_decoding_message_size(MAX_MESSAGE_BYTES).unary(service, request).await
+}
+
+/// The codec that passes bytes through.
+struct Opaque;
+
+impl Codec for Opaque {
+    type Encode = Bytes;
+    type Decode = Bytes;
+    type Encoder = Self;
+    type Decoder = Self;
+
+    fn encoder(&mut self) -> Self {
+        Self
+    }
+
+    fn decoder(&mut self) -> Self {
+        Self
+    }
+}
+
+impl Encoder for Opaque {
+    type Item = Bytes;
+    type Error = Status;
+
+    fn encode(&mut self, message: Bytes, out: &mut EncodeBuf<'_>) -> Result<(), Status> {
+        out.put_slice(&message);
+        Ok(())
+    }
+}
+
+impl Decoder for Opaque {
+    type Item = Bytes;
+    type Error = Status;
+
+    fn decode(&mut self, input: &mut DecodeBuf<'_>) -> Result<Option<Bytes>, Status> {
+        Ok(Some(input.copy_to_bytes(input.remaining())))
+    }
 }

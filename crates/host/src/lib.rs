@@ -11,7 +11,6 @@ pub mod grpc;
 mod random;
 pub mod rpc;
 pub mod simulated;
-pub mod tcp;
 mod urgency;
 pub mod watch;
 
@@ -39,7 +38,7 @@ impl Host {
     /// This machine, with the node's files in `folder`.
     pub fn real(folder: &Path) -> std::io::Result<Self> {
         Ok(Self {
-            rpc: Rpc::new(Arc::new(tcp::TcpNetwork::default())),
+            rpc: Rpc::new(Arc::new(grpc::GrpcNetwork::default())),
             disk: Arc::new(disk::Folder::open(folder)?),
             clock: Clock::system(),
             cores: Cores::threads()?,

@@ -54,7 +54,7 @@ impl From<CallError> for Error {
 /// Carries bytes to the [`Routes`] at an address, and brings back their reply.
 #[async_trait]
 pub trait Network: Send + Sync {
-    async fn exchange(&self, address: &str, lane: Lane, request: Bytes) -> Result<Bytes, CallError>;
+    async fn exchange(&self, address: &str, method: &str, lane: Lane, request: Bytes) -> Result<Bytes, CallError>;
 }
 
 #[derive(Clone)]
@@ -79,7 +79,7 @@ impl Rpc {
     }
 
     pub async fn call<R: Request>(&self, address: &str, request: &R, timeout: Duration) -> Result<R::Reply, CallError> {
-        let exchange = self.network.exchange(address, R::LANE, encode(&(R::METHOD, self.epoch.get(), request)));
+        let exchange = self.network.exchange(address, R::METHOD, R::LANE, encode(&(self.epoch.get(), request)));
         let Ok(reply) = tokio::time::timeout(timeout, exchange).await else {
             return Err(CallError::Lost(format!("{address} did not answer {} within {timeout:?}", R::METHOD)));
         };
@@ -88,7 +88,7 @@ impl Rpc {
     }
 }
 
-type Handler = Box<dyn Fn(&[u8]) -> BoxFuture<'static, Bytes> + Send + Sync>;
+type Handler = Box<dyn Fn(Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>;
 
 /// The requests that a node answers.
 pub struct Routes {
@@ -105,8 +105,8 @@ impl Routes {
         F: Future<Output = Result<R::Reply>> + Send + 'static,
     {
         let (state, epoch) = (state.clone(), self.epoch.clone());
-        let handler = move |bytes: &[u8]| {
-            let reply = decode::<(Option<Epoch>, R)>(bytes).and_then(|(theirs, request)| {
+        let handler = move |bytes: Bytes| {
+            let reply = decode::<(Option<Epoch>, R)>(&bytes).and_then(|(theirs, request)| {
                 epoch.get().zip(theirs).map_or(Ok(()), |(&ours, theirs)| same_epoch(ours, theirs))?;
                 Ok(handle(state.clone(), request))
             });
@@ -115,14 +115,11 @@ impl Routes {
         assert!(self.handlers.insert(R::METHOD, Box::new(handler)).is_none(), "{} has two handlers", R::METHOD);
     }
 
-    pub async fn answer(&self, request: Bytes) -> Bytes {
-        let (method, rest) = postcard::take_from_bytes::<&str>(&request).unwrap_or_default();
-        let Some(reply) = self.handlers.get(method).map(|handler| handler(rest)) else {
-            return encode(&Err::<(), _>(Error::retry(format!("this node does not answer {method}"))));
-        };
-        // The reply may be long in coming, and the request may be part of a large buffer.
-        drop(request);
-        reply.await
+    pub async fn answer(&self, method: &str, request: Bytes) -> Bytes {
+        match self.handlers.get(method) {
+            Some(handler) => handler(request).await,
+            None => encode(&Err::<(), _>(Error::retry(format!("this node does not answer {method}")))),
+        }
     }
 }
 

@@ -123,8 +123,9 @@ struct Endpoint {
 
 #[async_trait]
 impl Network for Endpoint {
-    async fn exchange(&self, address: &str, _: Lane, request: Bytes) -> Result<Bytes, CallError> {
-        let (network, from, to) = (self.network.clone(), self.address.clone(), address.to_owned());
+    async fn exchange(&self, address: &str, method: &str, _: Lane, request: Bytes) -> Result<Bytes, CallError> {
+        let (network, from) = (self.network.clone(), self.address.clone());
+        let (to, method) = (address.to_owned(), method.to_owned());
         // A connection is to one process: what was sent to it never reaches its successor.
         let server = network.0.lock().servers.get(&to).cloned();
         let Some((routes, runtime, stopped)) = server else {
@@ -137,7 +138,7 @@ impl Network for Endpoint {
                 Ok(()) => tokio::select! {
                     biased;
                     () = stopped.cancelled() => Err(CallError::Lost(format!("{to} closed the connection"))),
-                    answer = routes.answer(request) => Ok(answer),
+                    answer = routes.answer(&method, request) => Ok(answer),
                     () = caller.closed() => return None,
                 },
             };

@@ -19,7 +19,7 @@ use silt_core::NodeName;
 use silt_core::catalog::{Catalog, Member, MemberState, Role};
 use silt_delta::{DeltaClient, DeltaNode};
 use silt_fold::Steward;
-use silt_host::{Host, tcp};
+use silt_host::{Host, grpc};
 use silt_log::{LogClient, LogNode, Maintenance, Report};
 use silt_query::reader::Reader;
 use silt_query::{Engine, EngineSettings};
@@ -72,7 +72,7 @@ impl Node {
             () = stopping => Ok(()),
             _ = stewarding => bail!("the steward has stopped"),
             outcome = running => Ok(outcome?),
-            outcome = tcp::serve(rpc, routes, <_>::default()) => Ok(outcome?),
+            outcome = grpc::serve(rpc, routes, <_>::default()) => Ok(outcome?),
         }
     }
 
@@ -99,7 +99,7 @@ impl Node {
         tokio::select! {
             () = retiring => {}
             never = running => match never {},
-            outcome = tcp::serve(rpc, routes, <_>::default()) => outcome?,
+            outcome = grpc::serve(rpc, routes, <_>::default()) => outcome?,
         }
         Ok(())
     }
@@ -140,7 +140,7 @@ impl Node {
         };
         tokio::select! {
             () = serving => {}
-            outcome = tcp::serve(rpc, routes, distribution.service()) => outcome?,
+            outcome = grpc::serve(rpc, routes, distribution.service()) => outcome?,
             never = warming => match never {},
             never = log.keep_reporting(report) => match never {},
             never = reader.sweep() => match never {},
