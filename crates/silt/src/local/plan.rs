@@ -32,8 +32,8 @@ const AUTOSCALER: &str = "autoscaler";
 
 const FILE: &str = "cluster.json";
 const LOCK_WAIT: Duration = Duration::from_secs(300);
-/// Query nodes that share a machine share half of its memory for their caches, and take no more than this each.
-const MOST_CACHE_MEMORY_BYTES: u64 = 6 << 30;
+/// Query nodes that share a machine share half of its memory for their caches, but no more than this.
+const MOST_CACHE_MEMORY_BYTES: u64 = 16 << 30;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
@@ -143,7 +143,7 @@ impl Plan {
         daemon.sql = (role == Role::Query).then(|| self.address(number - 1));
         let join = Vec::from_iter((1..=LOG_NODES).map(|slot| self.inner_addresses(slot).0));
         let (store, variables) = self.store_and_variables();
-        let cache_memory = MOST_CACHE_MEMORY_BYTES.min(size::memory_bytes() / 2 / u64::from(self.query_nodes));
+        let cache_memory = MOST_CACHE_MEMORY_BYTES.min(size::memory_bytes() / 2) / u64::from(self.query_nodes);
         let flags = [
             ("role", Some(role.as_str().to_owned())),
             ("name", Some(daemon.name.clone())),
