@@ -31,6 +31,8 @@ rows are only 27 MB of them.
 A published bitmap has no order, so it cannot be wound back. A snapshot older than the bitmap that a node started from
 builds its own masks, and they are not cached. It takes a cold node, a fold and an old snapshot all at once.
 
+Both this and `concat` were changed later: see [the tail](the-tail.md).
+
 ## What it costs
 
 Ten million rows in 16 files (399 MB), a tenth of them dead; four query nodes, just killed and started again; the
