@@ -5,7 +5,6 @@
 
 use std::fmt;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
@@ -14,9 +13,8 @@ use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
-use futures::{StreamExt, stream};
 
-const TURN: Duration = Duration::from_millis(2);
+use crate::scan::paced;
 
 pub(super) fn yield_above_joins(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
     let wrap = |plan: Arc<dyn ExecutionPlan>| {
@@ -63,15 +61,7 @@ impl ExecutionPlan for YieldExec {
     }
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let start = (self.input.execute(partition, context)?, Instant::now());
-        let batches = stream::unfold(start, async |(mut batches, mut yielded)| {
-            if yielded.elapsed() > TURN {
-                tokio::task::yield_now().await;
-                yielded = Instant::now();
-            }
-            Some((batches.next().await?, (batches, yielded)))
-        });
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches.fuse())))
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), paced(self.input.execute(partition, context)?))))
     }
 }
 

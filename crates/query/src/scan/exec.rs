@@ -26,6 +26,7 @@ use silt_part::arrow_type;
 
 use super::blocks::{self, Block, Dealt, Wanted};
 use super::counters::ScanCounters;
+use super::pace::paced;
 use super::spec::{ScanSpec, Slice};
 use crate::error::to_datafusion;
 use crate::reader::{Reader, Reading};
@@ -97,7 +98,7 @@ impl ScanExec {
         &self.reader
     }
 
-    /// One partition's blocks, with a vector for each column of the schema. It yields to other tasks between them.
+    /// One partition's blocks, with a vector for each column of the schema. It yields to other tasks now and then.
     pub fn blocks(&self, partition: usize) -> BoxStream<'static, Result<Block>> {
         let read = self.blocks_of();
         self.survey().map_ok(move |dealt| read(dealt[partition].clone())).try_flatten_stream().boxed()
@@ -118,11 +119,8 @@ impl ScanExec {
         let Started { reading, counters, .. } = self.started.get_or_init(|| self.start()).clone();
         let (spec, table, reader) = (self.spec.clone(), self.spec.table, self.reader.clone());
         move |wanted| {
-            let paced = blocks::read(spec, reading, wanted).and_then(move |block| {
-                counters.blocks_read.add(1);
-                tokio::task::yield_now().map(|()| Ok(block))
-            });
-            paced.inspect_err(move |_| reader.forget(table)).boxed()
+            let blocks = blocks::read(spec, reading, wanted).inspect_ok(move |_| counters.blocks_read.add(1));
+            paced(blocks).inspect_err(move |_| reader.forget(table)).boxed()
         }
     }
 

@@ -16,6 +16,7 @@ mod counters;
 mod exec;
 mod forecast;
 mod key_filter;
+mod pace;
 mod spec;
 mod table;
 
@@ -24,5 +25,6 @@ pub use self::condition::Condition;
 pub use self::exec::ScanExec;
 pub use self::forecast::Forecast;
 pub use self::key_filter::KeyFilter;
+pub use self::pace::paced;
 pub use self::spec::{Rows, SMALL_TABLE_ROWS, ScanSpec, Slice};
 pub use self::table::SiltTable;

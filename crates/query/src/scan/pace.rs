@@ -1,0 +1,20 @@
+//! Keeps a stream that is always ready from holding its thread.
+
+use std::time::{Duration, Instant};
+
+use futures::{Stream, StreamExt, stream};
+
+/// A block may take a twentieth of this. A yield costs a system call, and often the processor's caches too.
+const TURN: Duration = Duration::from_millis(1);
+
+/// The same items. It yields to other tasks before one of them, if it has not for a while.
+pub fn paced<S: Stream + Unpin>(items: S) -> impl Stream<Item = S::Item> {
+    let paced = stream::unfold((items, Instant::now()), async |(mut items, mut yielded)| {
+        if yielded.elapsed() > TURN {
+            tokio::task::yield_now().await;
+            yielded = Instant::now();
+        }
+        Some((items.next().await?, (items, yielded)))
+    });
+    paced.fuse()
+}
