@@ -7,7 +7,6 @@
 use std::fmt;
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
@@ -16,13 +15,13 @@ use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::repartition::RepartitionExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use datafusion::physical_plan::streaming::{PartitionStream, StreamingTableExec};
 use datafusion::physical_plan::{
     ChildrenPropertiesMode, DisplayAs, DisplayFormatType, ExecutionPlan, ExecutionPlanProperties, Partitioning,
     PlanProperties, ReplaceChildrenOptions,
 };
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use parking_lot::Mutex;
+
+use crate::fused::read_once;
 
 type Plan = Arc<dyn ExecutionPlan>;
 
@@ -55,9 +54,7 @@ async fn merge(plan: Plan, context: Arc<TaskContext>) -> Result<SendableRecordBa
         rows += batch.num_rows();
         first.push(Ok(batch));
     }
-    let all = Box::pin(RecordBatchStreamAdapter::new(schema.clone(), stream::iter(first).chain(input)));
-    let all = Arc::new(Begun { schema: schema.clone(), rows: Mutex::new(Some(all)) });
-    let all = Arc::new(StreamingTableExec::try_new(schema, vec![all], None, [], false, None)?);
+    let all = read_once(Box::pin(RecordBatchStreamAdapter::new(schema, stream::iter(first).chain(input))))?;
     let threads = context.session_config().target_partitions();
     if rows <= FEW_ROWS || threads == 1 {
         let keep = ReplaceChildrenOptions::new(ChildrenPropertiesMode::Keep);
@@ -69,28 +66,6 @@ async fn merge(plan: Plan, context: Arc<TaskContext>) -> Result<SendableRecordBa
     let (mode, rows) = (AggregateMode::FinalPartitioned, aggregate.input_schema());
     let merged = AggregateExec::try_new(mode, keys.clone(), aggregates, filters, dealt, rows)?;
     CoalescePartitionsExec::new(Arc::new(merged)).execute(0, context)
-}
-
-/// Rows that are already on their way, as a table that is read once.
-struct Begun {
-    schema: SchemaRef,
-    rows: Mutex<Option<SendableRecordBatchStream>>,
-}
-
-impl PartitionStream for Begun {
-    fn schema(&self) -> &SchemaRef {
-        &self.schema
-    }
-
-    fn execute(&self, _: Arc<TaskContext>) -> SendableRecordBatchStream {
-        self.rows.lock().take().expect("an aggregate reads its input once")
-    }
-}
-
-impl fmt::Debug for Begun {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("Begun")
-    }
 }
 
 impl ExecutionPlan for MergeExec {

@@ -306,7 +306,7 @@ impl Sifter {
 /// A block after those filters that could work on its codes.
 pub struct Sifted {
     pub vectors: Arc<[Arc<Vector>]>,
-    mask: Mask,
+    pub mask: Mask,
     /// For each step, whether it is still to do.
     is_left: Vec<bool>,
     sifter: Sifter,
@@ -325,16 +325,19 @@ impl Sifted {
     }
 
     /// The rows that pass every step. No frame is empty.
-    pub fn frames(self) -> impl Iterator<Item = Result<Frame>> {
-        self.frames_of(FRAME_ROWS)
+    pub fn frames(mut self) -> impl Iterator<Item = Result<Frame>> {
+        std::iter::from_fn(move || self.next_frame(FRAME_ROWS, &mut Vec::new()).transpose())
     }
 
-    pub fn frames_of(mut self, about_rows: usize) -> impl Iterator<Item = Result<Frame>> {
-        let frames = std::iter::from_fn(move || {
-            let rows = self.mask.take_rows(about_rows)?;
-            Some(self.finish(Frame { vectors: self.vectors.clone(), rows: vec![rows] }))
-        });
-        frames.filter_ok(|frame| frame.len() > 0)
+    /// The next of them, made in the memory of `spare`. That of the last frame is still in the processor's cache.
+    pub fn next_frame(&mut self, about_rows: usize, spare: &mut Vec<u32>) -> Result<Option<Frame>> {
+        while self.mask.take_rows(about_rows, spare) {
+            let frame = self.finish(Frame { vectors: self.vectors.clone(), rows: vec![std::mem::take(spare)] })?;
+            if frame.len() > 0 {
+                return Ok(Some(frame));
+            }
+        }
+        Ok(None)
     }
 
     /// The steps that are left run in the plan's order, so that `a <> 0 AND 1 / a > 0` never divides by zero.

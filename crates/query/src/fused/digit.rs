@@ -9,9 +9,10 @@
 //! text        the words seen so far                         a table from the block's codes
 //! ```
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use datafusion::arrow::array::ArrayRef;
+use datafusion::arrow::array::{ArrayRef, UInt32Array};
+use datafusion::arrow::compute::take;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_expr::expressions::{CastExpr, Column, Literal};
@@ -21,7 +22,7 @@ use silt_part::vector::{Code, Values};
 use silt_part::{Vector, arrow_type, with_codes};
 
 use super::Expr;
-use super::formula::{Frame, Input, integers};
+use super::formula::{Frame, Input, code_at, integers};
 use super::term::array_of;
 use crate::error::to_datafusion;
 use crate::functions::bitmaps::{BITMAP_WORD, WORD_BITS};
@@ -87,6 +88,8 @@ enum Meaning {
         digits: HashMap<Box<[u8]>, u32>,
         /// The vector that was last admitted, and the digit of each of its codes.
         latest: Option<(Arc<Vector>, Vec<u32>)>,
+        /// Each digit's word, once they are asked for.
+        words: OnceLock<silt_core::Result<ArrayRef>>,
     },
 }
 
@@ -118,7 +121,7 @@ impl Digit {
     }
 
     fn of_words(source: Source, room: usize) -> Option<Self> {
-        let meaning = Meaning::Words { digits: HashMap::new(), latest: None };
+        let meaning = Meaning::Words { digits: HashMap::new(), latest: None, words: OnceLock::new() };
         Some(Self { source, radix: u32::try_from(room + 1).ok()?, meaning })
     }
 
@@ -135,7 +138,7 @@ impl Digit {
         let (vector, room) = (&vectors[self.source.column.vector], self.radix - 1);
         match (&mut self.meaning, vector.values()) {
             (Meaning::Words { latest: Some((latest, _)), .. }, _) if Arc::ptr_eq(latest, vector) => true,
-            (Meaning::Words { digits, latest }, Values::Dictionary { words, .. }) => {
+            (Meaning::Words { digits, latest, .. }, Values::Dictionary { words, .. }) => {
                 let digit = |word: &[u8]| match (digits.get(word), digits.len() as u32) {
                     (Some(&digit), _) => Some(digit),
                     (None, known) if known < room => Some(*digits.entry(word.into()).or_insert(known + 1)),
@@ -179,19 +182,19 @@ impl Digit {
         let (vector, rows) = frame.column(self.source.column);
         match (&self.meaning, vector.values()) {
             (Meaning::Words { latest: Some((_, recoded)), .. }, Values::Dictionary { codes, .. }) => {
-                with_codes!(codes, codes => add(slots, place, vector, rows, |row| recoded[codes[row].wide() as usize]));
+                with_codes!(codes, codes => add(slots, place, vector, rows, |row| recoded[code_at(codes, row) as usize]));
             }
             (&Meaning::Ints { first }, &Values::Ints { min, max, ref offsets }) => {
                 let lowest = min.div_euclid(self.source.step).abs_diff(first) as u32 + 1;
                 let (step, start) = (self.source.step as u64, min.rem_euclid(self.source.step) as u64);
                 let has_runs = max.abs_diff(min) / step < rows.len() as u64 / 32 && vector.nulls().is_none();
                 with_codes!(offsets, offsets => {
-                    let divided = |row: usize| lowest + ((start + offsets[row].wide()) / step) as u32;
+                    let divided = |row: u32| lowest + ((start + offsets[row as usize].wide()) / step) as u32;
                     if has_runs && self.is_in_order(vector) {
                         add_runs(slots, place, rows, divided);
                     } else if step.is_power_of_two() {
                         let shift = step.trailing_zeros();
-                        add(slots, place, vector, rows, |row| lowest + ((start + offsets[row].wide()) >> shift) as u32);
+                        add(slots, place, vector, rows, |row| lowest + ((start + code_at(offsets, row)) >> shift) as u32);
                     } else {
                         add(slots, place, vector, rows, divided);
                     }
@@ -201,25 +204,34 @@ impl Digit {
         }
     }
 
-    /// For each of these digits, a value of the column that has it.
-    pub fn values(&self, digits: impl Iterator<Item = u32> + Clone) -> Result<ArrayRef> {
+    /// For each of these digits, a value of the column that has it. No block may be admitted after this.
+    pub fn values(&self, digits: Vec<u32>) -> Result<ArrayRef> {
         let Source { column, step } = self.source;
         match &self.meaning {
             Meaning::Ints { first } => {
-                let value = |digit: u32| first.wrapping_add(i64::from(digit) - 1).wrapping_mul(step);
-                let valid = digits.clone().any(|digit| digit == 0).then(|| digits.clone().map(|it| it > 0).collect());
-                array_of(&arrow_type(column.ty), digits.map(value).collect(), valid)
+                let values = digits.iter().map(|&digit| first.wrapping_add(i64::from(digit) - 1).wrapping_mul(step));
+                let valid = digits.contains(&0).then(|| digits.iter().map(|&digit| digit > 0).collect());
+                array_of(&arrow_type(column.ty), values.collect(), valid)
             }
-            Meaning::Words { digits: known, .. } => {
-                let mut words = vec![Datum::Null; known.len() + 1];
-                known.iter().for_each(|(word, &digit)| words[digit as usize] = Datum::Bytes(word));
-                Vector::arrow_of(column.ty, digits.map(|digit| words[digit as usize])).map_err(to_datafusion)
+            Meaning::Words { digits: known, words, .. } => {
+                let words = words.get_or_init(|| {
+                    let mut words = vec![Datum::Null; known.len() + 1];
+                    // A null row's word may be empty, which no UUID is.
+                    let known = known.iter().filter(|(word, _)| column.ty != ColumnType::Uuid || !word.is_empty());
+                    known.for_each(|(word, &digit)| words[digit as usize] = Datum::Bytes(word));
+                    Vector::arrow_of(column.ty, words.into_iter())
+                });
+                Ok(take(
+                    words.as_ref().map_err(|error| to_datafusion(error.clone()))?,
+                    &UInt32Array::from(digits),
+                    None,
+                )?)
             }
         }
     }
 
     pub fn size_bytes(&self) -> usize {
-        let Meaning::Words { digits, latest: Some((vector, _)) } = &self.meaning else { return 0 };
+        let Meaning::Words { digits, latest: Some((vector, _)), .. } = &self.meaning else { return 0 };
         // Its words are taken to be as long as the latest.
         let Values::Dictionary { words, .. } = vector.values() else { return 0 };
         digits.allocation_size() + words.size_bytes() / words.len() * digits.len()
@@ -227,22 +239,22 @@ impl Digit {
 }
 
 #[inline(always)]
-fn add(slots: &mut [u32], place: u32, vector: &Vector, rows: &[u32], digit: impl Fn(usize) -> u32) {
+fn add(slots: &mut [u32], place: u32, vector: &Vector, rows: &[u32], digit: impl Fn(u32) -> u32) {
     let slots = slots.iter_mut().zip(rows);
     match vector.nulls() {
-        None => slots.for_each(|(slot, &row)| *slot += place * digit(row as usize)),
+        None => slots.for_each(|(slot, &row)| *slot += place * digit(row)),
         Some(nulls) => slots.for_each(|(slot, &row)| {
-            *slot += place * digit(row as usize) * u32::from(nulls.is_valid(row as usize));
+            *slot += place * digit(row) * u32::from(nulls.is_valid(row as usize));
         }),
     }
 }
 
 /// For digits that never fall. Most of the column is not even read.
-fn add_runs(slots: &mut [u32], place: u32, rows: &[u32], digit: impl Fn(usize) -> u32) {
+fn add_runs(slots: &mut [u32], place: u32, rows: &[u32], digit: impl Fn(u32) -> u32) {
     let mut start = 0;
     while let Some(&row) = rows.get(start) {
-        let value = digit(row as usize);
-        let end = start + rows[start..].partition_point(|&row| digit(row as usize) == value);
+        let value = digit(row);
+        let end = start + rows[start..].partition_point(|&row| digit(row) == value);
         slots[start..end].iter_mut().for_each(|slot| *slot += place * value);
         start = end;
     }

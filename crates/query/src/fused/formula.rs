@@ -11,8 +11,8 @@ use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::utils::collect_columns;
 use itertools::Itertools;
 use silt_core::ColumnType;
-use silt_part::vector::{Codes, Values};
-use silt_part::{Vector, arrow_type};
+use silt_part::vector::{Code, Codes, Values};
+use silt_part::{Vector, arrow_type, prefetch_ahead};
 
 use super::Expr;
 use crate::error::to_datafusion;
@@ -100,6 +100,16 @@ impl Formula {
 pub fn integers(vector: &Vector) -> (i64, i64, &Codes) {
     let Values::Ints { min, max, offsets } = vector.values() else { unreachable!("it is not of integers") };
     (*min, *max, offsets)
+}
+
+/// A row's code, for a loop over a frame's rows. Most of a scan's time is the wait for these.
+#[inline(always)]
+pub fn code_at<C: Code>(codes: &[C], row: u32) -> u64 {
+    // With a byte a row, the processor keeps up by itself.
+    if size_of::<C>() > 1 {
+        prefetch_ahead(codes, row as usize);
+    }
+    codes[row as usize].wide()
 }
 
 /// Replaces each column of an expression.

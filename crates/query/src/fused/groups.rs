@@ -19,9 +19,10 @@ use super::digit::{Digit, Source};
 use super::grouping::Grouping;
 use super::hashed::Hashed;
 use super::table::Table;
+use crate::scan::ARRAY_GROUPS;
 
 /// No table has more slots. With more hashed groups, they are passed on and begun afresh.
-pub const MOST_GROUPS: usize = 1 << 22;
+pub const MOST_GROUPS: usize = ARRAY_GROUPS as usize;
 /// Making this many slots, and looking through them at the end, costs about as much as hashing a row.
 const SLOTS_PER_ROW: usize = 16;
 const FREE_SLOTS: usize = 256;
@@ -145,8 +146,7 @@ impl Groups {
         }
         self.give_up_table()?;
         let hashed = self.hashed_batch()?;
-        let slice = |start| hashed.slice(start, BATCH_ROWS.min(hashed.num_rows() - start));
-        Ok(self.done.drain(..).chain((0..hashed.num_rows()).step_by(BATCH_ROWS).map(slice)).collect())
+        Ok(self.done.drain(..).chain(in_batches(hashed)).collect())
     }
 
     /// The same, with each key once.
@@ -169,4 +169,8 @@ impl Groups {
         self.hashed.as_ref().is_some_and(|hashed| hashed.groups > MOST_GROUPS)
             || self.memory.try_resize(self.size_bytes()).is_err()
     }
+}
+
+pub fn in_batches(all: RecordBatch) -> impl Iterator<Item = RecordBatch> {
+    (0..all.num_rows()).step_by(BATCH_ROWS).map(move |start| all.slice(start, BATCH_ROWS.min(all.num_rows() - start)))
 }

@@ -6,6 +6,7 @@ use datafusion::arrow::array::{ArrayRef, RecordBatch};
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
+use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_plan::aggregates::group_values::{GroupValues, new_group_values};
 use datafusion::physical_plan::aggregates::order::GroupOrdering;
 use itertools::Itertools;
@@ -45,13 +46,10 @@ impl Hashed {
 
     /// Takes keys and partial states.
     pub fn merge(&mut self, groups: &RecordBatch) -> Result<()> {
-        let (keys, mut rest) = groups.columns().split_at(self.grouping.keys.expressions().len());
+        let (keys, states) = groups.columns().split_at(self.grouping.keys.expressions().len());
         self.number(keys, groups.num_rows())?;
-        for (call, accumulator) in self.grouping.calls.iter().zip(&mut self.accumulators) {
-            let states = rest.split_off(..call.function.state_fields()?.len()).expect("it has the schema");
-            accumulator.merge_batch(states, &self.numbers, self.groups)?;
-        }
-        Ok(())
+        let functions = self.grouping.calls.iter().map(|call| &call.function);
+        merge_states(functions.zip(&mut self.accumulators), states, &self.numbers, self.groups)
     }
 
     fn number(&mut self, keys: &[ArrayRef], rows: usize) -> Result<()> {
@@ -75,4 +73,18 @@ impl Hashed {
     pub fn size_bytes(&self) -> usize {
         self.keys.iter().map(|keys| keys.size()).chain(self.accumulators.iter().map(|it| it.size())).sum()
     }
+}
+
+/// Gives each accumulator its own columns of `states`.
+pub fn merge_states<'a>(
+    accumulators: impl Iterator<Item = (&'a Arc<AggregateFunctionExpr>, &'a mut Box<dyn GroupsAccumulator>)>,
+    mut states: &[ArrayRef],
+    numbers: &[usize],
+    groups: usize,
+) -> Result<()> {
+    for (function, accumulator) in accumulators {
+        let own = states.split_off(..function.state_fields()?.len()).expect("they have the partial step's schema");
+        accumulator.merge_batch(own, numbers, groups)?;
+    }
+    Ok(())
 }

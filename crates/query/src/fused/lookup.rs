@@ -17,11 +17,11 @@ use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use hashbrown::HashMap;
 use itertools::Itertools;
-use silt_part::vector::{Code, Scattered};
+use silt_part::vector::Scattered;
 use silt_part::{Vector, with_codes};
 
 use super::chain::Sifted;
-use super::formula::{Frame, Input, integers, retain};
+use super::formula::{Frame, Input, code_at, integers, retain};
 
 const NO_MATCH: u32 = u32::MAX;
 /// Rows are placed by key unless that would take more than this many places for each that was read.
@@ -53,11 +53,11 @@ impl SmallTable {
         memory: MemoryReservation,
     ) -> Result<Self> {
         let (mut frames, mut rows_read) = (Vec::new(), 0);
-        while let Some(block) = blocks.try_next().await? {
+        while let Some(mut block) = blocks.try_next().await? {
             let size_bytes: usize = block.vectors.iter().map(|vector| vector.size_bytes()).sum();
             memory.try_grow(size_bytes + block.count() * 2 * size_of::<u32>())?;
             rows_read += block.vectors[key.vector].len() as u64;
-            frames.extend(block.frames_of(usize::MAX).next().transpose()?);
+            frames.extend(block.next_frame(usize::MAX, &mut Vec::new())?);
         }
         let rows: usize = frames.iter().map(Frame::len).sum();
         let bounds = frames.iter().map(|frame| integers(frame.column(key).0)).map(|(min, max, _)| (min, max));
@@ -126,6 +126,6 @@ fn place(frame: &Frame, key: Input, mut place: impl FnMut(i64) -> u32) -> Vec<u3
     let (keys, rows) = frame.column(key);
     let (min, _, offsets) = integers(keys);
     with_codes!(offsets, offsets => {
-        rows.iter().map(|&row| place(min.wrapping_add_unsigned(offsets[row as usize].wide()))).collect()
+        rows.iter().map(|&row| place(min.wrapping_add_unsigned(code_at(offsets, row)))).collect()
     })
 }

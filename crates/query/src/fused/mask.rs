@@ -3,12 +3,15 @@
 use std::ops::Range;
 
 use datafusion::arrow::buffer::{BooleanBuffer, NullBuffer};
+use silt_part::prefetch_ahead;
 use silt_part::vector::Code;
+
+const LINE_BYTES: usize = 64;
 
 #[derive(Clone)]
 pub struct Mask {
     words: Vec<u64>,
-    /// How many bits are set.
+    /// How many bits are set, and have not been turned into rows.
     count: usize,
     /// How many words have been turned into rows.
     taken: usize,
@@ -64,6 +67,7 @@ impl Mask {
         let (whole, rest) = codes.as_chunks::<64>();
         for (word, codes) in self.words.iter_mut().zip(whole) {
             if *word != 0 {
+                (0..64).step_by(LINE_BYTES / size_of::<C>()).for_each(|row| prefetch_ahead(codes, row));
                 *word &= bits(codes, &passes);
             }
         }
@@ -89,13 +93,17 @@ impl Mask {
         self.recount();
     }
 
-    /// The next wanted rows, about `most` of them, until there are none.
+    /// Makes `rows` the next wanted ones, about `most` of them, and says whether there were any.
     ///
     /// More places are written than are kept, so that hardly any branch depends on which rows are wanted.
-    pub fn take_rows(&mut self, most: usize) -> Option<Vec<u32>> {
+    pub fn take_rows(&mut self, most: usize, rows: &mut Vec<u32>) -> bool {
+        if self.count == 0 {
+            return false;
+        }
         let most = most.min(self.count);
-        let is_sparse = self.count < self.words.len() * 6;
-        let (mut rows, mut count, mut taken) = (vec![0; most + 64], 0, self.taken);
+        let is_sparse = self.count < (self.words.len() - self.taken) * 6;
+        let (mut count, mut taken) = (0, self.taken);
+        rows.resize(most + 64, 0);
         while let Some(&word) = self.words.get(taken).filter(|_| count < most) {
             let (first, places) = (taken as u32 * 64, &mut rows[count..count + 64]);
             taken += 1;
@@ -118,9 +126,9 @@ impl Mask {
                 places[usize::from(start)..][..8].copy_from_slice(&set);
             }
         }
-        self.taken = taken;
+        (self.taken, self.count) = (taken, self.count - count);
         rows.truncate(count);
-        (count > 0).then_some(rows)
+        true
     }
 }
 

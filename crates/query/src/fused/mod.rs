@@ -16,14 +16,17 @@
 //! [`Chain`] and does their work itself; if it cannot, it just runs them. So it has nothing to send to a worker, and
 //! `SET silt.fuse = off` gives the plan that it is tested against.
 
+mod best;
 mod chain;
 mod digit;
+mod feed;
 mod formula;
 mod grouping;
 mod groups;
 mod hashed;
 mod lookup;
 mod mask;
+mod merge;
 mod reuse;
 mod sieve;
 mod table;
@@ -34,33 +37,40 @@ use std::fmt;
 use std::sync::{Arc, OnceLock};
 
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
+use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
-use datafusion::physical_plan::metrics::{BaselineMetrics, ExecutionPlanMetricsSet, MetricsSet, RecordOutput};
+use datafusion::physical_plan::metrics::{BaselineMetrics, ExecutionPlanMetricsSet, MetricsSet, RecordOutput, Time};
+use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     ChildStats, DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, Statistics, StatisticsArgs,
 };
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, future, stream};
 
+use self::best::Best;
 use self::chain::{Chain, Running};
-use self::formula::Formula;
+pub use self::feed::read_once;
+use self::formula::{Formula, Frame};
 use self::grouping::Grouping;
-use self::groups::Groups;
+use self::groups::{Groups, MOST_GROUPS};
 use self::reuse::Reusing;
 pub use self::reuse::{Reuse, Shelf};
 
 type Plan = Arc<dyn ExecutionPlan>;
 type Expr = Arc<dyn PhysicalExpr>;
 
+/// A hash table of fewer groups stays in the processor's cache, and is left alone.
+const MERGED_GROUPS: u64 = 1 << 14;
+
 /// Puts a [`FusedExec`] above each run of operators that it can do better. `groups` is the most that are expected.
 pub fn fuse(plan: Plan, groups: u64) -> Result<Plan> {
     let fuse = |plan: Plan| {
-        let has_too_many_groups = plan.is::<AggregateExec>() && groups > groups::MOST_GROUPS as u64;
+        let has_too_many_groups = plan.is::<AggregateExec>() && groups > MOST_GROUPS as u64;
         if has_too_many_groups || Fusion::of(&plan).is_none() {
             return Ok(Transformed::no(plan));
         }
@@ -70,7 +80,13 @@ pub fn fuse(plan: Plan, groups: u64) -> Result<Plan> {
         };
         Ok(Transformed::new(fused, true, TreeNodeRecursion::Jump))
     };
-    plan.transform_down(fuse).data()
+    let merge = |plan: Plan| match merge::mergeable(&plan) {
+        Some(_) if (MERGED_GROUPS..=MOST_GROUPS as u64).contains(&groups) => {
+            Ok(Transformed::yes(FusedExec::over(plan)))
+        }
+        _ => Ok(Transformed::no(plan)),
+    };
+    plan.transform_down(fuse)?.data.transform_up(merge).data()
 }
 
 /// Ours is only ever the partial step, which may give up its groups at any time and so needs no way to spill.
@@ -91,6 +107,8 @@ struct Fusion {
 
 enum Ending {
     Rows(Arc<Formula>),
+    /// Rows, for a sort with a limit that is the topmost of the operators.
+    Best(Arc<Formula>, Best),
     Groups(Arc<Grouping>),
 }
 
@@ -99,6 +117,10 @@ impl Fusion {
         if let Some(aggregate) = plan.downcast_ref::<AggregateExec>() {
             let chain = Chain::read(aggregate.input())?;
             return Some(Self { ending: Ending::Groups(Arc::new(Grouping::read(aggregate, &chain)?)), chain });
+        } else if let Some(sort) = plan.downcast_ref::<SortExec>() {
+            let chain = Chain::read(sort.input())?;
+            let ending = Ending::Best(Arc::new(chain.formula(&chain.outputs)?), Best::read(sort, &chain)?);
+            return Some(Self { chain, ending });
         }
         let chain = Chain::read(plan).filter(Chain::has_steps)?;
         Some(Self { ending: Ending::Rows(Arc::new(chain.formula(&chain.outputs)?)), chain })
@@ -142,6 +164,12 @@ impl ExecutionPlan for FusedExec {
     }
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        if merge::mergeable(&self.operators).is_some() {
+            let metrics = BaselineMetrics::new(&self.metrics, partition);
+            let batches = merge::merge(self.operators.clone(), partition, context, metrics.elapsed_compute().clone());
+            let batches = batches.try_flatten_stream().map_ok(move |batch| batch.record_output(&metrics));
+            return Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)));
+        }
         // Cutting the plan into stages may have put a network between the operators.
         let start = || Fusion::of(&self.operators).map(|Fusion { chain, ending }| (chain.start(&context), ending));
         let Some((running, ending)) = self.running.get_or_init(start) else {
@@ -151,14 +179,15 @@ impl ExecutionPlan for FusedExec {
         let (blocks, time) = (running.blocks(partition), metrics.elapsed_compute().clone());
         let batches = match ending {
             Ending::Rows(outputs) => {
-                let (outputs, schema) = (outputs.clone(), schema.clone());
                 let frames = blocks.map_ok(|block| stream::iter(block.frames())).try_flatten();
-                let batches = frames.map(move |frame| {
-                    let (_timer, frame) = (time.timer(), frame?);
-                    let options = RecordBatchOptions::new().with_row_count(Some(frame.len()));
-                    Ok(RecordBatch::try_new_with_options(schema.clone(), outputs.evaluate(&frame)?, &options)?)
-                });
-                batches.boxed()
+                widened(frames, outputs.clone(), schema.clone(), time).boxed()
+            }
+            Ending::Best(outputs, best) => {
+                let mut best = best.clone();
+                let frames = blocks.try_filter_map(move |block| future::ready(best.narrow(block)));
+                let rows = widened(frames, outputs.clone(), schema.clone(), time);
+                let rows = Box::pin(RecordBatchStreamAdapter::new(schema.clone(), rows));
+                feed::run_on(&self.operators, rows, context)?.boxed()
             }
             Ending::Groups(grouping) => {
                 let memory = MemoryConsumer::new(self.name()).register(context.memory_pool());
@@ -182,6 +211,19 @@ impl ExecutionPlan for FusedExec {
     fn statistics_from_inputs(&self, inputs: &[Arc<Statistics>], _: &StatisticsArgs) -> Result<Arc<Statistics>> {
         Ok(inputs[0].clone())
     }
+}
+
+fn widened(
+    frames: impl Stream<Item = Result<Frame>>,
+    outputs: Arc<Formula>,
+    schema: SchemaRef,
+    time: Time,
+) -> impl Stream<Item = Result<RecordBatch>> {
+    frames.map(move |frame| {
+        let (_timer, frame) = (time.timer(), frame?);
+        let options = RecordBatchOptions::new().with_row_count(Some(frame.len()));
+        Ok(RecordBatch::try_new_with_options(schema.clone(), outputs.evaluate(&frame)?, &options)?)
+    })
 }
 
 impl DisplayAs for FusedExec {

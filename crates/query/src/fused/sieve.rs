@@ -18,7 +18,7 @@ use silt_part::vector::{Code, Values};
 use silt_part::{Vector, arrow_type, with_codes};
 
 use super::Expr;
-use super::formula::{Formula, Input, truths};
+use super::formula::{Formula, Input, integers, truths};
 use super::mask::Mask;
 use super::term::integer_of;
 
@@ -45,22 +45,10 @@ impl Sieve {
     /// Says whether it could. If not, the mask is as it was.
     pub fn sift(&self, predicate: &Formula, vectors: &[Arc<Vector>], mask: &mut Mask) -> bool {
         let vector = &vectors[self.column.vector];
-        let (Some(range), &Values::Ints { min, max, ref offsets }) = (&self.range, vector.values()) else {
+        let (Some(range), Values::Ints { .. }) = (&self.range, vector.values()) else {
             return self.sift_by_values(predicate, vector, mask).is_some();
         };
-        let (min, max) = (i128::from(min), i128::from(max));
-        let (low, high) = ((*range.start()).max(min) - min, (*range.end()).min(max) - min);
-        if low > high {
-            mask.keep_rows(0..0);
-        } else if high - low < max - min {
-            let (low, high) = (low as u64, high as u64);
-            with_codes!(offsets, codes => match vector.is_sorted() {
-                true => mask.keep_rows(
-                    codes.partition_point(|code| code.wide() < low)..codes.partition_point(|code| code.wide() <= high),
-                ),
-                false => mask.keep(codes, between(low, high)),
-            });
-        }
+        keep_within(vector, range, mask);
         if let Some(valid) = vector.nulls() {
             mask.keep_valid(valid);
         }
@@ -100,6 +88,24 @@ impl Sieve {
             mask.restore_nulls(&before, valid);
         }
         Some(())
+    }
+}
+
+/// For a vector of integers. A null row stays or goes by whatever code it has.
+pub fn keep_within(vector: &Vector, range: &RangeInclusive<i128>, mask: &mut Mask) {
+    let (min, max, offsets) = integers(vector);
+    let (min, max) = (i128::from(min), i128::from(max));
+    let (low, high) = ((*range.start()).max(min) - min, (*range.end()).min(max) - min);
+    if low > high {
+        mask.keep_rows(0..0);
+    } else if high - low < max - min {
+        let (low, high) = (low as u64, high as u64);
+        with_codes!(offsets, codes => match vector.is_sorted() {
+            true => mask.keep_rows(
+                codes.partition_point(|code| code.wide() < low)..codes.partition_point(|code| code.wide() <= high),
+            ),
+            false => mask.keep(codes, between(low, high)),
+        });
     }
 }
 

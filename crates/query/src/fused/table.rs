@@ -43,6 +43,9 @@ pub struct Table {
     /// For DataFusion's accumulators, if there are any: each slot's group, and how many have been numbered.
     numbers: Vec<u32>,
     numbered: usize,
+    /// The memory of the last frame's rows and slots.
+    spare_rows: Vec<u32>,
+    spare_slots: Vec<u32>,
 }
 
 enum Column {
@@ -77,7 +80,18 @@ impl Table {
             (digit, place)
         });
         let (digits, numbers) = (digits.collect(), vec![UNSEEN; if has_theirs { groups } else { 0 }]);
-        Ok(Self { grouping, digits, lanes, counts: vec![0; slots], columns, numbers, numbered: 0 })
+        let (spare_rows, spare_slots) = Default::default();
+        Ok(Self {
+            grouping,
+            digits,
+            lanes,
+            counts: vec![0; slots],
+            columns,
+            numbers,
+            numbered: 0,
+            spare_rows,
+            spare_slots,
+        })
     }
 
     pub fn digits(&self) -> impl Iterator<Item = &Digit> {
@@ -94,31 +108,40 @@ impl Table {
     }
 
     /// Takes the block that it has just admitted.
-    pub fn add(&mut self, block: Sifted) -> Result<()> {
+    pub fn add(&mut self, mut block: Sifted) -> Result<()> {
         let grouping = self.grouping.clone();
         let passing = |(call, column): (&Call, &Column)| match (&call.filter, column) {
             (Some((Some(sieve), predicate)), Column::Ours(_)) => block.passing(predicate, sieve),
             _ => None,
         };
         let masks = grouping.calls.iter().zip(&self.columns).map(passing).collect_vec();
-        for frame in block.frames_of(FRAME_ROWS) {
-            let frame = frame?;
+        while let Some(mut frame) = block.next_frame(FRAME_ROWS, &mut self.spare_rows)? {
             let slots = self.slots_of(&frame);
             let numbers = if self.numbers.is_empty() { Vec::new() } else { self.number(&slots, frame.len()) };
+            // The others may copy the counts, so the one that also counts the frame goes last.
+            let mut counter = None;
             for (call, column, mask) in izip!(&grouping.calls, &mut self.columns, &masks) {
                 match column {
-                    Column::Ours(tally) => {
-                        tally.add(&frame, &slots, taken(call, mask.as_ref(), &frame)?.as_deref(), &self.counts);
-                    }
+                    Column::Ours(tally) => match taken(call, mask.as_ref(), &frame)? {
+                        None if counter.is_none() && tally.can_count() => counter = Some(tally),
+                        picks => tally.add(&frame, &slots, picks.as_deref(), &self.counts),
+                    },
                     Column::Theirs(theirs) => call.accumulate(&mut **theirs, &frame, &numbers, self.numbered)?,
                 }
             }
-            slots.count(frame.len(), &mut self.counts);
+            match counter {
+                Some(tally) => tally.combine(&frame, &slots, Some(&mut self.counts)),
+                None => slots.count(frame.len(), &mut self.counts),
+            }
+            self.spare_rows = frame.rows.swap_remove(0);
+            if let Slots::Each(slots) = slots {
+                self.spare_slots = slots;
+            }
         }
         Ok(())
     }
 
-    fn slots_of(&self, frame: &Frame) -> Slots {
+    fn slots_of(&mut self, frame: &Frame) -> Slots {
         let (mut shared, mut varying) = (0, Vec::new());
         for (digit, place) in &self.digits {
             match digit.constant(frame) {
@@ -130,7 +153,9 @@ impl Table {
             return Slots::All(shared);
         }
         let last_lane = self.lanes as u32 - 1;
-        let mut slots = Vec::from_iter((0..frame.len() as u32).map(|row| shared + (row & last_lane)));
+        let mut slots = std::mem::take(&mut self.spare_slots);
+        slots.clear();
+        slots.extend((0..frame.len() as u32).map(|row| shared + (row & last_lane)));
         varying.into_iter().for_each(|(digit, place)| digit.add_to(&mut slots, place, frame));
         Slots::Each(slots)
     }
@@ -152,18 +177,23 @@ impl Table {
 
     /// The keys and then the partial states of each slot that has rows, in pieces of up to so many.
     pub fn finish(mut self, most_rows: usize) -> Result<Vec<Vec<ArrayRef>>> {
-        let (mut firsts, mut used) = (vec![0; self.counts.len() / self.lanes], 0);
-        for (lanes, first) in self.counts.chunks_exact(self.lanes).zip((0..).step_by(self.lanes)) {
-            firsts[used] = first;
-            used += usize::from(lanes.iter().fold(0, |any, &count| any | count) > 0);
-        }
+        let (lanes, counts) = (self.lanes, &self.counts);
+        let firsts = match lanes {
+            1 => retain((0..counts.len() as u32).collect(), |slot| counts[slot] > 0),
+            _ => retain((0..counts.len() as u32).step_by(lanes).collect(), |first| {
+                counts[first..][..lanes] != [0; LANES]
+            }),
+        };
         let theirs = self.columns.iter_mut().map(|column| match column {
-            Column::Theirs(accumulator) if used > 0 => accumulator.state(EmitTo::All),
+            Column::Theirs(accumulator) if !firsts.is_empty() => accumulator.state(EmitTo::All),
             _ => Ok(Vec::new()),
         });
         let theirs: Vec<_> = theirs.try_collect()?;
         let piece = |firsts: &[u32]| {
-            let values = |(digit, place): &(Digit, u32)| digit.values(firsts.iter().map(|it| it / place % digit.radix));
+            let values = |(digit, place): &(Digit, u32)| match digit.radix as usize == self.counts.len() {
+                true => digit.values(firsts.to_vec()),
+                false => digit.values(firsts.iter().map(|first| first / place % digit.radix).collect()),
+            };
             let mut arrays =
                 self.grouping.keys.evaluate_on(self.digits.iter().map(values).try_collect()?, firsts.len())?;
             for (column, states) in self.columns.iter().zip(&theirs) {
@@ -177,7 +207,7 @@ impl Table {
             }
             Ok(arrays)
         };
-        firsts[..used].chunks(most_rows).map(piece).collect()
+        firsts.chunks(most_rows).map(piece).collect()
     }
 
     pub fn size_bytes(&self) -> usize {

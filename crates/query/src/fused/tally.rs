@@ -138,40 +138,59 @@ impl Tally {
 
     /// Takes the rows at `picks`, or all. `counts` are the table's, before this frame.
     pub fn add(&mut self, frame: &Frame, slots: &Slots, picks: Option<&[u32]>, counts: &[i64]) {
-        if let Some(picks) = picks {
-            self.counts.get_or_insert_with(|| counts.to_vec());
-            return self.add(&frame.pick(picks), &slots.pick(picks), None, counts);
+        let mut own = self.counts.take().or_else(|| picks.map(|_| counts.to_vec()));
+        match picks {
+            Some(picks) => self.combine(&frame.pick(picks), &slots.pick(picks), own.as_deref_mut()),
+            None => self.combine(frame, slots, own.as_deref_mut()),
         }
-        if let Some(counts) = &mut self.counts {
-            slots.count(frame.len(), counts);
-        }
+        self.counts = own;
+    }
+
+    /// Whether it has cells, and has left no row out so far.
+    pub fn can_count(&self) -> bool {
+        !self.cells.is_empty() && self.counts.is_none()
+    }
+
+    /// Takes all the rows, and counts them too if asked. That costs less in the same loop than in one of its own.
+    pub fn combine(&mut self, frame: &Frame, slots: &Slots, counts: Option<&mut [i64]>) {
         match self.kernel.operation {
-            Operation::Count => {}
-            Operation::Sum | Operation::Average => self.combine(frame, slots, i64::wrapping_add),
-            Operation::Min => self.combine(frame, slots, i64::min),
-            Operation::Max => self.combine(frame, slots, i64::max),
-            Operation::Bits => self.combine(frame, slots, |word, value| word | bit_of(value)),
+            Operation::Count => counts.into_iter().for_each(|counts| slots.count(frame.len(), counts)),
+            Operation::Sum | Operation::Average => self.combine_by(frame, slots, counts, i64::wrapping_add),
+            Operation::Min => self.combine_by(frame, slots, counts, i64::min),
+            Operation::Max => self.combine_by(frame, slots, counts, i64::max),
+            Operation::Bits => self.combine_by(frame, slots, counts, |word, value| word | bit_of(value)),
         }
     }
 
     #[inline(never)]
-    fn combine(&mut self, frame: &Frame, slots: &Slots, combine: impl Fn(i64, i64) -> i64) {
+    fn combine_by(&mut self, frame: &Frame, slots: &Slots, counts: Option<&mut [i64]>, by: impl Fn(i64, i64) -> i64) {
         let (term, cells) = (&self.kernel.term, &mut self.cells[..]);
-        match slots {
-            &Slots::All(slot) => {
+        match (slots, counts) {
+            (&Slots::All(slot), counts) => {
                 let mut cell = cells[slot as usize];
-                term.zip(frame, 0..frame.len(), |_, value| cell = combine(cell, value));
+                term.zip(frame, 0..frame.len(), |_, value| cell = by(cell, value));
                 cells[slot as usize] = cell;
+                counts.into_iter().for_each(|counts| slots.count(frame.len(), counts));
             }
-            Slots::Each(slots) => term.zip(frame, slots.iter(), |&slot, value| {
-                cells[slot as usize] = combine(cells[slot as usize], value);
+            (Slots::Each(slots), None) => term.zip(frame, slots.iter(), |&slot, value| {
+                cells[slot as usize] = by(cells[slot as usize], value);
             }),
+            (Slots::Each(slots), Some(counts)) => {
+                let counts = &mut counts[..cells.len()];
+                term.zip(frame, slots.iter(), |&slot, value| {
+                    cells[slot as usize] = by(cells[slot as usize], value);
+                    counts[slot as usize] += 1;
+                });
+            }
         }
     }
 
     /// DataFusion's partial state, for the groups that have `lanes` slots from each of `firsts`.
     pub fn state(&self, firsts: &[u32], lanes: usize, counts: &[i64]) -> Result<Vec<ArrayRef>> {
         let gather = |cells: &[i64], operation: Operation| -> Vec<i64> {
+            if lanes == 1 {
+                return firsts.iter().map(|&slot| cells[slot as usize]).collect();
+            }
             let lanes = firsts.iter().map(|&first| &cells[first as usize..][..lanes]);
             lanes.map(|lanes| lanes[1..].iter().fold(lanes[0], |a, &b| operation.combine(a, b))).collect()
         };

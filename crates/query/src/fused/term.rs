@@ -17,11 +17,11 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_expr::expressions::{BinaryExpr, CastExpr, Column, Literal};
-use silt_part::vector::{Code, Values};
+use silt_part::vector::Values;
 use silt_part::{Vector, with_codes};
 
 use super::Expr;
-use super::formula::{Formula, Frame, Input, integers};
+use super::formula::{Formula, Frame, Input, code_at, integers};
 
 /// A decimal is its digits, without the point. What a term gives for a row with a null input means nothing.
 pub enum Term {
@@ -106,7 +106,7 @@ impl Term {
                 let (vector, rows) = frame.column(input);
                 let (min, _, offsets) = integers(vector);
                 with_codes!(offsets, offsets => for (item, &row) in items.zip(rows) {
-                    visit(item, min.wrapping_add_unsigned(offsets[row as usize].wide()));
+                    visit(item, min.wrapping_add_unsigned(code_at(offsets, row)));
                 });
             }
             Self::Constant(constant) => items.for_each(|item| visit(item, constant)),
@@ -114,13 +114,13 @@ impl Term {
         }
     }
 
-    fn values(&self, frame: &Frame) -> Vec<i64> {
+    pub fn values(&self, frame: &Frame) -> Vec<i64> {
         match self {
             Self::Column(input) => {
                 let (vector, rows) = frame.column(*input);
                 let (min, _, offsets) = integers(vector);
                 with_codes!(offsets, offsets => {
-                    rows.iter().map(|&row| min.wrapping_add_unsigned(offsets[row as usize].wide())).collect()
+                    rows.iter().map(|&row| min.wrapping_add_unsigned(code_at(offsets, row))).collect()
                 })
             }
             &Self::Constant(constant) => vec![constant; frame.len()],

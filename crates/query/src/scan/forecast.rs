@@ -21,7 +21,12 @@ use crate::functions::bitmaps::{BITMAP_WORD, WORD_BITS};
 const PARTITION_ROWS: u64 = 1 << 19;
 /// Rows that go no further than an aggregate inside the scan cost far less each.
 const SUMMED_PARTITION_ROWS: u64 = 1 << 21;
+/// Each partition passes all its groups on, and merging one costs about as much as summing a tenth of this many rows.
+const ROWS_PER_GROUP: u64 = 512;
+const MOST_PARTITION_ROWS: u64 = 1 << 23;
 const FEW_GROUPS: u64 = 1 << 14;
+/// Up to this many groups are kept in an array, if their keys allow.
+pub const ARRAY_GROUPS: u64 = 1 << 22;
 /// The build side of a join is collected whole, rather than shuffled with the other side, up to this size.
 const COLLECTED_BYTES: usize = 64 << 20;
 
@@ -64,13 +69,23 @@ impl Forecast {
 
     /// How many rows are worth a partition.
     pub fn partition_rows(&self) -> u64 {
-        if self.is_summed() { SUMMED_PARTITION_ROWS } else { PARTITION_ROWS }
+        match &self.scans[..] {
+            [scan] if self.sums_into((scan.rows_visited() / 2).min(ARRAY_GROUPS)) => {
+                (self.groups * ROWS_PER_GROUP).clamp(SUMMED_PARTITION_ROWS, MOST_PARTITION_ROWS)
+            }
+            _ if self.is_summed() => SUMMED_PARTITION_ROWS,
+            _ => PARTITION_ROWS,
+        }
     }
 
     /// Whether the rows of at most one big table go into a few groups.
     pub fn is_summed(&self) -> bool {
+        self.sums_into(FEW_GROUPS)
+    }
+
+    fn sums_into(&self, most_groups: u64) -> bool {
         let big_tables = self.scans.iter().filter(|scan| scan.is_of_big_table()).count();
-        self.is_complete && (1..=FEW_GROUPS).contains(&self.groups) && big_tables <= 1
+        self.is_complete && (1..=most_groups).contains(&self.groups) && big_tables <= 1
     }
 
     /// Sizes the plan for running on this many nodes.

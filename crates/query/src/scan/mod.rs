@@ -23,7 +23,7 @@ mod table;
 pub use self::blocks::{Block, Dealt, Wanted, rows_of};
 pub use self::condition::Condition;
 pub use self::exec::ScanExec;
-pub use self::forecast::Forecast;
+pub use self::forecast::{ARRAY_GROUPS, Forecast};
 pub use self::key_filter::KeyFilter;
 pub use self::pace::paced;
 pub use self::spec::{Rows, SMALL_TABLE_ROWS, ScanSpec, Slice};

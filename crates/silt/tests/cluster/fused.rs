@@ -11,7 +11,7 @@ use crate::harness::{Cluster, rows, try_rows};
 const TABLES: &str = "
     CREATE TABLE facts (id BIGINT PRIMARY KEY, tiny SMALLINT, mid INT, wide BIGINT, price NUMERIC(30, 2), word TEXT,
         many TEXT, flag BOOLEAN, at TIMESTAMP, zoned TIMESTAMPTZ, day DATE, ratio DOUBLE PRECISION,
-        rate NUMERIC(5, 3), huge BIGINT, edge BIGINT, era TEXT) WITH (order_by = 'at');
+        rate NUMERIC(5, 3), huge BIGINT, edge BIGINT, era TEXT, spaced INT, token UUID) WITH (order_by = 'at');
     CREATE TABLE near (k INT PRIMARY KEY, label TEXT, size INT);
     CREATE TABLE far (k BIGINT PRIMARY KEY, label TEXT, size INT);
     CREATE TABLE whole (k INT PRIMARY KEY, label TEXT, weight REAL, size NUMERIC(25, 1));
@@ -24,12 +24,15 @@ const TABLES: &str = "
 fn fill(first: u32, count: u32, spread: u32, limit: i64) -> String {
     let (last, sign) = (first + count, limit.signum());
     format!(
-        "INSERT INTO facts (id, tiny, mid, wide, price, word, many, flag, at, zoned, day, ratio, rate, huge, edge, era)
+        "INSERT INTO facts (id, tiny, mid, wide, price, word, many, flag, at, zoned, day, ratio, rate, huge, edge, era,
+                            spaced, token)
          SELECT g, h % 9 - 4, nullif(h % {spread} - 30, 7), h % 9001 * 1000003 - 90000000000,
                 CASE WHEN g = 140001 THEN 99999999999999999999999.5 ELSE h % {spread} * 0.25 END,
                 nullif('w' || h % 13, 'w{}'), 'm' || h % 50021, nullif(h % 3, 2) = 1,
                 t, t, DATE '2024-01-01' + CAST(h % 40 AS INT), h % 8 * 0.5,
-                h % 1999 * 0.001 - 1, ({limit}) / (1 + h % 50 / 49), ({limit}) - h % 70 * {sign}, 'e' || (g / 9000 + h % 3)
+                h % 1999 * 0.001 - 1, ({limit}) / (1 + h % 50 / 49), ({limit}) - h % 70 * {sign}, 'e' || (g / 9000 + h % 3),
+                CASE WHEN h % 97 > 0 THEN g / 200000 * 1000000000 - g / 5 END,
+                CAST('00000000-0000-0000-0000-00000000000' || nullif(h % 5, 3) AS UUID)
          FROM (SELECT g, g * 2654435761 % 1000003 AS h,
                       to_timestamp_micros((g - {spread}) * 1700000 + g % 7 * 999999) AS t
                FROM generate_series({first}, {last}) g) s",
@@ -54,7 +57,7 @@ const KEYS: &[&str] = &[
     "tiny", "mid", "word", "flag", "day", "many", "price", "ratio", "added", "upper(word)", "tiny + mid", "mid % 5",
     "CASE WHEN flag THEN word END", "date_trunc('hour', at)", "date_trunc('minute', at)", "date_trunc('week', at)",
     "date_trunc('day', zoned)", "CAST(at AS DATE)", "CAST(zoned AS DATE)", "date_trunc('second', at)", "rate", "edge",
-    "era", "id", "id / 5000",
+    "era", "token", "spaced", "wide", "id", "id / 5000",
 ];
 #[rustfmt::skip]
 const AGGREGATES: &[&str] = &[
@@ -69,6 +72,9 @@ const AGGREGATES: &[&str] = &[
     "count(DISTINCT mid~)", "count(DISTINCT id~)", "count(DISTINCT edge~)", "count(DISTINCT tiny~)",
     "count(DISTINCT wide~)", "count(DISTINCT (id % 1#0 - 50)~)", "count(DISTINCT mid~) FILTER (WHERE flag)",
 ];
+const SORT_KEYS: &[&str] = &["at", "tiny", "mid", "price", "flag", "edge", "huge", "spaced", "added", "word", "-mid"];
+const ORDERS: &[&str] = &["ASC", "DESC", "ASC NULLS FIRST", "DESC NULLS LAST"];
+const LIMITS: &[&str] = &["1", "#", "#0 OFFSET #", "3000"];
 /// Each with a column for keys and one for filters. The third is not on a key, and has many matches.
 const JOINS: &[(&str, &str, &str)] = &[
     ("JOIN near a ON a.k = mid", "a.label", "a.size > #"),
@@ -98,7 +104,14 @@ fn query(random: &mut StdRng) -> String {
     }
     let filter = [&["true"][..], &filters].concat().join(" AND ");
     let query = match &keys[..] {
-        [] if random.random() => format!("SELECT id, word, mid + 1 FROM {from} WHERE {filter} AND id % 100 = 1"),
+        [] if random.random_bool(0.4) => {
+            let [key, order, limit] = [SORT_KEYS, ORDERS, LIMITS].map(|from| from.choose(random).unwrap());
+            let (columns, order) = (format!("id, word, {key} AS first"), format!("first {order}, 1, 2"));
+            format!("SELECT {columns} FROM {from} WHERE {filter} ORDER BY {order} LIMIT {limit}")
+        }
+        [] if random.random_bool(0.3) => {
+            format!("SELECT id, word, mid + 1 FROM {from} WHERE {filter} AND id % 100 = 1")
+        }
         [] => format!("SELECT {} FROM {from} WHERE {filter}", aggregates.join(", ")),
         _ => format!("SELECT {0}, {1} FROM {from} WHERE {filter} GROUP BY {0}", keys.join(", "), aggregates.join(", ")),
     };
@@ -149,6 +162,13 @@ async fn random_queries_agree_with_the_ordinary_operators() {
     let plan = rows(&fused, joined).await;
     let ran = |operator: &str| plan.iter().any(|line| line.contains(operator) && line.contains("output_rows"));
     assert!(ran("FusedExec") && !ran("HashJoinExec") && !ran("FilterExec"), "{plan:#?}");
+
+    // One integer key with many values, until the last rows leave the reach of an array.
+    for (filter, distribute) in [("id < 200000", "never"), ("true", "never"), ("true", "always"), ("true", "shuffle")] {
+        rows(&fused, &format!("SET silt.distribute = {distribute}")).await;
+        let query = format!("SELECT spaced, avg(mid), max(word) FROM facts WHERE {filter} GROUP BY spaced");
+        assert!(answer(&fused, &query).await == answer(&plain, &query).await, "distributing {distribute}: {query}");
+    }
 
     let seed = std::env::var("SILT_SEED").map_or(0, |seed| seed.parse().expect("a number"));
     let (mut random, mut with_rows) = (StdRng::seed_from_u64(seed), 0);
