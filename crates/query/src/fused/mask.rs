@@ -6,6 +6,8 @@ use datafusion::arrow::buffer::{BooleanBuffer, NullBuffer};
 use silt_part::prefetch_ahead;
 use silt_part::vector::Code;
 
+use super::simd::{bits_of, widest};
+
 const LINE_BYTES: usize = 64;
 
 #[derive(Clone)]
@@ -22,7 +24,10 @@ impl Mask {
         let Some(live) = live else { return Self::new(rows, Some(&BooleanBuffer::new_set(rows))) };
         let chunks = live.bit_chunks();
         let mut words = Vec::with_capacity(rows.div_ceil(64));
-        words.extend(chunks.iter());
+        match live.inner().as_chunks().0.get(..chunks.chunk_len()).filter(|_| live.offset() == 0) {
+            Some(whole) => words.extend(whole.iter().copied().map(u64::from_le_bytes)),
+            None => words.extend(chunks.iter()),
+        }
         words.extend((chunks.remainder_len() > 0).then(|| chunks.remainder_bits()));
         let mut mask = Self { words, count: 0, taken: 0 };
         mask.recount();
@@ -34,7 +39,10 @@ impl Mask {
     }
 
     fn recount(&mut self) {
-        self.count = self.words.iter().map(|word| word.count_ones() as usize).sum();
+        self.count = widest(
+            #[inline(always)]
+            || self.words.iter().map(|word| word.count_ones() as usize).sum(),
+        );
     }
 
     #[inline]
@@ -65,12 +73,17 @@ impl Mask {
     /// Keeps the rows whose codes pass. There may be more codes than rows, if a later snapshot has extended the chunk.
     pub fn keep<C: Code>(&mut self, codes: &[C], passes: impl Fn(C) -> bool) {
         let (whole, rest) = codes.as_chunks::<64>();
-        for (word, codes) in self.words.iter_mut().zip(whole) {
-            if *word != 0 {
-                (0..64).step_by(LINE_BYTES / size_of::<C>()).for_each(|row| prefetch_ahead(codes, row));
-                *word &= bits(codes, &passes);
-            }
-        }
+        widest(
+            #[inline(always)]
+            || {
+                for (word, codes) in self.words.iter_mut().zip(whole) {
+                    if *word != 0 {
+                        (0..64).step_by(LINE_BYTES / size_of::<C>()).for_each(|row| prefetch_ahead(codes, row));
+                        *word &= bits(codes, &passes);
+                    }
+                }
+            },
+        );
         if let Some(word) = self.words.get_mut(whole.len()) {
             *word &= rest.iter().rev().fold(0, |bits, &code| bits << 1 | u64::from(passes(code)));
         }
@@ -94,12 +107,20 @@ impl Mask {
     }
 
     /// Makes `rows` the next wanted ones, about `most` of them, and says whether there were any.
-    ///
-    /// More places are written than are kept, so that hardly any branch depends on which rows are wanted.
     pub fn take_rows(&mut self, most: usize, rows: &mut Vec<u32>) -> bool {
-        if self.count == 0 {
-            return false;
+        let has_rows = self.count > 0;
+        if has_rows {
+            widest(
+                #[inline(always)]
+                || self.list(most, rows),
+            );
         }
+        has_rows
+    }
+
+    /// More places are written than are kept, so that hardly any branch depends on which rows are wanted.
+    #[inline(always)]
+    fn list(&mut self, most: usize, rows: &mut Vec<u32>) {
         let most = most.min(self.count);
         let is_sparse = self.count < (self.words.len() - self.taken) * 6;
         let (mut count, mut taken) = (0, self.taken);
@@ -128,7 +149,6 @@ impl Mask {
         }
         (self.taken, self.count) = (taken, self.count - count);
         rows.truncate(count);
-        true
     }
 }
 
@@ -154,15 +174,15 @@ static SET_BITS: [[u32; 8]; 256] = {
     table
 };
 
-/// A byte for each row vectorises, where a bit would not. The product then gathers the low bits of eight bytes.
+/// A byte for each row vectorises, where a bit would not.
 #[inline(always)]
 fn bits<C: Code>(codes: &[C; 64], passes: impl Fn(C) -> bool) -> u64 {
     let (mut bytes, mut bits) = ([0; 64], 0);
     for (byte, &code) in bytes.iter_mut().zip(codes) {
-        *byte = passes(code).into();
+        *byte = u8::from(passes(code)).wrapping_neg();
     }
-    for (index, eight) in bytes.as_chunks().0.iter().enumerate() {
-        bits |= u64::from_le_bytes(*eight).wrapping_mul(0x0102_0408_1020_4080) >> 56 << (8 * index);
+    for (index, &sixteen) in bytes.as_chunks().0.iter().enumerate() {
+        bits |= u64::from(bits_of(sixteen)) << (16 * index);
     }
     bits
 }

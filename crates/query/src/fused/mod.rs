@@ -29,6 +29,7 @@ mod mask;
 mod merge;
 mod reuse;
 mod sieve;
+mod simd;
 mod table;
 mod tally;
 mod term;
