@@ -24,7 +24,7 @@ each new one, at the end. Bugs that were planted on purpose are not here.
 | A query node that was silent for 1.5 s lost its pins. | A `REPEATABLE READ` snapshot failed long before five minutes. | The same audit | The leader keeps those pins until the delta is half full. Our first fix still failed the audit, whose new leader had never heard of the pin. `a_silent_member_keeps_only_its_lasting_pin_and_only_for_five_minutes` |
 | A leader cut off from every client, but not from its followers, kept leading. | No read or write for as long as the cut | The same audit | It hands over to a follower that they reach. `a_leader_gives_way_if_the_query_nodes_reach_only_its_followers` |
 | An `UPDATE` of keys that took over 5 s could never win against a stream. | `40001` on a lone statement | Reading, then a run | Holds last up to 30 s, which only moves the limit. `a_writer_outwaits_the_longest_hold`; [when-to-hold](when-to-hold.md) |
-| The same limit, at 30 s; and five other ways in which other writers could fail a lone statement. | `40001` on a lone statement | Reading | Holds are leases. `a_lone_statement_that_starts_over_still_never_fails`, `a_hold_lasts_as_long_as_was_asked_but_only_while_its_holder_lives`; [when-to-hold](when-to-hold.md) |
+| The same limit, at 30 s; and six other ways in which other writers could fail a lone statement. | `40001` on a lone statement | Reading | Holds are leases. `a_lone_statement_that_starts_over_still_never_fails`, `a_hold_lasts_as_long_as_was_asked_but_only_while_its_holder_lives`; [when-to-hold](when-to-hold.md) |
 | A snapshot lived only in its replicas' memory, and its pin only in the leader's. | `40001` in a read-only transaction if both replicas restarted. A dead node could hold the horizon for 330 s. | The audit of the promises | Pins are in the log, and checkpoints save them. `pins.story`, `a_snapshot_outlasts_checkpoints_and_a_restart_of_both_replicas`, `a_silent_member_keeps_only_what_it_has_pinned_in_the_log`; [lasting-snapshots](lasting-snapshots.md) |
 | A retiring delta node left without knowing that the log had let it go. | It stayed listed, perhaps with a tablet, until it was taken for lost. | `delta_nodes_are_added_lost_and_retired`, once, on a busy machine | It waits for the log. We found two races by reading, and closed both. `a_late_heartbeat_does_not_bring_back_a_member_that_has_left` |
 | A stored map's length was trusted. | A panic on a damaged manifest whose checksum held | Fuzzing | `fuzz_manifest`; [chaos-and-fuzzing](chaos-and-fuzzing.md) |

@@ -73,6 +73,9 @@ after a minute behind someone else's hold; it now lines up for one of its own. D
 undo every round. Some DDL made its changes unusable, where it can simply start over. And a holder could not begin to
 stage while a cut waited for the staging of a writer that the hold had parked.
 
+A sixth showed in a run. When other writers filled the delta, the horizon stopped waiting for the statement's snapshot. One
+that runs for over half a second is now [pinned in the log](lasting-snapshots.md).
+
 The price is that an `UPDATE` of millions of contended keys stops its table's writers for its whole length.
 
 ## Long transactions

@@ -122,7 +122,12 @@ impl Reader {
     /// For a `REPEATABLE READ` transaction. It is kept readable whichever nodes are paused, cut off or restarted.
     pub async fn lasting_snapshot(&self) -> Result<(ReadSnapshot, Lasting)> {
         let snapshot = self.snapshot().await?;
-        Ok((snapshot.clone(), Lasting::new(snapshot, self.0.log.clone())))
+        Ok((snapshot.clone(), self.make_lasting(snapshot)))
+    }
+
+    /// For one that has only just been taken.
+    pub fn make_lasting(&self, snapshot: ReadSnapshot) -> Lasting {
+        Lasting::new(snapshot, self.0.log.clone())
     }
 
     /// For this node's heartbeats.

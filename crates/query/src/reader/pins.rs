@@ -1,7 +1,8 @@
 //! The snapshots that this node is reading, which the horizon should not pass.
 //!
 //! A pin here is a request, not a promise: if the horizon passes it anyway, reads are refused and never wrong. A
-//! `REPEATABLE READ` transaction does have a promise, so its snapshot is [pinned in the log](Lasting) instead.
+//! `REPEATABLE READ` transaction does have a promise, and so does a lone `UPDATE`. Their snapshots are
+//! [pinned in the log](Lasting) instead.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};

@@ -19,6 +19,7 @@ use silt_core::catalog::{Catalog, Table};
 use silt_core::error::SqlState;
 use silt_core::{Datum, Error, Result, Value, key};
 use silt_query::Scope;
+use silt_query::reader::Lasting;
 
 use super::buffer::KeySet;
 use super::insert::{self, Assigned};
@@ -149,6 +150,8 @@ pub(super) struct Rewrite {
     joins: bool,
     scope: Scope,
     bindings: Bindings,
+    /// Other writers can fill the delta, and so end an ordinary snapshot. They must not fail a lone statement.
+    _lasting: Option<Lasting>,
 }
 
 enum Source {
@@ -218,10 +221,13 @@ impl Transaction {
         let query = request.query(outputs)?;
         // So that the cost of a statement on one key does not grow with the transaction's other changes.
         let keys = point::keys_read(&query, request, bindings);
+        let scope = self.scope_for(&query, &keys).await?;
+        let is_promised = self.is_lone && !request.is_given_rows;
         Ok(Rewrite {
+            _lasting: is_promised.then(|| self.shared.engine.reader().make_lasting(scope.snapshot.clone())),
             table: table.clone(),
             alias: alias.clone(),
-            scope: self.scope_for(&query, &keys).await?,
+            scope,
             query,
             columns,
             old_version,

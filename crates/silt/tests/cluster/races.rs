@@ -234,6 +234,26 @@ async fn a_lone_statement_that_starts_over_still_never_fails() {
     assert_eq!(rows(&client, "SELECT min(id), max(id), sum(m), sum(n) FROM t").await, [expected]);
 }
 
+/// The delta counts as full, so an ordinary snapshot lasts three seconds. The subquery waits longer, for the store.
+#[tokio::test]
+async fn a_lone_update_keeps_its_snapshot_though_others_fill_the_delta() {
+    let (cluster, client) = start(&["--store=emulator", "--calm", "--set=fold.unpin_share=0"]).await;
+    let other = cluster.client(1).await;
+    rows(&client, "CREATE TABLE cold (id INT PRIMARY KEY, n INT); INSERT INTO cold VALUES (1, 2), (2, 3)").await;
+    fold(&client).await;
+    rows(&client, "CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 0)").await;
+    cluster.faults(r#"{"outage": true}"#).await;
+    let meanwhile = async {
+        for _ in 0..50 {
+            rows(&other, "INSERT INTO t VALUES (2, 0)").await;
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+        cluster.faults("{}").await;
+    };
+    let update = count(&client, "UPDATE t SET n = (SELECT sum(n) FROM cold) WHERE id < 2");
+    assert_eq!(tokio::join!(update, meanwhile).0, 1);
+}
+
 #[tokio::test]
 async fn a_column_becomes_not_null_under_a_stream_of_writes() {
     let (cluster, client) = start(&[]).await;
