@@ -91,7 +91,8 @@ impl Rewrites<'_> {
         let outcomes = join_all(commands.into_iter().map(|(_, command)| log.propose(command)).collect_vec()).await;
         outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).for_each(|error| note_failure("jobs", error));
 
-        let now = host.clock.now();
+        // A tablet that came after a `CHECKPOINT` had ended is not awaited, though it has never been seen clean.
+        let (now, wanted) = (host.clock.now(), wanted.filter(|_| self.folded_through < wanted));
         let budgets = reports.members.iter().filter_map(|report| Some(report.delta.as_ref()?.budget_bytes));
         let runners = catalog.members_with(Role::Delta).filter(|member| member.state == MemberState::Up);
         let situation = Situation {
@@ -104,7 +105,7 @@ impl Rewrites<'_> {
             settings,
         };
         let orders = situation.orders();
-        if reports.delta_pressure < settings.pressure_share && self.folded_through >= wanted {
+        if reports.delta_pressure < settings.pressure_share && wanted.is_none() {
             for id in known.into_iter().filter(|id| self.watched[id].is_still() && situation.is_content(*id)) {
                 self.agenda.put_to_sleep(id, self.watched[&id].ripe_at(settings).filter(|_| catalog.folding));
             }

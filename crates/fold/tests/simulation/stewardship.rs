@@ -265,6 +265,18 @@ fn the_pins_of_a_silent_node_last_for_five_minutes_and_not_for_six() {
 }
 
 #[test]
+fn a_checkpoint_that_has_ended_folds_no_later_table() {
+    simulate(async {
+        let cluster = Cluster::start(0, Settings::default()).await;
+        cluster.fold_everything().await;
+        cluster.client.log.propose(Maintenance::SetFolding(false)).await.unwrap();
+        Table::create(&cluster, "t", false).await.write(&cluster, &upserts(0..10)).await;
+        sleep(10 * SECOND).await;
+        assert_eq!(cluster.snapshot().await.catalog.next.job.0, 1);
+    });
+}
+
+#[test]
 fn a_small_budget_makes_room_for_itself_even_under_a_pin() {
     simulate(async {
         let mut settings = Settings::default();
