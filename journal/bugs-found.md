@@ -44,3 +44,5 @@ each new one, at the end. Bugs that were planted on purpose are not here.
 | `f >= 0 AND f > '-0'` keeps the zeros. | A wrong answer | Random queries, seed 170 | A comparison names only `0`. `random_finds.slt` |
 | The operator at the top of a gathered fragment was not checked for a limit of over 32 bits. | Missing rows below a subquery's `OFFSET`, only when spread | Random queries, seed 1006, within minutes of its landing | One check, before any plan is cut. `random_finds.slt` |
 | An item of an `IN` list was still taken for a constant if the one column that hid it from DataFusion was itself one. | A wrong answer | Random queries, seed 1049 | All its columns hide it. `random_finds.slt` |
+| What read a union took its types from the first side: a correlated subquery joined decimals of two scales by their digits, and a quotient kept only five places. | Wrong answers | Random queries, seed 1201, and probing around it | The quotient is planned again, and the subquery is refused. `random_finds.slt` |
+| Sorted sides of a union were merged by their first key, and taken to be in the order of a computed second. | Rows out of order | Random queries, seed 1214 | The order is hidden from the aggregate. `random_finds.slt` |

@@ -12,11 +12,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, TimeUnit};
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue, not_impl_err, plan_err};
 use datafusion::functions_aggregate::expr_fn::{count, first_value, max};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
-use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
+use datafusion::logical_expr::utils::{conjunction, merge_schema, split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
     BinaryExpr, Expr, ExprSchemable, FetchType, Filter, LogicalPlan, LogicalPlanBuilder, Operator, SkipType, Subquery,
     binary_expr, cast, lit, not, when,
@@ -203,6 +203,31 @@ pub(super) fn tell_apart(filter: &Filter) -> Result<Option<LogicalPlan>> {
         _ => Ok(Transformed::no(expr)),
     })?;
     LogicalPlanBuilder::from(Arc::clone(&filter.input)).project(all)?.filter(predicate.data)?.build().map(Some)
+}
+
+/// A subquery knows an outer column by the type that it had when the subquery was planned. A union or a quotient may
+/// have changed it since, and a join would then compare decimals of different scales by their digits.
+pub(super) fn check_outer_types(plan: &LogicalPlan) -> Result<()> {
+    let check = |subquery: &LogicalPlan, outer: &DFSchema| {
+        for reference in subquery.all_out_ref_exprs() {
+            if let Expr::OuterReferenceColumn(known, column) = reference
+                && let Ok((_, actual)) = outer.qualified_field_from_column(&column)
+                && let (was, is) = (known.data_type(), actual.data_type())
+                && was != is
+                && (is.is_decimal() || is.is_floating() || is.is_temporal())
+            {
+                return not_impl_err!("a subquery cannot refer to {column} here: cast it where it is made");
+            }
+        }
+        Ok(TreeNodeRecursion::Continue)
+    };
+    let checked = plan.apply_with_subqueries(|node| {
+        if let LogicalPlan::Join(lateral) = node {
+            check(&lateral.right, lateral.left.schema())?;
+        }
+        node.apply_subqueries(|subquery| check(subquery, &merge_schema(&node.inputs())))
+    });
+    checked.map(drop)
 }
 
 /// With its one column under a name of its own. It may be the very column of the very table that it is compared

@@ -110,6 +110,7 @@ fn analyse(plan: LogicalPlan, relations: &Relations<'_>) -> Result<(LogicalPlan,
     allow::check(&plan)?;
     let plan = operands::align_all(plan, relations.catalog()).map_err(from_datafusion)?;
     let plan = state.analyzer().execute_and_check(plan, state.config_options(), |_, _| {}).map_err(from_datafusion)?;
+    correlated::check_outer_types(&plan).map_err(from_datafusion)?;
     let columns = plan.schema().iter().map(|(table, field)| ResultColumn {
         name: names::shown(field.name()).to_owned(),
         ty: origin::text_type(&plan, &Column::from((table, field)), relations.catalog())

@@ -17,6 +17,7 @@ use datafusion::arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err};
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr, TypePlanner};
+use datafusion::logical_expr::type_coercion::binary::binary_numeric_coercion;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
     BinaryExpr, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, Union, cast, lit,
@@ -211,7 +212,7 @@ pub(super) fn align_all(plan: LogicalPlan, catalog: Option<&Catalog>) -> Result<
     let mut is_stale = false;
     let aligned = plan.transform_up_with_subqueries(|node| {
         if let LogicalPlan::Union(union) = node {
-            return align_union(union).map(Transformed::yes);
+            return align_union(union, &mut is_stale).map(Transformed::yes);
         }
         let inputs: Vec<_> = node.inputs().into_iter().cloned().collect();
         let (schema, is_filter) =
@@ -292,7 +293,7 @@ fn align_list(expr: &mut Expr, schema: &DFSchema) -> Result<()> {
     }
 }
 
-fn align_union(union: Union) -> Result<LogicalPlan> {
+fn align_union(union: Union, is_stale: &mut bool) -> Result<LogicalPlan> {
     let mut rows: Vec<Vec<Expr>> =
         union.inputs.iter().map(|input| input.schema().columns().into_iter().map(Expr::Column).collect()).collect();
     for index in 0..union.schema.fields().len() {
@@ -319,8 +320,22 @@ fn align_union(union: Union) -> Result<LogicalPlan> {
             true => Ok(input),
             false => LogicalPlanBuilder::from(input).project(row)?.build().map(Arc::new),
         };
-    let inputs = union.inputs.into_iter().zip(rows).map(project).collect::<Result<_>>()?;
-    Ok(LogicalPlan::Union(Union { inputs, schema: union.schema }))
+    let inputs: Vec<_> = union.inputs.into_iter().zip(rows).map(project).collect::<Result<_>>()?;
+    let schema = with_fractions(&union.schema, &inputs)?;
+    *is_stale |= schema != *union.schema;
+    Ok(LogicalPlan::Union(Union { inputs, schema: schema.into() }))
+}
+
+/// Until it is analysed, a union has its first side's types. A quotient above it must know of the others' fractions.
+fn with_fractions(union: &DFSchema, sides: &[Arc<LogicalPlan>]) -> Result<DFSchema> {
+    let fields = union.iter().enumerate().map(|(index, (table, field))| {
+        let mut types = sides.iter().map(|side| side.schema().field(index).data_type());
+        let common = types.try_fold(field.data_type().clone(), |common, ty| binary_numeric_coercion(&common, ty));
+        let is_exact = sides.iter().all(|side| exact_scale(side.schema().field(index).data_type()).is_some());
+        let ty = common.filter(|common| is_exact && common.is_decimal());
+        (table.cloned(), ty.map_or(field.clone(), |ty| Arc::new(Field::clone(field).with_data_type(ty))))
+    });
+    DFSchema::new_with_metadata(fields.collect(), union.metadata().clone())
 }
 
 /// `JSONB` is compared as its normal text, so a literal beside it must be in that form too.

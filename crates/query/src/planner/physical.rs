@@ -11,6 +11,7 @@ use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr::{AcrossPartitions, PhysicalExpr, ScalarFunctionExpr};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
+use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::limit::LocalLimitExec;
 use datafusion::physical_plan::projection::ProjectionExec;
@@ -31,6 +32,7 @@ pub(crate) fn rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
     rules.insert(selection + 1, Arc::new(Repair("ChooseSides", choose_sides)));
     rules.insert(0, Arc::new(Repair("HideOuterConstants", hide_outer_constants)));
     rules.insert(0, Arc::new(Repair("HideRunningExtremes", hide_running_extremes)));
+    rules.insert(0, Arc::new(Repair("HideComputedOrders", hide_computed_orders)));
     rules.push(Arc::new(Repair("SeparateThresholds", separate_thresholds)));
     rules
 }
@@ -83,6 +85,22 @@ fn hide_running_extremes(plan: Plan) -> Result<Transformed<Plan>> {
     let width = plan.schema().fields().len();
     let columns = Vec::from_iter(width - calls.len()..width);
     hide(plan, &columns).map(Transformed::yes)
+}
+
+/// An aggregate has its sorted partitions merged by the keys that are plain columns. DataFusion then believes that they
+/// are still in the order of the keys that are not.
+fn hide_computed_orders(plan: Plan) -> Result<Transformed<Plan>> {
+    if !plan.is::<AggregateExec>() {
+        return Ok(Transformed::no(plan));
+    }
+    plan.map_children(|rows| {
+        let keys = rows.equivalence_properties().oeq_class().iter().flatten().filter(|key| !key.expr.is::<Column>());
+        let columns = Vec::from_iter(keys.flat_map(|key| collect_columns(&key.expr)).map(|column| column.index()));
+        if columns.is_empty() || rows.output_partitioning().partition_count() == 1 {
+            return Ok(Transformed::no(rows));
+        }
+        hide(rows, &columns).map(Transformed::yes)
+    })
 }
 
 /// The same rows, with nothing known about these columns.
