@@ -183,7 +183,11 @@ class Generator:
                      if kind != "rough" else self.aggregate(kind, scope) for kind in kinds]
         else:
             special = (lambda kind: self.window(kind, scope, key)) if roll < 0.55 else (lambda kind: self.subquery(kind, scope, depth)) if roll < 0.65 else None
-            items = [special(kind) if special and self.chance(0.6) else self.expr(kind, scope, self.pick([0, 0, 1, 2])) for kind in kinds]
+            places = [index for index in range(len(kinds)) if special and self.chance(0.6)]
+            if roll < 0.55 and not all(column.endswith(".id") for column in key):
+                # A subquery's rows may be alike, and two windows need not number those the same way.
+                places = places[:1]
+            items = [special(kind) if index in places else self.expr(kind, scope, self.pick([0, 0, 1, 2])) for index, kind in enumerate(kinds)]
         items = [self.value(kind) if kind != "rough" and self.chance(0.1) else item for item, kind in zip(items, kinds)]
         items = [Node(Node(item, simpler=[self.value(kind) if kind != "rough" else "0"]), f" AS c{index}") for index, (item, kind) in enumerate(zip(items, kinds))]
         return Node("SELECT ", self.maybe(0.12 * ("rough" not in kinds), "DISTINCT "), listed(items), " FROM ", source, *rest)
