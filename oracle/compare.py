@@ -23,14 +23,16 @@ from queries import Generator
 from tables import history, tables
 
 INTEGERS, FRACTIONS, REAL, INTERVAL = {20, 21, 23}, {700, 701, 1700}, 700, 1186
-MAX_ROWS = 20_000
+MAX_ROWS, TIMEOUT = 20_000, "2s"
+# How often a tile is asked, with a write after each.
+ASKINGS = 4
 ZONES = ["UTC", "UTC", "America/New_York", "Asia/Kolkata"]
 
 
 def connect(address):
     host, port = address.split(":")
     connection = psycopg.connect(host=host, port=port, user="silt", dbname="silt", autocommit=True)
-    connection.execute("SET statement_timeout = '2s'")
+    connection.execute(f"SET statement_timeout = '{TIMEOUT}'")
     return connection
 
 
@@ -108,11 +110,15 @@ def asked(options, seed, dice, connections):
             continue
         sizes = tiles.tables(seed, options.scale)
         query, distribute = tiles.Tiles(dice, sizes).statement(), dice.choice(["never", "never", "always"])
-        for _ in range(4):
+        for _ in range(ASKINGS):
             yield query, distribute
             write = tiles.change(dice, sizes)
             for connection in connections:
                 connection.execute(f"SET LOCAL statement_timeout = '1min'; {write}")
+            if dice.random() < 0.005:
+                connections[0].execute("SET statement_timeout = '10min'")
+                connections[0].execute("CHECKPOINT")
+                connections[0].execute(f"SET statement_timeout = '{TIMEOUT}'")
 
 
 def run(options, seed):
@@ -127,6 +133,7 @@ def run(options, seed):
             counts["PostgreSQL failed"] += 1
             continue
         silt.execute(f"SET silt.distribute = {distribute}")
+        silt.execute(f"SET silt.reuse_aggregates = {'always' if index // ASKINGS % 2 else 'on'}")
         silt.execute(f"SET plan_cache_mode = force_{'generic' if index % 2 else 'custom'}_plan")
         actual = answer(silt, query)
         if isinstance(actual, str):
