@@ -135,7 +135,7 @@ async fn random_queries_agree_with_the_ordinary_operators() {
     rows(&plain, "SET silt.fuse = off").await;
     for step in [
         TABLES,
-        &fill(0, 140_000, 200, 100_000_000_000_000),
+        &fill(0, 140_000, 200, 150_000_000_000_000),
         "CHECKPOINT; ALTER SYSTEM SET folding = off",
         "ALTER TABLE facts ADD COLUMN added INT DEFAULT 5",
         &fill(130_000, 20_000, 100_000, i64::MIN),
@@ -163,6 +163,11 @@ async fn random_queries_agree_with_the_ordinary_operators() {
     let ran = |operator: &str| plan.iter().any(|line| line.contains(operator) && line.contains("output_rows"));
     assert!(ran("FusedExec") && !ran("HashJoinExec") && !ran("FilterExec"), "{plan:#?}");
 
+    // Each block's sum fits a cell, but not two blocks' together.
+    let overfull = "SELECT avg(huge) FROM facts WHERE id < 130000";
+    rows(&fused, "SET silt.distribute = never").await;
+    assert_eq!(answer(&fused, overfull).await, answer(&plain, overfull).await);
+
     // One integer key with many values, until the last rows leave the reach of an array.
     for (filter, distribute) in [("id < 200000", "never"), ("true", "never"), ("true", "always"), ("true", "shuffle")] {
         rows(&fused, &format!("SET silt.distribute = {distribute}")).await;
@@ -184,4 +189,16 @@ async fn random_queries_agree_with_the_ordinary_operators() {
         with_rows += usize::from(ours.len() > 1);
     }
     assert!(with_rows > 200, "only {with_rows} queries had rows to compare");
+}
+
+#[tokio::test]
+async fn groups_that_outgrow_their_memory_are_passed_on_and_spilled() {
+    let cluster = Cluster::with(&["--set=engine.memory_bytes=64000000", "--set=engine.threads=2"]).await;
+    let client = cluster.client(0).await;
+    rows(&client, "CREATE TABLE pairs (id INT PRIMARY KEY, k INT)").await;
+    rows(&client, "INSERT INTO pairs SELECT g, g % 700000 FROM generate_series(0, 1399999) g").await;
+    rows(&client, "CHECKPOINT").await;
+    let groups = "SELECT k, count(*) AS n, sum(id) AS total, min(id) AS first FROM pairs GROUP BY k";
+    let right = format!("SELECT count(*) FROM ({groups}) g WHERE n = 2 AND total = 2 * k + 700000 AND first = k");
+    assert_eq!(rows(&client, &right).await, ["700000"]);
 }
