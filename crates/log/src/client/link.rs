@@ -241,10 +241,10 @@ impl Link {
             return None;
         }
         let leader = self.leader.borrow().as_ref()?.address.clone();
-        let followers = Vec::from_iter(self.in_touch.lock().keys().filter(|&address| *address != leader).cloned());
-        let follower = &followers[(self.host.random.next_u64() as usize).checked_rem(followers.len())?];
+        // Commits wait only for the quicker of the two, so under a load the other falls ever further behind.
+        let follower = self.furthest_ahead(Some(&leader))?;
         // It holds a request for this long when it has nothing new, so one that is behind runs out of time too.
-        let reply = self.host.rpc.call(follower, &Follow { after }, wait).await;
+        let reply = self.host.rpc.call(&follower, &Follow { after }, wait).await;
         let stretch = reply.ok().flatten();
         if stretch.is_none() {
             self.feeding.lock().last_letdown = Some(Instant::now());
@@ -275,12 +275,17 @@ impl Link {
         }
     }
 
-    /// Of the nodes in touch, the one furthest ahead. `None` if the leader is among them.
+    /// `None` if the leader is in touch.
     fn stand_in(&self, leader: Option<&String>) -> Option<String> {
+        self.furthest_ahead(leader).filter(|_| !leader.is_some_and(|leader| self.in_touch.lock().contains_key(leader)))
+    }
+
+    /// Of the other nodes that are in touch. Those that no longer are, are forgotten.
+    fn furthest_ahead(&self, except: Option<&String>) -> Option<String> {
         let mut in_touch = self.in_touch.lock();
         in_touch.retain(|_, (at, _)| at.elapsed() < 3 * ms(self.settings.poll_wait_ms));
-        let furthest = in_touch.iter().max_by_key(|(_, (_, lsn))| *lsn).map(|(address, _)| address.clone());
-        furthest.filter(|_| !leader.is_some_and(|leader| in_touch.contains_key(leader)))
+        let others = in_touch.iter().filter(|&(address, _)| Some(address) != except);
+        others.max_by_key(|(_, (_, lsn))| *lsn).map(|(address, _)| address.clone())
     }
 
     /// Runs `work` here if it is small, or else where it stalls no one.
