@@ -21,7 +21,7 @@ use crate::scan::{ScanExec, ScanSpec};
 #[derive(Debug)]
 pub struct Codec {
     pub reader: Reader,
-    /// Functions are looked up there, so that no task needs a copy of them all.
+    /// A share's functions are looked up there, so that it needs no copy of them all. The library never asks.
     pub functions: Arc<SessionState>,
     pub divided: Divided,
 }

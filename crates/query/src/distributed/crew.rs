@@ -20,6 +20,8 @@ const WORKER_ROWS: u64 = 1 << 19;
 const LOCAL_ROWS: u64 = 1 << 16;
 /// One node merges this many partial groups sooner than several could be set up.
 const MERGER_ROWS: u64 = 1 << 22;
+/// Every merger has a stream from every scanner, which should carry this many to be worth opening.
+const STREAM_ROWS: u64 = 1 << 16;
 
 /// The setting `silt.distribute`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,7 +109,8 @@ impl Crew {
 
     /// How many nodes the final step of an aggregate is worth.
     pub fn mergers(&self) -> usize {
-        self.partial_groups.div_ceil(MERGER_ROWS).max(1) as usize
+        let worth_their_streams = self.partial_groups / (self.scanners as u64 * STREAM_ROWS);
+        self.partial_groups.div_ceil(MERGER_ROWS).min(worth_their_streams).max(1) as usize
     }
 
     /// How many partitions one node's share is worth.

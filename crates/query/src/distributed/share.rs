@@ -263,7 +263,8 @@ impl Distribution {
         Ok(reply)
     }
 
-    fn decode(&self, fragment: &[u8], share: Share, context: &TaskContext) -> Result<Plan> {
+    fn decode(&self, fragment: &[u8], mut share: Share, context: &TaskContext) -> Result<Plan> {
+        share.partitions = share.partitions.min(context.session_config().target_partitions());
         let codec = self.codec(Divided::Arriving(share, self.0.me.name.clone()));
         physical_plan_from_bytes_with_extension_codec(fragment, context, &codec).map_err(Error::unsupported)
     }
