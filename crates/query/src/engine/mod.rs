@@ -291,7 +291,9 @@ impl Engine {
         let is_plain = |it: &Scope| it.substitutes.is_empty() && Arc::ptr_eq(&it.catalog, it.snapshot.catalog());
         let shape = match &query.sql {
             _ if settings.plan_cache_mode == PlanCacheMode::ForceCustom => None,
-            Sql::Text(text) if query.scope.as_ref().is_none_or(is_plain) => Shape::of(text, &settings.time_zone),
+            Sql::Text(text) if query.scope.as_ref().is_none_or(is_plain) => {
+                Shape::of(text, &query.parameters, &settings.time_zone)
+            }
             _ => None,
         };
         let Some(shape) = shape else { return Ok(None) };

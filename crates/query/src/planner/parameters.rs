@@ -117,7 +117,7 @@ fn named_type(name: &ast::DataType, relations: &Relations<'_>) -> Option<PgType>
 }
 
 /// Drivers declare text for strings that are meant as dates or UUIDs, so it is left as open as a quoted literal.
-fn is_text(ty: PgType) -> bool {
+pub(super) fn is_text(ty: PgType) -> bool {
     matches!(ty.as_column(), Some(ColumnType::Text | ColumnType::Varchar { .. }))
 }
 

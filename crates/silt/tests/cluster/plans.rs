@@ -90,6 +90,17 @@ async fn a_literal_that_its_column_cannot_hold_is_planned_afresh() {
 }
 
 #[tokio::test]
+async fn parameters_are_bound_like_literals() {
+    let pair = Pair::start().await;
+    let sql = "SELECT count(*) FROM t WHERE w = $2 AND k < $1 AND g IN ($3, 2) AND k <> $1";
+    for (k, w, g) in [(50_i32, "w1", Some(1_i16)), (200, "w2", Some(4)), (-1, "w2", Some(4)), (90, "w3", None)] {
+        let count = async |client: &Client| client.query_one(sql, &[&k, &w, &g]).await.unwrap().get::<_, i64>(0);
+        assert_eq!(count(&pair.generic).await, count(&pair.custom).await);
+    }
+    assert_eq!(pair.cluster.metric("query-1", "silt_query_generic_plans_total").await, 1.0);
+}
+
+#[tokio::test]
 async fn a_plan_follows_the_rows_the_catalog_and_the_session() {
     let pair = Pair::start().await;
     let check = async || {

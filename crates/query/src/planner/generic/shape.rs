@@ -1,4 +1,4 @@
-//! A query's tokens, less the literals that its `WHERE` clauses seem to compare columns with.
+//! A query's tokens, less the literals and parameters that its `WHERE` clauses seem to compare columns with.
 //!
 //! This only guesses, from the tokens on either side. Whether they are such literals is decided on the plan.
 
@@ -13,10 +13,11 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Whitespace};
 use silt_core::ColumnType;
 use silt_part::arrow_type;
 
+use crate::planner::parameters::{index_in, is_text};
 use crate::planner::parse::{parse_tokens, tokens};
 use crate::planner::{Wanted, query_of};
 use crate::types::input::Decimal;
-use crate::types::{TimeZone, convert};
+use crate::types::{Parameter, PgType, TimeZone, convert};
 
 const MOST_TEXT_BYTES: usize = 8 << 10;
 
@@ -43,7 +44,7 @@ pub(super) enum Spelling {
 }
 
 impl Shape {
-    pub fn of(sql: &str, zone: &TimeZone) -> Option<Self> {
+    pub fn of(sql: &str, parameters: &[Parameter], zone: &TimeZone) -> Option<Self> {
         let all = tokens(Some(sql).filter(|sql| sql.len() <= MOST_TEXT_BYTES)?).ok()?;
         let (mut tokens, mut spellings, mut literals) = (Vec::with_capacity(all.len()), Vec::new(), Vec::new());
         // The last tokens that were not blank, and where the last of them is.
@@ -51,7 +52,6 @@ impl Shape {
         let (mut is_in_where, mut is_in_list) = (false, false);
         for TokenWithSpan { token, .. } in all {
             let cue = match &token {
-                Token::Placeholder(_) => return None,
                 // Comments often differ from one query to the next.
                 Token::Whitespace(Whitespace::MultiLineComment(_)) => {
                     tokens.push(Token::Whitespace(Whitespace::Space));
@@ -94,6 +94,11 @@ impl Shape {
                 (Token::SingleQuotedString(text), [Cue::Type(ty), lead]) if leads_to_operand(lead) => {
                     tokens.truncate(last_place);
                     (Spelling::Typed(ty), text, lead)
+                }
+                (Token::Placeholder(name), [lead, _]) => {
+                    let parameter = parameters.get(index_in(&name)?).filter(|_| leads_to_operand(lead))?;
+                    let text = parameter.text(zone).ok()??.into_owned();
+                    (Spelling::of_parameter(parameter.ty, &text)?, text, lead)
                 }
                 (token, _) => {
                     (before, last_place, is_in_list) = ([cue, before[0]], tokens.len(), false);
@@ -150,6 +155,18 @@ enum Cue {
 }
 
 impl Spelling {
+    fn of_parameter(ty: Option<PgType>, text: &str) -> Option<Self> {
+        let Some(ty) = ty.filter(|&ty| !is_text(ty)) else { return Some(Self::Quoted) };
+        match ty.as_column()? {
+            ColumnType::SmallInt | ColumnType::Int => text.parse::<i32>().ok().map(|_| Self::Number),
+            ColumnType::BigInt => text.parse::<i64>().ok().map(|_| Self::Number),
+            ty @ (ColumnType::Date | ColumnType::Timestamp | ColumnType::TimestampTz | ColumnType::Uuid) => {
+                Some(Self::Typed(ty))
+            }
+            _ => None,
+        }
+    }
+
     /// Whether comparing a column of this type with such a literal means comparing it with a value of its own type.
     pub(super) fn suits(self, column: &DataType) -> bool {
         use ColumnType::*;
@@ -169,7 +186,7 @@ mod tests {
     use super::*;
 
     fn shown(sql: &str) -> String {
-        let shape = Shape::of(sql, &TimeZone::utc()).unwrap();
+        let shape = Shape::of(sql, &[], &TimeZone::utc()).unwrap();
         format!("{} with {}", shape.key.tokens.iter().join(""), shape.literals.join(" "))
     }
 
@@ -183,6 +200,6 @@ mod tests {
             shown("SELECT /* 1 */ f(2, 3) FROM t WHERE a BETWEEN 4 AND 5 AND 6 < g(b, 7) GROUP BY 1 HAVING c > 8"),
             "SELECT   f(2, 3) FROM t WHERE a BETWEEN $1 AND $2 AND 6 < g(b, 7) GROUP BY 1 HAVING c > 8 with 4 5"
         );
-        assert!(Shape::of("SELECT a FROM t WHERE b = $1", &TimeZone::utc()).is_none());
+        assert!(Shape::of("SELECT a FROM t WHERE b = $1", &[], &TimeZone::utc()).is_none());
     }
 }
