@@ -51,7 +51,7 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     ChildStats, DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, Statistics, StatisticsArgs,
 };
-use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, future, stream};
+use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use self::best::Best;
 use self::chain::{Chain, Running};
@@ -184,9 +184,7 @@ impl ExecutionPlan for FusedExec {
                 widened(frames, outputs.clone(), schema.clone(), time).boxed()
             }
             Ending::Best(outputs, best) => {
-                let mut best = best.clone();
-                let frames = blocks.try_filter_map(move |block| future::ready(best.narrow(block)));
-                let rows = widened(frames, outputs.clone(), schema.clone(), time);
+                let rows = widened(best.clone().frames(running, partition), outputs.clone(), schema.clone(), time);
                 let rows = Box::pin(RecordBatchStreamAdapter::new(schema.clone(), rows));
                 feed::run_on(&self.operators, rows, context)?.boxed()
             }

@@ -49,7 +49,11 @@ pub struct Wanted {
 impl Wanted {
     /// Whether its bounds show that every row meets the condition. A chunk has none.
     pub fn lies_within(&self, condition: &Condition, spec: &ScanSpec) -> bool {
-        condition.must_hold(&|column| span(spec, self.id.footer.as_ref()?, self.id.block, column))
+        condition.must_hold(&|column| self.span(column, spec))
+    }
+
+    pub fn span(&self, column: ColumnId, spec: &ScanSpec) -> Option<Span<'_>> {
+        span(spec, self.id.footer.as_ref()?, self.id.block, column)
     }
 }
 

@@ -46,6 +46,8 @@ async fn a_scan_fetches_only_what_it_lacks() {
     assert_eq!(totals(&client, narrow, ["blocks_read", "cache_misses"]).await, [1.0, 2.0]);
     assert_eq!(totals(&client, "SELECT sum(v) FROM t WHERE k < 0", ["parts_read", "store_bytes"]).await, [0.0, 0.0]);
     assert_eq!(totals(&client, "SELECT v FROM t WHERE k IN (399998, 399999, -1)", ["blocks_read"]).await, [1.0]);
+    let latest = "SELECT k FROM t WHERE k < 390000 ORDER BY k DESC LIMIT 9";
+    assert_eq!(totals(&client, latest, ["blocks_read"]).await, [2.0]);
     assert!(totals(&client, sum, ["cache_misses"]).await[0] >= 5.0);
     assert_eq!(totals(&client, sum, traffic).await, [0.0; 4]);
 
