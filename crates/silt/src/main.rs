@@ -62,7 +62,7 @@ impl Command {
             Self::Scale(scale) => process::run(scale.run()),
             Self::Start(start) => process::run(start.run()),
             Self::Down(down) => process::run(down.run()),
-            Self::Node(options) => process::run(node::run(options)),
+            Self::Node(options) => process::run_on(node::async_threads(&options), node::run(options)),
             Self::Autoscaler(autoscaler) => process::run(autoscaler.run()),
             Self::Emulator(options) => process::run(emulator::run(options)),
             Self::Chaos(args) => process::run(silt_chaos::run(args)),

@@ -22,6 +22,11 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const DEFAULT_LOG: &str = "warn,silt=info,s3s=off,openraft=off";
 
 pub fn run(main: impl Future<Output = Result<()>>) -> Result<()> {
+    run_on(None, main)
+}
+
+/// By default there is an async thread for each core.
+pub fn run_on(async_threads: Option<usize>, main: impl Future<Output = Result<()>>) -> Result<()> {
     // Both of rustls's providers get linked, and it panics rather than choose.
     rustls::crypto::aws_lc_rs::default_provider().install_default().ok();
     if let Ok((soft, hard)) = getrlimit(Resource::RLIMIT_NOFILE) {
@@ -32,7 +37,11 @@ pub fn run(main: impl Future<Output = Result<()>>) -> Result<()> {
     // It would report a failed write with `eprintln`, which then panics: a full disk would end the node.
     log.log_internal_errors(false).with_ansi(std::io::stderr().is_terminal()).init();
 
-    let runtime = tokio::runtime::Builder::new_multi_thread().thread_stack_size(STACK_BYTES).enable_all().build()?;
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    if let Some(threads) = async_threads {
+        runtime.worker_threads(threads);
+    }
+    let runtime = runtime.thread_stack_size(STACK_BYTES).enable_all().build()?;
     let outcome = runtime.block_on(main);
     // Everything is safe to crash, so nothing that is still running is worth waiting for.
     runtime.shutdown_background();

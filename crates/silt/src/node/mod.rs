@@ -17,6 +17,12 @@ pub use self::options::Options;
 use self::roles::Node;
 use crate::{pid_file, process};
 
+/// A delta node's async threads only carry messages. More would wake one another, and each would keep memory.
+pub fn async_threads(options: &Options) -> Option<usize> {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    (options.role == Role::Delta).then(|| (cores / 8).max(4).min(cores))
+}
+
 pub async fn run(options: Options) -> Result<()> {
     let (stop, retire) = (process::stop_signal()?, process::retire_signal()?);
     if options.role != Role::Query {
@@ -33,8 +39,12 @@ pub async fn run(options: Options) -> Result<()> {
     tracing::info!(name = %member.name, rpc = member.rpc, http = member.http, sql = member.sql, "starting");
     let vitals = Vitals::new(member.name.clone());
     let http = http::serve(sockets.http, vitals.clone())?;
+    let mut host = Host::real(&folder.join("disk")).with_context(|| folder.display().to_string())?;
+    if options.role == Role::Delta {
+        host.cores = host.cores.with_foreground_pool()?;
+    }
     let node = Node {
-        host: Host::real(&folder.join("disk")).with_context(|| folder.display().to_string())?,
+        host,
         store: Store::open(&options.store)
             .with_context(|| options.store.clone())?
             .with_settings(settings.store.clone()),
