@@ -13,5 +13,5 @@ mod tablet;
 
 pub use self::client::{ClientSettings, DeltaClient};
 pub use self::messages::{ChunkView, Fetched, JobInput, Location, Marker, TabletStats, TabletView, Want};
-pub use self::node::{DeltaNode, LogFeed};
+pub use self::node::{DeltaNode, FOREGROUND_THREADS, LogFeed};
 pub use self::settings::Settings;

@@ -4,22 +4,19 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use rayon::{ThreadPool, ThreadPoolBuilder};
+use tokio::runtime::{Builder, Handle};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use crate::Urgency;
-
-/// More than there are cores, since some wait for a lock or the disk.
-const FOREGROUND_THREADS: usize = 64;
 
 #[derive(Clone)]
 pub struct Cores(Kind);
 
 #[derive(Clone)]
 enum Kind {
-    /// Without a pool of its own, foreground work runs on Tokio's.
-    Threads { background: Arc<ThreadPool>, foreground: Option<Arc<ThreadPool>> },
+    /// Without a pool of its own, foreground work runs on that of the caller's runtime.
+    Threads { background: Arc<rayon::ThreadPool>, foreground: Option<Handle> },
     /// Says how long each piece of work takes.
     Simulated(Arc<dyn Fn() -> Duration + Send + Sync>),
 }
@@ -28,20 +25,20 @@ impl Cores {
     /// Real threads. Background work may take up to half of this process's cores.
     pub fn threads() -> std::io::Result<Self> {
         let threads = std::thread::available_parallelism()?.get().div_ceil(2);
-        let pool = ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "background".into());
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "background".into());
         let pool = pool.start_handler(|_| Urgency::Background.adopt()).build();
         Ok(Self(Kind::Threads { background: Arc::new(pool.map_err(std::io::Error::other)?), foreground: None }))
     }
 
-    /// For a process whose foreground work allocates a great deal.
+    /// For a process whose foreground work allocates a great deal. The pool lasts as long as the process.
     ///
-    /// Tokio's pool gives work to each of its threads in turn, so all that a burst ever started stay in use. The allocator
-    /// gives each thread a region of its own, and the process then holds twice what it needs. This pool wakes the first
-    /// thread that is idle, so the rest are touched only in bursts.
-    pub fn with_foreground_pool(mut self) -> std::io::Result<Self> {
+    /// Tokio gives work to each of a pool's threads in turn, so all that a burst ever started stay in use. The allocator
+    /// gives each a region of its own, and the process then holds far more than it needs. The pool is apart from the
+    /// runtime's, so that a store in a local folder cannot fill it.
+    pub fn with_foreground_threads(mut self, most: usize) -> std::io::Result<Self> {
         if let Kind::Threads { foreground, .. } = &mut self.0 {
-            let pool = ThreadPoolBuilder::new().num_threads(FOREGROUND_THREADS).thread_name(|_| "foreground".into());
-            *foreground = Some(Arc::new(pool.build().map_err(std::io::Error::other)?));
+            let pool = Builder::new_current_thread().max_blocking_threads(most).thread_name("foreground").build()?;
+            *foreground = Some(Box::leak(Box::new(pool)).handle().clone());
         }
         Ok(self)
     }
@@ -64,25 +61,27 @@ impl Cores {
     /// Runs disk I/O, or computation that a client is waiting for.
     pub async fn foreground<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         match &self.0 {
-            Kind::Threads { foreground: Some(pool), .. } => run_on(pool, work).await,
             Kind::Threads { foreground: None, .. } => outcome(tokio::task::spawn_blocking(work)).await,
+            Kind::Threads { foreground: Some(pool), .. } => {
+                // Nothing drives the pool's own runtime, so a task that was spawned there would never run.
+                let callers = Handle::current();
+                let work = move || {
+                    let _entered = callers.enter();
+                    work()
+                };
+                outcome(pool.spawn_blocking(work)).await
+            }
             Kind::Simulated(duration) => take(duration(), work).await,
         }
     }
 
     /// Runs computation that nobody is waiting for, such as a fold.
     pub async fn background<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        match &self.0 {
-            Kind::Threads { background, .. } => run_on(background, work).await,
-            Kind::Simulated(duration) => take(duration(), work).await,
-        }
+        let Kind::Threads { background: pool, .. } = &self.0 else { return self.foreground(work).await };
+        let (done, result) = tokio::sync::oneshot::channel();
+        pool.spawn_fifo(move || drop(done.send(catch_unwind(AssertUnwindSafe(work)))));
+        result.await.expect("the pool outlives its work").unwrap_or_else(|panic| resume_unwind(panic))
     }
-}
-
-async fn run_on<T: Send + 'static>(pool: &ThreadPool, work: impl FnOnce() -> T + Send + 'static) -> T {
-    let (done, result) = tokio::sync::oneshot::channel();
-    pool.spawn_fifo(move || drop(done.send(catch_unwind(AssertUnwindSafe(work)))));
-    result.await.expect("the pool outlives its work").unwrap_or_else(|panic| resume_unwind(panic))
 }
 
 /// As on a thread, the work takes effect before its caller hears of it, and even if the caller has gone.

@@ -43,6 +43,7 @@ use self::revivals::Revivals;
 pub(crate) use self::slot::{Purpose, Slot};
 use self::spill::Scratch;
 use self::staged::Staging;
+pub use self::workers::FOREGROUND_THREADS;
 use self::workers::Workers;
 use crate::tablet::{Found, Slice, Tablet};
 use crate::{Settings, Want};

@@ -24,7 +24,9 @@ use super::slot::{Slot, Stop};
 
 /// Less work than this is not worth waking another thread for.
 const BYTES_PER_WORKER: usize = 256 << 10;
-const MAX_WORKERS: usize = 16;
+/// How many foreground threads a delta node should have. Apply always leaves some of them to readers and the disk.
+pub const FOREGROUND_THREADS: usize = 16;
+const MAX_WORKERS: usize = FOREGROUND_THREADS - 6;
 /// A reader waits for at most this many tablets in a row, unless it needs more than there are workers for.
 const SLOTS_PER_HURRIED_WORKER: usize = 2;
 const LONGEST_REST: Duration = Duration::from_millis(200);

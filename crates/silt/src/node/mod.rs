@@ -41,7 +41,7 @@ pub async fn run(options: Options) -> Result<()> {
     let http = http::serve(sockets.http, vitals.clone())?;
     let mut host = Host::real(&folder.join("disk")).with_context(|| folder.display().to_string())?;
     if options.role == Role::Delta {
-        host.cores = host.cores.with_foreground_pool()?;
+        host.cores = host.cores.with_foreground_threads(silt_delta::FOREGROUND_THREADS)?;
     }
     let node = Node {
         host,
