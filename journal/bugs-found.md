@@ -46,3 +46,4 @@ each new one, at the end. Bugs that were planted on purpose are not here.
 | An item of an `IN` list was still taken for a constant if the one column that hid it from DataFusion was itself one. | A wrong answer | Random queries, seed 1049 | All its columns hide it. `random_finds.slt` |
 | What read a union took its types from the first side: a correlated subquery joined decimals of two scales by their digits, and a quotient kept only five places. | Wrong answers | Random queries, seed 1201, and probing around it | The quotient is planned again, and the subquery is refused. `random_finds.slt` |
 | Sorted sides of a union were merged by their first key, and taken to be in the order of a computed second. | Rows out of order | Random queries, seed 1214 | The order is hidden from the aggregate. `random_finds.slt` |
+| A checkpoint that took over 8 s was asked for again, and wrote its packs twice. Its cut kept folded chunks in the budget all the while. | A large load stood still for 20 s or more. | The bytes of packs during a load | It is asked once, and gives way to a later cut. `a_long_checkpoint_writes_each_pack_once`; [first-load](first-load.md) |

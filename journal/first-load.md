@@ -78,3 +78,24 @@ with its own heap, which is the next thing to look at.
 - A table that is created by the transaction that loads it cannot be split beforehand, and takes the slow path.
 - A large load that is rolled back leaves its table in eight tablets.
 - While one tablet is seconds behind, the steward gets no new figures for any tablet.
+
+## The stall, explained
+
+It was the budget, but not for want of folds. After [apply and folds had become cheaper](apply-in-bulk.md), 100 million orders
+loaded at **1,372,000 rows a second** (one run, 24 cores, data on a memory disk), and still stood at 33 million for over 10 s.
+The metrics showed 75 refused writes, 18 GB of packs, and six checkpoints that took 68 s between them.
+
+A load fills a quarter of the log within seconds, so a checkpoint is nearly always open. It must pack all that the delta held at
+its cut, and until it has, the chunks that were folded meanwhile still count against the budget. Folds empty 4 GB in a few
+seconds, and packing them takes twenty. Three faults made that worse, and were mended before that run:
+
+- After 8 s of silence the request for packs was sent again, so every pack of a long checkpoint was written twice.
+- One replica wrote all the packs. Now the tablets of split tables are shared between two requests.
+- Each of eight tablets read back and checked every spilled piece of a `COPY`. Now the first reads it for all.
+
+After it came the mend for the stall itself (`dc9fd33`): when the delta is 85% full and its heaviest table has been folded past the
+open cut, a later cut replaces it, though never twice in a row. Folds also begin at 104 MiB, not 192, and eight can run at once.
+The next load, taken the same way, ran at **1,651,000 rows a second.** Two cuts gave way, and 26 writes were refused. It still
+slowed to a fifth for about ten seconds at 34 million: a load that arrives faster than it is folded must meet the budget
+somewhere. Both figures are single runs beside other work. All of a load is still packed about once as well as folded, which only
+a load that writes its own files would avoid.
