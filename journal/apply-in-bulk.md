@@ -44,13 +44,24 @@ are not this page's.
 With `--random-keys`, and an index cache of a fifth of the default to match the rows, they took 2.38 cores in the minutes of
 pair 1. Pages that miss the cache are read again from the kernel's, and there was no cliff.
 
+With no analysts, one 8-core VM ran the whole cluster, the store and the driver, over 8 million orders for a minute. One run each:
+
+| offered | taken | delta, log, gateway: cores | acknowledgment p99 | rule 2 |
+|---|---|---|---|---|
+| 400,000 (two minutes) | all | 1.56, 0.73, 0.96 | 56 ms | holds |
+| 600,000, random keys, an index cache of 100 MB | all | 2.71, 0.92, 1.21 | 290 ms | holds |
+| 1,200,000 | 1,208,000 | 3.43, 0.97, 1.54 | 1,499 ms | **fails:** the VM had no core to spare |
+
+So small a table has few files to probe and little to compact. These are not the figures of full size.
+
 ## What did not work
 
 - A pass that fetched ahead the keys which the key map must compare cost what it saved, on two kinds of processor. It came in
   `71b8e4f` and went in `c8cba35`, "Remove the pass that fetched the delta's keys ahead".
 - We guessed that 2,000 tiny tables were a large part. Without them the example went from 1,772 ns a change to 1,573: a tenth of
   the changes, and a ninth of the cost.
-- Asking the log every 8 ms saved about a sixth of the kernel's time. We took 4, since a reader waits for the difference.
+- Asking the log every 8 ms seemed to save only a sixth of the kernel's time, in one pair of runs. We took 4, since a reader waits
+  for the difference.
 
 Two designs were weighed and not built. Keeping rows as rows until they are read would spare one replica the work, but move it
 into queries, and change packs. One map of all hot keys would replace a dozen filters by one miss, but every compaction would
@@ -59,7 +70,7 @@ have to repoint it, and it would cost half a gigabyte a node.
 ## What is left
 
 - **A seal holds its tablet for 5 to 10 ms,** and one in eight for up to 25. `silt_delta_long_hold_seconds` shows about six such
-  writes a second on a node at the full rate, which is how often chunks fill. Swaps no longer pass 2.5 ms there. Narrowing a
+  writes a second on a node at the full rate, which is how often chunks fill. No swap passed 2.5 ms in two such runs. Narrowing a
   column or two with each later write would remove it.
-- At full size the largest single cost is now waking threads: 0.44 of the 3.3 cores.
-- The [policy](compaction-policy.md) is unchanged. A rewritten row costs about half of what it did, but so does a scanned one.
+- At full size the dearest symbol is now the kernel's, probably for waking threads: 0.44 of the 3.3 cores.
+- The [policy](compaction-policy.md) is unchanged. Rewriting has become cheaper, but so has scanning, and we did not weigh them again.
