@@ -73,9 +73,7 @@ impl Agenda {
         let spare_ns = SPARE_SHARE * rows_of(&blocks) as f64 * row_ns;
         let mut judge = Judge { question, candidates: &candidates, row_ns, spare_ns };
         let mut work = Vec::new();
-        for part in blocks.chunk_by(|a, b| {
-            a.id.part.id == b.id.part.id && a.id.block < b.id.block && !super::tries(question, "blocks")
-        }) {
+        for part in blocks.chunk_by(|a, b| a.id.part.id == b.id.part.id && a.id.block < b.id.block) {
             let (inside, mut scanned): (Vec<_>, Vec<_>) =
                 part.iter().map(|&block| block.clone()).partition(|block| block.lies_within(&windows, spec));
             match judge.decide(&inside) {
@@ -128,12 +126,7 @@ fn candidates(question: &Question, windows: &[Option<Condition>]) -> Vec<Candida
         let (habit, is_new) = shelf.habit(&shape.name);
         Some(Candidate { shape, habit, is_new, is_exact })
     };
-    [!super::tries(question, "cubes"), super::tries(question, "exact")]
-        .map(roles)
-        .into_iter()
-        .dedup_by(|a, b| a.1 == b.1)
-        .filter_map(candidate)
-        .collect()
+    [true, false].map(roles).into_iter().dedup_by(|a, b| a.1 == b.1).filter_map(candidate).collect()
 }
 
 struct Judge<'a> {
@@ -148,24 +141,23 @@ impl Judge<'_> {
     /// A task and its cost, unless these blocks had better be scanned.
     fn decide(&mut self, blocks: &[Wanted]) -> Option<(Task, f64)> {
         let (shelf, part) = (&self.question.shelf, &blocks.first()?.id.part);
-        let unit = self.question.unit(&blocks[0].id);
         let task = |candidate, from| Task { candidate, blocks: blocks.to_vec(), from };
         if self.question.mode == Reuse::Always {
             let candidate =
                 self.candidates.iter().position(|it| !it.is_new).or(self.candidates.len().checked_sub(1))?;
-            let mut summaries = shelf.account(&self.candidates[candidate].habit, unit).summaries.into_iter();
+            let mut summaries = shelf.account(&self.candidates[candidate].habit, part.id).summaries.into_iter();
             return Some((task(candidate, summaries.find(|it| it.distance(blocks).is_some())), PARTITION_NS));
         }
 
         let known = self.candidates.iter().enumerate().filter(|(_, it)| !it.is_new);
         let offer = |(index, it): (usize, &Candidate)| {
-            let (offer, from) = self.offer(it, shelf.account(&it.habit, unit), blocks);
+            let (offer, from) = self.offer(it, shelf.account(&it.habit, part.id), blocks);
             (offer, (index, from))
         };
         let (mut offers, mut ways): (Vec<_>, Vec<_>) = known.map(offer).unzip();
         let chosen = choose(rows_of(blocks) as f64 * self.row_ns, &mut offers, &mut self.spare_ns);
         for (offer, &(index, _)) in offers.iter().zip(&ways) {
-            shelf.amend(&self.candidates[index].habit, unit, |account| {
+            shelf.amend(&self.candidates[index].habit, part.id, |account| {
                 account.credit_ns = offer.credit_ns;
                 account.changes_seen = account.changes_seen.max(Some(changes(part)));
             });

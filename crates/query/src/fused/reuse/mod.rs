@@ -55,12 +55,6 @@ use crate::error::to_datafusion;
 /// Scanning fewer rows than this takes about as long as naming a shape.
 const LEAST_ROWS: u64 = 2 * BLOCK_ROWS as u64;
 
-/// The designs on trial. They are named in the file that `SILT_DESIGNS` names: `blocks` keeps a summary for each
-/// block, `exact` makes no cubes, `cubes` makes nothing else, and `gather` copies a part's few changed rows into one block.
-fn tries(question: &Question, design: &str) -> bool {
-    question.designs.contains(design)
-}
-
 /// The setting `silt.reuse_aggregates`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reuse {
@@ -78,14 +72,7 @@ struct Question {
     measures: Arc<Measures>,
     time_zone: Option<String>,
     mode: Reuse,
-    designs: String,
     shelf: Arc<Shelf>,
-}
-
-impl Question {
-    fn unit(&self, first: &crate::reader::BlockId) -> (silt_core::PartId, u32) {
-        (first.part.id, if tries(self, "blocks") { first.block } else { 0 })
-    }
 }
 
 /// What the partitions of a [`super::FusedExec`] share.
@@ -118,10 +105,6 @@ impl Reusing {
             measures: Arc::new(Measures::of(aggregates, &chain.scan().schema())?),
             time_zone: config.options().execution.time_zone.clone(),
             mode,
-            designs: std::env::var("SILT_DESIGNS")
-                .ok()
-                .and_then(|path| std::fs::read_to_string(path).ok())
-                .unwrap_or_default(),
             shelf: config.get_extension()?,
         });
         let agenda = {

@@ -87,7 +87,7 @@ impl Shape {
 
     /// Expressions are spelt as they would be sent to a worker, which is known to lose nothing. Columns go by id and
     /// type, so no `ALTER` can confuse two shapes, and it does not matter what else the query reads.
-    fn spell(&self, Question { chain, time_zone, designs, .. }: &Question) -> Option<Vec<u8>> {
+    fn spell(&self, Question { chain, time_zone, .. }: &Question) -> Option<Vec<u8>> {
         let columns = &chain.scan().spec().columns;
         let spell = |expr: &Expr| {
             let by_id = |column: &Column| Arc::new(Column::new("", columns[column.index()].id.0 as usize)) as Expr;
@@ -107,7 +107,6 @@ impl Shape {
         let name = (
             chain.scan().spec().table,
             time_zone,
-            designs,
             spell_all(&mut kept)?,
             spell_all(&mut self.dimensions.iter().map(|(expr, _)| expr))?,
             measures.collect::<Option<Vec<_>>>()?,

@@ -146,7 +146,7 @@ impl Worker {
             laps.teach(&mut rates.tally_ns);
             rates.groups.observe(groups as f64, rows);
         }
-        self.question.shelf.amend(habit, self.question.unit(id), |account| match &summary {
+        self.question.shelf.amend(habit, id.part.id, |account| match &summary {
             Some(summary) => account.keep(summary.clone()),
             None => account.summaries.clear(),
         });
@@ -165,18 +165,8 @@ impl Worker {
             return Ok(Ok(None));
         }
         let (mut groups, mut blocks) = (recipe.tally.start(&self.memory), blocks.take(count));
-        let (mut sparse, mut picks) = (Vec::<Block>::new(), Vec::new());
         while let Some(block) = blocks.try_next().await.map_err(to_datafusion)? {
             let (_timer, start, rows) = (self.time.timer(), Instant::now(), block.id.rows);
-            if let Some(live) = block.live.as_ref().filter(|_| super::tries(&self.question, "gather")) {
-                let before = picks.len();
-                picks.extend(live.set_indices_u32().take(257).map(|row| (sparse.len() as u32, row)));
-                if picks.len() - before <= 256 && picks.len() < 60_000 {
-                    sparse.push(block);
-                    continue;
-                }
-                picks.truncate(before);
-            }
             groups = groups.and_then(|mut groups| {
                 recipe.tally.add(&mut groups, block)?;
                 laps.push(start, rows);
@@ -188,15 +178,6 @@ impl Worker {
             });
         }
         let _timer = self.time.timer();
-        if let Some(first) = sparse.first() {
-            let gather = |(index, vector): (usize, &Arc<silt_part::Vector>)| {
-                let sources = sparse.iter().map(|block| &*block.vectors[index]).collect_vec();
-                Arc::new(silt_part::Vector::interleave(vector.class(), &sources, &picks))
-            };
-            let id = crate::reader::BlockId { rows: picks.len() as u32, ..first.id.clone() };
-            let block = Block { id, vectors: first.vectors.iter().enumerate().map(gather).collect(), live: None };
-            groups = groups.and_then(|mut groups| recipe.tally.add(&mut groups, block).map(|()| groups));
-        }
         Ok(groups.and_then(|mut groups| groups.finish()).map(|batch| (batch.num_rows() > 0).then_some(batch)))
     }
 }

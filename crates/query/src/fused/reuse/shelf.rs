@@ -27,7 +27,7 @@ pub struct Shelf(Mutex<Inner>);
 
 struct Inner {
     habits: Cache<Vec<u8>, Arc<Habit>, ByBytes>,
-    accounts: Cache<(u64, (PartId, u32)), Account, ByBytes>,
+    accounts: Cache<(u64, PartId), Account, ByBytes>,
     habits_made: u64,
     swept: Instant,
 }
@@ -72,11 +72,11 @@ impl Shelf {
         (habit, true)
     }
 
-    pub(super) fn account(&self, habit: &Habit, part: (PartId, u32)) -> Account {
+    pub(super) fn account(&self, habit: &Habit, part: PartId) -> Account {
         self.0.lock().accounts.get(&(habit.number, part)).cloned().unwrap_or_default()
     }
 
-    pub(super) fn amend(&self, habit: &Habit, part: (PartId, u32), amend: impl FnOnce(&mut Account)) {
+    pub(super) fn amend(&self, habit: &Habit, part: PartId, amend: impl FnOnce(&mut Account)) {
         let (mut inner, key) = (self.0.lock(), (habit.number, part));
         let mut account = inner.accounts.peek(&key).cloned().unwrap_or_default();
         amend(&mut account);
@@ -88,7 +88,7 @@ impl Shelf {
         let mut inner = self.0.lock();
         if inner.swept.elapsed() >= SWEEP_INTERVAL {
             inner.swept = Instant::now();
-            inner.accounts.retain(|&(_, (part, _)), _| is_alive(part));
+            inner.accounts.retain(|&(_, part), _| is_alive(part));
         }
         gauge!("silt_reuse_memory_bytes").set((inner.habits.weight() + inner.accounts.weight()) as f64);
     }
@@ -111,8 +111,8 @@ impl Weighter<Vec<u8>, Arc<Habit>> for ByBytes {
     }
 }
 
-impl Weighter<(u64, (PartId, u32)), Account> for ByBytes {
-    fn weight(&self, _: &(u64, (PartId, u32)), account: &Account) -> u64 {
+impl Weighter<(u64, PartId), Account> for ByBytes {
+    fn weight(&self, _: &(u64, PartId), account: &Account) -> u64 {
         (ENTRY_BYTES + account.summaries.iter().map(|summary| summary.size_bytes()).sum::<usize>()) as u64
     }
 }
