@@ -237,7 +237,7 @@ async fn a_summary_is_shared_and_corrected_and_never_changes_an_error() {
         ("SELECT tiny, max(price) FROM facts GROUP BY tiny", "DELETE FROM facts WHERE price > 249990"),
         ("SELECT count(*) FROM facts WHERE CAST(zoned AS TEXT) LIKE '% 01:%'", "SET TIME ZONE 'America/St_Johns'"),
         ("SELECT sum(extra) FROM facts", "ALTER TABLE facts DROP extra; ALTER TABLE facts ADD extra INT DEFAULT 2"),
-        ("SELECT max(pg_table_size(CASE WHEN id > 0 THEN 'near' END)) FROM facts", "CHECKPOINT"),
+        ("SELECT max(pg_table_size(CASE WHEN id > 0 THEN 'near' END)) FROM facts GROUP BY flag", "CHECKPOINT"),
     ] {
         assert!(same(query).await);
         run(&client, change).await;
