@@ -63,20 +63,19 @@ impl DeadRows {
         words.get((row % PAGE_ROWS / 64) as usize).is_some_and(|word| word >> (row % 64) & 1 == 1)
     }
 
-    /// The same holds here.
+    /// Says whether the row was live.
     #[inline]
-    pub fn insert(&mut self, row: u32) {
-        let (number, word) = ((row / PAGE_ROWS) as usize, (row % PAGE_ROWS / 64) as usize);
-        if self.pages.get_mut(number).is_none_or(|page| page.words.get_mut().is_none()) {
-            self.add_page(number);
+    pub fn insert(&mut self, row: u32) -> Result<bool> {
+        let (number, word, bit) = ((row / PAGE_ROWS) as usize, (row % PAGE_ROWS / 64) as usize, 1 << (row % 64));
+        loop {
+            if let Some(Page { words, checksum, .. }) = self.pages.get_mut(number)
+                && let Some(word) = words.get_mut().and_then(|words| words.get_mut(word))
+            {
+                *checksum = None;
+                return Ok(std::mem::replace(word, *word | bit) & bit == 0);
+            }
+            self.make_word(number, word)?;
         }
-        let page = &mut self.pages[number];
-        let words = page.words.get_mut().expect("it is in memory");
-        if word >= words.len() {
-            words.resize((word + 1).next_power_of_two(), 0);
-        }
-        words[word] |= 1 << (row % 64);
-        page.checksum = None;
     }
 
     /// At most.
@@ -108,11 +107,18 @@ impl DeadRows {
     }
 
     #[cold]
-    fn add_page(&mut self, number: usize) {
+    fn make_word(&mut self, number: usize, word: usize) -> Result<()> {
         self.pages.resize_with(self.pages.len().max(number + 1), Page::default);
-        assert!(self.pages[number].checksum.is_none(), "page {number} was not fetched");
-        self.pages[number].words = Vec::new().into();
-        *self.resident_pages.get_mut() += 1;
+        let page = &mut self.pages[number];
+        match page.words.get_mut() {
+            Some(words) => words.resize((word + 1).next_power_of_two(), 0),
+            None if page.checksum.is_some() => self.load(number)?,
+            None => {
+                page.words = Vec::new().into();
+                *self.resident_pages.get_mut() += 1;
+            }
+        }
+        Ok(())
     }
 
     #[cold]
@@ -176,7 +182,7 @@ mod tests {
 
     fn kill(rows: &mut DeadRows, row: u32) {
         rows.fetch(row).unwrap();
-        rows.insert(row);
+        assert!(rows.insert(row).unwrap() && !rows.insert(row).unwrap());
     }
 
     fn dead_among(rows: &DeadRows, candidates: &[u32]) -> Vec<u32> {
@@ -207,7 +213,7 @@ mod tests {
     #[test]
     fn a_damaged_page_is_not_taken_for_an_empty_one() {
         let mut rows = DeadRows::default();
-        rows.insert(3);
+        rows.insert(3).unwrap();
         cool(&mut rows);
         rows.file.as_ref().unwrap().write_at(0, &[0]).unwrap();
         assert!(rows.fetch(3).is_err());

@@ -32,7 +32,7 @@ impl Tombstones {
     pub fn after(published: RoaringBitmap) -> Self {
         let (first, mut dead) = (published.len() as u32, DeadRows::default());
         // The last comes first, so that there is one allocation for each page.
-        published.into_iter().rev().for_each(|row| dead.insert(row));
+        published.into_iter().rev().for_each(|row| _ = dead.insert(row).expect("no page has left memory"));
         Self { first, positions: Vec::new(), count: Growth::new(first), dead }
     }
 
@@ -42,11 +42,9 @@ impl Tombstones {
 
     #[inline]
     pub fn push(&mut self, lsn: Lsn, position: Position) -> Result<()> {
-        self.dead.fetch(position.0)?;
-        if self.contains(position) {
+        if !self.dead.insert(position.0)? {
             return Err(Error::internal(format!("row {position} died twice")));
         }
-        self.dead.insert(position.0);
         self.positions.push(position);
         self.count.rise(lsn, self.first + self.positions.len() as u32);
         Ok(())
