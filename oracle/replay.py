@@ -9,6 +9,7 @@
 """
 
 import dataclasses
+import itertools
 import re
 
 INSERT = re.compile(r"INSERT INTO ([\w.]+)( AS \w+)? (?:\(([^)]*)\) )?(.*?)(\sON CONFLICT .*)?", re.S)
@@ -31,7 +32,9 @@ def in_commit_order(records):
         settings = dict(SETTING.findall(";".join(each.sql for each in block)))
         source, sequence = settings.get("source"), int(settings.get("sequence", 0))
         is_resend = source and sequence <= last_sequences.get(source, 0)
-        if not (is_resend or record.header.startswith("statement error")):
+        since_rollback = itertools.takewhile(lambda each: not each.sql.startswith("ROLLBACK TO"), reversed(block))
+        has_failed = record.sql != "ROLLBACK" and any(each.header.startswith("statement error") for each in since_rollback)
+        if not (is_resend or has_failed):
             if source and record.sql == "COMMIT":
                 last_sequences[source] = sequence
                 yield dataclasses.replace(record, sql=f"INSERT INTO silt.sources VALUES ({source}, {sequence})")
