@@ -29,6 +29,7 @@ each new one, at the end. Bugs that were planted on purpose are not here.
 | A retiring delta node left without knowing that the log had let it go. | It stayed listed, perhaps with a tablet, until it was taken for lost. | `delta_nodes_are_added_lost_and_retired`, once, on a busy machine | It waits for the log. We found two races by reading, and closed both. `a_late_heartbeat_does_not_bring_back_a_member_that_has_left` |
 | After any `CHECKPOINT`, a table that was created and written within one tick counted as awaited. | It was folded at once, even with folding off. | `system_tables.slt`, once | `a_checkpoint_that_has_ended_folds_no_later_table` |
 | A delta node took the log's end from whichever log node fed it. | After a restart of everything it was `up` half a minute early, and queries waited. | The benchmark's `cold` run | It asks the leader. `a_delta_node_is_not_up_for_having_caught_up_with_a_log_node_that_lags` |
+| A replica that was busy writing packs was asked again after 8 s, and again, and was given up on after 120 s. | A large checkpoint was written several times at once, and might never end. Writes were refused meanwhile. | `big-delta` at its real size | Only the steward times it. `a_slow_checkpoint_finishes_and_writes_its_packs_once`; [bounded-memory](bounded-memory.md) |
 | A stored map's length was trusted. | A panic on a damaged manifest whose checksum held | Fuzzing | `fuzz_manifest`; [chaos-and-fuzzing](chaos-and-fuzzing.md) |
 | Folds for size or pressure outranked those for a `CHECKPOINT`. | With enough busy tablets, it returned only when the writes stopped. | The audit of the promises | It goes first. `a_checkpoint_is_not_starved_by_busier_tablets` |
 | A finished distributed query kept its snapshot pinned, in the worker's cache. | The horizon stalled, so the delta and the bucket kept garbage, and tablets were slow to move. | Timing the addition of a delta node | The scan holds no pin. `a_query_pins_its_snapshot_while_it_runs_and_no_longer`; [nodes-come-and-go](nodes-come-and-go.md) |

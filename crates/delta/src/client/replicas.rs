@@ -25,6 +25,7 @@ use crate::messages::{Ask, Question, Reached};
 
 /// A big question is given this many times as long before it is asked again.
 const BULK_PATIENCE: u32 = 8;
+const LONGEST_CHORE: Duration = Duration::from_secs(3600);
 
 pub(crate) struct Replicas {
     pub host: Host,
@@ -78,6 +79,9 @@ impl Replicas {
         if !Q::IS_REPEATED {
             return self.ask_in_turn(members, request).await;
         }
+        if Q::IS_A_CHORE {
+            return self.ask_in_turn(members, request).await;
+        }
         let times = if Q::LANE == Lane::Bulk { BULK_PATIENCE } else { 1 };
         let (mut rounds, mut wait) =
             (FuturesUnordered::new(), Duration::from_millis(self.settings.ask_again_ms) * times);
@@ -94,6 +98,7 @@ impl Replicas {
         let unknown = |(tablet, _): &(TabletId, Q)| Err(Error::retry(format!("tablet {tablet} has no replica")));
         let mut answers = request.questions.iter().map(unknown).collect_vec();
         let mut calls = FuturesUnordered::new();
+        let allowed = if Q::IS_A_CHORE { LONGEST_CHORE } else { Duration::from_millis(self.settings.timeout_ms) };
         let mut members = members.iter().peekable();
         while let Some(&member) = members.next() {
             // Only what is still unanswered.
@@ -101,15 +106,8 @@ impl Replicas {
             let questions = indexes.iter().map(|&index| request.questions[index].clone()).collect();
             let (at, tablet) = (request.at, request.questions[indexes[0]].0);
             calls.push(async move {
-                let reply = self
-                    .host
-                    .rpc
-                    .call(
-                        &member.rpc,
-                        &Ask { at, insists: request.insists, questions },
-                        Duration::from_millis(self.settings.timeout_ms),
-                    )
-                    .await;
+                let reply =
+                    self.host.rpc.call(&member.rpc, &Ask { at, insists: request.insists, questions }, allowed).await;
                 (member, indexes, reply)
             });
 

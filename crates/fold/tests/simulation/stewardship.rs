@@ -276,6 +276,23 @@ fn a_checkpoint_that_has_ended_folds_no_later_table() {
     });
 }
 
+/// It takes longer than a reader would wait.
+#[test]
+fn a_slow_checkpoint_finishes_and_writes_its_packs_once() {
+    simulate(async {
+        let mut settings = Settings { has_no_steward: true, ..Settings::default() };
+        (settings.delta.pack_bytes, settings.log.ledger.rules.chunk_rows) = (0, 1);
+        let cluster = Cluster::start(0, settings).await;
+        Table::create(&cluster, "t", false).await.write(&cluster, &upserts(0..2000)).await;
+        cluster.machines.set_store_latency(SECOND);
+        let (silt_fold::Context { log, delta, store, .. }, began) = (&cluster.client, Instant::now());
+        let ledger = log.ledger_at_cut(log.propose(Maintenance::Cut).await.unwrap().lsn).await.unwrap();
+        silt_delta::checkpoint::write(delta, store, ledger).await.unwrap();
+        assert!(began.elapsed() > 120 * SECOND);
+        assert_eq!(cluster.objects().await.len(), 2001);
+    });
+}
+
 #[test]
 fn a_small_budget_makes_room_for_itself_even_under_a_pin() {
     simulate(async {
