@@ -10,7 +10,7 @@ At full size each delta node held 6 to 8.5 GiB around a delta of under 1 GB, and
 Both replicas apply the same stream, so one cluster compares two settings: each delta node was started in a different way. On an
 8-core VM, at 400,000 changes a second after 8 million orders, with 24 async threads as on the large machine. The node's own
 count of delta, retained chunks and index pages was 1.0 GB throughout. These are resident sizes after two minutes, one run each
-unless two are given.
+unless more are given.
 
 | | threads | GB |
 |---|---|---|
@@ -21,8 +21,8 @@ unless two are given.
 | At most 8 blocking threads | 37 | 2.8 |
 | The same, and 4 async threads | 17 | 2.5 |
 | 4 async threads, and no bound on the others | 60 | 4.0 |
-| 4 async threads, and a pool of 64 that wakes its first idle thread | 73 | 3.8, 3.7 |
-| **4 async threads, and at most 16 others** | 25 | **2.9, 2.8** |
+| 4 async threads, and a pool of 64 that wakes its first idle thread | 73 | 3.8, 3.7, 3.7 |
+| **4 async threads, and at most 16 others** | 25 | **2.8, 2.9, 3.0** |
 
 We saw no sign of a leak, though these runs were short. About 2 GB is in use: the second gigabyte would be builders, tables' slack
 and jobs. The rest follows the number of threads. mimalloc starts each thread's search for free memory at a different place, to keep
@@ -36,7 +36,7 @@ The pool is its own, so a store in a local folder cannot fill it. Reads waited n
 dashboards a second. The cost: a local disk that hangs can now take all 16, and then stops that node's apply and reads.
 
 We expected the pool that wakes its first idle thread to do as well with no bound, and were wrong. Bursts still reached every
-thread. It came in "Give a delta node few async threads, and a pool that wakes its first idle thread", and went in "Bound a delta
+thread. It came in `86c9ebd`, and went in `4ddcde3`, "Bound a delta
 node's foreground threads instead".
 
 ## What is left
