@@ -112,8 +112,6 @@ pub(crate) trait Question: Serialize + DeserializeOwned + Clone + Send + Sync + 
     const LANE: Lane;
     /// It may rightly take minutes, and to ask again meanwhile would double the work. Its caller must time it.
     const IS_A_CHORE: bool = false;
-    /// Whether a long silence is a reason to ask again. If not, the caller must have a deadline.
-    const IS_REPEATED: bool = true;
     type Answer: Serialize + DeserializeOwned + Send + 'static;
 }
 

@@ -41,8 +41,6 @@ impl Question for Pack {
     const METHOD: &'static str = "delta.pack";
     const LANE: Lane = Lane::Bulk;
     const IS_A_CHORE: bool = true;
-    /// Gigabytes of packs rightly take long, and each asking would write them all.
-    const IS_REPEATED: bool = false;
     type Answer = StoredTablet;
 }
 

@@ -76,9 +76,6 @@ impl Replicas {
     /// One replica may be silent while the other, which refused a moment ago, could answer by now. But silence may also
     /// be a long apply, so each round goes on beside the next, and they come ever more rarely.
     async fn ask_until_heard<Q: Question>(&self, members: &[&Member], request: &Ask<Q>) -> Vec<Result<Q::Answer>> {
-        if !Q::IS_REPEATED {
-            return self.ask_in_turn(members, request).await;
-        }
         if Q::IS_A_CHORE {
             return self.ask_in_turn(members, request).await;
         }
