@@ -81,3 +81,5 @@ Scans that are summed also get a partition for each two million rows, not each h
 
 Next: free cores, since the delta's 6.6 are more than the scans' 6.3; sum narrow codes without widening them; give
 many-grouped integer keys an array of their own; and let short tiles overtake long ones.
+
+The scan's part of that is in [sums straight from the codes](sums-on-codes.md), which also takes back the finding on AVX2.
