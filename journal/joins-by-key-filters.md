@@ -31,7 +31,54 @@ to choose each join's sides. The order of joins is still the one written.
 
 ## The figures
 
-To come.
+Milliseconds on one 8-core VM, three rounds after one to warm up. "Before" is a single round on an earlier load, during which
+the delta was folded; its queries 11 to 16 are slow on both sides. Between the two, the scan's kernels changed as well:
+query 1's gain is theirs.
+
+| query | before, against DataFusion | Silt | DataFusion | ratio of medians |
+|---|---|---|---|---|
+| 1 | 526 against 815 | 139, 114, 119 | 812, 719, 756 | 0.16 |
+| 2 | 121 against 196 | 147, 96, 77 | 200, 185, 209 | 0.48 |
+| 3 | 175 against 508 | 358, 203, 207 | 490, 463, 483 | 0.43 |
+| 4 | 898 against 284 | 140, 139, 125 | 253, 287, 261 | 0.53 |
+| 5 | 437 against 715 | 200, 188, 182 | 742, 701, 659 | 0.27 |
+| 6 | 27 against 267 | 21, 20, 22 | 277, 279, 277 | 0.07 |
+| 7 | 2353 against 1287 | 204, 237, 191 | 1206, 1225, 1160 | 0.17 |
+| 8 | 250 against 728 | 251, 234, 238 | 758, 788, 802 | 0.30 |
+| 9 | 1082 against 1278 | 595, 576, 541 | 1306, 1247, 1307 | 0.44 |
+| 10 | 629 against 700 | 273, 296, 278 | 616, 610, 629 | 0.45 |
+| 11 | 160 against 404 | 76, 74, 70 | 143, 187, 148 | 0.50 |
+| 12 | 645 against 842 | 96, 96, 99 | 446, 419, 457 | 0.22 |
+| 13 | 956 against 1345 | 564, 510, 533 | 765, 826, 749 | 0.70 |
+| 14 | 286 against 460 | 127, 128, 118 | 261, 280, 258 | 0.49 |
+| 15 | 351 against 1028 | 98, 96, 97 | 541, 525, 517 | 0.18 |
+| 16 | 426 against 547 | 127, 149, 120 | 244, 215, 201 | 0.59 |
+| 17 | 2627 against 1764 | 231, 227, 210 | 1359, 1337, 1374 | 0.17 |
+| 18 | out of memory | 1313, 1260, 1288 | 2457, 2521, 2529 | 0.51 |
+| 19 | 424 against 640 | 114, 124, 108 | 460, 473, 411 | 0.25 |
+| 20 | 402 against 479 | 121, 113, 118 | 428, 481, 470 | 0.25 |
+| 21 | out of memory | 531, 527, 568 | 1885, 1788, 1882 | 0.28 |
+| 22 | 115 against 117 | 117, 115, 117 | 127, 133, 126 | 0.92 |
+| all | | 5841, 5524, 5426 | 15776, 15689, 15664 | **0.35** |
+
+Three earlier builds gave 0.41 (key filters, but the old kernels), 0.40 and 0.36. A first round is often slow: query 3
+took 358 ms, and query 4 once took 317 against DataFusion's 275. With one query node it is also 0.35 (5212, 5360 and
+4954 against 15002, 14384 and 14739). More than two, and nodes on separate machines, were not measured.
+
+## The first few rows
+
+DataFusion's dynamic filters also serve `ORDER BY … LIMIT`. In their place, `fused/best.rs` keeps a bar, and reads first
+the blocks whose bounds promise most. Two of us wrote it at once; the one on narrow codes was kept, and given the other's
+order of blocks. Five columns of the first 50 rows of `lineitem`, in ms, over three alternating starts of each build:
+
+| order | no bar | now |
+|---|---|---|
+| By the key, descending | 76–97 | 4–6 |
+| By price, which is scattered | 78–87 | 10–23 |
+| By date, of one shipping mode | 34–36 | 6–15 |
+| By line number, so that a quarter of the rows tie | 67–77 | 46–55 |
+
+The version that was dropped had no filter on codes, and made the last of these slower: 82–95.
 
 ## What went wrong on the way
 

@@ -59,6 +59,35 @@ The cost in speed of the rules that are now off has not been measured. The last 
 which kept the zeros, because DataFusion keeps only the bound that it thinks is tighter. The `stddev` of a moving frame was
 3.5e-7 where it should be 0; that is documented, and the comparison now allows a float to be off by 1e-5.
 
+## A second campaign
+
+It ran beside a day of speed work, on each new build, with generic plans and reuse forced for half the queries once they
+existed. `--tiles` was added: queries like a dashboard's on 240,000 rows, each asked four times with writes between,
+because tiny tables reach neither the scan's kernels nor a summary.
+
+| kind | seeds | compared | differed |
+|---|---|---|---|
+| Any query | 1000–1023, 1030–1069, 1100–1123, 1200–1231, 1300–1363 | 154,150 | 10 |
+| Any query, after the last fix | 1400–1447, 1500–1531, 1600–1623 | 87,223 | 0 |
+| `--tiles` | five runs of eight seeds, from 2000 to 2047 | 20,482 | 0 |
+
+- Three were in code less than an hour old: a limit that did not reach a worker, and twice a null group that a key filter lost.
+- Three were old: an item of an `IN` list, and two things above a union. Probing around those found a fourth.
+  [The list of bugs](bugs-found.md) has them. A subquery that refers to a union's column of mixed decimal types is now
+  refused, which is a loss: most such queries were answered rightly.
+- One is now documented, and not mended: time zones have no summer after 2099.
+- Three were the generator's own fault. It let two windows number identical rows.
+
+So old causes still come at about one in 80,000 queries. There are probably more.
+
+## The written answers
+
+The `.slt` files had been compared only with their authors' answers. `oracle/written.py` replays their writes on DuckDB, by
+a few mechanical rules, and sends their queries unchanged. Of 330 queries DuckDB agrees with 243. We had hoped to mark only
+a few, but these files dwell on just what differs between dialects: 87 are marked, each with its reason. PostgreSQL agrees with
+304, which leaves 18 that neither can judge: Silt's own tables, settings and `version_column`, and its narrower sums. No
+written answer proved wrong. Counts of rows written, and errors other than those in a query's data, are not judged.
+
 ## `sum(bigint) / count(*)`
 
 PostgreSQL's `sum(bigint)` is a `NUMERIC`, so this keeps its fraction; ours is a `BIGINT`, and it truncated. So did
