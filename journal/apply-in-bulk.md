@@ -37,8 +37,8 @@ silt bench --size quick --reuse off --orders 20000000 --rate 200000 --sources 40
 | 2 | 1.99 | 1.25 | 0.15 ms | 0.58 ms | 98% | 84% |
 | 3 | 1.55 | 1.00 | 0.13 ms | 0.63 ms | 98% | 80% |
 
-So it takes 37% off, and **on a quiet machine it adds half a millisecond to the mean wait of a read.** At full size, in one run
-beside other work, the delta nodes took 3.3 cores. That includes the longer purge delay and the log's larger entries, which
+So it takes 37% off, and **on a quiet machine it adds half a millisecond to the mean wait of a read.** At full size, in two runs
+beside other work, the delta nodes took 3.3 and 3.45 cores. That includes the longer purge delay and the log's larger entries, which
 are not this page's.
 
 With `--random-keys`, and an index cache of a fifth of the default to match the rows, they took 2.38 cores in the minutes of

@@ -97,5 +97,5 @@ After it came the mend for the stall itself (`dc9fd33`): when the delta is 85% f
 open cut, a later cut replaces it, though never twice in a row. Folds also begin at 104 MiB, not 192, and eight can run at once.
 The next load, taken the same way, ran at **1,651,000 rows a second.** Two cuts gave way, and 26 writes were refused. It still
 slowed to a fifth for about ten seconds at 34 million: a load that arrives faster than it is folded must meet the budget
-somewhere. Both figures are single runs beside other work. All of a load is still packed about once as well as folded, which only
+somewhere. A third load, on a quieter machine, ran at 1,911,000. All three are single runs. All of a load is still packed about once as well as folded, which only
 a load that writes its own files would avoid.

@@ -42,4 +42,5 @@ node's foreground threads instead".
 ## What is left
 
 Some of the creep is real, and bounded: the index cache fills to its 1 GiB as old keys are touched, and small tables wait up to an
-hour for a fold. The half-hour run has not been repeated. Query nodes have the same allocator and more threads.
+hour for a fold. Over four minutes on the VM both nodes went from 2.7 to 3.0 GB, as their own count rose by 0.3. The half-hour
+run has not been repeated. Query nodes have the same allocator and more threads.
