@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use itertools::Itertools;
-use silt_core::catalog::Catalog;
+use silt_core::catalog::{Catalog, Member, MemberState, Role};
 use silt_core::{ColumnId, Error, PartId, Value};
 use silt_delta::checkpoint::Manifest;
-use silt_log::Maintenance;
+use silt_log::{Maintenance, Report};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::harness::{Cluster, Moment, Row, Settings, Table, Write, eventually, simulate};
+use crate::harness::{Cluster, Moment, Row, Settings, Table, Write, eventually, member, simulate};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -241,27 +241,31 @@ fn a_lasting_snapshot_survives_a_full_delta_and_the_loss_of_its_replicas() {
 }
 
 #[test]
-fn the_pins_of_a_silent_node_last_for_five_minutes_and_not_for_six() {
-    simulate(async {
-        let mut cluster = Cluster::start(0, Settings::default()).await;
-        let mut table = Table::create(&cluster, "t", false).await;
-        table.write(&cluster, &upserts(0..10)).await;
-        cluster.machines.restart(&cluster.leader().await).await;
-        let moment = Moment { pin: None, ..table.now(&cluster).await };
-        cluster
-            .client
-            .log
-            .propose(Maintenance::Pin { at: moment.snapshot.lsn, holder: "paused".into() })
-            .await
-            .unwrap();
-        let pinned = Instant::now();
-        table.write(&cluster, &deletes(0..5)).await;
-        cluster.fold_everything().await;
-        sleep_until(pinned + 300 * SECOND).await;
-        moment.check(&cluster).await.unwrap();
-        sleep_until(pinned + 360 * SECOND).await;
-        assert!(moment.check(&cluster).await.is_err());
-    });
+fn the_pins_of_a_silent_node_last_for_five_minutes_and_little_longer() {
+    for is_leader_new in [false, true] {
+        simulate(async {
+            let mut cluster = Cluster::start(0, Settings::default()).await;
+            let mut table = Table::create(&cluster, "t", false).await;
+            table.write(&cluster, &upserts(0..10)).await;
+            let member = Member { state: MemberState::Up, ..member("paused", Role::Query) };
+            cluster.client.log.heartbeat(Report::new(member.clone())).await.unwrap();
+            if is_leader_new {
+                cluster.machines.restart(&cluster.leader().await).await;
+            }
+            let moment = Moment { pin: None, ..table.now(&cluster).await };
+            let pin = Maintenance::Pin { at: moment.snapshot.lsn, holder: member.name };
+            cluster.client.log.propose(pin).await.unwrap();
+            let pinned = Instant::now();
+            table.write(&cluster, &deletes(0..5)).await;
+            cluster.fold_everything().await;
+            sleep_until(pinned + 300 * SECOND).await;
+            moment.check(&cluster).await.unwrap();
+            sleep_until(pinned + 340 * SECOND).await;
+            assert!(cluster.snapshot().await.catalog.pins.is_empty());
+            sleep_until(pinned + 360 * SECOND).await;
+            assert!(moment.check(&cluster).await.is_err());
+        });
+    }
 }
 
 #[test]

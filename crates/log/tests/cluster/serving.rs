@@ -191,6 +191,8 @@ async fn a_silent_member_keeps_only_what_it_has_pinned_in_the_log() {
     let report = Report { oldest_pinned: Some(Lsn(3)), ..Report::new(member("query", Role::Query, "query")) };
     client.heartbeat(report).await.unwrap();
     assert_eq!(client.reports().await.unwrap().oldest_pin, Some(Lsn(3)));
+    sleep(secs(10)).await;
+    assert_eq!(client.reports().await.unwrap().oldest_pin, None);
 
     // The next leader has never heard from it.
     cluster.kill(cluster.roles().await[0]);
@@ -278,11 +280,18 @@ async fn a_hold_lasts_as_long_as_was_asked_but_only_while_its_holder_lives() {
     assert!((secs(2)..secs(3)).contains(&began.elapsed()), "{:?}", began.elapsed());
 
     let began = Instant::now();
+    let _hold = client.hold(vec![guard.clone()], secs(30)).await.unwrap();
+    write(&client, 3).await;
+    assert!((secs(30)..secs(33)).contains(&began.elapsed()), "{:?}", began.elapsed());
+
+    let began = Instant::now();
     let _hold = client.hold(vec![guard.clone()], secs(200)).await.unwrap();
     let truncate =
         Transaction::of([Ddl::Truncate { name: client.latest().catalog.tables[&TABLE].name.clone() }.into()]);
-    let (write, truncate) = tokio::join!(client.commit(upsert(TABLE, [2])), client.commit(truncate));
-    assert_eq!([write, truncate], [Err(put_off()), Err(put_off())]);
+    let (upsert, truncate) = tokio::join!(client.commit(upsert(TABLE, [2])), client.commit(truncate));
+    assert_eq!([upsert, truncate], [Err(put_off()), Err(put_off())]);
     client.hold(vec![guard], secs(1)).await.unwrap();
     assert!((secs(200)..secs(204)).contains(&began.elapsed()), "{:?}", began.elapsed());
+    write(&client, 4).await;
+    assert_eq!(keys_after(&client, Lsn::ZERO).await, [1, 3, 4]);
 }

@@ -112,16 +112,17 @@ async fn live(seed: u64, mut random: StdRng, lockstep: Lockstep) -> Tally {
     let calm = Calm { network_delay: ms(&mut random, &[0, 3, 12]), slowness: ms(&mut random, &[0, 4, 15]) };
     cluster.machines.set_store_latency(ms(&mut random, &[0, 10, 60]));
     let rests = random.random_bool(0.25);
-    let mut lasting = Lasting::default();
+    // A pin stops the collector, so every other seed has none.
+    let (mut lasting, pins) = (Lasting::default(), seed % 2 == 1);
     tokio::select! {
         biased;
         () = Storm::new(&mut cluster.machines, workload, calm, random).blow() => {}
-        never = lasting.keep_pinning(&cluster.client) => match never {},
+        never = lasting.keep_pinning(&cluster.client), if pins => match never {},
     }
     let calmed = Instant::now();
 
     timeout(RESUMES_WITHIN, progress(&oracle)).await.expect("writes and queries did not resume");
-    // A query node that died unheard by the present leader might have pinned anything, and would rightly hold up rest.
+    // So must heartbeats.
     let heard = async || {
         let members = cluster.client.log.reports().await?.members;
         let is_heard = |name: &str| members.iter().any(|report| report.member.name.as_str() == name);
