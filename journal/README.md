@@ -24,7 +24,7 @@ Many early figures come from a machine that was busy with other work, and say so
 **Reading**
 - [The object client](object-client.md), [the cache](cache.md), and [why it holds no LSNs](counts-not-snapshots.md)
 - [Scan the delta at the readers, or on the delta nodes?](where-to-scan-the-delta.md)
-- [Spreading a query](spreading-a-query.md)
+- [Spreading a query](spreading-a-query.md), and [planning a shape once](generic-plans.md)
 - [Filters, joins and groups inside the scan](inside-the-scan.md), and [sums straight from the codes](sums-on-codes.md)
 - [Reusing aggregates](reusing-aggregates.md), and why it gains little on the stand-in
 - [Joins of big tables, and TPC-H](joins-by-key-filters.md)

@@ -22,3 +22,26 @@ folder that may be old, or from another epoch. The cost is that a restarted quer
 **`--cache-size` goes to memory first,** up to the node's share of the machine, and the rest to disk. The disk holds the
 same decoded form, not Parquet. For a cache much smaller than the data, compressed bytes might hold more of it; that is
 not measured.
+
+## The stall in `cold` was not the cache
+
+A reduced `cold` once showed a query of 18 s. We looked for a read that was not hedged. Then it came again in both of two
+runs on an 8-core VM, at about 30 s and always at the start: 20 million orders, 60,000 changes and 2 dashboards a second.
+Meanwhile the query nodes had 84 queries running and had not asked the store for a byte.
+
+`cold` restarts the cluster to shrink its caches, and the last checkpoint was older than the preload, so the delta nodes
+had to apply all of that again. They said that they were up after 2 s, at LSN 749 of 3,172: they had asked a log node where
+the log ended, and it answered with how far it had itself replayed. A delta node is now up only once it has reached a
+linearizable read of the log.
+
+| | dashboard p50 | p99 |
+|---|---|---|
+| before | 472 ms | 10,847 ms |
+| after, three seeds on two builds | 340, 348, 345 ms | 769, 763, 724 ms |
+
+The command is `silt bench --size quick --run cold --orders 20000000 --rate 60000 --dashboards 2 --sources 200 --tables 500
+--warm-up 20 --measure 60`. It has not been run at full size.
+
+**The wrong guess still found something.** Being throttled takes all of a process's savings for hedges, and a hedge that
+failed was never replaced. Either left a stuck read to its five-second timeout. A read that is three times overdue, and at
+least half a second, is now hedged regardless, up to twice. We did not see this happen in a run.

@@ -68,7 +68,7 @@ for apply, were no slower. The worker has threads of its own, and this stream ne
 
 **Sixteen nodes were half idle.** The chunks make about a hundred runs, and rendezvous hashing deals so few unevenly: over
 the whole run the nodes used from 53 to 149 s of CPU, and the mean was 92. Every query waits for the busiest. Shorter
-runs, or a cap on a node's share, should close much of that gap. Neither has been tried.
+runs, or a cap on a node's share, should close much of that gap. We have since [shortened them](spreading-a-query.md#even-shares).
 
 **At two nodes the stream fell to half, in both designs.** Its statements read `generate_series`, whose size the engine
 takes to be large, so they seem to have queued for a turn behind the scans. `COPY` and `INSERT … VALUES` take no turn.

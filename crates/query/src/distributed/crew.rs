@@ -1,6 +1,6 @@
 //! The nodes that one attempt at a query runs on.
 //!
-//! Each costs the query a few tenths of a millisecond, and a trip to the store costs a hundred times that. So the rows
+//! Each costs the query about a millisecond of CPU, and a trip to the store takes thirty or more. So the rows
 //! of a big table's files are read by the nodes that have them, unless they are very few. Other nodes are taken only as
 //! the rows scanned call for them. A small table is read wherever it is needed.
 
