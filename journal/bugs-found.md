@@ -48,3 +48,4 @@ each new one, at the end. Bugs that were planted on purpose are not here.
 | What read a union took its types from the first side: a correlated subquery joined decimals of two scales by their digits, and a quotient kept only five places. | Wrong answers | Random queries, seed 1201, and probing around it | The quotient is planned again, and the subquery is refused. `random_finds.slt` |
 | Sorted sides of a union were merged by their first key, and taken to be in the order of a computed second. | Rows out of order | Random queries, seed 1214 | The order is hidden from the aggregate. `random_finds.slt` |
 | A checkpoint that took over 8 s was asked for again, and wrote its packs twice. Its cut kept folded chunks in the budget all the while. | A large load stood still for 20 s or more. | The bytes of packs during a load | It is asked once, and gives way to a later cut. `a_long_checkpoint_writes_each_pack_once`; [first-load](first-load.md) |
+| Raft purges nothing while it streams to a follower from before the purge point, and every checkpoint moved that point on. | With one slow follower the leader's log grew to 25 GB against a budget of 11, and filled its disk. | A load of 2 billion rows on VMs | That stream is broken, and the follower gets an image. `a_follower_that_falls_ever_further_behind…` |

@@ -27,6 +27,7 @@ struct State {
     cuts: BTreeSet<(String, String)>,
     isolated: BTreeSet<String>,
     max_delay: Duration,
+    far: BTreeMap<String, Duration>,
     loss: f64,
 }
 
@@ -40,8 +41,8 @@ pub struct Serving {
 
 impl MemoryNetwork {
     pub fn new(random: Random) -> Self {
-        let (servers, cuts, isolated) = Default::default();
-        Self(Arc::new(Mutex::new(State { random, servers, cuts, isolated, max_delay: Duration::ZERO, loss: 0.0 })))
+        let (servers, cuts, isolated, max_delay, far) = Default::default();
+        Self(Arc::new(Mutex::new(State { random, servers, cuts, isolated, max_delay, far, loss: 0.0 })))
     }
 
     /// The network as seen from `address`.
@@ -85,6 +86,11 @@ impl MemoryNetwork {
         self.0.lock().max_delay = max_delay;
     }
 
+    /// Each message to `address` takes this much longer.
+    pub fn set_extra_delay(&self, address: &str, delay: Duration) {
+        self.0.lock().far.insert(address.to_owned(), delay);
+    }
+
     /// This share of requests, and of replies, is lost with a broken connection.
     pub fn set_loss(&self, loss: f64) {
         self.0.lock().loss = loss;
@@ -95,7 +101,7 @@ impl MemoryNetwork {
         let (delay, lost) = {
             let state = self.0.lock();
             let share = || state.random.next_u64() as f64 / u64::MAX as f64;
-            (state.max_delay.mul_f64(share()), share() < state.loss)
+            (state.max_delay.mul_f64(share()) + state.far.get(to).copied().unwrap_or_default(), share() < state.loss)
         };
         if !delay.is_zero() {
             tokio::time::sleep(delay).await;

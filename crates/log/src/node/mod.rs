@@ -16,6 +16,7 @@ mod runtime;
 mod stall;
 mod wal;
 
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 
 use futures::FutureExt;
@@ -185,6 +186,7 @@ impl Node {
             stall: Stall::new(cluster.voters.len(), ms(settings.stalled_disk_ms)),
             stopped: self.stopped.clone(),
             announced_commit: Arc::default(),
+            purging_through: Arc::default(),
         };
         let raft = seeded(&host.random, Raft::new(seat, config, peer.clone(), wal.clone(), machine.clone())).await;
         let voting = Voting {
@@ -295,10 +297,13 @@ impl Voting {
 
     /// After each checkpoint, saves the ledger at its cut and drops the entries before it.
     async fn truncate(self: Arc<Self>) -> Result<()> {
-        let mut purged = Lsn::ZERO;
         loop {
             sleep(ms(self.settings.report_interval_ms)).await;
-            let saved = Lsn(self.raft.metrics().borrow().snapshot.map_or(0, |last| last.index));
+            let [saved, purged] = {
+                let metrics = self.raft.metrics();
+                let metrics = metrics.borrow();
+                [metrics.snapshot, metrics.purged].map(|last| Lsn(last.map_or(0, |last| last.index)))
+            };
             let (unsaved, through) = {
                 let mut applied = self.machine.applied();
                 metrics::gauge!("silt_log_untruncated_bytes").set(applied.untruncated().log_bytes as f64);
@@ -309,7 +314,8 @@ impl Voting {
             if unsaved {
                 self.raft.trigger().snapshot().await.map_err(Error::internal)?;
             }
-            if through > std::mem::replace(&mut purged, through) {
+            if through > purged {
+                self.peers.purging_through.store(through.0, Ordering::SeqCst);
                 self.raft.trigger().purge_log(through.0).await.map_err(Error::internal)?;
             }
         }

@@ -96,6 +96,8 @@ pub(super) struct Peer {
     /// openraft's tasks outlive a crash by a moment. This keeps them quiet.
     pub stopped: CancellationToken,
     pub announced_commit: Arc<AtomicU64>,
+    /// The last entry that this node wants off its disk.
+    pub purging_through: Arc<AtomicU64>,
 }
 
 impl Peer {
@@ -146,6 +148,11 @@ impl RaftNetworkV2<Types> for Peer {
         let mut synced = self.wal.synced();
         if self.stall.is_on(*synced.borrow()) {
             return Err(own_disk_is_behind());
+        }
+        // openraft purges nothing while it streams from before that point, so a follower that never gains would fill
+        // this disk. Once the stream has broken, it purges, and sends the follower an image.
+        if request.entries.first().is_some_and(|it| it.log_id.index <= self.purging_through.load(Ordering::SeqCst)) {
+            return Err(Unreachable::new(&Error::retry("the follower is behind the last checkpoint")).into());
         }
         self.announced_commit.fetch_max(request.leader_commit.map_or(0, |last| last.index), Ordering::SeqCst);
         let wait = bulk_timeout(request.entries.iter().map(wal::size_bytes).sum());
@@ -324,7 +331,7 @@ mod tests {
         let mut wal = Wal::open(&host, &settings, genesis()).await.unwrap();
         let entries = vec![Entry { log_id: log_id(1, 1), payload: EntryPayload::Blank }];
         wal.append(entries.clone(), IOFlushed::noop()).await.unwrap();
-        let (claim, quick_timeout, (stopped, announced_commit)) =
+        let (claim, quick_timeout, (stopped, announced_commit, purging_through)) =
             (roll.claim(0).unwrap(), BULK_TIMEOUT, Default::default());
         let mut peer = Peer {
             rpc: host.rpc,
@@ -337,6 +344,7 @@ mod tests {
             stall: Stall::new(2, BULK_TIMEOUT),
             stopped,
             announced_commit,
+            purging_through,
         };
         let request =
             AppendEntriesRequest { vote: Vote::new_committed(1, 0), prev_log_id: None, entries, leader_commit: None };

@@ -50,6 +50,28 @@ async fn a_checkpoint_frees_the_disk() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_follower_that_falls_ever_further_behind_does_not_fill_the_leaders_disk() {
+    let (cluster, _) = Cluster::start(3, tiny()).await;
+    let [leader, _, slow] = cluster.roles().await;
+    let client = cluster.client_of(leader).await;
+    cluster.world.network.set_extra_delay(&cluster.addresses[slow], Duration::from_millis(200));
+    let segments = || cluster.disks[leader].list().unwrap().iter().filter(|it| it.starts_with("wal")).count();
+    let mut most = Vec::new();
+    for round in 0..30 {
+        for key in 0..100 {
+            client.commit(upsert(TABLE, (0..50).map(|it| (round * 100 + key) * 50 + it))).await.unwrap();
+        }
+        most.push(segments());
+        checkpoint(&client).await.unwrap();
+    }
+    assert!(most.iter().all(|&it| it < 8 * most[0]), "{most:?}");
+
+    cluster.world.network.set_extra_delay(&cluster.addresses[slow], Duration::ZERO);
+    let last = write(&client, 0).await;
+    assert_eq!(keys(&records(&cluster.client_of(slow).await, Lsn(last.0 - 1), last).await), [0]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn cuts_find_their_way_between_large_transactions_that_always_overlap() {
     let (_cluster, client) = Cluster::start(4, tiny()).await;
     let load = async |writer: u64| {
