@@ -12,9 +12,12 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll, Wake, Waker};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, WeakShared, join_all, try_join_all};
+use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use silt_core::{Error, PartId, Result};
 
@@ -125,7 +128,7 @@ impl Prefixes {
         if !lacking.is_empty() {
             let filled = fill(lacking.iter().map(|&want| Gap { want, before: found[want].take() }).collect());
             let keys = lacking.iter().map(|&want| wants[want]).collect();
-            let load = self.clone().settle(keys, filled).boxed().shared();
+            let load = only_when_woken(self.clone().settle(keys, filled).boxed()).boxed().shared();
             for (index, want) in lacking.into_iter().enumerate() {
                 let Key { part, item, length, .. } = wants[want];
                 let weak = load.downgrade().expect("it has not been polled");
@@ -167,6 +170,27 @@ impl Prefixes {
         }
         Ok(entries?.into())
     }
+}
+
+/// A load waits for the one before it once for each prefix that they share, and every poll of a [`Shared`] goes through
+/// to what is inside. Behind one slow fetch, ten loads of ten prefixes would poll the first of them a billion times.
+fn only_when_woken<F: Future + Unpin>(mut future: F) -> impl Future<Output = F::Output> {
+    struct Alarm(AtomicBool, AtomicWaker);
+    impl Wake for Alarm {
+        fn wake(self: Arc<Self>) {
+            self.0.store(true, Ordering::Release);
+            self.1.wake();
+        }
+    }
+    let alarm = Arc::new(Alarm(AtomicBool::new(true), AtomicWaker::new()));
+    let waker = Waker::from(alarm.clone());
+    std::future::poll_fn(move |context| {
+        alarm.1.register(context.waker());
+        match alarm.0.swap(false, Ordering::AcqRel) {
+            true => future.poll_unpin(&mut Context::from_waker(&waker)),
+            false => Poll::Pending,
+        }
+    })
 }
 
 fn covers(prefix: Option<&Prefix>, want: &Key) -> bool {
@@ -224,6 +248,29 @@ mod tests {
         assert_eq!(started.elapsed(), Duration::from_secs(1));
         column.read(125, false).await.unwrap();
         assert_eq!(*column.fetched.lock(), [0..100, 100..120, 120..130]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn loads_that_wait_behind_a_slow_one_do_not_poll_it_again_and_again() {
+        let (prefixes, polls) = (Prefixes::new(Cache::in_memory(1 << 20)), Arc::new(Mutex::new(0)));
+        let read = async |length: u32| {
+            let part = PartId::Chunk(ChunkId { tablet: TabletId(1), serial: 1 });
+            let key = |id| Key { epoch: Epoch(1), part, item: Item::Vector { block: 0, column: ColumnId(id) }, length };
+            let polls = polls.clone();
+            let fill = async move |gaps: Vec<Gap>| {
+                let mut fetch = Box::pin(tokio::time::sleep(Duration::from_secs(1)));
+                let counted = std::future::poll_fn(|context| {
+                    *polls.lock() += 1;
+                    fetch.poll_unpin(context)
+                });
+                let before = try_join_all(gaps.into_iter().flat_map(|gap| gap.before).map(Prefix::entry));
+                futures::future::join(counted, before).await.1?;
+                Ok(vec![Entry::Vector(Arc::new(Vector::constant(Class::Int, Datum::Int(0), length as usize))); 2])
+            };
+            prefixes.get(&[key(1), key(2)], fill).await
+        };
+        try_join_all((1..=12).map(read)).await.unwrap();
+        assert!(*polls.lock() < 200, "{} polls", polls.lock());
     }
 
     #[tokio::test(start_paused = true)]
