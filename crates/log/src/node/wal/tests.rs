@@ -44,7 +44,7 @@ async fn contents(wal: &mut Wal) -> Vec<LogId> {
 
 #[tokio::test(start_paused = true)]
 async fn a_crash_keeps_all_that_was_synced_and_nothing_that_was_truncated() {
-    for seed in 0..50 {
+    for (seed, recycles) in (0..50).flat_map(|seed| [(seed, false), (seed, true)]) {
         let world = World::new(seed);
         let below = |bound: usize| world.random.next_u64() as usize % bound;
         let (mut disk, mut snapshot, mut expected) = (world.disk(), genesis(), Vec::<LogId>::new());
@@ -61,7 +61,8 @@ async fn a_crash_keeps_all_that_was_synced_and_nothing_that_was_truncated() {
                     // Either a checkpoint, or a leader's snapshot from beyond the end.
                     snapshot = *expected.get(below(expected.len() + 1)).unwrap_or(&next[next.len() - 1]);
                     expected.retain(|id| id.index > snapshot.index);
-                    purge(&mut wal, snapshot).await;
+                    // Otherwise the crash finds the spent segments still there.
+                    if recycles { purge(&mut wal, snapshot).await } else { wal.purge(snapshot).await.unwrap() }
                 }
                 2 => {
                     disk.fail_syncs(true);
@@ -77,7 +78,7 @@ async fn a_crash_keeps_all_that_was_synced_and_nothing_that_was_truncated() {
                     expected.extend(next);
                 }
             }
-            assert_eq!(contents(&mut wal).await, expected, "seed {seed}");
+            assert_eq!(contents(&mut wal).await, expected, "seed {seed}, recycling: {recycles}");
         }
     }
 }
