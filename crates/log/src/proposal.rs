@@ -117,6 +117,7 @@ impl Packer {
     pub fn commit(&mut self, transaction: &Transaction) -> Commit {
         let ops = transaction.ops.iter().map(|op| match op {
             Op::Ddl(ddl) => Op::Ddl(ddl.clone()),
+            Op::Rekey(table) => Op::Rekey(*table),
             Op::Write(batch) => Op::Write(self.outline(batch)),
             Op::Staged { id, void } => Op::Staged { id: *id, void: void.clone() },
         });

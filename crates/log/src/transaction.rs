@@ -37,6 +37,8 @@ pub enum Op<B = Batch> {
         id: StagingId,
         void: Vec<Bytes>,
     },
+    /// Its writes to this table give rows new keys.
+    Rekey(TableId),
 }
 
 impl From<Ddl> for Op {

@@ -31,6 +31,9 @@ pub enum Edit {
     DropTable {
         table: TableId,
     },
+    NoteRekeying {
+        table: TableId,
+    },
     PutView {
         name: String,
         view: Arc<View>,
@@ -99,8 +102,7 @@ impl Catalog {
                 let id = *table;
                 self.next.table = self.next.table.max(id.next());
                 self.names.insert(name.clone(), Relation::Table(id));
-                let table = Table { id, name: name.clone(), schema: schema.clone(), tablets: Default::default() };
-                self.tables.insert(id, Arc::new(table));
+                self.tables.insert(id, Arc::new(Table::new(id, name.clone(), schema.clone())));
                 for (hashes, replicas) in HashRange::ALL.divide(replicas.len() as u32).into_iter().zip(replicas) {
                     self.add_tablet(lsn, id, hashes, replicas.clone());
                 }
@@ -121,6 +123,7 @@ impl Catalog {
                 self.names.remove(&self.tables[table].name);
                 self.tables.remove(table);
             }
+            Edit::NoteRekeying { table } => Arc::make_mut(&mut self.tables[table]).rekeyed_at = lsn,
             Edit::PutView { name, view } => drop(self.names.insert(name.clone(), Relation::View(view.clone()))),
             Edit::DropView { name } => drop(self.names.remove(name)),
 

@@ -68,9 +68,16 @@ pub struct Table {
     /// By the first hash of their ranges, which together cover every hash.
     #[serde(deserialize_with = "crate::envelope::bounded_map")]
     pub tablets: OrdMap<KeyHash, TabletId>,
+    /// When an `UPDATE` last changed keys. Across that, a key does not tell which row is which.
+    pub rekeyed_at: Lsn,
 }
 
 impl Table {
+    /// Without tablets.
+    pub fn new(id: TableId, name: String, schema: Arc<Schema>) -> Self {
+        Self { id, name, schema, tablets: OrdMap::new(), rekeyed_at: Lsn::ZERO }
+    }
+
     pub fn tablet_of(&self, hash: KeyHash) -> TabletId {
         *self.tablets.get_prev(&hash).expect("tablets cover every hash").1
     }

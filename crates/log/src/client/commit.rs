@@ -129,7 +129,7 @@ impl Joiner {
         let may_wait = |op: &Op| match op {
             Op::Write(batch) => blocked_until.contains_key(&batch.table),
             Op::Staged { .. } => true,
-            Op::Ddl(_) => false,
+            Op::Ddl(_) | Op::Rekey(_) => false,
         };
         transaction.hold.is_none() && !transaction.ops.iter().any(may_wait)
     }

@@ -137,6 +137,14 @@ impl Ledger {
                     });
                     batch += 1;
                 }
+                // Nobody else has read a table that this transaction creates.
+                Op::Rekey(table) if Ddl::is_alias(*table) => {}
+                &Op::Rekey(table) => {
+                    plan.catalog.tables.get(&table).ok_or(Ok(Outcome::SchemaChanged(table)))?;
+                    let edit = Edit::NoteRekeying { table };
+                    Arc::make_mut(&mut plan.catalog).apply(self.lsn, &edit);
+                    plan.decisions.push(Decision::Edit(edit));
+                }
                 Op::Staged { id, void } => {
                     let once = commit.stagings().filter(|other| other == id).count() == 1;
                     let staging = self.stagings.get(id).filter(|_| once).ok_or_else(|| Err(staging_gone()))?;

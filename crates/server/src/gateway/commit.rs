@@ -184,6 +184,7 @@ impl Transaction {
                     continue;
                 }
             };
+            ops.extend(run.rekeys.then_some(Op::Rekey(run.table.id)));
             if run.size_bytes() <= settings.stage_bytes {
                 memory.grow(run.size_bytes())?;
                 for piece in &run.pieces {

@@ -42,12 +42,15 @@ impl Transaction {
         }
 
         let now = self.snapshot().await?;
+        let was_rekeyed = now.catalog().tables.get(&table.id).is_some_and(|it| it.rekeyed_at > first_read.lsn());
         let keys_in = |piece| doubted.keys_in(piece, &shared.host.cores);
         let redone = match &repair {
             Repair::Hint { missing } => self.hint(&doubted, &[], *missing, step).await?,
             Repair::Resolve(resolution) => {
                 self.resolve(resolution, &Keys::Only(doubted.live_hashes().collect()), step).await?
             }
+            // Its rows may now be under other keys.
+            Repair::Recheck(_) if was_rekeyed => return Ok(None),
             Repair::Recheck(rewrite) => {
                 let mut redone = Run::new(&table, Some(Basis::new(&now, repair.clone())));
                 let mut rows = Vec::new();

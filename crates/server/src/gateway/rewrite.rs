@@ -184,6 +184,7 @@ impl Transaction {
         }
         let count = run.len() as u64;
         // All leave before any arrives, so that `SET id = id + 1` does not delete what it has just written.
+        departures.rekeys = true;
         self.push_run(departures);
         self.push_run(run);
         Ok(Done::counted(if rewrite.deletes { "DELETE" } else { "UPDATE" }, count))

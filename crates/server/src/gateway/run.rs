@@ -25,6 +25,8 @@ pub(super) struct Run {
     /// Absent if the changes were made without reading.
     pub basis: Option<Basis>,
     pub staged: Option<StagingId>,
+    /// It deletes the keys that rows have moved from.
+    pub rekeys: bool,
     void: HashSet<KeyHash>,
     pub void_since_staged: Vec<Bytes>,
 }
@@ -92,6 +94,7 @@ impl Run {
             pieces: vec![],
             basis,
             staged: None,
+            rekeys: false,
             void: HashSet::new(),
             void_since_staged: vec![],
         }

@@ -337,6 +337,7 @@ impl Transaction {
                 return Err(Error::retry(format!("{name} was altered meanwhile; nothing was written")));
             }
             let mut converted = Run::new(table, run.basis.clone());
+            converted.rekeys = run.rekeys;
             if let Some(basis) = converted.basis.as_mut().filter(|basis| basis.repair.is_bound_to_schema()) {
                 basis.repair = Repair::StartOver;
             }

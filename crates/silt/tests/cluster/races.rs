@@ -204,6 +204,25 @@ async fn a_large_update_finishes_under_a_stream_of_staged_writes() {
     assert!(cluster.metric("query-1", "silt_gateway_log_searches_total").await > 0.0);
 }
 
+/// The rows move up by one, so each key is first taken over by another row, and then left empty.
+#[tokio::test]
+async fn an_update_follows_rows_whose_keys_change() {
+    let (cluster, client) = start(&[]).await;
+    rows(&client, "CREATE TABLE t (id INT PRIMARY KEY, tag INT, n INT)").await;
+    rows(&client, "INSERT INTO t VALUES (0, 0, 0), (1, 1, 0), (2, 2, 0)").await;
+    let shift = async |client: &Client| {
+        rows(client, "UPDATE t SET id = id + 1").await;
+        rows_with_retry(client, "BEGIN; UPDATE t SET id = id + 1; COMMIT").await;
+    };
+    race(&cluster, 3, shift, async |writer, client| {
+        for _ in 0..100 {
+            assert_eq!(count(client, &format!("UPDATE t SET n = n + 1 WHERE tag = {writer}")).await, 1);
+        }
+    })
+    .await;
+    assert_eq!(rows(&client, "SELECT tag, n FROM t ORDER BY id").await, ["0|100", "1|100", "2|100"]);
+}
+
 /// Each of these has to start over when it loses, and takes far longer than a lease or the patience of a transaction.
 #[tokio::test]
 async fn a_lone_statement_that_starts_over_still_never_fails() {

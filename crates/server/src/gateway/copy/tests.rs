@@ -10,7 +10,7 @@ type Loaded = (i64, Option<[Option<String>; 2]>);
 
 fn load<'a>(rest_of_statement: &str, messages: impl IntoIterator<Item = &'a [u8]>) -> Result<Vec<Loaded>> {
     let schema = Arc::new(Schema::new(&[("id", BigInt), ("a", Text), ("b", Text)], 1));
-    let table = Arc::new(Table { id: TableId(1), name: "t".into(), schema, tablets: Default::default() });
+    let table = Arc::new(Table::new(TableId(1), "t".into(), schema));
     let statement = Arc::new(CopyStatement::parse(&format!("COPY t {rest_of_statement}"))?);
     let settings = Settings { max_row_bytes: 1000, ..Settings::default() };
     let mut loader = Loader::new(&statement, &table, &TimeZone::utc(), &settings)?;
@@ -152,7 +152,7 @@ fn rows_a_second() {
     let types = [[BigInt, Int, BigInt, Int, Int], [Text; 5], [Int, BigInt, BigInt, Text, Text]].concat();
     let columns: Vec<_> = types.into_iter().chain([Text, Timestamp, Timestamp, BigInt]).map(|ty| ("", ty)).collect();
     let schema = Arc::new(Schema::new(&columns, 1));
-    let table = Arc::new(Table { id: TableId(1), name: "orders".into(), schema, tablets: Default::default() });
+    let table = Arc::new(Table::new(TableId(1), "orders".into(), schema));
     let line = |id: u64| {
         let hash = silt_core::KeyHash::of(&id.to_le_bytes()).0;
         let pick = |shift: u32, words: &[&'static str]| words[(hash >> shift) as usize % words.len()];
