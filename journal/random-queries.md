@@ -75,7 +75,7 @@ because tiny tables reach neither the scan's kernels nor a summary.
 - Three were old: an item of an `IN` list, and two things above a union. Probing around those found a fourth.
   [The list of bugs](bugs-found.md) has them. A subquery that refers to a union's column of mixed decimal types is now
   refused, which is a loss: most such queries were answered rightly.
-- One is now documented, and not mended: time zones have no summer after 2099.
+- Time zones had no summer after 2099. Our own conversions now have one, and Arrow's functions are refused there.
 - Three were the generator's own fault. It let two windows number identical rows.
 
 So old causes still come at about one in 80,000 queries. There are probably more.

@@ -19,7 +19,7 @@ use crate::error::to_datafusion;
 use crate::functions::arithmetic::{CHECKED_ADD, CHECKED_MUL, CHECKED_SUB, FLOAT_DIV, ONE_NAN};
 use crate::functions::casts::{NAMED_CAST, PG_CAST};
 use crate::functions::corrected::XOR;
-use crate::functions::guards::WITHIN_MEMORY;
+use crate::functions::guards::{KNOWN_IN_ZONE, WITHIN_MEMORY};
 use crate::types::{TimeZone, convert};
 
 pub(super) fn apply(plan: LogicalPlan, zone: &TimeZone) -> Result<LogicalPlan> {
@@ -144,15 +144,17 @@ fn in_zone(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
         return Ok(expr);
     }
     let ty = expr.get_type(schema)?;
+    let known = |instant| KNOWN_IN_ZONE.call(vec![instant, lit(zone.name())]);
     let zoned = expr.map_children(|operand| {
         Ok(match operand.get_type(schema)? {
             DataType::Timestamp(unit, Some(_)) => {
-                Transformed::yes(cast(operand, DataType::Timestamp(unit, Some(Arc::from(zone.name())))))
+                Transformed::yes(cast(known(operand), DataType::Timestamp(unit, Some(Arc::from(zone.name())))))
             }
             _ => Transformed::no(operand),
         })
     })?;
-    zoned.data.cast_to(&ty, schema)
+    let result = zoned.data.cast_to(&ty, schema)?;
+    Ok(if zoned.transformed && matches!(ty, DataType::Timestamp(_, Some(_))) { known(result) } else { result })
 }
 
 /// Guards the functions that allocate as much as an argument tells them to.

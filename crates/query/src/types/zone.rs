@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use chrono::{DateTime, Offset, TimeZone as _};
+use chrono::{DateTime, Datelike, NaiveDateTime, Offset, TimeZone as _};
 use datafusion::arrow::array::timezone::Tz;
 use serde::{Deserialize, Serialize};
 use silt_core::error::SqlState;
@@ -10,6 +10,8 @@ use silt_core::{Error, Result};
 
 const MICROS_PER_SECOND: i64 = 1_000_000;
 const MICROS_PER_DAY: i64 = 86_400 * MICROS_PER_SECOND;
+/// Arrow's tables of clock changes end with this year.
+const LAST_TABLED_YEAR: i32 = 2099;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
@@ -46,8 +48,18 @@ impl TimeZone {
 
     /// How far its clocks are ahead of UTC at this instant.
     pub fn offset_seconds(&self, utc_micros: i64) -> i32 {
+        self.tabled_offset(utc_micros, tabled_twin)
+    }
+
+    /// Whether Arrow's own functions would have its clocks right at this instant.
+    pub fn is_known_to_arrow(&self, utc_micros: i64) -> bool {
+        const END_OF_TABLES_MICROS: i64 = 4_102_444_800 * MICROS_PER_SECOND;
+        utc_micros < END_OF_TABLES_MICROS || self.offset_seconds(utc_micros) == self.tabled_offset(utc_micros, |it| it)
+    }
+
+    fn tabled_offset(&self, utc_micros: i64, shift: impl Fn(NaiveDateTime) -> NaiveDateTime) -> i32 {
         let (Some(rules), Some(instant)) = (self.rules, DateTime::from_timestamp_micros(utc_micros)) else { return 0 };
-        rules.offset_from_utc_datetime(&instant.naive_utc()).fix().local_minus_utc()
+        rules.offset_from_utc_datetime(&shift(instant.naive_utc())).fix().local_minus_utc()
     }
 
     /// What its clocks show at this instant.
@@ -67,6 +79,16 @@ impl TimeZone {
             with_offset_at(local_micros.saturating_sub(MICROS_PER_DAY))
         }
     }
+}
+
+/// A time within the tables that has the same date and weekday, which is all that a lasting rule looks at.
+fn tabled_twin(time: NaiveDateTime) -> NaiveDateTime {
+    if time.year() <= LAST_TABLED_YEAR {
+        return time;
+    }
+    let time = if (time.month(), time.day()) == (2, 29) { time.with_day(28).unwrap_or(time) } else { time };
+    let mut twins = (1..=LAST_TABLED_YEAR).rev().filter_map(|year| time.with_year(year));
+    twins.find(|twin| twin.weekday() == time.weekday()).unwrap_or(time)
 }
 
 /// `america/new_york` is `America/New_York`.
