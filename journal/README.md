@@ -27,6 +27,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [Spreading a query](spreading-a-query.md), and [planning a shape once](generic-plans.md)
 - [Filters, joins and groups inside the scan](inside-the-scan.md), and [sums straight from the codes](sums-on-codes.md)
 - [Reusing aggregates](reusing-aggregates.md), and why it gains little on the stand-in
+- [The slowest dashboards](the-tail.md)
 - [Joins of big tables, and TPC-H](joins-by-key-filters.md)
 - [PostgreSQL's meaning on DataFusion](postgresql-on-datafusion.md), and [what random queries found](random-queries.md)
 
