@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use silt_core::Error;
 use silt_core::catalog::{Catalog, Role};
 use silt_fold::Context;
 use silt_log::{LastingPin, Snapshot};
@@ -36,14 +37,20 @@ impl Lasting {
     /// Every table of each must be readable, and right. Only a budget that may have been reached excuses a lost one.
     pub async fn check_and_end(&mut self, client: &Context, oracle: &Mutex<Oracle>, is_budget_small: bool) {
         for (Snapshot { lsn, catalog, .. }, _pin) in self.0.drain(..) {
+            let if_pinned = async || {
+                let latest = client.log.snapshot().await?.catalog;
+                let is_pinned = latest.pins.values().any(|pin| pin.at == lsn);
+                assert!(is_pinned || is_budget_small, "the pin at {lsn} was given up");
+                Ok::<_, Error>(is_pinned.then_some(latest))
+            };
             for &table in catalog.tables.keys() {
                 let read = async || {
-                    let latest = client.log.snapshot().await?.catalog;
-                    if !latest.pins.values().any(|pin| pin.at == lsn) {
-                        assert!(is_budget_small, "the pin at {lsn} was given up");
-                        return Ok(None);
+                    let Some(latest) = if_pinned().await? else { return Ok(None) };
+                    match read_table(client, &steered(&catalog, &latest), table, lsn).await {
+                        // It can be given up in mid-read too.
+                        Err(_) if if_pinned().await?.is_none() => Ok(None),
+                        found => found.map(Some),
                     }
-                    read_table(client, &steered(&catalog, &latest), table, lsn).await.map(Some)
                 };
                 let Some(found) = eventually("a pinned snapshot", read).await else { break };
                 let mut oracle = oracle.lock();
