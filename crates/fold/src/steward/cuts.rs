@@ -18,13 +18,13 @@ use crate::Context;
 const SLOWEST_BYTES_PER_SECOND: u64 = 16 << 20;
 
 pub(super) async fn run(context: &Context, chores: &Chores) {
-    let (mut last_cut, mut failures) = (Instant::now(), 0);
+    let (mut last_cut, mut failures, mut timeouts) = (Instant::now(), 0, 0);
     loop {
         sleep(backoff(failures, &context.settings)).await;
         let started = Instant::now();
-        match cut_if_due(context, chores, last_cut, failures).await {
-            Ok(true) => (last_cut, failures) = (started, 0),
-            Ok(false) => failures = 0,
+        match cut_if_due(context, chores, last_cut, &mut timeouts).await {
+            Ok(true) => (last_cut, failures, timeouts) = (started, 0, 0),
+            Ok(false) => (failures, timeouts) = (0, 0),
             Err(error) => {
                 note_failure("cut", &error);
                 failures += 1;
@@ -33,7 +33,8 @@ pub(super) async fn run(context: &Context, chores: &Chores) {
     }
 }
 
-async fn cut_if_due(context: &Context, chores: &Chores, last_cut: Instant, failures: u32) -> Result<bool> {
+/// Only running out of time earns the next try more. After refusals, a request that is lost must still be missed soon.
+async fn cut_if_due(context: &Context, chores: &Chores, last_cut: Instant, timeouts: &mut u32) -> Result<bool> {
     let Context { log, delta, store, settings, .. } = context;
     let (reports, catalog) = (log.reports().await?, log.snapshot().await?.catalog);
     let lacks = |lsn| catalog.checkpoint.as_ref().is_none_or(|checkpoint| checkpoint.cut < lsn);
@@ -49,10 +50,14 @@ async fn cut_if_due(context: &Context, chores: &Chores, last_cut: Instant, failu
     let cut = chores.propose(context, Maintenance::Cut).await?;
     let write = silt_delta::checkpoint::write(delta, store, log.ledger_at_cut(cut).await?);
     let allowed = settings.reply_timeout + Duration::from_secs(reports.untruncated_bytes / SLOWEST_BYTES_PER_SECOND);
-    let too_slow = |_| Error::retry(format!("the checkpoint at {cut} took too long"));
+    let allowed = patience(allowed, *timeouts);
+    let mut too_slow = |_| {
+        *timeouts += 1;
+        Error::retry(format!("the checkpoint at {cut} took too long"))
+    };
     let checkpoint = tokio::select! {
         biased;
-        written = timeout(patience(allowed, failures), write) => written.map_err(too_slow)??,
+        written = timeout(allowed, write) => written.map_err(&mut too_slow)??,
         () = until_overtaken(context, cut), if catalog.open_cut.is_none() => {
             tracing::info!(%cut, "folds have overtaken a checkpoint, which gives way to a later one");
             return Ok(false);
@@ -67,7 +72,7 @@ async fn cut_if_due(context: &Context, chores: &Chores, last_cut: Instant, failu
     // Each pin that is saved is progress that lasts, so each has the whole time.
     while let Some(at) = log.snapshot().await?.catalog.oldest_unsaved_pin().filter(|&at| at < cut) {
         let saving = save_pin(context, at, &checkpoint, last_saved);
-        last_saved = Some(timeout(patience(allowed, failures), saving).await.map_err(too_slow)??);
+        last_saved = Some(timeout(allowed, saving).await.map_err(&mut too_slow)??);
     }
     chores.propose(context, Maintenance::FinishCheckpoint(checkpoint)).await?;
     Ok(true)

@@ -83,6 +83,28 @@ fn a_job_whose_request_vanishes_is_soon_begun_again() {
     });
 }
 
+#[test]
+fn refusals_do_not_lengthen_the_wait_for_a_checkpoint_request_that_vanishes() {
+    let mut settings = Settings::default();
+    (settings.fold.tick, settings.fold.cut_interval) = (SECOND / 10, 2 * SECOND);
+    stage(settings, async |mut cluster, _| {
+        let (leader, network) = (cluster.leader().await, cluster.machines.world.network.clone());
+        for name in ["delta-1", "delta-2"] {
+            cluster.machines.kill(name).await;
+        }
+        sleep(20 * SECOND).await;
+        for name in ["delta-1", "delta-2"] {
+            network.cut_one_way(&leader, name);
+            cluster.machines.start(name);
+        }
+        sleep(4 * SECOND).await;
+        assert!(cluster.snapshot().await.catalog.checkpoint.is_none());
+        network.heal();
+        let finished = cluster.until("a checkpoint", |catalog| catalog.checkpoint.is_some());
+        timeout(15 * SECOND, finished).await.expect("the cut is still open");
+    });
+}
+
 /// After a power cut, every log node is like that for a while.
 #[test]
 fn a_delta_node_is_not_up_for_having_caught_up_with_a_log_node_that_lags() {
