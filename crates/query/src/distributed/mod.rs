@@ -82,6 +82,7 @@ struct Node {
     channels: Channels,
     leases: Arc<Leases>,
     avoided_until: Mutex<HashMap<NodeName, Instant>>,
+    warming: warming::Turns,
 }
 
 impl Distribution {
@@ -122,6 +123,7 @@ impl Distribution {
             channels,
             leases,
             avoided_until,
+            warming: warming::Turns::default(),
         }));
         routes.on(&this, Self::warm_output);
         routes.on(&this, Self::run_share);

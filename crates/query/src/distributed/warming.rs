@@ -20,6 +20,7 @@ use silt_core::{JobId, PartId, Result, TabletId};
 use silt_host::rpc::Request;
 use silt_log::WarmOutput;
 use silt_part::BLOCK_ROWS;
+use tokio::sync::Semaphore;
 
 use super::Distribution;
 use super::routing::Fleet;
@@ -33,6 +34,19 @@ const MAX_OCCASIONS_AT_ONCE: usize = 32;
 const PARTS_AT_ONCE: usize = 16;
 const BLOCKS_AT_ONCE: usize = 8;
 
+/// Bounds the blocks that are on their way, however many occasions overlap, as they do when many nodes leave.
+pub(super) struct Turns {
+    for_shares: Semaphore,
+    /// Apart, because a job waits for these.
+    for_new_files: Semaphore,
+}
+
+impl Default for Turns {
+    fn default() -> Self {
+        Self { for_shares: Semaphore::new(4), for_new_files: Semaphore::new(8) }
+    }
+}
+
 /// Asks a node what it has scanned lately.
 #[derive(Serialize, Deserialize)]
 pub struct ScannedLately;
@@ -43,9 +57,10 @@ impl Request for ScannedLately {
 }
 
 /// The blocks that route to this node under `now`, and did not under `before`.
-struct Gain {
+struct Gain<'a> {
     now: Fleet,
     before: Fleet,
+    turns: &'a Semaphore,
 }
 
 impl Distribution {
@@ -58,8 +73,7 @@ impl Distribution {
         for used in join_all(ask.collect_vec()).await.into_iter().flatten().flatten() {
             node.reader.usage().record(used.table, used.columns.into_iter(), used.is_spread);
         }
-        self.warm_tables(Gain { now: Fleet::new(peers.into_iter().chain([node.me.clone()])), before: Fleet::new([]) })
-            .await;
+        self.warm_tables(Fleet::new(peers.into_iter().chain([node.me.clone()])), Fleet::new([])).await;
     }
 
     /// Follows the catalog until it is dropped.
@@ -88,14 +102,14 @@ impl Distribution {
             self.forget_strangers(now);
             let names = |catalog| Fleet::up_in(catalog).map(|member| member.name.clone()).collect::<BTreeSet<_>>();
             if !names(before).is_subset(&names(now)) {
-                occasions.push(self.warm_tables(Gain { now: up(now), before: up(before) }).boxed());
+                occasions.push(self.warm_tables(up(now), up(before)).boxed());
             }
         }
         for (tablet, files) in new_files(before, now).into_values() {
             let table = now.tablets.get(&tablet).map(|tablet| tablet.table);
             let Some(used) = table.and_then(|table| self.0.reader.usage().of(table)) else { continue };
             let parts = files.iter().filter_map(|file| Part::of_file(tablet, file, 0).map(Arc::new)).collect_vec();
-            let (gain, now) = (Gain { now: up(now), before: Fleet::new([]) }, now.clone());
+            let (gain, now) = (self.new_files_in(now), now.clone());
             let reading = self.0.reader.reading_ahead(now.horizon);
             occasions.push(async move { note(self.warm(&reading, &now, &used, parts, &gain).await) }.boxed());
         }
@@ -109,7 +123,7 @@ impl Distribution {
         let Some(used) = reader.usage().of(tablet.table) else { return Ok(()) };
         let reading = reader.reading_ahead(job.begun);
         let new = output.files.iter().filter_map(|file| Part::of_file(tablet.id, file, 0).map(Arc::new)).collect();
-        let gain = Gain { now: Fleet::new(Fleet::up_in(&catalog)), before: Fleet::new([]) };
+        let gain = self.new_files_in(&catalog);
         // These tombstones are about to leave the delta, and would then have to come from the store.
         let published = output.bitmaps.iter().filter(|(file, _)| reader.has_read(PartId::File(*file)));
         let published =
@@ -118,8 +132,12 @@ impl Distribution {
         tokio::try_join!(self.warm(&reading, &catalog, &used, new, &gain), reading.tombstones(&published)).map(drop)
     }
 
-    async fn warm_tables(&self, gain: Gain) {
-        let reader = &self.0.reader;
+    fn new_files_in(&self, catalog: &Catalog) -> Gain<'_> {
+        Gain { now: Fleet::new(Fleet::up_in(catalog)), before: Fleet::new([]), turns: &self.0.warming.for_new_files }
+    }
+
+    async fn warm_tables(&self, now: Fleet, before: Fleet) {
+        let (reader, gain) = (&self.0.reader, Gain { now, before, turns: &self.0.warming.for_shares });
         let warm_all = async {
             let snapshot = reader.snapshot().await?;
             let reading = reader.reading_ahead(snapshot.lsn());
@@ -142,7 +160,7 @@ impl Distribution {
         catalog: &Catalog,
         used: &TableUse,
         parts: Vec<Arc<Part>>,
-        gain: &Gain,
+        gain: &Gain<'_>,
     ) -> Result<()> {
         let (me, Some(table)) = (&self.0.me.name, catalog.tables.get(&used.table)) else { return Ok(()) };
         let columns = &used.columns.iter().filter_map(|&id| table.schema.column(id).cloned()).collect_vec();
@@ -165,6 +183,7 @@ impl Distribution {
                 footer: footer.clone(),
             };
             for blocks in blocks.chunks(BLOCKS_AT_ONCE) {
+                let _turn = gain.turns.acquire().await;
                 if has_room() {
                     reading.vectors(&blocks.iter().map(id).collect_vec(), columns).await?;
                     metrics::counter!("silt_scan_blocks_warmed_total").increment(blocks.len() as u64);

@@ -80,6 +80,7 @@ impl Options {
         let total = self.cache_size.unwrap_or(2 * most_memory);
         settings.cache =
             CacheSettings { memory_bytes: total.min(most_memory), disk_bytes: total.saturating_sub(most_memory) };
+        settings.engine.memory_bytes = settings.engine.memory_bytes.min(size::memory_bytes() as usize / 4);
         settings.with(&self.set)
     }
 
