@@ -52,3 +52,4 @@ each new one, at the end. Bugs that were planted on purpose are not here.
 | Fetches of tombstones that waited for one another polled the one before once for each part, so behind a slow read the polls multiplied at every link. | A query node spun for minutes, and held up every query that used it. | 200 query nodes on 2 billion rows | A load is polled only when it has been woken. `loads_that_wait_behind_a_slow_one_do_not_poll_it_again_and_again`; [two-hundred-nodes](two-hundred-nodes.md) |
 | A lone `UPDATE` checked its rows again by key, and took a row whose key another statement had changed for a deleted one. | It skipped the row: an increment was not made. | The audit's third round, with no fault | The catalog says when a table's keys last changed, and the statement starts over. `an_update_follows_rows_whose_keys_change` |
 | The tables of clock changes end in 2099, and every later instant had that December's offset. | Times an hour out | Random queries | Later years borrow a year with the same weekdays; what Arrow computes is refused. `types.slt` |
+| A snapshot that could not be pinned in the log was only warned about, and its first query was answered. | It could be lost within its five minutes, with `40001`. | The audit's third round: a pause in that query | The transaction fails at once. The audit's `a_snapshot_is_paused_in_its_first_query` |

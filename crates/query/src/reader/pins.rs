@@ -60,7 +60,7 @@ impl Drop for Pinned {
 /// Pins a snapshot in the log if it is still open after a moment, or as soon as a client is to rely on it.
 pub struct Lasting {
     hurry: CancellationToken,
-    task: Option<AbortOnDropHandle<()>>,
+    task: Option<AbortOnDropHandle<Result<()>>>,
 }
 
 impl Lasting {
@@ -69,22 +69,21 @@ impl Lasting {
         let hurried = hurry.clone().cancelled_owned();
         let task = tokio::spawn(async move {
             tokio::time::timeout(LOGGED_AFTER, hurried).await.ok();
-            match log.pin(pinned.snapshot.lsn).await {
-                Ok(pin) => {
-                    pinned.logged.get_or_init(|| (pin, log));
-                    pinned.pins.unpin(pinned.snapshot.lsn);
-                }
-                Err(error) => tracing::warn!(%error, "a snapshot will last only while its replicas do"),
-            }
+            let pin = log.pin(pinned.snapshot.lsn).await;
+            let pin = pin.inspect_err(|error| tracing::warn!(%error, "a snapshot could not be pinned"))?;
+            pinned.logged.get_or_init(|| (pin, log));
+            pinned.pins.unpin(pinned.snapshot.lsn);
+            Ok(())
         });
         Self { hurry, task: Some(AbortOnDropHandle::new(task)) }
     }
 
-    pub async fn secure(&mut self) {
+    /// Fails if the snapshot cannot be promised, as when this node was paused before it could ask.
+    pub async fn secure(&mut self) -> Result<()> {
         self.hurry.cancel();
-        if let Some(task) = self.task.take() {
-            task.await.ok();
-        }
+        let Some(task) = self.task.take() else { return Ok(()) };
+        let pinned = task.await.map_err(Error::retry)?;
+        pinned.map_err(|error| Error::retry(error).context("the transaction's snapshot could not be kept"))
     }
 }
 

@@ -132,8 +132,10 @@ impl Session {
             }
             if ends_in_ready {
                 // A client that has sent more is not yet waiting to hear that its snapshot is open.
-                if let Some(lasting) = self.block.lasting.as_mut().filter(|_| !self.client.has_sent_more()) {
-                    lasting.secure().await;
+                if let Some(lasting) = self.block.lasting.as_mut().filter(|_| !self.client.has_sent_more())
+                    && let Err(error) = lasting.secure().await
+                {
+                    self.fail(&error);
                 }
                 self.ready();
             }
