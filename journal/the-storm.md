@@ -120,3 +120,35 @@ We guessed that `CHECKPOINT` had returned too soon. A traced replay showed other
 through LSN 431, and the table's last write was at 432. That commit was still on its way when the storm killed its
 client, so its tombstone rightly stayed. The storm now leaves at least a second between the two, and asserts what it
 did. An independent check agreed. Seeds 75,500 to 75,799 pass; the 100,000 have not been run again.
+
+## After pins in the log, leased holds and recycled segments
+
+**An independent check** read the changes to the fault tests from `f8332fd` to `e31dc37`. It found no limit, timing,
+workload or seed changed to hide a failure. But four changes had lost something, and `4e79320` and `440b42e` restore it.
+
+| change | verdict |
+|---|---|
+| The storm pins snapshots | **Weaker.** Its first pin stopped the collector for the rest of every seed. Now only odd seeds pin, and seeds 0 to 199 make 1,086 collections, not 742. |
+| Three tests of the leader's pins, replaced | **Weaker.** None had a member that fell silent under the leader that had heard it, and a pin could last 360 s, not 340. A leader made to keep dead members' reports passed both replacements, and now fails both. |
+| The test of the longest hold, replaced | **Weaker.** No writer outwaited a hold of 30 s any more. |
+| The log's crash test recycles segments | **Weaker.** No crash found spent segments still in place. It now runs both ways. |
+| `dead_set_bytes = 0`, the patient `random_faults`, `objects.rs`, `workers.rs` | As strict, or stricter. Half the storm's seeds keep the default. |
+
+At `4e79320` the storm caught all thirteen planted bugs, each in at least 10 seeds and first by seed 27. The new tests of
+a follower that falls behind, and of rows whose keys change, each fail with their fix taken out. The storm's clients are
+never patient, so only `random_faults` and `silt chaos` cover the beat.
+
+**Seeds 100,000 to 199,999,** which had not been run before:
+
+| commit | failed |
+|---|---|
+| `e31dc37` | 2, below. Neither was a wrong answer or a lost write. |
+| `5f1a954`, with both fixed | none, in 2.0 million faults, 13.7 million commits, 15.1 million checked reads and 324,803 of pinned snapshots |
+
+- **Seed 175917 was a stall.** Three checkpoints were refused, and each doubled the time allowed for the next. The fourth
+  began during a cut and heard nothing, and packs are now asked for only once, so it stayed open for 40 s. Now only
+  running out of time doubles it. Several silences in a row still make a long wait: nothing asks a replica whether it is
+  packing, as the steward asks a runner.
+- **Seed 105255 was a race in the test.** Its small log reached its budget, so an unsaved pin was rightly given up, in the
+  middle of a read of it, and a file was collected 250 ms later. The test looked at the pin only before reading. It now
+  looks again after an error, with the same excuse and no other.
