@@ -9,6 +9,8 @@ from workloads import WORKLOADS
 
 RETRYABLE = {"40001", "40003", "53000", "broken", "57P01"}
 LAST_READS = ["feed read", "receipts", "list read", "cell read", "version read", "total", "shape read"]
+LAST_READS += ["tile read", "token read"]
+LONE_STATEMENTS = ["append", "cell", "move"]
 
 
 def check_errors(ops):
@@ -28,8 +30,16 @@ def check_ending(ops):
             yield "recovery", f"the last {kind} failed or is missing", last
 
 
-def violations(ops):
-    for check in [workload.check for workload in WORKLOADS] + [check_errors, check_ending]:
+def check_calm(ops):
+    """With nothing broken, a lone statement has no reason to fail, and a snapshot none to end."""
+    for kind in LONE_STATEMENTS + ["read again", "late tile read"]:
+        for op in ops[kind]:
+            if op.code:
+                yield "never fails because of others", op.message, op
+
+
+def violations(ops, calm=False):
+    for check in [workload.check for workload in WORKLOADS] + [check_errors, check_ending] + [check_calm] * calm:
         yield from check(ops)
 
 
@@ -50,6 +60,8 @@ def describe(ops):
         ends = sorted(op.end for op in history.ok(ops[kind]) if not op.client.startswith("last"))
         stalls = [f"{b - a:.1f} s at {a - zero:.0f}" for a, b in zip(ends, ends[1:]) if b - a > 1]
         print(f"no {kind} succeeded for:", ", ".join(stalls))
+    plans = history.ok(ops["tile plan"])
+    print(f"{sum(op.reused for op in plans)} of {len(plans)} explained tiles reused a summary")
     ages = [op.start - op.first["start"] for op in history.ok(ops["read again"])]
     print(f"oldest snapshot read: {max(ages, default=0):.0f} s; the clock started at {zero:.0f}")
 
@@ -57,9 +69,11 @@ def describe(ops):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("record")
-    ops = history.load(parser.parse_args().record)
+    parser.add_argument("--calm", action="store_true", help="nothing was broken during the run")
+    options = parser.parse_args()
+    ops = history.load(options.record)
     describe(ops)
-    broken = history.group(violations(ops), lambda violation: violation[0])
+    broken = history.group(violations(ops, options.calm), lambda violation: violation[0])
     for promise, cases in broken.items():
         print(f"\nBROKEN: {promise}, {len(cases)} times")
         for _, what, op in cases[:3]:

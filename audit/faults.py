@@ -6,6 +6,7 @@ import os
 import random
 import shutil
 import signal
+import subprocess
 import time
 from pathlib import Path
 
@@ -51,6 +52,17 @@ def corrupt(cluster, node, rng):
 
 
 @contextlib.contextmanager
+def roll_back(cluster, node, rng):
+    """Puts its folder back by a few seconds."""
+    with pause(cluster, node, rng):
+        subprocess.run(["cp", "-a", node["dir"], old := node["dir"] + ".old"], check=True)
+    time.sleep(rng.uniform(0.2, 3))
+    with wipe(cluster, node, rng):
+        os.rename(old, node["dir"])
+        yield
+
+
+@contextlib.contextmanager
 def store_away(cluster, node, rng):
     cluster.store_faults(outage=True)
     yield
@@ -63,6 +75,7 @@ def main():
     parser.add_argument("folder")
     parser.add_argument("--seconds", type=float, default=60)
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--scale-deltas", action="store_true", help="this waits for open snapshots, so keep them short")
     options = parser.parse_args()
     cluster, rng, deadline = (
         Cluster(options.binary, options.folder),
@@ -75,7 +88,7 @@ def main():
             for role in rng.sample(["log", "delta", "query"], 2):
                 nodes = cluster.nodes(role)
                 node = rng.choice(nodes + [node for node in nodes if node["leader"]])
-                fault = rng.choice([pause, pause, kill, wipe, corrupt, store_away])
+                fault = rng.choice([pause, pause, kill, wipe, corrupt, roll_back, store_away])
                 print(
                     f"{time.monotonic():.0f} {fault.__name__} {node['name']}{' (leader)' * bool(node['leader'])}",
                     flush=True,
@@ -87,6 +100,15 @@ def main():
         if rng.random() < 0.4:
             print(f"{time.monotonic():.0f} scale {(count := rng.randint(2, 4))}", flush=True)
             cluster.silt("scale", count)
+        if options.scale_deltas and rng.random() < 0.2:
+            print(f"{time.monotonic():.0f} scale_deltas {(count := rng.randint(2, 4))}", flush=True)
+            cluster.silt("scale", "--role", "delta", count)
+        if rng.random() < 0.1:
+            print(f"{time.monotonic():.0f} wipe_every_delta_node", flush=True)
+            with contextlib.ExitStack() as faults:
+                for node in cluster.nodes("delta"):
+                    faults.enter_context(wipe(cluster, node, rng))
+            cluster.settle()
 
 
 if __name__ == "__main__":

@@ -4,8 +4,11 @@ import argparse
 import contextlib
 import datetime
 import decimal
+import itertools
 import json
+import operator
 import os
+import random
 import re
 import shutil
 import signal
@@ -15,7 +18,8 @@ import threading
 import time
 import traceback
 import uuid
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
+from functools import partial
 from pathlib import Path
 
 import boto3
@@ -277,6 +281,199 @@ def a_snapshot_outlasts_a_pause_and_a_restart(cluster):
         time.sleep(1)
     os.kill(pid, signal.SIGCONT)
     expect(answer(db, "SELECT count(x) FROM t"), "[(100000,)]")
+
+
+def open_snapshot(cluster):
+    """Returns a connection whose snapshot has rows both in files and in the delta, and a check of it."""
+    db, other = cluster.connect(0), cluster.connect(1)
+    fill(other)
+    other.execute("CHECKPOINT")
+    other.execute("DELETE FROM t WHERE k <= 10; UPDATE t SET x = 'new' WHERE k <= 1000")
+    db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT 1 FROM t LIMIT 1")
+    query = "SELECT count(x), count(*) FILTER (WHERE x = 'new') FROM t"
+    return other, lambda: expect(answer(db, query), "[(99990, 990)]")
+
+
+def rewrite(db, times, pause_s=0):
+    for _ in range(times):
+        db.execute("UPDATE t SET x = NULL")
+        db.execute("CHECKPOINT")
+        time.sleep(pause_s)
+
+
+def restart_deltas(cluster, wipe):
+    cluster.kill(*cluster.nodes("delta"))
+    for node in cluster.nodes("delta") if wipe else []:
+        shutil.rmtree(node["dir"])
+    cluster.silt("up")
+
+
+@probe("--set", "fold.cut_interval_ms=2000")
+def a_snapshot_outlasts_both_delta_nodes(cluster):
+    other, check = open_snapshot(cluster)
+    for wipe in (False, True):
+        rewrite(other, 8)
+        time.sleep(12)
+        restart_deltas(cluster, wipe)
+        check()
+
+
+@probe("--set", "fold.cut_interval_ms=2000,fold.collect_interval_ms=1000,fold.sweep_interval_ms=3000")
+def a_snapshot_outlasts_five_minutes_of_everything(cluster):
+    """Its node is paused throughout, and has read next to nothing, so it has nothing cached."""
+    (other, check), deadline = open_snapshot(cluster), time.monotonic() + 300
+    os.kill(pid := cluster.nodes("query")[0]["pid"], signal.SIGSTOP)
+    try:
+        for role in ("delta", "log", "delta"):
+            rewrite(other, 8, 3)
+            cluster.kill(*(nodes := cluster.nodes(role)))
+            for node in nodes:
+                if role == "delta":
+                    shutil.rmtree(node["dir"])
+                cluster.silt("start", node["name"])
+            until(lambda: answer(other, "UPDATE t SET x = NULL").startswith("UPDATE"))
+        other.execute("TRUNCATE t; INSERT INTO t VALUES (1)")
+        while time.monotonic() < deadline:
+            rewrite(other, 1, 1)
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    check()
+
+
+@probe()
+def writers_go_on_when_a_holder_dies(cluster):
+    """An update of every key keeps losing, so it makes the others wait. Then its node is paused or killed."""
+    rows, writer, waits = 1_000_000, cluster.connect(1), []
+    writer.execute("CREATE TABLE t (k BIGINT PRIMARY KEY, id BIGINT, n BIGINT, moves BIGINT)")
+    writer.execute(f"INSERT INTO t SELECT k, k, 0, 0 FROM generate_series(1, {rows}) k")
+    move, outcomes = f"UPDATE t SET k = k + {rows}, moves = moves + 1", []
+    with ThreadPoolExecutor(2) as pool:
+        for fault in (None, signal.SIGSTOP, signal.SIGKILL):
+            moving, node, struck = pool.submit(answer, cluster.connect(0), move), cluster.nodes("query")[0], False
+            while not moving.done() and not struck:
+                start = time.monotonic()
+                write = pool.submit(answer, writer, "UPDATE t SET n = n + 1 WHERE id = 1")
+                if struck := fault and not wait([write], 0.4).done:
+                    os.kill(node["pid"], fault)
+                expect(write.result(), "UPDATE 1")
+                waits.append((struck, time.monotonic() - start))
+            assert struck or not fault, "no writer was made to wait"
+            if fault == signal.SIGSTOP:
+                os.kill(node["pid"], signal.SIGCONT)
+            outcomes.append(moving.result())
+    print("        waits for a lost holder:", [f"{seconds:.1f} s" for struck, seconds in waits if struck])
+    assert outcomes[:2] == [f"UPDATE {rows}"] * 2, outcomes
+    expect(
+        answer(writer, "SELECT count(*), count(DISTINCT id), sum(n), max(moves) - min(moves), min(moves) >= 2 FROM t"),
+        repr([(rows, rows, len(waits), 0, True)]),
+    )
+
+
+@probe()
+def an_update_follows_a_row_whose_key_changes(cluster):
+    """As in PostgreSQL. The row has `tag = 1` at every moment, so each statement counts it."""
+    cluster.connect().execute("CREATE TABLE t (k INT PRIMARY KEY, tag INT, n INT); INSERT INTO t VALUES (0, 1, 0)")
+
+    def repeat(node, change):
+        db = cluster.connect(node)
+        return sum(db.execute(f"UPDATE t SET {change} WHERE tag = 1").rowcount for _ in range(300))
+
+    with ThreadPoolExecutor(2) as pool:
+        expect(repr(list(pool.map(repeat, (0, 1), ("k = k + 1", "n = n + 1")))), "[300, 300]")
+    expect(answer(cluster.connect(), "SELECT k, n FROM t"), "[(300, 300)]")
+
+
+@probe()
+def a_key_is_taken_once(cluster):
+    """Two statements race to move a row onto the same free key, or to claim it. Only one may be told that it did."""
+    a, b, rounds = cluster.connect(0), cluster.connect(1), 600
+    a.execute("CREATE TABLE t (k INT PRIMARY KEY) WITH (tablets = 4)")
+    a.execute(f"INSERT INTO t SELECT -k FROM generate_series(1, {2 * rounds}) k")
+    with ThreadPoolExecutor(2) as pool:
+        for k in range(1, rounds + 1):
+            move = f"UPDATE t SET k = {k} WHERE k = -{k + rounds}"
+            rival = [move, f"BEGIN; {move}; COMMIT", f"INSERT INTO t VALUES ({k}) ON CONFLICT DO NOTHING"][k % 3]
+            before = a.execute("SELECT count(*) FROM t").fetchone()[0]
+            got = list(pool.map(answer, (a, b), (f"UPDATE t SET k = {k} WHERE k = -{k}", rival)))
+            b.execute("ROLLBACK")
+            expect(answer(a, "SELECT count(*) FROM t"), f"[({before + got.count('INSERT 0 1')},)]")
+            assert got[0] == "UPDATE 1" or got[0].startswith("!23505"), got
+
+
+@probe("--set", "fold.least_dead_bytes=5000")
+def files_hold_what_was_written(cluster):
+    """Each type in each distribution that a file might encode or prune differently, read from a cold cache."""
+    rng, rows, day = random.Random(3), 150_000, datetime.timedelta(1)
+    types = {  # A value for each number from -2**63 to 2**63 - 1.
+        "BOOLEAN": lambda n: n % 2 == 0,
+        "SMALLINT": lambda n: (n + 2**15) % 2**16 - 2**15,
+        "INT": lambda n: (n + 2**31) % 2**32 - 2**31,
+        "BIGINT": lambda n: n,
+        "DOUBLE PRECISION": lambda n: n / 7,
+        "NUMERIC(9, 2)": lambda n: decimal.Decimal(f"{n % 10**9 - 5 * 10**8}e-2"),
+        "NUMERIC(38, 4)": lambda n: decimal.Decimal(f"{n * abs(n)}e-4"),
+        "TEXT": lambda n: "é" * (n % 40) + str(n)[: n % 23],
+        "BYTEA": lambda n: b"\xff" * (n % 70) + b"\0" * (n % 3),
+        "UUID": lambda n: uuid.UUID(int=n**3 % 2**128),
+        "DATE": lambda n: datetime.date(1, 1, 1) + n % 3_000_000 * day,
+        "TIMESTAMP": lambda n: datetime.datetime(1, 1, 1) + datetime.timedelta(microseconds=n % (3 * 10**17)),
+    }
+    anything = partial(rng.randrange, -(2**63), 2**63)
+    distributions = [
+        lambda k: anything(),
+        lambda k: k // 1000 - 70,
+        lambda k: rng.choice([None, -(2**63), 2**63 - 1, 0]),
+        lambda k: 5 if k < 70_000 else None if k < 140_000 else anything(),
+    ]
+    db, columns = cluster.connect(), list(itertools.product(types, distributions))
+    db.execute(f"CREATE TABLE t (k INT PRIMARY KEY, {', '.join(f'c{i} {c[0]}' for i, c in enumerate(columns))})")
+    table = {}
+    for keys in (range(rows), rng.sample(range(rows), rows // 2)):
+        with db.cursor().copy("COPY t FROM STDIN") as copy:
+            for k in keys:
+                table[k] = (k, *[None if (n := draw(k)) is None else types[type](n) for type, draw in columns])
+                copy.write_row(table[k])
+        db.execute("CHECKPOINT")
+    cluster.silt("down")
+    shutil.rmtree(cluster.nodes("query")[0]["dir"])
+    cluster.silt("up")
+    db = cluster.connect()
+    for i, (type, _) in enumerate(columns):
+        values = [row[i + 1] for row in table.values() if row[i + 1] is not None]
+        for value in (min(values), max(values), rng.choice(values)):
+            for sign, test in [("=", operator.eq), ("<", operator.lt), (">=", operator.ge)]:
+                got = db.execute(f"SELECT count(*) FROM t WHERE c{i} {sign} %s", (value,)).fetchone()[0]
+                assert got == sum(test(other, value) for other in values), (type, i, sign, value, got)
+    assert db.execute("SELECT * FROM t ORDER BY k", binary=True).fetchall() == list(table.values()), "rows differ"
+
+
+@probe()
+def plans_follow_the_schema(cluster):
+    """One node changes what a name means while the other keeps asking the same query, with other literals."""
+    db, other = cluster.connect(0), cluster.connect(1)
+    create = "CREATE TABLE {} (k INT PRIMARY KEY, {}); INSERT INTO {} (k, a, b) SELECT k, {} FROM generate_series(1, 9) k"
+    changes = [  # And then what `a` holds, for key k.
+        (create.format("t", "a INT, b INT", "t", "k, -k"), lambda k: k),
+        ("ALTER TABLE t RENAME a TO c; ALTER TABLE t RENAME b TO a", lambda k: -k),
+        ("ALTER TABLE t ALTER a TYPE BIGINT; UPDATE t SET a = k + 5000000000", lambda k: k + 5000000000),
+        ("ALTER TABLE t DROP a; ALTER TABLE t ADD a INT DEFAULT 7", lambda k: 7),
+        ("TRUNCATE t; INSERT INTO t (k, a) SELECT k, 2 * k FROM generate_series(1, 9) k", lambda k: 2 * k),
+        ("DROP TABLE t; " + create.format("t", "b INT, a INT", "t", "3 * k, 0"), lambda k: 3 * k),
+        (create.format("u", "a INT, b INT", "u", "4 * k, 0") + "; DROP TABLE t; ALTER TABLE u RENAME TO t", lambda k: 4 * k),
+        ("ALTER TABLE t RENAME TO u; CREATE VIEW t AS SELECT k, a + 1 AS a FROM u", lambda k: 4 * k + 1),
+        ("DROP VIEW t; CREATE VIEW t AS SELECT k, a + 2 AS a FROM u", lambda k: 4 * k + 2),
+    ]
+    for change, a in changes:
+        other.execute(change)
+        for mode, spread in itertools.product(["auto", "force_generic_plan"], ["never", "always"]):
+            db.execute(f"SET plan_cache_mode = {mode}; SET silt.distribute = {spread}")
+            for x in [*range(1, 10), 2.5, -1, 2**31, 2**63]:
+                keys = [k for k in range(1, 10) if k >= x]
+                wanted = [(len(keys), max(map(a, keys), default=None))]
+                expect(answer(db, f"SELECT count(*), max(a) FROM t WHERE k >= {x}"), repr(wanted))
+                expect(answer(db, f"SELECT a FROM t WHERE k = {x}"), repr([(a(x),)] if x in keys else []))
+    other.execute("DROP VIEW t")
+    expect(answer(db, "SELECT a FROM t WHERE k = 1"), "!42P01")
 
 
 @probe()

@@ -4,7 +4,7 @@ import unittest
 
 import check
 from history import Op, group
-from workloads import bank, cells, feeds, lists, shapes, versions
+from workloads import bank, cells, feeds, lists, shapes, tiles, tokens, versions
 
 
 def op(kind, start, outcome="ok", **fields):
@@ -129,6 +129,34 @@ class Others(unittest.TestCase):
         self.assertEqual(broken(shapes.check, write, read), set())
         read.rows[0][1] = 1
         self.assertEqual(broken(shapes.check, write, read), {"schema changes"})
+
+    def test_a_wrong_tile_or_returned_row(self):
+        model = tiles.Model()
+        model.advance()
+        write = op("tile", 0, n=1, attempt=1, returned=[None])
+        read = op("tile read", 2, n=1, shape=1, x=2, extreme=True)
+        read.rows = model.answer(read)
+        self.assertEqual(broken(tiles.check, write, read), set())
+        read.rows[0][3] += 1
+        write.returned = [[[1, 1]]]
+        self.assertEqual(broken(tiles.check, write, read), {"reuse", "returning"})
+
+    def test_tokens(self):
+        def move(start, n):
+            return op("move", start, tokens=[0], count=1, rows=[[0, n]])
+
+        for promises, history in [
+            (set(), [move(0, 2), move(0.5, 1)]),
+            ({"lost update"}, [move(0, 1), move(0.5, 1)]),
+            ({"lost or stale"}, [move(0, 1), op("token read", 2, rows=[[t, 0] for t in range(tokens.TOKENS)])]),
+            ({"never written"}, [move(0, 2)]),
+            ({"one version a key"}, [op("token read", 0, rows=[[0, 0]])]),
+            ({"rows are checked again"}, [op("move", 0, tokens=[0], count=0, rows=None)]),
+        ]:
+            self.assertEqual(broken(tokens.check, *history), promises)
+
+    def test_a_lone_statement_that_fails_in_calm(self):
+        self.assertTrue(broken(check.check_calm, op("move", 0, "refused", code="40001", message="")))
 
     def test_errors(self):
         for code, promises in [("40001", set()), ("XX000", {"error codes"}), ("hung", {"no request waits forever"})]:
