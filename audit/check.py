@@ -30,6 +30,14 @@ def check_ending(ops):
             yield "recovery", f"the last {kind} failed or is missing", last
 
 
+def check_snapshots(ops):
+    """Only a full delta or log may end a snapshot."""
+    if not any(op.code == "53000" for some in ops.values() for op in some):
+        for op in ops["read again"] + ops["late tile read"]:
+            if op.code and "too old" in op.message:
+                yield "a snapshot lasts", op.message, op
+
+
 def check_calm(ops):
     """With nothing broken, a lone statement has no reason to fail, and a snapshot none to end."""
     for kind in LONE_STATEMENTS + ["read again", "late tile read"]:
@@ -39,7 +47,8 @@ def check_calm(ops):
 
 
 def violations(ops, calm=False):
-    for check in [workload.check for workload in WORKLOADS] + [check_errors, check_ending] + [check_calm] * calm:
+    general = [check_errors, check_ending, check_snapshots] + [check_calm] * calm
+    for check in [workload.check for workload in WORKLOADS] + general:
         yield from check(ops)
 
 

@@ -384,6 +384,26 @@ def an_update_follows_a_row_whose_key_changes(cluster):
 
 
 @probe()
+def a_delete_follows_a_row_whose_key_changes(cluster):
+    """Two consumers empty a queue whose keys keep changing. Each item is deleted once, and returned once if asked."""
+    db, items = cluster.connect(), 400
+    db.execute("CREATE TABLE t (k BIGINT PRIMARY KEY, id INT)")
+    db.execute(f"INSERT INTO t SELECT k, k FROM generate_series(0, {items - 1}) k")
+
+    def consume(node):
+        db = cluster.connect(node)
+        sql = "DELETE FROM t WHERE id = {}" + " RETURNING id" * node
+        return [db.execute(sql.format(id)).rowcount for id in range(items) if id % 3 != node]
+
+    with ThreadPoolExecutor(2) as pool:
+        consumers = [pool.submit(consume, node) for node in (0, 1)]
+        while wait(consumers, 0.005).not_done:
+            db.execute(f"UPDATE t SET k = k + {items}")
+    deleted = sum(sum(consumer.result()) for consumer in consumers)
+    expect(answer(db, f"SELECT {deleted}, count(*) FROM t"), f"[({items}, 0)]")
+
+
+@probe()
 def a_key_is_taken_once(cluster):
     """Two statements race to move a row onto the same free key, or to claim it. Only one may be told that it did."""
     a, b, rounds = cluster.connect(0), cluster.connect(1), 600
@@ -451,15 +471,16 @@ def files_hold_what_was_written(cluster):
 def plans_follow_the_schema(cluster):
     """One node changes what a name means while the other keeps asking the same query, with other literals."""
     db, other = cluster.connect(0), cluster.connect(1)
-    create = "CREATE TABLE {} (k INT PRIMARY KEY, {}); INSERT INTO {} (k, a, b) SELECT k, {} FROM generate_series(1, 9) k"
+    create = """CREATE TABLE {0} (k INT PRIMARY KEY, {1});
+                INSERT INTO {0} (k, a, b) SELECT k, {2} FROM generate_series(1, 9) k""".format
     changes = [  # And then what `a` holds, for key k.
-        (create.format("t", "a INT, b INT", "t", "k, -k"), lambda k: k),
+        (create("t", "a INT, b INT", "k, -k"), lambda k: k),
         ("ALTER TABLE t RENAME a TO c; ALTER TABLE t RENAME b TO a", lambda k: -k),
         ("ALTER TABLE t ALTER a TYPE BIGINT; UPDATE t SET a = k + 5000000000", lambda k: k + 5000000000),
         ("ALTER TABLE t DROP a; ALTER TABLE t ADD a INT DEFAULT 7", lambda k: 7),
         ("TRUNCATE t; INSERT INTO t (k, a) SELECT k, 2 * k FROM generate_series(1, 9) k", lambda k: 2 * k),
-        ("DROP TABLE t; " + create.format("t", "b INT, a INT", "t", "3 * k, 0"), lambda k: 3 * k),
-        (create.format("u", "a INT, b INT", "u", "4 * k, 0") + "; DROP TABLE t; ALTER TABLE u RENAME TO t", lambda k: 4 * k),
+        ("DROP TABLE t; " + create("t", "b INT, a INT", "3 * k, 0"), lambda k: 3 * k),
+        (create("u", "a INT, b INT", "4 * k, 0") + "; DROP TABLE t; ALTER TABLE u RENAME TO t", lambda k: 4 * k),
         ("ALTER TABLE t RENAME TO u; CREATE VIEW t AS SELECT k, a + 1 AS a FROM u", lambda k: 4 * k + 1),
         ("DROP VIEW t; CREATE VIEW t AS SELECT k, a + 2 AS a FROM u", lambda k: 4 * k + 2),
     ]

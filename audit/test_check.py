@@ -158,6 +158,11 @@ class Others(unittest.TestCase):
     def test_a_lone_statement_that_fails_in_calm(self):
         self.assertTrue(broken(check.check_calm, op("move", 0, "refused", code="40001", message="")))
 
+    def test_a_lost_snapshot(self):
+        lost = op("read again", 0, "refused", code="40001", message="the snapshot is too old")
+        self.assertEqual(broken(check.check_snapshots, lost), {"a snapshot lasts"})
+        self.assertEqual(broken(check.check_snapshots, lost, op("feed", 0, "refused", code="53000")), set())
+
     def test_errors(self):
         for code, promises in [("40001", set()), ("XX000", {"error codes"}), ("hung", {"no request waits forever"})]:
             self.assertEqual(broken(check.check_errors, op("cell", 0, "refused", code=code, message="")), promises)
