@@ -340,6 +340,28 @@ def a_snapshot_outlasts_five_minutes_of_everything(cluster):
     check()
 
 
+@probe("--set", "fold.cut_interval_ms=2000")
+def a_snapshot_is_paused_in_its_first_query(cluster):
+    """That query may fail. If it is answered, the snapshot must last."""
+    db, other, pid = cluster.connect(0), cluster.connect(1), cluster.nodes("query")[0]["pid"]
+    fill(other)
+    db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
+    slow = "SELECT max(md5(n::text)) FROM generate_series(1, 10000000) n"
+    with ThreadPoolExecutor(1) as pool:
+        first = pool.submit(answer, db, slow)
+        time.sleep(0.2)
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            assert not first.done(), "the first query is too quick"
+            rewrite(other, 8, 2)
+        finally:
+            os.kill(pid, signal.SIGCONT)
+    if not first.result().startswith("!40001"):
+        expect(first.result(), "")
+        restart_deltas(cluster, wipe=False)
+        expect(answer(db, "SELECT count(x) FROM t"), "[(100000,)]")
+
+
 @probe()
 def writers_go_on_when_a_holder_dies(cluster):
     """An update of every key keeps losing, so it makes the others wait. Then its node is paused or killed."""
