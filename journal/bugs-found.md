@@ -53,6 +53,6 @@ each new one, at the end. Bugs that were planted on purpose are not here.
 | A lone `UPDATE` checked its rows again by key, and took a row whose key another statement had changed for a deleted one. | It skipped the row: an increment was not made. | The audit's third round, with no fault | The catalog says when a table's keys last changed, and the statement starts over. `an_update_follows_rows_whose_keys_change` |
 | The tables of clock changes end in 2099, and every later instant had that December's offset. | Times an hour out | Random queries | Later years borrow a year with the same weekdays; what Arrow computes is refused. `types.slt` |
 | A snapshot that could not be pinned in the log was only warned about, and its first query was answered. | It could be lost within its five minutes, with `40001`. | The audit's third round: a pause in that query | The transaction fails at once. The audit's `a_snapshot_is_paused_in_its_first_query` |
-| A query node holds gigabytes beside its cache while it warms a large share, whatever the machine has. | Eight nodes of 4 GiB were all killed when a fleet shrank to them, three times of three. | `elastic` on 2 billion rows | **Open.** [two-hundred-nodes](two-hundred-nodes.md#elastic) |
+| A query node holds gigabytes beside its cache while it warms a large share, whatever the machine has. | Eight nodes of 4 GiB were all killed when a fleet shrank to them, three times of three. | `elastic` on 2 billion rows | One cause is mended: every departure began a warm-up of its own. **Not run again at that size, so still open.** [two-hundred-nodes](two-hundred-nodes.md#elastic) |
 | Rule 3 of the benchmark compared two gauges that no node had. | It could not see a delta over its budget, unless a write was refused. | Reading | The gauges exist, and the rule fails without them. `steadiness_needs_every_figure_to_be_read_and_level` |
 | A refused checkpoint doubled the time allowed for the next, as if it had been slow. | A request that was then lost kept the cut open for 40 s or more, and the log grew. | The storm, seed 175917 | Only timeouts double it. `refusals_do_not_lengthen_the_wait_for_a_checkpoint_request_that_vanishes`; [the-storm](the-storm.md) |

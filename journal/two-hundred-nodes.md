@@ -113,6 +113,12 @@ Then 199 nodes took 550,000 changes a second, working off the backlog, but start
 When they shrank to 8, all eight were gone again within 80 s, and the one that we looked at had been killed at 3.8 GB. **So a smaller
 cache is no cure.**
 
+**One cause was found afterwards.** Each node that leaves starts a warm-up on those that stay, up to 32 at once, and each of those had
+128 blocks on their way. They now share one bound of 32 blocks. On one machine, with 50 million orders and 256 MiB of cache in memory, we
+stopped 14 of 16 query nodes 150 ms apart. The two that stayed grew by 1.4 and 1.1 GB before, and by 0.5 each after (one run of
+each). The limit for sorts and joins was also 4 GiB on any machine, and is now at most a quarter of it. Cold scans' read-ahead is still
+bounded only for each scan, and not for the node. So this may not be enough, and it has no test.
+
 Rule 1 held: the claims of all 457 answers, and the rows of the 26 that were replayed. All of those were tiles of an hour or less.
 Whether any tablet moved was not judged, since no node was left to ask. With 199 nodes the delta nodes sent up to 330 MB/s, and the
 query nodes grew to 2.5 GiB each. In the chart, a wait that was infinite is drawn at 60 s.
