@@ -30,6 +30,18 @@ runs, of 900 s each, at `049da77`.
 | 160 minutes | 3,761 | 2,200,415 | 14,541 | 3,600 | 0 |
 | 120 minutes | 2,927 | 1,594,169 | 10,901 | 2,767 | 0 |
 
+An independent check later ran new seeds on five 8-core VMs: ten runs of 840 s, two to a machine, and then fifteen of
+480 s, three to a machine. Seven of the 25 had the default settings.
+
+| commit | seeds | time | faults | acknowledged | refused | unknown | runs that failed |
+|---|---|---|---|---|---|---|---|
+| `e31dc37` | 7598 to 7607 | 140 minutes | 3,394 | 1,982,714 | 12,962 | 2,633 | 0 |
+| `38b2ade` | 8897 to 8911 | 120 minutes | 2,751 | 1,387,202 | 10,682 | 2,575 | **1** |
+
+**Seed 8901 hung.** Six seconds after every node had restarted, a query node woke from a pause of 3.3 s. Within four
+seconds all nine clients of one workload were waiting on it, and none was answered in 120 s. Its other clients went on, new
+requests worked once the first had been given up, and no row was wrong. We have no stacks, and a seed does not replay the timing.
+
 **A wrong guess.** We expected the first runs to fail, and they did not. That says less than it seems to. The log, delta
 and fold had already met their own simulations, and the independent audit then found things that these clients never
 try: a resend whose statements fail the second time, for one. A checker written by the authors shares their blind spots.
