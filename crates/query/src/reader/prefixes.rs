@@ -14,6 +14,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, Wake, Waker};
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, WeakShared, join_all, try_join_all};
@@ -22,6 +23,8 @@ use parking_lot::Mutex;
 use silt_core::{Error, PartId, Result};
 
 use super::entry::{Cache, Entry, Item, Key};
+
+const NUDGE_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) struct Prefixes {
     cache: Cache,
@@ -174,6 +177,9 @@ impl Prefixes {
 
 /// A load waits for the one before it once for each prefix that they share, and every poll of a [`Shared`] goes through
 /// to what is inside. Behind one slow fetch, ten loads of ten prefixes would poll the first of them a billion times.
+///
+/// It also wakes itself now and then. A [`Shared`] that is woken in mid-poll leaves the next poll to the waiter that is
+/// polling it. If that one is then cancelled, the others sleep on, and no later query's poll would get through to it.
 fn only_when_woken<F: Future + Unpin>(mut future: F) -> impl Future<Output = F::Output> {
     struct Alarm(AtomicBool, AtomicWaker);
     impl Wake for Alarm {
@@ -184,8 +190,12 @@ fn only_when_woken<F: Future + Unpin>(mut future: F) -> impl Future<Output = F::
     }
     let alarm = Arc::new(Alarm(AtomicBool::new(true), AtomicWaker::new()));
     let waker = Waker::from(alarm.clone());
+    let mut nudges = tokio::time::interval_at(tokio::time::Instant::now() + NUDGE_INTERVAL, NUDGE_INTERVAL);
     std::future::poll_fn(move |context| {
         alarm.1.register(context.waker());
+        while nudges.poll_tick(context).is_ready() {
+            alarm.0.store(true, Ordering::Release);
+        }
         match alarm.0.swap(false, Ordering::AcqRel) {
             true => future.poll_unpin(&mut Context::from_waker(&waker)),
             false => Poll::Pending,
@@ -199,11 +209,9 @@ fn covers(prefix: Option<&Prefix>, want: &Key) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::ops::Range;
-    use std::time::Duration;
-
     use silt_core::{ChunkId, Class, ColumnId, Datum, Epoch, TabletId};
     use silt_part::Vector;
+    use std::ops::Range;
 
     use super::*;
 
@@ -271,6 +279,26 @@ mod tests {
         };
         try_join_all((1..=12).map(read)).await.unwrap();
         assert!(*polls.lock() < 200, "{} polls", polls.lock());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_load_goes_on_though_the_waiter_that_was_to_poll_its_predecessor_is_cancelled() {
+        let next = Arc::new(Mutex::new(None::<BoxFuture<'static, ()>>));
+        let (racer, mut is_first_poll) = (next.clone(), true);
+        let first = std::future::poll_fn(move |context| {
+            if !std::mem::take(&mut is_first_poll) {
+                return Poll::Ready(());
+            }
+            // As on two threads: it is woken, and the next load looks at it, before this poll has ended.
+            context.waker().wake_by_ref();
+            assert!(racer.lock().as_mut().unwrap().now_or_never().is_none());
+            Poll::Pending
+        });
+        let first = first.boxed().shared();
+        *next.lock() = Some(only_when_woken(first.clone()).boxed());
+        assert!(first.now_or_never().is_none());
+        let next = next.lock().take().unwrap();
+        tokio::time::timeout(4 * NUDGE_INTERVAL, next).await.unwrap();
     }
 
     #[tokio::test(start_paused = true)]
