@@ -42,6 +42,11 @@ An independent check later ran new seeds on five 8-core VMs: ten runs of 840 s, 
 seconds all nine clients of one workload were waiting on it, and none was answered in 120 s. Its other clients went on, new
 requests worked once the first had been given up, and no row was wrong. We have no stacks, and a seed does not replay the timing.
 
+**Its cause is not confirmed.** Two readers, apart, found the same bug that fits, and each showed it in a unit test. A shared
+load that is woken while one waiter polls it relies on that waiter to poll again. If it is cancelled first, the others sleep
+on, and since `58f5cec` neither a timer nor a later query could rouse them. With `2a56e0a` a load wakes itself every 500 ms.
+The long runs have not been repeated on that.
+
 **A wrong guess.** We expected the first runs to fail, and they did not. That says less than it seems to. The log, delta
 and fold had already met their own simulations, and the independent audit then found things that these clients never
 try: a resend whose statements fail the second time, for one. A checker written by the authors shares their blind spots.
