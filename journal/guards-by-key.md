@@ -30,3 +30,11 @@ A partial update sends the old row as a hint, and the hint goes stale if a fold 
 read. For large transactions the first design kept chunks alive, in packs too, until they committed. That is now one
 more kind of guard: it passes if no fold finished since, *or* if its keys were not written since. The gateway answers
 both kinds of conflict the same way, and the delta keeps nothing extra.
+
+## When a key is not the row
+
+Checking again by key took a row whose key had changed for a deleted one, and an audit saw 71 of 300 increments made. Starting over
+whenever a key has gone would punish every large statement under a stream of deletes, and would miss a key that another row has taken.
+A flag in the log's conflict would miss a move between that verdict and the second read. So the catalog says when a table's keys last
+changed, and a statement that has suspects starts over if that is after its read. Each such `UPDATE` costs a catalog edit. The
+alternatives were weighed on paper, and the cost was not measured.
