@@ -10,6 +10,7 @@ test: tools lint
 	cargo test --workspace --locked --no-fail-fast
 	crates/fold/tests/simulation/storm/planted_bugs.py --check
 	.venv/bin/python oracle/written.py
+	.venv/bin/python oracle/edges.py target/debug/silt
 	.venv/bin/python -m unittest discover peers
 	.venv/bin/python -m unittest discover audit
 

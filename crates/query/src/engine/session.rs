@@ -10,8 +10,8 @@ use datafusion::prelude::SessionConfig;
 
 use super::QuerySettings;
 use super::memory::Memory;
-use crate::functions;
-use crate::planner::{Operators, optimiser, physical};
+use crate::functions::lists::{LISTS, Registered};
+use crate::planner::{Listed, Operators, optimiser, physical};
 
 /// It has no catalog, file formats, table factories or functions.
 fn builder(threads: usize, runtime: Arc<RuntimeEnv>) -> SessionStateBuilder {
@@ -29,7 +29,7 @@ fn builder(threads: usize, runtime: Arc<RuntimeEnv>) -> SessionStateBuilder {
     options.sql_parser.enable_subquery_sort_elimination = false;
     options.sql_parser.parse_float_as_decimal = true;
 
-    let mut planners: Vec<Arc<dyn ExprPlanner>> = vec![Arc::new(Operators)];
+    let mut planners: Vec<Arc<dyn ExprPlanner>> = vec![Arc::new(Listed), Arc::new(Operators)];
     planners.extend(SessionStateDefaults::default_expr_planners());
     SessionStateBuilder::new()
         .with_config(config)
@@ -39,20 +39,28 @@ fn builder(threads: usize, runtime: Arc<RuntimeEnv>) -> SessionStateBuilder {
         .with_physical_optimizer_rules(physical::rules())
 }
 
+/// It has the registry of functions, which workers use. A query finds them only through the lists.
 fn build(threads: usize, runtime: Arc<RuntimeEnv>) -> SessionState {
     let builder = builder(threads, runtime)
         .with_scalar_functions(SessionStateDefaults::default_scalar_functions())
-        .with_higher_order_functions(SessionStateDefaults::default_higher_order_functions())
         .with_window_functions(SessionStateDefaults::default_window_functions())
         .with_table_function_list(SessionStateDefaults::default_table_functions());
     let mut state = with_aggregates(builder);
-    functions::scalar_functions().for_each(|function| drop(state.register_udf(function)));
+    for function in LISTS.registered() {
+        if let Registered::Scalar(function) = function {
+            drop(state.register_udf(Arc::clone(function)));
+        }
+    }
     state
 }
 
 fn with_aggregates(builder: SessionStateBuilder) -> SessionState {
     let mut state = builder.with_aggregate_functions(SessionStateDefaults::default_aggregate_functions()).build();
-    functions::aggregate_functions().for_each(|function| drop(state.register_udaf(function)));
+    for function in LISTS.registered() {
+        if let Registered::Aggregate(function) = function {
+            drop(state.register_udaf(Arc::clone(function)));
+        }
+    }
     state
 }
 

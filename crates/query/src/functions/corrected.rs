@@ -68,7 +68,7 @@ pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
         matches!(types, [DataType::List(item), _] if item.data_type().is_numeric()).then_some(DataType::Float64)
     };
     let percentile = Function::udf("percentile_of", Nulls::Whenever, returns, percentile);
-    vec![Arc::clone(&XOR), Arc::clone(&INTERVAL_EPOCH), Arc::clone(&INTERVAL_MICROS), percentile]
+    vec![Arc::clone(&INTERVAL_EPOCH), Arc::clone(&INTERVAL_MICROS), percentile]
 }
 
 /// `percentile_of(sorted array, fraction)`. DataFusion's `percentile_cont` interpolates to only six digits.

@@ -1,6 +1,11 @@
 //! The functions that Silt adds to DataFusion's, or puts in their place.
 //!
+//! [`lists`] says which of them, and of DataFusion's, SQL can reach.
+//!
 //! None has state, so a worker finds each by its name alone. The time zone comes from the task's configuration.
+
+// Until the lists have overloads of every kind.
+#![allow(dead_code)]
 
 pub(crate) mod arithmetic;
 pub(crate) mod bitmaps;
@@ -9,9 +14,14 @@ pub(crate) mod corrected;
 pub(crate) mod extremes;
 pub(crate) mod guards;
 pub(crate) mod json;
+pub(crate) mod lists;
+pub(crate) mod overloads;
+mod rowwise;
+pub(crate) mod signature;
 mod sliding;
 pub(crate) mod sum;
 
+use std::cell::OnceCell;
 use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
@@ -20,24 +30,13 @@ use datafusion::arrow::array::ArrayRef;
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::{Result as DataFusionResult, ScalarValue, internal_err};
 use datafusion::logical_expr::{
-    AggregateUDF, ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
-    TypeSignature, Volatility,
+    ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility,
 };
 use silt_core::Result;
 use silt_core::error::SqlState;
 
 use crate::error::{from_datafusion, to_datafusion};
 use crate::types::TimeZone;
-
-pub(crate) fn scalar_functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
-    [arithmetic::all(), bitmaps::all(), casts::all(), corrected::all(), guards::all(), json::all()]
-        .into_iter()
-        .flatten()
-}
-
-pub(crate) fn aggregate_functions() -> impl Iterator<Item = Arc<AggregateUDF>> {
-    sum::all().into_iter().chain([Arc::clone(&extremes::FLOAT_MIN), Arc::clone(&extremes::FLOAT_MAX)])
-}
 
 /// A scalar function made of two closures.
 pub(crate) struct Function {
@@ -97,9 +96,31 @@ pub(crate) struct Call {
     arguments: ScalarFunctionArgs,
     /// One, if all the arguments are constants.
     rows: usize,
+    /// The arguments that have been asked for, each with a value for every row.
+    arrays: Vec<OnceCell<ArrayRef>>,
 }
 
 impl Call {
+    fn new(arguments: ScalarFunctionArgs, rows: usize) -> Self {
+        Self { arrays: vec![OnceCell::new(); arguments.args.len()], arguments, rows }
+    }
+
+    fn without_last_argument(&self) -> Self {
+        let mut arguments = self.arguments.clone();
+        arguments.args.pop();
+        arguments.arg_fields.pop();
+        Self::new(arguments, self.rows)
+    }
+
+    /// Like [`Self::array`], for values that borrow from the array.
+    pub(crate) fn borrowed_array(&self, index: usize) -> Result<&ArrayRef> {
+        if let Some(array) = self.arrays[index].get() {
+            return Ok(array);
+        }
+        let array = self.array(index)?;
+        Ok(self.arrays[index].get_or_init(|| array))
+    }
+
     /// An argument, with a value for each row.
     pub(crate) fn array(&self, index: usize) -> Result<ArrayRef> {
         self.arguments.args[index].to_array(self.rows).map_err(from_datafusion)
@@ -159,7 +180,7 @@ impl ScalarUDFImpl for Function {
     fn invoke_with_args(&self, arguments: ScalarFunctionArgs) -> DataFusionResult<ColumnarValue> {
         let is_constant = arguments.args.iter().all(|argument| matches!(argument, ColumnarValue::Scalar(_)));
         let rows = if is_constant { 1 } else { arguments.number_rows };
-        let result = (self.body)(&Call { arguments, rows }).map_err(to_datafusion)?;
+        let result = (self.body)(&Call::new(arguments, rows)).map_err(to_datafusion)?;
         Ok(if is_constant { ScalarValue::try_from_array(&result, 0)?.into() } else { result.into() })
     }
 }

@@ -16,7 +16,7 @@ use super::syntax::{
     arguments, binary, call, cast, data_type, flow, last_name, literal, name_of, null, number, outcome, quoted, string,
     string_in, take,
 };
-use super::{collectors, names, rows, templates};
+use super::{collectors, listed, names, rows, templates};
 use crate::types::convert::array_items;
 use crate::types::input::Decimal;
 use crate::{QuerySettings, system};
@@ -174,6 +174,7 @@ impl Dialect<'_> {
                 None
             }
             Expr::BinaryOp { left, op, right } => rows::compare(left, op, right)?,
+            Expr::UnaryOp { op, expr } => listed::respell_prefix(op, expr),
             Expr::InList { expr, list, negated } => rows::among(expr, list, *negated)?,
             Expr::Case { conditions, else_result, .. } => {
                 conditions.iter_mut().map(|when| &mut when.result).chain(else_result.as_deref_mut()).for_each(narrow);

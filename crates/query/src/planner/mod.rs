@@ -6,6 +6,7 @@
 //! |---|---|
 //! | [`parse`](mod@parse) | bounds how deep the tree can be, and [`grammar`] how long parsing takes |
 //! | [`parameters`] | puts values in place of `$n` |
+//! | [`listed`] | refuses the functions and types that are on no list; later it checks operators and casts, and chooses overloads |
 //! | [`dialect`], [`collectors`] and [`names`] | respell what DataFusion reads differently, and name the columns |
 //! | [`using`] | turns `USING` into `ON` |
 //!
@@ -30,6 +31,7 @@ mod dialect;
 mod distinct;
 pub(crate) mod generic;
 mod grammar;
+mod listed;
 pub(crate) mod names;
 mod operands;
 pub(crate) mod optimiser;
@@ -54,6 +56,7 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast;
 use silt_core::{Error, Result};
 
+pub(crate) use self::listed::Listed;
 pub(crate) use self::operands::{Operators, TypeNames};
 pub(crate) use self::parameters::describe as describe_parameters;
 pub use self::parse::parse;

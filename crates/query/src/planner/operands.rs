@@ -28,7 +28,7 @@ use silt_core::catalog::Catalog;
 use silt_part::arrow_type;
 
 use super::syntax::last_name;
-use super::{calls, correlated, ordering, origin, quotients, rewrite};
+use super::{calls, correlated, listed, ordering, origin, quotients, rewrite};
 use crate::error::to_datafusion;
 use crate::functions::arithmetic::{INTERVAL_DIV, INTERVAL_MUL, NUMERIC_DIV, NUMERIC_MUL, exact_scale};
 use crate::functions::json;
@@ -217,7 +217,8 @@ pub(super) fn align_all(plan: LogicalPlan, catalog: Option<&Catalog>) -> Result<
         let inputs: Vec<_> = node.inputs().into_iter().cloned().collect();
         let (schema, is_filter) =
             (merge_schema(&node.inputs()), matches!(node, LogicalPlan::Filter(_) | LogicalPlan::Join(_)));
-        let aligned = rewrite::each_expr(node, |mut expr| {
+        let aligned = rewrite::each_expr(node, |expr| {
+            let mut expr = listed::resolve(expr, &schema)?;
             normalise_jsonb(&mut expr, &inputs, catalog)?;
             align_list(&mut expr, &schema)?;
             match expr {

@@ -12,6 +12,7 @@ use datafusion::arrow::datatypes::{DataType, SchemaRef, TimeUnit};
 use datafusion::catalog::view::ViewTable;
 use datafusion::catalog::{TableFunctionArgs, TableProvider};
 use datafusion::common::config::ConfigOptions;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result as DataFusionResult, TableReference};
 use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::provider_as_source;
@@ -29,8 +30,9 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
 use super::dialect::Moment;
-use super::{TypeNames, allow, dialect, parse, query_of, using};
+use super::{TypeNames, allow, dialect, listed, parse, query_of, using};
 use crate::error::{from_datafusion, to_datafusion};
+use crate::functions::lists::{Kind, LISTS};
 use crate::{Engine, QuerySettings, Scope, system};
 
 const MAX_VIEW_DEPTH: usize = 64;
@@ -84,6 +86,7 @@ impl<'a> Relations<'a> {
     /// DataFusion's first plan of a query or a view.
     pub(super) fn plan(&self, mut query: Box<ast::Query>) -> Result<LogicalPlan> {
         allow::check_size(&query)?;
+        listed::check_names(&query)?;
         dialect::respell(&mut query, &self.moment)?;
         using::spell_out(&mut query, self)?;
         SqlToRel::new(self).sql_statement_to_plan(ast::Statement::Query(query)).map_err(from_datafusion)
@@ -148,6 +151,7 @@ impl<'a> Relations<'a> {
     fn constant(&self, argument: Expr) -> DataFusionResult<Expr> {
         let context = SimplifyContext::builder().with_config_options(Arc::clone(self.state.config_options())).build();
         let (simplifier, nothing) = (ExprSimplifier::new(context), DFSchema::empty());
+        let argument = argument.transform_up(|expr| listed::resolve(expr, &nothing).map(Transformed::yes))?.data;
         let argument = match argument.get_type(&nothing)? {
             // While a statement is described, any number will do.
             DataType::Null => lit(1_i64),
@@ -184,15 +188,8 @@ impl ContextProvider for Relations<'_> {
 
     fn get_table_function_source(&self, name: &str, arguments: Vec<Expr>) -> DataFusionResult<Arc<dyn TableSource>> {
         let name = name.to_lowercase();
-        let function = self
-            .engine
-            .functions()
-            .table_functions()
-            .get(&name)
-            .filter(|_| ["generate_series", "range"].contains(&&*name));
-        let function = function.ok_or_else(|| {
-            to_datafusion(Error::invalid(SqlState::UNDEFINED_FUNCTION, format!("function {name} does not exist")))
-        })?;
+        let function = self.engine.functions().table_functions().get(&name).filter(|_| LISTS.function(&name).is_some());
+        let function = function.ok_or_else(|| to_datafusion(listed::no_such_function(&name)))?;
         let arguments =
             arguments.into_iter().map(|argument| self.constant(argument)).collect::<DataFusionResult<Vec<_>>>()?;
         function.create_table_provider_with_args(TableFunctionArgs::new(&arguments, self.state)).map(provider_as_source)
@@ -211,6 +208,10 @@ impl ContextProvider for Relations<'_> {
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
+        if let Some(operator) = name.strip_prefix(listed::PREFIX_OPERATOR) {
+            return LISTS.overloaded(Kind::Operator, operator);
+        }
+        let Some(name) = LISTS.registered_name(name) else { return LISTS.overloaded(Kind::Function, name) };
         self.engine.functions().scalar_functions().get(name).cloned().or_else(|| {
             let latest = || self.engine.log().latest().catalog;
             system::function(name, self.scope.map_or_else(latest, |scope| Arc::clone(&scope.catalog)))
@@ -218,16 +219,16 @@ impl ContextProvider for Relations<'_> {
         })
     }
 
-    fn get_higher_order_meta(&self, name: &str) -> Option<Arc<HigherOrderUDF>> {
-        self.engine.functions().higher_order_functions().get(name).cloned()
+    fn get_higher_order_meta(&self, _: &str) -> Option<Arc<HigherOrderUDF>> {
+        None
     }
 
     fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
-        self.engine.functions().aggregate_functions().get(name).cloned()
+        self.engine.functions().aggregate_functions().get(LISTS.registered_name(name)?).cloned()
     }
 
     fn get_window_meta(&self, name: &str) -> Option<Arc<WindowUDF>> {
-        self.engine.functions().window_functions().get(name).cloned()
+        self.engine.functions().window_functions().get(LISTS.registered_name(name)?).cloned()
     }
 
     fn get_variable_type(&self, _: &[String]) -> Option<DataType> {
@@ -238,19 +239,20 @@ impl ContextProvider for Relations<'_> {
         self.state.config_options()
     }
 
+    // DataFusion wants these names only to suggest one, and a name that is on no list has been refused by then.
     fn udf_names(&self) -> Vec<String> {
-        self.engine.functions().scalar_functions().keys().cloned().collect()
+        Vec::new()
     }
 
     fn higher_order_function_names(&self) -> Vec<String> {
-        self.engine.functions().higher_order_functions().keys().cloned().collect()
+        Vec::new()
     }
 
     fn udaf_names(&self) -> Vec<String> {
-        self.engine.functions().aggregate_functions().keys().cloned().collect()
+        Vec::new()
     }
 
     fn udwf_names(&self) -> Vec<String> {
-        self.engine.functions().window_functions().keys().cloned().collect()
+        Vec::new()
     }
 }

@@ -19,6 +19,8 @@ use silt_part::{Vector, arrow_type};
 
 use super::functions::{key_oid, table_oid, view_oid};
 use crate::error::to_datafusion;
+use crate::functions::lists::{Kind, LISTS, Standing};
+use crate::functions::signature::Type;
 use crate::types::convert::{cast, plain};
 use crate::types::{PgType, TimeZone};
 use crate::{Engine, Query, QuerySettings, Scope};
@@ -32,7 +34,7 @@ macro_rules! row {
 }
 
 #[rustfmt::skip]
-const TABLES: [(&str, Columns, Fill); 11] = [
+const TABLES: [(&str, Columns, Fill); 12] = [
     ("nodes", &[("name", Text), ("role", Text), ("state", Text), ("leader", Boolean), ("rpc", Text), ("http", Text),
         ("sql", Text)], |source| source.nodes().boxed()),
     ("tables", &[("name", Text), ("live_rows", BigInt), ("dead_rows", BigInt), ("delta_bytes", BigInt),
@@ -55,6 +57,8 @@ const TABLES: [(&str, Columns, Fill); 11] = [
         ("key_position", SmallInt)], |source| source.columns().boxed()),
     ("types", &[("oid", BigInt), ("name", Text), ("size_bytes", SmallInt), ("item_oid", BigInt), ("array_oid", BigInt)],
         |source| source.types().boxed()),
+    ("functions", &[("family", Text), ("kind", Text), ("name", Text), ("arguments", Text), ("result", Text),
+        ("extension", Text)], |_| async { Ok(functions()) }.boxed()),
 ];
 
 pub(crate) fn table(
@@ -67,6 +71,37 @@ pub(crate) fn table(
     let fields = columns.iter().map(|&(name, ty)| Field::new(name, arrow_type(ty), true)).collect_vec();
     let source = Source { engine: engine.clone(), scope: scope.clone(), settings: Arc::clone(settings) };
     Some(Arc::new(SystemTable { schema: Arc::new(ArrowSchema::new(fields)), fill, source }))
+}
+
+/// A row for each overload, cast and name of a type that a query may use.
+fn functions() -> Vec<Row> {
+    const NONE: Option<&str> = None;
+    let mut rows = Vec::new();
+    for list in &LISTS.families {
+        for entry in &list.entries {
+            let extension = match entry.standing {
+                Standing::Postgres => None,
+                Standing::Extension(description) => Some(description),
+                Standing::Internal | Standing::Refused => continue,
+            };
+            let kind = if entry.kind == Kind::Function { "function" } else { "operator" };
+            for &name in &entry.names {
+                if entry.overloads.is_empty() {
+                    rows.push(row![list.family, kind, name, NONE, NONE, extension]);
+                }
+                for overload in &entry.overloads {
+                    let result = Some(overload.returns.shown).filter(|&ty| ty != Type::Any).map(|ty| ty.to_string());
+                    let arguments = overload.parameters.iter().join(", ");
+                    rows.push(row![list.family, kind, name, arguments, result.as_deref(), extension]);
+                }
+            }
+        }
+        for (from, to) in &list.casts {
+            rows.push(row![list.family, "cast", format!("{from}::{to}"), from.to_string(), to.to_string(), NONE]);
+        }
+        rows.extend(list.type_names.iter().map(|&name| row![list.family, "type", name, NONE, NONE, NONE]));
+    }
+    rows
 }
 
 struct SystemTable {

@@ -1,0 +1,24 @@
+//! Aggregates and window functions.
+
+use std::sync::Arc;
+
+use super::List;
+use crate::functions::{bitmaps, extremes, sum};
+
+pub(super) fn list(list: &mut List) {
+    list.postgres("sum avg").aggregates(sum::all());
+    list.postgres("count min max bool_and bool_or bit_and bit_or bit_xor array_agg string_agg grouping");
+    list.postgres("stddev stddev_samp stddev_pop var_samp var_pop corr covar_samp covar_pop percentile_cont");
+    list.postgres("variance").calls("var_samp");
+    list.postgres("regr_slope regr_intercept regr_count regr_r2 regr_avgx regr_avgy regr_sxx regr_syy regr_sxy");
+    list.postgres("row_number rank dense_rank percent_rank cume_dist ntile lag lead first_value last_value nth_value");
+    list.extension("any_value", "One of the group's values that is not null.");
+    list.extension("median", "The middle value, in the type of the values.");
+    list.extension("approx_distinct", "An estimate of `count(DISTINCT x)`, by HyperLogLog.");
+    list.extension("approx_median approx_percentile_cont", "An estimate of a percentile, by t-digest.");
+    list.internal("float_min float_max")
+        .aggregates([&extremes::FLOAT_MIN, &extremes::FLOAT_MAX].map(|it| Arc::clone(it)));
+    list.internal("bitmap_word bitmap_bit bitmap_count").scalars(bitmaps::all());
+    list.internal("percentile_of var");
+    list.refused("mean covar var_sample var_population quantile_cont approx_percentile_cont_with_weight");
+}
