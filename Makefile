@@ -4,7 +4,7 @@
 
 export PATH := $(CURDIR)/.venv/bin:$(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 
-.PHONY: test quick fuzz lint tools compare oracle tpch
+.PHONY: test quick formats fuzz lint tools compare oracle tpch
 
 test: tools lint
 	cargo test --workspace --locked --no-fail-fast
@@ -30,6 +30,10 @@ compare: tools
 	.venv/bin/pip install --quiet --disable-pip-version-check chdb matplotlib
 	cargo build --workspace --locked --release
 	.venv/bin/python peers/compare.py $(OPTIONS)
+
+# Records the stored and sent formats, after a version has been raised or a type renamed. See docs/formats.md.
+formats:
+	SILT_RECORD_FORMATS=1 cargo test --workspace --lib --bins --no-fail-fast formats::
 
 # Every decoder of outside bytes, under libFuzzer, for a minute. It needs a C++ compiler.
 fuzz:

@@ -14,6 +14,7 @@ pub mod row;
 pub mod schema;
 pub mod value;
 pub mod varint;
+pub mod version;
 
 pub use error::{Error, ErrorKind, Result};
 pub use ids::{

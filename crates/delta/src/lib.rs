@@ -6,6 +6,8 @@
 
 pub mod checkpoint;
 mod client;
+#[cfg(test)]
+mod formats;
 mod messages;
 mod node;
 mod settings;

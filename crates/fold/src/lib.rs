@@ -10,6 +10,8 @@
 //! Neither keeps anything that matters: all of it is in the catalog, and the ledger checks every step. So either may
 //! crash, pause or run twice. Read [`plan`] for the decisions, [`runner`] for a job, and [`rewrite`] for its inner loop.
 
+#[cfg(test)]
+mod formats;
 pub mod plan;
 pub mod rewrite;
 pub mod runner;

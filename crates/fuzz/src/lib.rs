@@ -1,7 +1,8 @@
 //! Feeds damaged input to decoders. None may panic, hang, or allocate out of all proportion to its input.
 //!
-//! A fuzz target is a unit test whose name starts with `fuzz_`, so it can reach private code. In `make test` it tries
-//! a fixed series of mutations of its examples. In `make fuzz` the same test is driven by libFuzzer, guided by coverage.
+//! A fuzz target is a unit test whose name starts with `fuzz_`, or one in a `formats` module, so it can reach private
+//! code. In `make test` it tries a fixed series of mutations of its examples. In `make fuzz` the same test is driven by
+//! libFuzzer, guided by coverage.
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;

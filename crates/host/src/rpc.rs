@@ -4,8 +4,14 @@
 //! There are no streams: a follower asks for "what comes after this", and the answer waits until there is some.
 //!
 //! Every request carries its sender's epoch, so a node left over from another life of the cluster is refused.
+//!
+//! Every request and reply starts with a [`PREAMBLE`] that has the versions of its sender's formats. A node decodes
+//! nothing that follows another preamble than its own. It answers such a request with its bare preamble, from which the
+//! caller learns that nothing was done, and why. That much of the protocol can never change.
 
 use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -15,7 +21,54 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use silt_core::version::{DATA_VERSION, PROTOCOL_VERSION};
 use silt_core::{Epoch, Error, Result};
+
+pub const PREAMBLE: [u8; 8] = {
+    let (data, protocol) = (DATA_VERSION.to_le_bytes(), PROTOCOL_VERSION.to_le_bytes());
+    [b'S', b'I', b'L', b'T', data[0], data[1], protocol[0], protocol[1]]
+};
+
+/// The versions of a build's formats. Messages hold stored types too, so two nodes must agree on both.
+#[derive(Clone, Copy, Debug)]
+pub struct Versions {
+    data: u16,
+    protocol: u16,
+}
+
+impl Versions {
+    pub const OURS: Self = Self { data: DATA_VERSION, protocol: PROTOCOL_VERSION };
+    /// Of the builds that sent no preamble.
+    pub const FIRST: Self = Self { data: 1, protocol: 1 };
+
+    fn of(message: &[u8]) -> Self {
+        match *message {
+            [b'S', b'I', b'L', b'T', a, b, c, d, ..] => {
+                Self { data: u16::from_le_bytes([a, b]), protocol: u16::from_le_bytes([c, d]) }
+            }
+            _ => Self::FIRST,
+        }
+    }
+}
+
+impl fmt::Display for Versions {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "data version {} and protocol version {}", self.data, self.protocol)
+    }
+}
+
+/// The error for a peer of another build. It is also logged here, ever more rarely, because most callers retry silently.
+pub fn incompatible(peer: &str, theirs: impl fmt::Display) -> Error {
+    static REFUSALS: AtomicU64 = AtomicU64::new(0);
+    let error = Error::retry(format!(
+        "{peer} has {theirs}, but this node has {}. Run the same build of Silt on every node",
+        Versions::OURS
+    ));
+    if (REFUSALS.fetch_add(1, Ordering::Relaxed) + 1).is_power_of_two() {
+        tracing::error!("{error}");
+    }
+    error
+}
 
 pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Unique in the cluster, such as `log.follow`.
@@ -83,7 +136,11 @@ impl Rpc {
         let Ok(reply) = tokio::time::timeout(timeout, exchange).await else {
             return Err(CallError::Lost(format!("{address} did not answer {} within {timeout:?}", R::METHOD)));
         };
-        let reply: Result<R::Reply> = decode(&reply?).map_err(|error| CallError::Lost(error.message))?;
+        let reply = reply?;
+        if !reply.starts_with(&PREAMBLE) {
+            return Err(CallError::Refused(incompatible(address, Versions::of(&reply))));
+        }
+        let reply: Result<R::Reply> = decode(&reply).map_err(|error| CallError::Lost(error.message))?;
         reply.map_err(CallError::Refused)
     }
 }
@@ -116,6 +173,10 @@ impl Routes {
     }
 
     pub async fn answer(&self, method: &str, request: Bytes) -> Bytes {
+        if !request.starts_with(&PREAMBLE) {
+            incompatible(&format!("a node that calls {method}"), Versions::of(&request));
+            return Bytes::from_static(&PREAMBLE);
+        }
         match self.handlers.get(method) {
             Some(handler) => handler(request).await,
             None => encode(&Err::<(), _>(Error::retry(format!("this node does not answer {method}")))),
@@ -128,9 +189,10 @@ fn same_epoch(ours: Epoch, theirs: Epoch) -> Result<()> {
 }
 
 fn encode(message: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(message).expect("writing to memory cannot fail").into()
+    postcard::to_io(message, PREAMBLE.to_vec()).expect("writing to memory cannot fail").into()
 }
 
-fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    postcard::from_bytes(bytes).map_err(|error| Error::corrupt(error).context("a message"))
+/// The caller has checked the preamble.
+fn decode<T: DeserializeOwned>(message: &[u8]) -> Result<T> {
+    postcard::from_bytes(&message[PREAMBLE.len()..]).map_err(|error| Error::corrupt(error).context("a message"))
 }

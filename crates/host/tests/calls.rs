@@ -3,10 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_trait::async_trait;
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use silt_core::{Epoch, Error};
 use silt_host::grpc::{self, GrpcNetwork};
-use silt_host::rpc::{CallError, Request, Rpc};
+use silt_host::rpc::{CallError, Lane, Network, PREAMBLE, Request, Routes, Rpc};
 use tokio::net::TcpListener;
 
 #[derive(Serialize, Deserialize)]
@@ -47,4 +49,38 @@ async fn every_way_that_a_call_ends() {
     assert!(matches!(rpc.call(&address, &Ask::Hang, Duration::from_millis(50)).await, Err(CallError::Lost(_))));
     assert!(matches!(rpc.call("127.0.0.1:1", &Ask::Echo(7), patience).await, Err(CallError::NotSent(_))));
     assert!(matches!(node(2).call(&address, &Ask::Echo(7), patience).await, Err(CallError::Refused(_))));
+}
+
+/// Passes calls on to a node, and changes the preamble both ways, so that each side takes the other for another build.
+struct OtherBuild {
+    routes: Routes,
+    preamble: Vec<u8>,
+}
+
+#[async_trait]
+impl Network for OtherBuild {
+    async fn exchange(&self, _: &str, method: &str, _: Lane, request: Bytes) -> Result<Bytes, CallError> {
+        let disguise = |message: Bytes| Bytes::from([&self.preamble, &message[PREAMBLE.len()..]].concat());
+        Ok(disguise(self.routes.answer(method, disguise(request)).await))
+    }
+}
+
+#[tokio::test]
+async fn nodes_of_different_builds_refuse_each_other() {
+    let builds = [
+        (&b""[..], "data version 1 and protocol version 1"),
+        (&[&PREAMBLE[..4], &[0, 1], &PREAMBLE[6..]].concat(), "data version 256"),
+        (&[&PREAMBLE[..6], &[0, 1]].concat(), "protocol version 256"),
+    ];
+    for (preamble, versions) in builds {
+        let mut routes = node(1).routes();
+        routes.on(&(), |(), _: Ask| async { panic!("the request must not be carried out") });
+        let rpc = Rpc::new(Arc::new(OtherBuild { routes, preamble: preamble.to_vec() }));
+        let outcome = rpc.call("other", &Ask::Echo(7), Duration::from_secs(30)).await;
+        let Err(CallError::Refused(error)) = outcome else { panic!("{outcome:?}") };
+        assert!(
+            error.is_retry() && error.message.contains(versions) && error.message.contains("same build"),
+            "{error}"
+        );
+    }
 }

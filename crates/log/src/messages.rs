@@ -20,6 +20,11 @@ macro_rules! requests {
             const LANE: Lane = Lane::$lane;
             type Reply = $reply;
         })*
+
+        #[cfg(test)]
+        pub(crate) fn add_requests(record: silt_formats::Record) -> silt_formats::Record {
+            record$(.request::<$request>())*
+        }
     };
 }
 pub(crate) use requests;

@@ -13,10 +13,15 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::Edit;
 use silt_core::change::{Batch, KeyHashes};
+use silt_core::envelope::{Format, Payload};
 use silt_core::{Error, KeyHash, Lsn, Result, SchemaVersion, TableId, UnixMillis};
 
 use crate::{Accepted, Guard, Maintenance, Op, Outcome, Record, Source, StagingId, Step, Transaction};
 
+/// A header has a version of its own, because log nodes copy it untouched into entries of whatever version they write.
+///
+/// In data version 1 it had no envelope, and began with its id as a varint. No varint is written as `80 00`.
+pub(crate) const HEADER: Format = Format { name: "a proposal's header", magic: *b"\x80\x00PH" };
 /// Roughly what the delta spends on a row beyond its bytes: an index entry and a tombstone.
 const ROW_OVERHEAD_BYTES: u64 = 16;
 /// LZ4 cannot shrink anything more than this.
@@ -139,11 +144,15 @@ impl Packer {
 
 impl Proposal {
     pub fn new(header: &Header, body: Bytes) -> Self {
-        Self { header: postcard::to_stdvec(header).expect("writing to memory cannot fail").into(), body }
+        Self { header: HEADER.encode(header).into(), body }
     }
 
     pub fn header(&self) -> Result<Header> {
-        postcard::from_bytes(&self.header).map_err(|error| Error::corrupt(error).context("a proposal"))
+        if self.header.starts_with(&HEADER.magic) {
+            HEADER.decode(&self.header)
+        } else {
+            Payload { format: HEADER, version: 1, bytes: &self.header }.decode()
+        }
     }
 
     pub fn size_bytes(&self) -> u64 {

@@ -4,7 +4,10 @@ use roaring::RoaringBitmap;
 use silt_core::envelope::Format;
 use silt_core::{Error, Lsn, PartId, Result};
 
-const FORMAT: Format = Format { name: "a delete bitmap", magic: *b"SDEL", version: 1 };
+pub(crate) const FORMAT: Format = Format { name: "a delete bitmap", magic: *b"SDEL" };
+
+/// The part and the snapshot that a bitmap is of. The bitmap follows, in Roaring's portable format.
+pub(crate) type Owner = (PartId, Lsn);
 
 /// The dead rows of one part at one snapshot. It has no `Default`: "not loaded yet" must never be mistaken for
 /// "nothing deleted".
@@ -18,7 +21,7 @@ pub struct DeleteBitmap {
 impl DeleteBitmap {
     pub fn encode(&self, out: &mut Vec<u8>) {
         FORMAT.wrap(out, |out| {
-            postcard::to_io(&(self.part, self.as_of), &mut *out).expect("writing to memory cannot fail");
+            postcard::to_io::<Owner, _>(&(self.part, self.as_of), &mut *out).expect("writing to memory cannot fail");
             self.dead.serialize_into(out).expect("writing to memory cannot fail");
         });
     }
@@ -26,7 +29,7 @@ impl DeleteBitmap {
     /// Reads the bitmap that the catalog says `part` has, and refuses any other.
     pub fn decode(bytes: &[u8], part: PartId, published: &silt_core::catalog::Bitmap) -> Result<Self> {
         let corrupt = |why: &dyn std::fmt::Display| Error::corrupt(format!("the delete bitmap of {part}: {why}"));
-        let (owner, dead) = postcard::take_from_bytes(FORMAT.payload(bytes)?).map_err(|error| corrupt(&error))?;
+        let (owner, dead) = FORMAT.payload(bytes)?.take::<Owner>()?;
         let dead = RoaringBitmap::deserialize_from(dead).map_err(|error| corrupt(&error))?;
         if (part, published.as_of) != owner || dead.len() != u64::from(published.dead) {
             return Err(corrupt(&"it is not the one that the catalog names"));

@@ -7,6 +7,8 @@
 mod bitmap;
 mod file;
 #[cfg(test)]
+mod formats;
+#[cfg(test)]
 mod fuzz;
 pub mod index;
 mod prefetch;

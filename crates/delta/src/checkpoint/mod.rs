@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Catalog, Checkpoint};
-use silt_core::envelope::Format;
+use silt_core::envelope::{Format, Payload};
 use silt_core::object::Publisher;
 use silt_core::{Error, Lsn, ObjectName, Result, TabletId};
 use silt_log::LedgerAtCut;
@@ -32,7 +32,7 @@ use self::pieces::Piece;
 use crate::DeltaClient;
 use crate::tablet::image::{Header, Stream};
 
-const FORMAT: Format = Format { name: "a checkpoint's manifest", magic: *b"SMAN", version: 1 };
+pub(crate) const FORMAT: Format = Format { name: "a checkpoint's manifest", magic: *b"SMAN" };
 
 /// Has the replicas write packs for an open cut, and writes the manifest. The caller then proposes `FinishCheckpoint`.
 pub async fn write(delta: &DeltaClient, store: &Store, ledger: LedgerAtCut) -> Result<Checkpoint> {
@@ -125,11 +125,11 @@ impl Manifest {
 
     fn decode(bytes: &[u8], checkpoint: &Checkpoint) -> Result<Self> {
         let corrupt = |why: &dyn std::fmt::Display| Error::corrupt(format!("{}: {why}", checkpoint.manifest));
-        let compressed = FORMAT.payload(bytes).map_err(|error| corrupt(&error))?;
-        let (size, block) = lz4_flex::block::uncompressed_size(compressed).map_err(|error| corrupt(&error))?;
+        let compressed = FORMAT.payload(bytes).map_err(|error| error.context(&checkpoint.manifest))?;
+        let (size, block) = lz4_flex::block::uncompressed_size(compressed.bytes).map_err(|error| corrupt(&error))?;
         // No block expands more than this, so a false size cannot ask for much memory.
         let plain = lz4_flex::decompress(block, size.min(256 * block.len())).map_err(|error| corrupt(&error))?;
-        let manifest: Self = postcard::from_bytes(&plain).map_err(|error| corrupt(&error))?;
+        let manifest: Self = Payload { bytes: &plain, ..compressed }.decode().map_err(|error| corrupt(&error))?;
         let is_whole = manifest.tablets.keys().eq(manifest.ledger.catalog.tablets.keys());
         if manifest.ledger.cut != checkpoint.cut || !is_whole {
             return Err(corrupt(&"it is not the manifest of this cut"));

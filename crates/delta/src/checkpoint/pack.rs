@@ -23,11 +23,14 @@ use crate::messages::{Ask, Question};
 use crate::node::{Node, Slot};
 use crate::tablet::image::{Items, Stream};
 
-pub(super) const FORMAT: Format = Format { name: "a piece of a pack", magic: *b"SPAK", version: 1 };
+pub(crate) const FORMAT: Format = Format { name: "a piece of a pack", magic: *b"SPAK" };
 /// A tablet is busy if it has this many new rows and tombstones.
 const BUSY_ITEMS: u64 = 1 << 16;
 /// These packs are most of the memory that a checkpoint takes, and each goes up over several connections.
 const UPLOADS_AT_ONCE: usize = 4;
+
+/// What one envelope of a pack holds: which items of which stream, and those items.
+pub(crate) type Contents = (Stream, Range<u64>, Items);
 
 /// Asked at a cut, or at a pin before it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -134,7 +137,7 @@ fn fill(cut: Lsn, planned: &mut VecDeque<Planned>, pack_bytes: u64) -> Result<Fi
     while let Some(next) = planned.pop_front_if(|next| next.busy == busy && end <= pack_bytes) {
         let excerpt = next.slot.read(|tablet| tablet.excerpt(cut, next.stream, next.items.clone()))?;
         let items = next.slot.check_disk(excerpt.load())?;
-        let (start, bytes) = (end, FORMAT.encode(&(next.stream, &next.items, items)));
+        let (start, bytes) = (end, FORMAT.encode::<Contents>(&(next.stream, next.items.clone(), items)));
         end += bytes.len() as u64;
         encoded.push(bytes);
         pieces.push((next, start..end));
@@ -157,7 +160,7 @@ async fn upload(store: Store, name: ObjectName, pack: Filled) -> Result<Vec<(Pla
 
 /// Reads the piece that the manifest names, and refuses any other.
 pub(super) fn decode(bytes: &[u8], stream: Stream, piece: &Piece) -> Result<Items> {
-    match FORMAT.decode::<(Stream, Range<u64>, Items)>(bytes).map_err(|error| error.context(&piece.extent.object))? {
+    match FORMAT.decode::<Contents>(bytes).map_err(|error| error.context(&piece.extent.object))? {
         (found, range, items) if found == stream && range == piece.items => Ok(items),
         _ => Err(Error::corrupt(format!("{} does not hold {stream:?} where it should", piece.extent.object))),
     }

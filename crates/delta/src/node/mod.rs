@@ -17,8 +17,8 @@ mod revivals;
 mod serve;
 mod slot;
 mod spill;
-mod staged;
-mod tail;
+pub(crate) mod staged;
+pub(crate) mod tail;
 mod upkeep;
 mod workers;
 

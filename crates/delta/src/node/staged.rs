@@ -14,7 +14,7 @@ use silt_host::Cores;
 
 use super::spill::{Scratch, SpillFile};
 
-const FORMAT: Format = Format { name: "a staged batch", magic: *b"SSTG", version: 1 };
+pub(crate) const FORMAT: Format = Format { name: "a staged batch", magic: *b"SSTG" };
 /// The share of the memory limit that pieces which were read back may take besides.
 const READ_BACK_SHARE: u64 = 4;
 

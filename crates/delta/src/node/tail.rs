@@ -14,7 +14,7 @@ use super::follower::{Follower, Scope};
 use super::spill::SpillFile;
 use super::{LogFeed, Node, Purpose};
 
-const FORMAT: Format = Format { name: "the log's tail", magic: *b"STAL", version: 1 };
+pub(crate) const FORMAT: Format = Format { name: "the log's tail", magic: *b"STAL" };
 /// Each is at most a few megabytes.
 const MAX_FEEDS: usize = 2048;
 

@@ -20,9 +20,9 @@ use silt_store::{Race, Store};
 use super::raft::Seat;
 use crate::Limits;
 
-const CLUSTER: Format = Format { name: "the cluster's record", magic: *b"SCLU", version: 1 };
-const IDENTITY: Format = Format { name: "the log node's identity", magic: *b"SIDN", version: 1 };
-const IDENTITY_FILE: &str = "identity";
+pub(super) const CLUSTER: Format = Format { name: "the cluster's record", magic: *b"SCLU" };
+pub(super) const IDENTITY: Format = Format { name: "the log node's identity", magic: *b"SIDN" };
+pub(super) const IDENTITY_FILE: &str = "identity";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Cluster {
@@ -105,7 +105,7 @@ impl Roll {
         let (disk, blank) =
             (host.disk.clone(), Identity { name: name.clone(), disk: host.random.next_u64(), cluster: None });
         let open = move || -> Result<Identity> {
-            if let Some(Ok(identity)) = disk.read(IDENTITY_FILE)?.map(|bytes| IDENTITY.decode(&bytes)) {
+            if let Some(identity) = IDENTITY.decode_unless_damaged(&disk.read(IDENTITY_FILE)?.unwrap_or_default())? {
                 return Ok(identity);
             }
             // Whatever else is here is kept: it is at worst an old copy, and may be the last.

@@ -28,8 +28,8 @@ use crate::proposal::{Command, Outline, Reply};
 use crate::snapshot::{CatalogNews, News};
 use crate::{Ledger, Settings};
 
-const IMAGE: Format = Format { name: "the ledger's snapshot", magic: *b"SLDG", version: 1 };
-const IMAGE_FILE: &str = "snapshot";
+pub(super) const IMAGE: Format = Format { name: "the ledger's snapshot", magic: *b"SLDG" };
+pub(super) const IMAGE_FILE: &str = "snapshot";
 const MAX_FEED_ENTRIES: usize = 4096;
 
 /// The ledger after one entry.
@@ -71,9 +71,9 @@ impl Image {
     pub async fn load(host: &Host, cluster: &Cluster) -> Result<Self> {
         let (disk, ledger) = (host.disk.clone(), Ledger::with_limits(cluster.epoch, cluster.limits));
         let load = move || {
-            match disk.read(IMAGE_FILE)?.map(|bytes| IMAGE.decode(&bytes)) {
-                Some(Ok(image)) => return Ok(image),
-                Some(Err(error)) => tracing::warn!(%error, "starting from nothing"),
+            match disk.read(IMAGE_FILE)?.map(|bytes| IMAGE.decode_unless_damaged(&bytes)).transpose()? {
+                Some(Some(image)) => return Ok(image),
+                Some(None) => tracing::warn!("the snapshot is damaged: starting from nothing"),
                 None => {}
             }
             let image = Self { last: genesis(), ledger };

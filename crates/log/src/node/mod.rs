@@ -5,6 +5,8 @@
 //! from any node, and the rest from the [`leader`].
 
 mod cluster;
+#[cfg(test)]
+mod formats;
 mod handover;
 mod history;
 mod leader;

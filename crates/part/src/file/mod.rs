@@ -19,11 +19,11 @@ pub use self::layout::FileLayout;
 pub use self::writer::{BlockEncoder, EncodedBlock, FileWriter, WrittenFile};
 use crate::Bounds;
 
-const CONTENTS_KEY: &str = "silt.contents";
-const CONTENTS: Format = Format { name: "a file's table of contents", magic: *b"SFIL", version: 1 };
+pub(crate) const CONTENTS_KEY: &str = "silt.contents";
+pub(crate) const CONTENTS: Format = Format { name: "a file's table of contents", magic: *b"SFIL" };
 
 #[derive(Debug, Serialize, Deserialize)]
-struct Contents {
+pub(crate) struct Contents {
     columns: Vec<(ColumnId, ColumnType)>,
     /// By block, then by column.
     blocks: Vec<Vec<StoredVector>>,

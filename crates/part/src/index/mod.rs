@@ -12,7 +12,7 @@
 //! old keys go cold and can be evicted. A key that is absent nearly always stops at the branch.
 
 mod filter;
-mod page;
+pub(crate) mod page;
 mod reader;
 mod resident;
 mod writer;

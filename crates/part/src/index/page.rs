@@ -15,7 +15,7 @@ use silt_core::{Error, KeyHash, Result};
 use super::filter::FilterBlock;
 use crate::prefetch;
 
-const FORMAT: Format = Format { name: "a page of a key index", magic: *b"SKIX", version: 1 };
+pub(crate) const FORMAT: Format = Format { name: "a page of a key index", magic: *b"SKIX" };
 const COLUMNS: usize = 3;
 /// Among 256 keys that are spread at random, a guess is off by more than half of this about once in twenty times.
 const NEAR_KEYS: usize = 28;
@@ -24,7 +24,7 @@ const ENVELOPE_BYTES: usize = 96;
 
 /// Offsets are from the end of the header.
 #[derive(Debug, Serialize, Deserialize)]
-struct Header {
+pub(crate) struct Header {
     len: u32,
     prefix: Range<u32>,
     suffixes: Range<u32>,
@@ -130,8 +130,7 @@ pub struct Page {
 impl Page {
     pub(super) fn decode(envelope: Bytes) -> Result<Self> {
         let malformed = || Error::corrupt(format!("{} is malformed", FORMAT.name));
-        let (header, body): (Header, _) =
-            postcard::take_from_bytes(FORMAT.payload(&envelope)?).map_err(|_| malformed())?;
+        let (header, body): (Header, _) = FORMAT.payload(&envelope)?.take()?;
         let len = header.len as usize;
         let inside = |range: &Range<u32>| range.start <= range.end && range.end as usize <= body.len();
         let sound = [&header.prefix, &header.suffixes, &header.filter].into_iter().all(inside)

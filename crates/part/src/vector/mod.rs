@@ -20,7 +20,7 @@ mod interleave;
 mod scatter;
 mod short_words;
 mod strings;
-mod wire;
+pub(crate) mod wire;
 
 use std::sync::OnceLock;
 

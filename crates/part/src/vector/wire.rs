@@ -9,13 +9,13 @@ use silt_core::{Class, Error, Result};
 
 use super::{Codes, Strings, Values, Vector};
 
-const FORMAT: Format = Format { name: "a vector", magic: *b"SVEC", version: 1 };
+pub(crate) const FORMAT: Format = Format { name: "a vector", magic: *b"SVEC" };
 
 const _: () = assert!(cfg!(target_endian = "little"), "buffers are stored as they lie in memory");
 
 /// Followed by the validity bits, if any, and then the buffers of the values.
 #[derive(Serialize, Deserialize)]
-struct Header {
+pub(crate) struct Header {
     class: Class,
     rows: u32,
     has_nulls: bool,
@@ -69,7 +69,8 @@ impl Vector {
 
     /// Reads exactly one encoded vector.
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        parse(FORMAT.payload(bytes)?).ok_or_else(|| Error::corrupt("a vector is malformed"))
+        let (header, buffers) = FORMAT.payload(bytes)?.take()?;
+        parse(header, buffers).ok_or_else(|| Error::corrupt("a vector is malformed"))
     }
 }
 
@@ -78,8 +79,7 @@ fn put_strings(strings: &Strings, out: &mut Vec<u8>) {
     out.extend_from_slice(&strings.data()[..strings.offsets()[strings.len()] as usize]);
 }
 
-fn parse(payload: &[u8]) -> Option<Vector> {
-    let (header, mut input): (Header, _) = postcard::take_from_bytes(payload).ok()?;
+fn parse(header: Header, mut input: &[u8]) -> Option<Vector> {
     let (input, rows) = (&mut input, header.rows as usize);
     let nulls = match header.has_nulls {
         true => Some(NullBuffer::new(BooleanBuffer::new(take::<u8>(input, rows.div_ceil(8))?.into_inner(), 0, rows))),

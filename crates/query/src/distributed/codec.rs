@@ -35,7 +35,7 @@ pub enum Divided {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Operator {
+pub(super) enum Operator {
     Scan { spec: Arc<ScanSpec>, share_of: Option<NodeName> },
     DividedScan(Box<ScanSpec>),
     Guard,

@@ -14,6 +14,8 @@ mod attempt;
 mod channels;
 mod codec;
 mod crew;
+#[cfg(test)]
+mod formats;
 mod gather;
 mod guard;
 mod lease;

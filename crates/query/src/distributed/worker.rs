@@ -12,6 +12,7 @@ use datafusion_distributed::{DistributedExt, Worker, WorkerQueryContext, WorkerS
 use http::{HeaderMap, HeaderValue};
 use serde::{Deserialize, Serialize};
 use silt_core::{Epoch, Error, Result};
+use silt_host::rpc;
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -23,6 +24,8 @@ use crate::error::to_datafusion;
 use crate::reader::Reader;
 
 const HEADER: &str = "silt-attempt";
+/// Tasks do not travel as [`rpc`] calls, so they carry the versions of their formats in a header.
+const VERSIONS_HEADER: &str = "silt-versions";
 
 /// What a worker is told beside its stage.
 #[derive(Serialize, Deserialize)]
@@ -36,10 +39,17 @@ impl Briefing {
     pub fn to_headers(&self) -> Result<HeaderMap> {
         let json = serde_json::to_vec(self).map_err(Error::internal)?;
         let value = HeaderValue::from_bytes(&json).map_err(Error::internal)?;
-        Ok(HeaderMap::from_iter([(http::HeaderName::from_static(HEADER), value)]))
+        let versions = HeaderValue::try_from(rpc::Versions::OURS.to_string()).map_err(Error::internal)?;
+        let name = http::HeaderName::from_static;
+        Ok(HeaderMap::from_iter([(name(HEADER), value), (name(VERSIONS_HEADER), versions)]))
     }
 
     fn from_headers(headers: &HeaderMap) -> Result<Self> {
+        let theirs = headers.get(VERSIONS_HEADER).and_then(|value| value.to_str().ok());
+        let theirs = theirs.map_or_else(|| rpc::Versions::FIRST.to_string(), str::to_owned);
+        if theirs != rpc::Versions::OURS.to_string() {
+            return Err(rpc::incompatible("the query's coordinator", theirs));
+        }
         let json = headers.get(HEADER).map_or(&[][..], HeaderValue::as_bytes);
         serde_json::from_slice(json).map_err(|error| Error::corrupt(error).context(HEADER))
     }

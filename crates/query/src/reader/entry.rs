@@ -77,6 +77,9 @@ impl Entry {
     }
 }
 
+/// The bytes of a [`Footer`], where in them it starts, and its checksum.
+pub(super) type StoredFooter = (Bytes, usize, u32);
+
 const FOOTER: u8 = 0;
 const VECTOR: u8 = 1;
 const TOMBSTONES: u8 = 2;
@@ -105,7 +108,7 @@ impl Cached for Entry {
     fn decode(bytes: &[u8]) -> Result<Self> {
         Ok(match bytes.split_first() {
             Some((&FOOTER, rest)) => {
-                let (bytes, start, checksum) = postcard::from_bytes(rest).map_err(Error::corrupt)?;
+                let (bytes, start, checksum) = postcard::from_bytes::<StoredFooter>(rest).map_err(Error::corrupt)?;
                 Self::Footer(Arc::new(Footer::parse(bytes, start, checksum)?))
             }
             Some((&VECTOR, rest)) => Self::Vector(Arc::new(Vector::decode(rest)?)),

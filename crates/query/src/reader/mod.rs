@@ -13,6 +13,8 @@
 //! 5. [`residents`]: retired parts leave the cache. So do blocks that only had [`glances`].
 
 mod entry;
+#[cfg(test)]
+mod formats;
 mod glances;
 mod keys;
 mod parts;

@@ -27,7 +27,7 @@ const PEERS_ASKED_IN_HASTE: usize = 8;
 const PACE: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
-struct Borrow(Vec<Key>);
+pub(super) struct Borrow(Vec<Key>);
 
 impl Request for Borrow {
     const METHOD: &'static str = "query.borrow";

@@ -12,6 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::Role;
+use silt_core::version::{self, DATA_VERSION};
 use silt_emulator::{BUCKET, KEY};
 use silt_host::Disk;
 use silt_host::disk::Folder;
@@ -65,12 +66,28 @@ impl Plan {
         if !path.try_exists()? {
             return Ok(None);
         }
-        let plan = serde_json::from_slice(&fs::read(&path)?).with_context(|| path.display().to_string())?;
+        let plan = Self::from_json(&fs::read(&path)?).with_context(|| path.display().to_string())?;
         Ok(Some(Self { dir: std::path::absolute(dir)?, ..plan }))
     }
 
     pub fn save(&self) -> Result<()> {
-        Ok(Folder::open(&self.dir)?.replace(FILE, &serde_json::to_vec_pretty(self)?)?)
+        Ok(Folder::open(&self.dir)?.replace(FILE, &self.to_json()?)?)
+    }
+
+    /// The plan is nested so that builds of data version 1, which knew no versions, fail here. They would otherwise start
+    /// log nodes that take newer files for damaged ones, and discard them.
+    fn to_json(&self) -> Result<Vec<u8>> {
+        Ok(serde_json::to_vec_pretty(&serde_json::json!({ "data_version": DATA_VERSION, "plan": self }))?)
+    }
+
+    fn from_json(json: &[u8]) -> Result<Self> {
+        let file: serde_json::Value = serde_json::from_slice(json)?;
+        let (data_version, plan) = match file.get("data_version") {
+            Some(data_version) => (u16::deserialize(data_version)?, &file["plan"]),
+            None => (1, &file),
+        };
+        version::check_readable("this cluster", data_version)?;
+        Ok(version::reading_as(data_version, || Self::deserialize(plan))?)
     }
 
     /// Commands that change the plan take turns.
@@ -219,4 +236,27 @@ impl Plan {
 
 fn no_cluster(dir: &Path) -> String {
     format!("there is no cluster in {0}; `silt up --dir {0}` starts one", dir.display())
+}
+
+#[cfg(test)]
+mod formats {
+    use silt_core::Error;
+    use silt_formats::Record;
+
+    use super::*;
+
+    #[test]
+    fn cluster_json() {
+        let first = br#"{"port": 5432, "query_nodes": 2, "delta_nodes": 3, "store": "local", "store_variables": {},
+            "calm_emulator": false, "delta_budget_bytes": 7, "cache_bytes": null, "overrides": ["a=1"]}"#;
+        let plan = Plan::from_json(first).unwrap();
+        let decode = |json: &[u8]| {
+            let plan = Plan::from_json(json).map_err(Error::corrupt)?;
+            Ok((plan.port, plan.query_nodes, plan.delta_nodes, plan.delta_budget_bytes))
+        };
+        Record::stored("cluster-json")
+            .json::<Plan>("plan")
+            .sample("file", (5432, 2, 3, Some(7)), plan.to_json().unwrap(), decode)
+            .check();
+    }
 }

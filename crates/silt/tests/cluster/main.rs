@@ -23,5 +23,6 @@ mod reuse;
 mod scans;
 mod sql;
 mod tpch;
+mod upgrades;
 mod workers;
 mod writes;

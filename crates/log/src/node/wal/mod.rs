@@ -27,13 +27,15 @@ use silt_core::{Error, Result};
 use silt_host::{Host, watch};
 use tokio::sync::Notify;
 
+#[cfg(test)]
+pub(super) use self::segments::ENTRY;
 use self::segments::{Place, Segments};
 use self::spares::Spares;
 use super::raft::{Entry, LogId, Types, Vote};
 use crate::Settings;
 
-const VOTE: Format = Format { name: "the vote", magic: *b"SVOT", version: 1 };
-const VOTE_FILE: &str = "vote";
+pub(super) const VOTE: Format = Format { name: "the vote", magic: *b"SVOT" };
+pub(super) const VOTE_FILE: &str = "vote";
 /// What an entry costs in memory beyond its proposal.
 const ENTRY_BYTES: u64 = 128;
 
@@ -113,7 +115,7 @@ impl Wal {
         let (its_host, its_spares, segment_bytes) = (host.clone(), spares.clone(), settings.segment_bytes);
         let open = move || {
             // A damaged vote is a forgotten one, which recovery makes good.
-            let vote = its_host.disk.read(VOTE_FILE)?.and_then(|bytes| VOTE.decode(&bytes).ok());
+            let vote = VOTE.decode_unless_damaged(&its_host.disk.read(VOTE_FILE)?.unwrap_or_default())?;
             Ok::<_, Error>((vote, Segments::open(its_host, its_spares, segment_bytes, snapshot)?))
         };
         let (vote, (segments, found)) = host.cores.foreground(open).await?;

@@ -9,7 +9,8 @@
 //! nothing that it held before can pass for an entry, not even a row that a client made to look like one.
 //!
 //! Opening keeps the longest run of sound entries that continues the snapshot, and removes the rest. It need not tell a
-//! torn tail from a flipped bit: either way the disk is just an old one, which the recovery rule makes safe.
+//! torn tail from a flipped bit: either way the disk is just an old one, which the recovery rule makes safe. But an
+//! entry that is intact and cannot be decoded was written by another build. Then opening fails, and removes nothing.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -22,7 +23,7 @@ use silt_host::{Disk, Host, Random};
 use super::spares::{self, Spares};
 use crate::node::raft::{Entry, LogId};
 
-const ENTRY: Format = Format { name: "a log entry", magic: *b"SLOG", version: 1 };
+pub(in crate::node) const ENTRY: Format = Format { name: "a log entry", magic: *b"SLOG" };
 const PREFIX: &str = "wal-";
 const LENGTH_BYTES: usize = 4;
 const PAGE_BYTES: u64 = 4096;
@@ -76,12 +77,11 @@ fn first_and_mask(name: &str) -> Option<(u64, u32)> {
     first.parse().ok().zip(u32::from_str_radix(mask, 16).ok())
 }
 
-/// The entry at the start of `bytes`, and its size.
-fn decode(bytes: &[u8], mask: u32) -> Result<(Entry, usize)> {
-    let short = || Error::corrupt("a log entry is cut short");
-    let (length, rest) = bytes.split_first_chunk().ok_or_else(short)?;
-    let envelope = rest.get(..(u32::from_le_bytes(*length) ^ mask) as usize).ok_or_else(short)?;
-    Ok((ENTRY.decode(envelope)?, LENGTH_BYTES + envelope.len()))
+/// The entry at the start of `bytes` and its size, or `None` if it is cut short or damaged.
+fn decode(bytes: &[u8], mask: u32) -> Result<Option<(Entry, usize)>> {
+    let Some((length, rest)) = bytes.split_first_chunk() else { return Ok(None) };
+    let Some(envelope) = rest.get(..(u32::from_le_bytes(*length) ^ mask) as usize) else { return Ok(None) };
+    Ok(ENTRY.decode_unless_damaged(envelope)?.map(|entry| (entry, LENGTH_BYTES + envelope.len())))
 }
 
 impl Segments {
@@ -102,7 +102,7 @@ impl Segments {
             let (bytes, segment) =
                 (file.read_at(0, file.size_bytes()? as usize)?, Arc::new(Segment { first, mask, file }));
             let (mut offset, mut index) = (0, first);
-            while let Ok((entry, size)) = decode(&bytes[offset..], mask)
+            while let Some((entry, size)) = decode(&bytes[offset..], mask)?
                 && entry.log_id.index == index
             {
                 found.push((entry.log_id, segment.place(offset as u64, size)));
@@ -212,7 +212,8 @@ pub(super) fn read(places: &[Place]) -> Result<Vec<Entry>> {
             run[0].segment.file.read_at(run[0].offset, run.iter().map(|place| place.size_bytes as usize).sum())?;
         let mut rest = &bytes[..];
         for place in run {
-            let (entry, size) = decode(rest, place.segment.mask)?;
+            let (entry, size) =
+                decode(rest, place.segment.mask)?.ok_or_else(|| Error::corrupt("a log entry fails its checksum"))?;
             rest = &rest[size..];
             entries.push(entry);
         }
@@ -250,10 +251,12 @@ mod tests {
         silt_fuzz::fuzz(&[ENTRY.encode(&Entry { log_id: log_id(1, 2), payload })], |input| {
             decode(input, 0).ok();
             let envelope = silt_fuzz::reseal(input);
-            let Ok((entry, _)) = decode(&[&(envelope.len() as u32).to_le_bytes()[..], &envelope].concat(), 0) else {
+            let Ok(Some((entry, _))) = decode(&[&(envelope.len() as u32).to_le_bytes()[..], &envelope].concat(), 0)
+            else {
                 return;
             };
             let EntryPayload::Normal(Stamped { at, proposal }) = entry.payload else { return };
+            let proposal = Proposal { header: silt_fuzz::reseal(&proposal.header).into(), ..proposal };
             let Ok(header) = proposal.header() else { return };
             let Ok(record) = proposal.record(ledger.lsn(), at, &ledger.clone().decide(header).1) else { return };
             for step in &record.steps {

@@ -1,0 +1,76 @@
+//! The two version numbers of Silt's formats, and how a stored type reads its older layouts.
+//!
+//! A build writes only [`DATA_VERSION`], and reads every version up to it. All stored formats share that one number,
+//! because they share types: the catalog, for example, is inside both the log's snapshots and the manifests. So a field
+//! can say when it was added, without knowing which formats hold it:
+//!
+//! ```ignore
+//! #[serde(deserialize_with = "silt_core::version::since::<3, _, _>")]
+//! pub roles: Vec<Role>,
+//! ```
+//!
+//! Messages are never read across versions: nodes talk to each other only if both numbers are equal.
+//!
+//! Tests compare every format with its record in `formats/`, and fail until the right number is raised.
+//! `docs/formats.md` has the steps.
+
+use std::cell::Cell;
+
+use serde::{Deserialize, Deserializer};
+
+use crate::{Error, Result};
+
+/// The version of everything that outlives a process.
+///
+/// 1. The first version.
+/// 2. The header of a proposal has an envelope, and so a version of its own.
+pub const DATA_VERSION: u16 = 2;
+
+/// The version of the messages between nodes. It need not be raised together with [`DATA_VERSION`].
+pub const PROTOCOL_VERSION: u16 = 2;
+
+thread_local! {
+    /// Serde has no way to hand context to a nested field. Decoding never yields, so the thread can carry it.
+    static BEING_READ: Cell<u16> = const { Cell::new(DATA_VERSION) };
+}
+
+/// Reads a field that was added in data version `ADDED`. Older data has no bytes for it, and gets the default.
+pub fn since<'de, const ADDED: u16, D, T>(from: D) -> Result<T, D::Error>
+where
+    D: Deserializer<'de>,
+    T: Deserialize<'de> + Default,
+{
+    assert!(ADDED <= DATA_VERSION, "raise DATA_VERSION to {ADDED}");
+    if being_read() < ADDED { Ok(T::default()) } else { T::deserialize(from) }
+}
+
+/// The version of the data that this thread is decoding, for the changes that [`since`] does not cover.
+pub fn being_read() -> u16 {
+    BEING_READ.get()
+}
+
+/// Runs `decode` on data of this version.
+pub fn reading_as<T>(version: u16, decode: impl FnOnce() -> T) -> T {
+    /// Restores the version after a panic too, since query threads outlive those.
+    struct Restore(u16);
+
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            BEING_READ.set(self.0);
+        }
+    }
+
+    let _restore = Restore(BEING_READ.replace(version));
+    decode()
+}
+
+/// Refuses data that a newer build wrote. `what` names it in the error.
+pub fn check_readable(what: &str, version: u16) -> Result<()> {
+    if version > DATA_VERSION {
+        return Err(Error::unsupported(format!(
+            "{what} has data version {version}, but this build of Silt reads only versions up to {DATA_VERSION}. \
+             Upgrade to the build that wrote it, or a later one"
+        )));
+    }
+    Ok(())
+}

@@ -1,0 +1,35 @@
+//! The recorded formats of checkpoints, and of the delta's messages and scratch files.
+
+use silt_core::Lsn;
+use silt_core::change::Batch;
+use silt_formats::Record;
+
+use crate::checkpoint::{self, Manifest, pack};
+use crate::messages::*;
+use crate::node::{staged, tail};
+
+#[test]
+fn checkpoints() {
+    Record::stored("checkpoint")
+        .envelope::<Manifest>(checkpoint::FORMAT)
+        .envelope::<pack::Contents>(pack::FORMAT)
+        .check();
+}
+
+#[test]
+fn delta_messages() {
+    Record::sent("delta")
+        .request::<Ask<Reached>>()
+        .request::<Ask<Describe>>()
+        .request::<Ask<Want>>()
+        .request::<Ask<Locate>>()
+        .request::<Ask<DeletedVersions>>()
+        .request::<Ask<Inputs>>()
+        .request::<Ask<Markers>>()
+        .request::<Ask<Stats>>()
+        .request::<Ask<pack::Pack>>()
+        .request::<AwaitIndexes>()
+        .envelope::<Batch>(staged::FORMAT)
+        .envelope::<(Vec<silt_log::Record>, Lsn)>(tail::FORMAT)
+        .check();
+}

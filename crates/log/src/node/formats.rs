@@ -1,0 +1,31 @@
+//! The recorded formats of the log's files and messages.
+
+use silt_formats::Record;
+
+use super::{cluster, machine, peers, raft, recovery, wal};
+use crate::{FoldEverything, WarmOutput, messages, proposal};
+
+#[test]
+fn log_entries() {
+    Record::stored("log-entry")
+        .envelope::<raft::Entry>(wal::ENTRY)
+        .envelope::<proposal::Header>(proposal::HEADER)
+        .check();
+}
+
+#[test]
+fn raft_state() {
+    Record::stored("raft-state")
+        .envelope::<raft::Vote>(wal::VOTE)
+        .envelope::<machine::Image>(machine::IMAGE)
+        .envelope::<cluster::Identity>(cluster::IDENTITY)
+        .envelope::<cluster::Cluster>(cluster::CLUSTER)
+        .constant("files", [wal::VOTE_FILE, machine::IMAGE_FILE, cluster::IDENTITY_FILE].join("+"))
+        .check();
+}
+
+#[test]
+fn log_messages() {
+    let record = Record::sent("log").request::<FoldEverything>().request::<WarmOutput>();
+    recovery::add_requests(peers::add_requests(messages::add_requests(record))).check();
+}

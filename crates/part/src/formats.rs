@@ -1,0 +1,96 @@
+//! The recorded formats of vectors, bitmaps, key indexes and files.
+
+use bytes::Bytes;
+use parquet::file::metadata::ParquetMetaDataReader;
+use silt_core::catalog::Bitmap;
+use silt_core::{Class, ColumnType, Datum, Extent, FileId, JobId, Lsn, PartId, Position, Schema, UnixMillis};
+use silt_formats::Record;
+
+use crate::index::{Entry, IndexReader, IndexWriter, Key, page};
+use crate::vector::wire;
+use crate::{BLOCK_ROWS, DeleteBitmap, FileWriter, Vector, bitmap, file};
+
+#[test]
+fn vectors() {
+    let numbers = Vec::from_iter((0..300).map(|number: u32| number.to_string()));
+    let columns = [
+        ("ints-8", Class::Int, vec![Datum::Int(-5), Datum::Null, Datum::Int(200)]),
+        ("ints-16", Class::Int, vec![Datum::Int(-5), Datum::Int(300)]),
+        ("ints-32", Class::Int, vec![Datum::Int(-5), Datum::Int(70_000)]),
+        ("ints-64", Class::Int, vec![Datum::Int(-5), Datum::Int(i64::MAX)]),
+        ("floats", Class::Float, vec![Datum::Float(1.5), Datum::Null]),
+        ("small-decimals", Class::Decimal, vec![Datum::Decimal(-1), Datum::Decimal(12)]),
+        ("decimals", Class::Decimal, vec![Datum::Decimal(1 << 100), Datum::Null]),
+        ("few-strings", Class::Bytes, [Datum::Bytes(b"yes"), Datum::Bytes(b"no"), Datum::Null].repeat(4)),
+        ("many-strings", Class::Bytes, numbers.iter().map(|number| Datum::Bytes(number.as_bytes())).collect()),
+    ];
+    let mut record = Record::stored("vector").envelope::<wire::Header>(wire::FORMAT);
+    for (name, class, rows) in columns {
+        let vector = Vector::from_datums(class, rows);
+        let bytes = vector.to_bytes();
+        record = record.sample(name, vector, bytes, Vector::decode);
+    }
+    record.check();
+}
+
+#[test]
+fn delete_bitmaps() {
+    let part = PartId::File(FileId { job: JobId(1), serial: 2 });
+    let bitmap = DeleteBitmap { part, as_of: Lsn(9), dead: [3, 7, 40, 70_000].into() };
+    let published = Bitmap { extent: Extent { object: "bitmaps".into(), bytes: 0..0 }, as_of: Lsn(9), dead: 4 };
+    let mut bytes = Vec::new();
+    bitmap.encode(&mut bytes);
+    Record::stored("delete-bitmap")
+        .envelope::<bitmap::Owner>(bitmap::FORMAT)
+        .sample("bitmap", bitmap, bytes, move |bytes| DeleteBitmap::decode(bytes, part, &published))
+        .check();
+}
+
+/// The sample has two leaves. Looking every key up also shows that the Bloom filter's bits mean what they did.
+#[test]
+fn key_indexes() {
+    let keys = Vec::from_iter(
+        (0..260).map(|number: u32| format!("k{}", number * 3)).collect::<std::collections::BTreeSet<_>>(),
+    );
+    let entry = |number: usize| match number {
+        259 => Entry::Marker { version: 3, deleted_at: UnixMillis(77) },
+        _ => Entry::Row { position: Position(number as u32 ^ 1), version: number as i64 / 256 },
+    };
+    let entries = Vec::from_iter((0..keys.len()).map(|number| (number, entry(number))));
+    let mut writer = IndexWriter::default();
+    entries.iter().for_each(|&(number, entry)| writer.push(keys[number].as_bytes(), entry).unwrap());
+    Record::stored("key-index")
+        .envelope::<page::Header>(page::FORMAT)
+        .sample("index", entries, writer.finish("index".into()).0, move |bytes| {
+            let (index, mut found) = (IndexReader::from_bytes(Bytes::copy_from_slice(bytes))?, Vec::new());
+            index.get_all(&Vec::from_iter(keys.iter().map(|key| Key::of(key.as_bytes()))), &mut found)?;
+            found.sort_by_key(|(number, _)| *number);
+            Ok(found)
+        })
+        .check();
+}
+
+/// Parquet describes its own pages and compression, so those may change freely. What Silt relies on is recorded: the
+/// Parquet type and field id of each column, the size of a block, and the table of contents.
+#[test]
+fn base_files() {
+    use ColumnType::*;
+    let decimals = [1, 9, 18, 38].map(|precision| Numeric { precision, scale: 1 });
+    let others = [Boolean, SmallInt, Int, BigInt, Real, Double, Text, Bytea, Uuid, Date, Timestamp, TimestampTz];
+    let types = [&decimals[..], &others, &[Varchar { max_chars: Some(5) }, Json, Jsonb]].concat();
+    let mut record = Record::stored("base-file")
+        .envelope::<file::Contents>(file::CONTENTS)
+        .constant("contents-key", file::CONTENTS_KEY)
+        .constant("block-rows", BLOCK_ROWS);
+    for ty in types {
+        let written = FileWriter::new(&Schema::new(&[("column", ty)], 1)).unwrap().finish().unwrap();
+        let footer = ParquetMetaDataReader::new().parse_and_finish(&written.bytes).unwrap();
+        let mut schema = Vec::new();
+        parquet::schema::printer::print_schema(
+            &mut schema,
+            footer.file_metadata().schema_descr().column(0).self_type(),
+        );
+        record = record.constant(&ty.to_string().replace([' ', ','], "_"), String::from_utf8(schema).unwrap());
+    }
+    record.check();
+}

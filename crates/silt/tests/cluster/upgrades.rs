@@ -1,0 +1,149 @@
+//! This build, started on the folder and bucket of a cluster that an older build left behind when it was killed.
+//!
+//! `formats/fixtures/make` made each archive, and its statements explain the figures here.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use silt_core::version::DATA_VERSION;
+use tokio_postgres::Client;
+
+use crate::harness::{Cluster, rows_with_retry};
+
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../formats/fixtures");
+const LOG_NODES: [&str; 3] = ["log-1", "log-2", "log-3"];
+
+fn archives() -> Vec<PathBuf> {
+    let files = Path::new(FIXTURES).read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let mut archives = Vec::from_iter(files.filter(|path| path.extension().is_some_and(|it| it == "gz")));
+    archives.sort();
+    assert!(!archives.is_empty());
+    archives
+}
+
+/// Unpacks the archive, and moves its cluster to this test's ports.
+async fn unpack(archive: &Path) -> Cluster {
+    let cluster = Cluster::prepare(&["--set=fold.cut_interval_ms=500"]).await;
+    let mut tar = tokio::process::Command::new("tar");
+    assert!(tar.arg("-xzf").arg(archive).arg("-C").arg(&cluster.dir).status().await.unwrap().success());
+    let path = cluster.dir.join("cluster.json");
+    let plan = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(path, plan.replace("\"port\": 18000", &format!("\"port\": {}", cluster.port))).unwrap();
+    cluster
+}
+
+/// The sorted rows of each table and view.
+type Contents = BTreeMap<String, Vec<String>>;
+
+fn expected(cluster: &Cluster) -> Contents {
+    let files = cluster.dir.join("expected").read_dir().unwrap().map(Result::unwrap);
+    Contents::from_iter(files.map(|file| {
+        let mut rows = Vec::from_iter(std::fs::read_to_string(file.path()).unwrap().lines().map(str::to_owned));
+        rows.sort();
+        (file.file_name().into_string().unwrap(), rows)
+    }))
+}
+
+async fn assert_contents(client: &Client, expected: &Contents) {
+    for (relation, expected) in expected {
+        let mut found = rows_with_retry(client, &format!("SELECT * FROM {relation}")).await;
+        found.sort();
+        assert_eq!(found.len(), expected.len(), "{relation}");
+        found.iter().zip(expected).for_each(|(found, expected)| assert_eq!(found, expected, "{relation}"));
+    }
+}
+
+/// Writes that depend on the old key indexes, versions, markers, sequences and defaults.
+async fn write(client: &Client, expected: &mut Contents) {
+    let run = async |sql: &str| rows_with_retry(client, sql).await;
+    // Neither a resend nor a change with an old version has any effect, whether its key is live or deleted.
+    run("SET LOCAL silt.source = 'feed'; SET LOCAL silt.sequence = 3; DELETE FROM versioned").await;
+    run("INSERT INTO versioned SELECT 'round ' || r, n, 9, 'stale' \
+         FROM generate_series(1, 3) AS rounds (r), generate_series(1, 2) AS numbers (n)")
+    .await;
+    run("SET LOCAL silt.source = 'feed'; SET LOCAL silt.sequence = 4; \
+         INSERT INTO versioned VALUES ('round 1', 1, 21, 'back')")
+    .await;
+    // Every key is written again, so each must find the row that it replaces.
+    run("INSERT INTO every_type SELECT * FROM every_type WHERE id % 3 = 0").await;
+    run("UPDATE every_type SET small = small + 0 WHERE id % 3 <> 0").await;
+    run("INSERT INTO altered (id) VALUES (99)").await;
+    assert_eq!(
+        run("SELECT added, made > now() - INTERVAL '1 hour' FROM altered WHERE id = 99").await,
+        ["backfilled|t"]
+    );
+    run("DELETE FROM altered WHERE id IN (1, 51, 99)").await;
+
+    let versioned = expected.get_mut("versioned").unwrap();
+    versioned.push("round 1|1|21|back".to_owned());
+    versioned.sort();
+    expected.get_mut("altered").unwrap().retain(|row| !row.starts_with("1|") && !row.starts_with("51|"));
+}
+
+#[tokio::test]
+async fn older_data_is_read_written_and_folded() {
+    for archive in archives() {
+        let cluster = unpack(&archive).await;
+        let mut expected = expected(&cluster);
+        // This node is sent the old entries, and stores them in envelopes of the present version.
+        cluster.wipe("log-3");
+        cluster.up().await;
+        let client = cluster.client(0).await;
+        assert_contents(&client, &expected).await;
+        assert_eq!(rows_with_retry(&client, "SELECT name, sequence FROM silt.sources").await, ["feed|3"]);
+
+        write(&client, &mut expected).await;
+        assert_contents(&client, &expected).await;
+        rows_with_retry(&client, "ALTER SYSTEM SET folding = on").await;
+        rows_with_retry(&client, "CHECKPOINT").await;
+        assert_contents(&client, &expected).await;
+
+        cluster.down().await;
+        cluster.up().await;
+        assert_contents(&cluster.client(0).await, &expected).await;
+    }
+}
+
+/// Changes the envelope that a file of a log node starts with, and mends its checksum.
+fn forge(path: &Path, change: fn(&mut Vec<u8>)) {
+    let bytes = std::fs::read(path).unwrap();
+    let is_segment = path.file_name().unwrap().to_string_lossy().starts_with("wal-");
+    let (envelope, rest) = match bytes.split_first_chunk() {
+        Some((length, entries)) if is_segment => entries.split_at(u32::from_le_bytes(*length) as usize),
+        _ => (&bytes[..], &[][..]),
+    };
+    let mut envelope = envelope[..envelope.len() - 4].to_vec();
+    change(&mut envelope);
+    envelope.extend(crc32fast::hash(&envelope).to_le_bytes());
+    let length = (envelope.len() as u32).to_le_bytes();
+    std::fs::write(path, [if is_segment { &length[..] } else { &[] }, &envelope, rest].concat()).unwrap();
+}
+
+/// A log node discards damaged files. If it did so with these, which all three nodes have, their data would be lost.
+#[tokio::test]
+async fn files_of_another_build_are_refused_and_left_alone() {
+    let newer: fn(&mut Vec<u8>) = |envelope| envelope[4..6].copy_from_slice(&(DATA_VERSION + 1).to_le_bytes());
+    let other_layout: fn(&mut Vec<u8>) = |envelope| envelope.push(0);
+    for file in ["identity", "snapshot", "vote", "wal-00000000000000000001"] {
+        for (change, advice) in [(newer, "Upgrade to the build that wrote it"), (other_layout, "COPY TO")] {
+            let cluster = unpack(&archives()[0]).await;
+            let paths = LOG_NODES.map(|node| cluster.dir.join(node).join("disk").join(file));
+            paths.iter().for_each(|path| forge(path, change));
+            let read_all = || paths.each_ref().map(|path| std::fs::read(path).ok());
+            let before = read_all();
+
+            let output = cluster.try_silt(&["up"]).await;
+            let complaint = String::from_utf8_lossy(&output.stderr);
+            assert!(!output.status.success() && complaint.contains(advice), "{file}: {complaint}");
+            assert!(read_all() == before, "{file} was changed");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_newer_cluster_file_is_refused() {
+    let cluster = Cluster::prepare(&[]).await;
+    std::fs::write(cluster.dir.join("cluster.json"), format!("{{\"data_version\": {}}}", DATA_VERSION + 1)).unwrap();
+    let output = cluster.try_silt(&["up"]).await;
+    assert!(String::from_utf8_lossy(&output.stderr).contains("Upgrade to the build that wrote it"));
+}
