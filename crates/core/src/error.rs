@@ -82,6 +82,13 @@ impl Error {
     }
 }
 
+/// Runs a library's decoder that panics on some malformed input, as Parquet's and Arrow's do. Whatever state it was
+/// changing must not be used again after an error.
+pub fn contain_panics<T>(what: &str, decode: impl FnOnce() -> Result<T>) -> Result<T> {
+    let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(decode));
+    outcome.unwrap_or_else(|_| Err(Error::corrupt(format!("{what} is malformed"))))
+}
+
 impl From<std::io::Error> for Error {
     fn from(error: std::io::Error) -> Self {
         match error.kind() {

@@ -153,7 +153,10 @@ impl Inputs {
         let footer =
             file.footer.clone().ok_or_else(|| Error::corrupt(format!("{} has rows and no footer", file.id)))?;
         let (footer_bytes, dead) = futures::try_join!(store.get_extent(&footer), self.dead_in_file(file))?;
-        let (layout, dead) = (Arc::new(FileLayout::parse(footer_bytes, file.footer_checksum)?), Arc::new(dead));
+        // A panic in the Parquet library would end a delta node, except on a background thread.
+        let checksum = file.footer_checksum;
+        let layout = Arc::new(cores.background(move || FileLayout::parse(footer_bytes, checksum)).await?);
+        let dead = Arc::new(dead);
 
         let columns = schema.columns.iter().filter_map(|column| Some((column.id, layout.column_type(column.id)?)));
         let columns: Arc<[_]> = columns.collect();

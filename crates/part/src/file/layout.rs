@@ -10,6 +10,7 @@ use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions, Parq
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 use parquet::file::reader::{ChunkReader, Length};
+use silt_core::error::contain_panics;
 use silt_core::{ColumnId, ColumnType, Error, Result};
 
 use super::{CONTENTS_KEY, Contents, StoredVector};
@@ -30,7 +31,11 @@ impl FileLayout {
         if crc32fast::hash(&footer) != checksum {
             return Err(Error::corrupt("a file's footer fails its checksum"));
         }
-        let parquet = Arc::new(ParquetMetaDataReader::new().parse_and_finish(&footer).map_err(Error::corrupt)?);
+        contain_panics("a file's footer", || Self::parse_intact(&footer))
+    }
+
+    fn parse_intact(footer: &Bytes) -> Result<Self> {
+        let parquet = Arc::new(ParquetMetaDataReader::new().parse_and_finish(footer).map_err(Error::corrupt)?);
         let mut keys = parquet.file_metadata().key_value_metadata().into_iter().flatten();
         let contents = keys.find(|entry| entry.key == CONTENTS_KEY).and_then(|entry| entry.value.as_deref());
         let contents = Contents::from_text(contents.unwrap_or_default())?;
@@ -88,16 +93,15 @@ impl FileLayout {
         }
         let metadata = if stored.is_dictionary { &self.dictionary } else { &self.plain };
         let window = Window { start: stored.bytes.start, bytes };
-        let mut reader = ParquetRecordBatchReaderBuilder::new_with_metadata(window, metadata.clone())
+        let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(window, metadata.clone())
             .with_projection(ProjectionMask::leaves(metadata.parquet_schema(), [index]))
             .with_row_groups(vec![block as usize])
-            .with_batch_size(BLOCK_ROWS as usize)
-            .build()
-            .map_err(|error| corrupt(&error))?;
-        match reader.next().transpose().map_err(|error| corrupt(&error))? {
+            .with_batch_size(BLOCK_ROWS as usize);
+        let read = || match reader.build().map_err(Error::corrupt)?.next().transpose().map_err(Error::corrupt)? {
             Some(batch) if batch.num_rows() == stored.bounds.rows as usize => Vector::from_arrow(batch.column(0)),
-            _ => Err(corrupt(&"has the wrong number of rows")),
-        }
+            _ => Err(Error::corrupt("has the wrong number of rows")),
+        };
+        contain_panics("a page", read).map_err(|error| corrupt(&error))
     }
 
     fn index_of(&self, column: ColumnId) -> Option<usize> {
@@ -152,5 +156,58 @@ impl ChunkReader for Window {
 
     fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes, ParquetError> {
         self.bytes.get_bytes(self.offset(start)?, length)
+    }
+}
+
+/// Both targets mend the checksums, so that the damage reaches the Parquet library.
+#[cfg(test)]
+mod tests {
+    use silt_core::{Datum, Schema};
+
+    use super::*;
+    use crate::{FileWriter, WrittenFile};
+
+    fn file() -> (Schema, WrittenFile) {
+        let columns = [
+            (ColumnType::BigInt, [Datum::Int(-5), Datum::Null, Datum::Int(70_000)]),
+            (ColumnType::Double, [Datum::Float(1.5), Datum::Float(2.0), Datum::Null]),
+            (ColumnType::Numeric { precision: 38, scale: 0 }, [Datum::Decimal(1 << 100); 3]),
+            (ColumnType::Text, [Datum::Bytes(b"one"), Datum::Null, Datum::Bytes(b"one")]),
+        ];
+        let schema = Schema::new(&columns.map(|(ty, _)| ("column", ty)), 1);
+        let mut writer = FileWriter::new(&schema).unwrap();
+        writer.write_block(&columns.map(|(ty, rows)| Vector::from_datums(ty.class(), rows.repeat(9)))).unwrap();
+        (schema, writer.finish().unwrap())
+    }
+
+    fn slice(file: &WrittenFile, range: Range<u64>) -> Bytes {
+        file.bytes.slice(range.start as usize..range.end as usize)
+    }
+
+    #[test]
+    fn fuzz_parquet_footer() {
+        let (schema, file) = file();
+        silt_fuzz::fuzz(&[slice(&file, file.footer.clone()).into()], |input| {
+            let Ok(layout) = FileLayout::parse(Bytes::copy_from_slice(input), crc32fast::hash(input)) else { return };
+            for column in &schema.columns {
+                let Some(range) = layout.byte_range(0, column.id) else { continue };
+                layout.decode(0, column.id, slice(&file, range)).ok();
+            }
+        });
+    }
+
+    #[test]
+    fn fuzz_parquet_pages() {
+        let (schema, file) = file();
+        let mut layout = FileLayout::parse(slice(&file, file.footer.clone()), file.footer_checksum).unwrap();
+        let example =
+            |(index, stored): (u8, &StoredVector)| [&[index], &slice(&file, stored.bytes.clone())[..]].concat();
+        let examples = Vec::from_iter((0..).zip(&layout.contents.blocks[0]).map(example));
+        silt_fuzz::fuzz(&examples, |input| {
+            let Some((&selector, pages)) = input.split_first() else { return };
+            let index = usize::from(selector) % schema.columns.len();
+            layout.contents.blocks[0][index].checksum = crc32fast::hash(pages);
+            layout.decode(0, schema.columns[index].id, Bytes::copy_from_slice(pages)).ok();
+        });
     }
 }

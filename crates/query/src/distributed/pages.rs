@@ -1,15 +1,16 @@
 //! Rows on their way from a worker, a page at a time, in Arrow's stream format.
 
-use std::io::Cursor;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
+use datafusion::arrow::buffer::Buffer;
 use datafusion::arrow::error::ArrowError;
-use datafusion::arrow::ipc::reader::StreamReader;
+use datafusion::arrow::ipc::reader::StreamDecoder;
 use datafusion::arrow::ipc::writer::StreamWriter;
 use futures::{Stream, TryStreamExt};
+use silt_core::error::contain_panics;
 use silt_core::{Error, Result};
 use tokio::time::{Instant, timeout_at};
 
@@ -54,7 +55,34 @@ fn compact(batch: &RecordBatch) -> Result<RecordBatch, ArrowError> {
     RecordBatch::try_new_with_options(batch.schema(), batch.columns().iter().map(compact).collect(), &options)
 }
 
-pub fn read(page: Bytes) -> Result<impl Iterator<Item = Result<RecordBatch>> + Send> {
-    let batches = (!page.is_empty()).then(|| StreamReader::try_new(Cursor::new(page), None)).transpose();
-    Ok(batches.map_err(Error::corrupt)?.into_iter().flatten().map(|batch| batch.map_err(Error::corrupt)))
+/// `StreamReader` would allocate whatever a message claims to need. This decoder only takes slices of the page.
+pub fn read(page: Bytes) -> Result<Vec<RecordBatch>> {
+    contain_panics("a page of rows", || {
+        let (mut rest, mut decoder, mut batches) = (Buffer::from(page), StreamDecoder::new(), Vec::new());
+        while !rest.is_empty() {
+            batches.extend(decoder.decode(&mut rest).map_err(Error::corrupt)?);
+        }
+        decoder.finish().map_err(Error::corrupt)?;
+        Ok(batches)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use datafusion::arrow::array::{Int64Array, StringViewArray};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn fuzz_page_of_rows() {
+        let numbers: ArrayRef = Arc::new(Int64Array::from(vec![Some(1), None]));
+        let texts: ArrayRef = Arc::new(StringViewArray::from(vec!["short", "too long to lie in the view"]));
+        let batch = RecordBatch::try_from_iter([("number", numbers), ("text", texts)]).unwrap();
+        let page = fill(&mut futures::stream::iter([Ok(batch.clone())])).await.unwrap();
+        assert_eq!(read(page.rows.clone()).unwrap(), [batch]);
+        assert_eq!(read(Bytes::new()).unwrap(), []);
+        silt_fuzz::fuzz(&[page.rows.into()], |input| {
+            read(Bytes::copy_from_slice(input)).ok();
+        });
+    }
 }

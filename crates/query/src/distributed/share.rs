@@ -151,7 +151,7 @@ impl Dispatch {
                     Reply::Some { rows, more } => (rows, Some(Next::More(more))),
                     Reply::Undecodable(why) => return Err(this.undecodable(why)),
                 };
-                Ok(Some((stream::iter(pages::read(rows)?), next)))
+                Ok(Some((stream::iter(pages::read(rows)?).map(Ok), next)))
             }
         });
         pages.try_flatten().boxed()
