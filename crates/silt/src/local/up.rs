@@ -78,15 +78,20 @@ impl Up {
         Settings::default().with(&self.set)?;
         std::fs::create_dir_all(dir).with_context(|| dir.display().to_string())?;
         let _turn = Plan::lock(dir).await?;
-        let mut plan = match Plan::find(dir)? {
-            Some(old) => self.amend(&old).await?,
+        let old = Plan::find(dir)?;
+        let mut plan = match &old {
+            Some(old) => self.amend(old).await?,
             None => self.create().await?,
         };
-        plan.save()?;
+        if old.as_ref() != Some(&plan) {
+            plan.save()?;
+        }
 
         daemon::start_all(plan.emulator().as_slice()).await?;
         daemon::start_all(&plan.all_nodes()).await?;
         wait_until_up(&plan.all_nodes()).await?;
+        // The file takes this build's version only now. Had the nodes refused their data, an older build would need it.
+        plan.save()?;
         if let Some(nodes) = self.delta_nodes.filter(|&nodes| nodes < plan.delta_nodes) {
             scale::retire_delta_nodes(&plan, nodes).await?;
             scale::settle_on(&mut plan, Role::Delta, nodes).await?;

@@ -88,6 +88,7 @@ async fn older_data_is_read_written_and_folded() {
         // This node is sent the old entries, and stores them in envelopes of the present version.
         cluster.wipe("log-3");
         cluster.up().await;
+        assert!(std::fs::read_to_string(cluster.dir.join("cluster.json")).unwrap().contains("data_version"));
         let client = cluster.client(0).await;
         assert_contents(&client, &expected).await;
         assert_eq!(rows_with_retry(&client, "SELECT name, sequence FROM silt.sources").await, ["feed|3"]);
@@ -129,13 +130,14 @@ async fn files_of_another_build_are_refused_and_left_alone() {
             let cluster = unpack(&archives()[0]).await;
             let paths = LOG_NODES.map(|node| cluster.dir.join(node).join("disk").join(file));
             paths.iter().for_each(|path| forge(path, change));
-            let read_all = || paths.each_ref().map(|path| std::fs::read(path).ok());
+            let plan = cluster.dir.join("cluster.json");
+            let read_all = || Vec::from_iter(paths.iter().chain([&plan]).map(|path| std::fs::read(path).ok()));
             let before = read_all();
 
             let output = cluster.try_silt(&["up"]).await;
             let complaint = String::from_utf8_lossy(&output.stderr);
             assert!(!output.status.success() && complaint.contains(advice), "{file}: {complaint}");
-            assert!(read_all() == before, "{file} was changed");
+            assert!(read_all() == before, "{file} or cluster.json was changed");
         }
     }
 }
