@@ -13,6 +13,8 @@ pub struct Settings {
     pub staged_memory_bytes: u64,
     /// The hot pages of key indexes, filters included.
     pub index_cache_bytes: u64,
+    /// How many key indexes are kept open. Any other is opened again when one of its pages is needed.
+    pub open_indexes: usize,
     /// The hot pages of the sets of files' dead rows, at a bit a row.
     pub dead_set_bytes: u64,
     /// Columns read back from spilled chunks.
@@ -36,6 +38,7 @@ impl Default for Settings {
             chunk_memory_bytes: 2 << 30,
             staged_memory_bytes: 512 << 20,
             index_cache_bytes: 1 << 30,
+            open_indexes: 256,
             dead_set_bytes: 256 << 20,
             spill_cache_bytes: 256 << 20,
             queue_bytes: 512 << 20,

@@ -2,15 +2,19 @@
 //!
 //! A local copy is never trusted. It is checked from end to end before use, so one from an earlier run is kept if it is
 //! intact, and each page is checked again whenever it is read.
+//!
+//! A node may hold far more indexes than it may have files open. So no reader owns a descriptor: they share a bounded
+//! cache of them, which is consulted only for a page that is not in memory.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use quick_cache::sync::Cache;
 use silt_core::catalog::KeyIndex;
 use silt_core::{Error, ErrorKind, Extent, Result};
 use silt_host::{Host, disk};
@@ -42,6 +46,9 @@ struct Shared {
     retry_interval: Duration,
     turns: Semaphore,
     room: Arc<Room>,
+    /// By the serial number of an [`OnDisk`]. A name would not do, because a damaged file is replaced under its name.
+    open_files: Cache<u64, Arc<dyn disk::File>>,
+    next_serial: AtomicU64,
 }
 
 /// An index that is on its way to the disk, or there.
@@ -89,6 +96,8 @@ impl Indexes {
             retry_interval: Duration::from_millis(settings.retry_interval_ms),
             turns: Semaphore::new(DOWNLOADS_AT_ONCE),
             room: Room::new(settings.index_cache_bytes),
+            open_files: Cache::new(settings.open_indexes),
+            next_serial: AtomicU64::new(0),
         };
         Self {
             shared: Arc::new(shared),
@@ -122,7 +131,7 @@ impl Indexes {
         self.has_changed.store(true, Ordering::Relaxed);
     }
 
-    /// Removes the files that nobody holds. It blocks. Racing a new download is harmless: an open file stays readable.
+    /// Removes the files that nobody holds. It blocks.
     pub fn sweep(&self) {
         if !self.has_changed.swap(false, Ordering::Relaxed) {
             return;
@@ -142,9 +151,20 @@ impl Indexes {
             is_held
         });
         for name in unused.iter().filter(|name| name.starts_with(PREFIX)) {
-            if let Err(error) = disk.remove(name) {
-                tracing::warn!(name, %error, "cannot remove an index");
-            }
+            self.remove_unless_wanted(name);
+        }
+    }
+
+    /// The lock keeps a new download from adopting a file that is about to go.
+    fn remove_unless_wanted(&self, name: &str) {
+        let disk = &self.shared.host.disk;
+        // Freeing a file's blocks is slow. While it is open, that is put off until after the lock has been released.
+        let _open = disk.open(name);
+        let downloads = self.downloads.lock();
+        if !downloads.contains_key(name)
+            && let Err(error) = disk.remove(name)
+        {
+            tracing::warn!(name, %error, "cannot remove an index");
         }
     }
 
@@ -216,20 +236,42 @@ impl LocalCopy {
     }
 
     fn open(&self, file: Arc<dyn disk::File>) -> Result<IndexReader> {
-        let source = OnDisk { file, damaged: self.damaged.clone() };
+        let serial = self.shared.next_serial.fetch_add(1, Ordering::Relaxed);
+        self.shared.open_files.insert(serial, file);
+        let source =
+            OnDisk { shared: self.shared.clone(), serial, name: self.name.clone(), damaged: self.damaged.clone() };
         let reader = IndexReader::open(source, self.index.size_bytes, self.shared.room.clone())?;
         reader.verify().map(|()| reader)
     }
 }
 
 struct OnDisk {
-    file: Arc<dyn disk::File>,
+    shared: Arc<Shared>,
+    serial: u64,
+    name: String,
     damaged: Arc<AtomicBool>,
+}
+
+impl OnDisk {
+    fn file(&self) -> Result<Arc<dyn disk::File>> {
+        self.shared.open_files.get_or_insert_with(&self.serial, || {
+            metrics::counter!("silt_delta_index_reopens_total").increment(1);
+            let file = self.shared.host.disk.open(&self.name).map_err(Error::corrupt)?;
+            file.ok_or_else(|| Error::corrupt(format!("{} is gone", self.name)))
+        })
+    }
+}
+
+impl Drop for OnDisk {
+    /// A file that has been removed takes up its space until it is closed.
+    fn drop(&mut self) {
+        self.shared.open_files.remove(&self.serial);
+    }
 }
 
 impl Source for OnDisk {
     fn read(&self, bytes: Range<u64>) -> Result<Bytes> {
-        self.file.read_at(bytes.start, (bytes.end - bytes.start) as usize).map(Bytes::from).map_err(Error::corrupt)
+        self.file()?.read_at(bytes.start, (bytes.end - bytes.start) as usize).map(Bytes::from).map_err(Error::corrupt)
     }
 
     fn note_damage(&self) {
