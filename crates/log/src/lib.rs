@@ -29,7 +29,7 @@ pub use self::ledger::{Ledger, LedgerAtCut, Limits};
 pub use self::maintenance::{Accepted, FoldEverything, JobPlan, Maintenance, WarmOutput};
 pub use self::node::LogNode;
 pub use self::record::{Feed, Record, Step};
-pub use self::report::{DeltaReport, Report, Reports};
+pub use self::report::{DeltaReport, Progress, Report, Reports};
 pub use self::settings::Settings;
 pub use self::snapshot::Snapshot;
 pub use self::transaction::{Conflict, Guard, GuardKind, HoldId, Op, Outcome, Source, StagingId, Transaction, put_off};

@@ -18,7 +18,10 @@ pub struct Report {
     pub load: u32,
     /// The few tables for which its open transactions hold the most changes, and how many.
     pub incoming: Vec<(TableId, u64)>,
+    /// From a delta node, once it has drawn level with the log after its start or its last full rebuild.
     pub delta: Option<DeltaReport>,
+    /// From a delta node, always.
+    pub progress: Option<Progress>,
 }
 
 impl Report {
@@ -31,6 +34,7 @@ impl Report {
             load: 0,
             incoming: Vec::new(),
             delta: None,
+            progress: None,
         }
     }
 }
@@ -43,6 +47,20 @@ pub struct DeltaReport {
     pub used_bytes: u64,
     /// The few tables that use the most of it.
     pub heaviest: Vec<(TableId, u64)>,
+}
+
+/// How far a delta node has got with the log, and whether it is getting anywhere.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// It still needs the entries after this, and the objects that they name. Zero while it reads a checkpoint.
+    pub needs_after: Lsn,
+    /// It has received the log up to here. During a rebuild this runs ahead of `needs_after`.
+    pub read_through: Lsn,
+    /// Whether some rebuilt tablets have yet to draw level with those that it serves, so that it reads the log twice.
+    pub is_chasing: bool,
+    /// The changes, packs and key indexes that it has received since it started.
+    pub received_bytes: u64,
+    pub budget_bytes: u64,
 }
 
 /// The cluster as the leader sees it.
@@ -63,6 +81,9 @@ pub struct Reports {
     pub log_pressure: f64,
     /// The log since the last finished checkpoint's cut.
     pub untruncated_bytes: u64,
+    /// The oldest [`Progress::needs_after`] of the delta nodes that are worth waiting for. A checkpoint that finished
+    /// with a later cut would make that node start again.
+    pub awaited: Option<Lsn>,
 }
 
 impl Reports {

@@ -39,6 +39,12 @@ pub struct Settings {
     pub log_budget_entries: u64,
     /// The longest that a write is slowed before it is refused.
     pub max_admission_delay_ms: u64,
+    /// Heavy writes are throttled for a delta node that loses ground by this share of its own budget, or of the log's.
+    pub throttle_lag_share: f64,
+    /// A delta node that is behind, and receives less than this, is not waited for.
+    pub slowest_replica_bytes_per_second: u64,
+    /// How long its speed is measured for.
+    pub replica_window_ms: u64,
 
     pub segment_bytes: u64,
     /// The newest entries are also kept in memory.
@@ -69,6 +75,9 @@ impl Default for Settings {
             log_budget_bytes: 8 << 30,
             log_budget_entries: 2_000_000,
             max_admission_delay_ms: 1_000,
+            throttle_lag_share: 0.125,
+            slowest_replica_bytes_per_second: 8 << 20,
+            replica_window_ms: 10_000,
             segment_bytes: 32 << 20,
             tail_bytes: 64 << 20,
             slack_bytes: 128 << 20,

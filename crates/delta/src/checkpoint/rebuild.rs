@@ -121,6 +121,7 @@ async fn load(node: &Node, batch: Vec<Wanted>) -> Result<()> {
     let extents: Vec<Extent> =
         batch.iter().flat_map(|wanted| &wanted.pieces).map(|piece| piece.extent.clone()).collect();
     let found: Vec<Bytes> = read(node, || node.store.get_extents(&extents)).await?;
+    node.odometer.count_received(extents.iter().map(Extent::size_bytes).sum());
     let restoring = node.host.cores.foreground(move || {
         let mut found = found.iter();
         batch.into_iter().try_for_each(|Wanted { slot, stream, first_item, pieces }| {

@@ -3,6 +3,8 @@
 //! One follower feeds the tablets that readers see. When it finds that a tablet is missing, because that was newly
 //! placed here or has failed, a second follower rebuilds it from the checkpoint and runs after the first. Once the
 //! second is close, the first stands still, lets it draw level, and adopts its tablets. The others never stop.
+//!
+//! Heartbeats say how far the slower of the two has got, so that checkpoints and writers can wait for it.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -16,6 +18,7 @@ use silt_log::Feed;
 use tokio::time::{Instant, timeout_at};
 
 use super::follower::{Follower, Scope};
+use super::progress::Second;
 use super::tail::{rebuild, truncated};
 use super::{LogFeed, Node, Served};
 
@@ -31,7 +34,9 @@ pub async fn follow_for_ever(node: &Arc<Node>, log: &impl LogFeed) -> Infallible
     loop {
         let Err(error) = follow(node, log).await;
         tracing::warn!(%error, "rebuilding every tablet from the last checkpoint");
+        metrics::counter!("silt_delta_full_rebuilds_total").increment(1);
         node.served.send_replace(Served::NOTHING);
+        node.odometer.set_second(None);
         node.pause().await;
     }
 }
@@ -55,6 +60,9 @@ async fn follow(node: &Arc<Node>, log: &impl LogFeed) -> Result<Infallible> {
             checked = Instant::now();
             chase = scope_of_missing(&follower).map(|scope| run_after(node, log, scope).boxed());
         }
+        if chase.is_none() {
+            node.odometer.set_second(None);
+        }
         up_at = up_at.filter(|_| chase.is_none());
         publish(node, &mut follower, up_at, log_end);
 
@@ -64,7 +72,7 @@ async fn follow(node: &Arc<Node>, log: &impl LogFeed) -> Result<Infallible> {
                 timeout_at(ask_at, node.awaited.subscribe().wait_for(|&at| at > follower.through)).await.ok();
             }
             ask_at = Instant::now() + ASK_INTERVAL;
-            log.follow(follower.through).await
+            node.read_log(log, follower.through).await
         };
         let (feed, chaser) = beside(&mut chase, ask).await;
         let chaser = match feed {
@@ -84,7 +92,7 @@ async fn follow(node: &Arc<Node>, log: &impl LogFeed) -> Result<Infallible> {
         };
         if let Some(chaser) = chaser {
             publish(node, &mut follower, None, log_end);
-            match async { run_to(log, chaser?, follower.through).await }.await {
+            match async { run_to(node, log, chaser?, follower.through).await }.await {
                 Ok(chaser) => {
                     follower.adopt(chaser);
                     follower.placement_changed = true;
@@ -120,6 +128,7 @@ fn scope_of_missing(follower: &Follower) -> Option<Scope> {
 
 /// Shows readers how far the follower has got.
 fn publish(node: &Node, follower: &mut Follower, up_at: Option<Lsn>, log_end: Option<Lsn>) {
+    node.odometer.set_first(follower.through);
     node.served.send_modify(|served| {
         // One that is already spent must be looked at again, to be taken out.
         follower.unpublished.iter().for_each(|slot| slot.stir());
@@ -136,19 +145,28 @@ async fn run_after(node: &Arc<Node>, log: &impl LogFeed, scope: Scope) -> Result
     loop {
         let target = node.once_through(chaser.through, |served| served.through).await;
         let began = Instant::now();
-        chaser = run_to(log, chaser, target).await?;
+        while chaser.through < target {
+            node.odometer.set_second(Some(Second::Chasing(chaser.through)));
+            read_on(node, log, &mut chaser, target).await?;
+        }
         if began.elapsed() < CLOSE {
             return Ok(chaser);
         }
     }
 }
 
-pub async fn run_to(log: &impl LogFeed, mut follower: Follower, target: Lsn) -> Result<Follower> {
+pub async fn run_to(node: &Node, log: &impl LogFeed, mut follower: Follower, target: Lsn) -> Result<Follower> {
     while follower.through < target {
-        match log.follow(follower.through).await? {
-            Feed::Records { records, through, .. } => follower.advance(records, through.min(target)).await,
-            Feed::Truncated => return Err(truncated(follower.through)),
-        }
+        read_on(node, log, &mut follower, target).await?;
     }
     Ok(follower)
+}
+
+/// Takes one reply of the log, but nothing past `target`.
+async fn read_on(node: &Node, log: &impl LogFeed, follower: &mut Follower, target: Lsn) -> Result<()> {
+    match node.read_log(log, follower.through).await? {
+        Feed::Records { records, through, .. } => follower.advance(records, through.min(target)).await,
+        Feed::Truncated => return Err(truncated(follower.through)),
+    }
+    Ok(())
 }

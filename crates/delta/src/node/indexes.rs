@@ -49,6 +49,7 @@ struct Shared {
     /// By the serial number of an [`OnDisk`]. A name would not do, because a damaged file is replaced under its name.
     open_files: Cache<u64, Arc<dyn disk::File>>,
     next_serial: AtomicU64,
+    received_bytes: AtomicU64,
 }
 
 /// An index that is on its way to the disk, or there.
@@ -98,6 +99,7 @@ impl Indexes {
             room: Room::new(settings.index_cache_bytes),
             open_files: Cache::new(settings.open_indexes),
             next_serial: AtomicU64::new(0),
+            received_bytes: AtomicU64::new(0),
         };
         Self {
             shared: Arc::new(shared),
@@ -185,6 +187,11 @@ impl Indexes {
         }
     }
 
+    /// All that has been downloaded since the node started.
+    pub fn received_bytes(&self) -> u64 {
+        self.shared.received_bytes.load(Ordering::Relaxed)
+    }
+
     pub fn cached_bytes(&self) -> u64 {
         self.shared.room.used_bytes()
     }
@@ -229,6 +236,7 @@ impl LocalCopy {
             let extent = Extent { object: object.clone(), bytes: start..(start + READ_BYTES).min(*size_bytes) };
             let (bytes, file) = (store.get_extent(&extent).await?, file.clone());
             host.cores.foreground(move || file.write_at(start, &bytes)).await?;
+            self.shared.received_bytes.fetch_add(extent.size_bytes(), Ordering::Relaxed);
         }
         metrics::counter!("silt_delta_index_fetched_bytes_total").increment(*size_bytes);
         let this = self.clone();

@@ -13,6 +13,7 @@ mod accounts;
 mod catch_up;
 mod follower;
 mod indexes;
+mod progress;
 mod revivals;
 mod serve;
 mod slot;
@@ -39,6 +40,7 @@ use silt_store::Store;
 
 use self::accounts::Stirred;
 use self::indexes::Indexes;
+use self::progress::Odometer;
 use self::revivals::Revivals;
 pub(crate) use self::slot::{Purpose, Slot};
 use self::spill::Scratch;
@@ -109,8 +111,12 @@ impl DeltaNode {
             node.host.cores.foreground(move || scratch.remove_leftovers()).await;
             let report = || {
                 let Status { is_up, is_in_step, report } = node.status.lock().clone();
-                let state = node.state(is_up);
-                Report { delta: is_in_step.then_some(report), ..Report::new(Member { state, ..member.clone() }) }
+                let (state, progress) = (node.state(is_up), Some(node.progress(report.applied)));
+                Report {
+                    delta: is_in_step.then_some(report),
+                    progress,
+                    ..Report::new(Member { state, ..member.clone() })
+                }
             };
             tokio::select! {
                 biased;
@@ -178,6 +184,7 @@ pub(crate) struct Node {
     may_lack_tablets: AtomicBool,
     /// Where the log truly ended when the node started. A log node that is itself replaying knows less.
     first_end: OnceLock<Lsn>,
+    pub odometer: Odometer,
     status: Mutex<Status>,
     is_retiring: AtomicBool,
 }
@@ -227,6 +234,7 @@ impl Node {
             stirred: Arc::default(),
             may_lack_tablets: AtomicBool::new(false),
             first_end: OnceLock::new(),
+            odometer: Odometer::new(),
             status: Mutex::new(Status { is_up: false, is_in_step: false, report }),
             is_retiring: AtomicBool::new(false),
             store,

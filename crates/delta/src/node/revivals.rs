@@ -114,7 +114,9 @@ impl Revival {
             Some(saved) if saved.cut == at => rebuild(node, saved, Purpose::Revived, is_wanted).await?.1,
             earlier => {
                 let scope = Scope::around(log.catalog_at(at).await?.tablets.values().filter(|it| is_wanted(it)));
-                run_to(log, Follower::start(node, scope, Purpose::Revived, earlier.as_ref()).await?, at).await?.slots
+                run_to(node, log, Follower::start(node, scope, Purpose::Revived, earlier.as_ref()).await?, at)
+                    .await?
+                    .slots
             }
         };
         node.workers.hurry(slots.values(), at);

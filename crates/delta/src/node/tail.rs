@@ -1,7 +1,8 @@
 //! Keeping the log's tail while a checkpoint is being read.
 //!
-//! Truncation never waits for a laggard. So a rebuild that takes longer than the time between two checkpoints would
-//! find its tail gone, start again, and never finish. The tail is therefore copied to local disk from the first moment.
+//! Truncation waits for a rebuild only while that is fast enough and the log has room. Any other that takes longer than
+//! the time between two checkpoints would find its tail gone, start again, and never finish. The tail is therefore
+//! copied to local disk from the first moment.
 
 use std::sync::Arc;
 
@@ -11,6 +12,7 @@ use silt_log::{Feed, Record};
 use tokio::sync::mpsc;
 
 use super::follower::{Follower, Scope};
+use super::progress::Second;
 use super::spill::SpillFile;
 use super::{LogFeed, Node, Purpose};
 
@@ -21,9 +23,15 @@ const MAX_FEEDS: usize = 2048;
 /// A follower that has been rebuilt from the last checkpoint, and has caught up with what came meanwhile.
 pub async fn rebuild(node: &Arc<Node>, log: &impl LogFeed, scope: Scope) -> Result<Follower> {
     let checkpoint = log.catalog().checkpoint.clone();
+    let cut = checkpoint.as_ref().map_or(Lsn::ZERO, |it| it.cut);
+    let is_first = matches!(scope, Scope::Placed);
+    let note_read = |through| match is_first {
+        true => node.odometer.set_first(through),
+        false => node.odometer.set_second(Some(Second::Rebuilding(through))),
+    };
+    note_read(cut);
     let (keep, mut kept) = mpsc::channel::<SpillFile>(MAX_FEEDS);
     let replay = async {
-        let is_first = matches!(scope, Scope::Placed);
         let mut follower = Follower::start(node, scope, Purpose::Following, checkpoint.as_ref()).await?;
         while let Ok(file) = kept.try_recv() {
             let (records, through) = node.host.cores.foreground(move || FORMAT.decode(&file.read_all()?)).await?;
@@ -37,14 +45,20 @@ pub async fn rebuild(node: &Arc<Node>, log: &impl LogFeed, scope: Scope) -> Resu
     tokio::select! {
         biased;
         follower = replay => follower,
-        Err(error) = copy(node, log, checkpoint.as_ref().map_or(Lsn::ZERO, |it| it.cut), keep) => Err(error),
+        Err(error) = copy(node, log, cut, keep, note_read) => Err(error),
     }
 }
 
 /// Without a disk it just stops: the log may well still have the tail.
-async fn copy(node: &Node, log: &impl LogFeed, mut after: Lsn, keep: mpsc::Sender<SpillFile>) -> Result<()> {
+async fn copy(
+    node: &Node,
+    log: &impl LogFeed,
+    mut after: Lsn,
+    keep: mpsc::Sender<SpillFile>,
+    note_read: impl Fn(Lsn),
+) -> Result<()> {
     while let Ok(room) = keep.reserve().await {
-        let (records, through, committed): (Vec<Record>, _, _) = match log.follow(after).await {
+        let (records, through, committed): (Vec<Record>, _, _) = match node.read_log(log, after).await {
             Ok(Feed::Records { records, through, committed }) => (records, through, committed),
             Ok(Feed::Truncated) => return Err(truncated(after)),
             Err(_) => (Vec::new(), after, after),
@@ -55,6 +69,7 @@ async fn copy(node: &Node, log: &impl LogFeed, mut after: Lsn, keep: mpsc::Sende
             let Ok(file) = written.await else { break };
             room.send(file);
             after = through;
+            note_read(through);
         }
         if after >= committed {
             node.pause().await;

@@ -3,6 +3,9 @@
 //! An open cut keeps all that was in the delta then, until it has been packed. A load can fold those gigabytes sooner,
 //! and then stand still for a budget that is full of rows which are already in files. So such a cut is replaced by a
 //! later one, which needs none of them. That is never done twice in a row, or no checkpoint might ever finish.
+//!
+//! A finished checkpoint takes away what a delta node that is behind its cut still needs. So it waits for those that the
+//! log's leader finds worth waiting for ([`Reports::awaited`]), while the leader throttles the writers.
 
 use std::time::Duration;
 
@@ -46,6 +49,10 @@ async fn cut_if_due(context: &Context, chores: &Chores, last_cut: Instant, timeo
     if !(is_due || is_urgent || is_pin_costly || catalog.open_cut.is_some()) {
         return Ok(false);
     }
+    // A rebuild may take minutes, and an open cut that waited for it would fill the delta.
+    if is_being_read(&catalog, &reports) && !is_pin_costly && catalog.open_cut.is_none() {
+        return Ok(false);
+    }
     let started = Instant::now();
     let cut = chores.propose(context, Maintenance::Cut).await?;
     let write = silt_delta::checkpoint::write(delta, store, log.ledger_at_cut(cut).await?);
@@ -68,6 +75,7 @@ async fn cut_if_due(context: &Context, chores: &Chores, last_cut: Instant, timeo
         // A snapshot from just before the cut may be about to be pinned.
         sleep_until(started + settings.horizon_lag / 3).await;
     }
+    wait_for_replicas(context, &catalog, cut).await?;
     let mut last_saved = None;
     // Each pin that is saved is progress that lasts, so each has the whole time.
     while let Some(at) = log.snapshot().await?.catalog.oldest_unsaved_pin().filter(|&at| at < cut) {
@@ -76,6 +84,27 @@ async fn cut_if_due(context: &Context, chores: &Chores, last_cut: Instant, timeo
     }
     chores.propose(context, Maintenance::FinishCheckpoint(checkpoint)).await?;
     Ok(true)
+}
+
+/// Whether a delta node is rebuilding from the last checkpoint, and has yet to get past its cut.
+fn is_being_read(catalog: &Catalog, reports: &Reports) -> bool {
+    let last_cut = catalog.checkpoint.as_ref().map(|checkpoint| checkpoint.cut);
+    reports.awaited.zip(last_cut).is_some_and(|(awaited, last_cut)| awaited <= last_cut)
+}
+
+/// Waits until no delta node that is worth waiting for needs anything from before the cut.
+async fn wait_for_replicas(context: &Context, catalog: &Catalog, cut: Lsn) -> Result<()> {
+    loop {
+        let reports = context.log.reports().await?;
+        let have_passed = reports.complete && reports.awaited.is_none_or(|awaited| awaited >= cut);
+        // This rebuild has only just begun. It loses little by starting again, and the next cut will wait for it.
+        let costs_too_much =
+            is_being_read(catalog, &reports) && reports.delta_pressure >= context.settings.pressure_share;
+        if have_passed || costs_too_much {
+            return Ok(());
+        }
+        sleep(context.settings.tick / 4).await;
+    }
 }
 
 async fn until_overtaken(context: &Context, cut: Lsn) {

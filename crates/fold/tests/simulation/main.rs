@@ -4,11 +4,13 @@
 //! - [`histories`] run one random history under many settings and faults.
 //! - [`stewardship`] is what a cluster does when it is left to itself.
 //! - [`storm`] is everything at once: many clients, and every fault that we know of.
+//! - [`slow_links`] are delta nodes that cannot read the log as fast as it is written.
 //! - [`mishaps`] are single faults, staged by hand.
 
 mod harness;
 mod histories;
 mod mishaps;
+mod slow_links;
 mod stewardship;
 mod stories;
 mod storm;

@@ -17,7 +17,7 @@ use crate::harness::{Cluster, Moment, Row, Settings, Table, Write, eventually, m
 const SECOND: Duration = Duration::from_secs(1);
 
 /// Rows whose sort order has nothing to do with their keys'.
-fn upserts(keys: Range<i64>) -> Vec<Write> {
+pub fn upserts(keys: Range<i64>) -> Vec<Write> {
     let values = |key: i64| [Value::Int(key), Value::Int(key * 7919 % 1009), Value::Bytes(format!("row {key}").into())];
     keys.map(|key| Write::Upsert((1..).map(ColumnId).zip(values(key)).collect())).collect()
 }

@@ -28,7 +28,14 @@ struct State {
     isolated: BTreeSet<String>,
     max_delay: Duration,
     far: BTreeMap<String, Duration>,
+    narrow: BTreeMap<String, Arc<NarrowLink>>,
     loss: f64,
+}
+
+/// The way in to one machine, which carries one reply at a time.
+struct NarrowLink {
+    bytes_per_second: u64,
+    in_use: tokio::sync::Mutex<()>,
 }
 
 /// Dropping it closes the address, and breaks the calls that it was answering.
@@ -41,8 +48,8 @@ pub struct Serving {
 
 impl MemoryNetwork {
     pub fn new(random: Random) -> Self {
-        let (servers, cuts, isolated, max_delay, far) = Default::default();
-        Self(Arc::new(Mutex::new(State { random, servers, cuts, isolated, max_delay, far, loss: 0.0 })))
+        let (servers, cuts, isolated, max_delay, far, narrow) = Default::default();
+        Self(Arc::new(Mutex::new(State { random, servers, cuts, isolated, max_delay, far, narrow, loss: 0.0 })))
     }
 
     /// The network as seen from `address`.
@@ -91,6 +98,19 @@ impl MemoryNetwork {
         self.0.lock().far.insert(address.to_owned(), delay);
     }
 
+    /// The replies that `address` receives on the bulk lane share this bandwidth.
+    pub fn set_bandwidth(&self, address: &str, bytes_per_second: u64) {
+        let link = NarrowLink { bytes_per_second, in_use: <_>::default() };
+        self.0.lock().narrow.insert(address.to_owned(), Arc::new(link));
+    }
+
+    /// Takes as long as this many bytes need to reach `to`, behind those that are already on their way.
+    async fn transmit(&self, to: &str, size_bytes: usize) {
+        let Some(link) = self.0.lock().narrow.get(to).cloned() else { return };
+        let _in_use = link.in_use.lock().await;
+        tokio::time::sleep(Duration::from_secs_f64(size_bytes as f64 / link.bytes_per_second as f64)).await;
+    }
+
     /// This share of requests, and of replies, is lost with a broken connection.
     pub fn set_loss(&self, loss: f64) {
         self.0.lock().loss = loss;
@@ -129,7 +149,7 @@ struct Endpoint {
 
 #[async_trait]
 impl Network for Endpoint {
-    async fn exchange(&self, address: &str, method: &str, _: Lane, request: Bytes) -> Result<Bytes, CallError> {
+    async fn exchange(&self, address: &str, method: &str, lane: Lane, request: Bytes) -> Result<Bytes, CallError> {
         let (network, from) = (self.network.clone(), self.address.clone());
         let (to, method) = (address.to_owned(), method.to_owned());
         // A connection is to one process: what was sent to it never reaches its successor.
@@ -149,6 +169,13 @@ impl Network for Endpoint {
                 },
             };
             drop(routes);
+            if let (Lane::Bulk, Ok(reply)) = (lane, &answer) {
+                tokio::select! {
+                    biased;
+                    () = network.transmit(&from, reply.len()) => {}
+                    () = caller.closed() => return None,
+                }
+            }
             let arrived = network.carry(&to, &from).await?;
             caller.send(arrived.and(answer)).ok()
         });

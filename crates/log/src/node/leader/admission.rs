@@ -15,7 +15,7 @@ use std::time::Duration;
 use silt_core::error::SqlState;
 use silt_core::{Error, TableId};
 
-const SLOW_HEAVY_FROM: f64 = 0.7;
+pub(super) const SLOW_HEAVY_FROM: f64 = 0.7;
 const REFUSE_HEAVY_FROM: f64 = crate::Reports::AT_BUDGET;
 /// A table is heavy from this share of what a node uses, and a write from this share of a budget.
 pub(super) const HEAVY_TABLE_SHARE: f64 = 0.25;

@@ -1,5 +1,6 @@
 //! When each proposal is let into the log.
 //!
+//! A heavy write may first be throttled ([`flow_control`](super::flow_control)).
 //! A write must find room ([`admission`](super::admission)) and then wait for its turn ([`turns`](super::turns)). A cut
 //! waits for the open stagings to end, and keeps new ones out meanwhile. Other maintenance never waits, and nor does a
 //! proposal that is in doubt. No wait is longer than the admission delay: after that the sender is told to come again.
@@ -134,18 +135,20 @@ impl Lead {
             // Neither may be kept waiting, because others wait behind it.
             let pressure = self.pressure();
             match pressure.admit(&tables, size_bytes, cost_bytes) {
-                Admission::Pass => {}
+                Admission::Pass if !passage.joined || self.passes_throttle(&pressure, &tables, size_bytes) => {}
                 _ if passage.joined => {
                     let heavy = tables.iter().any(|table| pressure.heavy_tables.contains(table));
                     tables.retain(|table| !heavy || pressure.heavy_tables.contains(table));
                     return Ok(Proposed::Blocked(tables));
                 }
-                Admission::Slow(_) => {}
+                Admission::Pass | Admission::Slow(_) => {}
                 Admission::Refuse(error) => return Err(error),
             }
             self.own.door.admitted_bytes.add(cost_bytes)
-        } else {
+        } else if self.wait_for_throttle(|| self.passes_throttle(&self.pressure(), &tables, size_bytes)).await {
             self.find_room(&tables, size_bytes, cost_bytes).await?
+        } else {
+            return Ok(Proposed::Later);
         };
 
         // DDL waits its turn too, or a stream of it could undo every round of the holder.
@@ -179,6 +182,11 @@ impl Lead {
             return Ok(Proposed::Later);
         }
         let total_bytes = piece.total_bytes;
+        // A transaction that needs staging is heavy, whatever its table.
+        let has_credit = || self.own.flow.lock().try_spend(total_bytes, &self.node.settings);
+        if !resent && passage.hold.is_none() && !self.wait_for_throttle(has_credit).await {
+            return Ok(Proposed::Later);
+        }
         let _admitted = if resent { None } else { Some(self.find_room(&tables, total_bytes, total_bytes).await?) };
         let _opening = self.own.door.opening.add(1);
         if cut_wanted() { Ok(Proposed::Later) } else { self.append(proposal).await.map(Proposed::Decided) }
@@ -210,6 +218,20 @@ impl Lead {
             sleep(RECHECK).await;
         }
         true
+    }
+
+    /// Only writes to heavy tables are throttled. One that passes is charged for.
+    fn passes_throttle(&self, pressure: &Pressure, tables: &[TableId], size_bytes: u64) -> bool {
+        let is_heavy = tables.iter().any(|table| pressure.heavy_tables.contains(table));
+        !is_heavy || self.own.flow.lock().try_spend(size_bytes, &self.node.settings)
+    }
+
+    async fn wait_for_throttle(&self, mut passes: impl FnMut() -> bool) -> bool {
+        if passes() {
+            return true;
+        }
+        metrics::counter!("silt_log_writes_throttled_total").increment(1);
+        self.wait_until(passes).await
     }
 
     /// Those who wait are the ones who end holds that have run out.

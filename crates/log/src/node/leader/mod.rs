@@ -4,9 +4,11 @@
 //! ledger, so a leader that is stale or has lost all of this state can delay a writer, but never wrong one.
 //!
 //! Proposals come in by the [`door`], snapshots are confirmed in [`reads`], and heartbeats are kept in [`members`].
+//! [`flow_control`] keeps writers from outrunning a delta node.
 
 mod admission;
 mod door;
+mod flow_control;
 mod members;
 mod reads;
 mod turns;
@@ -24,7 +26,9 @@ use silt_core::{Error, Result};
 use silt_host::rpc::Routes;
 use tokio::time::{Instant, sleep, timeout};
 
+use self::admission::SLOW_HEAVY_FROM;
 use self::door::Door;
+use self::flow_control::{FlowControl, Position};
 use self::members::Members;
 use self::reads::Rounds;
 use super::raft::{Append, Stamped};
@@ -42,6 +46,7 @@ pub(super) struct Leadership {
     term: u64,
     reads: Rounds,
     members: Mutex<Members>,
+    flow: Mutex<FlowControl>,
     vouched: Mutex<BTreeMap<StagingId, Instant>>,
     door: Door,
 }
@@ -52,6 +57,7 @@ impl Leadership {
             term,
             reads: Rounds::default(),
             members: Mutex::new(Members::new()),
+            flow: Mutex::default(),
             vouched: Mutex::default(),
             door: Door::new(),
         }
@@ -169,7 +175,19 @@ impl Lead {
         let log_pressure = pressure.log_bytes.share_with(wanted).max(pressure.log_entries.share_with(0));
         let (members, complete) = self.own.members.lock().reports(&catalog);
         let oldest_pin = members.iter().filter_map(|report| report.oldest_pinned).min();
-        Reports { members, oldest_pin, complete, lsn, last_change, delta_pressure, log_pressure, untruncated_bytes }
+        // No delta node is worth filling the log for.
+        let awaited = self.own.flow.lock().awaited(&self.node.settings).filter(|_| log_pressure < SLOW_HEAVY_FROM);
+        Reports {
+            members,
+            oldest_pin,
+            complete,
+            lsn,
+            last_change,
+            delta_pressure,
+            log_pressure,
+            untruncated_bytes,
+            awaited,
+        }
     }
 
     async fn tend(&self, TendStagings { keep, mut abort }: TendStagings) -> Result<()> {
@@ -185,6 +203,14 @@ impl Lead {
         if seat.and_then(|seat| self.node.roll.claim(seat)).is_some_and(|claim| claim.address != member.rpc) {
             return Err(Error::retry(format!("another node is {}", member.name)));
         }
+        if let Some(progress) = report.progress {
+            let position = {
+                let applied = self.node.machine.applied();
+                let lag_bytes = applied.history.totals_after(progress.read_through).cost_bytes;
+                Position { end: applied.ledger().lsn(), lag_bytes }
+            };
+            self.own.flow.lock().hear(&member.name, progress, position, &self.node.settings);
+        }
         self.own.members.lock().hear(report);
         let known = self.node.machine.applied().ledger().catalog().members.get(&member.name).cloned();
         if known.as_deref() == Some(&member) { Ok(()) } else { self.maintain(Maintenance::PutMember(member)).await }
@@ -193,6 +219,7 @@ impl Lead {
     fn note(&self, command: &Maintenance) {
         if let Maintenance::RemoveMember { name } = command {
             self.own.members.lock().forget(name);
+            self.own.flow.lock().forget(name);
         }
     }
 

@@ -1,0 +1,77 @@
+//! How far the node has got with the log, for the leader's flow control.
+//!
+//! There may be two followers (see [`catch_up`](super::catch_up)), and the heartbeat tells of whichever is behind. While
+//! a follower's checkpoint is being read, the copy of the [tail](super::tail) reads the log for it.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use silt_core::{Lsn, Result};
+use silt_log::{Feed, Progress, Step};
+
+use super::{LogFeed, Node};
+
+pub struct Odometer {
+    first_read_through: Mutex<Lsn>,
+    second: Mutex<Option<Second>>,
+    /// Of changes and packs. The indexes count their own.
+    received_bytes: AtomicU64,
+}
+
+/// What the second follower is doing, and how far the log has been read for it.
+#[derive(Clone, Copy)]
+pub enum Second {
+    Rebuilding(Lsn),
+    Chasing(Lsn),
+}
+
+impl Odometer {
+    pub fn new() -> Self {
+        Self { first_read_through: Mutex::new(Lsn::ZERO), second: Mutex::new(None), received_bytes: AtomicU64::new(0) }
+    }
+
+    pub fn set_first(&self, read_through: Lsn) {
+        *self.first_read_through.lock() = read_through;
+    }
+
+    pub fn set_second(&self, second: Option<Second>) {
+        *self.second.lock() = second;
+    }
+
+    pub fn count_received(&self, size_bytes: u64) {
+        self.received_bytes.fetch_add(size_bytes, Ordering::Relaxed);
+    }
+}
+
+impl Node {
+    /// `applied` is how far the tablets that it serves have got.
+    pub(super) fn progress(&self, applied: Lsn) -> Progress {
+        let first = *self.odometer.first_read_through.lock();
+        let second = *self.odometer.second.lock();
+        let (needs_after, read_through) = match second {
+            None => (applied, first),
+            Some(Second::Rebuilding(through)) => (Lsn::ZERO, first.min(through)),
+            Some(Second::Chasing(through)) => (applied.min(through), first.min(through)),
+        };
+        Progress {
+            needs_after,
+            read_through,
+            is_chasing: matches!(second, Some(Second::Chasing(_))),
+            received_bytes: self.odometer.received_bytes.load(Ordering::Relaxed) + self.indexes.received_bytes(),
+            budget_bytes: self.settings.budget_bytes,
+        }
+    }
+
+    /// Reads the log, and counts what arrives.
+    pub(super) async fn read_log(&self, log: &impl LogFeed, after: Lsn) -> Result<Feed> {
+        let feed = log.follow(after).await?;
+        if let Feed::Records { records, .. } = &feed {
+            let size_bytes = |step: &Step| match step {
+                Step::Write(batch) | Step::Stage { batch, .. } => batch.size_bytes() as u64,
+                _ => 0,
+            };
+            self.odometer.count_received(records.iter().flat_map(|record| &record.steps).map(size_bytes).sum());
+        }
+        Ok(feed)
+    }
+}

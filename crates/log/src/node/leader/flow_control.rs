@@ -1,0 +1,274 @@
+//! Flow control: keeping writers from outrunning a delta node.
+//!
+//! A finished checkpoint truncates the log, and lets old packs and key indexes be deleted. A delta node that still needed
+//! them must rebuild, which takes more of its link than following did, so under a load it would never recover. The
+//! leader therefore judges each delta node by its heartbeats:
+//!
+//! | the node | checkpoints | heavy writes |
+//! |---|---|---|
+//! | keeps up, or is gaining on the log | wait for it | pass |
+//! | has lost much ground, but receives at a fair speed | wait for it | are throttled until it has caught up |
+//! | is behind and receives too little, or is silent | do not wait | pass |
+//!
+//! While writes are throttled they get half of what the node receives, so it gains on the log. Its link stays busy
+//! throughout, so over time a load goes at the speed of that link. A node that is chasing reads the log twice, so writes
+//! get only a quarter, and are throttled sooner.
+//!
+//! Writers always get their share of the slowest speed that is waited for, and a hopeless node is found out within two
+//! windows. None of this is replicated, and no answer depends on it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use silt_core::{Lsn, NodeName};
+use tokio::time::Instant;
+
+use crate::settings::ms;
+use crate::{Progress, Settings};
+
+/// A node is near the log's end when its lag is this fraction of the lag that is far.
+const NEAR_DIVISOR: u64 = 8;
+/// A node that is given up is ignored for two windows, and twice as long each further time, up to this many doublings.
+const MOST_DOUBLINGS: u32 = 6;
+
+#[derive(Default)]
+pub(super) struct FlowControl {
+    nodes: BTreeMap<NodeName, Replica>,
+}
+
+/// Where the log stands when a heartbeat comes.
+#[derive(Clone, Copy)]
+pub(super) struct Position {
+    pub end: Lsn,
+    /// What the entries that the node has yet to read will cost it.
+    pub lag_bytes: u64,
+}
+
+struct Replica {
+    heard_at: Instant,
+    progress: Progress,
+    window: Window,
+    is_hopeless: bool,
+    /// How often it has been given up since it last kept up, and when it may next be given another chance.
+    times_given_up: u32,
+    next_chance: Instant,
+    /// The closest that it has come to the log's end, since it last went back to a checkpoint.
+    least_lag_bytes: u64,
+    /// What writers may still send, while they are throttled for this node. One large write may overdraw it.
+    credit_bytes: Option<i64>,
+}
+
+/// How things stood when the present measurement began.
+struct Window {
+    began: Instant,
+    log_end: Lsn,
+    received_bytes: u64,
+    /// Whether it has gone back to a checkpoint since then.
+    has_rebuilt: bool,
+}
+
+impl FlowControl {
+    pub fn hear(&mut self, name: &NodeName, progress: Progress, position: Position, settings: &Settings) {
+        let replica = self.nodes.entry(name.clone()).or_insert_with(|| Replica::new(progress, position));
+        let has_restarted = progress.received_bytes < replica.progress.received_bytes;
+        if has_restarted {
+            *replica = Replica::new(progress, position);
+        }
+        replica.judge(name, progress, position, settings);
+        replica.throttle(name, progress, position, settings);
+        (replica.heard_at, replica.progress) = (Instant::now(), progress);
+    }
+
+    pub fn forget(&mut self, name: &NodeName) {
+        self.nodes.remove(name);
+    }
+
+    /// See [`Reports::awaited`](crate::Reports::awaited).
+    pub fn awaited(&self, settings: &Settings) -> Option<Lsn> {
+        let awaited = self.nodes.values().filter(|replica| replica.is_awaited(settings));
+        awaited.map(|replica| replica.progress.needs_after).min()
+    }
+
+    /// Whether a heavy write may go now. If so, it is charged for.
+    pub fn try_spend(&mut self, size_bytes: u64, settings: &Settings) -> bool {
+        let awaited = self.nodes.values_mut().filter(|replica| replica.is_awaited(settings));
+        let credits = Vec::from_iter(awaited.filter_map(|replica| replica.credit_bytes.as_mut()));
+        if credits.iter().any(|credit| **credit <= 0) {
+            return false;
+        }
+        for credit in credits {
+            *credit = credit.saturating_sub_unsigned(size_bytes);
+        }
+        true
+    }
+}
+
+impl Replica {
+    fn new(progress: Progress, position: Position) -> Self {
+        Self {
+            heard_at: Instant::now(),
+            progress,
+            window: Window::new(progress, position),
+            is_hopeless: false,
+            times_given_up: 0,
+            next_chance: Instant::now(),
+            least_lag_bytes: position.lag_bytes,
+            credit_bytes: None,
+        }
+    }
+
+    fn is_awaited(&self, settings: &Settings) -> bool {
+        !self.is_hopeless && self.heard_at.elapsed() < ms(settings.down_after_ms)
+    }
+
+    /// At the end of each window, decides whether it is worth waiting for.
+    fn judge(&mut self, name: &NodeName, progress: Progress, position: Position, settings: &Settings) {
+        self.window.has_rebuilt |= progress.needs_after < self.progress.needs_after;
+        let length = ms(settings.replica_window_ms);
+        if self.window.began.elapsed() < length {
+            return;
+        }
+        let window = std::mem::replace(&mut self.window, Window::new(progress, position));
+        let received_bytes = progress.received_bytes - window.received_bytes;
+        if progress.needs_after >= window.log_end {
+            // A rebuild skips ahead to the last cut, which says nothing of the node's speed.
+            if !window.has_rebuilt {
+                self.is_hopeless = false;
+                self.times_given_up = 0;
+            }
+        } else if received_bytes >= least_bytes_in(window.began.elapsed(), settings) {
+            self.is_hopeless &= Instant::now() < self.next_chance;
+        } else if !self.is_hopeless {
+            tracing::warn!(node = %name, received_bytes, "a delta node is behind, and too slow to be waited for");
+            metrics::counter!("silt_log_replicas_given_up_total").increment(1);
+            self.is_hopeless = true;
+            self.times_given_up += 1;
+            self.next_chance = Instant::now() + length * (1 << self.times_given_up.min(MOST_DOUBLINGS));
+        }
+    }
+
+    /// Starts or ends the throttling, and gives writers their share of what has arrived since the last heartbeat.
+    fn throttle(&mut self, name: &NodeName, progress: Progress, position: Position, settings: &Settings) {
+        let budget_bytes = progress.budget_bytes.min(settings.log_budget_bytes);
+        let far_bytes = (budget_bytes as f64 * settings.throttle_lag_share) as u64;
+        let near_bytes = far_bytes / NEAR_DIVISOR;
+        let (tolerated_bytes, received_per_written) =
+            if progress.is_chasing { (near_bytes, 4) } else { (far_bytes, 2) };
+        let has_caught_up = position.lag_bytes <= near_bytes && !progress.is_chasing;
+        // A rebuild begins far behind, and needs no help unless it then loses ground.
+        let has_gone_back = progress.read_through < self.progress.read_through;
+        if has_gone_back || position.lag_bytes < self.least_lag_bytes {
+            self.least_lag_bytes = position.lag_bytes;
+        }
+        if self.is_hopeless || has_caught_up {
+            self.credit_bytes = None;
+        } else if let Some(credit) = &mut self.credit_bytes {
+            let received_bytes = progress.received_bytes - self.progress.received_bytes;
+            let earned_bytes = received_bytes.max(least_bytes_in(self.heard_at.elapsed(), settings));
+            // Credit that was not used lapses, or a pause in the load would be followed by a burst.
+            *credit = (*credit).min(0).saturating_add_unsigned(earned_bytes / received_per_written);
+        } else if position.lag_bytes > self.least_lag_bytes + tolerated_bytes {
+            tracing::info!(node = %name, position.lag_bytes, "throttling heavy writes until a delta node catches up");
+            self.credit_bytes = Some(0);
+        }
+    }
+}
+
+impl Window {
+    fn new(progress: Progress, position: Position) -> Self {
+        Self {
+            began: Instant::now(),
+            log_end: position.end,
+            received_bytes: progress.received_bytes,
+            has_rebuilt: false,
+        }
+    }
+}
+
+fn least_bytes_in(time: Duration, settings: &Settings) -> u64 {
+    (settings.slowest_replica_bytes_per_second as f64 * time.as_secs_f64()) as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    /// One node that stays at LSN 1 while the log ends at 100.
+    #[derive(Default)]
+    struct Laggard {
+        flow: FlowControl,
+        settings: Settings,
+        received_bytes: u64,
+    }
+
+    impl Laggard {
+        /// Sends a heartbeat each second.
+        async fn receives(&mut self, seconds: u32, mib_per_second: u64, lag_mib: u64) {
+            for _ in 0..seconds {
+                tokio::time::advance(Duration::from_secs(1)).await;
+                self.received_bytes += mib_per_second * MIB;
+                let progress = Progress {
+                    needs_after: Lsn(1),
+                    read_through: Lsn(1),
+                    is_chasing: false,
+                    received_bytes: self.received_bytes,
+                    budget_bytes: 8 << 30,
+                };
+                let position = Position { end: Lsn(100), lag_bytes: lag_mib * MIB };
+                self.flow.hear(&"a".into(), progress, position, &self.settings);
+            }
+        }
+
+        /// How many writes of one MiB pass at once, up to a thousand.
+        fn passing_writes(&mut self) -> usize {
+            (0..1000).take_while(|_| self.flow.try_spend(MIB, &self.settings)).count()
+        }
+
+        fn is_awaited(&self) -> bool {
+            self.flow.awaited(&self.settings).is_some()
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn writers_get_half_from_when_it_is_far_behind_until_it_has_caught_up() {
+        let mut node = Laggard::default();
+        for (lag_mib, passing) in [(0, 1000), (1000, 1000), (1100, 30), (200, 30), (100, 1000), (200, 1000)] {
+            node.receives(5, 60, lag_mib).await;
+            assert_eq!((node.passing_writes(), node.is_awaited()), (passing, true), "at a lag of {lag_mib} MiB");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_stalls_never_stops_writers_and_is_given_up_for_longer_each_time() {
+        let mut node = Laggard::default();
+        node.receives(1, 0, 0).await;
+        for seconds_ignored in [20, 40] {
+            node.receives(9, 0, 2000).await;
+            assert_eq!((node.passing_writes(), node.is_awaited()), (4, true));
+            node.receives(1, 0, 2000).await;
+            node.receives(seconds_ignored - 1, 60, 2000).await;
+            assert_eq!((node.passing_writes(), node.is_awaited()), (1000, false));
+            node.receives(1, 60, 2000).await;
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_starts_far_behind_slows_nobody_unless_it_loses_ground() {
+        let mut node = Laggard::default();
+        for (lag_mib, passing) in [(3000, 1000), (2000, 1000), (3100, 30)] {
+            node.receives(5, 60, lag_mib).await;
+            assert_eq!(node.passing_writes(), passing, "at a lag of {lag_mib} MiB");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_node_is_not_waited_for() {
+        let mut node = Laggard::default();
+        node.receives(1, 60, 0).await;
+        node.receives(5, 60, 2000).await;
+        tokio::time::advance(ms(node.settings.down_after_ms)).await;
+        assert_eq!((node.passing_writes(), node.is_awaited()), (1000, false));
+    }
+}
