@@ -97,6 +97,15 @@ pub struct Settings {
     pub lost_after: Duration,
     /// How many tablets may be catching up on one delta node.
     pub moves_per_node: usize,
+    /// How often the balance among delta nodes is judged, when no node or tablet has come or gone.
+    #[serde(rename = "balance_interval_ms", with = "millis")]
+    pub balance_interval: Duration,
+    /// A tablet that has been moved for balance stays for this long, unless a node comes or goes.
+    #[serde(rename = "rest_after_move_ms", with = "millis")]
+    pub rest_after_move: Duration,
+    /// While the average delta node has less than this, differences in it count for little.
+    pub negligible_node_bytes: u64,
+    pub negligible_changes_per_second: f64,
 }
 
 impl Default for Settings {
@@ -145,6 +154,10 @@ impl Default for Settings {
 
             lost_after: Duration::from_secs(60),
             moves_per_node: 256,
+            balance_interval: Duration::from_secs(10),
+            rest_after_move: Duration::from_secs(600),
+            negligible_node_bytes: 64 * MIB,
+            negligible_changes_per_second: 10_000.0,
         }
     }
 }

@@ -3,6 +3,7 @@
 //! A plan is only advice. The ledger checks each step against the catalog of the moment, so figures that are stale
 //! or wrong cost work, never an answer. [`garbage`] is the exception: what it names is deleted.
 
+mod balance;
 pub mod compaction;
 pub mod garbage;
 pub mod horizon;

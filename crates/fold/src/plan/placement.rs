@@ -7,12 +7,15 @@
 //! ```
 //!
 //! Nothing is remembered between the steps. A list that is too long *is* a move in progress, for any steward to finish.
+//! The replica that is to go is put first in it. [`balance`](super::balance) says which moves are worth making.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::Itertools;
 use silt_core::catalog::{Catalog, Tablet};
 use silt_core::{NodeName, TabletId};
 
+use super::balance::{Scale, Weight};
 use crate::Settings;
 
 pub const REPLICAS: usize = 2;
@@ -25,83 +28,116 @@ pub struct Fleet {
     pub expected: BTreeSet<NodeName>,
 }
 
+/// What the steward has seen of the tablets, beyond the catalog.
+#[derive(Clone, Debug, Default)]
+pub struct Activity {
+    /// A tablet that is not listed has none.
+    pub changes_per_second: BTreeMap<TabletId, f64>,
+    /// Those that must not be moved merely for balance.
+    pub resting: BTreeSet<TabletId>,
+}
+
 /// New lists of replicas for the tablets that need them.
 pub fn moves(
     catalog: &Catalog,
     fleet: &Fleet,
+    activity: &Activity,
     has_caught_up: impl Fn(TabletId, &NodeName) -> bool,
     settings: &Settings,
 ) -> Vec<(TabletId, Vec<NodeName>)> {
-    // Tablets of tables that have split carry most of the work, so they are spread apart from the many quiet ones.
-    let is_heavy = |tablet: &Tablet| catalog.tables[&tablet.table].tablets.len() > 1;
-    let mut moves = Vec::new();
-    for heavy in [true, false] {
-        let tablets = || catalog.tablets.values().filter(|tablet| is_heavy(tablet) == heavy);
-        let mut loads = Loads(fleet.up.iter().map(|node| (node, Load::default())).collect());
-        for (tablet, node) in tablets().flat_map(|tablet| tablet.replicas.iter().map(move |node| (tablet, node))) {
-            loads.change(node, 1, usize::from(!has_caught_up(tablet.id, node)));
+    let weigh = |tablet: &Tablet| Weight::of(tablet, activity.changes_per_second.get(&tablet.id).map_or(0.0, |it| *it));
+    let mut tablets = catalog.tablets.values().map(|tablet| (&**tablet, weigh(tablet))).collect_vec();
+    let share_of_nodes = REPLICAS as f64 / fleet.up.len().max(REPLICAS) as f64;
+    let scale = Scale::new(tablets.iter().map(|(_, weight)| *weight), share_of_nodes, settings);
+    // The heaviest are placed first, and the light ones fill the gaps that they leave.
+    tablets.sort_by(|(_, a), (_, b)| scale.overlap(*b, *b).total_cmp(&scale.overlap(*a, *a)));
+
+    let mut loads = Loads { nodes: fleet.up.iter().map(|node| (node, Load::default())).collect(), scale };
+    for &(tablet, weight) in &tablets {
+        for node in fleet.keepers(tablet) {
+            loads.add(node, weight, !has_caught_up(tablet.id, node));
         }
-        // Loads count a moving replica twice, so balance is judged only when none is moving.
-        let may_balance = fleet.expected.is_empty() && tablets().all(|tablet| tablet.replicas.len() <= REPLICAS);
+    }
+    // Balance is judged only when the last moves have ended, and every node that is to stay can take its share.
+    let is_in_place = |tablet: &Tablet| tablet.replicas.len() == REPLICAS && fleet.keepers(tablet).len() == REPLICAS;
+    let may_balance = fleet.expected.is_empty() && tablets.iter().all(|(tablet, _)| is_in_place(tablet));
 
-        for tablet in tablets() {
-            let stays = |node: &&NodeName| fleet.up.contains(node) || fleet.expected.contains(node);
-            let staying: Vec<_> = tablet.replicas.iter().filter(stays).collect();
-            let is_ready = |node: &NodeName| fleet.up.contains(node) && has_caught_up(tablet.id, node);
-            let newcomer = loads.lightest_without(tablet, settings);
-            let with = |node: &NodeName| (tablet.id, tablet.replicas.iter().chain([node]).cloned().collect());
-
-            if staying.len() < REPLICAS {
-                let Some(newcomer) = newcomer else { continue };
-                loads.change(newcomer, 1, 1);
-                moves.push(with(newcomer));
-            } else if tablet.replicas.len() > REPLICAS && staying.iter().all(|node| is_ready(node)) {
-                let mut kept = staying;
-                while kept.len() > REPLICAS {
-                    // The last is the one that was added to relieve another.
-                    let heaviest = (0..kept.len() - 1).max_by_key(|&index| loads.tablets(kept[index])).unwrap_or(0);
-                    loads.change(kept.remove(heaviest), -1, 0);
-                }
-                moves.push((tablet.id, kept.into_iter().cloned().collect()));
-            } else if may_balance
-                && let Some(newcomer) = newcomer
-                && let Some(heaviest) = staying.into_iter().max_by_key(|node| loads.tablets(node))
-                && loads.tablets(heaviest) > loads.tablets(newcomer) + 1 + loads.tablets(newcomer) / 10
-            {
-                loads.change(heaviest, -1, 0);
-                loads.change(newcomer, 1, 1);
-                moves.push(with(newcomer));
-            }
+    let mut moves = Vec::new();
+    for (tablet, weight) in tablets {
+        let keepers = fleet.keepers(tablet);
+        let is_ready = |node: &&NodeName| fleet.up.contains(*node) && has_caught_up(tablet.id, node);
+        if keepers.len() < REPLICAS {
+            let Some(newcomer) = loads.lightest_without(tablet, weight, settings) else { continue };
+            loads.add(newcomer, weight, true);
+            let leavers = tablet.replicas.iter().filter(|node| !keepers.contains(node));
+            moves.push((tablet.id, leavers.chain(keepers.iter().copied()).chain([newcomer]).cloned().collect()));
+        } else if tablet.replicas.len() > REPLICAS && keepers.iter().all(is_ready) {
+            moves.push((tablet.id, keepers.into_iter().cloned().collect()));
+        } else if may_balance
+            && !activity.resting.contains(&tablet.id)
+            && let Some((leaver, newcomer)) = loads.relieve(tablet, weight, settings)
+        {
+            let others = keepers.into_iter().filter(|node| *node != leaver);
+            moves.push((tablet.id, [leaver].into_iter().chain(others).chain([newcomer]).cloned().collect()));
         }
     }
     moves
 }
 
+impl Fleet {
+    /// The replicas that a tablet will have once its move, if any, has ended.
+    fn keepers<'a>(&self, tablet: &'a Tablet) -> Vec<&'a NodeName> {
+        let staying = tablet.replicas.iter().filter(|node| self.up.contains(*node) || self.expected.contains(*node));
+        staying.tail(REPLICAS).collect()
+    }
+}
+
 #[derive(Default)]
 struct Load {
-    tablets: isize,
+    weight: Weight,
     catching_up: usize,
 }
 
-/// Of the nodes that are up.
-struct Loads<'a>(BTreeMap<&'a NodeName, Load>);
+/// Of the nodes that are up, as they will be when every move has ended.
+struct Loads<'a> {
+    nodes: BTreeMap<&'a NodeName, Load>,
+    scale: Scale,
+}
 
 impl<'a> Loads<'a> {
-    fn tablets(&self, node: &NodeName) -> isize {
-        self.0.get(node).map_or(0, |load| load.tablets)
-    }
-
-    fn change(&mut self, node: &NodeName, tablets: isize, catching_up: usize) {
-        if let Some(load) = self.0.get_mut(node) {
-            load.tablets += tablets;
-            load.catching_up += catching_up;
+    fn add(&mut self, node: &NodeName, weight: Weight, is_catching_up: bool) {
+        if let Some(load) = self.nodes.get_mut(node) {
+            load.weight += weight;
+            load.catching_up += usize::from(is_catching_up);
         }
     }
 
-    fn lightest_without(&self, tablet: &Tablet, settings: &Settings) -> Option<&'a NodeName> {
-        let others = self.0.iter().filter(|(node, _)| !tablet.replicas.contains(node));
-        let (node, load) = others.min_by_key(|(_, load)| load.tablets)?;
-        (load.catching_up < settings.moves_per_node).then_some(node)
+    /// From the node that has the least of what this tablet brings, to the one that has the most.
+    fn ranked_for(&self, weight: Weight) -> impl DoubleEndedIterator<Item = &'a NodeName> + use<'a> {
+        let overlap = |node: &NodeName| self.scale.overlap(weight, self.nodes[node].weight);
+        self.nodes.keys().copied().sorted_by(|a, b| overlap(a).total_cmp(&overlap(b)))
+    }
+
+    fn lightest_without(&self, tablet: &Tablet, weight: Weight, settings: &Settings) -> Option<&'a NodeName> {
+        let lightest = self.ranked_for(weight).find(|node| !tablet.replicas.contains(node))?;
+        (self.nodes[lightest].catching_up < settings.moves_per_node).then_some(lightest)
+    }
+
+    /// If the tablet is worth moving, counts it as moved, and says from which node to which.
+    fn relieve(
+        &mut self,
+        tablet: &Tablet,
+        weight: Weight,
+        settings: &Settings,
+    ) -> Option<(&'a NodeName, &'a NodeName)> {
+        let from = self.ranked_for(weight).rfind(|node| tablet.replicas.contains(node))?;
+        let to = self.lightest_without(tablet, weight, settings)?;
+        if !self.scale.is_worth_moving(weight, self.nodes[from].weight, self.nodes[to].weight) {
+            return None;
+        }
+        self.nodes.get_mut(from)?.weight -= weight;
+        self.add(to, weight, true);
+        Some((from, to))
     }
 }
 
@@ -109,9 +145,10 @@ impl<'a> Loads<'a> {
 mod tests {
     use std::sync::Arc;
 
-    use itertools::Itertools;
-    use silt_core::catalog::Edit;
-    use silt_core::{ColumnType, Epoch, Lsn, Schema, TableId};
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+    use silt_core::catalog::{Edit, File, KeyIndex};
+    use silt_core::{ColumnType, Epoch, FileId, HashRange, JobId, Lsn, Schema, TableId};
 
     use super::*;
 
@@ -134,7 +171,7 @@ mod tests {
     fn settle(catalog: &mut Catalog, fleet: &Fleet, caught_up: &str) -> Vec<(String, usize)> {
         let has_caught_up = |_, node: &NodeName| caught_up.contains(node.as_str());
         for _ in 0..20 {
-            let moves = moves(catalog, fleet, has_caught_up, &Settings::default());
+            let moves = moves(catalog, fleet, &Activity::default(), has_caught_up, &Settings::default());
             if moves.is_empty() {
                 let replicas = catalog.tablets.values().flat_map(|tablet| &tablet.replicas);
                 return replicas.map(NodeName::to_string).counts().into_iter().sorted().collect();
@@ -164,5 +201,134 @@ mod tests {
         let unmoved = [("a".into(), 108), ("b".into(), 108)];
         assert_eq!(settle(&mut catalog(), &Fleet { up: nodes("b c"), expected: nodes("a") }, "bc"), unmoved);
         assert_eq!(settle(&mut catalog(), &Fleet { up: nodes("b"), ..Fleet::default() }, "b"), unmoved);
+    }
+
+    const ONLY_FILE: FileId = FileId { job: JobId(1), serial: 0 };
+
+    /// A fleet that is all up, with tablets of given sizes and rates.
+    struct Weighted {
+        catalog: Catalog,
+        fleet: Fleet,
+        activity: Activity,
+    }
+
+    impl Weighted {
+        /// Each tablet is given as its replicas, its GiB and its thousands of changes a second.
+        fn new(up: &str, tablets: &[(&str, u64, u64)]) -> Self {
+            let (mut catalog, mut activity) = (Catalog::new(Epoch(1)), Activity::default());
+            let schema = Arc::new(Schema::new(&[("k", ColumnType::Int)], 1));
+            let replicas = tablets.iter().map(|(replicas, ..)| nodes(replicas)).collect();
+            catalog.apply(Lsn(1), &Edit::CreateTable { table: TableId(1), name: "t".into(), schema, replicas });
+            for (id, &(_, gib, thousands)) in catalog.tablets.keys().copied().collect_vec().into_iter().zip(tablets) {
+                Arc::make_mut(&mut catalog.tablets[&id]).files.insert(ONLY_FILE, Arc::new(file_of(gib << 30)));
+                activity.changes_per_second.insert(id, thousands as f64 * 1000.0);
+            }
+            Self { catalog, fleet: Fleet { up: nodes(up), ..Fleet::default() }, activity }
+        }
+
+        /// Plans until nothing moves, and says how many replicas were copied.
+        fn settle(&mut self) -> usize {
+            let mut copies = 0;
+            for _ in 0..40 {
+                let moves = moves(&self.catalog, &self.fleet, &self.activity, |_, _| true, &Settings::default());
+                if moves.is_empty() {
+                    return copies;
+                }
+                for (tablet, replicas) in moves {
+                    copies += usize::from(replicas.len() > REPLICAS);
+                    self.catalog.apply(Lsn(2), &Edit::PlaceTablet { tablet, replicas });
+                }
+            }
+            panic!("tablets keep moving");
+        }
+
+        fn sums(&self, measure: impl Fn(&Tablet) -> u64) -> Vec<u64> {
+            let on = |node| self.catalog.tablets.values().filter(move |tablet| tablet.replicas.contains(node));
+            self.fleet.up.iter().map(|node| on(node).map(|tablet| measure(tablet)).sum()).collect()
+        }
+
+        fn gib(&self) -> Vec<u64> {
+            self.sums(|tablet| tablet.files[&ONLY_FILE].index.size_bytes >> 30)
+        }
+
+        fn thousands(&self) -> Vec<u64> {
+            self.sums(|tablet| self.activity.changes_per_second[&tablet.id] as u64 / 1000)
+        }
+    }
+
+    fn file_of(size_bytes: u64) -> File {
+        let (first_key, last_key) = Default::default();
+        File {
+            id: ONLY_FILE,
+            hashes: HashRange::ALL,
+            rows: 0,
+            block_bytes: 0,
+            footer: None,
+            footer_checksum: 0,
+            index: KeyIndex { object: "index".into(), size_bytes, markers: 0, first_key, last_key },
+            columns: Vec::new(),
+            bitmap: None,
+        }
+    }
+
+    #[test]
+    fn equal_counts_of_unequal_tablets_are_evened_out() {
+        let mut big = Weighted::new("a b c d", &[[("a b", 10, 0); 8], [("c d", 1, 0); 8]].concat());
+        big.settle();
+        // What is left of the gap is less than one big tablet and the margin.
+        assert_eq!(big.gib(), [50, 50, 38, 38]);
+
+        let mut busy = Weighted::new("a b c d", &[[("a b", 1, 100); 8], [("c d", 1, 0); 8]].concat());
+        busy.settle();
+        assert_eq!((busy.thousands(), busy.gib()), (vec![400; 4], vec![8; 4]));
+    }
+
+    #[test]
+    fn bytes_do_not_make_up_for_changes() {
+        let mut fleet = Weighted::new("a b c d", &[[("a b", 10, 0); 4], [("c d", 0, 100); 4]].concat());
+        fleet.settle();
+        assert_eq!((fleet.gib(), fleet.thousands()), (vec![20; 4], vec![200; 4]));
+    }
+
+    #[test]
+    fn one_giant_is_not_passed_around_and_its_nodes_are_spared_the_rest() {
+        let mut fleet = Weighted::new("a b c d", &[&[("a b", 100, 0)][..], &[("a c", 5, 0); 10]].concat());
+        assert_eq!((fleet.settle(), fleet.gib()), (1, vec![50, 100, 50, 100]));
+    }
+
+    #[test]
+    fn a_resting_tablet_moves_only_if_its_node_is_lost() {
+        let mut fleet = Weighted::new("a b c", &[("a b", 10, 10); 6]);
+        fleet.activity.resting = fleet.catalog.tablets.keys().copied().collect();
+        assert_eq!(fleet.settle(), 0);
+        fleet.fleet.up = nodes("b c");
+        assert_eq!(fleet.settle(), 6);
+    }
+
+    /// No tablet rests here, so only the margin keeps them still.
+    #[test]
+    fn random_fleets_end_nearly_even_and_noise_moves_little() {
+        let (mut copies_for_noise, mut replicas) = (0, 0);
+        for seed in 0..100 {
+            let mut random = StdRng::seed_from_u64(seed);
+            let up = ["a", "b", "c", "d", "e", "f"][..random.random_range(3..=6)].join(" ");
+            let count = random.random_range(40..100);
+            let tablets = (0..count).map(|_| ("a b", random.random_range(0..20), random.random_range(0..50)));
+            let mut fleet = Weighted::new(&up, &tablets.collect_vec());
+            assert!(fleet.settle() <= REPLICAS * count, "seed {seed}");
+            for sums in [fleet.gib(), fleet.thousands()] {
+                let average = sums.iter().sum::<u64>() as f64 / sums.len() as f64;
+                assert!(sums.iter().all(|&sum| (sum as f64) < 1.2 * average), "seed {seed}: {sums:?}");
+            }
+
+            let true_rates = fleet.activity.changes_per_second.clone();
+            for _ in 0..20 {
+                let measured = true_rates.iter().map(|(&id, rate)| (id, rate * random.random_range(0.9..1.1)));
+                fleet.activity.changes_per_second = measured.collect();
+                copies_for_noise += fleet.settle();
+            }
+            replicas += REPLICAS * count;
+        }
+        assert!(copies_for_noise * 50 < replicas, "{copies_for_noise} of {replicas} replicas moved");
     }
 }

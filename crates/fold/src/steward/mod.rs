@@ -9,6 +9,7 @@ mod cuts;
 mod horizon;
 mod placement;
 mod rewrites;
+mod traffic;
 mod watched;
 
 use std::collections::BTreeSet;
@@ -23,6 +24,7 @@ use tokio::sync::watch::Receiver;
 
 pub use self::collector::{collect_retired, sweep};
 pub use self::cuts::save_pin;
+use self::traffic::Traffic;
 use crate::{Context, Settings};
 
 /// Every log node has one. It works only while its node leads.
@@ -46,13 +48,14 @@ impl Steward {
         while self.leading.wait_for(|&leading| leading).await.is_ok() {
             tracing::info!(node = %context.name, "the steward starts");
             let chores = Chores::default();
+            let traffic = Traffic::default();
             let work = async {
                 futures::join!(
-                    rewrites::run(&context, &self.demand),
+                    rewrites::run(&context, &self.demand, &traffic),
                     cuts::run(&context, &chores),
                     horizon::run(&context, &chores),
                     collector::run(&context, &chores),
-                    placement::run(&context),
+                    placement::run(&context, &traffic),
                 )
             };
             tokio::select! {

@@ -1,4 +1,4 @@
-//! Moving tablets as delta nodes come and go.
+//! Moving tablets as delta nodes come and go, and as their loads drift apart.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,19 +11,49 @@ use silt_log::{Maintenance, Snapshot};
 use tokio::time::{Instant, sleep};
 
 use super::note_failure;
-use crate::Context;
-use crate::plan::placement::{self, Fleet, REPLICAS};
+use super::traffic::Traffic;
+use crate::plan::placement::{self, Activity, Fleet, REPLICAS};
+use crate::{Context, Settings};
 
 const PROPOSALS_AT_ONCE: usize = 32;
 
 /// When each tablet was first seen to have a replica to spare.
 type ReadySince = BTreeMap<TabletId, (Lsn, Instant)>;
 
-pub(super) async fn run(context: &Context) {
+/// What keeps tablets from being moved back and forth for balance.
+struct Balancing<'a> {
+    traffic: &'a Traffic,
+    started: Instant,
+    judged: Instant,
+    /// When each tablet last gained a replica, since the fleet has had these nodes.
+    moved: BTreeMap<TabletId, Instant>,
+    nodes: BTreeSet<NodeName>,
+}
+
+impl Balancing<'_> {
+    fn activity(&mut self, catalog: &Catalog, fleet: &Fleet, settings: &Settings) -> Activity {
+        let nodes = BTreeSet::from_iter(fleet.up.union(&fleet.expected).cloned());
+        self.moved.retain(|_, at| nodes == self.nodes && at.elapsed() < settings.rest_after_move);
+        self.nodes = nodes;
+        self.judged = Instant::now();
+        // A steward that has yet to see which tablets are busy would undo the work of the one before it.
+        let resting = if self.started.elapsed() < settings.balance_interval {
+            catalog.tablets.keys().copied().collect()
+        } else {
+            self.moved.keys().copied().collect()
+        };
+        Activity { changes_per_second: self.traffic.changes_per_second(), resting }
+    }
+}
+
+pub(super) async fn run(context: &Context, traffic: &Traffic) {
     let (mut down_since, mut ready_since, mut settled) = Default::default();
+    let now = Instant::now();
+    let mut balancing =
+        Balancing { traffic, started: now, judged: now, moved: BTreeMap::new(), nodes: BTreeSet::new() };
     loop {
         sleep(context.settings.tick).await;
-        if let Err(error) = place(context, &mut down_since, &mut ready_since, &mut settled).await {
+        if let Err(error) = place(context, &mut down_since, &mut ready_since, &mut settled, &mut balancing).await {
             note_failure("placement", &error);
         }
     }
@@ -34,14 +64,16 @@ async fn place(
     down_since: &mut BTreeMap<NodeName, Instant>,
     ready_since: &mut ReadySince,
     settled: &mut Option<(Snapshot, Fleet)>,
+    balancing: &mut Balancing<'_>,
 ) -> Result<()> {
     let Context { log, delta, settings, .. } = context;
     let snapshot = log.snapshot().await?;
     let catalog = &*snapshot.catalog;
     let fleet = fleet(context, catalog, down_since);
-    // If nothing was to be moved, nothing is, until a node or a tablet comes or goes.
+    // If nothing was to be moved, nothing is, until a node or a tablet comes or goes, or the loads have drifted.
     if let Some((seen, same)) = settled.take()
         && same == fleet
+        && balancing.judged.elapsed() < settings.balance_interval
         && snapshot.tablets_changed_since(&seen).all(|id| replicas(catalog, id) == replicas(&seen.catalog, id))
     {
         *settled = Some((snapshot, fleet));
@@ -68,9 +100,11 @@ async fn place(
             || reached.get(node).is_some_and(|ids| ids.contains(&tablet))
     };
 
-    let (drops, mut moves): (Vec<_>, Vec<_>) = placement::moves(catalog, &fleet, has_caught_up, settings)
+    let activity = balancing.activity(catalog, &fleet, settings);
+    let (drops, mut moves): (Vec<_>, Vec<_>) = placement::moves(catalog, &fleet, &activity, has_caught_up, settings)
         .into_iter()
         .partition(|(tablet, replicas)| replicas.len() < catalog.tablets[tablet].replicas.len());
+    balancing.moved.extend(moves.iter().map(|(tablet, _)| (*tablet, Instant::now())));
     if moving.is_empty() && moves.is_empty() {
         *settled = Some((snapshot.clone(), fleet.clone()));
     }

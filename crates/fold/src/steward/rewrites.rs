@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::agenda::Agenda;
+use super::traffic::Traffic;
 use super::watched::Watched;
 use super::{Demand, Progress, note_failure, patience};
 use crate::Context;
@@ -25,9 +26,10 @@ use crate::plan::jobs::{Order, Situation, can_finish_split};
 use crate::plan::split;
 use crate::runner::{HasJob, RunJob};
 
-pub(super) async fn run(context: &Context, demand: &Demand) {
+pub(super) async fn run(context: &Context, demand: &Demand, traffic: &Traffic) {
     let mut rewrites = Rewrites {
         context,
+        traffic,
         watched: BTreeMap::new(),
         agenda: Agenda::default(),
         folded_through: None,
@@ -57,6 +59,7 @@ pub(super) async fn run(context: &Context, demand: &Demand) {
 
 struct Rewrites<'a> {
     context: &'a Context,
+    traffic: &'a Traffic,
     watched: BTreeMap<TabletId, Watched>,
     agenda: Agenda,
     /// As of the last `CHECKPOINT`.
@@ -158,7 +161,10 @@ impl Rewrites<'_> {
         for (id, stats) in answers.unwrap_or_default() {
             let tablet = catalog.tablets[&id].clone();
             match self.watched.get_mut(&id) {
-                Some(watched) => watched.update(tablet, stats, *lsn),
+                Some(watched) => {
+                    self.traffic.note(id, watched.changes_until(&stats));
+                    watched.update(tablet, stats, *lsn);
+                }
                 None => drop(self.watched.insert(id, Watched::new(tablet, stats, *lsn))),
             }
             known.insert(id);

@@ -56,6 +56,15 @@ impl Watched {
             && snapshot.last_write(self.tablet.table) <= self.seen
     }
 
+    /// About how many changes lie between its figures and these later ones. An update adds a row and kills one, an insert
+    /// only adds and a delete only kills. Those in the round of a swap are mostly missed.
+    pub fn changes_until(&self, later: &TabletStats) -> u64 {
+        let dead = |stats: &TabletStats| {
+            stats.chunk_dead + stats.file_dead.iter().map(|&(_, dead)| u64::from(dead)).sum::<u64>()
+        };
+        later.chunk_rows.saturating_sub(self.stats.chunk_rows).max(dead(later).saturating_sub(dead(&self.stats)))
+    }
+
     pub fn update(&mut self, tablet: Arc<Tablet>, stats: TabletStats, seen: Lsn) {
         let (rows, were_live) = (stats.chunk_rows.saturating_sub(self.stats.chunk_rows), self.live_rows());
         (self.tablet, self.stats, self.seen) = (tablet, stats, seen);

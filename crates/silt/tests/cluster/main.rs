@@ -9,6 +9,7 @@ mod wire;
 mod benchmark;
 mod chaos;
 mod commands;
+mod delta_nodes;
 mod durability;
 mod elastic;
 mod fused;
