@@ -17,7 +17,7 @@ use crate::stewardship::upserts;
 const SECOND: Duration = Duration::from_secs(1);
 const ROWS_PER_WRITE: i64 = 200;
 const KEYS: i64 = 20_000;
-/// Unless it is slowed, the load makes ten writes a second, which are about 80 kB of the feed.
+/// Unless it is slowed, the load makes ten writes a second, which are about 45 kB of the feed.
 const PAUSE: Duration = Duration::from_millis(100);
 const SLOW_BYTES_PER_SECOND: u64 = 30_000;
 
@@ -34,7 +34,11 @@ struct Load {
 
 impl Load {
     async fn start() -> Self {
-        let (mut settings, truncations) = (Settings::default(), Arc::new(AtomicU64::new(0)));
+        Self::with(Settings::default()).await
+    }
+
+    async fn with(mut settings: Settings) -> Self {
+        let truncations = Arc::new(AtomicU64::new(0));
         let count = truncations.clone();
         settings.tap = Some(Arc::new(move |_, feed| {
             count.fetch_add(u64::from(matches!(feed, Feed::Truncated)), Relaxed);
@@ -85,18 +89,23 @@ impl Load {
     }
 }
 
+/// With the smaller proposals, every write is staged in pieces, as a `COPY` is.
 #[test]
 fn a_slow_replica_slows_the_load_and_is_never_rebuilt() {
-    simulate(async {
-        let mut load = Load::start().await;
-        load.narrow("delta-2", SLOW_BYTES_PER_SECOND);
-        load.run_for(240 * SECOND).await;
-        println!("{}", load.summary());
-        assert_eq!(load.truncations.load(Relaxed), 0);
-        assert!(load.writes > 700 && load.longest_write < 3 * SECOND, "the load should go at the link's speed");
-        assert!(load.checkpoints.len() >= 5);
-        load.table.check(&load.cluster).await;
-    });
+    for proposal_bytes in [2 << 20, 2 << 10] {
+        simulate(async {
+            let mut settings = Settings::default();
+            settings.log.proposal_bytes = proposal_bytes;
+            let mut load = Load::with(settings).await;
+            load.narrow("delta-2", SLOW_BYTES_PER_SECOND);
+            load.run_for(240 * SECOND).await;
+            println!("{}", load.summary());
+            assert_eq!(load.truncations.load(Relaxed), 0);
+            assert!(load.writes > 700 && load.longest_write < 3 * SECOND, "the load should go at the link's speed");
+            assert!(load.checkpoints.len() >= 5);
+            load.table.check(&load.cluster).await;
+        });
+    }
 }
 
 #[test]
