@@ -30,6 +30,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [The slowest dashboards](the-tail.md)
 - [Joins of big tables, and TPC-H](joins-by-key-filters.md)
 - [PostgreSQL's meaning on DataFusion](postgresql-on-datafusion.md), and [what random queries found](random-queries.md)
+- [Rows, frames and grouping sets](rows-frames-and-grouping-sets.md)
 
 **Keeping the promises**
 - [A snapshot that outlasts its replicas](lasting-snapshots.md)

@@ -47,8 +47,10 @@ fn build(threads: usize, runtime: Arc<RuntimeEnv>) -> SessionState {
         .with_table_function_list(SessionStateDefaults::default_table_functions());
     let mut state = with_aggregates(builder);
     for function in LISTS.registered() {
-        if let Registered::Scalar(function) = function {
-            drop(state.register_udf(Arc::clone(function)));
+        match function {
+            Registered::Scalar(function) => drop(state.register_udf(Arc::clone(function))),
+            Registered::Window(function) => drop(state.register_udwf(Arc::clone(function))),
+            Registered::Aggregate(_) => {}
         }
     }
     state

@@ -25,6 +25,12 @@ pub(crate) static NAMED_CAST: Shared = Shared::new(|| {
     Function::udf("named_cast", Nulls::IfFirstArgumentIs, |types| types.first().copied().cloned(), |call| call.array(0))
 });
 
+/// `typed_case(CASE … END, NULL::type)` tells DataFusion the type of a `CASE` while the plan is built.
+pub(crate) static TYPED_CASE: Shared = Shared::new(|| {
+    let returns = |types: &[&DataType]| (types.len() == 2).then(|| types[1].clone());
+    Function::udf("typed_case", Nulls::IfFirstArgumentIs, returns, cast_to_result)
+});
+
 /// Marks the argument of `date_trunc`, so that a date has the type of an instant while the plan is built.
 pub(crate) static AS_TIME: Shared = Shared::new(|| {
     let returns = |types: &[&DataType]| match types {
@@ -45,6 +51,7 @@ pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
     vec![
         Arc::clone(&PG_CAST),
         Arc::clone(&NAMED_CAST),
+        Arc::clone(&TYPED_CASE),
         Arc::clone(&AS_TIME),
         to_json("json", ColumnType::Json),
         to_json("jsonb", ColumnType::Jsonb),

@@ -2,14 +2,12 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, AsArray, Float64Array, Int32Array, Int64Array};
+use datafusion::arrow::array::{ArrayRef, AsArray, Int32Array, Int64Array};
 use datafusion::arrow::datatypes::{DataType, Float64Type, Int64Type, IntervalMonthDayNanoType};
 use datafusion::logical_expr::ScalarUDF;
-use silt_core::error::SqlState;
-use silt_core::{Error, Result};
 
 use super::arithmetic::INTERVAL;
-use super::{Call, Function, Nulls, Shared};
+use super::{Function, Nulls, Shared};
 use crate::types::convert::plain;
 
 /// The optimiser takes `a # a` for 0 even if `a` is null.
@@ -64,27 +62,5 @@ pub(crate) static INTERVAL_MICROS: Shared = Shared::new(|| {
 });
 
 pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
-    let returns = |types: &[&DataType]| {
-        matches!(types, [DataType::List(item), _] if item.data_type().is_numeric()).then_some(DataType::Float64)
-    };
-    let percentile = Function::udf("percentile_of", Nulls::Whenever, returns, percentile);
-    vec![Arc::clone(&INTERVAL_EPOCH), Arc::clone(&INTERVAL_MICROS), percentile]
-}
-
-/// `percentile_of(sorted array, fraction)`. DataFusion's `percentile_cont` interpolates to only six digits.
-fn percentile(call: &Call) -> Result<ArrayRef> {
-    let (arrays, fractions) = (call.array(0)?, call.array_as(1, &DataType::Float64)?);
-    let of = |values: ArrayRef, fraction: f64| {
-        if !(0.0..=1.0).contains(&fraction) {
-            return Err(Error::invalid(SqlState::OUT_OF_RANGE, "a percentile must be between 0 and 1"));
-        }
-        let values: Vec<_> =
-            plain(&values, &DataType::Float64)?.as_primitive::<Float64Type>().iter().flatten().collect();
-        let rank = fraction * values.len().saturating_sub(1) as f64;
-        let around = values.get(rank as usize).zip(values.get(rank.ceil() as usize));
-        Ok(around.map(|(&low, &high)| if rank.fract() == 0.0 { low } else { low + (high - low) * rank.fract() }))
-    };
-    let pairs = arrays.as_list::<i32>().iter().zip(fractions.as_primitive::<Float64Type>());
-    let results = pairs.map(|(values, fraction)| values.zip(fraction).map_or(Ok(None), |(a, b)| of(a, b)));
-    Ok(Arc::new(results.collect::<Result<Float64Array>>()?))
+    vec![Arc::clone(&INTERVAL_EPOCH), Arc::clone(&INTERVAL_MICROS)]
 }

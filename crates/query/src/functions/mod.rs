@@ -7,6 +7,7 @@
 // Until the lists have overloads of every kind.
 #![allow(dead_code)]
 
+pub(crate) mod aggregates;
 pub(crate) mod arithmetic;
 pub(crate) mod bitmaps;
 pub(crate) mod casts;
@@ -16,6 +17,7 @@ pub(crate) mod guards;
 pub(crate) mod json;
 pub(crate) mod lists;
 pub(crate) mod overloads;
+pub(crate) mod records;
 mod rowwise;
 pub(crate) mod signature;
 mod sliding;

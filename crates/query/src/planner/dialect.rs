@@ -16,7 +16,7 @@ use super::syntax::{
     arguments, binary, call, cast, data_type, flow, last_name, literal, name_of, null, number, outcome, quoted, string,
     string_in, take,
 };
-use super::{collectors, listed, names, rows, templates};
+use super::{collectors, listed, names, rows, templates, typed};
 use crate::types::convert::array_items;
 use crate::types::input::Decimal;
 use crate::{QuerySettings, system};
@@ -173,12 +173,10 @@ impl Dialect<'_> {
                 }
                 None
             }
-            Expr::BinaryOp { left, op, right } => rows::compare(left, op, right)?,
             Expr::UnaryOp { op, expr } => listed::respell_prefix(op, expr),
-            Expr::InList { expr, list, negated } => rows::among(expr, list, *negated)?,
             Expr::Case { conditions, else_result, .. } => {
                 conditions.iter_mut().map(|when| &mut when.result).chain(else_result.as_deref_mut()).for_each(narrow);
-                None
+                Some(typed::mark(expr))
             }
             Expr::Array(array) => {
                 array.elem.iter_mut().for_each(narrow);
@@ -271,7 +269,12 @@ impl Dialect<'_> {
                 arguments(function).skip(1).for_each(|time| *time = call("as_time", [take(time)]));
                 None
             }
-            "array_agg" | "string_agg" | "percentile_cont" => collectors::respell(function),
+            "array_agg" | "percentile_cont" | "percentile_disc" | "mode" => collectors::respell(function),
+            "string_agg" => collectors::respell(function).or(Some(typed::mark(&mut Expr::Function(function.clone())))),
+            "lag" | "lead" => {
+                arguments(function).step_by(2).for_each(narrow);
+                None
+            }
             "date_part" => match &mut arguments(function).collect::<Vec<_>>()[..] {
                 [field, time] if let Some(field) = string_in(field) => with_fraction(field, time)?,
                 _ => None,
@@ -282,12 +285,12 @@ impl Dialect<'_> {
                 }
                 _ => return Err(Error::unsupported("ARRAY(SELECT …) is not supported; use array_agg")),
             },
-            name @ ("sign" | "variance") => {
-                function.name = ast::Ident::new(if name == "sign" { "signum" } else { "var_samp" }).into();
+            "sign" => {
+                function.name = ast::Ident::new("signum").into();
                 None
             }
             // DataFusion's are unsigned, and would make decimals of the integers beside them.
-            "cardinality" | "array_length" | "array_position" | "ntile" => {
+            "cardinality" | "array_length" | "array_position" => {
                 Some(cast(Expr::Function(function.clone()), DataType::Int(None)))
             }
             "row_number" | "rank" | "dense_rank" => {
@@ -307,7 +310,11 @@ impl Dialect<'_> {
                 }
                 None
             }
-            "coalesce" | "nullif" | "greatest" | "least" | "abs" | "pg_typeof" => {
+            "coalesce" | "nullif" | "greatest" | "least" => {
+                arguments(function).for_each(narrow);
+                Some(typed::mark(&mut Expr::Function(function.clone())))
+            }
+            "abs" | "pg_typeof" => {
                 arguments(function).for_each(narrow);
                 None
             }
@@ -370,7 +377,7 @@ fn respell_query(query: &mut ast::Query) -> Result<()> {
 
 /// A small integer is an `INT` in PostgreSQL, and a `BIGINT` in DataFusion. This is applied only where the type
 /// shows, because elsewhere (`ORDER BY 1`, `lag(x, 2)`) DataFusion wants a bare number.
-fn narrow(expr: &mut Expr) {
+pub(super) fn narrow(expr: &mut Expr) {
     let (sign, digits) = match &*expr {
         Expr::UnaryOp { op: UnaryOperator::Minus, expr } => (-1, literal(expr)),
         expr => (1, literal(expr)),
@@ -464,6 +471,8 @@ fn quantified(left: &mut Expr, op: &BinaryOperator, array: &Expr, is_all: bool) 
             return Err(Error::unsupported(format!("{op} ANY takes only a subquery, or an array that is written out")));
         }
     };
+    // The items of an array are values, so a row is compared with them as one.
+    rows::make_value(left);
     if is_in && !list.is_empty() {
         return Ok(Some(Expr::InList { expr: take(left).into(), list, negated: is_all }));
     }

@@ -155,7 +155,7 @@ pub(crate) struct Listed;
 
 impl ExprPlanner for Listed {
     fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> DataFusionResult<PlannerResult<RawBinaryExpr>> {
-        if matches!(raw.op, BinaryOperator::And | BinaryOperator::Or) {
+        if matches!(raw.op, BinaryOperator::And | BinaryOperator::Or) || super::typed::is_mark(&raw.op) {
             return Ok(PlannerResult::Original(raw));
         }
         let name = raw.op.to_string();

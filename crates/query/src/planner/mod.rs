@@ -8,12 +8,18 @@
 //! | [`parameters`] | puts values in place of `$n` |
 //! | [`listed`] | refuses the functions and types that are on no list; later it checks operators and casts, and chooses overloads |
 //! | [`dialect`], [`collectors`] and [`names`] | respell what DataFusion reads differently, and name the columns |
+//! | [`ignored`] | refuses the clauses that DataFusion would ignore |
 //! | [`using`] | turns `USING` into `ON` |
+//! | [`whole_rows`] | makes a column of each `t.*` that is used as a value |
+//! | [`grouping`] | expands `ROLLUP` and `CUBE`, and resolves the positions in them |
+//! | [`rows`] | compares rows field by field, and makes values of the others |
 //!
 //! | on the plan | |
 //! |---|---|
 //! | [`relations`] | finds the tables and views that it names, and no others |
+//! | [`typed`] | gives a `CASE` the type of all its branches, while the plan is built |
 //! | [`allow`] | refuses all but reading |
+//! | [`structure`] and [`frames`] | settle the counts of `LIMIT` and the frames of windows, and refuse what would come out wrong |
 //! | [`operands`] | gives literals the types of their neighbours, before DataFusion's coercion |
 //! | [`quotients`] and [`calls`] | adapt divisions and function calls, in the same pass |
 //! | [`correlated`] | recasts the subqueries that DataFusion cannot run as written |
@@ -26,11 +32,16 @@
 mod allow;
 mod calls;
 mod collectors;
+mod columns;
+mod constants;
 mod correlated;
 mod dialect;
 mod distinct;
+mod frames;
 pub(crate) mod generic;
 mod grammar;
+mod grouping;
+mod ignored;
 mod listed;
 pub(crate) mod names;
 mod operands;
@@ -46,9 +57,12 @@ pub(crate) mod rewrite;
 mod row_in;
 mod rows;
 mod strict;
+mod structure;
 pub(crate) mod syntax;
 mod templates;
+mod typed;
 mod using;
+mod whole_rows;
 
 use datafusion::common::Column;
 use datafusion::execution::SessionState;
@@ -111,6 +125,7 @@ pub(crate) fn plan(
 fn analyse(plan: LogicalPlan, relations: &Relations<'_>) -> Result<(LogicalPlan, Vec<ResultColumn>)> {
     let state: &SessionState = relations.state;
     allow::check(&plan)?;
+    let plan = structure::settle(plan, &relations.settings.time_zone).map_err(from_datafusion)?;
     let plan = operands::align_all(plan, relations.catalog()).map_err(from_datafusion)?;
     let plan = state.analyzer().execute_and_check(plan, state.config_options(), |_, _| {}).map_err(from_datafusion)?;
     correlated::check_outer_types(&plan).map_err(from_datafusion)?;

@@ -28,9 +28,10 @@ use silt_core::catalog::Catalog;
 use silt_part::arrow_type;
 
 use super::syntax::last_name;
-use super::{calls, correlated, listed, ordering, origin, quotients, rewrite};
+use super::{calls, correlated, listed, origin, quotients, rewrite, structure, typed};
 use crate::error::to_datafusion;
 use crate::functions::arithmetic::{INTERVAL_DIV, INTERVAL_MUL, NUMERIC_DIV, NUMERIC_MUL, exact_scale};
+use crate::functions::casts::TYPED_CASE;
 use crate::functions::json;
 use crate::types::{BaseType, PgType, TimeZone, input};
 
@@ -70,6 +71,9 @@ impl ExprPlanner for Operators {
     fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
         use BinaryOperator::*;
         let RawBinaryExpr { op, mut left, mut right } = raw;
+        if typed::is_mark(&op) {
+            return typed::adjust(left, schema).map(PlannerResult::Planned);
+        }
         let function = match op {
             Eq | NotEq | Lt | LtEq | Gt | GtEq => {
                 align(vec![&mut left, &mut right], schema, Use::Compared).map(|()| None)?
@@ -207,12 +211,15 @@ fn cast_to(expr: &mut Expr, ty: DataType) {
 }
 
 pub(super) fn align_all(plan: LogicalPlan, catalog: Option<&Catalog>) -> Result<LogicalPlan> {
-    let plan = plan.transform_down_with_subqueries(|node| ordering::inherit(node).map(Transformed::yes))?.data;
     // Once one node's columns have changed, so may those of any above it.
     let mut is_stale = false;
-    let aligned = plan.transform_up_with_subqueries(|node| {
+    let aligned = plan.transform_up_with_subqueries(|mut node| {
         if let LogicalPlan::Union(union) = node {
             return align_union(union, &mut is_stale).map(Transformed::yes);
+        }
+        if let Some(wider) = structure::widened(&node)? {
+            is_stale = true;
+            node = wider;
         }
         let inputs: Vec<_> = node.inputs().into_iter().cloned().collect();
         let (schema, is_filter) =
@@ -221,10 +228,13 @@ pub(super) fn align_all(plan: LogicalPlan, catalog: Option<&Catalog>) -> Result<
             let mut expr = listed::resolve(expr, &schema)?;
             normalise_jsonb(&mut expr, &inputs, catalog)?;
             align_list(&mut expr, &schema)?;
-            match expr {
+            match structure::repair(expr, &schema)? {
+                // The type of a branch may have changed, so each `CASE` is declared afresh.
+                case @ Expr::Case(_) => typed::declare_type(case, &schema),
+                Expr::ScalarFunction(mut call) if call.func == *TYPED_CASE => Ok(call.args.swap_remove(0)),
                 Expr::ScalarFunction(call) => calls::adapt(call, &schema),
                 Expr::BinaryExpr(binary) => divide(binary, &inputs, &schema, &mut is_stale),
-                _ => correlated::recast(expr, &schema, is_filter),
+                other => correlated::recast(other, &schema, is_filter),
             }
         })?;
         let aligned = if is_stale { aligned.map_data(LogicalPlan::recompute_schema)? } else { aligned };
@@ -270,7 +280,7 @@ fn divide(binary: BinaryExpr, inputs: &[LogicalPlan], schema: &DFSchema, is_stal
     })
 }
 
-fn align_list(expr: &mut Expr, schema: &DFSchema) -> Result<()> {
+pub(super) fn align_list(expr: &mut Expr, schema: &DFSchema) -> Result<()> {
     match expr {
         Expr::InList(within) => {
             align([&mut *within.expr].into_iter().chain(&mut within.list).collect(), schema, Use::Compared)

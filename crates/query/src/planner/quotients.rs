@@ -63,6 +63,7 @@ impl Trace {
             "date_part" | "interval_micros" | "round" | "trunc" | "ceil" | "floor" | "signum" | "power" => {
                 Width::Fraction
             }
+            "typed_case" => self.widest(&arguments[..1], inputs, schema)?,
             "sum" if self.widest(arguments, inputs, schema)? == Width::Int => Width::BigInt,
             "sum" => Width::Fraction,
             "abs" | "coalesce" | "nullif" | "greatest" | "least" | "min" | "max" | "lag" | "lead" | "first_value"

@@ -13,7 +13,7 @@ use datafusion::catalog::view::ViewTable;
 use datafusion::catalog::{TableFunctionArgs, TableProvider};
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchema, Result as DataFusionResult, TableReference};
+use datafusion::common::{DFSchema, Result as DataFusionResult, ScalarValue, TableReference};
 use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::provider_as_source;
 use datafusion::execution::SessionState;
@@ -30,7 +30,7 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
 use super::dialect::Moment;
-use super::{TypeNames, allow, dialect, listed, parse, query_of, using};
+use super::{TypeNames, allow, dialect, frames, grouping, ignored, listed, parse, query_of, rows, using, whole_rows};
 use crate::error::{from_datafusion, to_datafusion};
 use crate::functions::lists::{Kind, LISTS};
 use crate::{Engine, QuerySettings, Scope, system};
@@ -87,8 +87,12 @@ impl<'a> Relations<'a> {
     pub(super) fn plan(&self, mut query: Box<ast::Query>) -> Result<LogicalPlan> {
         allow::check_size(&query)?;
         listed::check_names(&query)?;
-        dialect::respell(&mut query, &self.moment)?;
+        frames::with_plain_offsets(&mut query, |query| dialect::respell(query, &self.moment))?;
+        ignored::check(&query, self)?;
         using::spell_out(&mut query, self)?;
+        whole_rows::spell_out(&mut query, self)?;
+        grouping::spell_out(&mut query)?;
+        rows::spell_out(&mut query)?;
         SqlToRel::new(self).sql_statement_to_plan(ast::Statement::Query(query)).map_err(from_datafusion)
     }
 
@@ -153,8 +157,8 @@ impl<'a> Relations<'a> {
         let (simplifier, nothing) = (ExprSimplifier::new(context), DFSchema::empty());
         let argument = argument.transform_up(|expr| listed::resolve(expr, &nothing).map(Transformed::yes))?.data;
         let argument = match argument.get_type(&nothing)? {
-            // While a statement is described, any number will do.
-            DataType::Null => lit(1_i64),
+            // So is a parameter while its statement is described.
+            DataType::Null => lit(ScalarValue::Null),
             ty if ty.is_integer() => cast(argument, DataType::Int64),
             DataType::Timestamp(_, zone) => cast(argument, DataType::Timestamp(TimeUnit::Nanosecond, zone)),
             _ => argument,

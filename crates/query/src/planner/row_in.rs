@@ -8,14 +8,14 @@
 //! `EXISTS` is false where `IN` would be null. So this is done only under a filter's `AND`s and `OR`s, where the two
 //! come to the same.
 
-use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, SetExpr, Statement, TableFactor};
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, Expr, SelectItem, SetExpr, TableAlias, TableAliasColumnDef, TableFactor,
+};
 use itertools::Itertools;
-use silt_core::{Error, Result};
+use silt_core::Result;
 
-use super::syntax::quoted;
-
-/// Each field makes the tree deeper.
-const MAX_FIELDS: usize = 32;
+use super::rows::{MAX_COMPARED_FIELDS, fields_of};
+use super::syntax::{binary, number, quoted, select_from, take};
 
 pub(super) fn respell(filter: &mut Expr) -> Result<()> {
     let (fields, rows, negated) = match filter {
@@ -23,24 +23,25 @@ pub(super) fn respell(filter: &mut Expr) -> Result<()> {
         Expr::BinaryOp { left, op: BinaryOperator::And | BinaryOperator::Or, right } => {
             return respell(left).and_then(|()| respell(right));
         }
-        Expr::InSubquery { expr, subquery, negated } => match &mut **expr {
-            Expr::Tuple(fields) if fields.len() <= MAX_FIELDS => (std::mem::take(fields), subquery, *negated),
+        Expr::InSubquery { expr, subquery, negated } => match fields_of(expr) {
+            Some(fields) if (1..=MAX_COMPARED_FIELDS).contains(&fields.len()) => {
+                (fields.into_iter().map(take).collect_vec(), subquery.clone(), *negated)
+            }
             _ => return Ok(()),
         },
         _ => return Ok(()),
     };
     let name = |index: usize| quoted(format!("row field {index}"));
-    let shape = format!(r#"SELECT 1 FROM (SELECT 1) AS "listed rows"({})"#, (0..fields.len()).map(name).join(", "));
-    let broken = || Error::internal(format!("{shape} is parsed wrongly"));
-    let Statement::Query(mut query) = crate::parse(&shape)? else { return Err(broken()) };
-    let SetExpr::Select(select) = &mut *query.body else { return Err(broken()) };
-    let TableFactor::Derived { subquery, .. } = &mut select.from[0].relation else { return Err(broken()) };
-    std::mem::swap(subquery, rows);
+    let columns = (0..fields.len()).map(|index| TableAliasColumnDef { name: name(index), data_type: None }).collect();
+    let alias = Some(TableAlias { explicit: true, name: quoted("listed rows"), columns, at: None });
+    let listed = TableFactor::Derived { lateral: false, subquery: rows, alias, sample: None };
+    let mut query = select_from(vec![SelectItem::UnnamedExpr(number(1))], listed)?;
 
-    let both = |left, op, right| Expr::BinaryOp { left: Box::new(left), op, right: Box::new(right) };
-    let equal = |(index, field)| both(Expr::Identifier(name(index)), BinaryOperator::Eq, field);
-    let same = fields.into_iter().enumerate().map(equal).reduce(|left, right| both(left, BinaryOperator::And, right));
-    select.selection = same.map(|same| if negated { Expr::IsNotFalse(Box::new(same)) } else { same });
+    let equal = |(index, field)| binary(Expr::Identifier(name(index)), BinaryOperator::Eq, field);
+    let same = fields.into_iter().enumerate().map(equal).reduce(|left, right| binary(left, BinaryOperator::And, right));
+    if let SetExpr::Select(select) = &mut *query.body {
+        select.selection = same.map(|same| if negated { Expr::IsNotFalse(Box::new(same)) } else { same });
+    }
     *filter = Expr::Exists { subquery: query, negated };
     Ok(())
 }

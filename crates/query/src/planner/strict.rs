@@ -17,7 +17,7 @@ use itertools::Itertools;
 use super::{ordering, rewrite};
 use crate::error::to_datafusion;
 use crate::functions::arithmetic::{CHECKED_ADD, CHECKED_MUL, CHECKED_SUB, FLOAT_DIV, ONE_NAN};
-use crate::functions::casts::{NAMED_CAST, PG_CAST};
+use crate::functions::casts::{NAMED_CAST, PG_CAST, TYPED_CASE};
 use crate::functions::corrected::XOR;
 use crate::functions::guards::{KNOWN_IN_ZONE, WITHIN_MEMORY};
 use crate::types::{TimeZone, convert};
@@ -65,6 +65,7 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
             }
         }
         Expr::BinaryExpr(BinaryExpr { left, op: BitwiseXor, right }) => XOR.call(vec![*left, *right]),
+        Expr::Case(case) => super::constants::check_constant_results(&case).map(|()| Expr::Case(case))?,
         Expr::Negative(operand) => match operand.get_type(schema)? {
             ty if ty.is_integer() => CHECKED_SUB.call(vec![lit(ScalarValue::new_zero(&ty)?), *operand]),
             // Unlike negation, this leaves a NaN as it is.
@@ -83,7 +84,9 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
                 value => PG_CAST.call(vec![value, lit(ScalarValue::try_new_null(to)?)]),
             }
         }
-        Expr::ScalarFunction(mut call) if call.func == *NAMED_CAST => call.args.swap_remove(0),
+        Expr::ScalarFunction(mut call) if call.func == *NAMED_CAST || call.func == *TYPED_CASE => {
+            call.args.swap_remove(0)
+        }
         Expr::ScalarFunction(call) => in_zone(Expr::ScalarFunction(bounded(call, schema)?), schema, zone)?,
         Expr::AggregateFunction(mut call) if ["sum", "avg"].contains(&call.func.name()) && !call.params.distinct => {
             call.params.args = call.params.args.into_iter().map(any_nan).collect();

@@ -43,6 +43,16 @@ pub(crate) fn call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Exp
     })
 }
 
+/// `SELECT items FROM table`.
+pub(super) fn select_from(items: Vec<ast::SelectItem>, table: ast::TableFactor) -> Result<Box<ast::Query>> {
+    let template = Parser::new(&PostgreSqlDialect {}).try_with_sql("SELECT 1").and_then(|mut sql| sql.parse_query());
+    let mut query = template.map_err(Error::internal)?;
+    let ast::SetExpr::Select(select) = &mut *query.body else { unreachable!("the template is a SELECT") };
+    select.projection = items;
+    select.from = vec![ast::TableWithJoins { relation: table, joins: Vec::new() }];
+    Ok(query)
+}
+
 pub(crate) fn data_type(name: &str) -> Result<DataType> {
     let parsed = Parser::new(&PostgreSqlDialect {}).try_with_sql(name).and_then(|mut parser| parser.parse_data_type());
     parsed.map_err(|_| Error::unsupported(format!("type {name} is not supported")))

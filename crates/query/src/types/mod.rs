@@ -7,6 +7,7 @@ pub(crate) mod convert;
 pub mod input;
 pub mod output;
 mod parameter;
+mod record;
 mod zone;
 
 use std::fmt;
@@ -137,6 +138,7 @@ impl PgType {
             List(item) | LargeList(item) | FixedSizeList(item, _) if !item.data_type().is_nested() => {
                 return Self { is_array: true, ..Self::of(item.data_type()) };
             }
+            List(item) if matches!(item.data_type(), Struct(_)) => return Self { is_array: true, ..Self::TEXT },
             _ => ColumnType::Text,
         };
         column.into()

@@ -36,6 +36,7 @@ pub struct Printer {
 
 impl Printer {
     pub fn new(ty: PgType, values: &ArrayRef, zone: &TimeZone) -> Result<Self> {
+        let values = &super::record::rows_as_text(values, zone)?;
         let values = conform(values, ty).map_err(|error| Error::invalid(SqlState::OUT_OF_RANGE, error))?;
         let items = match ty.is_array {
             true => Some(Box::new(Self::new(ty.base.into(), values.as_list::<i32>().values(), zone)?)),

@@ -43,6 +43,15 @@ async fn a_string_of_statements_is_one_transaction() {
     assert_eq!(wire.ask("SET TIME ZONE 'asia/tokyo'").await, "C(SET) S(TimeZone=Asia/Tokyo) Z(I)");
 }
 
+/// This is how node-postgres sends every parameter.
+#[tokio::test]
+async fn limit_and_offset_take_parameters_without_types() {
+    let (_cluster, mut wire) = start(&[]).await;
+    let page = parse("", "SELECT n FROM generate_series(1, 9) n ORDER BY n DESC LIMIT $1 OFFSET $2");
+    let replies = wire.talk(&[page, bind("", "", &["2", "3"]), execute("", 0), sync()]).await;
+    assert_eq!(replies, "1 2 D(6) D(5) C(SELECT 2) Z(I)");
+}
+
 #[tokio::test]
 async fn a_pipeline_is_one_transaction_up_to_each_sync() {
     let (_cluster, mut wire) = start(&[]).await;

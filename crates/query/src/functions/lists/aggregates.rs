@@ -3,15 +3,22 @@
 use std::sync::Arc;
 
 use super::List;
-use crate::functions::{bitmaps, extremes, sum};
+use crate::functions::aggregates::{buckets, collected, offsets, statistics};
+use crate::functions::{bitmaps, extremes, records, sum};
 
 pub(super) fn list(list: &mut List) {
     list.postgres("sum avg").aggregates(sum::all());
     list.postgres("count min max bool_and bool_or bit_and bit_or bit_xor array_agg string_agg grouping");
-    list.postgres("stddev stddev_samp stddev_pop var_samp var_pop corr covar_samp covar_pop percentile_cont");
-    list.postgres("variance").calls("var_samp");
-    list.postgres("regr_slope regr_intercept regr_count regr_r2 regr_avgx regr_avgy regr_sxx regr_syy regr_sxy");
-    list.postgres("row_number rank dense_rank percent_rank cume_dist ntile lag lead first_value last_value nth_value");
+    list.postgres("every").calls("bool_and");
+    list.postgres(
+        "stddev stddev_samp stddev_pop variance var_samp var_pop corr covar_samp covar_pop
+         regr_slope regr_intercept regr_count regr_r2 regr_avgx regr_avgy regr_sxx regr_syy regr_sxy",
+    )
+    .aggregates(statistics::all());
+    list.postgres("percentile_cont percentile_disc mode rollup cube").planned();
+    list.postgres("row_number rank dense_rank percent_rank cume_dist first_value last_value");
+    list.postgres("lag lead nth_value").windows(offsets::all());
+    list.postgres("ntile").windows([buckets::ntile()]);
     list.extension("any_value", "One of the group's values that is not null.");
     list.extension("median", "The middle value, in the type of the values.");
     list.extension("approx_distinct", "An estimate of `count(DISTINCT x)`, by HyperLogLog.");
@@ -19,6 +26,7 @@ pub(super) fn list(list: &mut List) {
     list.internal("float_min float_max")
         .aggregates([&extremes::FLOAT_MIN, &extremes::FLOAT_MAX].map(|it| Arc::clone(it)));
     list.internal("bitmap_word bitmap_bit bitmap_count").scalars(bitmaps::all());
-    list.internal("percentile_of var");
-    list.refused("mean covar var_sample var_population quantile_cont approx_percentile_cont_with_weight");
+    list.internal("joined percentile_of discrete_percentile_of mode_of").scalars(collected::all());
+    list.internal("record record_is_null record_is_not_null").scalars(records::all());
+    list.refused("mean var covar var_sample var_population quantile_cont approx_percentile_cont_with_weight");
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::ArrayRef;
-use datafusion::logical_expr::{AggregateUDF, Expr, ScalarUDF};
+use datafusion::logical_expr::{AggregateUDF, Expr, ScalarUDF, WindowUDF};
 use itertools::{Itertools, iproduct};
 use silt_core::Result;
 
@@ -35,6 +35,7 @@ pub(crate) enum Kind {
 pub(crate) enum Registered {
     Scalar(Arc<ScalarUDF>),
     Aggregate(Arc<AggregateUDF>),
+    Window(Arc<WindowUDF>),
 }
 
 /// One family's entries.
@@ -133,6 +134,12 @@ impl Entry {
     /// Brings Silt's own aggregates.
     pub(super) fn aggregates(&mut self, functions: impl IntoIterator<Item = Arc<AggregateUDF>>) -> &mut Self {
         self.registered.extend(functions.into_iter().map(Registered::Aggregate));
+        self
+    }
+
+    /// Brings Silt's own window functions.
+    pub(super) fn windows(&mut self, functions: impl IntoIterator<Item = Arc<WindowUDF>>) -> &mut Self {
+        self.registered.extend(functions.into_iter().map(Registered::Window));
         self
     }
 

@@ -22,6 +22,7 @@ fn registered_names() -> BTreeSet<String> {
             Registered::Scalar(kernel) if kernel.name().contains('(') => {}
             Registered::Scalar(function) => note(function.name(), function.aliases()),
             Registered::Aggregate(function) => note(function.name(), function.aliases()),
+            Registered::Window(function) => note(function.name(), function.aliases()),
         }
     }
     names

@@ -1,0 +1,193 @@
+//! Repairs and refusals for the nodes of a plan that DataFusion would get wrong. `structure.slt` and `rows.slt` have a
+//! test of each, which shows when it can go.
+
+use datafusion::arrow::datatypes::{DataType, FieldRef};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{DFSchema, NullEquality, Result, ScalarValue, TableReference, not_impl_err};
+use datafusion::logical_expr::expr::ScalarFunction;
+use datafusion::logical_expr::simplify::SimplifyContext;
+use datafusion::logical_expr::type_coercion::binary::type_union_coercion;
+use datafusion::logical_expr::{
+    Between, BinaryExpr, Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Operator, SortExpr, Values, cast,
+};
+use datafusion::optimizer::simplify_expressions::ExprSimplifier;
+use itertools::Itertools;
+use silt_core::Error;
+use silt_core::error::SqlState;
+
+use super::{frames, ordering};
+use crate::error::to_datafusion;
+use crate::functions::arithmetic::{QUOTIENT_SCALE, exact_scale};
+use crate::functions::records::{RECORD_IS_NOT_NULL, RECORD_IS_NULL};
+use crate::types::TimeZone;
+
+pub(super) fn settle(plan: LogicalPlan, zone: &TimeZone) -> Result<LogicalPlan> {
+    let settled = plan.transform_down_with_subqueries(|node| {
+        match &node {
+            LogicalPlan::RecursiveQuery(query) => check_recursive_types(&query.recursive_term)?,
+            LogicalPlan::Sort(sort) => check_row_keys(&sort.expr, sort.input.schema())?,
+            _ => {}
+        }
+        ordering::inherit(frames::settle(settle_counts(node)?, zone)?).map(Transformed::yes)
+    })?;
+    Ok(settled.data)
+}
+
+/// DataFusion casts the recursive term to the types of the first term, even if that loses digits or the time of day.
+/// A cast that the query itself wrote is inside a `named_cast`, so a bare one here is DataFusion's.
+fn check_recursive_types(term: &LogicalPlan) -> Result<()> {
+    let LogicalPlan::Projection(projection) = term else { return Ok(()) };
+    for (number, column) in (1..).zip(&projection.expr) {
+        let Expr::Cast(cast) = column.clone().unalias() else { continue };
+        let (from, to) = (cast.expr.get_type(projection.input.schema())?, cast.field.data_type());
+        let is_lossy = match (&from, to) {
+            _ if matches!(*cast.expr, Expr::Literal(..)) => false,
+            (DataType::Decimal128(_, from), DataType::Decimal128(_, to)) => from > to && *to < QUOTIENT_SCALE,
+            (DataType::Decimal128(..), to) => to.is_integer(),
+            (DataType::Float32 | DataType::Float64, to) => to.is_integer() || to.is_decimal(),
+            (DataType::Timestamp(..), DataType::Date32) => true,
+            _ => false,
+        };
+        if is_lossy {
+            return not_impl_err!(
+                "column {number} of a recursive query does not fit the type that its first term gives it: \
+                 cast it there to a wider type, such as NUMERIC(38, 16)"
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Arrow puts null fields where it puts null rows. PostgreSQL always takes them for the greatest values.
+fn check_row_keys(keys: &[SortExpr], schema: &DFSchema) -> Result<()> {
+    if keys.iter().any(|key| key.asc == key.nulls_first && is_row(&key.expr, schema)) {
+        return not_impl_err!("NULLS FIRST and NULLS LAST are not supported for sorting by a row");
+    }
+    Ok(())
+}
+
+fn is_row(value: &Expr, schema: &DFSchema) -> bool {
+    matches!(value.get_type(schema), Ok(DataType::Struct(_)))
+}
+
+/// The same node with wider columns, if DataFusion has given it narrower ones than PostgreSQL would.
+pub(super) fn widened(node: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+    match node {
+        LogicalPlan::Values(values) => values_as_floats(values),
+        LogicalPlan::Join(join) if join.null_equality == NullEquality::NullEqualsNull => with_common_types(join),
+        _ => Ok(None),
+    }
+}
+
+/// `INTERSECT` and `EXCEPT` are planned as joins in which nulls match, and those return the types of their left side.
+fn with_common_types(join: &Join) -> Result<Option<LogicalPlan>> {
+    let widen = |((table, left), right): ((Option<&TableReference>, &FieldRef), &FieldRef)| {
+        let column = Expr::from((table, left));
+        let (narrow, other) = (left.data_type(), right.data_type());
+        let common = match (narrow, other) {
+            (_, DataType::Decimal128(..)) if narrow.is_integer() => type_union_coercion(narrow, other),
+            (_, DataType::Float32 | DataType::Float64) if exact_scale(narrow).is_some() => Some(other.clone()),
+            (DataType::Date32, DataType::Timestamp(..)) => Some(other.clone()),
+            _ => None,
+        };
+        common.map_or(column.clone(), |ty| cast(column, ty).alias_qualified(table.cloned(), left.name()))
+    };
+    let columns = join.left.schema().iter().zip(join.right.schema().fields()).map(widen).collect_vec();
+    if columns.iter().all(|column| matches!(column, Expr::Column(_))) {
+        return Ok(None);
+    }
+    let left = LogicalPlanBuilder::from(join.left.clone()).project(columns)?.build()?;
+    LogicalPlan::Join(Join { left: left.into(), ..join.clone() }).recompute_schema().map(Some)
+}
+
+/// DataFusion makes a column of `VALUES` a decimal if it has both decimals and floats. It should be a float.
+fn values_as_floats(values: &Values) -> Result<Option<LogicalPlan>> {
+    let was_float = |value: &Expr| matches!(value, Expr::Cast(cast) if cast.expr.get_type(&DFSchema::empty()).is_ok_and(|ty| ty.is_floating()));
+    let decimals = values.schema.fields().iter().positions(|field| field.data_type().is_decimal());
+    let mixed = decimals.filter(|&column| values.values.iter().any(|row| was_float(&row[column]))).collect_vec();
+    if mixed.is_empty() {
+        return Ok(None);
+    }
+    let mut rows = values.values.clone();
+    for row in &mut rows {
+        for &column in &mixed {
+            let written = match std::mem::take(&mut row[column]) {
+                Expr::Cast(cast) if cast.field.data_type() == values.schema.field(column).data_type() => *cast.expr,
+                other => other,
+            };
+            row[column] = cast(written, DataType::Float64);
+        }
+    }
+    LogicalPlanBuilder::values(rows)?.build().map(Some)
+}
+
+/// Casts the counts of `LIMIT` and `OFFSET` to `BIGINT`, and computes those that are constant. A parameter without a
+/// type arrives as text, and the passes that follow recognise a count only as a literal.
+fn settle_counts(node: LogicalPlan) -> Result<LogicalPlan> {
+    let LogicalPlan::Limit(mut limit) = node else { return Ok(node) };
+    let counts =
+        [(&mut limit.fetch, "LIMIT", SqlState::INVALID_LIMIT), (&mut limit.skip, "OFFSET", SqlState::INVALID_OFFSET)];
+    for (count, clause, code) in counts {
+        let Some(count) = count else { continue };
+        **count = as_bigint(std::mem::take(count))?;
+        if matches!(**count, Expr::Literal(ScalarValue::Int64(Some(..0)), _)) {
+            return Err(to_datafusion(Error::invalid(code, format!("{clause} must not be negative"))));
+        }
+    }
+    Ok(LogicalPlan::Limit(limit))
+}
+
+fn as_bigint(count: Expr) -> Result<Expr> {
+    let nothing = DFSchema::empty();
+    let is_countable = |ty: DataType| ty.is_numeric() || ty.is_string() || ty.is_null();
+    if matches!(count, Expr::Literal(ScalarValue::Int64(_), _)) || !count.get_type(&nothing).is_ok_and(is_countable) {
+        return Ok(count);
+    }
+    let count = cast(count, DataType::Int64);
+    let is_unknown = |expr: &Expr| {
+        Ok(matches!(expr, Expr::Placeholder(_) | Expr::ScalarSubquery(_) | Expr::OuterReferenceColumn(..)))
+    };
+    if count.exists(is_unknown)? {
+        return Ok(count);
+    }
+    let simplifier = ExprSimplifier::new(SimplifyContext::builder().build());
+    simplifier.simplify(super::strict::apply_to(simplifier.coerce(count, &nothing)?, &nothing, &TimeZone::utc())?)
+}
+
+/// Gives the operators on row values their meaning, and refuses the calls that DataFusion would misread.
+pub(super) fn repair(expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    use Operator::{Gt, GtEq, Lt, LtEq};
+    let is_row = |operand: &Expr| is_row(operand, schema);
+    let picks_by_order = |name: &str| ["min", "max", "least", "greatest"].contains(&name);
+    match expr {
+        Expr::IsNull(row) if is_row(&row) => Ok(RECORD_IS_NULL.call(vec![*row])),
+        Expr::IsNotNull(row) if is_row(&row) => Ok(RECORD_IS_NOT_NULL.call(vec![*row])),
+        // Arrow would take a null field for the least value, and PostgreSQL takes it for the greatest.
+        Expr::BinaryExpr(BinaryExpr { left: row, op: Lt | LtEq | Gt | GtEq, .. })
+        | Expr::Between(Between { expr: row, .. })
+            if is_row(&row) =>
+        {
+            not_impl_err!("rows can be compared by order only if both are written out, as in (a, b) < (1, 2)")
+        }
+        Expr::ScalarFunction(ScalarFunction { func, args })
+            if picks_by_order(func.name()) && args.iter().any(is_row) =>
+        {
+            not_impl_err!("{} does not take rows", func.name())
+        }
+        Expr::AggregateFunction(call) if picks_by_order(call.func.name()) && call.params.args.iter().any(is_row) => {
+            not_impl_err!("{} does not take rows", call.func.name())
+        }
+        // With `GROUP BY`, DataFusion would ignore the word.
+        Expr::AggregateFunction(call) if call.params.distinct && call.func.name() == "bit_xor" => {
+            not_impl_err!("DISTINCT is not supported for bit_xor")
+        }
+        // Such an aggregate belongs to the outer query, and DataFusion would compute it in the inner one.
+        Expr::AggregateFunction(_) if expr.contains_outer() && !expr.any_column_refs() => {
+            not_impl_err!("an aggregate in a subquery cannot take only columns of the outer query")
+        }
+        Expr::WindowFunction(call) if call.params.distinct && !["count", "sum", "avg"].contains(&call.fun.name()) => {
+            not_impl_err!("DISTINCT is not supported for {} in a window", call.fun.name())
+        }
+        other => Ok(other),
+    }
+}

@@ -1,0 +1,71 @@
+//! The text of a row value, such as `(1,,"a b")`. Clients receive rows as text.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, ListArray, StringViewBuilder, StructArray};
+use datafusion::arrow::datatypes::{DataType, Field};
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+
+use super::output::Printer;
+use super::{PgType, TimeZone};
+
+/// Each level of nesting doubles the quotes inside it, so a short query could ask for any amount of text.
+const MAX_TEXT_BYTES: usize = 64 << 20;
+
+/// Replaces rows, even those inside arrays, by their text. Other values are left as they are.
+pub(super) fn rows_as_text(values: &ArrayRef, zone: &TimeZone) -> Result<ArrayRef> {
+    match values.data_type() {
+        DataType::Struct(_) => print(values.as_struct(), zone),
+        DataType::List(item) if item.data_type().is_nested() => {
+            let (_, offsets, items, nulls) = values.as_list::<i32>().clone().into_parts();
+            let items = rows_as_text(&items, zone)?;
+            let field = Arc::new(Field::new_list_field(items.data_type().clone(), true));
+            Ok(Arc::new(ListArray::new(field, offsets, items, nulls)))
+        }
+        _ => Ok(Arc::clone(values)),
+    }
+}
+
+fn print(rows: &StructArray, zone: &TimeZone) -> Result<ArrayRef> {
+    let fields = rows.columns().iter().map(|field| Printer::new(PgType::of(field.data_type()), field, zone));
+    let fields = fields.collect::<Result<Vec<_>>>()?;
+    let mut texts = StringViewBuilder::with_capacity(rows.len());
+    let (mut text, mut value) = (Vec::new(), Vec::new());
+    for row in 0..rows.len() {
+        if rows.is_null(row) {
+            texts.append_null();
+            continue;
+        }
+        text.clear();
+        text.push(b'(');
+        for (index, field) in fields.iter().enumerate() {
+            text.extend((index > 0).then_some(b','));
+            // A null field is left empty.
+            if !field.is_null(row) {
+                value.clear();
+                field.text(row, &mut value);
+                push_field(&value, &mut text);
+            }
+        }
+        text.push(b')');
+        if text.len() > MAX_TEXT_BYTES {
+            return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "the text of a row is too long"));
+        }
+        texts.append_value(String::from_utf8_lossy(&text));
+    }
+    Ok(Arc::new(texts.finish()))
+}
+
+/// A field is quoted if it could otherwise be misread. Inside the quotes, quotes and backslashes are doubled.
+fn push_field(value: &[u8], out: &mut Vec<u8>) {
+    let is_special = |byte: &u8| b"(),\"\\\x0b".contains(byte) || byte.is_ascii_whitespace();
+    if !value.is_empty() && !value.iter().any(is_special) {
+        return out.extend(value);
+    }
+    out.push(b'"');
+    for &byte in value {
+        out.extend(std::iter::repeat_n(byte, if matches!(byte, b'"' | b'\\') { 2 } else { 1 }));
+    }
+    out.push(b'"');
+}
