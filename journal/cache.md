@@ -11,7 +11,8 @@ With that written by us, foyer's hybrid layer had nothing left to do.
 
 **Whose load is it?** If the first query to miss owns the load, the others wait on a query that may be stalled by a slow
 client. If the load is a task of its own, cancelled queries leave their reads running. So it is a shared future: any
-waiter drives it, and it is dropped with the last.
+waiter drives it, and it is dropped with the last. That could lose a wake-up, and [a load is now a task](single-flight.md)
+that ends with its last waiter.
 
 **The disk is written on eviction,** not on insertion. While everything fits in memory, the short-lived files of a hot
 table then never touch a disk that log nodes may be syncing on.

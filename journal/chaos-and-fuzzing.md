@@ -44,8 +44,8 @@ requests worked once the first had been given up, and no row was wrong. We have 
 
 **Its cause is not confirmed.** Two readers, apart, found the same bug that fits, and each showed it in a unit test. A shared
 load that is woken while one waiter polls it relies on that waiter to poll again. If it is cancelled first, the others sleep
-on, and since `58f5cec` neither a timer nor a later query could rouse them. With `2a56e0a` a load wakes itself every 500 ms.
-The long runs have not been repeated on that.
+on, and since `58f5cec` neither a timer nor a later query could rouse them. With `2a56e0a` a load woke itself every 500 ms.
+Now [each load is a task of its own](single-flight.md), and a model checker finds the hang in the old code and none in the new.
 
 **A wrong guess.** We expected the first runs to fail, and they did not. That says less than it seems to. The log, delta
 and fold had already met their own simulations, and the independent audit then found things that these clients never

@@ -7,6 +7,7 @@
 mod clock;
 mod cores;
 pub mod disk;
+mod flight;
 pub mod grpc;
 mod random;
 pub mod rpc;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 pub use self::clock::Clock;
 pub use self::cores::Cores;
 pub use self::disk::Disk;
+pub use self::flight::{Flight, WeakFlight};
 pub use self::random::Random;
 pub use self::rpc::Rpc;
 pub use self::urgency::Urgency;

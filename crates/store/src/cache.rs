@@ -2,8 +2,8 @@
 //!
 //! A key always means the same value (I7), so nothing is ever invalidated, and anything may be forgotten.
 //!
-//! Concurrent misses share one load. It belongs to no one caller: any waiter drives it, and it is dropped with the
-//! last of them. So a query that is cancelled or stalled cannot hold up another.
+//! Concurrent misses share one load, which is a [`Flight`]. So a query that is cancelled or stalled cannot hold up
+//! another.
 
 use std::collections::HashMap;
 use std::hash::Hash;
@@ -11,12 +11,13 @@ use std::path::Path;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared, WeakShared, join_all, try_join_all};
+use futures::future::{join_all, try_join_all};
 use metrics::{counter, gauge};
 use parking_lot::Mutex;
 use quick_cache::{DefaultHashBuilder, Lifecycle, OptionsBuilder, Weighter};
 use serde::{Deserialize, Serialize};
 use silt_core::{Error, Result};
+use silt_host::{Flight, WeakFlight};
 
 use crate::spill::Spill;
 
@@ -60,12 +61,18 @@ pub struct Cache<K: CacheKey, V: Cached>(Arc<Tiers<K, V>>);
 struct Tiers<K: CacheKey, V: Cached> {
     memory: quick_cache::sync::Cache<K, V, ByBytes, DefaultHashBuilder, ToDisk<V>>,
     disk: Option<Spill<V>>,
-    loading: Mutex<HashMap<K, OnItsWay<V>>>,
+    loading: Mutex<HashMap<K, Loading<K, V>>>,
 }
 
-type Load<V> = BoxFuture<'static, Result<Arc<[V]>>>;
-/// The load that brings a value, and its place among that load's values.
-type OnItsWay<V> = (WeakShared<Load<V>>, usize);
+type Load<V> = Flight<Arc<[V]>>;
+
+/// The load that brings a value.
+struct Loading<K, V> {
+    load: WeakFlight<Arc<[V]>>,
+    /// All of that load's keys, and the place of this one among them.
+    keys: Arc<[K]>,
+    index: usize,
+}
 
 impl<K: CacheKey, V: Cached> Cache<K, V> {
     /// Empties `folder`, and keeps it for itself. If the disk cannot be used, it does without.
@@ -155,7 +162,7 @@ impl<K: CacheKey, V: Cached> Cache<K, V> {
             return Ok(values);
         }
         let (places, loads) = self.find_or_claim(keys, fetch);
-        let loaded = try_join_all(loads).await?;
+        let loaded = try_join_all(loads.into_iter().map(Flight::wait)).await?;
         Ok(Vec::from_iter(places.into_iter().map(|place| match place {
             Place::Memory(value) => value,
             Place::Load { load, index } => loaded[load][index].clone(),
@@ -167,7 +174,7 @@ impl<K: CacheKey, V: Cached> Cache<K, V> {
         &self,
         keys: &[K],
         fetch: impl FnOnce(Vec<K>) -> F + Send + 'static,
-    ) -> (Vec<Place<V>>, Vec<Shared<Load<V>>>)
+    ) -> (Vec<Place<V>>, Vec<Load<V>>)
     where
         F: Future<Output = Result<Vec<V>>> + Send + 'static,
     {
@@ -177,7 +184,7 @@ impl<K: CacheKey, V: Cached> Cache<K, V> {
         for key in keys {
             places.push(if let Some(value) = self.get(key) {
                 Place::Memory(value)
-            } else if let Some((load, index)) = loading.get(key).and_then(|(load, at)| Some((load.upgrade()?, *at))) {
+            } else if let Some((load, index)) = loading.get(key).and_then(|it| Some((it.load.upgrade()?, it.index))) {
                 loads.push(load);
                 Place::Load { load: loads.len(), index }
             } else {
@@ -185,9 +192,10 @@ impl<K: CacheKey, V: Cached> Cache<K, V> {
                 Place::Load { load: 0, index: unclaimed.len() - 1 }
             });
         }
-        let ours = Claim { tiers: self.0.clone(), keys: unclaimed.clone() }.load(fetch).boxed().shared();
-        for (index, key) in unclaimed.into_iter().enumerate() {
-            loading.insert(key, (ours.downgrade().expect("it has not been polled"), index));
+        let keys: Arc<[K]> = unclaimed.into();
+        let ours = Flight::new(Claim { tiers: self.0.clone(), keys: keys.clone() }.load(fetch));
+        for (index, key) in keys.iter().enumerate() {
+            loading.insert(key.clone(), Loading { load: ours.downgrade(), keys: keys.clone(), index });
         }
         loads.insert(0, ours);
         (places, loads)
@@ -202,7 +210,7 @@ enum Place<V> {
 /// Keys that one load has undertaken to bring.
 struct Claim<K: CacheKey, V: Cached> {
     tiers: Arc<Tiers<K, V>>,
-    keys: Vec<K>,
+    keys: Arc<[K]>,
 }
 
 impl<K: CacheKey, V: Cached> Claim<K, V> {
@@ -234,12 +242,14 @@ impl<K: CacheKey, V: Cached> Claim<K, V> {
     }
 }
 
-/// If the load was abandoned, this may drop a successor's claim too. That costs a second fetch at worst.
+/// A cancelled load is dropped a moment after its last waiter, by when another load may have claimed some of its keys.
 impl<K: CacheKey, V: Cached> Drop for Claim<K, V> {
     fn drop(&mut self) {
         let mut loading = self.tiers.loading.lock();
-        for key in &self.keys {
-            loading.remove(key);
+        for key in self.keys.iter() {
+            if loading.get(key).is_some_and(|claimed| Arc::ptr_eq(&claimed.keys, &self.keys)) {
+                loading.remove(key);
+            }
         }
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::common::tree_node::TreeNode;
-use datafusion::common::{DataFusionError, JoinSide, JoinType, Result, SharedResult};
+use datafusion::common::{JoinSide, JoinType, Result};
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::physical_expr::expressions::{CastExpr, Column, LambdaExpr};
@@ -15,11 +15,12 @@ use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::{HashJoinExec, PartitionMode};
 use datafusion::physical_plan::projection::ProjectionExec;
-use futures::future::{BoxFuture, Shared, try_join_all};
+use futures::future::try_join_all;
 use futures::stream::BoxStream;
-use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use itertools::Itertools;
 use silt_core::{Class, ColumnType};
+use silt_host::Flight;
 use silt_part::{Vector, arrow_type};
 
 use super::formula::{Formula, Frame, Input, substitute, truths};
@@ -28,7 +29,7 @@ use super::mask::Mask;
 use super::sieve::Sieve;
 use super::{Expr, Plan};
 use crate::engine::YieldExec;
-use crate::error::to_datafusion;
+use crate::error::{from_datafusion, to_datafusion};
 use crate::scan::{Block, ScanExec};
 
 /// A frame's arrays stay in the processor's cache from one step to the next.
@@ -235,15 +236,15 @@ impl Chain {
                 MemoryConsumer::new("SmallTable").register(context.memory_pool()),
             )
         };
-        let tables = try_join_all(self.joins().map(load).collect_vec()).map_ok(Arc::from).map_err(Arc::new);
-        Running { tables: tables.boxed().shared(), chain: Arc::new(self) }
+        let tables = try_join_all(self.joins().map(load).collect_vec()).map_ok(Arc::from).map_err(from_datafusion);
+        Running { tables: Flight::new(tables), chain: Arc::new(self) }
     }
 }
 
 /// A chain, and the small tables that its partitions share.
 pub struct Running {
     chain: Arc<Chain>,
-    tables: Shared<BoxFuture<'static, SharedResult<Arc<[SmallTable]>>>>,
+    tables: Flight<Arc<[SmallTable]>>,
 }
 
 impl Running {
@@ -254,7 +255,7 @@ impl Running {
     /// Waits for the small tables.
     pub fn sifter(&self) -> impl Future<Output = Result<Sifter>> + use<> {
         let chain = self.chain.clone();
-        self.tables.clone().map_ok(|tables| Sifter { chain, tables }).map_err(DataFusionError::Shared)
+        self.tables.clone().wait().map_ok(|tables| Sifter { chain, tables }).map_err(to_datafusion)
     }
 
     pub fn blocks(&self, partition: usize) -> BoxStream<'static, Result<Sifted>> {

@@ -5,14 +5,13 @@
 
 use std::sync::Arc;
 
-use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Bitmap, ColumnStats, File, Table, Tablet};
 use silt_core::{ColumnId, ColumnType, Extent, Lsn, PartId, Result, TableId, TabletId};
 use silt_delta::{ChunkView, DeltaClient, TabletView};
+use silt_host::Flight;
 use silt_part::BLOCK_ROWS;
 
 use super::ReadSnapshot;
@@ -152,7 +151,7 @@ struct Description {
     tablets: Arc<[Arc<Tablet>]>,
     /// The columns that its chunks have bounds for. The set only grows, so that queries with different filters share.
     bounded: Arc<[ColumnId]>,
-    views: Shared<BoxFuture<'static, Result<Arc<[TabletView]>>>>,
+    views: Flight<Arc<[TabletView]>>,
 }
 
 impl Descriptions {
@@ -168,7 +167,7 @@ impl Descriptions {
         bounded: &[ColumnId],
     ) -> Result<TableView> {
         let Description { tablets, views, .. } = self.find_or_ask(delta, snapshot, table, bounded);
-        Ok(TableView { tablets, views: views.await? })
+        Ok(TableView { tablets, views: views.wait().await? })
     }
 
     fn find_or_ask(
@@ -194,7 +193,7 @@ impl Descriptions {
         let views = {
             let (delta, catalog, table, bounded) =
                 (delta.clone(), snapshot.catalog_for_delta(), table.id, bounded.clone());
-            async move { Ok(delta.describe(&catalog, table, at, &bounded).await?.into()) }.boxed().shared()
+            Flight::new(async move { Ok(delta.describe(&catalog, table, at, &bounded).await?.into()) })
         };
         let asked =
             Description { at, last_write, tablets: catalog.tablets_of(table).cloned().collect(), bounded, views };

@@ -7,24 +7,18 @@
 //! held 100     A wants 120: fetches 100..120     B wants 110: waits for A     C wants 130: fetches 120..130
 //! ```
 //!
-//! So each byte crosses the network once, however many queries run. As in the cache, a fetch belongs to no one query:
-//! any waiter drives it, and it is dropped with the last of them.
+//! So each byte crosses the network once, however many queries run. As in the cache, each fetch is a [`Flight`], so it
+//! belongs to no one query.
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::task::{Context, Poll, Wake, Waker};
-use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::{BoxFuture, Shared, WeakShared, join_all, try_join_all};
-use futures::task::AtomicWaker;
+use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use silt_core::{Error, PartId, Result};
+use silt_host::{Flight, WeakFlight};
 
 use super::entry::{Cache, Entry, Item, Key};
-
-const NUDGE_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) struct Prefixes {
     cache: Cache,
@@ -36,10 +30,11 @@ struct Tip {
     /// The longest prefix that was put in the cache, which may have dropped it since.
     held: Option<Key>,
     /// The longest that was asked for: its length, the load that brings it, and its place in that load.
-    arriving: Option<(u32, WeakShared<Load>, usize)>,
+    arriving: Option<(u32, WeakFlight<Entries>, usize)>,
 }
 
-type Load = BoxFuture<'static, Result<Arc<[Entry]>>>;
+/// What one load brings.
+type Entries = Arc<[Entry]>;
 
 /// A prefix that is here, or soon will be.
 #[derive(Clone)]
@@ -51,14 +46,14 @@ pub(super) struct Prefix {
 #[derive(Clone)]
 enum Source {
     Here(Entry),
-    Arriving(Shared<Load>, usize),
+    Arriving(Flight<Entries>, usize),
 }
 
 impl Prefix {
     pub async fn entry(self) -> Result<Entry> {
         match self.source {
             Source::Here(entry) => Ok(entry),
-            Source::Arriving(load, index) => Ok(load.await?[index].clone()),
+            Source::Arriving(load, index) => Ok(load.wait().await?[index].clone()),
         }
     }
 }
@@ -131,11 +126,10 @@ impl Prefixes {
         if !lacking.is_empty() {
             let filled = fill(lacking.iter().map(|&want| Gap { want, before: found[want].take() }).collect());
             let keys = lacking.iter().map(|&want| wants[want]).collect();
-            let load = only_when_woken(self.clone().settle(keys, filled).boxed()).boxed().shared();
+            let load = Flight::new(self.clone().settle(keys, filled));
             for (index, want) in lacking.into_iter().enumerate() {
                 let Key { part, item, length, .. } = wants[want];
-                let weak = load.downgrade().expect("it has not been polled");
-                tips.entry((part, item)).or_default().arriving = Some((length, weak, index));
+                tips.entry((part, item)).or_default().arriving = Some((length, load.downgrade(), index));
                 found[want] = Some(Prefix { length, source: Source::Arriving(load.clone(), index) });
             }
         }
@@ -156,7 +150,7 @@ impl Prefixes {
         self: Arc<Self>,
         keys: Vec<Key>,
         filled: impl Future<Output = Result<Vec<Entry>>>,
-    ) -> Result<Arc<[Entry]>> {
+    ) -> Result<Entries> {
         let entries = filled.await;
         for (key, entry) in keys.iter().zip(entries.iter().flatten()) {
             self.cache.insert(*key, entry.clone());
@@ -175,43 +169,18 @@ impl Prefixes {
     }
 }
 
-/// A load waits for the one before it once for each prefix that they share, and every poll of a [`Shared`] goes through
-/// to what is inside. Behind one slow fetch, ten loads of ten prefixes would poll the first of them a billion times.
-///
-/// It also wakes itself now and then. A [`Shared`] that is woken in mid-poll leaves the next poll to the waiter that is
-/// polling it. If that one is then cancelled, the others sleep on, and no later query's poll would get through to it.
-fn only_when_woken<F: Future + Unpin>(mut future: F) -> impl Future<Output = F::Output> {
-    struct Alarm(AtomicBool, AtomicWaker);
-    impl Wake for Alarm {
-        fn wake(self: Arc<Self>) {
-            self.0.store(true, Ordering::Release);
-            self.1.wake();
-        }
-    }
-    let alarm = Arc::new(Alarm(AtomicBool::new(true), AtomicWaker::new()));
-    let waker = Waker::from(alarm.clone());
-    let mut nudges = tokio::time::interval_at(tokio::time::Instant::now() + NUDGE_INTERVAL, NUDGE_INTERVAL);
-    std::future::poll_fn(move |context| {
-        alarm.1.register(context.waker());
-        while nudges.poll_tick(context).is_ready() {
-            alarm.0.store(true, Ordering::Release);
-        }
-        match alarm.0.swap(false, Ordering::AcqRel) {
-            true => future.poll_unpin(&mut Context::from_waker(&waker)),
-            false => Poll::Pending,
-        }
-    })
-}
-
 fn covers(prefix: Option<&Prefix>, want: &Key) -> bool {
     prefix.is_some_and(|prefix| prefix.length >= want.length)
 }
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+    use std::time::Duration;
+
+    use futures::FutureExt;
     use silt_core::{ChunkId, Class, ColumnId, Datum, Epoch, TabletId};
     use silt_part::Vector;
-    use std::ops::Range;
 
     use super::*;
 
@@ -281,24 +250,29 @@ mod tests {
         assert!(*polls.lock() < 200, "{} polls", polls.lock());
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn a_load_goes_on_though_the_waiter_that_was_to_poll_its_predecessor_is_cancelled() {
-        let next = Arc::new(Mutex::new(None::<BoxFuture<'static, ()>>));
-        let (racer, mut is_first_poll) = (next.clone(), true);
-        let first = std::future::poll_fn(move |context| {
-            if !std::mem::take(&mut is_first_poll) {
-                return Poll::Ready(());
-            }
-            // As on two threads: it is woken, and the next load looks at it, before this poll has ended.
-            context.waker().wake_by_ref();
-            assert!(racer.lock().as_mut().unwrap().now_or_never().is_none());
-            Poll::Pending
+    /// Whichever reader comes second either joins the first one's load, or chains a load of its own behind it.
+    #[test]
+    fn no_reader_hangs_under_any_interleaving() {
+        let schedules = silt_host::simulated::explore(1, |schedule| {
+            let prefixes = Prefixes::new(Cache::in_memory(1 << 20));
+            let read = |length: u32| {
+                let part = PartId::Chunk(ChunkId { tablet: TabletId(1), serial: 1 });
+                let key = Key { epoch: Epoch(1), part, item: Item::Vector { block: 0, column: ColumnId(1) }, length };
+                let (prefixes, fetch) = (prefixes.clone(), schedule.fetch());
+                let fill = async move |gaps: Vec<Gap>| {
+                    fetch.await;
+                    try_join_all(gaps.into_iter().flat_map(|gap| gap.before).map(Prefix::entry)).await?;
+                    Ok(vec![Entry::Vector(Arc::new(Vector::constant(Class::Int, Datum::Int(0), length as usize)))])
+                };
+                let read = async move {
+                    let vector = prefixes.get(&[key], fill).await.unwrap().remove(0).into_vector();
+                    assert!(vector.len() >= length as usize);
+                };
+                read.boxed()
+            };
+            vec![read(10), read(20)]
         });
-        let first = first.boxed().shared();
-        *next.lock() = Some(only_when_woken(first.clone()).boxed());
-        assert!(first.now_or_never().is_none());
-        let next = next.lock().take().unwrap();
-        tokio::time::timeout(4 * NUDGE_INTERVAL, next).await.unwrap();
+        println!("{} schedules", schedules.unwrap());
     }
 
     #[tokio::test(start_paused = true)]

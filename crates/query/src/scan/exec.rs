@@ -17,11 +17,11 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties, StatisticsArgs,
 };
-use futures::future::{BoxFuture, Shared};
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use itertools::Itertools;
 use silt_core::{Class, Column, Error, NodeName, Result};
+use silt_host::Flight;
 use silt_part::arrow_type;
 
 use super::blocks::{self, Block, Dealt, Wanted};
@@ -49,7 +49,7 @@ pub struct ScanExec {
 struct Started {
     reading: Reading,
     counters: ScanCounters,
-    survey: Shared<BoxFuture<'static, Result<Dealt>>>,
+    survey: Flight<Dealt>,
 }
 
 impl ScanExec {
@@ -107,7 +107,7 @@ impl ScanExec {
     /// The first half of [`Self::blocks`], for an operator that may not need to read them all.
     pub fn survey(&self) -> impl Future<Output = Result<Dealt>> + use<> {
         let (table, reader) = (self.spec.table, self.reader.clone());
-        self.started.get_or_init(|| self.start()).survey.clone().inspect_err(move |_| reader.forget(table))
+        self.started.get_or_init(|| self.start()).survey.clone().wait().inspect_err(move |_| reader.forget(table))
     }
 
     /// The second half. It takes any blocks of the scan's parts, under any masks.
@@ -135,7 +135,7 @@ impl ScanExec {
             let (reading, counters) = (reading.clone(), counters.clone());
             async move { blocks::survey(&spec, &reading, &counters).await }
         };
-        Started { reading, counters, survey: survey.boxed().shared() }
+        Started { reading, counters, survey: Flight::new(survey) }
     }
 }
 

@@ -109,6 +109,33 @@ async fn a_caller_that_stalls_gives_up_or_fails_holds_up_nobody() {
     assert_eq!(*reader.fetches.lock(), [[1], [2], [2], [3]]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_cancelled_load_does_not_withdraw_the_claim_of_its_successor() {
+    let reader = Reader::of(Cache::in_memory(1 << 20));
+    assert!(reader.read(&[1]).now_or_never().is_none());
+    let late = async {
+        sleep(Duration::from_millis(1)).await;
+        reader.read(&[1]).await;
+    };
+    futures::join!(reader.read(&[1]), late);
+    assert_eq!(*reader.fetches.lock(), [[1], [1]]);
+}
+
+#[test]
+fn no_caller_hangs_under_any_interleaving() {
+    let schedules = silt_host::simulated::explore(1, |schedule| {
+        let cache = Cache::in_memory(1 << 20);
+        let read = |keys: &'static [u32]| {
+            let (cache, fetch) = (cache.clone(), schedule.fetch());
+            let values = |keys: &[u32]| Vec::from_iter(keys.iter().copied().map(value));
+            let fetch = move |absent: Vec<u32>| fetch.map(move |()| Ok(values(&absent)));
+            async move { assert!(cache.get_or_fetch_many(keys, fetch).await.unwrap() == values(keys)) }.boxed()
+        };
+        vec![read(&[1]), read(&[1, 2])]
+    });
+    println!("{} schedules", schedules.unwrap());
+}
+
 #[tokio::test]
 async fn any_size_works_and_is_kept_to() {
     for (memory_bytes, disk_bytes) in [(0, 0), (1000, 1000), (0, 1 << 20), (1 << 20, 0), (1 << 20, 2_000_000)] {

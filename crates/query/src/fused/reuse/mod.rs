@@ -36,10 +36,10 @@ use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, Time};
-use futures::future::{BoxFuture, Shared};
 use futures::stream::BoxStream;
-use futures::{FutureExt, StreamExt, TryFutureExt};
+use futures::{StreamExt, TryFutureExt};
 use serde::{Deserialize, Serialize};
+use silt_host::Flight;
 use silt_part::BLOCK_ROWS;
 
 use self::agenda::Agenda;
@@ -78,7 +78,7 @@ struct Question {
 /// What the partitions of a [`super::FusedExec`] share.
 pub struct Reusing {
     question: Arc<Question>,
-    agenda: Shared<BoxFuture<'static, silt_core::Result<Arc<Agenda>>>>,
+    agenda: Flight<Arc<Agenda>>,
     counters: Counters,
 }
 
@@ -111,7 +111,7 @@ impl Reusing {
             let question = question.clone();
             chain.scan().survey().map_ok(move |dealt| Arc::new(Agenda::new(&question, &dealt)))
         };
-        Some(Self { question, agenda: agenda.boxed().shared(), counters: Counters::register(metrics) })
+        Some(Self { question, agenda: Flight::new(agenda), counters: Counters::register(metrics) })
     }
 
     /// One partition's partial states.
@@ -124,7 +124,7 @@ impl Reusing {
         time: Time,
     ) -> BoxStream<'static, Result<RecordBatch>> {
         let (question, counters) = (self.question.clone(), self.counters.clone());
-        let ready = futures::future::try_join(self.agenda.clone().map_err(to_datafusion), running.sifter());
+        let ready = futures::future::try_join(self.agenda.clone().wait().map_err(to_datafusion), running.sifter());
         let work = move |(agenda, sifter)| {
             Arc::new(Worker { question, agenda, sifter, schema, memory, time, counters }).run(partition)
         };
