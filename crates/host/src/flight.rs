@@ -26,6 +26,8 @@ use silt_core::{Error, Result};
 use tokio::sync::SetOnce;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::stall::Wait;
+
 /// A share in one load. Every waiter gets a clone of the result, so `T` should be cheap to clone.
 pub struct Flight<T>(Arc<Load<T>>);
 
@@ -37,6 +39,8 @@ struct Load<T> {
     /// The work, until the first waiter takes it.
     unstarted: Mutex<Option<BoxFuture<'static, ()>>>,
     task: OnceLock<AbortOnDropHandle<()>>,
+    /// What the load is waiting for, which every waiter is then waiting for too.
+    waits: Arc<Wait>,
 }
 
 impl<T: Clone + Send + Sync + 'static> Flight<T> {
@@ -44,10 +48,11 @@ impl<T: Clone + Send + Sync + 'static> Flight<T> {
     pub fn new(load: impl Future<Output = Result<T>> + Send + 'static) -> Self {
         let outcome = Arc::new(SetOnce::new());
         let promise = Promise(outcome.clone());
-        let work = AssertUnwindSafe(load).catch_unwind().map(move |caught| {
+        let waits = Wait::of_shared_load();
+        let work = AssertUnwindSafe(waits.clone().enclose(load)).catch_unwind().map(move |caught| {
             promise.keep(caught.unwrap_or_else(|_| Err(Error::internal("a shared load panicked"))));
         });
-        Self(Arc::new(Load { outcome, unstarted: Mutex::new(Some(work.boxed())), task: OnceLock::new() }))
+        Self(Arc::new(Load { outcome, unstarted: Mutex::new(Some(work.boxed())), task: OnceLock::new(), waits }))
     }
 
     pub async fn wait(self) -> Result<T> {
@@ -55,6 +60,7 @@ impl<T: Clone + Send + Sync + 'static> Flight<T> {
             return outcome.clone();
         }
         self.start();
+        let _joined = self.0.waits.join();
         self.0.outcome.wait().await.clone()
     }
 

@@ -12,6 +12,7 @@ pub mod grpc;
 mod random;
 pub mod rpc;
 pub mod simulated;
+pub mod stall;
 mod urgency;
 pub mod watch;
 

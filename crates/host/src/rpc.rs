@@ -24,6 +24,8 @@ use serde::de::DeserializeOwned;
 use silt_core::version::{DATA_VERSION, PROTOCOL_VERSION};
 use silt_core::{Epoch, Error, Result};
 
+use crate::stall::waiting_for;
+
 pub const PREAMBLE: [u8; 8] = {
     let (data, protocol) = (DATA_VERSION.to_le_bytes(), PROTOCOL_VERSION.to_le_bytes());
     [b'S', b'I', b'L', b'T', data[0], data[1], protocol[0], protocol[1]]
@@ -133,6 +135,7 @@ impl Rpc {
 
     pub async fn call<R: Request>(&self, address: &str, request: &R, timeout: Duration) -> Result<R::Reply, CallError> {
         let exchange = self.network.exchange(address, R::METHOD, R::LANE, encode(&(self.epoch.get(), request)));
+        let exchange = waiting_for(|| format!("{} from the node at {address}", R::METHOD), exchange);
         let Ok(reply) = tokio::time::timeout(timeout, exchange).await else {
             return Err(CallError::Lost(format!("{address} did not answer {} within {timeout:?}", R::METHOD)));
         };

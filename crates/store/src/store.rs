@@ -16,6 +16,7 @@ use object_store::path::Path;
 use object_store::{ClientConfigKey, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
 use silt_core::{Error, Extent, ObjectName, Result, UnixMillis};
 use silt_host::Random;
+use silt_host::stall::waiting_for;
 
 use crate::Settings;
 use crate::folder::Folder;
@@ -205,7 +206,8 @@ impl Store {
             Ok(Some(Piece { bytes, object_bytes }))
         };
         let request = self.request("get", range.end - range.start, true);
-        self.sender.send(request, read).await.map_err(|error| error.context(name))
+        let piece = waiting_for(|| format!("object {name}"), self.sender.send(request, read)).await;
+        piece.map_err(|error| error.context(name))
     }
 
     async fn list_pages(&self, s3: &AmazonS3, folder: &Path) -> Result<Vec<ObjectMeta>> {

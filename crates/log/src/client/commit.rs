@@ -11,6 +11,7 @@ use futures::stream;
 use parking_lot::Mutex;
 use silt_core::change::Batch;
 use silt_core::{Error, Result, SchemaVersion, TableId};
+use silt_host::stall::waiting_for;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
@@ -50,9 +51,10 @@ impl LogClient {
     pub async fn commit(&self, mut transaction: Transaction) -> Result<Outcome> {
         let proposal_bytes = self.link().settings.proposal_bytes;
         let size_bytes = size_bytes(&transaction);
+        let describe = || format!("a commit by {}", self.describe_leader());
         let _stager = if size_bytes > proposal_bytes { Some(self.stage_writes(&mut transaction).await?) } else { None };
         if size_bytes <= proposal_bytes / 4 && self.0.joiner.may_join(&transaction) {
-            match self.0.joiner.join(transaction).await {
+            match waiting_for(describe, self.0.joiner.join(transaction)).await {
                 Joined::Decided(outcome) => return outcome,
                 Joined::Blocked(returned, tables) => {
                     self.0.joiner.note_blocked(&tables);
@@ -61,7 +63,7 @@ impl LogClient {
             }
         }
         let passage = Passage { hold: transaction.hold, ..Passage::default() };
-        match send(self.link(), [&transaction], passage).await? {
+        match waiting_for(describe, send(self.link(), [&transaction], passage)).await? {
             Ok(Reply::Commit(mut outcomes)) if outcomes.len() == 1 => outcomes.remove(0),
             other => Err(unexpected(&other)),
         }

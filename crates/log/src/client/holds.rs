@@ -3,9 +3,11 @@
 //! A round may take minutes, but a holder that has died must not stop the table for that long. So the leader grants a
 //! short lease, and the holder renews it until the time that it asked for is up.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use silt_core::{Lsn, Result};
+use silt_host::stall::waiting_for;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -31,13 +33,20 @@ impl LogClient {
     pub async fn hold(&self, guards: Vec<Guard>, duration: Duration) -> Result<Hold> {
         let (request, began) = (TakeHold { guards, duration_ms: duration.as_millis() as u64 }, Instant::now());
         while began.elapsed() < LONGEST_WAIT {
-            if let Some(Granted { id, checked, conflicts }) = self.link().ask(&request).await? {
+            let asked = waiting_for(|| self.describe_lock(&request.guards), self.link().ask(&request));
+            if let Some(Granted { id, checked, conflicts }) = asked.await? {
                 let renew = || AbortOnDropHandle::new(tokio::spawn(self.clone().keep_renewing(id, duration)));
                 let _renewal = (request.duration_ms > self.link().settings.max_hold_ms).then(renew);
                 return Ok(Hold { id, checked, conflicts, _renewal });
             }
         }
         Err(put_off())
+    }
+
+    fn describe_lock(&self, guards: &[Guard]) -> String {
+        let catalog = self.latest().catalog;
+        let names = guards.iter().filter_map(|guard| Some(catalog.tables.get(&guard.table)?.name.as_str()));
+        format!("a lock on table {}", Vec::from_iter(BTreeSet::from_iter(names)).join(", "))
     }
 
     async fn keep_renewing(self, hold: HoldId, duration: Duration) {

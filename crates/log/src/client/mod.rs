@@ -27,6 +27,7 @@ use parking_lot::Mutex;
 use silt_core::catalog::Catalog;
 use silt_core::{Error, Lsn, NodeName, Result};
 use silt_host::Host;
+use silt_host::stall::waiting_for;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -102,6 +103,7 @@ impl LogClient {
             read.await.ok()
         };
         let began = Instant::now();
+        let shared = waiting_for(|| format!("a snapshot from {}", self.describe_leader()), shared);
         let result = timeout(self.link().patience(), shared).await.ok().flatten();
         if pace == Pace::Hurried {
             metrics::histogram!("silt_log_snapshot_seconds").record(began.elapsed());
@@ -122,6 +124,12 @@ impl LogClient {
     /// The leader's name, as far as this node knows.
     pub fn leader(&self) -> Option<NodeName> {
         self.link().leader.borrow().as_ref().map(|leader| leader.name.clone())
+    }
+
+    /// For the log of a statement that has stalled.
+    fn describe_leader(&self) -> String {
+        self.leader()
+            .map_or_else(|| "the log, which has no leader".to_owned(), |name| format!("the log's leader {name}"))
     }
 
     /// What comes after `after`. Waits a little if there is nothing yet.
@@ -200,7 +208,7 @@ impl LogClient {
     /// `CHECKPOINT`.
     pub async fn fold_everything(&self) -> Result<()> {
         let (request, began) = (FoldEverything { through: self.snapshot().await?.lsn }, Instant::now());
-        while !self.link().ask(&request).await? {
+        while !waiting_for(|| "the delta to be folded".to_owned(), self.link().ask(&request)).await? {
             if began.elapsed() > MAX_FOLD_WAIT {
                 return Err(Error::retry("the fold is taking too long; is the object store away?"));
             }

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use silt_core::change::{Batch, BatchBuilder};
 use silt_core::error::SqlState;
 use silt_core::{Error, ErrorKind, Result};
+use silt_host::stall::note_progress;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::timeout;
 
@@ -92,6 +93,7 @@ impl Stager {
                     Ok(Reply::Stage(result)) => result?,
                     other => return Err(unexpected(&other)),
                 }
+                note_progress();
             }
             Ok(())
         };

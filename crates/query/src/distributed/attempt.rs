@@ -17,6 +17,7 @@ use itertools::Itertools;
 use metrics::counter;
 use silt_core::catalog::Member;
 use silt_core::{Error, NodeName, Result};
+use silt_host::stall::waiting_for;
 use tokio::sync::mpsc;
 
 use super::guard::unseal;
@@ -119,7 +120,8 @@ impl Attempt {
 
     async fn until_one_is_silent(&self) -> NodeName {
         loop {
-            tokio::time::sleep(ASK_EVERY).await;
+            let describe = || format!("the workers {}", self.workers().iter().map(|worker| &worker.name).join(", "));
+            waiting_for(describe, tokio::time::sleep(ASK_EVERY)).await;
             if let Some(name) = self.first_silent().await {
                 return name;
             }

@@ -4,13 +4,17 @@
 //! partition of a large one at each of its steps. On threads of its own it waits only for the kernel, which is told
 //! to put it first.
 
+use std::any::Any;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use datafusion::common::runtime::{JoinSetTracer, set_join_set_tracer};
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use silt_core::Result;
 use silt_host::Urgency;
+use silt_host::stall::{self, waiting_for};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
@@ -37,6 +41,8 @@ pub(super) struct Threads {
 
 impl Threads {
     pub(super) fn start(count: usize) -> Result<Self> {
+        // It fails only if another engine in this process has set the same tracer.
+        set_join_set_tracer(&InheritWaits).ok();
         let count = if count > 0 { count } else { std::thread::available_parallelism()?.get() };
         let (small, large) =
             (Pool::start("small-query", count, || {})?, Pool::start("large-query", count, || Urgency::Scan.adopt())?);
@@ -73,7 +79,7 @@ impl Threads {
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
         let queued = Instant::now();
-        let turn = self.turns.acquire().await;
+        let turn = waiting_for(|| "its turn among the large queries".to_owned(), self.turns.acquire()).await;
         let _running = Arc::clone(&self.running);
         let mut task = std::pin::pin!(self.spawn(&self.large, queued, work));
         if let Ok(result) = tokio::time::timeout(LONGEST_TURN, &mut task).await {
@@ -90,12 +96,27 @@ impl Threads {
         work: F,
     ) -> impl Future<Output = Result<T>> + use<T, F> {
         let queue = Arc::clone(&self.queue);
-        let task = pool.runtime().spawn(async move {
+        let task = pool.runtime().spawn(stall::inherit(async move {
             metrics::histogram!("silt_query_queue_seconds").record(queued.elapsed());
             queue.lock().add_wait(Instant::now(), queued.elapsed());
             work.await
-        });
+        }));
         AbortOnDropHandle::new(task).map(|joined| joined.unwrap_or_else(|error| Err(from_join(&error))))
+    }
+}
+
+/// Counts what DataFusion's own tasks wait for as waits of the statement that spawned them.
+struct InheritWaits;
+
+type Erased = Box<dyn Any + Send>;
+
+impl JoinSetTracer for InheritWaits {
+    fn trace_future(&self, task: BoxFuture<'static, Erased>) -> BoxFuture<'static, Erased> {
+        stall::inherit(task).boxed()
+    }
+
+    fn trace_block(&self, work: Box<dyn FnOnce() -> Erased + Send>) -> Box<dyn FnOnce() -> Erased + Send> {
+        work
     }
 }
 

@@ -9,6 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use silt_core::catalog::Table;
 use silt_core::{Column, Error, PartId, Result, TableId, Value};
+use silt_host::stall::waiting_for;
 use silt_part::BLOCK_ROWS;
 
 use super::{BlockId, Part, ReadSnapshot, Reader, Reading, Traffic};
@@ -64,6 +65,7 @@ impl Reader {
     pub async fn locate(&self, snapshot: &ReadSnapshot, table: &Table, keys: &[Bytes]) -> Result<Vec<Found>> {
         let catalog = snapshot.catalog_for_delta();
         let located = self.0.delta.locate(&catalog, table.id, keys, snapshot.lsn());
+        let located = waiting_for(|| format!("the key index of table {}", table.name), located);
         let (locations, view) = try_join(located, self.describe(snapshot, table, &[])).await?;
         let mut by_part = BTreeMap::<PartId, Vec<_>>::new();
         for (key, (part, position)) in locations.into_iter().enumerate().filter_map(|(key, found)| Some((key, found?)))

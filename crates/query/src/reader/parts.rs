@@ -12,6 +12,7 @@ use silt_core::catalog::{Bitmap, ColumnStats, File, Table, Tablet};
 use silt_core::{ColumnId, ColumnType, Extent, Lsn, PartId, Result, TableId, TabletId};
 use silt_delta::{ChunkView, DeltaClient, TabletView};
 use silt_host::Flight;
+use silt_host::stall::waiting_for;
 use silt_part::BLOCK_ROWS;
 
 use super::ReadSnapshot;
@@ -167,7 +168,8 @@ impl Descriptions {
         bounded: &[ColumnId],
     ) -> Result<TableView> {
         let Description { tablets, views, .. } = self.find_or_ask(delta, snapshot, table, bounded);
-        Ok(TableView { tablets, views: views.wait().await? })
+        let views = waiting_for(|| format!("the list of parts of table {}", table.name), views.wait()).await?;
+        Ok(TableView { tablets, views })
     }
 
     fn find_or_ask(

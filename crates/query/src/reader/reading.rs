@@ -12,6 +12,7 @@ use itertools::{Either, Itertools};
 use metrics::counter;
 use silt_core::{Column, ColumnId, ColumnType, Error, ErrorKind, Extent, Lsn, Result, TableId, TabletId};
 use silt_delta::{Fetched, Want};
+use silt_host::stall::{note_progress, waiting_for};
 use silt_part::Vector;
 use silt_store::Store;
 
@@ -91,7 +92,7 @@ impl Reading {
         };
         let reader = self.reader.clone();
         let fetch = async move || Ok(reader.read_or_borrow(&[key], read).await?.remove(0));
-        let entry = self.reader.0.cache.get_or_fetch(key, fetch).await;
+        let entry = waiting_for(|| self.describe_parts([part]), self.reader.0.cache.get_or_fetch(key, fetch)).await;
         Ok(Some(entry.map_err(|error| error.context(part.id))?.into_footer()))
     }
 
@@ -105,6 +106,7 @@ impl Reading {
         let (wanted, missed) = (in_files.len() + in_chunks.len(), Count::new());
         let (in_files, in_chunks) =
             try_join(self.file_vectors(in_files, missed.clone()), self.chunk_vectors(in_chunks, &missed)).await?;
+        note_progress();
         self.traffic.cache_hits.add(wanted - missed.value());
         self.traffic.cache_misses.add(missed.value());
 
@@ -143,8 +145,9 @@ impl Reading {
         let fetch = async move |absent: Vec<Key>| {
             missed.add(absent.len());
             let mut next = absent.iter().copied().peekable();
-            let ids = ids.into_iter().filter(|id| next.next_if_eq(&this.vector_key(id)).is_some()).collect();
-            this.reader.read_or_borrow(&absent, this.decode_from_store(ids)).await
+            let ids = ids.into_iter().filter(|id| next.next_if_eq(&this.vector_key(id)).is_some()).collect_vec();
+            let parts = this.describe_parts(ids.iter().map(|(block, _)| &*block.part));
+            waiting_for(|| parts, this.reader.read_or_borrow(&absent, this.decode_from_store(ids))).await
         };
         self.reader.0.cache.get_or_fetch_many(&keys, fetch).await
     }
@@ -208,6 +211,19 @@ impl Reading {
         self.traffic.delta_bytes.add(size_bytes);
         counter!("silt_scan_delta_bytes_total").increment(size_bytes as u64);
         Ok(fetched)
+    }
+
+    /// Names the first of some parts and its table, for the log of a statement that has stalled.
+    pub(super) fn describe_parts<'a>(&self, parts: impl IntoIterator<Item = &'a Part>) -> String {
+        let mut parts = parts.into_iter().dedup_by(|one, other| one.id == other.id);
+        let Some(first) = parts.next() else { return String::new() };
+        let catalog = self.reader.latest_catalog();
+        let table = catalog.tablets.get(&first.tablet).and_then(|tablet| catalog.tables.get(&tablet.table));
+        let owner = table.map_or_else(|| format!("tablet {}", first.tablet), |table| format!("table {}", table.name));
+        match parts.count() {
+            0 => format!("part {} of {owner}", first.id),
+            more => format!("part {} and {more} more of {owner}", first.id),
+        }
     }
 
     pub(super) fn too_old(&self) -> Error {

@@ -9,6 +9,7 @@ use futures::future::{try_join, try_join_all};
 use itertools::Itertools;
 use silt_core::{ColumnId, Error, PartId, Result, TabletId};
 use silt_delta::{Fetched, Want};
+use silt_host::stall::waiting_for;
 use silt_part::{DeleteBitmap, Vector};
 
 use super::entry::{Entry, Item};
@@ -54,7 +55,8 @@ impl Reading {
             )
         };
         let wants = pieces.chunk_by(|a, b| (a.0.id, &a.2) == (b.0.id, &b.2)).map(want).collect();
-        let mut encoded = self.read_delta(wants).await?.into_iter().flat_map(|fetched| match fetched {
+        let fetched = waiting_for(|| self.describe_parts(pieces.iter().map(|piece| &*piece.0)), self.read_delta(wants));
+        let mut encoded = fetched.await?.into_iter().flat_map(|fetched| match fetched {
             Fetched::Rows(vectors) => vectors,
             Fetched::Tombstones(_) | Fetched::Gone => Vec::new(),
         });
@@ -124,7 +126,8 @@ impl Reading {
             let tombstones = Tombstones::from_bitmap(DeleteBitmap::decode(&bytes, part.id, bitmap)?.dead, part.rows)?;
             Ok(vec![Entry::Tombstones(tombstones)])
         };
-        let mut entries = self.reader.read_or_borrow(&[self.key(part, Item::Tombstones, bitmap.dead)], read).await?;
+        let keys = [self.key(part, Item::Tombstones, bitmap.dead)];
+        let mut entries = waiting_for(|| self.describe_parts([part]), self.reader.read_or_borrow(&keys, read)).await?;
         Ok(entries.remove(0).into_tombstones())
     }
 
@@ -133,7 +136,9 @@ impl Reading {
         let want = |&(part, from): &(&Part, u32)| -> Option<(TabletId, Want)> {
             (from < part.dead).then_some((part.tablet, Want::Tombstones { part: part.id, dead: from..part.dead }))
         };
-        let mut fetched = self.read_delta(lacking.iter().filter_map(want).collect()).await?.into_iter();
+        let fetched = self.read_delta(lacking.iter().filter_map(want).collect());
+        let describe = || self.describe_parts(lacking.iter().map(|&(part, _)| part));
+        let mut fetched = waiting_for(describe, fetched).await?.into_iter();
         let tail = |&(part, from): &(&Part, u32)| {
             if from == part.dead {
                 return Ok(Some(Vec::new()));

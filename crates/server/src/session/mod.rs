@@ -17,11 +17,13 @@ mod variables;
 mod words;
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use silt_core::error::SqlState;
 use silt_core::{Error, ErrorKind, Result};
+use silt_host::stall::StallWatch;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -101,6 +103,7 @@ impl Session {
     async fn converse(&mut self) -> Result<()> {
         // A child token has a lock of its own, where the server's would be shared by every connection.
         let drain = self.server.drain.child_token();
+        let stalls = StallWatch::default();
         loop {
             let patience = self.values.idle_timeout.filter(|_| self.block.state != State::Implicit);
             let request = tokio::select! {
@@ -123,7 +126,8 @@ impl Session {
                 _ => false,
             };
             (self.is_idle, self.is_skipping) = (false, false);
-            if let Err(error) = self.answer(request).await {
+            let answered = stalls.run(self.values.query.connection, pin!(self.answer(request))).await;
+            if let Err(error) = answered {
                 if self.client.is_broken() {
                     return Err(error);
                 }

@@ -12,6 +12,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes, BytesMut};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
+use silt_host::stall::{note_progress, waiting_for};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -133,22 +134,25 @@ impl Client {
     async fn fill(&mut self, bytes: usize) -> Result<()> {
         while self.input.len() < bytes {
             self.flush().await?;
-            if !read_more(&mut self.socket, &mut self.input).await {
+            if !waiting_for(|| "the client to send".to_owned(), read_more(&mut self.socket, &mut self.input)).await {
                 return Err(self.fatal(gone()));
             }
+            note_progress();
         }
         Ok(())
     }
 
     pub async fn flush(&mut self) -> Result<()> {
         while !self.replies.unsent().is_empty() {
-            match tokio::time::timeout(self.stalled, self.socket.write(self.replies.unsent())).await {
+            let write = waiting_for(|| "the client to read".to_owned(), self.socket.write(self.replies.unsent()));
+            match tokio::time::timeout(self.stalled, write).await {
                 Ok(Ok(sent @ 1..)) => self.replies.sent(sent, 2 * BUFFER_BYTES),
                 _ => {
                     self.replies = Replies::default();
                     return Err(self.fatal(gone()));
                 }
             }
+            note_progress();
         }
         Ok(())
     }
