@@ -8,7 +8,7 @@ export PATH := $(CURDIR)/.venv/bin:$(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 
 test: tools lint
 	cargo test --workspace --locked --no-fail-fast
-	crates/fold/tests/simulation/storm/planted_bugs.py --check
+	tests/simulation/storm/planted_bugs.py --check
 	.venv/bin/python oracle/written.py
 	.venv/bin/python oracle/edges.py target/debug/silt
 	.venv/bin/python -m unittest discover peers

@@ -58,6 +58,6 @@ each new one, at the end. Bugs that were planted on purpose are not here.
 | A query node holds gigabytes beside its cache while it warms a large share, whatever the machine has. | Eight nodes of 4 GiB were all killed when a fleet shrank to them, three times of three. | `elastic` on 2 billion rows | One cause is mended: every departure began a warm-up of its own. **Not run again at that size, so still open.** [two-hundred-nodes](two-hundred-nodes.md#elastic) |
 | Rule 3 of the benchmark compared two gauges that no node had. | It could not see a delta over its budget, unless a write was refused. | Reading | The gauges exist, and the rule fails without them. `steadiness_needs_every_figure_to_be_read_and_level` |
 | A refused checkpoint doubled the time allowed for the next, as if it had been slow. | A request that was then lost kept the cut open for 40 s or more, and the log grew. | The storm, seed 175917 | Only timeouts double it. `refusals_do_not_lengthen_the_wait_for_a_checkpoint_request_that_vanishes`; [the-storm](the-storm.md) |
-| A waiter that was cancelled could take a shared load's wake-up with it, and nothing woke that load again. | Perhaps this: nine statements on one node hung for two minutes. | `silt chaos`, seed 8901, and then reading | A load wakes itself now and then. `a_load_goes_on_though_the_waiter_that_was_to_poll_its_predecessor_is_cancelled`; [chaos-and-fuzzing](chaos-and-fuzzing.md) |
+| A waiter that was cancelled could take a shared load's wake-up with it, and nothing woke that load again. | Perhaps this: nine statements on one node hung for two minutes. | `silt chaos`, seed 8901, and then reading | Each shared load is a task of its own. `no_reader_hangs_under_any_interleaving`; [single-flight](single-flight.md) |
 | Stored formats changed several times under version 1, and a log node took any file that it could not decode for a damaged one. | Started on another build's folder, all three log nodes would discard their snapshot or log. | Reading | Intact files are refused and kept. `files_of_another_build_are_refused_and_left_alone`; [format-versions](format-versions.md) |
 | The Parquet and Arrow libraries panic on some malformed footers, pages and batches. | A panic in place of an error, for a file whose checksums held or a page from a worker | Fuzzing | `fuzz_parquet_footer`, `fuzz_parquet_pages`, `fuzz_page_of_rows`; the same page |

@@ -1,7 +1,7 @@
 # Twelve bugs that others shipped
 
 Before writing Silt we read the issue trackers of systems like it, and kept twelve kinds of bug. This is where each is
-tested. Stories are in `crates/fold/tests/simulation/stories/`. A *planted* bug is one that
+tested. Stories are in `tests/simulation/stories/`. A *planted* bug is one that
 [the storm](the-storm.md) is shown to catch.
 
 | # | the mistake | seen in | our tests |

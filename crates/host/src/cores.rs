@@ -53,6 +53,11 @@ impl Cores {
         Self(Kind::Simulated(Arc::new(duration)))
     }
 
+    /// If so, nothing on this host may start a thread.
+    pub fn are_simulated(&self) -> bool {
+        matches!(self.0, Kind::Simulated(_))
+    }
+
     /// How many pieces of background work can run at once.
     pub fn background_threads(&self) -> usize {
         if let Kind::Threads { background, .. } = &self.0 { background.current_num_threads() } else { 1 }

@@ -190,7 +190,7 @@ struct Shared {
 
 impl Engine {
     pub fn new(reader: Reader, log: LogClient, delta: DeltaClient, settings: EngineSettings) -> Result<Self> {
-        let (memory, threads) = (Memory::new(&settings)?, Threads::start(settings.threads)?);
+        let (memory, threads) = (Memory::new(&settings)?, Threads::start(settings.threads, reader.cores())?);
         let sessions = Sessions::new(threads.count(), memory.clone());
         Ok(Self(Arc::new(Shared {
             reader,

@@ -3,6 +3,8 @@
 //! Tokio runs tasks in turn, and a scan's turn is long. On shared threads, a small query would wait behind every
 //! partition of a large one at each of its steps. On threads of its own it waits only for the kernel, which is told
 //! to put it first.
+//!
+//! A simulated host has no threads, so there both sets are the runtime that the engine was made on.
 
 use std::any::Any;
 use std::sync::Arc;
@@ -13,9 +15,9 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use silt_core::Result;
-use silt_host::Urgency;
 use silt_host::stall::{self, waiting_for};
-use tokio::runtime::{Builder, Runtime};
+use silt_host::{Cores, Urgency};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -31,6 +33,7 @@ const TURNS_PER_THREAD: usize = 2;
 const LONGEST_TURN: Duration = Duration::from_millis(500);
 
 pub(super) struct Threads {
+    count: usize,
     small: Pool,
     large: Pool,
     turns: Semaphore,
@@ -40,23 +43,23 @@ pub(super) struct Threads {
 }
 
 impl Threads {
-    pub(super) fn start(count: usize) -> Result<Self> {
+    pub(super) fn start(count: usize, cores: &Cores) -> Result<Self> {
         // It fails only if another engine in this process has set the same tracer.
         set_join_set_tracer(&InheritWaits).ok();
         let count = if count > 0 { count } else { std::thread::available_parallelism()?.get() };
-        let (small, large) =
-            (Pool::start("small-query", count, || {})?, Pool::start("large-query", count, || Urgency::Scan.adopt())?);
+        let small = Pool::start("small-query", count, cores, || {})?;
+        let large = Pool::start("large-query", count, cores, || Urgency::Scan.adopt())?;
         let (turns, queue) = (Semaphore::new(count * TURNS_PER_THREAD), Mutex::new(Queue::new(Instant::now())));
-        Ok(Self { small, large, turns, queue: Arc::new(queue), running: Arc::default() })
+        Ok(Self { count, small, large, turns, queue: Arc::new(queue), running: Arc::default() })
     }
 
     pub(super) fn count(&self) -> usize {
-        self.large.runtime().metrics().num_workers()
+        self.count
     }
 
     /// For this node's share of other nodes' queries.
     pub(super) fn for_tasks(&self) -> TaskThreads {
-        TaskThreads { planning: self.small.runtime().handle().clone(), running: self.large.runtime().handle().clone() }
+        TaskThreads { planning: self.small.handle.clone(), running: self.large.handle.clone() }
     }
 
     pub(super) fn queries_waiting(&self) -> f64 {
@@ -96,7 +99,7 @@ impl Threads {
         work: F,
     ) -> impl Future<Output = Result<T>> + use<T, F> {
         let queue = Arc::clone(&self.queue);
-        let task = pool.runtime().spawn(stall::inherit(async move {
+        let task = pool.handle.spawn(stall::inherit(async move {
             metrics::histogram!("silt_query_queue_seconds").record(queued.elapsed());
             queue.lock().add_wait(Instant::now(), queued.elapsed());
             work.await
@@ -121,28 +124,32 @@ impl JoinSetTracer for InheritWaits {
 }
 
 /// A runtime that may be dropped from async code.
-struct Pool(Option<Runtime>);
+struct Pool {
+    handle: Handle,
+    /// Absent on a simulated host.
+    owned: Option<Runtime>,
+}
 
 impl Pool {
-    fn start(name: &str, threads: usize, on_start: fn()) -> Result<Self> {
+    fn start(name: &str, threads: usize, cores: &Cores, on_start: fn()) -> Result<Self> {
+        if cores.are_simulated() {
+            return Ok(Self { handle: Handle::current(), owned: None });
+        }
         let mut builder = Builder::new_multi_thread();
         // New queries arrive on the global queue, and must not wait for dozens of long turns before it is looked at.
         builder.worker_threads(threads).thread_name(name).thread_stack_size(STACK_BYTES).global_queue_interval(2);
-        Ok(Self(Some(builder.on_thread_start(on_start).enable_all().build()?)))
+        let runtime = builder.on_thread_start(on_start).enable_all().build()?;
+        Ok(Self { handle: runtime.handle().clone(), owned: Some(runtime) })
     }
 
     fn has_idle_thread(&self) -> bool {
-        let metrics = self.runtime().metrics();
+        let metrics = self.handle.metrics();
         (0..metrics.num_workers()).any(|worker| metrics.worker_park_unpark_count(worker) % 2 == 1)
-    }
-
-    fn runtime(&self) -> &Runtime {
-        self.0.as_ref().expect("it is taken only when dropped")
     }
 }
 
 impl Drop for Pool {
     fn drop(&mut self) {
-        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+        self.owned.take().into_iter().for_each(Runtime::shutdown_background);
     }
 }

@@ -36,7 +36,7 @@ use datafusion::catalog::TableProvider;
 use silt_core::catalog::{Catalog, Table};
 use silt_core::{ColumnId, Epoch, Lsn, PartId, Result, TableId};
 use silt_delta::DeltaClient;
-use silt_host::{Cores, Host, Rpc};
+use silt_host::{Cores, Host, Random, Rpc};
 use silt_log::{LogClient, Snapshot};
 use silt_store::{CacheSettings, Store};
 use tokio::sync::watch;
@@ -70,6 +70,7 @@ struct Inner {
     store: Store,
     cores: Cores,
     rpc: Rpc,
+    random: Random,
     cache: Cache,
     cache_bytes: u64,
     prefixes: Arc<Prefixes>,
@@ -101,6 +102,7 @@ impl Reader {
             store,
             cores: host.cores.clone(),
             rpc: host.rpc.clone(),
+            random: host.random.clone(),
             prefixes: Prefixes::new(cache.clone()),
             cache,
             cache_bytes: size.memory_bytes + size.disk_bytes,
@@ -163,6 +165,10 @@ impl Reader {
 
     pub fn has_read(&self, part: PartId) -> bool {
         self.0.residents.contains(part)
+    }
+
+    pub(crate) fn cores(&self) -> &Cores {
+        &self.0.cores
     }
 
     pub fn usage(&self) -> &Usage {

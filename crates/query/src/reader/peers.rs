@@ -4,7 +4,6 @@
 //! can be warm in the cluster, and yet cold where it runs. A key means the same value on every node (I7), so whoever has
 //! it may lend it. The store is always asked first, and the borrowing races it.
 
-use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -75,7 +74,7 @@ impl Reader {
         let catalog = self.latest_catalog();
         let mut peers = catalog.members_with(Role::Query).filter(|peer| peer.state == MemberState::Up).collect_vec();
         // Or everyone would ask the same few.
-        let first = RandomState::new().hash_one(()) as usize % peers.len().max(1);
+        let first = self.0.random.next_u64() as usize % peers.len().max(1);
         peers.rotate_left(first);
         let mut found = vec![None; keys.len()];
         for (asked, peer) in peers.into_iter().enumerate() {

@@ -1,8 +1,9 @@
 //! Keeps a stream that is always ready from holding its thread.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::{Stream, StreamExt, stream};
+use tokio::time::Instant;
 
 /// A block may take a twentieth of this. A yield costs a system call, and often the processor's caches too.
 const TURN: Duration = Duration::from_millis(1);

@@ -245,7 +245,10 @@ impl Transaction {
     ) -> Result<Arc<dyn TableProvider>> {
         let schema = &table.schema;
         let overlay = self.replay(own, table, snapshot, keys, memory).await?;
-        let own_rows = table_of(schema, &overlay.values().filter_map(|entry| entry.row.clone()).collect::<Vec<_>>())?;
+        // The map's own order differs from process to process, and a simulation must replay.
+        let mut entries = Vec::from_iter(&overlay);
+        entries.sort_unstable_by_key(|&(key, _)| key);
+        let own_rows = table_of(schema, &Vec::from_iter(entries.iter().filter_map(|(_, entry)| entry.row.clone())))?;
         let Some(stored) = snapshot.catalog().tables.get(&table.id).filter(|_| own.keeps_stored) else {
             return Ok(own_rows);
         };
@@ -253,7 +256,7 @@ impl Transaction {
         let key: Vec<_> = schema.key.iter().filter_map(|&id| schema.column(id).cloned()).collect();
         let classes: Vec<_> = key.iter().map(|column| column.ty.class()).collect();
         let key_row = |bytes: &Bytes| Ok(encoded(key::decode(&classes, bytes)?.iter().map(Value::as_datum)));
-        let key_rows = overlay.keys().map(key_row).collect::<Result<Vec<_>>>()?;
+        let key_rows = entries.iter().map(|(key, _)| key_row(key)).collect::<Result<Vec<_>>>()?;
         let own_keys = table_of(&Schema { columns: key.clone(), ..Schema::clone(schema) }, &key_rows)?;
 
         let stored_rows = self.shared.engine.reader().table(snapshot, table.id)?;

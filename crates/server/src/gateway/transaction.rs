@@ -96,7 +96,7 @@ impl Done {
 
 impl Transaction {
     pub(super) fn new(shared: Arc<Shared>, pace: Pace) -> Self {
-        let began_micros = chrono::Utc::now().timestamp_micros();
+        let began_micros = shared.host.clock.now_micros();
         let buffer = Buffer::new(&shared.pools, &shared.settings);
         Self {
             incoming: shared.engine.log().incoming(),

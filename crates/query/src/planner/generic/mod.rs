@@ -22,11 +22,12 @@ mod shape;
 use std::hash::BuildHasher;
 use std::str::FromStr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use quick_cache::sync::Cache;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
+use tokio::time::Instant;
 
 pub(crate) use self::logical::{Bound, GenericPlan};
 use self::shape::Key;

@@ -9,6 +9,7 @@ use silt_core::catalog::{Catalog, Member, MemberState, Role};
 use silt_core::{Error, Lsn, ObjectName};
 use silt_fold::Context;
 use silt_log::{Report, Snapshot};
+use silt_query::reader::Reader;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::nodes::{LOG_NODES, member};
@@ -31,7 +32,7 @@ impl Cluster {
     pub async fn on(mut machines: Machines) -> Self {
         LOG_NODES.into_iter().chain(["delta-1", "delta-2"]).for_each(|name| machines.start(name));
         let (client, pins) = (machines.equip("query-1").connect().await, Pins::default());
-        let _reporting = AbortOnDropHandle::new(tokio::spawn(pins.clone().keep_reporting(client.clone())));
+        let _reporting = AbortOnDropHandle::new(tokio::spawn(pins.clone().keep_reporting(client.clone(), None)));
         let cluster = Self { client, machines, pins, _reporting };
         cluster.await_up().await;
         cluster
@@ -89,10 +90,13 @@ impl Pins {
         pin
     }
 
-    /// Reports the oldest, as a query node does.
-    pub async fn keep_reporting(self, client: Context) {
+    /// Reports the oldest of these and of the reader's, as a query node does.
+    pub async fn keep_reporting(self, client: Context, reader: Option<Reader>) {
         let me = Member { state: MemberState::Up, ..member(client.name.as_str(), Role::Query) };
-        let oldest_pin = move || self.0.lock().iter().filter_map(|pin| Some(*pin.upgrade()?)).min();
+        let oldest_pin = move || {
+            let of_reader = reader.as_ref().and_then(Reader::oldest_pin);
+            self.0.lock().iter().filter_map(|pin| Some(*pin.upgrade()?)).chain(of_reader).min()
+        };
         match client.log.keep_reporting(|| Report { oldest_pinned: oldest_pin(), ..Report::new(me.clone()) }).await {}
     }
 }

@@ -37,7 +37,7 @@ use crate::harness::{Cluster, Moment, Row, Settings, Table, Write, simulate};
 #[test]
 #[expect(clippy::disallowed_methods, reason = "the stories are real files")]
 fn every_story_ends_as_written() {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/simulation/stories");
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("stories");
     let mut mint = goldenfile::Mint::new(&folder);
     let paths = std::fs::read_dir(&folder).unwrap().map(|entry| entry.unwrap().path());
     for path in paths.filter(|path| path.extension().is_some_and(|extension| extension == "story")).sorted() {

@@ -31,13 +31,13 @@ const EXCUSES: [&str; 2] = ["is not in the object store", "the simulated disk fa
 const MOST_FAILURES: usize = 10;
 
 /// What each seed printed: on its standard output if it passed, or else on its standard error.
-pub fn run_all(seeds: Range<u64>) -> BTreeMap<u64, Result<String, String>> {
+pub fn run_all(seeds: Range<u64>, has_sql: bool) -> BTreeMap<u64, Result<String, String>> {
     let (seeds, outcomes) = (Mutex::new(seeds), Mutex::new(BTreeMap::new()));
     let failures = Mutex::new(0);
     let next = || seeds.lock().next().filter(|_| *failures.lock() < MOST_FAILURES);
     let work = || {
         while let Some(seed) = next() {
-            let outcome = run(seed).inspect_err(|_| *failures.lock() += 1);
+            let outcome = run(seed, has_sql).inspect_err(|_| *failures.lock() += 1);
             outcomes.lock().insert(seed, outcome);
         }
     };
@@ -46,12 +46,20 @@ pub fn run_all(seeds: Range<u64>) -> BTreeMap<u64, Result<String, String>> {
     outcomes.into_inner()
 }
 
-fn run(seed: u64) -> Result<String, String> {
+fn run(seed: u64, has_sql: bool) -> Result<String, String> {
     let mut command = Command::new(std::env::current_exe().unwrap());
     command.args(["--exact", "storm::one_seed", "--ignored", "--nocapture"]).env("SILT_SEED", seed.to_string());
+    command.env("SILT_SQL", u8::from(has_sql).to_string());
     let output = command.output().unwrap();
     let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
     if output.status.success() { Ok(text(&output.stdout)) } else { Err(text(&output.stderr)) }
+}
+
+/// Runs a seed on a thread whose stack is as large as a query thread's.
+pub fn on_a_large_stack<T: Send + 'static>(seed: impl FnOnce() -> T + Send + 'static) -> T {
+    #[expect(clippy::disallowed_types, reason = "it is the simulation's only thread")]
+    let thread = std::thread::Builder::new().stack_size(128 << 20);
+    thread.spawn(seed).unwrap().join().unwrap()
 }
 
 /// Call it first of all, in a seed's process. The stopwatch is for log lines.

@@ -11,7 +11,7 @@
 //! No checkpoint finishes until delta nodes have read the log up to its cut, so nothing goes unheard. Everything runs
 //! on one thread, so the order of calls here is the order of real time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
@@ -34,7 +34,11 @@ pub struct Intent {
     pub premises: Vec<Premise>,
     /// By the table's name.
     pub writes: Vec<(String, Vec<Write>)>,
+    /// For SQL statements, whose result depends on the rows that they find. They must act as if they ran at the commit.
+    pub effects: Vec<(&'static str, Effect)>,
 }
+
+pub type Effect = Box<dyn Fn(&mut Model) + Send>;
 
 pub enum Premise {
     Row(TableId, i64, Option<Row>),
@@ -44,8 +48,10 @@ pub enum Premise {
 /// What has been acknowledged or read, by anyone. A snapshot that is asked for afterwards must have it all.
 #[derive(Clone)]
 pub struct Known {
-    lsn: Lsn,
+    pub lsn: Lsn,
     sequences: BTreeMap<String, u64>,
+    /// Transactions that a gateway has acknowledged, and whose LSNs have yet to be heard of.
+    unplaced: BTreeSet<usize>,
 }
 
 #[derive(Clone)]
@@ -66,6 +72,8 @@ type Check = Box<dyn FnOnce(&Oracle, &State) + Send>;
 pub struct Oracle {
     pub tally: Tally,
     pub known: Known,
+    /// How many statements each SQL client has seen through without an error.
+    pub finished: BTreeMap<String, u64>,
     attempts: Vec<Attempt>,
     /// Every record up to `heard`, and the state after each. There are no states until [`Self::begin`].
     records: BTreeMap<Lsn, Record>,
@@ -80,8 +88,8 @@ pub struct Oracle {
 impl Oracle {
     pub fn new() -> Self {
         let (tally, sequences, attempts, records, states, waiting, digest) = Default::default();
-        let known = Known { lsn: Lsn::ZERO, sequences };
-        Self { tally, known, attempts, records, states, heard: Lsn::ZERO, waiting, digest }
+        let known = Known { lsn: Lsn::ZERO, sequences, unplaced: BTreeSet::new() };
+        Self { tally, known, finished: BTreeMap::new(), attempts, records, states, heard: Lsn::ZERO, waiting, digest }
     }
 
     /// The snapshot's tables must be empty.
@@ -144,12 +152,42 @@ impl Oracle {
         self.note(what, number);
     }
 
+    /// A gateway has reported success. For a source, that may mean that an earlier transaction had the same sequence.
+    pub fn acknowledged(&mut self, number: usize) {
+        match &self.attempts[number] {
+            Attempt { intent: Intent { source: Some(source), .. }, .. } => {
+                self.known.sequences.insert(source.name.clone(), source.sequence);
+            }
+            Attempt { landed: Some(lsn), .. } => self.known.lsn = self.known.lsn.max(*lsn),
+            _ => drop(self.known.unplaced.insert(number)),
+        }
+        self.note("SQL commits", number);
+    }
+
+    /// A gateway has reported that nothing was written.
+    pub fn refused(&mut self, number: usize) {
+        let attempt = &mut self.attempts[number];
+        assert_eq!(attempt.landed, None, "transaction {number} landed, but its gateway said that it had not");
+        attempt.is_refused = true;
+        self.note("SQL refusals", number);
+    }
+
+    /// A cache may answer for an LSN that no delta node has read yet, so the check may have to wait.
+    pub fn read_by_sql(&mut self, table: TableId, at: Lsn, check: impl FnOnce(&Model, Lsn) + Send + 'static) {
+        self.check_at(at, Box::new(move |_, state| check(&state.tables[&table], at)));
+        self.note("SQL reads", (table, at));
+    }
+
     /// `before` is what was known when it was asked for.
     pub fn took(&mut self, snapshot: &Snapshot, before: Known) {
         let (lsn, snapshot) = (snapshot.lsn, snapshot.clone());
         assert!(lsn >= before.lsn, "a stale snapshot: it is at {lsn}, but {} was known", before.lsn);
         self.known.lsn = self.known.lsn.max(lsn);
-        let check = move |_: &Self, state: &State| {
+        let check = move |oracle: &Self, state: &State| {
+            for &number in &before.unplaced {
+                let has_landed = oracle.attempts[number].landed.is_some_and(|landed| landed <= lsn);
+                assert!(has_landed, "a snapshot at {lsn} lacks acknowledged transaction {number}");
+            }
             assert!(snapshot.catalog == state.catalog, "a snapshot at {lsn} has the wrong catalog");
             for (source, sequence) in &before.sequences {
                 assert!(state.sequences.get(source) >= Some(sequence), "a snapshot at {lsn} lacks {source}'s last");
@@ -250,6 +288,12 @@ impl Oracle {
         for (name, writes) in &intent.writes {
             let table = Arc::make_mut(state.tables.get_mut(&state.catalog.table_named(name).unwrap().id).unwrap());
             writes.iter().for_each(|write| table.write(write));
+        }
+        for (name, effect) in &intent.effects {
+            effect(Arc::make_mut(state.tables.get_mut(&state.catalog.table_named(name).unwrap().id).unwrap()));
+        }
+        if self.known.unplaced.remove(&number) {
+            self.known.lsn = self.known.lsn.max(lsn);
         }
     }
 }

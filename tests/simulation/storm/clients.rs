@@ -1,4 +1,4 @@
-//! A query node without SQL: writers and readers that use the log and the delta as the gateway and the scan do.
+//! A query node, and its clients that do without SQL: they use the log and the delta as the gateway and the scan do.
 //!
 //! They all work on the same few keys. They learn what a table holds only by reading it, never from the oracle.
 
@@ -18,6 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::oracle::{Intent, Oracle, Premise, RECEIPTS};
+use super::sql;
 use crate::harness::{
     Equipment, Pins, Rows, Write, batch, encode_key, first_schema, is_passing, key_of, random_alteration, random_write,
     read_table,
@@ -34,6 +35,8 @@ pub struct Workload {
     pub keys: i64,
     /// The longest that a client rests between statements.
     pub rest: Duration,
+    /// Whether each query node also runs a real engine and gateway, for the [`sql`] clients.
+    pub has_sql: bool,
 }
 
 struct Client {
@@ -69,7 +72,13 @@ pub async fn query_node(equipment: Equipment, workload: Workload) {
     tasks.spawn(client().keep_reading(Duration::ZERO));
     tasks.spawn(client().keep_reading(Duration::from_secs(4)));
     tasks.spawn(client().keep_taking_snapshots());
-    pins.keep_reporting(node).await;
+    let (mut reader, mut _serving) = (None, None);
+    if workload.has_sql {
+        let mut routes = node.host.rpc.routes();
+        reader = Some(sql::start(&node, &workload, &mut routes, &mut tasks).await);
+        _serving = Some(equipment.network.serve(&equipment.name, routes));
+    }
+    pins.keep_reporting(node, reader).await;
 }
 
 impl Client {

@@ -1,4 +1,4 @@
-//! The real log, delta and fold, all on one thread, with a simulated network, disks, clock and store.
+//! The real log, delta, fold, reader and gateway, all on one thread, with a simulated network, disks, clock and store.
 //!
 //! - [`stories`] are races, staged one step at a time.
 //! - [`histories`] run one random history under many settings and faults.
@@ -6,11 +6,13 @@
 //! - [`storm`] is everything at once: many clients, and every fault that we know of.
 //! - [`slow_links`] are delta nodes that cannot read the log as fast as it is written.
 //! - [`mishaps`] are single faults, staged by hand.
+//! - [`stalls`] are statements that are stuck, and must say why.
 
 mod harness;
 mod histories;
 mod mishaps;
 mod slow_links;
+mod stalls;
 mod stewardship;
 mod stories;
 mod storm;

@@ -8,6 +8,8 @@
 //! 4. every node loses power, and both replicas of every tablet must come back with the right rows,
 //!    for the [`lasting`] snapshots too.
 //!
+//! With `SILT_SQL=1`, each query node also has a real reader, engine and gateway, and [`sql`] clients for them.
+//!
 //! `SILT_SEEDS=1000..2000` runs other seeds. This replays one, and tells its story:
 //!
 //! ```text
@@ -19,8 +21,10 @@ mod faults;
 mod lasting;
 mod oracle;
 mod seeds;
+mod sql;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,7 +40,7 @@ use self::clients::{QUERY_NODES, TABLES, Workload, source_of};
 use self::faults::{Calm, Storm};
 use self::lasting::Lasting;
 use self::oracle::Oracle;
-use self::seeds::{exit_on_trouble, run_all};
+use self::seeds::{exit_on_trouble, on_a_large_stack, run_all};
 use crate::harness::{Cluster, Machines, Moment, Settings, Table, Weather, eventually};
 use crate::histories::{hasty_folds, seeds, tiny_delta, tiny_files};
 use crate::stewardship::assert_comes_to_rest;
@@ -47,18 +51,25 @@ const RESUMES_WITHIN: Duration = Duration::from_secs(60);
 /// How often each thing happened.
 type Tally = BTreeMap<&'static str, u64>;
 
-#[test]
-fn every_promise_is_kept() {
+/// Runs seeds that must all pass, and adds up their tallies.
+fn total_of(seeds: Range<u64>, has_sql: bool) -> BTreeMap<String, u64> {
     let (mut total, mut failures) = (BTreeMap::<String, u64>::new(), Vec::new());
-    for (seed, outcome) in run_all(seeds("0..200")) {
+    let mode = if has_sql { "SILT_SQL=1 " } else { "" };
+    for (seed, outcome) in run_all(seeds, has_sql) {
         match outcome {
             Ok(output) => tally_in(&output).for_each(|(what, count)| *total.entry(what.into()).or_default() += count),
-            Err(why) => failures.push(format!("SILT_SEED={seed} failed: {}", why.trim())),
+            Err(why) => failures.push(format!("{mode}SILT_SEED={seed} failed: {}", why.trim())),
         }
     }
     total.remove("digest");
     println!("{total:?}");
     assert!(failures.is_empty(), "\n{}", failures.join("\n"));
+    total
+}
+
+#[test]
+fn every_promise_is_kept() {
+    let total = total_of(seeds("0..200"), false);
     // A storm in which nothing gets done proves nothing.
     if total["seeds"] >= 200 {
         let rare = ["resent", "conflict", "unknown", "refused", "over budget", "schema changed", "splits", "moves"];
@@ -68,10 +79,20 @@ fn every_promise_is_kept() {
     }
 }
 
+#[test]
+fn sql_clients_are_told_the_truth_and_never_hang() {
+    let total = total_of(seeds("0..60"), true);
+    if total["seeds"] >= 60 {
+        let common = ["SQL commits", "SQL refusals", "SQL reads", "SQL cancellations", "SQL reads left unpolled"];
+        assert!(common.into_iter().chain(["SQL unknown"]).all(|what| total[what] > total["seeds"]));
+    }
+}
+
 /// Another process has other addresses and other hash seeds.
 #[test]
 fn a_seed_replays_exactly_in_another_process() {
-    for (once, again) in run_all(seeds("0..12")).into_values().zip(run_all(seeds("0..12")).into_values()) {
+    let run = || [false, true].into_iter().flat_map(|has_sql| run_all(seeds("0..12"), has_sql).into_values());
+    for (once, again) in run().zip(run()) {
         let (once, again) = (once.unwrap(), again.unwrap());
         assert!(tally_in(&once).any(|(what, _)| what == "digest"));
         assert!(tally_in(&once).eq(tally_in(&again)), "{once}was replayed as{again}");
@@ -82,10 +103,13 @@ fn a_seed_replays_exactly_in_another_process() {
 #[ignore = "the others run it, in a process of its own"]
 fn one_seed() {
     let Ok(seed) = std::env::var("SILT_SEED").map(|seed| seed.parse().unwrap()) else { return };
+    let has_sql = std::env::var("SILT_SQL").is_ok_and(|value| value == "1");
     let mut random = StdRng::seed_from_u64(seed);
-    let tally = Lockstep::run(ms(&mut random, &[4, 7, 10]), async |lockstep| {
-        exit_on_trouble(lockstep.stopwatch());
-        timeout(Duration::from_secs(3600), live(seed, random, lockstep)).await.expect("the seed hangs")
+    let tally = on_a_large_stack(move || {
+        Lockstep::run(ms(&mut random, &[4, 7, 10]), async |lockstep| {
+            exit_on_trouble(lockstep.stopwatch());
+            timeout(Duration::from_secs(3600), live(seed, has_sql, random, lockstep)).await.expect("the seed hangs")
+        })
     });
     tally.into_iter().for_each(|(what, count)| println!("\n{what} = {count}"));
 }
@@ -94,21 +118,23 @@ fn tally_in(output: &str) -> impl Iterator<Item = (&str, u64)> {
     output.lines().filter_map(|line| line.split_once(" = ").and_then(|(what, it)| Some((what, it.parse().ok()?))))
 }
 
-async fn live(seed: u64, mut random: StdRng, lockstep: Lockstep) -> Tally {
+async fn live(seed: u64, has_sql: bool, mut random: StdRng, lockstep: Lockstep) -> Tally {
     let (oracle, stopwatch) = (Arc::new(Mutex::new(Oracle::new())), lockstep.stopwatch());
     let listener = oracle.clone();
     let mut settings = settings(&mut random);
     let is_budget_small = settings.delta.budget_bytes.min(settings.log.log_budget_bytes) < 1 << 20;
     settings.tap = Some(Arc::new(move |after, feed| listener.lock().overhear(after, feed)));
     let mut cluster = Cluster::on(Machines::new(seed, settings, Some(lockstep))).await;
-    for (name, is_versioned) in [("receipts", false)].into_iter().chain(TABLES) {
+    for (name, is_versioned) in
+        [("receipts", false)].into_iter().chain(TABLES).chain(has_sql.then_some((sql::ACCOUNTS, false)))
+    {
         Table::create(&cluster, name, is_versioned).await;
     }
     let first = cluster.snapshot().await;
     oracle.lock().begin(first);
 
     let keys = *[6, 30, 80].choose(&mut random).unwrap();
-    let workload = Workload { oracle: oracle.clone(), keys, rest: ms(&mut random, &[150, 400, 800]) };
+    let workload = Workload { oracle: oracle.clone(), keys, rest: ms(&mut random, &[150, 400, 800]), has_sql };
     let calm = Calm { network_delay: ms(&mut random, &[0, 3, 12]), slowness: ms(&mut random, &[0, 4, 15]) };
     cluster.machines.set_store_latency(ms(&mut random, &[0, 10, 60]));
     let rests = random.random_bool(0.25);
@@ -122,6 +148,9 @@ async fn live(seed: u64, mut random: StdRng, lockstep: Lockstep) -> Tally {
     let calmed = Instant::now();
 
     timeout(RESUMES_WITHIN, progress(&oracle)).await.expect("writes and queries did not resume");
+    if has_sql {
+        assert_no_sql_client_hangs(&oracle, calmed + RESUMES_WITHIN).await;
+    }
     // So must heartbeats.
     let heard = async || {
         let members = cluster.client.log.reports().await?.members;
@@ -170,6 +199,18 @@ async fn progress(oracle: &Mutex<Oracle>) {
     let before = counts();
     while counts().into_iter().zip(before).any(|(now, before)| now < before + 2) {
         sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// Every SQL client must end the statement that it is running, and succeed with a later one.
+async fn assert_no_sql_client_hangs(oracle: &Mutex<Oracle>, deadline: Instant) {
+    let finished = |client: &String| oracle.lock().finished.get(client).copied().unwrap_or(0);
+    let clients = itertools::iproduct!(QUERY_NODES, sql::CLIENTS).map(|(node, index)| sql::client_name(node, index));
+    for (before, client) in Vec::from_iter(clients.map(|client| (finished(&client), client))) {
+        while finished(&client) < before + 2 {
+            assert!(Instant::now() < deadline, "{client} hangs");
+            sleep(Duration::from_millis(100)).await;
+        }
     }
 }
 

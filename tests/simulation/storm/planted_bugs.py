@@ -11,7 +11,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-CRATES = Path(__file__).resolve().parents[4]
+CRATES = Path(__file__).resolve().parents[3] / "crates"
 
 # Each is a file, some text that it has exactly once, and what to put there instead.
 BUGS = {
@@ -95,10 +95,37 @@ BUGS = {
     ),
 }
 
+# These are in code that only the SQL clients reach.
+SQL_BUGS = {
+    # A query takes more tombstones from the cache than its snapshot has, if a newer query has fetched them.
+    "cached-tombstones-too-new": (
+        "query/src/reader/tombstones.rs",
+        "is_in_reach.then(|| Self { count, ..self.clone() })",
+        "is_in_reach.then(|| self.clone())",
+    ),
+    # The waiters of a shared load that fails are never told, so they hang.
+    "failed-load-wakes-nobody": (
+        "query/src/reader/prefixes.rs",
+        "Ok(load.wait().await?[index].clone())",
+        """{
+                let outcome = load.wait().await;
+                if outcome.is_err() { std::future::pending::<()>().await }
+                Ok(outcome?[index].clone())
+            }""",
+    ),
+    # A transaction commits although another has changed a row that it read.
+    "conflict-not-verified": (
+        "server/src/gateway/repair.rs",
+        "if before.row != after.row || after.outranks(&change?.1) {",
+        "if before.row.is_some() != after.row.is_some() || after.outranks(&change?.1) {",
+    ),
+}
+ALL_BUGS = BUGS | SQL_BUGS
 
-def verdict():
+
+def verdict(test):
     """What caught the bug that is planted now, if anything did."""
-    cargo = [os.environ.get("CARGO", "cargo"), "test", "--workspace", "--test", "simulation", "every_promise_is_kept"]
+    cargo = [os.environ.get("CARGO", "cargo"), "test", "--workspace", "--test", "simulation", test]
     env = {"SILT_SEEDS": "0..2000", **os.environ, "RUST_BACKTRACE": "0"}
     run = subprocess.run(cargo, cwd=CRATES, env=env, text=True, capture_output=True)
     if "test result:" not in run.stdout:
@@ -111,8 +138,8 @@ def verdict():
 
 def main(arguments):
     missed = []
-    for name in BUGS if arguments in ([], ["--check"]) else arguments:
-        path, right, wrong = BUGS[name]
+    for name in ALL_BUGS if arguments in ([], ["--check"]) else arguments:
+        path, right, wrong = ALL_BUGS[name]
         source = (CRATES / path).read_text()
         if source.count(right) != 1:
             sys.exit(f"{name} can no longer be planted: {path} must have {right!r} exactly once. Update {__file__}")
@@ -120,7 +147,7 @@ def main(arguments):
             continue
         try:
             (CRATES / path).write_text(source.replace(right, wrong))
-            caught = verdict()
+            caught = verdict("sql_clients" if name in SQL_BUGS else "every_promise_is_kept")
         finally:
             (CRATES / path).write_text(source)
         print(f"{name}: {caught or 'NOT CAUGHT'}", flush=True)
