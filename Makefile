@@ -4,7 +4,7 @@
 
 export PATH := $(CURDIR)/.venv/bin:$(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 
-.PHONY: test quick formats fuzz lint tools compare oracle tpch
+.PHONY: test quick formats fuzz lint tools compare oracle regress tpch
 
 test: tools lint
 	cargo test --workspace --locked --no-fail-fast
@@ -43,6 +43,12 @@ fuzz:
 oracle: tools
 	cargo build --workspace --locked
 	oracle/run target/debug/silt $(OPTIONS)
+
+# PostgreSQL 15's own regression queries, on Silt and on PostgreSQL. For example: make regress REGRESS=postgres/src/test/regress
+regress: tools
+	@test -d "$(REGRESS)/sql" || { echo "Set REGRESS to src/test/regress of PostgreSQL 15's source." >&2; exit 1; }
+	cargo build --workspace --locked
+	.venv/bin/python oracle/regress.py target/debug/silt $(REGRESS) $(OPTIONS)
 
 # TPC-H against stock DataFusion. It needs 25 GB of memory and of disk. For example: make tpch OPTIONS="--scale 1"
 tpch:

@@ -22,6 +22,7 @@ from pathlib import Path
 
 import psycopg
 
+import reference
 import templates
 from servers import Answer, ask, started
 
@@ -32,6 +33,7 @@ TEXT_LIKE = {"varchar": "text", "name": "text", "bpchar": "text", '"char"': "tex
 # Mathematical libraries, and sums taken in another order, differ in their last digits.
 FLOAT_TOLERANCE = {"float4": 1e-6, "float8": 1e-14}
 QUOTIENT_PLACES = 16
+MAX_DIGITS = 38
 
 
 def type_name(oid):
@@ -53,7 +55,8 @@ def is_same_value(type, ours, theirs):
         return False
     # A column has one scale, so zeros may follow. What Silt rounds has 16 places, and PostgreSQL rounds it elsewhere.
     places = [len(it.partition(".")[2]) for it in (ours, theirs)]
-    is_rounded = places[0] >= QUOTIENT_PLACES and len(theirs.replace(".", "").lstrip("-")) >= QUOTIENT_PLACES
+    digits = [sum(map(str.isdigit, it)) for it in (ours, theirs)]
+    is_rounded = (places[0] >= QUOTIENT_PLACES or digits[0] >= MAX_DIGITS) and digits[1] >= QUOTIENT_PLACES
     return abs(Decimal(ours) - Decimal(theirs)) <= (Decimal(10) ** -min(places) if is_rounded else 0)
 
 
@@ -229,9 +232,14 @@ def main():
     parser.add_argument("--only", metavar="REGEX", help="only the templates that match")
     parser.add_argument("--show", type=int, default=4, help="how many differences to print for a template")
     parser.add_argument("--port", type=int, default=18000, help="the first of 1,000 ports that it may use")
+    parser.add_argument("--write-reference", action="store_true", help="only write docs/functions.md")
     options = parser.parse_args()
 
     with started(options.silt, options.port) as servers, servers.silt() as silt:
+        page = reference.page(ask(silt, reference.LISTING).rows)
+        if options.write_reference:
+            reference.PAGE.write_text(page)
+            return
         listing = "SELECT family, kind, name, arguments, result FROM silt.functions WHERE extension IS NULL"
         listed, chosen, exemptions = ask(silt, listing).rows, [], []
         for family in options.families:
@@ -248,7 +256,10 @@ def main():
     problems += [f'{it.place}: docs/sql.md has no row "{it.row}"' for it in exemptions if it.row not in rows]
     if not options.only:
         problems += [f"{it.place}: this exemption is not needed" for it in exemptions if it not in used]
-        checked = options.families if options.families != templates.families() else {row[0] for row in listed}
+        is_whole = options.families == templates.families()
+        if is_whole and reference.PAGE.read_text() != page:
+            problems.append("docs/functions.md is out of date: run this with --write-reference")
+        checked = {row[0] for row in listed} if is_whole else options.families
         problems += sorted({problem for family in checked for problem in uncovered(listed, family, answered[family])})
     print(*problems, f"{len(chosen)} templates, {totals.total()} cases: {dict(totals.most_common())}", sep="\n")
     sys.exit(bool(problems or totals["differ"]))

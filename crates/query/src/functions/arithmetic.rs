@@ -31,9 +31,9 @@ pub(crate) static CHECKED_MUL: Shared = Shared::new(|| checked("checked_mul", nu
 /// Arrow divides floats by zero without complaint.
 pub(crate) static FLOAT_DIV: Shared = Shared::new(|| {
     Function::udf("float_div", Nulls::IfAnyArgumentIs, same_type, |call| {
-        let (dividends, divisors) = (call.array(0)?, call.array_as(1, &DataType::Float64)?);
-        let mut divisors = divisors.as_primitive::<Float64Type>().iter().enumerate();
-        if divisors.any(|(row, divisor)| divisor == Some(0.0) && dividends.is_valid(row)) {
+        let (dividends, divisors) = (call.array_as(0, &DataType::Float64)?, call.array_as(1, &DataType::Float64)?);
+        let mut pairs = dividends.as_primitive::<Float64Type>().iter().zip(divisors.as_primitive::<Float64Type>());
+        if pairs.any(|(dividend, divisor)| divisor == Some(0.0) && dividend.is_some_and(|it| !it.is_nan())) {
             return Err(division_by_zero());
         }
         operate(call, numeric::div)
@@ -54,18 +54,6 @@ pub(crate) static ONE_NAN: Shared = Shared::new(|| {
             }
             let floats = floats.unary::<_, Float64Type>(|value| if value.is_nan() { f64::NAN } else { value });
             plain(&(Arc::new(floats) as ArrayRef), call.result_type())
-        },
-    )
-});
-
-pub(crate) static ROUND_TO_EVEN: Shared = Shared::new(|| {
-    Function::udf(
-        "round_to_even",
-        Nulls::IfAnyArgumentIs,
-        |types| (types.len() == 1).then_some(DataType::Float64),
-        |call| {
-            let floats = call.array_as(0, &DataType::Float64)?;
-            Ok(Arc::new(floats.as_primitive::<Float64Type>().unary::<_, Float64Type>(f64::round_ties_even)))
         },
     )
 });
@@ -93,7 +81,7 @@ pub(crate) static INTERVAL_DIV: Shared = Shared::new(|| scale_interval("interval
 
 pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
     let exact = [&CHECKED_ADD, &CHECKED_SUB, &CHECKED_MUL, &NUMERIC_DIV, &NUMERIC_MUL];
-    let others = [&FLOAT_DIV, &ONE_NAN, &ROUND_TO_EVEN, &INTERVAL_MUL, &INTERVAL_DIV];
+    let others = [&FLOAT_DIV, &ONE_NAN, &INTERVAL_MUL, &INTERVAL_DIV];
     exact.into_iter().chain(others).map(|function| Arc::clone(function)).collect()
 }
 
@@ -189,6 +177,6 @@ pub(super) fn overflow() -> Error {
     Error::invalid(SqlState::OUT_OF_RANGE, "numeric value out of range: it needs more than 38 digits")
 }
 
-fn division_by_zero() -> Error {
+pub(super) fn division_by_zero() -> Error {
     Error::invalid(SqlState::DIVISION_BY_ZERO, "division by zero")
 }

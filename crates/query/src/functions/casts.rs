@@ -79,7 +79,7 @@ fn any_numeric(types: &[&DataType]) -> Option<DataType> {
     match types {
         [ty @ DataType::Decimal128(..)] => Some((*ty).clone()),
         [ty] if ty.is_integer() => Some(DataType::Decimal128(20, 0)),
-        [_] => Some(DataType::Decimal128(38, QUOTIENT_SCALE)),
+        [ty] if ty.is_floating() || ty.is_string() || ty.is_null() => Some(DataType::Decimal128(38, QUOTIENT_SCALE)),
         _ => None,
     }
 }

@@ -2,30 +2,12 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, AsArray, Int32Array, Int64Array};
-use datafusion::arrow::datatypes::{DataType, Float64Type, Int64Type, IntervalMonthDayNanoType};
+use datafusion::arrow::array::{AsArray, Int32Array};
+use datafusion::arrow::datatypes::{DataType, Float64Type, IntervalMonthDayNanoType};
 use datafusion::logical_expr::ScalarUDF;
 
 use super::arithmetic::INTERVAL;
 use super::{Function, Nulls, Shared};
-use crate::types::convert::plain;
-
-/// The optimiser takes `a # a` for 0 even if `a` is null.
-pub(crate) static XOR: Shared = Shared::new(|| {
-    Function::udf(
-        "integer_xor",
-        Nulls::IfAnyArgumentIs,
-        |types| (types.len() == 2).then(|| types[0].clone()),
-        |call| {
-            let (left, right) = (call.array_as(0, &DataType::Int64)?, call.array_as(1, &DataType::Int64)?);
-            let pairs = left.as_primitive::<Int64Type>().iter().zip(right.as_primitive::<Int64Type>());
-            plain(
-                &(Arc::new(pairs.map(|(a, b)| Some(a? ^ b?)).collect::<Int64Array>()) as ArrayRef),
-                call.result_type(),
-            )
-        },
-    )
-});
 
 /// A year has 365¼ days, and a month that is left over has 30.
 pub(crate) static INTERVAL_EPOCH: Shared = Shared::new(|| {

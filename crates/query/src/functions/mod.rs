@@ -16,6 +16,7 @@ pub(crate) mod extremes;
 pub(crate) mod guards;
 pub(crate) mod json;
 pub(crate) mod lists;
+mod numbers;
 pub(crate) mod overloads;
 pub(crate) mod records;
 mod rowwise;

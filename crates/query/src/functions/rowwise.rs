@@ -1,7 +1,7 @@
 //! Kernels written as a plain function of one row's values, such as `fn gcd(a: i32, b: i32) -> Result<i32>`.
 //!
 //! A row in which any argument is null gives null, and the function is not called for it. The function may return an
-//! `Option` to give null itself. The loop is compiled for each function, so a simple one runs at the speed of Arrow's.
+//! `Option` to give null itself.
 
 use std::sync::Arc;
 

@@ -1,14 +1,13 @@
 //! Functions that DataFusion has under PostgreSQL's name, but with another meaning for some arguments.
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::functions::expr_fn::{character_length, encode, greatest, left, nanvl, replace};
+use datafusion::common::{DFSchema, Result};
+use datafusion::functions::expr_fn::{character_length, encode, greatest, left, replace};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit};
 use silt_core::ColumnType;
 use silt_part::arrow_type;
 
-use crate::functions::arithmetic::ROUND_TO_EVEN;
 use crate::functions::corrected::{INTERVAL_EPOCH, INTERVAL_MICROS};
 use crate::types::{BaseType, PgType};
 
@@ -18,18 +17,12 @@ pub(super) fn adapt(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr>
     let types: Vec<_> = call.args.iter().map(|argument| argument.get_type(schema).unwrap_or(Null)).collect();
     let take = std::mem::take::<Expr>;
     match (call.func.name(), &mut call.args[..], &types[..]) {
-        // The result gets this scale only if no cast hides the number.
-        ("round", [_, Expr::Literal(places, _)], _) => *places = places.cast_to(&Int32)?,
-        ("round", [value], [Float32 | Float64]) => return Ok(ROUND_TO_EVEN.call(vec![take(value)])),
         // DataFusion would read the bytes as text. Hex digits are always text.
         ("character_length", [bytes], [Binary]) => {
             return Ok(character_length(encode(take(bytes), lit("hex"))) / lit(2_i32));
         }
         ("as_time", [date], [Date32]) => return Ok(cast(take(date), arrow_type(ColumnType::TimestampTz))),
         ("as_time", [time], _) => return Ok(take(time)),
-        ("signum", _, [ty @ (Float32 | Float64)]) => {
-            return Ok(nanvl(Expr::ScalarFunction(call), lit(ScalarValue::new_zero(ty)?)));
-        }
         ("date_part", [Expr::Literal(field, _), span], [_, Duration(_) | Interval(_)]) => {
             // The minutes of a duration would be all of them, not those past the hour.
             *span = cast(take(span), PgType::from(BaseType::Interval).arrow());
@@ -41,7 +34,6 @@ pub(super) fn adapt(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr>
         }
         // DataFusion would count from the end.
         ("array_element", [_, index], _) => *index = greatest(vec![take(index), lit(0_i64)]),
-        ("to_hex", [number], [Int32]) => *number = cast(take(number), Int64) & lit(i64::from(u32::MAX)),
         // To DataFusion `$1` is a group, as well as `\1`.
         ("regexp_replace", [_, _, with, ..], _) => {
             *with = replace(replace(take(with), lit("$"), lit("$$")), lit(r"\&"), lit("${0}"));

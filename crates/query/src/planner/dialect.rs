@@ -71,7 +71,6 @@ impl VisitorMut for Dialect<'_> {
                 "SELECT INTO is not supported; create the table, then INSERT … SELECT",
             ));
         }
-        system::skip_if_empty(select);
         flow(select.selection.as_mut().map_or(Ok(()), super::row_in::respell))?;
         names::name_columns(select);
         for item in &mut select.projection {
@@ -285,10 +284,6 @@ impl Dialect<'_> {
                 }
                 _ => return Err(Error::unsupported("ARRAY(SELECT …) is not supported; use array_agg")),
             },
-            "sign" => {
-                function.name = ast::Ident::new("signum").into();
-                None
-            }
             // DataFusion's are unsigned, and would make decimals of the integers beside them.
             "cardinality" | "array_length" | "array_position" => {
                 Some(cast(Expr::Function(function.clone()), DataType::Int(None)))
@@ -303,18 +298,11 @@ impl Dialect<'_> {
                 [left, right] => Some(binary(take(left), BinaryOperator::Modulo, take(right))),
                 _ => None,
             },
-            // DataFusion would make a float of an integer, and lose digits. Only a decimal can be given places.
-            "trunc" => {
-                if let [number, _] = &mut arguments(function).collect::<Vec<_>>()[..] {
-                    **number = call("numeric", [take(number)]);
-                }
-                None
-            }
             "coalesce" | "nullif" | "greatest" | "least" => {
                 arguments(function).for_each(narrow);
                 Some(typed::mark(&mut Expr::Function(function.clone())))
             }
-            "abs" | "pg_typeof" => {
+            "pg_typeof" => {
                 arguments(function).for_each(narrow);
                 None
             }
@@ -350,11 +338,6 @@ fn respell_query(query: &mut ast::Query) -> Result<()> {
         };
         let limit = Some(fetch.quantity.unwrap_or_else(|| number(1)));
         query.limit_clause = Some(LimitClause::LimitOffset { limit, offset, limit_by: vec![] });
-    }
-    if let SetExpr::Select(select) = &mut *query.body
-        && system::skip_if_empty(select)
-    {
-        query.order_by = None;
     }
     names::reveal_sort_keys(query);
     let mut bodies = vec![&mut *query.body];
@@ -406,6 +389,12 @@ fn respell_literal(value: &mut Value) -> Result<Option<Expr>> {
 fn numeric(text: &str) -> Result<Expr> {
     let Decimal { unscaled, scale } = Decimal::from_text(text.as_bytes())?;
     let precision = (unscaled.unsigned_abs().checked_ilog10().unwrap_or(0) + 1).max(scale.into());
+    if scale > 0 {
+        // DataFusion reads this spelling as a literal of that type, whose value a function's type can depend on.
+        let digits = format!("{:01$}", unscaled.unsigned_abs(), usize::from(scale) + 1);
+        let (whole, fraction) = digits.split_at(digits.len() - usize::from(scale));
+        return Ok(number(format!("{}{whole}.{fraction}", if unscaled < 0 { "-" } else { "" })));
+    }
     Ok(cast(string(text), DataType::Numeric(ExactNumberInfo::PrecisionAndScale(precision.into(), scale.into()))))
 }
 
@@ -419,6 +408,7 @@ fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<Expr>> {
     Ok(match ty {
         DataType::Regclass => Some(call("regclass", [take(expr)])),
         DataType::Custom(name, _) if last_name(name) == "regtype" => Some(call("regtype", [take(expr)])),
+        DataType::Custom(name, _) if last_name(name) == "oid" => Some(call("as_oid", [take(expr)])),
         DataType::Timestamp(Some(places @ ..6), zone) => {
             let unit_micros = number(10_u64.pow(6 - *places as u32));
             Some(call("round_time", [cast(take(expr), DataType::Timestamp(None, *zone)), unit_micros]))

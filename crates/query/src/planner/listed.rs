@@ -8,7 +8,7 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result as DataFusionResult};
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::logical_expr::{Expr, ExprSchemable};
-use datafusion::sql::sqlparser::ast::{self, BinaryOperator, CastKind, TableFactor, UnaryOperator, Visit, Visitor};
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator, CastKind, TableFactor, UnaryOperator, VisitMut, VisitorMut};
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
@@ -18,21 +18,37 @@ use crate::error::to_datafusion;
 use crate::functions::lists::{Kind, LISTS};
 use crate::functions::overloads::Overloads;
 use crate::functions::signature::Type;
+use crate::system;
 use crate::types::PgType;
 
 /// What the name of a call begins with, if it stands for an operator before its operand.
 pub(super) const PREFIX_OPERATOR: &str = "operator ";
 
-pub(super) fn check_names(query: &ast::Query) -> Result<()> {
+pub(super) fn check_names(query: &mut ast::Query) -> Result<()> {
     struct Names;
-    impl Visitor for Names {
+    impl VisitorMut for Names {
         type Break = Error;
 
-        fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<Error> {
+        // What a query asks of an empty catalog is never planned, so it may name anything.
+        fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
+            if let ast::SetExpr::Select(select) = &mut *query.body
+                && system::skip_if_empty(select)
+            {
+                query.order_by = None;
+            }
+            ControlFlow::Continue(())
+        }
+
+        fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Error> {
+            system::skip_if_empty(select);
+            ControlFlow::Continue(())
+        }
+
+        fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Error> {
             flow(check_syntax(expr))
         }
 
-        fn pre_visit_table_factor(&mut self, factor: &TableFactor) -> ControlFlow<Error> {
+        fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
             flow(match factor {
                 TableFactor::Table { name, args: Some(_), .. } | TableFactor::Function { name, .. } => {
                     check_function(name)

@@ -1,6 +1,6 @@
 //! Which quotients of integers keep their fraction.
 //!
-//! `sum(bigint)`, `extract(month …)` and `round(integer)` are integers here, because those are faster to group, sort
+//! `sum(bigint)` and `extract(month …)` are integers here, because those are faster to group, sort
 //! and send. In PostgreSQL they are not, and that shows in one place: `sum(cents) / count(*)` is not truncated. So the
 //! operands of a division are traced, through subqueries and views, to the type that PostgreSQL would give them.
 
@@ -60,9 +60,7 @@ impl Trace {
             _ => ("", &[][..]),
         };
         Some(match name {
-            "date_part" | "interval_micros" | "round" | "trunc" | "ceil" | "floor" | "signum" | "power" => {
-                Width::Fraction
-            }
+            "date_part" | "interval_micros" => Width::Fraction,
             "typed_case" => self.widest(&arguments[..1], inputs, schema)?,
             "sum" if self.widest(arguments, inputs, schema)? == Width::Int => Width::BigInt,
             "sum" => Width::Fraction,

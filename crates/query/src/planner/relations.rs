@@ -86,7 +86,7 @@ impl<'a> Relations<'a> {
     /// DataFusion's first plan of a query or a view.
     pub(super) fn plan(&self, mut query: Box<ast::Query>) -> Result<LogicalPlan> {
         allow::check_size(&query)?;
-        listed::check_names(&query)?;
+        listed::check_names(&mut query)?;
         frames::with_plain_offsets(&mut query, |query| dialect::respell(query, &self.moment))?;
         ignored::check(&query, self)?;
         using::spell_out(&mut query, self)?;

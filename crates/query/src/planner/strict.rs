@@ -18,7 +18,6 @@ use super::{ordering, rewrite};
 use crate::error::to_datafusion;
 use crate::functions::arithmetic::{CHECKED_ADD, CHECKED_MUL, CHECKED_SUB, FLOAT_DIV, ONE_NAN};
 use crate::functions::casts::{NAMED_CAST, PG_CAST, TYPED_CASE};
-use crate::functions::corrected::XOR;
 use crate::functions::guards::{KNOWN_IN_ZONE, WITHIN_MEMORY};
 use crate::types::{TimeZone, convert};
 
@@ -64,7 +63,6 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
                 _ => Expr::BinaryExpr(BinaryExpr { left, op, right }),
             }
         }
-        Expr::BinaryExpr(BinaryExpr { left, op: BitwiseXor, right }) => XOR.call(vec![*left, *right]),
         Expr::Case(case) => super::constants::check_constant_results(&case).map(|()| Expr::Case(case))?,
         Expr::Negative(operand) => match operand.get_type(schema)? {
             ty if ty.is_integer() => CHECKED_SUB.call(vec![lit(ScalarValue::new_zero(&ty)?), *operand]),

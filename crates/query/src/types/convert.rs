@@ -15,7 +15,7 @@ use datafusion::arrow::buffer::OffsetBuffer;
 use datafusion::arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
 use datafusion::arrow::compute::{CastOptions, cast_with_options};
 use datafusion::arrow::datatypes::{
-    DataType, DurationMicrosecondType, Field, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
+    DataType, DurationMicrosecondType, Field, Float32Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
     IntervalUnit, TimeUnit, TimestampMicrosecondType,
 };
 use silt_core::error::SqlState;
@@ -53,7 +53,9 @@ pub(crate) fn cast(values: &ArrayRef, to: &DataType, zone: &TimeZone) -> Result<
             if matches!(to, DataType::Duration(_)) { cast(&parsed, to, zone)? } else { parsed }
         }
         Some(Route::Print) => print(values, zone)?,
-        Some(Route::ThroughText) => parse(print(values, zone)?.as_string_view(), PgType::of(to), zone)?,
+        Some(Route::ThroughText) => parse(&trusted_digits(values)?, PgType::of(to), zone)?,
+        Some(Route::Reread) => parse(print(values, zone)?.as_string_view(), PgType::of(to), zone)?,
+        Some(Route::NarrowFloat) => narrow_floats(values)?,
         Some(Route::RoundFloat) => {
             let floats = plain(values, &DataType::Float64)?;
             Arc::new(floats.as_primitive::<Float64Type>().unary::<_, Float64Type>(f64::round_ties_even))
@@ -91,7 +93,9 @@ enum Route {
     Parse,
     Print,
     ThroughText,
+    Reread,
     RoundFloat,
+    NarrowFloat,
     RoundDecimal,
     /// Arrow rounds it rightly, but DataFusion's optimiser drops such a cast from a comparison.
     Rescale,
@@ -113,6 +117,9 @@ impl Route {
             _ if from.is_floating() && to.is_decimal() => Self::ThroughText,
             _ if from.is_floating() && to.is_integer() => Self::RoundFloat,
             _ if from.is_decimal() && to.is_integer() => Self::RoundDecimal,
+            (Float64, Float32) => Self::NarrowFloat,
+            // Arrow divides by a power of ten, and so rounds twice.
+            (Decimal128(..), Float32) => Self::Reread,
             (Decimal128(_, from), Decimal128(_, to)) if to < from => Self::Rescale,
             (Interval(_), Duration(_)) => Self::Flatten,
             (Duration(_), Interval(_)) => Self::IntoDays,
@@ -128,6 +135,22 @@ impl Route {
 pub(crate) fn plain(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     let strict = CastOptions { safe: false, ..CastOptions::default() };
     cast_with_options(values, to, &strict).map_err(|error| from_arrow(&error))
+}
+
+/// The digits that a decimal takes from a float: the 6 or 15 that any decimal would keep on its way there and back.
+fn trusted_digits(values: &ArrayRef) -> Result<StringViewArray> {
+    let places = if *values.data_type() == DataType::Float64 { f64::DIGITS } else { f32::DIGITS } as usize - 1;
+    let floats = plain(values, &DataType::Float64)?;
+    Ok(floats.as_primitive::<Float64Type>().iter().map(|float| Some(format!("{:.places$e}", float?))).collect())
+}
+
+/// Arrow would give an infinity, or zero.
+fn narrow_floats(values: &ArrayRef) -> Result<ArrayRef> {
+    let narrow = |wide: f64| match wide as f32 {
+        narrow if narrow.is_infinite() == wide.is_infinite() && (narrow == 0.0) == (wide == 0.0) => Ok(narrow),
+        _ => Err(Error::invalid(SqlState::OUT_OF_RANGE, format!("{wide:e} is out of range for a REAL"))),
+    };
+    Ok(Arc::new(values.as_primitive::<Float64Type>().try_unary::<_, Float32Type, _>(narrow)?))
 }
 
 fn shift(values: &ArrayRef, by: impl Fn(i64) -> i64) -> Result<ArrayRef> {

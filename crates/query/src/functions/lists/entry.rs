@@ -76,6 +76,13 @@ impl List {
         self.add(Kind::Operator, Standing::Postgres, names)
     }
 
+    /// An operator that is another spelling of a function that this family has already listed.
+    pub(super) fn operator_for(&mut self, name: &'static str, function: &str) {
+        let listed = self.entries.iter().find(|entry| entry.names.contains(&function)).expect("it is listed first");
+        let overloads = listed.overloads.clone();
+        self.operator(name).overloads = overloads;
+    }
+
     /// Allows a cast from each of the first types to each of the second. `types::convert` does the work.
     pub(super) fn casts(&mut self, from: &[Type], to: &[Type]) {
         self.casts.extend(iproduct!(from.iter().copied(), to.iter().copied()).filter(|(from, to)| from != to));

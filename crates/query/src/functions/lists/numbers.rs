@@ -1,10 +1,12 @@
 //! Booleans, integers, decimals and floats.
 
-use std::sync::Arc;
+use datafusion::functions::math;
 
 use super::List;
 use crate::functions::arithmetic;
-use crate::functions::corrected::XOR;
+use crate::functions::numbers::decimals::{self, COMMON_SCALE, LIKE_ARGUMENT, ROUNDED, Rounding, WHOLE};
+use crate::functions::numbers::{floats, integers, powers};
+use crate::functions::overloads::Returns;
 use crate::functions::signature::Type::{self, *};
 
 pub(super) fn list(list: &mut List) {
@@ -15,20 +17,155 @@ pub(super) fn list(list: &mut List) {
     list.casts(&[Text], Type::NUMBERS);
     list.casts(&[Bool], &[Int4, Text]);
     list.casts(&[Int4, Text], &[Bool]);
+    for (name, to) in [("int2", Int2), ("int4", Int4), ("int8", Int8), ("float4", Float4), ("float8", Float8)] {
+        list.postgres(name).inline(&[Any], to, |mut arguments| arguments.remove(0));
+    }
 
-    list.operator("= <> < <= > >=").native(Type::NUMBERS, Type::NUMBERS).native(&[Bool], &[Bool]);
-    list.operator("+ - * / % ^").native(Type::NUMBERS, Type::NUMBERS);
-    list.operator("-").native_prefix(Type::NUMBERS);
-    list.operator("& | # << >>").native(Type::INTEGERS, Type::INTEGERS);
+    arithmetic(list);
+    bits(list);
+    rounding(list);
+    powers(list);
+    trigonometry(list);
 
-    list.postgres("abs ceil floor round trunc gcd lcm factorial power pow sqrt cbrt exp ln log log10 pi random");
-    list.postgres("sin cos tan cot asin acos atan atan2 sinh cosh tanh asinh acosh atanh degrees radians to_hex");
-    list.postgres("mod sign").planned();
-    list.extension("log2", "The logarithm to base 2.");
+    list.postgres("pi random");
+    list.postgres("width_bucket")
+        .kernel(&[Float8, Float8, Float8, Int4], Int4, |call| call.map4(floats::width_bucket))
+        .kernel(&[Numeric, Numeric, Numeric, Int4], Int4, decimals::width_bucket);
+    list.postgres("float4send").kernel(&[Float4], Bytea, |call| call.map1(|x: f32| Ok(x.to_be_bytes().to_vec())));
+    list.postgres("float8send").kernel(&[Float8], Bytea, |call| call.map1(|x: f64| Ok(x.to_be_bytes().to_vec())));
     list.extension("isnan", "Whether a float is `NaN`.");
-    list.internal("signum nanvl");
-    list.internal("checked_add checked_sub checked_mul numeric_div numeric_mul float_div one_nan round_to_even")
+    list.internal("as_oid")
+        .kernel(&[Int4], Int8, |call| call.map1(|x: i32| Ok(i64::from(x as u32))))
+        .kernel(&[Int8], Int8, |call| call.map1(integers::oid))
+        .inline(&[Text], Int8, |mut arguments| arguments.remove(0));
+    list.refused("iszero rand signum nanvl");
+}
+
+fn arithmetic(list: &mut List) {
+    const EXACT: &[Type] = &[Int2, Int4, Int8, Numeric];
+    list.operator("= <> < <= > >=").native(Type::NUMBERS, Type::NUMBERS).native(&[Bool], &[Bool]);
+    list.operator("+ - * /").native(Type::NUMBERS, Type::NUMBERS);
+    list.operator("%").native(EXACT, EXACT);
+    list.operator("-").native_prefix(Type::NUMBERS);
+    list.internal("checked_add checked_sub checked_mul numeric_div numeric_mul float_div one_nan")
         .scalars(arithmetic::all());
-    list.internal("integer_xor").scalars([Arc::clone(&XOR)]);
-    list.refused("iszero rand");
+
+    let abs = list.postgres("abs").delegate(&[Numeric], LIKE_ARGUMENT, math::abs());
+    for ty in [Int2, Int4, Int8, Float4, Float8] {
+        abs.delegate(&[ty], ty, math::abs());
+    }
+    list.operator_for("@", "abs");
+    list.postgres("mod").planned();
+    list.postgres("div").kernel(&[Numeric, Numeric], WHOLE, decimals::div);
+    list.postgres("sign").kernel(&[Float8], Float8, |call| call.map1(floats::sign)).kernel(
+        &[Numeric],
+        ROUNDED,
+        |call| call.map1(|x: i128| Ok(x.signum())),
+    );
+    list.postgres("gcd")
+        .kernel(&[Int4, Int4], Int4, |call| call.map2(integers::gcd::<i32>))
+        .kernel(&[Int8, Int8], Int8, |call| call.map2(integers::gcd::<i64>))
+        .kernel(&[Numeric, Numeric], COMMON_SCALE, |call| decimals::at_common_scale(call, integers::gcd));
+    list.postgres("lcm")
+        .kernel(&[Int4, Int4], Int4, |call| call.map2(integers::lcm::<i32>))
+        .kernel(&[Int8, Int8], Int8, |call| call.map2(integers::lcm::<i64>))
+        .kernel(&[Numeric, Numeric], COMMON_SCALE, |call| decimals::at_common_scale(call, integers::lcm));
+    list.postgres("factorial").kernel(&[Int8], WHOLE, |call| call.map1(integers::factorial));
+}
+
+fn bits(list: &mut List) {
+    // A shift is by the count modulo the width. PostgreSQL shifts a `SMALLINT` as an `INT`, and keeps the low half.
+    macro_rules! operators {
+        ($ty:ident: $native:ty, shifted as $wide:ty) => {
+            list.operator("&").kernel(&[$ty, $ty], $ty, |call| call.map2(|a: $native, b: $native| Ok(a & b)));
+            list.operator("|").kernel(&[$ty, $ty], $ty, |call| call.map2(|a: $native, b: $native| Ok(a | b)));
+            list.operator("#").kernel(&[$ty, $ty], $ty, |call| call.map2(|a: $native, b: $native| Ok(a ^ b)));
+            list.operator("~").kernel(&[$ty], $ty, |call| call.map1(|a: $native| Ok(!a)));
+            list.operator("<<").kernel(&[$ty, Int4], $ty, |call| {
+                call.map2(|a: $native, by: i32| Ok(<$wide>::from(a).wrapping_shl(by as u32) as $native))
+            });
+            list.operator(">>").kernel(&[$ty, Int4], $ty, |call| {
+                call.map2(|a: $native, by: i32| Ok(<$wide>::from(a).wrapping_shr(by as u32) as $native))
+            });
+        };
+    }
+    operators!(Int2: i16, shifted as i32);
+    operators!(Int4: i32, shifted as i32);
+    operators!(Int8: i64, shifted as i64);
+    list.postgres("to_hex").kernel(&[Int4], Text, |call| call.map1(|x: i32| Ok(format!("{x:x}")))).kernel(
+        &[Int8],
+        Text,
+        |call| call.map1(|x: i64| Ok(format!("{x:x}"))),
+    );
+}
+
+fn rounding(list: &mut List) {
+    let mut add = |names, rounding, of_float: fn(f64) -> f64| {
+        let entry = list
+            .postgres(names)
+            .kernel(&[Float8], Float8, move |call| call.map1(|x| Ok(of_float(x))))
+            .kernel(&[Numeric], ROUNDED, move |call| decimals::round(call, rounding))
+            // PostgreSQL makes a float of a `BIGINT`. But here it may be a sum, which must keep all its digits.
+            .inline(&[Int8], ROUNDED, |mut arguments| arguments.remove(0));
+        if matches!(rounding, Rounding::HalfAwayFromZero | Rounding::TowardsZero) {
+            entry.kernel(&[Numeric, Int4], ROUNDED, move |call| decimals::round(call, rounding));
+        }
+    };
+    add("round", Rounding::HalfAwayFromZero, f64::round_ties_even);
+    add("trunc", Rounding::TowardsZero, f64::trunc);
+    add("floor", Rounding::Down, f64::floor);
+    add("ceil ceiling", Rounding::Up, f64::ceil);
+    list.postgres("min_scale").kernel(&[Numeric], Int4, decimals::min_scale);
+}
+
+fn powers(list: &mut List) {
+    macro_rules! exact {
+        ($entry:expr, $parameters:expr, $formula:path) => {
+            let returns = Returns::computed(Numeric, |arguments| powers::result_type($formula, arguments));
+            $entry.kernel($parameters, returns, |call| powers::compute($formula, call));
+        };
+    }
+    let power = list.postgres("power pow").kernel(&[Float8, Float8], Float8, |call| call.map2(floats::power));
+    exact!(power, &[Numeric, Numeric], powers::power);
+    let sqrt = list.postgres("sqrt").kernel(&[Float8], Float8, |call| call.map1(floats::sqrt));
+    exact!(sqrt, &[Numeric], powers::sqrt);
+    let exp = list.postgres("exp").kernel(&[Float8], Float8, |call| call.map1(floats::exp));
+    exact!(exp, &[Numeric], powers::exp);
+    let ln = list.postgres("ln").kernel(&[Float8], Float8, |call| call.map1(floats::ln));
+    exact!(ln, &[Numeric], powers::ln);
+    let log10 = list.postgres("log10").kernel(&[Float8], Float8, |call| call.map1(floats::log10));
+    exact!(log10, &[Numeric], powers::log);
+    let log = list.postgres("log").kernel(&[Float8], Float8, |call| call.map1(floats::log10));
+    exact!(log, &[Numeric], powers::log);
+    exact!(log, &[Numeric, Numeric], powers::log);
+    list.postgres("cbrt").kernel(&[Float8], Float8, |call| call.map1(|x: f64| Ok(x.cbrt())));
+    list.extension("log2", "The logarithm to base 2, as a float.");
+
+    list.operator_for("^", "power");
+    list.operator_for("||/", "cbrt");
+    list.operator("|/").kernel(&[Float8], Float8, |call| call.map1(floats::sqrt));
+}
+
+fn trigonometry(list: &mut List) {
+    let mut add = |name, function: fn(f64) -> f64| {
+        list.postgres(name).kernel(&[Float8], Float8, move |call| call.map1(|x| floats::within_domain(function, x)));
+    };
+    add("sin", f64::sin);
+    add("cos", f64::cos);
+    add("tan", f64::tan);
+    add("cot", |x| x.tan().recip());
+    add("asin", f64::asin);
+    add("acos", f64::acos);
+    add("atan", f64::atan);
+    add("sinh", f64::sinh);
+    add("cosh", f64::cosh);
+    add("tanh", f64::tanh);
+    // The standard library's own formulas for these overflow early.
+    add("asinh", libm::asinh);
+    add("acosh", |x| if x < 1.0 { f64::NAN } else { libm::acosh(x) });
+    add("atanh", libm::atanh);
+    list.postgres("atan2")
+        .kernel(&[Float8, Float8], Float8, |call| call.map2(|y: f64, x| Ok(floats::one_nan(y.atan2(x)))));
+    list.postgres("degrees").kernel(&[Float8], Float8, |call| call.map1(floats::degrees));
+    list.postgres("radians").kernel(&[Float8], Float8, |call| call.map1(floats::radians));
 }
