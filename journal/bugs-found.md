@@ -61,3 +61,5 @@ each new one, at the end. Bugs that were planted on purpose are not here.
 | A waiter that was cancelled could take a shared load's wake-up with it, and nothing woke that load again. | Perhaps this: nine statements on one node hung for two minutes. | `silt chaos`, seed 8901, and then reading | Each shared load is a task of its own. `no_reader_hangs_under_any_interleaving`; [single-flight](single-flight.md) |
 | Stored formats changed several times under version 1, and a log node took any file that it could not decode for a damaged one. | Started on another build's folder, all three log nodes would discard their snapshot or log. | Reading | Intact files are refused and kept. `files_of_another_build_are_refused_and_left_alone`; [format-versions](format-versions.md) |
 | The Parquet and Arrow libraries panic on some malformed footers, pages and batches. | A panic in place of an error, for a file whose checksums held or a page from a worker | Fuzzing | `fuzz_parquet_footer`, `fuzz_parquet_pages`, `fuzz_page_of_rows`; the same page |
+| DataFusion's mathematical functions compute in floats or in 64 bits, whatever they are given, and have no errors of domain. | `power(3::numeric, 40)` lost its last digits, `1 << 33` and `to_hex(-1)` were too wide, and `ln(0)` and `gcd(-2147483648, 0)` were answered. | PostgreSQL's regression queries | Silt's own functions. `numbers.slt`; [lists-of-functions](lists-of-functions.md) |
+| A float cast to `NUMERIC` kept digits that PostgreSQL drops, one cast to `REAL` overflowed to `Infinity`, `nullif` dropped the sign of a zero, and `pg_size_pretty` mishandled negative sizes. | Wrong last digits, or no error | Edge values | `oracle/edges/numbers.txt` and `system.txt` |

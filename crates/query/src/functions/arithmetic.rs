@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, AsArray, Datum, Decimal128Array, IntervalMonthDayNanoArray};
+use datafusion::arrow::array::{ArrayRef, AsArray, Datum, Decimal128Array, Float64Array, IntervalMonthDayNanoArray};
 use datafusion::arrow::compute::kernels::numeric;
 use datafusion::arrow::datatypes::{
     DataType, Decimal128Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, i256,
@@ -58,6 +58,17 @@ pub(crate) static ONE_NAN: Shared = Shared::new(|| {
     )
 });
 
+/// DataFusion's `nullif` drops the sign of a zero.
+pub(crate) static FLOAT_NULLIF: Shared = Shared::new(|| {
+    Function::udf("float_nullif", Nulls::Whenever, same_type, |call| {
+        let (values, others) = (call.array_as(0, &DataType::Float64)?, call.array_as(1, &DataType::Float64)?);
+        let pairs = values.as_primitive::<Float64Type>().iter().zip(others.as_primitive::<Float64Type>());
+        let is_equal = |a: f64, b: f64| a == b || (a.is_nan() && b.is_nan());
+        let kept = pairs.map(|(value, other)| value.filter(|&a| !other.is_some_and(|b| is_equal(a, b))));
+        plain(&(Arc::new(kept.collect::<Float64Array>()) as ArrayRef), call.result_type())
+    })
+});
+
 /// Arrow keeps only four more places than the dividend has, and truncates.
 pub(crate) static NUMERIC_DIV: Shared = Shared::new(|| {
     let returns = |types: &[&DataType]| rounded_type(types, |dividend, _| dividend);
@@ -81,7 +92,7 @@ pub(crate) static INTERVAL_DIV: Shared = Shared::new(|| scale_interval("interval
 
 pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
     let exact = [&CHECKED_ADD, &CHECKED_SUB, &CHECKED_MUL, &NUMERIC_DIV, &NUMERIC_MUL];
-    let others = [&FLOAT_DIV, &ONE_NAN, &INTERVAL_MUL, &INTERVAL_DIV];
+    let others = [&FLOAT_DIV, &FLOAT_NULLIF, &ONE_NAN, &INTERVAL_MUL, &INTERVAL_DIV];
     exact.into_iter().chain(others).map(|function| Arc::clone(function)).collect()
 }
 

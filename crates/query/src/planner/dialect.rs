@@ -172,6 +172,10 @@ impl Dialect<'_> {
                 }
                 None
             }
+            // The parser takes this keyword for a column.
+            Expr::Identifier(word) if word.quote_style.is_none() && name_of(word) == "current_role" => {
+                self.moment.settings().variables.get("session_authorization").map(string)
+            }
             Expr::UnaryOp { op, expr } => listed::respell_prefix(op, expr),
             Expr::Case { conditions, else_result, .. } => {
                 conditions.iter_mut().map(|when| &mut when.result).chain(else_result.as_deref_mut()).for_each(narrow);

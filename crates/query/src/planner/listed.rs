@@ -8,7 +8,9 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result as DataFusionResult};
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::logical_expr::{Expr, ExprSchemable};
-use datafusion::sql::sqlparser::ast::{self, BinaryOperator, CastKind, TableFactor, UnaryOperator, VisitMut, VisitorMut};
+use datafusion::sql::sqlparser::ast::{
+    self, BinaryOperator, CastKind, TableFactor, UnaryOperator, VisitMut, VisitorMut,
+};
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};

@@ -165,7 +165,9 @@ impl<'a> Relations<'a> {
         };
         let argument =
             super::strict::apply_to(simplifier.coerce(argument, &nothing)?, &nothing, &self.settings.time_zone)?;
-        simplifier.simplify(argument)
+        // DataFusion's table functions know only the null that has no type.
+        let argument = simplifier.simplify(argument)?;
+        Ok(if argument.as_literal().is_some_and(ScalarValue::is_null) { lit(ScalarValue::Null) } else { argument })
     }
 }
 

@@ -16,7 +16,7 @@ use itertools::Itertools;
 
 use super::{ordering, rewrite};
 use crate::error::to_datafusion;
-use crate::functions::arithmetic::{CHECKED_ADD, CHECKED_MUL, CHECKED_SUB, FLOAT_DIV, ONE_NAN};
+use crate::functions::arithmetic::{CHECKED_ADD, CHECKED_MUL, CHECKED_SUB, FLOAT_DIV, FLOAT_NULLIF, ONE_NAN};
 use crate::functions::casts::{NAMED_CAST, PG_CAST, TYPED_CASE};
 use crate::functions::guards::{KNOWN_IN_ZONE, WITHIN_MEMORY};
 use crate::types::{TimeZone, convert};
@@ -84,6 +84,9 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
         }
         Expr::ScalarFunction(mut call) if call.func == *NAMED_CAST || call.func == *TYPED_CASE => {
             call.args.swap_remove(0)
+        }
+        Expr::ScalarFunction(call) if call.name() == "nullif" && call.args[0].get_type(schema)?.is_floating() => {
+            FLOAT_NULLIF.call(call.args)
         }
         Expr::ScalarFunction(call) => in_zone(Expr::ScalarFunction(bounded(call, schema)?), schema, zone)?,
         Expr::AggregateFunction(mut call) if ["sum", "avg"].contains(&call.func.name()) && !call.params.distinct => {

@@ -90,14 +90,7 @@ pub(crate) fn function(name: &str, catalog: Arc<Catalog>) -> Option<Arc<ScalarUD
             Some(format!("CREATE UNIQUE INDEX {0}_pkey ON public.{0} USING hash ({1})", table.name, key_columns(table)))
         }),
         "pg_get_viewdef" => by_oid("pg_get_viewdef", move |oid| Some(view_of(&catalog, oid)?.1.to_owned())),
-        "pg_size_pretty" => by_oid("pg_size_pretty", |bytes| {
-            let unit = (0..4).take_while(|&unit| bytes >> (10 * unit) >= 10 * 1024).count();
-            Some(format!(
-                "{} {}",
-                (bytes as f64 / (1_u64 << (10 * unit)) as f64).round(),
-                ["bytes", "kB", "MB", "GB", "TB"][unit]
-            ))
-        }),
+        "pg_size_pretty" => by_oid("pg_size_pretty", |bytes| Some(pretty_size(bytes))),
         "pg_table_size" | "pg_relation_size" | "pg_total_relation_size" => Function::stable(
             "pg_table_size",
             Nulls::Whenever,
@@ -133,6 +126,14 @@ pub(crate) fn function(name: &str, catalog: Arc<Catalog>) -> Option<Arc<ScalarUD
         }),
         _ => return None,
     })
+}
+
+/// In the smallest unit of which, when rounded, there are fewer than 10,240.
+fn pretty_size(bytes: i64) -> String {
+    const UNITS: [&str; 6] = ["bytes", "kB", "MB", "GB", "TB", "PB"];
+    let rounded = |unit: usize| (bytes.unsigned_abs() + (1 << (10 * unit)) / 2) >> (10 * unit);
+    let unit = (0..UNITS.len() - 1).take_while(|&unit| rounded(unit) >= 10 * 1024).count();
+    format!("{}{} {}", if bytes < 0 { "-" } else { "" }, rounded(unit), UNITS[unit])
 }
 
 fn other_form(types: &[&DataType]) -> Option<DataType> {

@@ -47,7 +47,7 @@ fn arithmetic(list: &mut List) {
     list.operator("+ - * /").native(Type::NUMBERS, Type::NUMBERS);
     list.operator("%").native(EXACT, EXACT);
     list.operator("-").native_prefix(Type::NUMBERS);
-    list.internal("checked_add checked_sub checked_mul numeric_div numeric_mul float_div one_nan")
+    list.internal("checked_add checked_sub checked_mul numeric_div numeric_mul float_div float_nullif one_nan")
         .scalars(arithmetic::all());
 
     let abs = list.postgres("abs").delegate(&[Numeric], LIKE_ARGUMENT, math::abs());
