@@ -46,4 +46,6 @@ Silt does not follow it, and the cases avoid such values.
 - Checking names first broke psql's `\d`. Its queries of catalogs that are always empty name functions that Silt lacks,
   and had never been planned. They are now emptied before the check.
 - PostgreSQL's rules refuse `repeat('x', n)` if `n` is a `BIGINT`, and in Silt the values of `generate_series` are. So a
-  `BIGINT` is taken for an `INT` when nothing else fits.
+  `BIGINT` is taken for an `INT` when nothing else fits. For the same reason a float is taken for a `NUMERIC`: the first
+  version refused `round(stddev(x), 2)`.
+- We blamed DataFusion for `nullif` dropping the sign of `-0`. It was our own planner, which added 0 to compare floats.

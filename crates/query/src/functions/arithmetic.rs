@@ -28,17 +28,8 @@ pub(crate) static CHECKED_ADD: Shared = Shared::new(|| checked("checked_add", nu
 pub(crate) static CHECKED_SUB: Shared = Shared::new(|| checked("checked_sub", numeric::sub));
 pub(crate) static CHECKED_MUL: Shared = Shared::new(|| checked("checked_mul", numeric::mul));
 
-/// Arrow divides floats by zero without complaint.
-pub(crate) static FLOAT_DIV: Shared = Shared::new(|| {
-    Function::udf("float_div", Nulls::IfAnyArgumentIs, same_type, |call| {
-        let (dividends, divisors) = (call.array_as(0, &DataType::Float64)?, call.array_as(1, &DataType::Float64)?);
-        let mut pairs = dividends.as_primitive::<Float64Type>().iter().zip(divisors.as_primitive::<Float64Type>());
-        if pairs.any(|(dividend, divisor)| divisor == Some(0.0) && dividend.is_some_and(|it| !it.is_nan())) {
-            return Err(division_by_zero());
-        }
-        operate(call, numeric::div)
-    })
-});
+pub(crate) static FLOAT_DIV: Shared = Shared::new(|| float_division("float_div", numeric::div));
+pub(crate) static FLOAT_REM: Shared = Shared::new(|| float_division("float_rem", numeric::rem));
 
 /// Arrow orders a NaN by its sign, which for `Infinity * 0` is negative. PostgreSQL's are all the greatest.
 pub(crate) static ONE_NAN: Shared = Shared::new(|| {
@@ -58,7 +49,7 @@ pub(crate) static ONE_NAN: Shared = Shared::new(|| {
     )
 });
 
-/// DataFusion's `nullif` drops the sign of a zero.
+/// DataFusion's `nullif` compares the bits of floats, and so tells `-0` from `0`.
 pub(crate) static FLOAT_NULLIF: Shared = Shared::new(|| {
     Function::udf("float_nullif", Nulls::Whenever, same_type, |call| {
         let (values, others) = (call.array_as(0, &DataType::Float64)?, call.array_as(1, &DataType::Float64)?);
@@ -92,7 +83,7 @@ pub(crate) static INTERVAL_DIV: Shared = Shared::new(|| scale_interval("interval
 
 pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
     let exact = [&CHECKED_ADD, &CHECKED_SUB, &CHECKED_MUL, &NUMERIC_DIV, &NUMERIC_MUL];
-    let others = [&FLOAT_DIV, &FLOAT_NULLIF, &ONE_NAN, &INTERVAL_MUL, &INTERVAL_DIV];
+    let others = [&FLOAT_DIV, &FLOAT_REM, &FLOAT_NULLIF, &ONE_NAN, &INTERVAL_MUL, &INTERVAL_DIV];
     exact.into_iter().chain(others).map(|function| Arc::clone(function)).collect()
 }
 
@@ -100,6 +91,18 @@ type Kernel = fn(&dyn Datum, &dyn Datum) -> Result<ArrayRef, ArrowError>;
 
 fn checked(name: &'static str, kernel: Kernel) -> Arc<ScalarUDF> {
     Function::udf(name, Nulls::IfAnyArgumentIs, same_type, move |call| operate(call, kernel))
+}
+
+/// Arrow divides floats by zero without complaint.
+fn float_division(name: &'static str, kernel: Kernel) -> Arc<ScalarUDF> {
+    Function::udf(name, Nulls::IfAnyArgumentIs, same_type, move |call| {
+        let (dividends, divisors) = (call.array_as(0, &DataType::Float64)?, call.array_as(1, &DataType::Float64)?);
+        let mut pairs = dividends.as_primitive::<Float64Type>().iter().zip(divisors.as_primitive::<Float64Type>());
+        if pairs.any(|(dividend, divisor)| divisor == Some(0.0) && dividend.is_some_and(|it| !it.is_nan())) {
+            return Err(division_by_zero());
+        }
+        operate(call, kernel)
+    })
 }
 
 fn same_type(types: &[&DataType]) -> Option<DataType> {

@@ -20,6 +20,7 @@ use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
+use super::arithmetic::QUOTIENT_SCALE;
 use super::lists::Kind;
 use super::signature::{self, Type};
 use super::{Call, Function, Nulls};
@@ -207,13 +208,14 @@ impl Argument<'_> {
         Type::of_argument(&self.ty, self.literal)
     }
 
-    /// The decimal type that holds its values exactly.
+    /// The decimal type that holds its values, exactly unless they are floats.
     fn as_decimal(&self) -> Result<DataType> {
         Ok(match (&self.ty, self.literal) {
             (DataType::Decimal128(..), _) => self.ty.clone(),
             (_, Some(ScalarValue::Utf8(Some(text)))) => {
                 DataType::Decimal128(38, Decimal::from_text(text.as_bytes())?.scale as i8)
             }
+            (ty, _) if ty.is_floating() => DataType::Decimal128(38, QUOTIENT_SCALE),
             _ => DataType::Decimal128(20, 0),
         })
     }

@@ -6,7 +6,8 @@
 //! `gcd(1, '2')` is `gcd(int4, int4)`, and `length('a')` is `length(text)`.
 //!
 //! There is one addition. Some values are `BIGINT`s in Silt and `INT`s in PostgreSQL, such as those of
-//! `generate_series`. So if nothing else fits, a `BIGINT` is taken for an `INT`, and must then be small enough.
+//! `generate_series`. Some are floats here and `NUMERIC`s there, such as a `stddev` of integers. So if nothing else fits,
+//! a `BIGINT` is taken for an `INT` and a float for a `NUMERIC`, and must then be small enough.
 
 use std::fmt;
 
@@ -125,6 +126,15 @@ impl Type {
         }
     }
 
+    /// What PostgreSQL may have where Silt has this type.
+    fn narrowed(self) -> Self {
+        match self {
+            Self::Int8 => Self::Int4,
+            Self::Float4 | Self::Float8 => Self::Numeric,
+            _ => self,
+        }
+    }
+
     fn is_preferred(self) -> bool {
         matches!(self, Self::Bool | Self::Float8 | Self::Text | Self::TimestampTz | Self::Interval)
     }
@@ -173,7 +183,7 @@ pub(super) fn best<'a>(
         .enumerate()
         .filter_map(|(place, parameters)| Some((place, spread(parameters, arguments.len())?)))
         .collect();
-    let narrowed: Vec<_> = arguments.iter().map(|&ty| if ty == Type::Int8 { Type::Int4 } else { ty }).collect();
+    let narrowed: Vec<_> = arguments.iter().map(|ty| ty.narrowed()).collect();
     let fits = |(_, parameters): &&Candidate| count(arguments, parameters, Type::converts_to) == arguments.len();
     let fits_if_narrowed =
         |(_, parameters): &&Candidate| count(&narrowed, parameters, Type::converts_to) == arguments.len();

@@ -3,11 +3,12 @@
 //! Names are checked in the text, before the planner adds calls of internal functions. Types are checked in the plan.
 
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::{DFSchema, Result as DataFusionResult};
+use datafusion::common::{DFSchema, Result as DataFusionResult, ScalarValue};
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
-use datafusion::logical_expr::{Expr, ExprSchemable};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator};
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, CastKind, TableFactor, UnaryOperator, VisitMut, VisitorMut,
 };
@@ -109,10 +110,9 @@ pub(super) fn respell_prefix(op: &UnaryOperator, operand: &mut ast::Expr) -> Opt
 /// Checks one expression of DataFusion's first plan, and chooses the overload of a call.
 pub(super) fn resolve(expr: Expr, schema: &DFSchema) -> DataFusionResult<Expr> {
     match expr {
-        Expr::ScalarFunction(call) => match Overloads::of(&call.func) {
-            Some(overloads) => overloads.resolve(call.args, schema),
-            None => Ok(Expr::ScalarFunction(call)),
-        },
+        Expr::ScalarFunction(call) if let Some(overloads) = Overloads::of(&Arc::clone(&call.func)) => {
+            overloads.resolve(call.args, schema)
+        }
         Expr::Cast(ref cast) => {
             if let Ok(from) = cast.expr.get_type(schema) {
                 check_cast(&from, cast.field.data_type()).map_err(to_datafusion)?;
@@ -146,12 +146,40 @@ fn check_operands(expr: &Expr, schema: &DFSchema) -> DataFusionResult<()> {
         Expr::Negative(operand) => check("-", &[operand]),
         Expr::Like(like) => check(if like.case_insensitive { "~~*" } else { "~~" }, &[&like.expr, &like.pattern]),
         Expr::Between(range) => [&range.low, &range.high].iter().try_for_each(|end| check("<=", &[&range.expr, end])),
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::IsDistinctFrom | Operator::IsNotDistinctFrom, right }) => {
+            check("=", &[left, right])
+        }
+        Expr::Case(case) => {
+            if let Some(subject) = &case.expr {
+                case.when_then_expr.iter().try_for_each(|(when, _)| check("=", &[subject, when]))?;
+            }
+            check_alike(case.when_then_expr.iter().map(|(_, then)| &**then).chain(case.else_expr.as_deref()), schema)
+        }
+        Expr::ScalarFunction(call)
+            if ["coalesce", "nullif", "greatest", "least", "make_array"].contains(&call.name()) =>
+        {
+            check_alike(call.args.iter(), schema)
+        }
         Expr::InList(within) => {
             let unlike = within.list.iter().dedup_by(|a, b| a.get_type(schema).ok() == b.get_type(schema).ok());
             unlike.into_iter().try_for_each(|item| check("=", &[&within.expr, item]))
         }
         _ => Ok(()),
     }
+}
+
+fn check_alike<'a>(values: impl Iterator<Item = &'a Expr>, schema: &DFSchema) -> DataFusionResult<()> {
+    let is_quoted = |value: &Expr| matches!(value, Expr::Literal(ScalarValue::Utf8(_), _));
+    check_common_type(&values.filter(|value| !is_quoted(value)).flat_map(|value| value.get_type(schema)).collect_vec())
+}
+
+/// Values that share a column must all convert implicitly to the type of one of them.
+pub(super) fn check_common_type(types: &[DataType]) -> DataFusionResult<()> {
+    let known = types.iter().filter(|ty| !ty.is_null());
+    let Some(widest) = known.clone().max_by_key(|ty| Type::of(ty)) else { return Ok(()) };
+    let Some(other) = known.into_iter().find(|ty| !Type::of(ty).converts_to(Type::of(widest))) else { return Ok(()) };
+    let message = format!("types {} and {} cannot be matched", PgType::of(other), PgType::of(widest));
+    Err(to_datafusion(Error::invalid(SqlState::DATATYPE_MISMATCH, message)))
 }
 
 /// Whether an operator stays DataFusion's for these operands. It is an error if it is not listed for them.

@@ -319,6 +319,7 @@ fn align_union(union: Union, is_stale: &mut bool) -> Result<LogicalPlan> {
         };
         let columns: Vec<_> = union.inputs.iter().map(|input| column(input)).collect();
         let known: Vec<_> = columns.iter().filter(|(_, literal)| literal.is_none()).map(|(ty, _)| ty.clone()).collect();
+        listed::check_common_type(&known)?;
         for (row, (ty, literal)) in rows.iter_mut().zip(&columns) {
             if let Some(target) = target(ty, literal.as_deref(), &known, Use::Chosen)?.filter(|target| target != ty) {
                 let (table, name) = row[index].qualified_name();

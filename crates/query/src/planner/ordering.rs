@@ -143,9 +143,6 @@ pub(super) fn compare_by_keys(mut expr: Expr, schema: &DFSchema) -> Result<Expr>
             if of_intervals(&call.args) {
                 return choose_interval(call, schema);
             }
-            if call.name() == "nullif" {
-                by_keys(&mut call.args, schema)?;
-            }
         }
         Expr::AggregateFunction(call) => {
             let params = &mut call.params;

@@ -16,7 +16,9 @@ use itertools::Itertools;
 
 use super::{ordering, rewrite};
 use crate::error::to_datafusion;
-use crate::functions::arithmetic::{CHECKED_ADD, CHECKED_MUL, CHECKED_SUB, FLOAT_DIV, FLOAT_NULLIF, ONE_NAN};
+use crate::functions::arithmetic::{
+    CHECKED_ADD, CHECKED_MUL, CHECKED_SUB, FLOAT_DIV, FLOAT_NULLIF, FLOAT_REM, ONE_NAN,
+};
 use crate::functions::casts::{NAMED_CAST, PG_CAST, TYPED_CASE};
 use crate::functions::guards::{KNOWN_IN_ZONE, WITHIN_MEMORY};
 use crate::types::{TimeZone, convert};
@@ -47,7 +49,7 @@ pub(super) fn apply_to(root: Expr, schema: &DFSchema, zone: &TimeZone) -> Result
 fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
     use Operator::*;
     Ok(match expr {
-        Expr::BinaryExpr(BinaryExpr { left, op: op @ (Plus | Minus | Multiply | Divide), right }) => {
+        Expr::BinaryExpr(BinaryExpr { left, op: op @ (Plus | Minus | Multiply | Divide | Modulo), right }) => {
             let (a, b) = (type_of(&left, schema)?, type_of(&right, schema)?);
             match op {
                 Plus if a.is_integer() && a == b => CHECKED_ADD.call(vec![*left, *right]),
@@ -56,6 +58,7 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
                 Divide if a.is_floating() && a == b => {
                     ONE_NAN.call(vec![FLOAT_DIV.call(vec![any_nan(*left), any_nan(*right)])])
                 }
+                Modulo if a.is_floating() && a == b => ONE_NAN.call(vec![FLOAT_REM.call(vec![*left, *right])]),
                 _ if a.is_floating() && a == b => ONE_NAN.call(vec![binary_expr(any_nan(*left), op, any_nan(*right))]),
                 _ if matches!((&a, &b), (DataType::Interval(_), _) | (_, DataType::Interval(_))) => {
                     in_zone(Expr::BinaryExpr(BinaryExpr { left, op, right }), schema, zone)?

@@ -47,8 +47,10 @@ fn arithmetic(list: &mut List) {
     list.operator("+ - * /").native(Type::NUMBERS, Type::NUMBERS);
     list.operator("%").native(EXACT, EXACT);
     list.operator("-").native_prefix(Type::NUMBERS);
-    list.internal("checked_add checked_sub checked_mul numeric_div numeric_mul float_div float_nullif one_nan")
-        .scalars(arithmetic::all());
+    list.internal(
+        "checked_add checked_sub checked_mul numeric_div numeric_mul float_div float_rem float_nullif one_nan",
+    )
+    .scalars(arithmetic::all());
 
     let abs = list.postgres("abs").delegate(&[Numeric], LIKE_ARGUMENT, math::abs());
     for ty in [Int2, Int4, Int8, Float4, Float8] {
