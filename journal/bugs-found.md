@@ -51,6 +51,7 @@ each new one, at the end. Bugs that were planted on purpose are not here.
 | Raft purges nothing while it streams to a follower from before the purge point, and every checkpoint moved that point on. | With one slow follower the leader's log grew to 25 GB against a budget of 11, and filled its disk. | A load of 2 billion rows on VMs | That stream is broken, and the follower gets an image. `a_follower_that_falls_ever_further_behind…` |
 | Fetches of tombstones that waited for one another polled the one before once for each part, so behind a slow read the polls multiplied at every link. | A query node spun for minutes, and held up every query that used it. | 200 query nodes on 2 billion rows | A load is polled only when it has been woken. `loads_that_wait_behind_a_slow_one_do_not_poll_it_again_and_again`; [two-hundred-nodes](two-hundred-nodes.md) |
 | A lone `UPDATE` checked its rows again by key, and took a row whose key another statement had changed for a deleted one. | It skipped the row: an increment was not made. | The audit's third round, with no fault | The catalog says when a table's keys last changed, and the statement starts over. `an_update_follows_rows_whose_keys_change` |
+| DataFusion's `array_remove` and `array_replace` changed one element, its base64 had no padding, its patterns took the first alternative, `\|\|` joined `JSONB` as text, and a cast of an array truncated its elements. | Wrong answers | PostgreSQL's regression queries, and reading | `strings.slt`; [the journal](text-patterns-and-json.md) |
 | DataFusion counted `t.*` as `*`, compared rows as structs, typed a `CASE` by its first branch, cast `lag`'s default to the value's type, merged grouping keys with one expression, and misjudged NaN and constants in statistics. | Wrong answers | PostgreSQL's regression queries | `rows.slt`, `structure.slt`, `grouping.slt`, `aggregates.slt`; [rows-frames-and-grouping-sets](rows-frames-and-grouping-sets.md) |
 | It let a `RANGE` bound that overflows take in the nulls, rounded each round of a recursive query, took `DISTINCT ON (2)` for a constant, and ignored `DISTINCT` in a grouped `bit_xor` and `FILTER` on a scalar function. | Wrong answers | Awkward queries, written by hand | `windows.slt` and the same |
 | The tables of clock changes end in 2099, and every later instant had that December's offset. | Times an hour out | Random queries | Later years borrow a year with the same weekdays; what Arrow computes is refused. `types.slt` |

@@ -19,7 +19,7 @@ pub use self::distributed::{Distribute, Distribution};
 pub use self::engine::{Description, Engine, EngineSettings, Query, QuerySettings, Rows, Scope, Sql, arrow_schema};
 pub use self::fused::Reuse;
 pub use self::planner::generic::PlanCacheMode;
-pub use self::planner::{ResultColumn, parse};
+pub use self::planner::{ResultColumn, TypedRows, parse};
 pub use self::types::{Parameter, PgType, TimeZone};
 
 /// The name of the one database.

@@ -41,20 +41,26 @@ pub(crate) static AS_TIME: Shared = Shared::new(|| {
     Function::udf("as_time", Nulls::IfFirstArgumentIs, returns, cast_to_result)
 });
 
+pub(crate) static TO_JSON: Shared = Shared::new(|| to_json("json", ColumnType::Json));
+pub(crate) static TO_JSONB: Shared = Shared::new(|| to_json("jsonb", ColumnType::Jsonb));
+
+fn to_json(name: &'static str, ty: ColumnType) -> Arc<ScalarUDF> {
+    let returns =
+        |types: &[&DataType]| matches!(types, [ty] if ty.is_string() || ty.is_null()).then_some(DataType::Utf8View);
+    Function::udf(name, Nulls::IfFirstArgumentIs, returns, move |call| {
+        convert(&call.array(0)?, ty.into(), &call.zone()?)
+    })
+}
+
 pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
     let text = |types: &[&DataType]| (types.len() == 1).then_some(DataType::Utf8View);
-    let to_json = |name, ty: ColumnType| {
-        Function::udf(name, Nulls::IfFirstArgumentIs, text, move |call| {
-            convert(&call.array(0)?, ty.into(), &call.zone()?)
-        })
-    };
     vec![
         Arc::clone(&PG_CAST),
         Arc::clone(&NAMED_CAST),
         Arc::clone(&TYPED_CASE),
         Arc::clone(&AS_TIME),
-        to_json("json", ColumnType::Json),
-        to_json("jsonb", ColumnType::Jsonb),
+        Arc::clone(&TO_JSON),
+        Arc::clone(&TO_JSONB),
         Function::udf("numeric", Nulls::IfFirstArgumentIs, any_numeric, cast_to_result),
         Function::udf("timezone", Nulls::IfAnyArgumentIs, other_timestamp, at_time_zone),
         Function::udf(

@@ -13,16 +13,22 @@ use super::{Function, Nulls, Shared};
 use crate::types::TimeZone;
 
 /// The most that one function may build for one batch. Memory pools do not see these allocations.
-const MAX_BATCH_BYTES: f64 = (256 << 20) as f64;
+const MAX_BATCH_BYTES: usize = 256 << 20;
+
+/// Fails before a function builds more than that.
+pub(super) fn check_size(bytes: usize) -> silt_core::Result<()> {
+    if bytes > MAX_BATCH_BYTES {
+        return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "the requested length is too large"));
+    }
+    Ok(())
+}
 
 /// `within_memory(value, bytes)`: the value, unless the bytes of the batch's rows add up to too many.
 pub(crate) static WITHIN_MEMORY: Shared = Shared::new(|| {
     Function::udf("within_memory", Nulls::IfFirstArgumentIs, first_of_two, |call| {
         let bytes = call.array_as(1, &DataType::Float64)?;
         let bytes: f64 = bytes.as_primitive::<Float64Type>().iter().flatten().map(|bytes| bytes.max(0.0)).sum();
-        if bytes > MAX_BATCH_BYTES {
-            return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "the requested length is too large"));
-        }
+        check_size(bytes as usize)?;
         call.array(0)
     })
 });

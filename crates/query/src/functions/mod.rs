@@ -9,6 +9,7 @@
 
 pub(crate) mod aggregates;
 pub(crate) mod arithmetic;
+pub(crate) mod arrays;
 pub(crate) mod bitmaps;
 pub(crate) mod casts;
 pub(crate) mod corrected;
@@ -19,10 +20,12 @@ pub(crate) mod lists;
 mod numbers;
 pub(crate) mod overloads;
 pub(crate) mod records;
+mod regex;
 mod rowwise;
 pub(crate) mod signature;
 mod sliding;
 pub(crate) mod sum;
+mod text;
 
 use std::cell::OnceCell;
 use std::fmt;

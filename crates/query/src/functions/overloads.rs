@@ -41,6 +41,12 @@ pub(super) enum Body {
     Native,
 }
 
+impl Overload {
+    pub(super) fn kernel(&self) -> Option<&ScalarUDF> {
+        if let Body::Kernel(function) = &self.body { Some(function) } else { None }
+    }
+}
+
 /// The type of an overload's result. A bare `Array` or `Element` is that of the call's arguments.
 #[derive(Clone, Copy)]
 pub(crate) struct Returns {
@@ -120,6 +126,20 @@ impl Overloads {
         Ok(matches!(self.choose(&operands).map_err(to_datafusion)?.body, Body::Native))
     }
 
+    pub(crate) fn mentions_json(&self) -> bool {
+        let mut types =
+            self.all.iter().flat_map(|overload| overload.parameters.iter().chain([&overload.returns.shown]));
+        types.any(|ty| matches!(ty, Type::Json | Type::Jsonb))
+    }
+
+    /// The parameter that each of these arguments is for, and the type of the result.
+    pub(crate) fn signature_for(&self, exprs: &[Expr], schema: &DFSchema) -> DataFusionResult<(Vec<Type>, Type)> {
+        let given: Vec<_> = exprs.iter().map(|expr| argument(expr, schema)).try_collect()?;
+        let overload = self.choose(&given).map_err(to_datafusion)?;
+        let parameters = signature::spread(&overload.parameters, given.len()).expect("it was chosen for these");
+        Ok((parameters, overload.returns.shown))
+    }
+
     /// What to compute in place of a call.
     pub(crate) fn resolve(&self, exprs: Vec<Expr>, schema: &DFSchema) -> DataFusionResult<Expr> {
         let given: Vec<_> = exprs.iter().map(|expr| argument(expr, schema)).try_collect()?;
@@ -169,6 +189,9 @@ impl Overloads {
         };
         let convert = |(&parameter, argument): (&Type, &Argument<'_>)| match (parameter, argument.listed_type()) {
             (Type::Numeric, _) => argument.as_decimal(),
+            (Type::TextArray, Type::Array) if PgType::of(&argument.ty).base != PgType::TEXT.base => {
+                Err(self.refusal(SqlState::UNDEFINED_FUNCTION, "does not exist", given))
+            }
             (Type::Any, Type::Int4) => Ok(DataType::Int32),
             (Type::Any | Type::Record, given) if given != Type::Unknown => Ok(argument.ty.clone()),
             _ => Ok(arrow(parameter)),

@@ -3,10 +3,12 @@
 //! A row in which any argument is null gives null, and the function is not called for it. The function may return an
 //! `Option` to give null itself.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{
-    Array, ArrayRef, AsArray, BinaryArray, BooleanArray, PrimitiveArray, StringViewArray, make_array,
+    Array, ArrayRef, AsArray, BinaryArray, BooleanArray, ListBuilder, PrimitiveArray, StringViewArray,
+    StringViewBuilder, make_array,
 };
 use datafusion::arrow::buffer::{NullBuffer, ScalarBuffer};
 use datafusion::arrow::datatypes::{
@@ -16,6 +18,9 @@ use datafusion::arrow::datatypes::{
 use silt_core::Result;
 
 use super::Call;
+use super::guards::check_size;
+use super::overloads::{Argument, Returns};
+use super::signature::Type;
 use crate::error::from_arrow;
 
 /// A Rust type that an argument is read as. A date is an `i32`, a time or timestamp an `i64`, and a decimal an `i128`.
@@ -75,17 +80,116 @@ impl<'a> Input<'a> for &'a [u8] {
     }
 }
 
+impl Output for bool {
+    fn collect(rows: impl Iterator<Item = Result<Option<Self>>>, _: &DataType) -> Result<ArrayRef> {
+        Ok(Arc::new(rows.collect::<Result<BooleanArray>>()?))
+    }
+}
+
 macro_rules! collected {
     ($($native:ty: $array:ty),*) => {$(
         impl Output for $native {
             fn collect(rows: impl Iterator<Item = Result<Option<Self>>>, _: &DataType) -> Result<ArrayRef> {
+                let mut built_bytes = 0;
+                let rows = rows.map(|row| {
+                    let value = row?;
+                    built_bytes += value.as_ref().map_or(0, |value| value.len());
+                    check_size(built_bytes).map(|()| value)
+                });
                 Ok(Arc::new(rows.collect::<Result<$array>>()?))
             }
         }
     )*};
 }
 
-collected!(bool: BooleanArray, String: StringViewArray, &str: StringViewArray, Vec<u8>: BinaryArray, &[u8]: BinaryArray);
+collected!(String: StringViewArray, &str: StringViewArray, Cow<'_, str>: StringViewArray, Vec<u8>: BinaryArray, &[u8]: BinaryArray);
+
+/// A `TEXT[]` of one dimension.
+pub(super) type TextArray<'a> = Vec<Option<&'a str>>;
+
+pub(super) const TEXT_ARRAY: Returns = Returns::computed(Type::TextArray, text_array_type);
+/// Several arrays, of which the planner makes one row each.
+pub(super) const TEXT_ARRAYS: Returns =
+    Returns::computed(Type::TextArray, |arguments| DataType::new_list(text_array_type(arguments), true));
+
+pub(super) fn text_array_type(_: &[Argument<'_>]) -> DataType {
+    DataType::new_list(DataType::Utf8View, true)
+}
+
+impl<'a> Input<'a> for TextArray<'a> {
+    fn reader(array: &'a ArrayRef) -> impl Fn(usize) -> Self {
+        let offsets = array.as_list::<i32>().value_offsets();
+        let texts = array.as_list::<i32>().values().as_string_view();
+        let text = move |index: i32| texts.is_valid(index as usize).then(|| texts.value(index as usize));
+        move |row| (offsets[row]..offsets[row + 1]).map(text).collect()
+    }
+}
+
+impl<T: AsRef<str>> Output for Vec<Option<T>> {
+    fn collect(rows: impl Iterator<Item = Result<Option<Self>>>, _: &DataType) -> Result<ArrayRef> {
+        let mut arrays = ListBuilder::new(StringViewBuilder::new());
+        for row in rows {
+            arrays.append_option(row?);
+        }
+        Ok(Arc::new(arrays.finish()))
+    }
+}
+
+impl Output for Vec<TextArray<'_>> {
+    fn collect(rows: impl Iterator<Item = Result<Option<Self>>>, _: &DataType) -> Result<ArrayRef> {
+        let mut sets = ListBuilder::new(ListBuilder::new(StringViewBuilder::new()));
+        for row in rows {
+            sets.append_option(row?.map(|arrays| arrays.into_iter().map(Some)));
+        }
+        Ok(Arc::new(sets.finish()))
+    }
+}
+
+/// The arguments of one row, for a function that has optional ones. The `optional_` methods give `None` for an argument
+/// that is null or was left out, and the others give an empty text or zero.
+#[derive(Clone, Copy)]
+pub(crate) struct Row<'a> {
+    call: &'a Call,
+    pub index: usize,
+}
+
+impl<'a> Row<'a> {
+    fn valid(self, argument: usize) -> Option<&'a ArrayRef> {
+        self.call.arrays.get(argument)?.get().filter(|array| array.is_valid(self.index))
+    }
+
+    pub(super) fn argument_count(self) -> usize {
+        self.call.argument_count()
+    }
+
+    pub(super) fn optional_text(self, argument: usize) -> Option<&'a str> {
+        Some(self.valid(argument)?.as_string_view().value(self.index))
+    }
+
+    pub(super) fn optional_int(self, argument: usize) -> Option<i64> {
+        Some(self.valid(argument)?.as_primitive::<Int32Type>().value(self.index).into())
+    }
+
+    pub(super) fn optional_bool(self, argument: usize) -> Option<bool> {
+        Some(self.valid(argument)?.as_boolean().value(self.index))
+    }
+
+    pub(super) fn text(self, argument: usize) -> &'a str {
+        self.optional_text(argument).unwrap_or_default()
+    }
+
+    pub(super) fn int(self, argument: usize) -> i64 {
+        self.optional_int(argument).unwrap_or_default()
+    }
+
+    pub(super) fn bytes(self, argument: usize) -> &'a [u8] {
+        self.valid(argument).map_or(&[], |bytes| bytes.as_binary::<i32>().value(self.index))
+    }
+
+    pub(super) fn text_array(self, argument: usize) -> TextArray<'a> {
+        self.valid(argument).map_or(Vec::new(), |arrays| TextArray::reader(arrays)(self.index))
+    }
+}
 
 impl<T: Output> Output for Option<T> {
     fn collect(rows: impl Iterator<Item = Result<Option<Self>>>, ty: &DataType) -> Result<ArrayRef> {
@@ -112,6 +216,31 @@ impl Call {
         map2(0 a: A, 1 b: B);
         map3(0 a: A, 1 b: B, 2 c: C);
         map4(0 a: A, 1 b: B, 2 c: C, 3 d: D);
+    }
+
+    /// Calls `function` for each row in which no argument is null.
+    pub(crate) fn map_arguments<'a, R: Output>(
+        &'a self,
+        function: impl FnMut(Row<'a>) -> Result<R>,
+    ) -> Result<ArrayRef> {
+        self.map_if_present(self.argument_count(), function)
+    }
+
+    /// Calls `function` for each row in which the first argument is not null.
+    pub(crate) fn map_arguments_if_first<'a, R: Output>(
+        &'a self,
+        function: impl FnMut(Row<'a>) -> Result<R>,
+    ) -> Result<ArrayRef> {
+        self.map_if_present(1, function)
+    }
+
+    fn map_if_present<'a, R: Output>(
+        &'a self,
+        needed: usize,
+        mut function: impl FnMut(Row<'a>) -> Result<R>,
+    ) -> Result<ArrayRef> {
+        let arrays = (0..self.argument_count()).map(|index| self.borrowed_array(index)).collect::<Result<Vec<_>>>()?;
+        self.map_rows(&arrays[..needed], |index| function(Row { call: self, index }))
     }
 
     /// Calls `function` with the number of each row in which none of the arrays is null.

@@ -44,6 +44,8 @@ pub(crate) enum Type {
     /// Any array. All the `Array`s and `Element`s of one call are cast to a common type of element.
     Array,
     Element,
+    /// An array of text, and of nothing else.
+    TextArray,
     /// Any value, which keeps its type.
     Any,
     /// As the last parameter: any number of further arguments like the one before it.
@@ -112,6 +114,7 @@ impl Type {
     /// `None` if it stands for several types. A `Numeric` is given the precision and scale of a plain `NUMERIC`.
     pub(crate) fn concrete(self) -> Option<PgType> {
         match self {
+            Self::TextArray => Some(PgType { is_array: true, ..PgType::TEXT }),
             Self::Interval => Some(BaseType::Interval.into()),
             Self::Time => Some(BaseType::Time.into()),
             _ => PgType::bases().find(|ty| ty.as_column().map(Self::of_column) == Some(self)),
@@ -139,11 +142,17 @@ impl Type {
         matches!(self, Self::Bool | Self::Float8 | Self::Text | Self::TimestampTz | Self::Interval)
     }
 
+    fn is_exactly(self, other: Self) -> bool {
+        self == other || (self, other) == (Self::Array, Self::TextArray)
+    }
+
     /// The list of implicit casts.
     pub(crate) fn converts_to(self, to: Self) -> bool {
         match (self, to) {
             (Self::Unknown, _) | (_, Self::Any | Self::Element) => true,
-            (Self::Time, Self::Interval) | (Self::Text, Self::Json | Self::Jsonb) => true,
+            (Self::Time, Self::Interval) | (Self::Array, Self::TextArray) | (Self::Text, Self::Json | Self::Jsonb) => {
+                true
+            }
             _ => self.category() == to.category() && self <= to,
         }
     }
@@ -155,6 +164,7 @@ impl fmt::Display for Type {
             Self::Record => "record",
             Self::Array => "anyarray",
             Self::Element => "anyelement",
+            Self::TextArray => "text[]",
             Self::Any => "any",
             Self::More => "...",
             _ => self.concrete().map_or("unknown", PgType::name),
@@ -198,9 +208,11 @@ pub(super) fn best<'a>(
         // An operator's unknown operand is first taken to be like the other.
         keep_greatest(&mut left, |parameters| parameters.iter().all(|&ty| Some(ty) == only_known).into());
     }
-    keep_greatest(&mut left, |parameters| count(arguments, parameters, |from, to| from == to));
+    keep_greatest(&mut left, |parameters| count(arguments, parameters, Type::is_exactly));
     keep_greatest(&mut left, |parameters| {
-        count(arguments, parameters, |from, to| from == to || (to.is_preferred() && from.category() == to.category()))
+        count(arguments, parameters, |from, to| {
+            from.is_exactly(to) || (to.is_preferred() && from.category() == to.category())
+        })
     });
     for index in (0..arguments.len()).filter(|&index| arguments[index] == Type::Unknown) {
         keep_greatest(&mut left, |parameters| (parameters[index] == Type::Text).into());

@@ -16,7 +16,7 @@ use super::syntax::{
     arguments, binary, call, cast, data_type, flow, last_name, literal, name_of, null, number, outcome, quoted, string,
     string_in, take,
 };
-use super::{collectors, listed, names, rows, templates, typed};
+use super::{collectors, containers, listed, names, rows, templates, typed};
 use crate::types::convert::array_items;
 use crate::types::input::Decimal;
 use crate::{QuerySettings, system};
@@ -136,6 +136,11 @@ impl VisitorMut for Dialect<'_> {
         ControlFlow::Continue(())
     }
 
+    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        containers::respell_factor(factor);
+        ControlFlow::Continue(())
+    }
+
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         flow(self.respell(expr).map(|respelled| {
             if let Some(respelled) = respelled {
@@ -163,13 +168,6 @@ impl Dialect<'_> {
                     Some("=") => Eq,
                     _ => return Ok(None),
                 };
-                None
-            }
-            // DataFusion takes this one pattern for `IS NOT NULL`, which is never null.
-            Expr::BinaryOp { op: PGRegexMatch | PGRegexIMatch | PGRegexNotMatch | PGRegexNotIMatch, right, .. } => {
-                if string_in(right) == Some(".*") {
-                    **right = string("(.*)");
-                }
                 None
             }
             // The parser takes this keyword for a column.
@@ -207,19 +205,12 @@ impl Dialect<'_> {
             Expr::AtTimeZone { timestamp, time_zone } => Some(call("timezone", [take(time_zone), take(timestamp)])),
             Expr::AnyOp { left, compare_op, right, .. } => quantified(left, compare_op, right, false)?,
             Expr::AllOp { left, compare_op, right } => quantified(left, compare_op, right, true)?,
-            // DataFusion would take the pattern for a regular expression.
-            Expr::SimilarTo { negated, expr, pattern, escape_char } => {
-                let pattern = string_in(pattern).filter(|_| escape_char.is_none());
-                let pattern = pattern.ok_or_else(|| Error::unsupported("SIMILAR TO takes only a literal pattern"))?;
-                let op = if *negated { PGRegexNotMatch } else { PGRegexMatch };
-                Some(binary(take(expr), op, string(templates::similar_to_regex(pattern))))
-            }
             // Text always compares by its bytes.
             Expr::Collate { expr, collation } if ["C", "POSIX", "default"].contains(&&*last_name(collation)) => {
                 Some(take(expr))
             }
             Expr::Function(function) => self.respell_call(function)?,
-            _ => None,
+            _ => containers::respell(expr)?,
         })
     }
 
@@ -272,7 +263,7 @@ impl Dialect<'_> {
                 arguments(function).skip(1).for_each(|time| *time = call("as_time", [take(time)]));
                 None
             }
-            "array_agg" | "percentile_cont" | "percentile_disc" | "mode" => collectors::respell(function),
+            "percentile_cont" | "percentile_disc" | "mode" => collectors::respell(function),
             "string_agg" => collectors::respell(function).or(Some(typed::mark(&mut Expr::Function(function.clone())))),
             "lag" | "lead" => {
                 arguments(function).step_by(2).for_each(narrow);
@@ -289,9 +280,6 @@ impl Dialect<'_> {
                 _ => return Err(Error::unsupported("ARRAY(SELECT …) is not supported; use array_agg")),
             },
             // DataFusion's are unsigned, and would make decimals of the integers beside them.
-            "cardinality" | "array_length" | "array_position" => {
-                Some(cast(Expr::Function(function.clone()), DataType::Int(None)))
-            }
             "row_number" | "rank" | "dense_rank" => {
                 Some(cast(Expr::Function(function.clone()), DataType::BigInt(None)))
             }
@@ -310,7 +298,7 @@ impl Dialect<'_> {
                 arguments(function).for_each(narrow);
                 None
             }
-            _ => None,
+            _ => containers::respell_call(function),
         })
     }
 }
@@ -410,6 +398,13 @@ fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<Expr>> {
         *ty = data_type(&last_name(name))?;
     }
     Ok(match ty {
+        // The number of dimensions is no part of an array's type.
+        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(element, _))
+            if matches!(**element, DataType::Array(_)) =>
+        {
+            *ty = (**element).clone();
+            respell_cast(expr, ty)?
+        }
         DataType::Regclass => Some(call("regclass", [take(expr)])),
         DataType::Custom(name, _) if last_name(name) == "regtype" => Some(call("regtype", [take(expr)])),
         DataType::Custom(name, _) if last_name(name) == "oid" => Some(call("as_oid", [take(expr)])),
@@ -446,7 +441,7 @@ fn with_fraction(field: &str, time: &mut Expr) -> Result<Option<Expr>> {
 fn quantified(left: &mut Expr, op: &BinaryOperator, array: &Expr, is_all: bool) -> Result<Option<Expr>> {
     let is_in = *op == if is_all { BinaryOperator::NotEq } else { BinaryOperator::Eq };
     let list = match array {
-        Expr::Array(array) => array.elem.clone(),
+        Expr::Array(array) if !array.elem.iter().any(|element| matches!(element, Expr::Array(_))) => array.elem.clone(),
         Expr::Cast { expr, data_type: DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item_type, _)), .. }
             if let Some(text) = string_in(expr) =>
         {
@@ -460,10 +455,8 @@ fn quantified(left: &mut Expr, op: &BinaryOperator, array: &Expr, is_all: bool) 
             array_items(text)?.into_iter().map(|item| item.map_or_else(null, string)).collect()
         }
         _ if literal(array) == Some(&Value::Null) => vec![null()],
-        _ if is_in || is_all || matches!(array, Expr::Subquery(_)) => return Ok(None),
-        _ => {
-            return Err(Error::unsupported(format!("{op} ANY takes only a subquery, or an array that is written out")));
-        }
+        Expr::Subquery(_) => return Ok(None),
+        _ => return containers::quantified(left, op, array, is_all).map(Some),
     };
     // The items of an array are values, so a row is compared with them as one.
     rows::make_value(left);

@@ -9,6 +9,7 @@
 //! | [`listed`] | refuses the functions and types that are on no list; later it checks operators and casts, and chooses overloads |
 //! | [`dialect`], [`collectors`] and [`names`] | respell what DataFusion reads differently, and name the columns |
 //! | [`ignored`] | refuses the clauses that DataFusion would ignore |
+//! | [`containers`] | respells patterns, subscripts and set-returning functions |
 //! | [`using`] | turns `USING` into `ON` |
 //! | [`whole_rows`] | makes a column of each `t.*` that is used as a value |
 //! | [`grouping`] | expands `ROLLUP` and `CUBE`, and resolves the positions in them |
@@ -20,6 +21,7 @@
 //! | [`typed`] | gives a `CASE` the type of all its branches, while the plan is built |
 //! | [`allow`] | refuses all but reading |
 //! | [`structure`] and [`frames`] | settle the counts of `LIMIT` and the frames of windows, and refuse what would come out wrong |
+//! | [`text_types`] | tells JSON from text, which are one type to Arrow |
 //! | [`operands`] | gives literals the types of their neighbours, before DataFusion's coercion |
 //! | [`quotients`] and [`calls`] | adapt divisions and function calls, in the same pass |
 //! | [`correlated`] | recasts the subqueries that DataFusion cannot run as written |
@@ -34,6 +36,7 @@ mod calls;
 mod collectors;
 mod columns;
 mod constants;
+mod containers;
 mod correlated;
 mod dialect;
 mod distinct;
@@ -47,7 +50,6 @@ pub(crate) mod names;
 mod operands;
 pub(crate) mod optimiser;
 mod ordering;
-mod origin;
 mod parameters;
 mod parse;
 pub(crate) mod physical;
@@ -60,11 +62,11 @@ mod strict;
 mod structure;
 pub(crate) mod syntax;
 mod templates;
+mod text_types;
 mod typed;
 mod using;
 mod whole_rows;
 
-use datafusion::common::Column;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast;
@@ -75,8 +77,9 @@ pub(crate) use self::operands::{Operators, TypeNames};
 pub(crate) use self::parameters::describe as describe_parameters;
 pub use self::parse::parse;
 pub(crate) use self::relations::{Relations, names_a_relation};
+pub use self::text_types::TypedRows;
 use crate::error::from_datafusion;
-use crate::types::{Parameter, PgType};
+use crate::types::{BaseType, Parameter, PgType};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ResultColumn {
@@ -126,13 +129,16 @@ fn analyse(plan: LogicalPlan, relations: &Relations<'_>) -> Result<(LogicalPlan,
     let state: &SessionState = relations.state;
     allow::check(&plan)?;
     let plan = structure::settle(plan, &relations.settings.time_zone).map_err(from_datafusion)?;
-    let plan = operands::align_all(plan, relations.catalog()).map_err(from_datafusion)?;
+    let (plan, text_types) = text_types::resolve(plan, relations.catalog()).map_err(from_datafusion)?;
+    let plan = operands::align_all(plan).map_err(from_datafusion)?;
     let plan = state.analyzer().execute_and_check(plan, state.config_options(), |_, _| {}).map_err(from_datafusion)?;
     correlated::check_outer_types(&plan).map_err(from_datafusion)?;
-    let columns = plan.schema().iter().map(|(table, field)| ResultColumn {
-        name: names::shown(field.name()).to_owned(),
-        ty: origin::text_type(&plan, &Column::from((table, field)), relations.catalog())
-            .map_or_else(|| PgType::of(field.data_type()), PgType::from),
+    let columns = plan.schema().fields().iter().zip(text_types).map(|(field, text_type)| {
+        let ty = PgType::of(field.data_type());
+        ResultColumn {
+            name: names::shown(field.name()).to_owned(),
+            ty: PgType { base: text_type.map_or(ty.base, BaseType::Column), ..ty },
+        }
     });
     let columns = columns.collect();
     Ok((strict::apply(plan, &relations.settings.time_zone).map_err(from_datafusion)?, columns))

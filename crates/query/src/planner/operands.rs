@@ -20,20 +20,18 @@ use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExp
 use datafusion::logical_expr::type_coercion::binary::binary_numeric_coercion;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, Union, cast, lit,
+    BinaryExpr, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, Union, cast,
 };
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo, TimezoneInfo};
 use silt_core::ColumnType;
-use silt_core::catalog::Catalog;
 use silt_part::arrow_type;
 
 use super::syntax::last_name;
-use super::{calls, correlated, listed, origin, quotients, rewrite, structure, typed};
+use super::{calls, correlated, listed, quotients, rewrite, structure, typed};
 use crate::error::to_datafusion;
 use crate::functions::arithmetic::{INTERVAL_DIV, INTERVAL_MUL, NUMERIC_DIV, NUMERIC_MUL, exact_scale};
 use crate::functions::casts::TYPED_CASE;
-use crate::functions::json;
-use crate::types::{BaseType, PgType, TimeZone, input};
+use crate::types::{BaseType, PgType, input};
 
 /// Past this, the exact scale of a product leaves too few of 38 digits before the point.
 const MAX_PRODUCT_SCALE: i8 = 20;
@@ -79,8 +77,6 @@ impl ExprPlanner for Operators {
                 align(vec![&mut left, &mut right], schema, Use::Compared).map(|()| None)?
             }
             Plus | Minus | Multiply | Divide | Modulo => arithmetic(&op, &mut left, &mut right, schema)?,
-            Arrow => Some(&json::MEMBER),
-            LongArrow => Some(&json::MEMBER_TEXT),
             _ => None,
         };
         Ok(match function {
@@ -210,7 +206,7 @@ fn cast_to(expr: &mut Expr, ty: DataType) {
     *expr = cast(std::mem::take(expr), ty);
 }
 
-pub(super) fn align_all(plan: LogicalPlan, catalog: Option<&Catalog>) -> Result<LogicalPlan> {
+pub(super) fn align_all(plan: LogicalPlan) -> Result<LogicalPlan> {
     // Once one node's columns have changed, so may those of any above it.
     let mut is_stale = false;
     let aligned = plan.transform_up_with_subqueries(|mut node| {
@@ -226,7 +222,6 @@ pub(super) fn align_all(plan: LogicalPlan, catalog: Option<&Catalog>) -> Result<
             (merge_schema(&node.inputs()), matches!(node, LogicalPlan::Filter(_) | LogicalPlan::Join(_)));
         let aligned = rewrite::each_expr(node, |expr| {
             let mut expr = listed::resolve(expr, &schema)?;
-            normalise_jsonb(&mut expr, &inputs, catalog)?;
             align_list(&mut expr, &schema)?;
             match structure::repair(expr, &schema)? {
                 // The type of a branch may have changed, so each `CASE` is declared afresh.
@@ -348,26 +343,4 @@ fn with_fractions(union: &DFSchema, sides: &[Arc<LogicalPlan>]) -> Result<DFSche
         (table.cloned(), ty.map_or(field.clone(), |ty| Arc::new(Field::clone(field).with_data_type(ty))))
     });
     DFSchema::new_with_metadata(fields.collect(), union.metadata().clone())
-}
-
-/// `JSONB` is compared as its normal text, so a literal beside it must be in that form too.
-fn normalise_jsonb(expr: &mut Expr, inputs: &[LogicalPlan], catalog: Option<&Catalog>) -> Result<()> {
-    let operands: Vec<&mut Expr> = match expr {
-        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq | Operator::NotEq, right }) => vec![left, right],
-        Expr::InList(within) => [&mut *within.expr].into_iter().chain(&mut within.list).collect(),
-        _ => return Ok(()),
-    };
-    let is_jsonb =
-        |operand: &Expr| inputs.iter().any(|input| origin::of_expr(operand, input, catalog) == Some(ColumnType::Jsonb));
-    if operands.iter().any(|operand| quoted(operand).is_some()) && operands.iter().any(|operand| is_jsonb(operand)) {
-        for operand in operands {
-            let Some(text) = quoted(operand) else { continue };
-            let mut normal = Vec::new();
-            let parsed = input::text(ColumnType::Jsonb, text.as_bytes(), &TimeZone::utc(), &mut normal);
-            if let silt_core::Datum::Bytes(normal) = parsed.map_err(to_datafusion)? {
-                *operand = lit(String::from_utf8_lossy(normal).into_owned());
-            }
-        }
-    }
-    Ok(())
 }

@@ -171,7 +171,6 @@ fn bounded(mut call: ScalarFunction, schema: &DFSchema) -> Result<ScalarFunction
     let is_integer = |expr: &Expr| expr.get_type(schema).is_ok_and(|ty| ty.is_integer());
     let (guarded, bytes) = match (call.name(), &call.args[..]) {
         ("repeat", [text, times]) => (1, float(&octet_length(text.clone())) * float(times)),
-        ("lpad" | "rpad", [_, length, ..]) => (1, float(length)),
         ("array_repeat" | "array_resize", [_, length, ..]) => (1, float(length) * lit(ITEM_BYTES)),
         ("range" | "generate_series", [stop]) if is_integer(stop) => (0, float(stop) * lit(ITEM_BYTES)),
         ("range" | "generate_series", [start, stop, step @ ..]) if is_integer(stop) => {

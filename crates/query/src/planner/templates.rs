@@ -1,5 +1,5 @@
 //! The templates of `to_char`, `to_date` and `to_timestamp`. DataFusion takes strftime's, and would print
-//! PostgreSQL's `YYYY` as it stands. Likewise the patterns of `SIMILAR TO`.
+//! PostgreSQL's `YYYY` as it stands.
 
 use silt_core::{Error, Result};
 
@@ -55,21 +55,4 @@ pub(super) fn to_strftime(template: &str) -> Result<String> {
         format.push_str(&literal.replace('%', "%%"));
     }
     Ok(format)
-}
-
-/// The pattern of a `SIMILAR TO`: a regular expression for the whole text, with the wildcards of `LIKE`.
-pub(super) fn similar_to_regex(pattern: &str) -> String {
-    let (mut regex, mut is_escaped, mut is_in_class) = ("(?s)^(?:".to_owned(), false, false);
-    for letter in pattern.chars() {
-        match letter {
-            _ if is_escaped || is_in_class => regex.push(letter),
-            '%' => regex.push_str(".*"),
-            '_' => regex.push('.'),
-            '.' | '^' | '$' => regex.extend(['\\', letter]),
-            _ => regex.push(letter),
-        }
-        is_in_class = if is_escaped { is_in_class } else { letter == '[' || (is_in_class && letter != ']') };
-        is_escaped = letter == '\\' && !is_escaped;
-    }
-    regex + ")$"
 }

@@ -52,6 +52,16 @@ pub(crate) fn cast(values: &ArrayRef, to: &DataType, zone: &TimeZone) -> Result<
             let parsed = parse(plain(values, &DataType::Utf8View)?.as_string_view(), PgType::of(to), zone)?;
             if matches!(to, DataType::Duration(_)) { cast(&parsed, to, zone)? } else { parsed }
         }
+        Some(Route::EachElement) => {
+            let DataType::List(element) = to else { unreachable!("it is a route between lists") };
+            let (_, offsets, elements, nulls) = values.as_list::<i32>().clone().into_parts();
+            let elements = cast(&elements, element.data_type(), zone)?;
+            Arc::new(
+                ListArray::try_new(Arc::clone(element), offsets, elements, nulls)
+                    .map_err(|error| from_arrow(&error))?,
+            )
+        }
+        Some(Route::OtherDimensions) => return Err(several_dimensions()),
         Some(Route::Print) => print(values, zone)?,
         Some(Route::ThroughText) => parse(&trusted_digits(values)?, PgType::of(to), zone)?,
         Some(Route::Reread) => parse(print(values, zone)?.as_string_view(), PgType::of(to), zone)?,
@@ -92,6 +102,9 @@ pub(crate) fn cast(values: &ArrayRef, to: &DataType, zone: &TimeZone) -> Result<
 enum Route {
     Parse,
     Print,
+    EachElement,
+    /// Arrow would wrap each element in a list, or print the inner lists.
+    OtherDimensions,
     ThroughText,
     Reread,
     RoundFloat,
@@ -112,6 +125,13 @@ impl Route {
         use DataType::*;
         Some(match (from, to) {
             (Null | Dictionary(..), _) | (_, Null | Dictionary(..)) => return None,
+            (List(from), List(to)) => match (from.data_type(), to.data_type()) {
+                (from, to) if !from.is_null() && matches!(from, List(_)) != matches!(to, List(_)) => {
+                    Self::OtherDimensions
+                }
+                (from, to) => Self::between(from, to, zone).map(|_| Self::EachElement)?,
+            },
+            (_, List(to)) if matches!(to.data_type(), List(_)) => Self::OtherDimensions,
             _ if from.is_string() && !to.is_string() => Self::Parse,
             _ if to.is_string() && !from.is_string() => Self::Print,
             _ if from.is_floating() && to.is_decimal() => Self::ThroughText,
@@ -163,6 +183,14 @@ fn print(values: &ArrayRef, zone: &TimeZone) -> Result<ArrayRef> {
         // A cast spells them out, though results do not.
         return plain(values, &DataType::Utf8View);
     }
+    Ok(Arc::new(output_text(values, zone)?))
+}
+
+/// Each value as a result would show it.
+pub(crate) fn output_text(values: &ArrayRef, zone: &TimeZone) -> Result<StringViewArray> {
+    if let Some(texts) = values.as_string_view_opt() {
+        return Ok(texts.clone());
+    }
     let printer = Printer::new(PgType::of(values.data_type()), values, zone)?;
     let mut texts = StringViewBuilder::with_capacity(values.len());
     let mut text = Vec::new();
@@ -173,7 +201,7 @@ fn print(values: &ArrayRef, zone: &TimeZone) -> Result<ArrayRef> {
             String::from_utf8_lossy(&text)
         }));
     }
-    Ok(Arc::new(texts.finish()))
+    Ok(texts.finish())
 }
 
 fn parse(texts: &StringViewArray, to: PgType, zone: &TimeZone) -> Result<ArrayRef> {
@@ -222,33 +250,49 @@ pub(crate) fn interval(text: &str) -> Result<IntervalMonthDayNano> {
     if is_past { interval.checked_neg().ok_or_else(invalid) } else { Ok(interval) }
 }
 
+fn several_dimensions() -> Error {
+    Error::unsupported("an array of several dimensions, or with other bounds than 1, cannot be cast or read from text")
+}
+
 /// The items of `{1,"a b",NULL}`.
 pub(crate) fn array_items(text: &str) -> Result<Vec<Option<String>>> {
-    let malformed = || Error::invalid(SqlState::INVALID_TEXT, format!("\"{text}\" is not an array of one dimension"));
-    let inside = text.trim().strip_prefix('{').and_then(|text| text.strip_suffix('}')).ok_or_else(malformed)?;
+    let malformed = || Error::invalid(SqlState::INVALID_TEXT, format!("malformed array literal: \"{text}\""));
+    let braced = text.trim_ascii();
+    let inside = braced.strip_prefix('{').and_then(|text| text.strip_suffix('}'));
+    if braced.starts_with('[') || inside.is_some_and(|inside| inside.trim_ascii_start().starts_with('{')) {
+        return Err(several_dimensions());
+    }
+    let mut rest = inside.filter(|inside| !inside.trim_ascii().is_empty());
     let mut items = Vec::new();
-    let mut rest = inside.trim();
-    while !rest.is_empty() {
-        if let Some(quoted) = rest.strip_prefix('"') {
-            let mut letters = quoted.chars();
-            let mut item = String::new();
-            loop {
-                match letters.next().ok_or_else(malformed)? {
-                    '"' => break,
-                    '\\' => item.extend(letters.next()),
-                    letter => item.push(letter),
-                }
-            }
-            items.push(Some(item));
-            rest = letters.as_str().trim_start();
-        } else {
-            let item;
-            (item, rest) = rest.split_at(rest.find([',', '{', '"']).unwrap_or(rest.len()));
-            items.push(Some(item.trim()).filter(|item| !item.eq_ignore_ascii_case("null")).map(str::to_owned));
-        }
-        if !rest.is_empty() {
-            rest = rest.strip_prefix(',').ok_or_else(malformed)?.trim_start();
-        }
+    inside.ok_or_else(malformed)?;
+    while let Some(text) = rest {
+        let (item, after) = array_item(text.trim_ascii_start()).ok_or_else(malformed)?;
+        items.push(item);
+        rest = if after.is_empty() { None } else { Some(after.strip_prefix(',').ok_or_else(malformed)?) };
     }
     Ok(items)
+}
+
+/// The first item, and what follows it. White space around an item is dropped, unless it is quoted or escaped.
+fn array_item(text: &str) -> Option<(Option<String>, &str)> {
+    let is_quoted = text.starts_with('"');
+    let mut letters = text[usize::from(is_quoted)..].chars();
+    let mut item = String::new();
+    let mut escaped_bytes = 0;
+    loop {
+        let rest = letters.as_str();
+        match letters.next() {
+            Some('\\') => {
+                item.push(letters.next()?);
+                escaped_bytes = item.len();
+            }
+            Some('"') if is_quoted => return Some((Some(item), letters.as_str().trim_ascii_start())),
+            None | Some(',') if !is_quoted && !item.is_empty() => {
+                item.truncate(item.trim_ascii_end().len().max(escaped_bytes));
+                return Some((Some(item).filter(|item| escaped_bytes > 0 || !item.eq_ignore_ascii_case("null")), rest));
+            }
+            Some(',' | '"' | '{' | '}') if !is_quoted => return None,
+            letter => item.push(letter?),
+        }
+    }
 }

@@ -135,7 +135,7 @@ impl PgType {
             Time32(_) | Time64(_) => return BaseType::Time.into(),
             Interval(_) | Duration(_) => return BaseType::Interval.into(),
             Dictionary(_, values) => return Self::of(values),
-            List(item) | LargeList(item) | FixedSizeList(item, _) if !item.data_type().is_nested() => {
+            List(item) | LargeList(item) | FixedSizeList(item, _) if !matches!(item.data_type(), Struct(_)) => {
                 return Self { is_array: true, ..Self::of(item.data_type()) };
             }
             List(item) if matches!(item.data_type(), Struct(_)) => return Self { is_array: true, ..Self::TEXT },

@@ -39,7 +39,10 @@ impl Printer {
         let values = &super::record::rows_as_text(values, zone)?;
         let values = conform(values, ty).map_err(|error| Error::invalid(SqlState::OUT_OF_RANGE, error))?;
         let items = match ty.is_array {
-            true => Some(Box::new(Self::new(ty.base.into(), values.as_list::<i32>().values(), zone)?)),
+            true => {
+                let items = values.as_list::<i32>().values();
+                Some(Box::new(Self::new(PgType { is_array: is_list(items.data_type()), ..ty }, items, zone)?))
+            }
             false => None,
         };
         Ok(Self { ty, nulls: values.logical_nulls(), values, zone: zone.clone(), items })
@@ -174,6 +177,7 @@ impl Printer {
     }
 
     fn array_text(&self, rows: std::ops::Range<usize>, out: &mut Vec<u8>) {
+        let rows = if self.leaves(rows.clone()).1.is_empty() { 0..0 } else { rows };
         out.push(b'{');
         for row in rows.clone() {
             if row > rows.start {
@@ -185,8 +189,11 @@ impl Printer {
             }
             let start = out.len();
             self.text(row, out);
+            if self.items.is_some() {
+                continue;
+            }
             let item = &out[start..];
-            let is_special = |byte: &u8| b"{},\"\\".contains(byte) || byte.is_ascii_whitespace();
+            let is_special = |byte: &u8| b"{},\"\\".contains(byte) || byte.is_ascii_whitespace() || *byte == 0x0b;
             if item.is_empty() || item.eq_ignore_ascii_case(b"null") || item.iter().any(is_special) {
                 let item = out.split_off(start);
                 out.push(b'"');
@@ -199,23 +206,46 @@ impl Printer {
         out.push(b'}');
     }
 
+    /// The printer of the innermost elements, and those of them that are under these rows.
+    fn leaves(&self, rows: std::ops::Range<usize>) -> (&Self, std::ops::Range<usize>) {
+        let Some(items) = &self.items else { return (self, rows) };
+        let offsets = self.values.as_list::<i32>().value_offsets();
+        items.leaves(offsets[rows.start] as usize..offsets[rows.end] as usize)
+    }
+
     fn array_binary(&self, rows: std::ops::Range<usize>, out: &mut Vec<u8>) {
-        let dimensions = i32::from(!rows.is_empty());
-        out.put_i32(dimensions);
-        out.put_i32(rows.clone().any(|row| self.is_null(row)).into());
-        out.put_u32(self.ty.oid());
-        if dimensions > 0 {
-            out.put_i32(rows.len() as i32);
+        let (leaves, elements) = self.leaves(rows.clone());
+        let mut lengths = Vec::new();
+        let mut level = Some((self, rows)).filter(|_| !elements.is_empty());
+        while let Some((printer, rows)) = level {
+            lengths.push(rows.len() as i32);
+            level = printer
+                .items
+                .as_deref()
+                .filter(|_| !rows.is_empty())
+                .map(|items| (items, printer.items_of(rows.start)));
+        }
+        out.put_i32(lengths.len() as i32);
+        out.put_i32(elements.clone().any(|row| leaves.is_null(row)).into());
+        out.put_u32(leaves.ty.oid());
+        for length in lengths {
+            out.put_i32(length);
             out.put_i32(1);
         }
-        rows.for_each(|row| self.field(row, true, out));
+        elements.for_each(|row| leaves.field(row, true, out));
     }
+}
+
+fn is_list(ty: &DataType) -> bool {
+    matches!(ty, DataType::List(_))
 }
 
 fn conform(values: &ArrayRef, ty: PgType) -> Result<ArrayRef, ArrowError> {
     let strict = CastOptions { safe: false, ..CastOptions::default() };
     match values.data_type() {
         DataType::Duration(_) => cast_with_options(values, &DataType::Duration(TimeUnit::Microsecond), &strict),
+        // Each further dimension has a printer of its own.
+        DataType::List(item) if is_list(item.data_type()) => Ok(std::sync::Arc::clone(values)),
         // PostgreSQL has nothing like Arrow's structs and maps.
         nested if nested.is_nested() && !ty.is_array => {
             let formatter = ArrayFormatter::try_new(values, &strict.format_options)?;

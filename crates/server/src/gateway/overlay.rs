@@ -20,9 +20,9 @@ use silt_core::catalog::{Catalog, Relation, Table};
 use silt_core::change::{Action, Change};
 use silt_core::{Column, Datum, Error, KeyHash, Result, Schema, TableId, Value, key, row};
 use silt_part::{Vector, VectorBuilder, arrow_type};
-use silt_query::Scope;
 use silt_query::error::from_datafusion;
 use silt_query::reader::ReadSnapshot;
+use silt_query::{Scope, TypedRows};
 
 use super::buffer::Share;
 use super::run::{self, Keys, Run};
@@ -341,7 +341,8 @@ pub(super) fn table_of(schema: &Schema, rows: &[Bytes]) -> Result<Arc<dyn TableP
         RecordBatch::try_new(fields.clone(), arrays.collect::<Result<_>>()?).map_err(Error::internal)
     };
     let batches = rows.chunks(BATCH_ROWS).map(batch).collect::<Result<_>>()?;
-    Ok(Arc::new(MemTable::try_new(fields, vec![batches]).map_err(from_datafusion)?))
+    let rows = MemTable::try_new(fields, vec![batches]).map_err(from_datafusion)?;
+    Ok(Arc::new(TypedRows { rows, types: schema.columns.iter().map(|column| column.ty).collect() }))
 }
 
 /// The tables that a statement names, itself or through views. A `WITH` query of the same name counts too, harmlessly.

@@ -1,28 +1,115 @@
-//! Arrays and JSON.
+//! Arrays.
+
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use datafusion::arrow::array::AsArray;
+use datafusion::arrow::datatypes::DataType;
+use itertools::Itertools;
 
 use super::List;
-use crate::functions::json;
+use crate::functions::arrays::{self, by_dimensions, by_length};
+use crate::functions::overloads::{Argument, Returns};
+use crate::functions::rowwise::TEXT_ARRAY;
 use crate::functions::signature::Type::*;
+use crate::functions::text::int;
+
+type Test = fn(Ordering) -> bool;
+
+const COMPARISONS: [(&str, Test); 6] = [
+    ("=", Ordering::is_eq),
+    ("<>", Ordering::is_ne),
+    ("<", Ordering::is_lt),
+    ("<=", Ordering::is_le),
+    (">", Ordering::is_gt),
+    (">=", Ordering::is_ge),
+];
 
 pub(super) fn list(list: &mut List) {
-    list.type_names(&["json", "jsonb"]);
     // One array is cast to another if its elements can be.
-    list.casts(&[Text], &[Array, Json, Jsonb]);
-    list.casts(&[Array, Json, Jsonb], &[Text]);
+    list.casts(&[Text], &[Array]);
+    list.casts(&[Array], &[Text]);
+    operators(list);
+    functions(list);
+    datafusion_functions(list);
+}
 
-    list.operator("= <> < <= > >= @> <@").native(&[Array], &[Array]);
-    list.operator("||").native(&[Array], &[Array, Element]).native(&[Element], &[Array]);
-    list.operator("-> ->>").native(&[Jsonb], &[Text, Int4]);
+fn operators(list: &mut List) {
+    list.operator("= <>").native(&[Array], &[Array]);
+    for (name, holds) in COMPARISONS.into_iter().skip(2) {
+        list.operator(name).kernel(&[Array, Array], Bool, move |call| arrays::compare(call, holds));
+    }
+    list.operator("@>").kernel(&[Array, Array], Bool, |call| arrays::shares(call, 1, true));
+    list.operator("<@").kernel(&[Array, Array], Bool, |call| arrays::shares(call, 0, true));
+    list.operator("&&").kernel(&[Array, Array], Bool, |call| arrays::shares(call, 0, false));
+    // Those with `Text` are there to win against the `||` that joins text to anything.
+    list.operator("||")
+        .kernel(&[Array, Array], Array, arrays::concatenate)
+        .kernel(&[Array, Element], Array, arrays::append)
+        .kernel(&[TextArray, Text], TEXT_ARRAY, arrays::append)
+        .kernel(&[Element, Array], Array, arrays::prepend)
+        .kernel(&[Text, TextArray], TEXT_ARRAY, arrays::prepend);
 
-    list.postgres("array_append array_prepend array_cat array_dims array_ndims array_length cardinality");
-    list.postgres("array_position array_positions array_remove array_replace array_to_string string_to_array");
+    // `planner/containers.rs` respells syntax as these.
+    list.internal("array_subscript").kernel(
+        &[Array, Int4, More],
+        Returns::computed(Element, innermost),
+        arrays::element,
+    );
+    list.internal("array_part").kernel(&[Array, Int4, Int4], Array, arrays::slice);
+    let flat = Returns::computed(Array, |arguments| DataType::new_list(innermost(arguments), true));
+    list.internal("array_flatten").kernel(&[Array], flat, arrays::flatten);
+    list.internal("compare_with_any").kernel(&[Element, Array, Text], Bool, |call| {
+        let names = call.array(2)?;
+        let name = names.as_string_view().iter().flatten().next().unwrap_or("=");
+        let (_, holds) = COMPARISONS.into_iter().find(|(known, _)| *known == name).expect("the planner names one");
+        arrays::compare_with_any(call, holds)
+    });
+    list.internal("rectangular").scalars([Arc::clone(&arrays::RECTANGULAR)]);
+}
+
+/// The type of the first argument's elements, however many dimensions it has.
+fn innermost(arguments: &[Argument<'_>]) -> DataType {
+    let mut ty = &arguments[0].ty;
+    while let DataType::List(element) = ty {
+        ty = element.data_type();
+    }
+    ty.clone()
+}
+
+fn functions(list: &mut List) {
     list.postgres("array unnest").planned();
+    list.postgres("array_append").kernel(&[Array, Element], Array, arrays::append);
+    list.postgres("array_prepend").kernel(&[Element, Array], Array, arrays::prepend);
+    list.postgres("array_cat").kernel(&[Array, Array], Array, arrays::concatenate);
+    list.postgres("array_remove").kernel(&[Array, Element], Array, arrays::remove);
+    list.postgres("array_replace").kernel(&[Array, Element, Element], Array, arrays::replace);
+    list.postgres("array_position").kernels(&[Array, Element], &[Int4], Int4, arrays::position);
+    let subscripts = Returns::computed(Int4, |_| DataType::new_list(DataType::Int32, true));
+    list.postgres("array_positions").kernel(&[Array, Element], subscripts, arrays::positions);
+    list.postgres("array_to_string").kernels(&[Array, Text], &[Text], Text, arrays::join);
+
+    list.postgres("array_length array_upper").kernel(&[Array, Int4], Int4, |call| by_length(call, |length| length));
+    list.postgres("array_lower").kernel(&[Array, Int4], Int4, |call| by_length(call, |_| 1));
+    list.postgres("cardinality").kernel(&[Array], Int4, |call| {
+        by_dimensions(call, |lengths| int(if lengths.is_empty() { 0 } else { lengths.iter().product() }))
+    });
+    list.postgres("array_ndims").kernel(&[Array], Int4, |call| {
+        by_dimensions(call, |lengths| (!lengths.is_empty()).then(|| int(lengths.len())).transpose())
+    });
+    list.postgres("array_dims").kernel(&[Array], Text, |call| {
+        by_dimensions(call, |lengths| {
+            Ok((!lengths.is_empty()).then(|| lengths.iter().map(|length| format!("[1:{length}]")).join("")))
+        })
+    });
+}
+
+fn datafusion_functions(list: &mut List) {
     list.extension("array_sort", "The array with its elements in order.");
     list.extension("array_distinct", "The array without repeated elements.");
     list.extension("array_repeat", "An array of one value, so many times.");
     list.internal("make_array array_element array_slice array_concat array_has array_has_all array_has_any");
-    list.internal("array_min array_max array_remove_all array_replace_all json jsonb");
-    list.internal("json_member json_member_text").scalars(json::all());
+    list.internal("array_min array_max array_remove_all array_replace_all");
     list.refused(
         "any_match array_add array_any_match array_any_value array_avg array_compact array_contains array_distance
          array_empty array_except array_extract array_filter array_first array_indexof array_intersect array_join

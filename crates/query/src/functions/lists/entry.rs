@@ -164,6 +164,20 @@ impl Entry {
         self.overload(parameters, returns, Body::Kernel(function))
     }
 
+    /// Like [`Self::kernel`], with one more overload for each of the `optional` parameters that may follow.
+    pub(super) fn kernels(
+        &mut self,
+        required: &[Type],
+        optional: &[Type],
+        returns: impl Into<Returns> + Copy,
+        body: fn(&Call) -> Result<ArrayRef>,
+    ) -> &mut Self {
+        for count in 0..=optional.len() {
+            self.kernel(&[required, &optional[..count]].concat(), returns, body);
+        }
+        self
+    }
+
     /// An overload that is a call of another function, such as one of DataFusion's that has been found to agree.
     pub(super) fn delegate(
         &mut self,

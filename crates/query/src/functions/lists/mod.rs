@@ -21,6 +21,7 @@
 mod aggregates;
 mod arrays;
 mod entry;
+mod json;
 mod numbers;
 mod strings;
 mod system;
@@ -43,6 +44,7 @@ pub(crate) static LISTS: LazyLock<Lists> = LazyLock::new(|| {
         List::of("times", times::list),
         List::of("strings", strings::list),
         List::of("arrays", arrays::list),
+        List::of("json", json::list),
         List::of("aggregates", aggregates::list),
         List::of("system", system::list),
     ])

@@ -1,7 +1,16 @@
 //! Text, `BYTEA` and `UUID`, with patterns and regular expressions.
 
-use super::List;
-use crate::functions::signature::Type::*;
+use std::sync::Arc;
+
+use datafusion::common::ScalarValue;
+use datafusion::functions::{crypto, string, unicode};
+use datafusion::logical_expr::{Expr, Like, lit};
+
+use super::{Entry, LISTS, List};
+use crate::functions::rowwise::{Row, TEXT_ARRAY, TEXT_ARRAYS};
+use crate::functions::signature::Type::{self, *};
+use crate::functions::text::{self, encodings, format, int};
+use crate::functions::{Call, regex};
 
 pub(super) fn list(list: &mut List) {
     list.type_names(&["text", "varchar", "character varying", "char", "character", "bpchar", "name", "bytea", "uuid"]);
@@ -9,18 +18,159 @@ pub(super) fn list(list: &mut List) {
     list.casts(&[Bytea, Uuid], &[Text]);
 
     list.operator("= <> < <= > >=").native(&[Text], &[Text]).native(&[Bytea], &[Bytea]).native(&[Uuid], &[Uuid]);
-    list.operator("||").native(&[Text], &[Text, Any]).native(&[Any], &[Text]).native(&[Bytea], &[Bytea]);
-    list.operator("~ ~* !~ !~* ~~ ~~* !~~ !~~*").native(&[Text], &[Text]);
+    list.operator("||")
+        .native(&[Text], &[Text, Any])
+        .native(&[Any], &[Text])
+        .kernel(&[Bytea, Bytea], Bytea, |call| call.map2(|left: &[u8], right: &[u8]| Ok([left, right].concat())));
 
-    list.postgres("length char_length character_length octet_length bit_length ascii chr lower upper initcap");
-    list.postgres("concat concat_ws left right lpad rpad repeat replace reverse translate split_part starts_with");
-    list.postgres("trim btrim ltrim rtrim substr substring overlay position strpos");
-    list.postgres("regexp_count regexp_instr regexp_like regexp_match regexp_replace");
-    list.postgres("encode decode md5 sha224 sha256 sha384 sha512");
+    measuring(list);
+    cutting(list);
+    building(list);
+    encoding(list);
+    wildcards(list);
+    regular_expressions(list);
+
     list.postgres("gen_random_uuid").planned();
     list.extension("contains", "Whether the first text has the second in it.");
     list.extension("ends_with", "Whether the first text ends with the second.");
     list.extension("levenshtein", "The edit distance between two texts.");
     list.internal("uuid");
     list.refused("digest find_in_set instr substr_index substring_index");
+}
+
+fn measuring(list: &mut List) {
+    let byte_count = |call: &Call| call.map1(|bytes: &[u8]| int(bytes.len()));
+    list.postgres("length").delegate(&[Text], Int4, unicode::character_length()).kernel(&[Bytea], Int4, byte_count);
+    list.postgres("char_length character_length").delegate(&[Text], Int4, unicode::character_length());
+    list.postgres("octet_length").delegate(&[Text], Int4, string::octet_length()).kernel(&[Bytea], Int4, byte_count);
+    list.postgres("bit_length")
+        .delegate(&[Text], Int4, string::bit_length())
+        .kernel(&[Bytea], Int4, |call| call.map1(|bytes: &[u8]| int(bytes.len() * 8)));
+    list.postgres("strpos").delegate(&[Text, Text], Int4, unicode::strpos());
+    list.postgres("position")
+        .delegate(&[Text, Text], Int4, unicode::strpos())
+        .kernel(&[Bytea, Bytea], Int4, |call| call.map2(text::position_in_bytes));
+    list.postgres("starts_with").delegate(&[Text, Text], Bool, string::starts_with());
+    list.postgres("ascii").delegate(&[Text], Int4, string::ascii());
+    list.postgres("get_byte").kernel(&[Bytea, Int4], Int4, |call| call.map2(text::get_byte));
+}
+
+type Trim = for<'a> fn(&'a [u8], &[u8]) -> &'a [u8];
+
+fn cutting(list: &mut List) {
+    fn by_position(entry: &mut Entry) -> &mut Entry {
+        entry.kernels(&[Text, Int4], &[Int4], Text, |call| call.map_arguments(text::substring)).kernels(
+            &[Bytea, Int4],
+            &[Int4],
+            Bytea,
+            |call| call.map_arguments(text::substring_of_bytes),
+        )
+    }
+    by_position(list.postgres("substr"));
+    by_position(list.postgres("substring"))
+        .kernel(&[Text, Text], Text, |call| call.map_arguments(regex::substring))
+        .kernel(&[Text, Text, Text], Text, |call| call.map_arguments(regex::similar_substring));
+    list.postgres("left").delegate(&[Text, Int4], Text, unicode::left());
+    list.postgres("right").delegate(&[Text, Int4], Text, unicode::right());
+    list.postgres("split_part").kernel(&[Text, Text, Int4], Text, |call| call.map3(text::split_part));
+    list.postgres("string_to_array string_to_table").kernels(&[Text, Text], &[Text], TEXT_ARRAY, text::string_to_array);
+
+    let trims: [(_, _, Trim); 3] = [
+        ("btrim trim", string::btrim(), |bytes, unwanted| text::trim_end(text::trim_start(bytes, unwanted), unwanted)),
+        ("ltrim", string::ltrim(), text::trim_start),
+        ("rtrim", string::rtrim(), text::trim_end),
+    ];
+    for (names, of_text, of_bytes) in trims {
+        list.postgres(names)
+            .delegate(&[Text], Text, Arc::clone(&of_text))
+            .delegate(&[Text, Text], Text, of_text)
+            .kernel(&[Bytea, Bytea], Bytea, move |call| call.map2(|bytes, unwanted| Ok(of_bytes(bytes, unwanted))));
+    }
+}
+
+fn building(list: &mut List) {
+    list.postgres("upper").kernel(&[Text], Text, |call| call.map1(text::upper));
+    list.postgres("lower").kernel(&[Text], Text, |call| call.map1(text::lower));
+    list.postgres("initcap").kernel(&[Text], Text, |call| call.map1(text::initcap));
+    list.postgres("chr").kernel(&[Int4], Text, |call| call.map1(text::chr));
+    list.postgres("replace").kernel(&[Text, Text, Text], Text, |call| call.map3(text::replace));
+    list.postgres("translate").kernel(&[Text, Text, Text], Text, |call| call.map3(text::translate));
+    list.postgres("overlay")
+        .kernels(&[Text, Text, Int4], &[Int4], Text, |call| call.map_arguments(text::overlay))
+        .kernels(&[Bytea, Bytea, Int4], &[Int4], Bytea, |call| call.map_arguments(text::overlay_bytes));
+    list.postgres("reverse").delegate(&[Text], Text, unicode::reverse());
+    list.postgres("repeat").delegate(&[Text, Int4], Text, string::repeat());
+    list.postgres("lpad").kernels(&[Text, Int4], &[Text], Text, |call| call.map_arguments(|row| text::pad(row, true)));
+    list.postgres("rpad").kernels(&[Text, Int4], &[Text], Text, |call| call.map_arguments(|row| text::pad(row, false)));
+    list.postgres("concat").kernel(&[Any, More], Text, format::concat);
+    list.postgres("concat_ws").kernel(&[Text, Any, More], Text, format::concat_with_separator);
+    list.postgres("format").kernel(&[Text], Text, format::format).kernel(&[Text, Any, More], Text, format::format);
+    list.postgres("quote_ident").kernel(&[Text], Text, |call| call.map1(|name| Ok(format::quote_identifier(name))));
+    list.postgres("quote_literal").kernel(&[Any], Text, |call| format::quote(call, None));
+    list.postgres("quote_nullable").kernel(&[Any], Text, |call| format::quote(call, Some("NULL")));
+}
+
+fn encoding(list: &mut List) {
+    list.postgres("encode").kernel(&[Bytea, Text], Text, |call| call.map2(encodings::encode));
+    list.postgres("decode").kernel(&[Text, Text], Bytea, |call| call.map2(encodings::decode));
+    list.postgres("convert_to").kernel(&[Text, Text], Bytea, |call| call.map2(encodings::convert_to));
+    list.postgres("convert_from").kernel(&[Bytea, Text], Text, |call| call.map2(encodings::convert_from));
+    list.postgres("md5").delegate(&[Text], Text, crypto::md5()).delegate(&[Bytea], Text, crypto::md5());
+    list.postgres("sha224").delegate(&[Bytea], Bytea, crypto::sha224());
+    list.postgres("sha256").delegate(&[Bytea], Bytea, crypto::sha256());
+    list.postgres("sha384").delegate(&[Bytea], Bytea, crypto::sha384());
+    list.postgres("sha512").delegate(&[Bytea], Bytea, crypto::sha512());
+}
+
+/// These end up as DataFusion's `LIKE`, which its optimiser understands.
+fn wildcards(list: &mut List) {
+    list.postgres("like_escape").kernel(&[Text, Text], Text, |call| call.map2(text::like_escape));
+    list.internal("bytes_as_characters")
+        .kernel(&[Bytea], Text, |call| call.map1(|bytes| Ok(text::bytes_as_characters(bytes))));
+    for (name, is_negated, ignores_case) in
+        [("~~", false, false), ("!~~", true, false), ("~~*", false, true), ("!~~*", true, true)]
+    {
+        let like = move |operands: Vec<Expr>| {
+            let [text, pattern] = <[Expr; 2]>::try_from(operands).expect("it has two parameters");
+            let pattern =
+                call_kernel("like_escape", &[Text, Text], vec![pattern, lit(ScalarValue::new_utf8view("\\"))]);
+            Expr::Like(Like::new(is_negated, text.into(), pattern.into(), None, ignores_case))
+        };
+        let entry = list.operator(name).inline(&[Text, Text], Bool, like);
+        if !ignores_case {
+            let as_text = |bytes| call_kernel("bytes_as_characters", &[Bytea], vec![bytes]);
+            entry.inline(&[Bytea, Bytea], Bool, move |operands| like(operands.into_iter().map(as_text).collect()));
+        }
+    }
+}
+
+fn call_kernel(name: &str, parameters: &[Type], arguments: Vec<Expr>) -> Expr {
+    let overloads = &LISTS.function(name).expect("it is listed").overloads;
+    let overload = overloads.iter().find(|overload| overload.parameters == parameters).expect("it has this signature");
+    overload.kernel().expect("it is a kernel").call(arguments)
+}
+
+fn regular_expressions(list: &mut List) {
+    for (name, is_negated, flags) in [("~", false, ""), ("!~", true, ""), ("~*", false, "i"), ("!~*", true, "i")] {
+        list.operator(name).kernel(&[Text, Text], Bool, move |call| {
+            call.map_arguments(|row| Ok(regex::is_match_with(row, flags)? != is_negated))
+        });
+    }
+    list.postgres("similar_to_escape").kernels(&[Text], &[Text], Text, |call| {
+        call.map_arguments(|row: Row| regex::from_similar(row.text(0), row.optional_text(1)))
+    });
+    let both = &[Text, Text];
+    list.postgres("regexp_like").kernels(both, &[Text], Bool, |call| call.map_arguments(regex::is_match));
+    list.postgres("regexp_count").kernels(both, &[Int4, Text], Int4, |call| call.map_arguments(regex::count));
+    list.postgres("regexp_substr")
+        .kernels(both, &[Int4, Int4, Text, Int4], Text, |call| call.map_arguments(regex::nth_match));
+    list.postgres("regexp_instr")
+        .kernels(both, &[Int4, Int4, Int4, Text, Int4], Int4, |call| call.map_arguments(regex::position));
+    list.postgres("regexp_match").kernels(both, &[Text], TEXT_ARRAY, |call| call.map_arguments(regex::first_match));
+    list.postgres("regexp_matches").kernels(both, &[Text], TEXT_ARRAYS, |call| call.map_arguments(regex::all_matches));
+    list.postgres("regexp_split_to_array regexp_split_to_table")
+        .kernels(both, &[Text], TEXT_ARRAY, |call| call.map_arguments(regex::split));
+    list.postgres("regexp_replace")
+        .kernels(&[Text, Text, Text], &[Text], Text, |call| call.map_arguments(regex::replace_from_start))
+        .kernels(&[Text, Text, Text, Int4], &[Int4, Text], Text, |call| call.map_arguments(regex::replace_from));
 }

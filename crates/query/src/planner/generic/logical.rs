@@ -10,12 +10,12 @@ use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
 use datafusion::datasource::{provider_as_source, source_as_provider};
 use datafusion::logical_expr::{Between, BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, Volatility, lit};
 use silt_core::catalog::{Catalog, Relation};
-use silt_core::{ColumnType, Schema, TableId};
+use silt_core::{Schema, TableId};
 
 use super::physical::{Layouts, StandIn};
 use super::shape::{Shape, Spelling};
 use crate::planner::parameters::index_in;
-use crate::planner::{Relations, ResultColumn, analyse, origin};
+use crate::planner::{Relations, ResultColumn, analyse};
 use crate::reader::{ReadSnapshot, Reader};
 use crate::scan::SiltTable;
 use crate::types::TimeZone;
@@ -43,7 +43,7 @@ impl GenericPlan {
     pub fn make(shape: &Shape, relations: Relations<'_>) -> Option<Self> {
         let (plan, columns) = analyse(relations.plan(shape.query()?).ok()?, &relations).ok()?;
         let (catalog, state) = (relations.catalog()?, relations.state);
-        let types = types_of_placeholders(&plan, &shape.key.spellings, catalog)?;
+        let types = types_of_placeholders(&plan, &shape.key.spellings)?;
         if relations.is_fleeting() || !is_lasting(&plan).ok()? {
             return None;
         }
@@ -106,7 +106,7 @@ fn placeholder(expr: &Expr) -> Option<usize> {
 }
 
 /// `None` unless each placeholder is only ever compared, in a filter, with a column whose type suits it.
-fn types_of_placeholders(plan: &LogicalPlan, spellings: &[Spelling], catalog: &Catalog) -> Option<Vec<DataType>> {
+fn types_of_placeholders(plan: &LogicalPlan, spellings: &[Spelling]) -> Option<Vec<DataType>> {
     use Operator::*;
     let (mut types, mut unexplained) = (vec![None; spellings.len()], 0);
     let mut visit = |node: &LogicalPlan, expr: &Expr| {
@@ -121,11 +121,8 @@ fn types_of_placeholders(plan: &LogicalPlan, spellings: &[Spelling], catalog: &C
             _ => return None,
         };
         let schema = filter.input.schema();
-        let text_type = origin::text_type(&filter.input, subject.try_as_col()?, Some(catalog));
-        let ty = subject
-            .get_type(schema)
-            .ok()
-            .filter(|_| !matches!(text_type, Some(ColumnType::Json | ColumnType::Jsonb)))?;
+        subject.try_as_col()?;
+        let ty = subject.get_type(schema).ok()?;
         for (index, operand) in operands.into_iter().filter_map(|operand| Some((placeholder(operand)?, operand))) {
             let is_fit = spellings[index].suits(&ty) && operand.get_type(schema).is_ok_and(|own| own == ty);
             unexplained -= i32::from(is_fit && *types[index].get_or_insert_with(|| ty.clone()) == ty);

@@ -1,0 +1,223 @@
+//! Functions of `TEXT` and `BYTEA` that DataFusion lacks, or has with another meaning.
+//!
+//! Positions count from 1: in characters for text, and in bytes for `BYTEA`.
+
+pub(super) mod encodings;
+pub(super) mod format;
+
+use std::borrow::Cow;
+use std::ops::Range;
+
+use datafusion::arrow::array::ArrayRef;
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+
+use super::Call;
+use super::guards::check_size;
+use super::rowwise::{Row, TextArray};
+
+pub(super) fn invalid_argument(message: impl std::fmt::Display) -> Error {
+    Error::invalid(SqlState::INVALID_PARAMETER, message)
+}
+
+/// A length or a position, as an `INT`.
+pub(super) fn int(count: usize) -> Result<i32> {
+    i32::try_from(count).map_err(|_| Error::invalid(SqlState::OUT_OF_RANGE, "integer out of range"))
+}
+
+pub(super) fn position_in_bytes(bytes: &[u8], wanted: &[u8]) -> Result<i32> {
+    int(memchr::memmem::find(bytes, wanted).map_or(0, |start| start + 1))
+}
+
+pub(super) fn substring<'a>(row: Row<'a>) -> Result<&'a str> {
+    Ok(characters(row.text(0), span(row)?))
+}
+
+pub(super) fn substring_of_bytes<'a>(row: Row<'a>) -> Result<&'a [u8]> {
+    Ok(clamped(row.bytes(0), span(row)?))
+}
+
+pub(super) fn overlay(row: Row) -> Result<String> {
+    let (before, after) = around_overlay(row, row.text(1).chars().count())?;
+    Ok([characters(row.text(0), before), row.text(1), characters(row.text(0), after)].concat())
+}
+
+pub(super) fn overlay_bytes(row: Row) -> Result<Vec<u8>> {
+    let (before, after) = around_overlay(row, row.bytes(1).len())?;
+    Ok([clamped(row.bytes(0), before), row.bytes(1), clamped(row.bytes(0), after)].concat())
+}
+
+/// What `substring(value, start, length)` asks for, counted from 0. Positions before the first use up length.
+fn span(row: Row) -> Result<Range<usize>> {
+    let start = row.int(1) - 1;
+    let end = match row.optional_int(2) {
+        Some(..0) => return Err(negative_length()),
+        Some(length) => (start + length).max(0) as usize,
+        None => usize::MAX,
+    };
+    Ok(start.max(0) as usize..end)
+}
+
+/// The two spans that `overlay(value, new, start, length)` keeps.
+fn around_overlay(row: Row, new_length: usize) -> Result<(Range<usize>, Range<usize>)> {
+    let start = usize::try_from(row.int(2) - 1).map_err(|_| negative_length())?;
+    let resumed = row.int(2) + row.optional_int(3).unwrap_or(new_length as i64);
+    Ok((0..start, int(resumed.max(1) as usize)? as usize - 1..usize::MAX))
+}
+
+fn negative_length() -> Error {
+    Error::invalid(SqlState::SUBSTRING_ERROR, "negative substring length not allowed")
+}
+
+fn clamped(bytes: &[u8], span: Range<usize>) -> &[u8] {
+    &bytes[span.start.min(bytes.len())..span.end.min(bytes.len())]
+}
+
+fn characters(text: &str, span: Range<usize>) -> &str {
+    let offset = |text: &str, count: usize| match text.as_bytes().get(..count) {
+        None => text.len(),
+        Some(start) if start.is_ascii() => count,
+        Some(_) => text.char_indices().nth(count).map_or(text.len(), |(offset, _)| offset),
+    };
+    let rest = &text[offset(text, span.start)..];
+    &rest[..offset(rest, span.end - span.start)]
+}
+
+pub(super) fn get_byte(bytes: &[u8], index: i32) -> Result<i32> {
+    let byte = usize::try_from(index).ok().and_then(|index| bytes.get(index));
+    let outside = || Error::invalid(SqlState::ARRAY_SUBSCRIPT, format!("index {index} is out of range"));
+    Ok((*byte.ok_or_else(outside)?).into())
+}
+
+pub(super) fn trim_start<'a>(bytes: &'a [u8], unwanted: &[u8]) -> &'a [u8] {
+    &bytes[bytes.iter().take_while(|byte| unwanted.contains(byte)).count()..]
+}
+
+pub(super) fn trim_end<'a>(bytes: &'a [u8], unwanted: &[u8]) -> &'a [u8] {
+    &bytes[..bytes.len() - bytes.iter().rev().take_while(|byte| unwanted.contains(byte)).count()]
+}
+
+pub(super) fn split_part<'a>(text: &'a str, separator: &str, field: i32) -> Result<&'a str> {
+    let part = match field {
+        0 => return Err(invalid_argument("field position must not be zero")),
+        _ if separator.is_empty() => (field.unsigned_abs() == 1).then_some(text),
+        1.. => text.split(separator).nth(field as usize - 1),
+        // Separators that overlap are found from the left, even when fields are counted from the right.
+        _ => {
+            let index = text.split(separator).count().checked_sub(field.unsigned_abs() as usize);
+            index.and_then(|index| text.split(separator).nth(index))
+        }
+    };
+    Ok(part.unwrap_or_default())
+}
+
+/// `string_to_array(text, separator, null_text)`. A null separator splits the text into its characters.
+pub(super) fn string_to_array(call: &Call) -> Result<ArrayRef> {
+    call.map_arguments_if_first(|row| {
+        let text = row.text(0);
+        let parts: Vec<_> = match row.optional_text(1) {
+            _ if text.is_empty() => vec![],
+            None => text.split_inclusive(|_| true).collect(),
+            Some("") => vec![text],
+            Some(separator) => text.split(separator).collect(),
+        };
+        Ok(parts
+            .into_iter()
+            .map(|part| Some(part).filter(|&part| Some(part) != row.optional_text(2)))
+            .collect::<TextArray>())
+    })
+}
+
+/// `lpad` and `rpad`, which cut a text that is longer than they are asked for.
+pub(super) fn pad(row: Row, is_left: bool) -> Result<String> {
+    let length = row.int(1).max(0) as usize;
+    check_size(length)?;
+    let text = characters(row.text(0), 0..length);
+    let padding = row.optional_text(2).unwrap_or(" ").chars().cycle().take(length - text.chars().count());
+    Ok(if is_left { padding.chain(text.chars()).collect() } else { text.chars().chain(padding).collect() })
+}
+
+pub(super) fn upper(text: &str) -> Result<String> {
+    Ok(if text.is_ascii() { text.to_ascii_uppercase() } else { text.chars().map(upper_letter).collect() })
+}
+
+pub(super) fn lower(text: &str) -> Result<String> {
+    Ok(if text.is_ascii() { text.to_ascii_lowercase() } else { text.chars().map(lower_letter).collect() })
+}
+
+/// PostgreSQL maps one character to one, so `ß` does not become `SS`.
+fn upper_letter(letter: char) -> char {
+    let mut mapped = letter.to_uppercase();
+    if mapped.len() == 1 { mapped.next().unwrap_or(letter) } else { letter }
+}
+
+fn lower_letter(letter: char) -> char {
+    letter.to_lowercase().next().unwrap_or(letter)
+}
+
+pub(super) fn initcap(text: &str) -> Result<String> {
+    let mut is_in_word = false;
+    let letters = text.chars().map(|letter| {
+        let recased = if is_in_word { lower_letter(letter) } else { upper_letter(letter) };
+        is_in_word = letter.is_alphabetic() || letter.is_ascii_digit();
+        recased
+    });
+    Ok(letters.collect())
+}
+
+pub(super) fn replace<'a>(text: &'a str, old: &str, new: &str) -> Result<Cow<'a, str>> {
+    if old.is_empty() || !text.contains(old) {
+        return Ok(text.into());
+    }
+    if new.len() > old.len() {
+        check_size(text.matches(old).count().saturating_mul(new.len()))?;
+    }
+    Ok(text.replace(old, new).into())
+}
+
+pub(super) fn translate(text: &str, old: &str, new: &str) -> Result<String> {
+    let translated = |letter: char| match old.chars().position(|old| old == letter) {
+        Some(index) => new.chars().nth(index),
+        None => Some(letter),
+    };
+    Ok(text.chars().filter_map(translated).collect())
+}
+
+pub(super) fn chr(code: i32) -> Result<String> {
+    let code = u32::try_from(code).map_err(|_| invalid_argument("character number must be positive"))?;
+    let letter = char::from_u32(code).filter(|&letter| letter != '\0');
+    let refusal = || Error::invalid(SqlState::LIMIT_EXCEEDED, format!("text cannot hold character number {code}"));
+    Ok(letter.ok_or_else(refusal)?.to_string())
+}
+
+/// The escape character of a `LIKE` or a `SIMILAR TO`. An empty text means that there is none.
+pub(super) fn escape_character(text: &str) -> Result<Option<char>> {
+    let mut letters = text.chars();
+    match (letters.next(), letters.next()) {
+        (escape, None) => Ok(escape),
+        _ => Err(Error::invalid(SqlState::INVALID_ESCAPE, "an escape string must be empty or one character")),
+    }
+}
+
+/// The same pattern of `LIKE`, with a backslash as its escape character.
+pub(super) fn like_escape(pattern: &str, escape: &str) -> Result<String> {
+    let escape = escape_character(escape)?;
+    // PostgreSQL fails too, but only if a match gets that far.
+    let unfinished = || Error::unsupported("a LIKE pattern must not end with its escape character");
+    let mut respelled = String::new();
+    let mut letters = pattern.chars();
+    while let Some(letter) = letters.next() {
+        let is_escape = Some(letter) == escape;
+        let letter = if is_escape { letters.next().ok_or_else(unfinished)? } else { letter };
+        if letter == '\\' || (is_escape && matches!(letter, '%' | '_')) {
+            respelled.push('\\');
+        }
+        respelled.push(letter);
+    }
+    Ok(respelled)
+}
+
+/// Each byte as one character, so that `LIKE` can match a `BYTEA`.
+pub(super) fn bytes_as_characters(bytes: &[u8]) -> String {
+    bytes.iter().map(|&byte| char::from(byte)).collect()
+}
