@@ -64,3 +64,4 @@ each new one, at the end. Bugs that were planted on purpose are not here.
 | The Parquet and Arrow libraries panic on some malformed footers, pages and batches. | A panic in place of an error, for a file whose checksums held or a page from a worker | Fuzzing | `fuzz_parquet_footer`, `fuzz_parquet_pages`, `fuzz_page_of_rows`; the same page |
 | DataFusion's mathematical functions compute in floats or in 64 bits, whatever they are given, and have no errors of domain. | `power(3::numeric, 40)` lost its last digits, `1 << 33` and `to_hex(-1)` were too wide, and `ln(0)` and `gcd(-2147483648, 0)` were answered. | PostgreSQL's regression queries | Silt's own functions. `numbers.slt`; [lists-of-functions](lists-of-functions.md) |
 | A float cast to `NUMERIC` kept digits that PostgreSQL drops, one cast to `REAL` overflowed to `Infinity`, `nullif` dropped the sign of a zero, and `pg_size_pretty` mishandled negative sizes. | Wrong last digits, or no error | Edge values | `oracle/edges/numbers.txt` and `system.txt` |
+| A mask of tombstones from a peer or the disk cache could have any length. | A panic in the query that used it | libFuzzer, on the record of cache entries | `a_short_mask_from_a_peer_is_refused`; [format-versions](format-versions.md) |

@@ -174,7 +174,11 @@ impl TryFrom<Flat> for Tombstones {
     type Error = Error;
 
     fn try_from(Flat(masks): Flat) -> Result<Self> {
-        masks.map(Self::of_masks)
+        let masks = masks?;
+        if masks.iter().flatten().any(|mask| mask.len() != BLOCK_WORDS) {
+            return Err(Error::corrupt("a mask of tombstones does not cover one block"));
+        }
+        Ok(Self::of_masks(masks))
     }
 }
 
@@ -186,6 +190,11 @@ mod tests {
     use super::*;
 
     const ROWS: u32 = 2 * BLOCK_ROWS + 100;
+
+    #[test]
+    fn a_short_mask_from_a_peer_is_refused() {
+        assert!(Tombstones::try_from(Flat(Ok(vec![Some(vec![0])]))).is_err());
+    }
 
     fn masks(tombstones: &Tombstones) -> Vec<Option<Mask>> {
         (0..3).map(|block| tombstones.mask(block, BLOCK_ROWS).unwrap()).collect()
