@@ -8,6 +8,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [Five places where the first design was made simpler](simpler-than-designed.md)
 - [One form for columns, and two counts for a snapshot](one-form-for-columns.md)
 - [A cluster on one machine](local-cluster.md), and [nodes that come and go](nodes-come-and-go.md)
+- [Delta nodes at size](delta-nodes-at-size.md): open files, slow links and balance
 
 **Writing**
 - [Read-modify-write is validated by key](guards-by-key.md), and [what a statement does when its guard fails](when-to-hold.md)

@@ -62,8 +62,8 @@ and make under 200. On four nodes it needs an overload, and it is there in [the 
 | A query caught by its node's shutdown failed with `XX000`. | Fixed: it is `40001`. |
 | After any store read of 700 ms, a node asked every other whether it had the block, all in the same order. | It starts anywhere, and slows down after eight. Found by reading, and not measured. |
 | With one follower far behind, the leader never purged its log. It reached 25 GB against a budget of 11, filled the disk and stopped. The other two carried on. | Fixed, and not run again at this size. |
-| A delta node whose link is slower than a load rebuilds itself over and over until the load ends, and a tablet that is being moved never arrives. Each reads the feed meanwhile. | Open |
-| Balance counts tablets, not bytes. Once `players` had split, `orders` went from 8 tablets on each delta node to 10, 10, 6 and 6. | Open |
+| A delta node whose link is slower than a load rebuilds itself over and over until the load ends, and a tablet that is being moved never arrives. Each reads the feed meanwhile. | [Fixed later](delta-nodes-at-size.md), and not run again at this size. |
+| Balance counts tablets, not bytes. Once `players` had split, `orders` went from 8 tablets on each delta node to 10, 10, 6 and 6. | The same. |
 
 ## Queries, under the whole stream
 
