@@ -5,11 +5,9 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, AsArray, Datum, Decimal128Array, Float64Array, IntervalMonthDayNanoArray};
+use datafusion::arrow::array::{ArrayRef, AsArray, Datum, Decimal128Array, Float64Array};
 use datafusion::arrow::compute::kernels::numeric;
-use datafusion::arrow::datatypes::{
-    DataType, Decimal128Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, i256,
-};
+use datafusion::arrow::datatypes::{DataType, Decimal128Type, Float64Type, i256};
 use datafusion::arrow::error::ArrowError;
 use datafusion::logical_expr::ScalarUDF;
 use datafusion::physical_expr_common::datum::apply;
@@ -22,7 +20,6 @@ use crate::types::convert::plain;
 
 /// The places that a quotient or an average gets, which is what PostgreSQL gives to one of ordinary size.
 pub(crate) const QUOTIENT_SCALE: i8 = 16;
-pub(super) const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 
 pub(crate) static CHECKED_ADD: Shared = Shared::new(|| checked("checked_add", numeric::add));
 pub(crate) static CHECKED_SUB: Shared = Shared::new(|| checked("checked_sub", numeric::sub));
@@ -78,12 +75,9 @@ pub(crate) static NUMERIC_MUL: Shared = Shared::new(|| {
     })
 });
 
-pub(crate) static INTERVAL_MUL: Shared = Shared::new(|| scale_interval("interval_mul", |part, by| part * by));
-pub(crate) static INTERVAL_DIV: Shared = Shared::new(|| scale_interval("interval_div", |part, by| part / by));
-
 pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
     let exact = [&CHECKED_ADD, &CHECKED_SUB, &CHECKED_MUL, &NUMERIC_DIV, &NUMERIC_MUL];
-    let others = [&FLOAT_DIV, &FLOAT_REM, &FLOAT_NULLIF, &ONE_NAN, &INTERVAL_MUL, &INTERVAL_DIV];
+    let others = [&FLOAT_DIV, &FLOAT_REM, &FLOAT_NULLIF, &ONE_NAN];
     exact.into_iter().chain(others).map(|function| Arc::clone(function)).collect()
 }
 
@@ -156,35 +150,6 @@ fn rounded(dividend: i256, divisor: i256) -> Result<i128> {
 
 fn power_of_ten(exponent: i8) -> Result<i256> {
     u32::try_from(exponent).ok().and_then(|exponent| i256::from_i128(10).checked_pow(exponent)).ok_or_else(overflow)
-}
-
-/// A fraction of a month becomes days, and a fraction of a day becomes time.
-fn scale_interval(name: &'static str, scale: fn(f64, f64) -> f64) -> Arc<ScalarUDF> {
-    let scaled = move |interval: IntervalMonthDayNano, by: f64| {
-        let months = scale(interval.months.into(), by);
-        let to_micros = |amount: f64| (amount * 1e6).round_ties_even() / 1e6;
-        let (own_days, spare_days) = (scale(interval.days.into(), by), to_micros(months.fract() * 30.0));
-        let spare_seconds = to_micros((own_days.fract() + spare_days.fract()) * 86_400.0);
-        let days = own_days.trunc() + spare_days.trunc() + (spare_seconds / 86_400.0).trunc();
-        let micros =
-            (scale((interval.nanoseconds / 1000) as f64, by) + spare_seconds % 86_400.0 * 1e6).round_ties_even();
-        if !(months.abs() < 2e9 && days.abs() < 2e9 && micros.abs() < 9e15) {
-            return Err(Error::invalid(SqlState::OUT_OF_RANGE, "interval out of range"));
-        }
-        Ok(IntervalMonthDayNano::new(months as i32, days as i32, micros as i64 * 1000))
-    };
-    Function::udf(
-        name,
-        Nulls::IfAnyArgumentIs,
-        |types| (types.len() == 2).then_some(INTERVAL),
-        move |call| {
-            let (intervals, factors) = (call.array_as(0, &INTERVAL)?, call.array_as(1, &DataType::Float64)?);
-            let intervals = intervals.as_primitive::<IntervalMonthDayNanoType>();
-            let pairs = intervals.iter().zip(factors.as_primitive::<Float64Type>());
-            let results = pairs.map(|(interval, by)| interval.zip(by).map(|(a, b)| scaled(a, b)).transpose());
-            Ok(Arc::new(results.collect::<Result<IntervalMonthDayNanoArray>>()?))
-        },
-    )
 }
 
 pub(super) fn overflow() -> Error {

@@ -3,14 +3,12 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::AsArray;
-use datafusion::arrow::datatypes::{DataType, Float64Type, Int64Type, TimestampMicrosecondType};
+use datafusion::arrow::datatypes::{DataType, Float64Type, Int64Type};
 use datafusion::logical_expr::ScalarUDF;
+use silt_core::Error;
 use silt_core::error::SqlState;
-use silt_core::{ColumnType, Error};
-use silt_part::arrow_type;
 
 use super::{Function, Nulls, Shared};
-use crate::types::TimeZone;
 
 /// The most that one function may build for one batch. Memory pools do not see these allocations.
 const MAX_BATCH_BYTES: usize = 256 << 20;
@@ -44,22 +42,8 @@ pub(crate) static ONLY_ROW: Shared = Shared::new(|| {
     })
 });
 
-/// `known_in_zone(instant, zone)`: the instant, unless Arrow would have that zone's clocks wrong at it.
-pub(crate) static KNOWN_IN_ZONE: Shared = Shared::new(|| {
-    Function::udf("known_in_zone", Nulls::IfFirstArgumentIs, first_of_two, |call| {
-        let names = call.array_as(1, &DataType::Utf8View)?;
-        let zone = TimeZone::parse(names.as_string_view().iter().flatten().next().unwrap_or("UTC"))?;
-        let instants = call.array_as(0, &arrow_type(ColumnType::TimestampTz))?;
-        if !instants.as_primitive::<TimestampMicrosecondType>().iter().flatten().all(|it| zone.is_known_to_arrow(it)) {
-            let message = "calculating with summer time after the year 2099 is not supported";
-            return Err(Error::invalid(SqlState::FEATURE_NOT_SUPPORTED, message));
-        }
-        call.array(0)
-    })
-});
-
 pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
-    vec![Arc::clone(&WITHIN_MEMORY), Arc::clone(&ONLY_ROW), Arc::clone(&KNOWN_IN_ZONE)]
+    vec![Arc::clone(&WITHIN_MEMORY), Arc::clone(&ONLY_ROW)]
 }
 
 pub(crate) fn more_than_one_row() -> Error {

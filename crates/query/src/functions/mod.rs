@@ -12,7 +12,6 @@ pub(crate) mod arithmetic;
 pub(crate) mod arrays;
 pub(crate) mod bitmaps;
 pub(crate) mod casts;
-pub(crate) mod corrected;
 pub(crate) mod extremes;
 pub(crate) mod guards;
 pub(crate) mod json;
@@ -26,6 +25,7 @@ pub(crate) mod signature;
 mod sliding;
 pub(crate) mod sum;
 mod text;
+pub(crate) mod time;
 
 use std::cell::OnceCell;
 use std::fmt;
@@ -150,7 +150,7 @@ impl Call {
     }
 
     fn zone(&self) -> Result<TimeZone> {
-        self.arguments.config_options.execution.time_zone.as_deref().map_or(Ok(TimeZone::utc()), TimeZone::parse)
+        TimeZone::of_session(&self.arguments.config_options)
     }
 }
 

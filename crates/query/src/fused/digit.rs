@@ -26,6 +26,7 @@ use super::formula::{Frame, Input, code_at, integers};
 use super::term::array_of;
 use crate::error::to_datafusion;
 use crate::functions::bitmaps::{BITMAP_WORD, WORD_BITS};
+use crate::types::TimeZone;
 
 const MICROS_A_DAY: i64 = 86_400_000_000;
 
@@ -42,7 +43,7 @@ pub fn is_bitmap_word(key: &Expr) -> bool {
     key.downcast_ref::<ScalarFunctionExpr>().is_some_and(|it| *it.fun() == **BITMAP_WORD && it.args()[0].is::<Column>())
 }
 
-/// For a key that truncates its column. A time in a zone other than UTC would be under a cast, and not match.
+/// For a key that truncates its column. An instant has a step only in UTC, where its days begin at multiples of one.
 pub fn step_of(key: &Expr, ty: ColumnType) -> Option<i64> {
     if is_bitmap_word(key) {
         return Some(WORD_BITS);
@@ -52,7 +53,10 @@ pub fn step_of(key: &Expr, ty: ColumnType) -> Option<i64> {
         let is_date = *cast.cast_type() == arrow_type(ColumnType::Date) && cast.expr().is::<Column>();
         return is_date.then_some(MICROS_A_DAY);
     }
-    let call = key.downcast_ref::<ScalarFunctionExpr>().filter(|call| call.name() == "date_trunc")?;
+    let call = key.downcast_ref::<ScalarFunctionExpr>().filter(|call| call.name().starts_with("date_trunc("))?;
+    if ty == ColumnType::TimestampTz && !TimeZone::of_session(call.config_options()).ok()?.is_utc() {
+        return None;
+    }
     let [unit, time] = call.args() else { return None };
     let unit = unit.downcast_ref::<Literal>().filter(|_| time.is::<Column>()).map(Literal::value);
     match &*unit.and_then(ScalarValue::try_as_str)??.to_ascii_lowercase() {

@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, CharacterLength, DataType, ExactNumberInfo, Expr, LimitClause, NamedWindowDefinition,
     NamedWindowExpr, Select, SelectItem, SetExpr, SetOperator, SetQuantifier, TableAlias, TableAliasColumnDef,
-    TableFactor, TimezoneInfo, UnaryOperator, Value, VisitMut, VisitorMut, WindowSpec, WindowType,
+    TableFactor, UnaryOperator, Value, VisitMut, VisitorMut, WindowSpec, WindowType,
 };
 use itertools::Itertools;
 use silt_core::error::SqlState;
@@ -16,7 +16,7 @@ use super::syntax::{
     arguments, binary, call, cast, data_type, flow, last_name, literal, name_of, null, number, outcome, quoted, string,
     string_in, take,
 };
-use super::{collectors, containers, listed, names, rows, templates, typed};
+use super::{collectors, containers, listed, names, rows, times, typed};
 use crate::types::convert::array_items;
 use crate::types::input::Decimal;
 use crate::{QuerySettings, system};
@@ -174,6 +174,11 @@ impl Dialect<'_> {
             Expr::Identifier(word) if word.quote_style.is_none() && name_of(word) == "current_role" => {
                 self.moment.settings().variables.get("session_authorization").map(string)
             }
+            // DataFusion would negate only the first of a literal interval's parts.
+            Expr::UnaryOp { expr, .. } if matches!(**expr, Expr::Interval(_)) => {
+                **expr = Expr::Nested(take(expr).into());
+                None
+            }
             Expr::UnaryOp { op, expr } => listed::respell_prefix(op, expr),
             Expr::Case { conditions, else_result, .. } => {
                 conditions.iter_mut().map(|when| &mut when.result).chain(else_result.as_deref_mut()).for_each(narrow);
@@ -194,14 +199,8 @@ impl Dialect<'_> {
                 let mut text = Expr::Value(typed.value.clone());
                 respell_cast(&mut text, &mut typed.data_type)?
             }
-            Expr::Interval(interval) if interval.leading_field.is_none() => string_in(&interval.value)
-                // DataFusion reads `2 hours` itself, and must in a window's frame.
-                .filter(|text| {
-                    text.contains(':') || text.ends_with("ago") || text.ends_with(|last: char| last.is_ascii_digit())
-                })
-                .map(|text| data_type("interval").map(|ty| cast(string(text), ty)))
-                .transpose()?,
-            Expr::Extract { field, expr, .. } => with_fraction(&field.to_string(), expr)?,
+            Expr::Interval(interval) => Some(times::respell_interval(interval)?),
+            Expr::Extract { field, expr, .. } => Some(times::respell_field("extract", &field.to_string(), take(expr))),
             Expr::AtTimeZone { timestamp, time_zone } => Some(call("timezone", [take(time_zone), take(timestamp)])),
             Expr::AnyOp { left, compare_op, right, .. } => quantified(left, compare_op, right, false)?,
             Expr::AllOp { left, compare_op, right } => quantified(left, compare_op, right, true)?,
@@ -219,15 +218,11 @@ impl Dialect<'_> {
         if let Some(WindowType::WindowSpec(spec)) = &mut function.over {
             inherit(spec, self.windows.last().map_or(&[], Vec::as_slice))?;
         }
-        let now = || cast(string(self.moment.now()), DataType::Timestamp(None, TimezoneInfo::Tz));
+        if let Some(time) = times::respell_call(&last_name(&function.name), function, || string(self.moment.now()))? {
+            return Ok(Some(time));
+        }
         let variable = |name: &str| self.moment.settings().variables.get(&name.to_lowercase()).map(string);
         Ok(match &*last_name(&function.name) {
-            // They become constants here, so that all workers agree on them.
-            "now" | "current_timestamp" | "statement_timestamp" | "transaction_timestamp" | "clock_timestamp" => {
-                Some(now())
-            }
-            "localtimestamp" => Some(cast(now(), DataType::Timestamp(None, TimezoneInfo::None))),
-            "current_date" => Some(cast(now(), DataType::Date)),
             "current_user" | "session_user" | "user" | "current_role" => variable("session_authorization"),
             "current_database" | "current_catalog" => Some(string(crate::DATABASE)),
             "current_schema" => Some(string("public")),
@@ -246,33 +241,12 @@ impl Dialect<'_> {
                 [Some(name), _] => Some(variable(name).unwrap_or_else(null)),
                 _ => None,
             },
-            name @ ("to_char" | "to_date" | "to_timestamp") => {
-                for template in arguments(function).skip(1) {
-                    let text = string_in(template).ok_or_else(|| Error::unsupported("a template must be a literal"))?;
-                    if !text.contains('%') {
-                        *template = string(templates::to_strftime(text)?);
-                    }
-                }
-                // DataFusion's has no zone. Seconds count from an instant, and text is a local time.
-                (name == "to_timestamp").then(|| match arguments(function).count() {
-                    1 => call("timezone", [string("UTC"), Expr::Function(function.clone())]),
-                    _ => cast(Expr::Function(function.clone()), DataType::Timestamp(None, TimezoneInfo::Tz)),
-                })
-            }
-            "date_trunc" | "datetrunc" => {
-                arguments(function).skip(1).for_each(|time| *time = call("as_time", [take(time)]));
-                None
-            }
             "percentile_cont" | "percentile_disc" | "mode" => collectors::respell(function),
             "string_agg" => collectors::respell(function).or(Some(typed::mark(&mut Expr::Function(function.clone())))),
             "lag" | "lead" => {
                 arguments(function).step_by(2).for_each(narrow);
                 None
             }
-            "date_part" => match &mut arguments(function).collect::<Vec<_>>()[..] {
-                [field, time] if let Some(field) = string_in(field) => with_fraction(field, time)?,
-                _ => None,
-            },
             "array" => match &function.args {
                 ast::FunctionArguments::Subquery(query) if query.body.as_select().is_some_and(system::was_skipped) => {
                     Some(cast(string("{}"), data_type("text[]")?))
@@ -408,10 +382,7 @@ fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<Expr>> {
         DataType::Regclass => Some(call("regclass", [take(expr)])),
         DataType::Custom(name, _) if last_name(name) == "regtype" => Some(call("regtype", [take(expr)])),
         DataType::Custom(name, _) if last_name(name) == "oid" => Some(call("as_oid", [take(expr)])),
-        DataType::Timestamp(Some(places @ ..6), zone) => {
-            let unit_micros = number(10_u64.pow(6 - *places as u32));
-            Some(call("round_time", [cast(take(expr), DataType::Timestamp(None, *zone)), unit_micros]))
-        }
+        DataType::Timestamp(..) | DataType::Time(..) | DataType::Interval { .. } => times::respell_cast(expr, ty)?,
         DataType::JSON => Some(call("json", [take(expr)])),
         DataType::JSONB => Some(call("jsonb", [take(expr)])),
         DataType::Numeric(ExactNumberInfo::None) | DataType::Decimal(ExactNumberInfo::None) => {
@@ -424,16 +395,6 @@ fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<Expr>> {
         }
         _ => None,
     })
-}
-
-/// DataFusion's seconds are whole.
-fn with_fraction(field: &str, time: &mut Expr) -> Result<Option<Expr>> {
-    let unit = match field.to_lowercase().trim_end_matches('s') {
-        "second" => "0.000001",
-        "millisecond" => "0.001",
-        _ => return Ok(None),
-    };
-    Ok(Some(binary(call("date_part", [string("microsecond"), take(time)]), BinaryOperator::Multiply, numeric(unit)?)))
 }
 
 /// `x = ANY('{1,2}')` is `x IN ('1', '2')`, whose items take the type of `x`, and by which scans can prune.

@@ -14,6 +14,9 @@ use datafusion::sql::sqlparser::ast::Expr;
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+use datafusion::sql::sqlparser::tokenizer::Token;
+
+use super::syntax::cast;
 
 const POSTGRES: PostgreSqlDialect = PostgreSqlDialect {};
 
@@ -32,6 +35,16 @@ impl Grammar {
     }
 }
 
+/// The parser would drop the precision of `INTERVAL(0) '1.5 seconds'`.
+fn rounded_interval(parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
+    let token = |index| &parser.peek_nth_token_ref(index).token;
+    let is_interval = matches!(token(0), Token::Word(word) if word.keyword == Keyword::INTERVAL);
+    (is_interval && *token(1) == Token::LParen && matches!(token(4), Token::SingleQuotedString(_))).then(|| {
+        let ty = parser.parse_data_type()?;
+        Ok(cast(Expr::Value(parser.parse_value()?), ty))
+    })
+}
+
 macro_rules! as_postgres {
     ($($method:ident($($argument:ident: $ty:ty)?) -> $result:ty;)*) => {
         $(fn $method(&self, $($argument: $ty)?) -> $result { POSTGRES.$method($($argument)?) })*
@@ -40,9 +53,9 @@ macro_rules! as_postgres {
 }
 
 impl Dialect for Grammar {
-    fn parse_prefix(&self, _: &mut Parser) -> Option<Result<Expr, ParserError>> {
+    fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
         self.steps_left.update(|steps| steps.saturating_sub(1));
-        self.is_exhausted().then_some(Err(ParserError::RecursionLimitExceeded))
+        if self.is_exhausted() { Some(Err(ParserError::RecursionLimitExceeded)) } else { rounded_interval(parser) }
     }
 
     /// The parser would read `a IS DISTINCT FROM b OR c` as `a IS DISTINCT FROM (b OR c)`.

@@ -7,7 +7,7 @@
 //! | [`parse`](mod@parse) | bounds how deep the tree can be, and [`grammar`] how long parsing takes |
 //! | [`parameters`] | puts values in place of `$n` |
 //! | [`listed`] | refuses the functions and types that are on no list; later it checks operators and casts, and chooses overloads |
-//! | [`dialect`], [`collectors`] and [`names`] | respell what DataFusion reads differently, and name the columns |
+//! | [`dialect`], [`collectors`], [`times`] and [`names`] | respell what DataFusion reads differently, and name the columns |
 //! | [`ignored`] | refuses the clauses that DataFusion would ignore |
 //! | [`containers`] | respells patterns, subscripts and set-returning functions |
 //! | [`using`] | turns `USING` into `ON` |
@@ -61,8 +61,8 @@ mod rows;
 mod strict;
 mod structure;
 pub(crate) mod syntax;
-mod templates;
 mod text_types;
+mod times;
 mod typed;
 mod using;
 mod whole_rows;

@@ -6,7 +6,6 @@
 //! | a float and a decimal | a decimal, which can overflow | a float |
 //! | a date and a timestamp | nanoseconds, which end in 2262 | microseconds |
 //! | two intervals, compared | months, then days, then time | their whole lengths |
-//! | a date plus an interval | a date | a timestamp |
 //!
 //! Operators are settled while the plan is built, since their result types matter to what is built on them. Lists
 //! of operands (`IN`, `CASE`, `UNION` and the like) are settled in one pass afterwards.
@@ -29,7 +28,7 @@ use silt_part::arrow_type;
 use super::syntax::last_name;
 use super::{calls, correlated, listed, quotients, rewrite, structure, typed};
 use crate::error::to_datafusion;
-use crate::functions::arithmetic::{INTERVAL_DIV, INTERVAL_MUL, NUMERIC_DIV, NUMERIC_MUL, exact_scale};
+use crate::functions::arithmetic::{NUMERIC_DIV, NUMERIC_MUL, exact_scale};
 use crate::functions::casts::TYPED_CASE;
 use crate::types::{BaseType, PgType, input};
 
@@ -94,26 +93,7 @@ fn arithmetic(
     schema: &DFSchema,
 ) -> Result<Option<&'static crate::functions::Shared>> {
     use BinaryOperator::*;
-    let (Ok(a), Ok(b)) = (left.get_type(schema), right.get_type(schema)) else { return Ok(None) };
-    match op {
-        Multiply | Divide if is_interval(&a) => {
-            return Ok(Some(if *op == Multiply { &INTERVAL_MUL } else { &INTERVAL_DIV }));
-        }
-        Multiply if is_interval(&b) => {
-            std::mem::swap(left, right);
-            return Ok(Some(&INTERVAL_MUL));
-        }
-        Plus if a.is_temporal() && quoted(right).is_some() => cast_to(right, PgType::from(BaseType::Interval).arrow()),
-        Plus | Minus if a == DataType::Date32 && is_interval(&b) => cast_to(left, arrow_type(ColumnType::Timestamp)),
-        Plus if b == DataType::Date32 && is_interval(&a) => cast_to(right, arrow_type(ColumnType::Timestamp)),
-        _ => align(vec![left, right], schema, Use::Computed)?,
-    }
-    for (ty, operand) in [(a, &mut *left), (b, &mut *right)] {
-        // Its days are days of the calendar.
-        if matches!(ty, DataType::Duration(_)) {
-            cast_to(operand, PgType::from(BaseType::Interval).arrow());
-        }
-    }
+    align(vec![left, right], schema, Use::Computed)?;
     let (Ok(a), Ok(b)) = (left.get_type(schema), right.get_type(schema)) else { return Ok(None) };
     Ok(match (op, exact_scale(&a).zip(exact_scale(&b))) {
         (Divide, Some(_)) if a.is_decimal() || b.is_decimal() => Some(&NUMERIC_DIV),
@@ -184,18 +164,13 @@ fn target(ty: &DataType, quoted: Option<&str>, known: &[DataType], usage: Use) -
 
 /// Whether it is a date plus or minus whole days.
 fn is_midnight(expr: &Expr, schema: &DFSchema) -> bool {
-    let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Plus | Operator::Minus, right }) = expr else { return false };
-    let is_whole_days = match &**right {
-        Expr::Literal(ScalarValue::IntervalMonthDayNano(Some(interval)), _) => interval.nanoseconds == 0,
-        Expr::Cast(cast) => quoted(&cast.expr)
-            .is_some_and(|text| crate::types::convert::interval(text).is_ok_and(|interval| interval.nanoseconds == 0)),
-        _ => false,
+    let Expr::ScalarFunction(call) = expr else { return false };
+    let [date, Expr::Literal(ScalarValue::IntervalMonthDayNano(Some(interval)), _)] = &call.args[..] else {
+        return false;
     };
-    is_whole_days && matches!(&**left, Expr::Cast(cast) if cast.expr.get_type(schema).ok() == Some(DataType::Date32))
-}
-
-fn is_interval(ty: &DataType) -> bool {
-    matches!(ty, DataType::Interval(_) | DataType::Duration(_))
+    call.name().starts_with(['+', '-'])
+        && interval.nanoseconds == 0
+        && date.get_type(schema).ok() == Some(DataType::Date32)
 }
 
 fn quoted(expr: &Expr) -> Option<&str> {
@@ -227,7 +202,7 @@ pub(super) fn align_all(plan: LogicalPlan) -> Result<LogicalPlan> {
                 // The type of a branch may have changed, so each `CASE` is declared afresh.
                 case @ Expr::Case(_) => typed::declare_type(case, &schema),
                 Expr::ScalarFunction(mut call) if call.func == *TYPED_CASE => Ok(call.args.swap_remove(0)),
-                Expr::ScalarFunction(call) => calls::adapt(call, &schema),
+                Expr::ScalarFunction(call) => Ok(calls::adapt(call, &schema)),
                 Expr::BinaryExpr(binary) => divide(binary, &inputs, &schema, &mut is_stale),
                 other => correlated::recast(other, &schema, is_filter),
             }

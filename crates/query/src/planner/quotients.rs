@@ -60,7 +60,7 @@ impl Trace {
             _ => ("", &[][..]),
         };
         Some(match name {
-            "date_part" | "interval_micros" => Width::Fraction,
+            _ if name.starts_with("extract_whole(") || name.starts_with("date_part_whole(") => Width::Fraction,
             "typed_case" => self.widest(&arguments[..1], inputs, schema)?,
             "sum" if self.widest(arguments, inputs, schema)? == Width::Int => Width::BigInt,
             "sum" => Width::Fraction,

@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::{DataType, SchemaRef, TimeUnit};
+use datafusion::arrow::datatypes::{DataType, SchemaRef};
 use datafusion::catalog::view::ViewTable;
 use datafusion::catalog::{TableFunctionArgs, TableProvider};
 use datafusion::common::config::ConfigOptions;
@@ -30,10 +30,12 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
 use super::dialect::Moment;
-use super::{TypeNames, allow, dialect, frames, grouping, ignored, listed, parse, query_of, rows, using, whole_rows};
+use super::{
+    TypeNames, allow, dialect, frames, grouping, ignored, listed, parse, query_of, rows, times, using, whole_rows,
+};
 use crate::error::{from_datafusion, to_datafusion};
 use crate::functions::lists::{Kind, LISTS};
-use crate::{Engine, QuerySettings, Scope, system};
+use crate::{Engine, QuerySettings, Scope, TimeZone, system};
 
 const MAX_VIEW_DEPTH: usize = 64;
 
@@ -160,7 +162,6 @@ impl<'a> Relations<'a> {
             // So is a parameter while its statement is described.
             DataType::Null => lit(ScalarValue::Null),
             ty if ty.is_integer() => cast(argument, DataType::Int64),
-            DataType::Timestamp(_, zone) => cast(argument, DataType::Timestamp(TimeUnit::Nanosecond, zone)),
             _ => argument,
         };
         let argument =
@@ -187,6 +188,21 @@ pub(crate) fn names_a_relation(query: &ast::Query) -> bool {
     query.visit(&mut Finder).is_break()
 }
 
+impl times::SeriesPlanner for Relations<'_> {
+    fn zone(&self) -> &TimeZone {
+        &self.settings.time_zone
+    }
+
+    fn constant(&self, expr: Expr) -> DataFusionResult<Expr> {
+        Relations::constant(self, expr)
+    }
+
+    fn integers(&self, start_stop_step: [i64; 3]) -> DataFusionResult<Arc<dyn TableProvider>> {
+        let series = datafusion::functions_table::generate_series();
+        series.create_table_provider_with_args(TableFunctionArgs::new(&start_stop_step.map(lit), self.state))
+    }
+}
+
 impl ContextProvider for Relations<'_> {
     fn get_table_source(&self, name: TableReference) -> DataFusionResult<Arc<dyn TableSource>> {
         self.find(&name).map(provider_as_source).map_err(to_datafusion)
@@ -196,6 +212,11 @@ impl ContextProvider for Relations<'_> {
         let name = name.to_lowercase();
         let function = self.engine.functions().table_functions().get(&name).filter(|_| LISTS.function(&name).is_some());
         let function = function.ok_or_else(|| to_datafusion(listed::no_such_function(&name)))?;
+        if name == "generate_series"
+            && let Some(times) = times::series(&arguments, self)?
+        {
+            return Ok(provider_as_source(times));
+        }
         let arguments =
             arguments.into_iter().map(|argument| self.constant(argument)).collect::<DataFusionResult<Vec<_>>>()?;
         function.create_table_provider_with_args(TableFunctionArgs::new(&arguments, self.state)).map(provider_as_source)

@@ -3,8 +3,6 @@
 //!
 //! No expression changes its type here, so the plan's schemas stay true.
 
-use std::sync::Arc;
-
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err};
@@ -20,7 +18,7 @@ use crate::functions::arithmetic::{
     CHECKED_ADD, CHECKED_MUL, CHECKED_SUB, FLOAT_DIV, FLOAT_NULLIF, FLOAT_REM, ONE_NAN,
 };
 use crate::functions::casts::{NAMED_CAST, PG_CAST, TYPED_CASE};
-use crate::functions::guards::{KNOWN_IN_ZONE, WITHIN_MEMORY};
+use crate::functions::guards::WITHIN_MEMORY;
 use crate::types::{TimeZone, convert};
 
 pub(super) fn apply(plan: LogicalPlan, zone: &TimeZone) -> Result<LogicalPlan> {
@@ -60,9 +58,6 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
                 }
                 Modulo if a.is_floating() && a == b => ONE_NAN.call(vec![FLOAT_REM.call(vec![*left, *right])]),
                 _ if a.is_floating() && a == b => ONE_NAN.call(vec![binary_expr(any_nan(*left), op, any_nan(*right))]),
-                _ if matches!((&a, &b), (DataType::Interval(_), _) | (_, DataType::Interval(_))) => {
-                    in_zone(Expr::BinaryExpr(BinaryExpr { left, op, right }), schema, zone)?
-                }
                 _ => Expr::BinaryExpr(BinaryExpr { left, op, right }),
             }
         }
@@ -91,7 +86,7 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
         Expr::ScalarFunction(call) if call.name() == "nullif" && call.args[0].get_type(schema)?.is_floating() => {
             FLOAT_NULLIF.call(call.args)
         }
-        Expr::ScalarFunction(call) => in_zone(Expr::ScalarFunction(bounded(call, schema)?), schema, zone)?,
+        Expr::ScalarFunction(call) => Expr::ScalarFunction(bounded(call, schema)?),
         Expr::AggregateFunction(mut call) if ["sum", "avg"].contains(&call.func.name()) && !call.params.distinct => {
             call.params.args = call.params.args.into_iter().map(any_nan).collect();
             Expr::AggregateFunction(call)
@@ -144,26 +139,6 @@ fn type_of(expr: &Expr, schema: &DFSchema) -> Result<DataType> {
     }
 }
 
-/// Arrow's functions use the zone in a timestamp's type, which for a `TIMESTAMPTZ` is always UTC. Relabelling the
-/// operands, and the result back again, moves no data.
-fn in_zone(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
-    if zone.is_utc() {
-        return Ok(expr);
-    }
-    let ty = expr.get_type(schema)?;
-    let known = |instant| KNOWN_IN_ZONE.call(vec![instant, lit(zone.name())]);
-    let zoned = expr.map_children(|operand| {
-        Ok(match operand.get_type(schema)? {
-            DataType::Timestamp(unit, Some(_)) => {
-                Transformed::yes(cast(known(operand), DataType::Timestamp(unit, Some(Arc::from(zone.name())))))
-            }
-            _ => Transformed::no(operand),
-        })
-    })?;
-    let result = zoned.data.cast_to(&ty, schema)?;
-    Ok(if zoned.transformed && matches!(ty, DataType::Timestamp(_, Some(_))) { known(result) } else { result })
-}
-
 /// Guards the functions that allocate as much as an argument tells them to.
 fn bounded(mut call: ScalarFunction, schema: &DFSchema) -> Result<ScalarFunction> {
     const ITEM_BYTES: f64 = 16.0;
@@ -172,8 +147,8 @@ fn bounded(mut call: ScalarFunction, schema: &DFSchema) -> Result<ScalarFunction
     let (guarded, bytes) = match (call.name(), &call.args[..]) {
         ("repeat", [text, times]) => (1, float(&octet_length(text.clone())) * float(times)),
         ("array_repeat" | "array_resize", [_, length, ..]) => (1, float(length) * lit(ITEM_BYTES)),
-        ("range" | "generate_series", [stop]) if is_integer(stop) => (0, float(stop) * lit(ITEM_BYTES)),
-        ("range" | "generate_series", [start, stop, step @ ..]) if is_integer(stop) => {
+        ("range", [stop]) if is_integer(stop) => (0, float(stop) * lit(ITEM_BYTES)),
+        ("range", [start, stop, step @ ..]) if is_integer(stop) => {
             let step = step.first().map_or(lit(1.0), float);
             (1, abs((float(stop) - float(start)) / step) * lit(ITEM_BYTES))
         }

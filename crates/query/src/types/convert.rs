@@ -10,23 +10,25 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{
     Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, ListArray, StringViewArray, StringViewBuilder,
+    Time64NanosecondArray,
 };
 use datafusion::arrow::buffer::OffsetBuffer;
-use datafusion::arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
 use datafusion::arrow::compute::{CastOptions, cast_with_options};
 use datafusion::arrow::datatypes::{
     DataType, DurationMicrosecondType, Field, Float32Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
-    IntervalUnit, TimeUnit, TimestampMicrosecondType,
+    IntervalUnit, Time64NanosecondType, TimeUnit, TimestampMicrosecondType,
 };
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Datum, Error, Result};
 use silt_part::VectorBuilder;
 
+use super::calendar::{DAY_MICROS, overflow};
+use super::input::time::{Qualifier, interval, time_of_day};
+use super::interval::Interval;
 use super::output::Printer;
 use super::{BaseType, PgType, TimeZone, input};
 use crate::error::from_arrow;
 
-const MICROS_PER_DAY: i64 = 86_400_000_000;
 const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 
 /// Casts as an assignment to a column does. The result is of type `to.arrow()`.
@@ -76,17 +78,27 @@ pub(crate) fn cast(values: &ArrayRef, to: &DataType, zone: &TimeZone) -> Result<
         Some(Route::FromLocal) => shift(values, |micros| zone.from_local(micros))?,
         Some(Route::IntoDays) => {
             let lengths = plain(values, &DataType::Duration(TimeUnit::Microsecond))?;
-            Arc::new(lengths.as_primitive::<DurationMicrosecondType>().unary::<_, IntervalMonthDayNanoType>(|micros| {
-                IntervalMonthDayNano::new(0, (micros / MICROS_PER_DAY) as i32, micros % MICROS_PER_DAY * 1000)
-            }))
+            Arc::new(
+                lengths
+                    .as_primitive::<DurationMicrosecondType>()
+                    .unary::<_, IntervalMonthDayNanoType>(|micros| Interval::of_elapsed(micros).into()),
+            )
         }
         Some(Route::Flatten) => {
             let intervals = plain(values, &DataType::Interval(IntervalUnit::MonthDayNano))?;
             let intervals = intervals.as_primitive::<IntervalMonthDayNanoType>();
-            Arc::new(intervals.unary::<_, DurationMicrosecondType>(|interval| {
-                let days = i64::from(interval.months) * 30 + i64::from(interval.days);
-                days.saturating_mul(MICROS_PER_DAY).saturating_add(interval.nanoseconds / 1000)
-            }))
+            Arc::new(intervals.try_unary::<_, DurationMicrosecondType, _>(|interval| {
+                i64::try_from(Interval::from(interval).length_micros()).map_err(|_| overflow("the interval's length"))
+            })?)
+        }
+        Some(Route::SinceMidnight) => {
+            let times = values.as_primitive::<Time64NanosecondType>();
+            Arc::new(times.unary::<_, IntervalMonthDayNanoType>(|nanos| IntervalMonthDayNano::new(0, 0, nanos)))
+        }
+        Some(Route::OnTheClock) => {
+            let intervals = cast(values, &DataType::Interval(IntervalUnit::MonthDayNano), zone)?;
+            let intervals = intervals.as_primitive::<IntervalMonthDayNanoType>();
+            Arc::new(intervals.unary::<_, Time64NanosecondType>(|it| it.nanoseconds.rem_euclid(DAY_MICROS * 1000)))
         }
     };
     match to {
@@ -118,6 +130,10 @@ enum Route {
     Flatten,
     /// The difference of two times is days and a rest.
     IntoDays,
+    /// A time of day as an interval.
+    SinceMidnight,
+    /// An interval as a time of day.
+    OnTheClock,
 }
 
 impl Route {
@@ -143,6 +159,8 @@ impl Route {
             (Decimal128(_, from), Decimal128(_, to)) if to < from => Self::Rescale,
             (Interval(_), Duration(_)) => Self::Flatten,
             (Duration(_), Interval(_)) => Self::IntoDays,
+            (Time64(TimeUnit::Nanosecond), Interval(_)) => Self::SinceMidnight,
+            (Interval(_) | Duration(_), Time64(_)) => Self::OnTheClock,
             _ if zone.is_utc() => return None,
             (Timestamp(_, Some(_)), Timestamp(_, None) | Date32 | Time64(_)) => Self::ToLocal,
             (Timestamp(_, None) | Date32, Timestamp(_, Some(_))) => Self::FromLocal,
@@ -222,32 +240,16 @@ fn parse(texts: &StringViewArray, to: PgType, zone: &TimeZone) -> Result<ArrayRe
             values.finish().to_arrow(ty)
         }
         BaseType::Interval => {
-            let intervals = texts.iter().map(|text| text.map(interval).transpose());
+            let read = |text| interval(text, Qualifier::default()).map(IntervalMonthDayNano::from);
+            let intervals = texts.iter().map(|text| text.map(read).transpose());
             Ok(Arc::new(intervals.collect::<Result<IntervalMonthDayNanoArray>>()?))
         }
-        BaseType::Time | BaseType::Oid => plain(&(Arc::new(texts.clone()) as ArrayRef), &to.arrow()),
-    }
-}
-
-/// Arrow reads `1 day 2 hours`. This adds `02:00:00`, `mons` and `ago`, which PostgreSQL itself prints.
-pub(crate) fn interval(text: &str) -> Result<IntervalMonthDayNano> {
-    let invalid = || Error::invalid(SqlState::INVALID_DATETIME, format!("\"{text}\" is not an INTERVAL"));
-    let lower = text.trim().to_lowercase();
-    let (amount, is_past) = lower.strip_suffix("ago").map_or((&*lower, false), |amount| (amount, true));
-    let spell = |word: &str| {
-        let sign = if word.starts_with('-') { "-" } else { "" };
-        match word.trim_start_matches(['+', '-']).split(':').collect::<Vec<_>>()[..] {
-            [hours, minutes] => format!("{sign}{hours} hours {sign}{minutes} minutes"),
-            [hours, minutes, seconds] => format!("{sign}{hours} hours {sign}{minutes} minutes {sign}{seconds} seconds"),
-            _ => word.trim_start_matches('+').to_owned(),
+        BaseType::Time => {
+            let times = texts.iter().map(|text| text.map(|text| Ok(time_of_day(text)? * 1000)).transpose());
+            Ok(Arc::new(times.collect::<Result<Time64NanosecondArray>>()?))
         }
-    };
-    let mut spelled = amount.split_whitespace().map(spell).collect::<Vec<_>>().join(" ");
-    if spelled.ends_with(|last: char| last.is_ascii_digit()) {
-        spelled.push_str(" seconds");
+        BaseType::Oid => plain(&(Arc::new(texts.clone()) as ArrayRef), &to.arrow()),
     }
-    let interval = parse_interval_month_day_nano(&spelled).map_err(|_| invalid())?;
-    if is_past { interval.checked_neg().ok_or_else(invalid) } else { Ok(interval) }
 }
 
 fn several_dimensions() -> Error {

@@ -3,11 +3,14 @@
 //! A table holds only [`ColumnType`]s, but a query can also take and return intervals, times and arrays. Each
 //! [`PgType`] has one Arrow type that stands for it, and any other Arrow type is cast to the nearest of those.
 
+pub(crate) mod calendar;
 pub(crate) mod convert;
 pub mod input;
+pub(crate) mod interval;
 pub mod output;
 mod parameter;
 mod record;
+pub(crate) mod unit;
 mod zone;
 
 use std::fmt;

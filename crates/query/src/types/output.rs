@@ -11,17 +11,17 @@ use datafusion::arrow::buffer::NullBuffer;
 use datafusion::arrow::compute::{CastOptions, cast_with_options};
 use datafusion::arrow::datatypes::{
     DataType, Date32Type, Decimal128Type, DurationMicrosecondType, Float32Type, Float64Type, Int16Type, Int32Type,
-    Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, Time64NanosecondType, TimeUnit,
-    TimestampMicrosecondType,
+    Int64Type, IntervalMonthDayNanoType, Time64NanosecondType, TimeUnit, TimestampMicrosecondType,
 };
 use datafusion::arrow::error::ArrowError;
 use datafusion::arrow::util::display::ArrayFormatter;
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result};
 
+use super::calendar::DAY_MICROS;
+use super::interval::Interval;
 use super::{BaseType, PgType, TimeZone};
 
-const MICROS_PER_DAY: i64 = 86_400_000_000;
 /// PostgreSQL's binary dates count from the year 2000.
 pub(super) const DAYS_TO_2000: i32 = 10_957;
 
@@ -130,14 +130,14 @@ impl Printer {
             }),
             BaseType::Column(Timestamp | TimestampTz) => out.put_i64(match self.micros(row) {
                 i64::MAX => i64::MAX,
-                micros => micros.saturating_sub(i64::from(DAYS_TO_2000) * MICROS_PER_DAY),
+                micros => micros.saturating_sub(i64::from(DAYS_TO_2000) * DAY_MICROS),
             }),
             BaseType::Time => out.put_i64(values.as_primitive::<Time64NanosecondType>().value(row) / 1000),
             BaseType::Interval => {
                 let Interval { months, days, micros } = self.interval(row);
                 out.put_i64(micros);
-                out.put_i32(days);
-                out.put_i32(months);
+                out.put_i32(days as i32);
+                out.put_i32(months as i32);
             }
         }
     }
@@ -163,12 +163,9 @@ impl Printer {
 
     fn interval(&self, row: usize) -> Interval {
         if let Some(durations) = self.values.as_primitive_opt::<DurationMicrosecondType>() {
-            let micros = durations.value(row);
-            return Interval { months: 0, days: (micros / MICROS_PER_DAY) as i32, micros: micros % MICROS_PER_DAY };
+            return Interval::of_elapsed(durations.value(row));
         }
-        let IntervalMonthDayNano { months, days, nanoseconds } =
-            self.values.as_primitive::<IntervalMonthDayNanoType>().value(row);
-        Interval { months, days, micros: nanoseconds / 1000 }
+        self.values.as_primitive::<IntervalMonthDayNanoType>().value(row).into()
     }
 
     fn items_of(&self, row: usize) -> std::ops::Range<usize> {
@@ -339,9 +336,9 @@ fn timestamp(micros: i64, zone: Option<&TimeZone>, out: &mut Vec<u8>) {
     }
     let offset = zone.map(|zone| zone.offset_seconds(micros));
     let local = micros.saturating_add(i64::from(offset.unwrap_or(0)) * 1_000_000);
-    let era = date(local.div_euclid(MICROS_PER_DAY), out);
+    let era = date(local.div_euclid(DAY_MICROS), out);
     out.push(b' ');
-    clock(local.rem_euclid(MICROS_PER_DAY) as u64, out);
+    clock(local.rem_euclid(DAY_MICROS) as u64, out);
     if let Some(offset) = offset {
         let seconds = offset.unsigned_abs();
         put(out, format_args!("{}{:02}", if offset < 0 { '-' } else { '+' }, seconds / 3600));
@@ -353,12 +350,6 @@ fn timestamp(micros: i64, zone: Option<&TimeZone>, out: &mut Vec<u8>) {
         }
     }
     out.put_slice(era);
-}
-
-struct Interval {
-    months: i32,
-    days: i32,
-    micros: i64,
 }
 
 /// As `1 year 2 mons -3 days +04:05:06`: a part that follows a negative one always shows its sign.

@@ -3,27 +3,62 @@
 use std::sync::Arc;
 
 use chrono::{DateTime, Datelike, NaiveDateTime, Offset, TimeZone as _};
-use datafusion::arrow::array::timezone::Tz;
+use chrono_tz::{TZ_VARIANTS, Tz, TzOffset};
+use datafusion::config::ConfigOptions;
 use serde::{Deserialize, Serialize};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
-const MICROS_PER_SECOND: i64 = 1_000_000;
-const MICROS_PER_DAY: i64 = 86_400 * MICROS_PER_SECOND;
-/// Arrow's tables of clock changes end with this year.
+use super::calendar::{DAY_MICROS, SECOND_MICROS};
+
+/// The tables of clock changes end with this year.
 const LAST_TABLED_YEAR: i32 = 2099;
+
+/// The abbreviations in common use, by their minutes east of Greenwich. Each means one offset all year round.
+const ABBREVIATIONS: [(i32, &[&str]); 25] = [
+    (-600, &["hst"]),
+    (-540, &["akst"]),
+    (-480, &["pst", "akdt"]),
+    (-420, &["mst", "pdt"]),
+    (-360, &["cst", "mdt"]),
+    (-300, &["est", "cdt"]),
+    (-240, &["ast", "edt"]),
+    (-210, &["nst"]),
+    (-180, &["adt", "brt"]),
+    (-150, &["ndt"]),
+    (0, &["utc", "ut", "uct", "gmt", "z", "zulu", "wet"]),
+    (60, &["cet", "met", "mez", "bst", "wat"]),
+    (120, &["eet", "cest", "mest", "mesz", "sast", "ist"]),
+    (180, &["eest", "eat", "idt"]),
+    (240, &["msd"]),
+    (300, &["pkt"]),
+    (420, &["ict"]),
+    (480, &["awst", "hkt", "pht"]),
+    (540, &["jst", "kst"]),
+    (570, &["acst"]),
+    (600, &["aest"]),
+    (630, &["acdt"]),
+    (660, &["aedt"]),
+    (720, &["nzst"]),
+    (780, &["nzdt"]),
+];
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct TimeZone {
     name: Arc<str>,
-    /// Absent for UTC.
-    rules: Option<Tz>,
+    rules: Rules,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Rules {
+    Fixed { seconds_east: i32 },
+    Tabled(Tz),
 }
 
 impl TimeZone {
     pub fn utc() -> Self {
-        Self { name: "UTC".into(), rules: None }
+        Self { name: "UTC".into(), rules: Rules::Fixed { seconds_east: 0 } }
     }
 
     /// Takes a name such as `Europe/Paris`, or an offset east of Greenwich such as `+05:30`.
@@ -31,54 +66,95 @@ impl TimeZone {
         if ["UTC", "Etc/UTC", "GMT", "Z", "+00:00"].iter().any(|utc| name.eq_ignore_ascii_case(utc)) {
             return Ok(Self::utc());
         }
-        [name.to_owned(), capitalised(name), name.to_uppercase()]
-            .into_iter()
-            .find_map(|name| Some(Self { rules: Some(name.parse().ok()?), name: name.into() }))
-            .ok_or_else(|| Error::invalid(SqlState::INVALID_PARAMETER, format!("time zone \"{name}\" not recognized")))
+        if let Some(seconds_east) = offset_seconds(name).filter(|_| name.starts_with(['+', '-'])) {
+            return Ok(Self { name: name.into(), rules: Rules::Fixed { seconds_east } });
+        }
+        let in_any_case = || TZ_VARIANTS.iter().copied().find(|zone| zone.name().eq_ignore_ascii_case(name));
+        match name.parse().ok().or_else(in_any_case) {
+            Some(zone) => Ok(Self { name: zone.name().into(), rules: Rules::Tabled(zone) }),
+            None => Err(Error::invalid(SqlState::INVALID_PARAMETER, format!("time zone \"{name}\" not recognized"))),
+        }
     }
 
-    /// A name that [`Self::parse`] and Arrow both take.
+    /// The zone of the session that a function is planned or run in.
+    pub(crate) fn of_session(options: &ConfigOptions) -> Result<Self> {
+        options.execution.time_zone.as_deref().map_or(Ok(Self::utc()), Self::parse)
+    }
+
+    /// A zone as a value or `AT TIME ZONE` names it. An abbreviation comes before a zone of the same name, so `CET`
+    /// has no summer time here. `UTC+3` and `+03:00` are POSIX's notation, and count west.
+    pub(crate) fn in_query(name: &str) -> Result<Self> {
+        let is_name = |abbreviation: &&str| abbreviation.eq_ignore_ascii_case(name);
+        if let Some((minutes, _)) = ABBREVIATIONS.iter().find(|(_, names)| names.iter().any(is_name)) {
+            return Ok(Self::east(minutes * 60));
+        }
+        match offset_seconds(name.trim_start_matches(|letter: char| letter.is_ascii_alphabetic())) {
+            Some(seconds_west) => Ok(Self::east(-seconds_west)),
+            None => Self::parse(name),
+        }
+    }
+
+    /// The zone that is always so far ahead of UTC.
+    pub(crate) fn east(seconds_east: i32) -> Self {
+        let (sign, seconds) = (if seconds_east < 0 { '-' } else { '+' }, seconds_east.unsigned_abs());
+        let name = format!("{sign}{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60);
+        Self { name: name.into(), rules: Rules::Fixed { seconds_east } }
+    }
+
+    /// A name that [`Self::parse`] takes.
     pub fn name(&self) -> &str {
         &self.name
     }
 
     pub fn is_utc(&self) -> bool {
-        self.rules.is_none()
+        self.rules == Rules::Fixed { seconds_east: 0 }
+    }
+
+    /// Whether its clocks never change.
+    pub(crate) fn is_fixed(&self) -> bool {
+        matches!(self.rules, Rules::Fixed { .. })
     }
 
     /// How far its clocks are ahead of UTC at this instant.
+    #[inline]
     pub fn offset_seconds(&self, utc_micros: i64) -> i32 {
-        self.tabled_offset(utc_micros, tabled_twin)
+        match self.rules {
+            Rules::Fixed { seconds_east } => seconds_east,
+            Rules::Tabled(zone) => tabled_offset(zone, utc_micros).fix().local_minus_utc(),
+        }
     }
 
-    /// Whether Arrow's own functions would have its clocks right at this instant.
-    pub fn is_known_to_arrow(&self, utc_micros: i64) -> bool {
-        const END_OF_TABLES_MICROS: i64 = 4_102_444_800 * MICROS_PER_SECOND;
-        utc_micros < END_OF_TABLES_MICROS || self.offset_seconds(utc_micros) == self.tabled_offset(utc_micros, |it| it)
-    }
-
-    fn tabled_offset(&self, utc_micros: i64, shift: impl Fn(NaiveDateTime) -> NaiveDateTime) -> i32 {
-        let (Some(rules), Some(instant)) = (self.rules, DateTime::from_timestamp_micros(utc_micros)) else { return 0 };
-        rules.offset_from_utc_datetime(&shift(instant.naive_utc())).fix().local_minus_utc()
+    /// What its time is called at this instant, such as `CEST`.
+    pub(crate) fn abbreviation(&self, utc_micros: i64) -> String {
+        match self.rules {
+            Rules::Fixed { .. } => self.name.trim_end_matches(":00").to_owned(),
+            Rules::Tabled(zone) => tabled_offset(zone, utc_micros).to_string(),
+        }
     }
 
     /// What its clocks show at this instant.
+    #[inline]
     pub fn to_local(&self, utc_micros: i64) -> i64 {
-        utc_micros.saturating_add(i64::from(self.offset_seconds(utc_micros)) * MICROS_PER_SECOND)
+        utc_micros.saturating_add(i64::from(self.offset_seconds(utc_micros)) * SECOND_MICROS)
     }
 
     /// The instant at which its clocks show this. As in PostgreSQL, a time that they show twice is the later one,
     /// and one that they skip is read with the offset from before.
     pub fn from_local(&self, local_micros: i64) -> i64 {
         let with_offset_at =
-            |near: i64| local_micros.saturating_sub(i64::from(self.offset_seconds(near)) * MICROS_PER_SECOND);
-        let after = with_offset_at(local_micros.saturating_add(MICROS_PER_DAY));
+            |near: i64| local_micros.saturating_sub(i64::from(self.offset_seconds(near)) * SECOND_MICROS);
+        let after = with_offset_at(local_micros.saturating_add(DAY_MICROS));
         if self.to_local(after) == local_micros {
             after
         } else {
-            with_offset_at(local_micros.saturating_sub(MICROS_PER_DAY))
+            with_offset_at(local_micros.saturating_sub(DAY_MICROS))
         }
     }
+}
+
+fn tabled_offset(zone: Tz, utc_micros: i64) -> TzOffset {
+    let instant = DateTime::from_timestamp_micros(utc_micros).unwrap_or_default();
+    zone.offset_from_utc_datetime(&tabled_twin(instant.naive_utc()))
 }
 
 /// A time within the tables that has the same date and weekday, which is all that a lasting rule looks at.
@@ -91,15 +167,15 @@ fn tabled_twin(time: NaiveDateTime) -> NaiveDateTime {
     twins.find(|twin| twin.weekday() == time.weekday()).unwrap_or(time)
 }
 
-/// `america/new_york` is `America/New_York`.
-fn capitalised(name: &str) -> String {
-    let mut starts_word = true;
-    let capitalise = |letter: char| {
-        let cased = if starts_word { letter.to_ascii_uppercase() } else { letter.to_ascii_lowercase() };
-        starts_word = !letter.is_ascii_alphabetic();
-        cased
-    };
-    name.chars().map(capitalise).collect()
+/// Reads `5`, `-05:30` or `+05:30:15`.
+fn offset_seconds(text: &str) -> Option<i32> {
+    let mut parts = text.strip_prefix(['+', '-']).unwrap_or(text).split(':');
+    let mut seconds = 0;
+    for (limit, unit_seconds) in [(24, 3600), (60, 60), (60, 1)] {
+        let count = parts.next().map_or(Some(0), |digits| digits.parse::<u8>().ok())?;
+        seconds += i32::from(Some(count).filter(|&count| count < limit)?) * unit_seconds;
+    }
+    parts.next().is_none().then_some(if text.starts_with('-') { -seconds } else { seconds })
 }
 
 impl Default for TimeZone {

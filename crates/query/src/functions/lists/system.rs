@@ -2,14 +2,14 @@
 
 use super::List;
 use crate::functions::signature::Type::*;
-use crate::functions::{casts, corrected, guards};
+use crate::functions::{casts, guards};
 
 pub(super) fn list(list: &mut List) {
     list.type_names(&["oid", "regclass", "regtype", "regproc", "regnamespace", "regrole"]);
     list.casts(&[Record], &[Text]);
     list.operator("= <> < <= > >=").native(&[Record], &[Record]);
 
-    list.postgres("coalesce nullif greatest least row generate_series pg_typeof version");
+    list.postgres("coalesce nullif greatest least row pg_typeof version");
     list.postgres("current_user session_user user current_role current_database current_catalog current_schema")
         .planned();
     list.postgres("current_setting pg_backend_pid pg_is_in_recovery pg_encoding_to_char pg_size_pretty format_type")
@@ -25,7 +25,7 @@ pub(super) fn list(list: &mut List) {
     list.extension("ifnull nvl", "`coalesce` of two values.");
     list.extension("range", "Like `generate_series`, without its last value.");
     list.internal("regclass regtype").planned();
-    list.internal("pg_cast named_cast typed_case numeric").scalars(casts::all()).scalars(corrected::all());
+    list.internal("pg_cast named_cast typed_case numeric").scalars(casts::all());
     list.internal("within_memory only_row").scalars(guards::all());
     list.internal("struct named_struct get_field");
     list.refused("arrow_cast arrow_try_cast arrow_field arrow_metadata arrow_typeof cast_to_type try_cast_to_type");

@@ -1,7 +1,11 @@
 //! Dates, times, timestamps and intervals.
 
-use super::List;
+use itertools::Itertools;
+
+use super::{Entry, List};
 use crate::functions::signature::Type::{self, *};
+use crate::functions::time::kernels::{Kernel, Kernels};
+use crate::functions::time::{constructors, fields, operators, series, templates, truncation, years};
 
 pub(super) fn list(list: &mut List) {
     list.type_names(&["date", "time", "time without time zone", "interval"]);
@@ -16,24 +20,61 @@ pub(super) fn list(list: &mut List) {
         .native(Type::INSTANTS, Type::INSTANTS)
         .native(&[Time], &[Time])
         .native(&[Interval], &[Interval]);
-    list.operator("+ -").native(&[Date, Timestamp, TimestampTz, Time, Interval], &[Interval]).native(&[Date], &[Int4]);
-    list.operator("+")
-        .native(&[Interval], &[Date, Timestamp, TimestampTz, Time])
-        .native(&[Int4, Time], &[Date])
-        .native(&[Date], &[Time]);
-    list.operator("-").native(Type::INSTANTS, Type::INSTANTS).native(&[Time], &[Time]).native_prefix(&[Interval]);
-    list.operator("* /").native(&[Interval], &[Float8]);
-    list.operator("*").native(&[Float8], &[Interval]);
+    list.operator("+").typed(operators::add());
+    list.operator("-").typed(operators::subtract()).native(Type::INSTANTS, Type::INSTANTS).native_prefix(&[Interval]);
+    list.operator("*").typed(operators::multiply());
+    list.operator("/").typed(operators::divide());
 
-    list.postgres("now current_timestamp current_date current_time");
-    list.postgres("statement_timestamp transaction_timestamp clock_timestamp localtimestamp").planned();
-    list.postgres("date_part date_trunc date_bin make_date make_time to_char to_date to_timestamp timezone");
-    list.postgres("extract").calls("date_part");
-    list.extension(
-        "to_timestamp_seconds to_timestamp_millis to_timestamp_micros",
-        "The `TIMESTAMP` that is so many of these units after 1970.",
-    );
-    list.internal("as_time round_time interval_epoch interval_micros interval_mul interval_div known_in_zone");
+    list.postgres("now current_timestamp current_date localtimestamp localtime").planned();
+    list.postgres("statement_timestamp transaction_timestamp clock_timestamp date").planned();
+    list.postgres("timezone").typed(operators::at_time_zone());
+    list.postgres("age").typed(operators::age());
+    list.postgres("justify_hours").typed(operators::justify_hours());
+    list.postgres("justify_days").typed(operators::justify_days());
+    list.postgres("justify_interval").typed(operators::justify_interval());
+    list.postgres("isfinite").typed(fields::is_finite());
+    list.postgres("extract").typed(fields::extract(f64::from));
+    list.postgres("date_part").typed(fields::date_part(f64::from));
+    list.postgres("date_trunc").typed(truncation::date_trunc());
+    list.postgres("date_bin").typed(truncation::date_bin());
+    list.postgres("make_date").typed(constructors::make_date());
+    list.postgres("make_time").typed(constructors::make_time());
+    list.postgres("make_timestamp").typed(constructors::make_timestamp());
+    list.postgres("make_timestamptz").typed(constructors::make_timestamptz());
+    list.postgres("make_interval").typed(constructors::make_interval());
+    list.postgres("to_char").typed(templates::to_char());
+    list.postgres("to_date").typed(templates::to_date());
+    list.postgres("to_timestamp").typed(templates::to_timestamp()).typed(constructors::from_epoch());
+    list.postgres("generate_series").typed(series::generate_series());
+
+    for (name, unit_micros) in
+        [("to_timestamp_seconds", 1_000_000), ("to_timestamp_millis", 1000), ("to_timestamp_micros", 1)]
+    {
+        list.extension(name, "The `TIMESTAMP` that is so many of these units after 1970.")
+            .typed(constructors::from_count(unit_micros));
+    }
+
+    list.internal("extract_whole").with_year_ranges(fields::extract(fields::whole));
+    list.internal("date_part_whole").with_year_ranges(fields::date_part(fields::whole));
+    list.internal("round_time").typed(truncation::round_time());
+    list.internal("from_micros").typed(series::from_micros());
     list.refused("today datepart datetrunc date_format from_unixtime to_unixtime to_local_time to_time");
-    list.refused("to_timestamp_nanos");
+    list.refused("to_timestamp_nanos current_time");
+}
+
+impl Entry {
+    fn typed(&mut self, kernels: Kernels) -> &mut Self {
+        for Kernel { parameters, returns, body } in kernels.0 {
+            self.kernel(&parameters, returns, body);
+        }
+        self
+    }
+
+    fn with_year_ranges(&mut self, kernels: Kernels) {
+        for Kernel { parameters, returns, body } in kernels.0 {
+            let name = format!("{}({})", self.names[0], parameters.iter().join(", "));
+            let function = years::with_year_ranges(returns.kernel(name, body));
+            self.scalars([function.clone()]).delegate(&parameters, returns, function);
+        }
+    }
 }

@@ -4,21 +4,19 @@
 //! nothing. A value comes out exactly as its column holds it (rounded to the scale, JSONB normalised), so equal keys
 //! have equal bytes. The messages name the value; the caller adds the table, column and row.
 
-mod calendar;
 mod json;
 mod number;
 #[cfg(test)]
 mod tests;
+pub(crate) mod time;
 
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Datum, Error, Result};
 
-pub use self::calendar::{check_date, check_timestamp};
 pub use self::number::{Decimal, check_int};
 use super::TimeZone;
-
-/// PostgreSQL's binary dates count from 2000-01-01, which is this many days after ours.
-const POSTGRES_EPOCH_DAYS: i64 = 10_957;
+use super::calendar::{DAY_MICROS, POSTGRES_EPOCH_DAYS};
+pub use super::calendar::{check_date, check_timestamp};
 
 /// Reads a value's text form. `scratch` holds the result when it is not a piece of the input.
 #[inline]
@@ -31,8 +29,8 @@ pub fn text<'a>(ty: ColumnType, input: &'a [u8], zone: &TimeZone, scratch: &'a m
         Boolean => Datum::Int(boolean(input).ok_or_else(|| not_a(ty, input))?.into()),
         Real | Double => Datum::Float(number::float(ty, input)?),
         Numeric { precision, scale } => Datum::Decimal(number::decimal(input, precision, scale)?),
-        Date => Datum::Int(calendar::date(input)?),
-        Timestamp | TimestampTz => Datum::Int(calendar::timestamp(ty, input, zone)?),
+        Date => Datum::Int(time::date(input)?),
+        Timestamp | TimestampTz => Datum::Int(time::timestamp(ty, input, zone)?),
         Json => Datum::Bytes(json::check(input).map(|_| input)?),
         Jsonb => Datum::Bytes(json::normalise(input, scratch)?),
         Bytea => Datum::Bytes(bytea(input, scratch).ok_or_else(|| not_a(ty, input))?),
@@ -57,7 +55,7 @@ pub fn binary<'a>(ty: ColumnType, input: &'a [u8], scratch: &'a mut Vec<u8>) -> 
         Date => Datum::Int(check_date(i64::from(i32::from_be_bytes(exactly(ty, input)?)) + POSTGRES_EPOCH_DAYS)?),
         Timestamp | TimestampTz => {
             let micros = i64::from_be_bytes(exactly(ty, input)?);
-            Datum::Int(check_timestamp(micros.saturating_add(POSTGRES_EPOCH_DAYS * calendar::DAY_MICROS))?)
+            Datum::Int(check_timestamp(micros.saturating_add(POSTGRES_EPOCH_DAYS * DAY_MICROS))?)
         }
         Text | Varchar { max_chars: None } => Datum::Bytes(utf8(input).map(|()| input)?),
         Varchar { max_chars: Some(max_chars) } => Datum::Bytes(varchar(input, max_chars)?),
@@ -165,11 +163,7 @@ fn article(ty: ColumnType) -> &'static str {
 
 #[cold]
 fn not_a(ty: ColumnType, input: &[u8]) -> Error {
-    let code = match ty {
-        ColumnType::Date | ColumnType::Timestamp | ColumnType::TimestampTz => SqlState::INVALID_DATETIME,
-        _ => SqlState::INVALID_TEXT,
-    };
-    Error::invalid(code, format!("{} is not {} {ty}", quoted(input), article(ty)))
+    Error::invalid(SqlState::INVALID_TEXT, format!("{} is not {} {ty}", quoted(input), article(ty)))
 }
 
 #[cold]

@@ -97,7 +97,7 @@ fn bad_text_gets_the_code_that_postgres_gives() {
         (Date, "2023-02-29", "22008"),
         (Date, "0000-01-01", "22008"),
         (Timestamp, "2023-01-01 25:00", "22008"),
-        (Timestamp, "2023-01-01 10:00 Mars/Olympus", "22007"),
+        (Timestamp, "2023-01-01 10:00 Mars/Olympus", "22023"),
         (Json, "{a}", "22P02"),
         (Jsonb, r#""\ud800""#, "22P02"),
         (Jsonb, &("[".repeat(5000) + &"]".repeat(5000)), "54000"),

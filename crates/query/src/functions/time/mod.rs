@@ -1,0 +1,15 @@
+//! The functions and operators of dates, times and intervals.
+//!
+//! All of them are Silt's own. DataFusion's count in nanoseconds, which end in the year 2262, have a year 0, and take
+//! the time zone from a value's type where PostgreSQL takes it from the session. Each function here is a set of
+//! [`kernels`] over the plain Rust types of [`values`], and `lists/times.rs` gives it its name in SQL.
+
+pub(crate) mod constructors;
+pub(crate) mod fields;
+pub(crate) mod kernels;
+pub(crate) mod operators;
+pub(crate) mod series;
+pub(crate) mod templates;
+pub(crate) mod truncation;
+mod values;
+pub(crate) mod years;
