@@ -4,7 +4,7 @@
 
 export PATH := $(CURDIR)/.venv/bin:$(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 
-.PHONY: test quick formats fuzz lint tools compare oracle regress tpch
+.PHONY: test quick formats fuzz lint tools compare oracle regress tpch tpcds
 
 test: tools lint
 	cargo test --workspace --locked --no-fail-fast
@@ -57,3 +57,9 @@ tpch:
 	target/release/silt up --dir $$dir/silt --port 18000 && \
 	cargo bench --workspace --locked --bench tpch -- \
 		--url postgres://silt@127.0.0.1:18000/silt --parquet $$dir/parquet $(OPTIONS)
+
+# TPC-DS's 99 queries under each value of `silt.distribute`, with DuckDB as the judge. For example: make tpcds OPTIONS="--quick"
+tpcds: tools
+	.venv/bin/pip install --quiet --disable-pip-version-check duckdb-extension-tpcds
+	cargo build --workspace --locked --bin silt
+	.venv/bin/python oracle/tpcds.py target/debug/silt $(OPTIONS)

@@ -66,3 +66,5 @@ each new one, at the end. Bugs that were planted on purpose are not here.
 | DataFusion's mathematical functions compute in floats or in 64 bits, whatever they are given, and have no errors of domain. | `power(3::numeric, 40)` lost its last digits, `1 << 33` and `to_hex(-1)` were too wide, and `ln(0)` and `gcd(-2147483648, 0)` were answered. | PostgreSQL's regression queries | Silt's own functions. `numbers.slt`; [lists-of-functions](lists-of-functions.md) |
 | A float cast to `NUMERIC` kept digits that PostgreSQL drops, one cast to `REAL` overflowed to `Infinity`, `nullif` dropped the sign of a zero, and `pg_size_pretty` mishandled negative sizes. | Wrong last digits, or no error | Edge values | `oracle/edges/numbers.txt` and `system.txt` |
 | A mask of tombstones from a peer or the disk cache could have any length. | A panic in the query that used it | libFuzzer, on the record of cache entries | `a_short_mask_from_a_peer_is_refused`; [format-versions](format-versions.md) |
+| Joins of tables under 2 million rows built on the larger side, and each join multiplied the lists of string buffers. Windows, `array_agg` and `repeat` also held memory that nothing counted. | A star join never ended, and took its node to 16 GB. | TPC-DS q99, and then the peak memory of each operator | Sides are always chosen, and the memory is counted. `tests/cluster/memory.rs`; [uncounted-memory](uncounted-memory.md) |
+| A worker could not tell that a window's input was sorted, and a recursion read a stage twice. | Internal errors, only when shuffled | TPC-DS q57, and a recursive query | The order is declared, and a recursion is not cut into stages. `joins.slt` |

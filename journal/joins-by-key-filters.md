@@ -98,4 +98,4 @@ The version that was dropped had no filter on codes, and made the last of these 
   A `HAVING` that passes many groups is computed twice. Neither case was timed.
 - Only integers and dates are transferred. A join on text or UUIDs gains nothing.
 - A scan with a key filter does not reuse aggregates. `EXPLAIN` runs the first scans, as it does scalar subqueries.
-- Each task of a spread query has its own share of the memory, so one query can hold more than half of a node's.
+- Each task of a spread query had its own share of the memory. [That has since been fixed.](uncounted-memory.md)

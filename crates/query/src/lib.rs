@@ -12,8 +12,10 @@ mod joins;
 mod planner;
 pub mod reader;
 pub mod scan;
+mod scratch;
 mod system;
 pub mod types;
+mod windows;
 
 pub use self::distributed::{Distribute, Distribution};
 pub use self::engine::{Description, Engine, EngineSettings, Query, QuerySettings, Rows, Scope, Sql, arrow_schema};

@@ -23,6 +23,7 @@ use tokio::sync::mpsc;
 use super::guard::unseal;
 use super::lease::Keep;
 use super::share::Dispatch;
+use crate::scratch;
 
 const ASK_EVERY: Duration = Duration::from_millis(250);
 const ANSWER_WITHIN: Duration = Duration::from_millis(1250);
@@ -68,7 +69,8 @@ impl Attempt {
     pub fn pump(&self, to: mpsc::Sender<RecordBatch>) -> impl Future<Output = Result<()>> + Send + use<> {
         let (plan, context, fate) = (self.plan.clone(), self.context.clone(), self.rows.clone());
         async move {
-            let mut stream = execute_stream(plan, context).map_err(unseal)?;
+            let mut stream =
+                scratch::counted_in(context.memory_pool(), || execute_stream(plan, context.clone())).map_err(unseal)?;
             let (mut held, mut rows) = (Vec::new(), 0);
             loop {
                 let batch = stream.try_next().await.map_err(unseal)?;

@@ -17,6 +17,7 @@ use crate::error::to_datafusion;
 use crate::fused::FusedExec;
 use crate::reader::Reader;
 use crate::scan::{ScanExec, ScanSpec};
+use crate::windows::CountedWindowExec;
 
 #[derive(Debug)]
 pub struct Codec {
@@ -41,6 +42,7 @@ pub(super) enum Operator {
     Guard,
     Yield,
     Fused,
+    CountedWindow,
 }
 
 impl PhysicalExtensionCodec for Codec {
@@ -63,6 +65,8 @@ impl PhysicalExtensionCodec for Codec {
             Operator::Yield
         } else if node.is::<FusedExec>() {
             Operator::Fused
+        } else if node.is::<CountedWindowExec>() {
+            Operator::CountedWindow
         } else {
             return not_impl_err!("{} cannot be sent to another node", node.name());
         };
@@ -86,6 +90,7 @@ impl PhysicalExtensionCodec for Codec {
             (Ok(Operator::Guard), [input]) => Ok(GuardExec::over(input.clone())),
             (Ok(Operator::Yield), [input]) => Ok(YieldExec::over(input.clone())),
             (Ok(Operator::Fused), [input]) => Ok(FusedExec::over(input.clone())),
+            (Ok(Operator::CountedWindow), [input]) => Ok(CountedWindowExec::over(input.clone())),
             _ => Err(to_datafusion(Error::corrupt("a plan holds an operator that this node does not know"))),
         }
     }

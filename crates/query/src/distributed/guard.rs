@@ -21,6 +21,7 @@ use silt_core::Error;
 
 use super::lease::Lease;
 use crate::error::from_datafusion;
+use crate::scratch;
 
 const SEAL: &str = "silt error: ";
 
@@ -84,7 +85,8 @@ impl ExecutionPlan for GuardExec {
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> DataFusionResult<SendableRecordBatchStream> {
         let lease = context.session_config().get_extension::<Lease>();
-        let batches = self.input.execute(partition, context).map_err(|error| seal(&unseal(error)))?;
+        let batches = scratch::counted_in(context.memory_pool(), || self.input.execute(partition, context.clone()));
+        let batches = batches.map_err(|error| seal(&unseal(error)))?;
         let batches = AssertUnwindSafe(batches).catch_unwind().map(|batch| match batch {
             Ok(batch) => batch.map_err(unseal),
             Err(_) => Err(Error::internal("a worker panicked")),

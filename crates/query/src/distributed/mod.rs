@@ -35,6 +35,7 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::execution::{SessionState, TaskContext};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::display::DisplayableExecutionPlan;
+use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion_distributed::{DistributedExec, DistributedExt, DistributedMetricsFormat, Worker};
 use parking_lot::Mutex;
 use silt_core::catalog::{Catalog, Member, MemberState, Role};
@@ -57,7 +58,7 @@ use self::stages::{Stager, url_of};
 use self::warming::ScannedLately;
 pub(crate) use self::worker::TaskThreads;
 use self::worker::{Briefing, TaskSessions};
-use crate::engine::{ListQueries, QuerySettings, Running, Sessions};
+use crate::engine::{ListQueries, QueryId, QuerySettings, Running, Sessions};
 use crate::error::from_datafusion;
 use crate::reader::Reader;
 use crate::scan::Forecast;
@@ -176,9 +177,14 @@ impl Distribution {
         Crew::choose(available, &self.0.me, forecast, mode)
     }
 
+    pub(crate) fn new_query_id(&self) -> QueryId {
+        QueryId(self.0.host.random.next_u64())
+    }
+
     /// Cuts a plan that was [made](Forecast::configure) for this crew. `None` if all of it has to run here after all.
     pub(crate) async fn attempt(
         &self,
+        query: QueryId,
         plan: Arc<dyn ExecutionPlan>,
         crew: Crew,
         state: SessionState,
@@ -192,6 +198,7 @@ impl Distribution {
         }
         let dispatch = Arc::new(Dispatch {
             distribution: self.clone(),
+            query,
             attempt: AttemptId(self.0.host.random.next_u64()),
             settings: state.config().get_extension::<QuerySettings>().unwrap_or_default(),
             with_metrics,
@@ -216,10 +223,19 @@ impl Distribution {
         mut state: SessionState,
         context: &TaskContext,
     ) -> Result<Option<(Arc<dyn ExecutionPlan>, Arc<TaskContext>)>> {
+        // A recursion runs its plan again for each round, and a stage's rows can be read only once.
+        if plan.exists(|node| Ok(node.is::<RecursiveQueryExec>())).map_err(from_datafusion)? {
+            return Ok(None);
+        }
         let (node, settings) = (&self.0, dispatch.settings.clone());
         dispatch.awaited.lock().extend(crew.others().cloned());
-        let headers =
-            Briefing { epoch: node.reader.latest_catalog().epoch, attempt: dispatch.attempt, settings }.to_headers()?;
+        let headers = Briefing {
+            epoch: node.reader.latest_catalog().epoch,
+            query: dispatch.query,
+            attempt: dispatch.attempt,
+            settings,
+        }
+        .to_headers()?;
         let cut = async {
             let config = state.config_mut();
             config.set_distributed_user_codec(self.codec(Divided::None));

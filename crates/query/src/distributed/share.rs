@@ -31,7 +31,7 @@ use super::codec::Divided;
 use super::guard::{GuardExec, unseal};
 use super::lease::{AttemptId, Lease};
 use super::pages::{self, Page};
-use crate::engine::QuerySettings;
+use crate::engine::{QueryId, QuerySettings};
 use crate::error::from_join;
 use crate::scan::{ScanSpec, Slice};
 
@@ -59,6 +59,7 @@ pub type Report = Arc<OnceLock<String>>;
 
 #[derive(Serialize, Deserialize)]
 pub struct Run {
+    query: QueryId,
     attempt: AttemptId,
     settings: Arc<QuerySettings>,
     with_metrics: bool,
@@ -92,6 +93,7 @@ pub enum Reply {
 /// What the shares of one attempt have in common, on its coordinator.
 pub struct Dispatch {
     pub distribution: Distribution,
+    pub query: QueryId,
     pub attempt: AttemptId,
     pub settings: Arc<QuerySettings>,
     pub with_metrics: bool,
@@ -119,6 +121,7 @@ impl Dispatch {
     ) -> BoxStream<'static, Result<RecordBatch>> {
         let (this, member, context) = (self.clone(), member.clone(), context.clone());
         let run = Run {
+            query: self.query,
             attempt: self.attempt,
             settings: self.settings.clone(),
             with_metrics: self.with_metrics,
@@ -201,9 +204,9 @@ impl Distribution {
         AbortOnDropHandle::new(running.spawn(self.first_page(run))).await.map_err(|error| from_join(&error))?
     }
 
-    async fn first_page(self, Run { attempt, settings, with_metrics, fragment, share }: Run) -> Result<Reply> {
+    async fn first_page(self, Run { query, attempt, settings, with_metrics, fragment, share }: Run) -> Result<Reply> {
         let lease = self.0.leases.take(attempt);
-        let context = self.0.sessions.context(&settings, lease.clone());
+        let context = self.0.sessions.context(query, &settings, lease.clone());
         let plan = match self.decode(&fragment, share, &context) {
             Ok(plan) => plan,
             Err(why) => return Ok(Reply::Undecodable(why)),

@@ -19,7 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::channels::Channels;
 use super::codec::{Codec, Divided};
 use super::lease::{AttemptId, Leases};
-use crate::engine::{QuerySettings, Sessions};
+use crate::engine::{QueryId, QuerySettings, Sessions};
 use crate::error::to_datafusion;
 use crate::reader::Reader;
 
@@ -31,6 +31,7 @@ const VERSIONS_HEADER: &str = "silt-versions";
 #[derive(Serialize, Deserialize)]
 pub struct Briefing {
     pub epoch: Epoch,
+    pub query: QueryId,
     pub attempt: AttemptId,
     pub settings: Arc<QuerySettings>,
 }
@@ -55,7 +56,7 @@ impl Briefing {
     }
 }
 
-/// Gives each task the session that its query has on the coordinator, with memory of its own.
+/// Gives each task the session that its query has on the coordinator, and the query's memory on this node.
 pub struct TaskSessions {
     pub sessions: Sessions,
     pub reader: Reader,
@@ -76,7 +77,7 @@ impl WorkerSessionBuilder for TaskSessions {
         config.set_extension(self.leases.take(briefing.attempt));
         config.set_distributed_user_codec(Codec { reader, functions, divided: Divided::None });
         config.set_distributed_channel_resolver(self.channels.clone());
-        Ok(self.sessions.for_task(config, &briefing.settings))
+        Ok(self.sessions.for_task(briefing.query, config, &briefing.settings))
     }
 }
 

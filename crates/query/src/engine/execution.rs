@@ -1,8 +1,9 @@
 //! From a logical plan to rows.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use datafusion::arrow::array::{ArrayRef, RecordBatch, StringViewArray};
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::{SessionState, TaskContext};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::joins::{CrossJoinExec, NestedLoopJoinExec};
@@ -13,13 +14,14 @@ use futures::TryStreamExt;
 use silt_core::{Error, Result};
 use tokio::sync::mpsc;
 
-use super::{Engine, QuerySettings, session, subqueries, turns};
-use crate::distributed::{self, Attempt, Distribute, Failure};
+use super::{Engine, QueryId, QuerySettings, session, subqueries, turns};
+use crate::distributed::{self, Attempt, Distribute, Distribution, Failure};
 use crate::error::from_datafusion;
 use crate::joins::{self, Runner};
 use crate::planner::Wanted;
 use crate::planner::generic::Bound;
 use crate::scan::Forecast;
+use crate::{scratch, windows};
 
 /// Each attempt but the last has lost a different worker.
 const MAX_ATTEMPTS: usize = 6;
@@ -34,12 +36,14 @@ pub(super) struct Execution {
     engine: Engine,
     state: SessionState,
     context: Arc<TaskContext>,
+    /// It gets one when it is first spread.
+    id: OnceLock<QueryId>,
 }
 
 impl Execution {
     pub(super) fn new(engine: Engine, state: SessionState) -> Self {
         let context = session::context(state.config().clone(), engine.0.memory.for_query());
-        Self { engine, state, context }
+        Self { engine, state, context, id: OnceLock::new() }
     }
 
     pub(super) async fn send_rows(&self, plan: LogicalPlan, batches: mpsc::Sender<RecordBatch>) -> Result<()> {
@@ -83,11 +87,23 @@ impl Execution {
 
     /// It changes only what the plan's tables know.
     async fn with_key_filters(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        if self.state.config().get_extension::<QuerySettings>().is_some_and(|settings| settings.worst_join_sides) {
+            return Ok(plan);
+        }
         joins::transfer(plan, matches!(self.distribute(), Distribute::Always | Distribute::Shuffle), self).await
     }
 
     fn distribute(&self) -> Distribute {
         self.state.config().get_extension::<QuerySettings>().map_or(Distribute::Never, |settings| settings.distribute)
+    }
+
+    /// The name by which the query's tasks find its memory, on this node and on others.
+    fn id(&self, distribution: &Distribution) -> QueryId {
+        *self.id.get_or_init(|| {
+            let id = distribution.new_query_id();
+            self.engine.0.memory.register(id, self.context.memory_pool());
+            id
+        })
     }
 
     async fn physical(
@@ -112,9 +128,11 @@ impl Execution {
         let fuses = state.config().get_extension::<QuerySettings>().is_some_and(|settings| settings.fuse);
         let physical =
             physical.and_then(|plan| if fuses { crate::fused::fuse(plan, forecast.groups) } else { Ok(plan) });
-        let physical = physical.and_then(turns::yield_above_joins).map_err(from_datafusion)?;
+        let physical =
+            physical.and_then(turns::yield_above_joins).and_then(windows::count_memory).map_err(from_datafusion)?;
         let Some((distribution, crew)) = distribution.zip(crew) else { return Ok(Physical::Here(physical)) };
-        let attempt = distribution.attempt(physical.clone(), crew, state, &self.context, with_metrics).await?;
+        let query = self.id(distribution);
+        let attempt = distribution.attempt(query, physical.clone(), crew, state, &self.context, with_metrics).await?;
         Ok(attempt.map_or(Physical::Here(physical), Physical::Spread))
     }
 
@@ -155,7 +173,8 @@ impl Execution {
     ) -> Result<Arc<dyn ExecutionPlan>> {
         let (running, context) = (Arc::clone(&physical), Arc::clone(&self.context));
         let pump = async move {
-            let mut stream = execute_stream(running, context).map_err(from_datafusion)?;
+            let mut stream = scratch::counted_in(context.memory_pool(), || execute_stream(running, context.clone()))
+                .map_err(from_datafusion)?;
             while let Some(batch) = stream.try_next().await.map_err(from_datafusion)? {
                 if batch.num_rows() > 0 && batches.send(batch).await.is_err() {
                     break;
@@ -175,6 +194,10 @@ impl Execution {
 impl Runner for Execution {
     async fn run(&self, plan: LogicalPlan, batches: mpsc::Sender<RecordBatch>) -> Result<()> {
         self.stream(&plan, None, batches, false).await.map(drop)
+    }
+
+    fn reservation(&self) -> MemoryReservation {
+        MemoryConsumer::new("a key filter").register(self.context.memory_pool())
     }
 }
 

@@ -1,18 +1,24 @@
-//! The memory that queries hold in sorts, joins and aggregates.
+//! The memory that queries hold in their operators.
 //!
 //! Of the node's budget, one query may take half, and all large queries together seven eighths. The rest is kept for
 //! queries that hold little, so no number of large ones can fail a small one. An operator that is refused spills if
 //! it can, and otherwise fails its query with `53200`.
+//!
+//! A query has one pool on each node. All of its tasks there draw on it, whichever stage, subquery or attempt they
+//! belong to, and on its coordinator so do the operators that run in place.
 
+use std::collections::HashMap;
 use std::fmt;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 
 use datafusion::common::{Result as DataFusionResult, resources_datafusion_err};
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryLimit, MemoryPool, MemoryReservation};
 use datafusion::execution::object_store::{DefaultObjectStoreRegistry, ObjectStoreRegistry};
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use silt_core::Result;
 
 use super::EngineSettings;
@@ -22,9 +28,20 @@ use crate::fused::Shelf;
 /// Unbounded, the first partition to merge its spilled files takes all the memory that the others need for theirs.
 const MAX_FILES_MERGED: usize = 8;
 
+/// The operators that may take as much again as they have reserved, by the start of their consumers' names. A join
+/// copies its build side into one batch. A recursion doubles its hash table, and its batches can be so small that
+/// their bookkeeping outweighs their rows.
+const UNDERSTATED: [&str; 4] = ["HashJoinInput", "CrossJoinExec", "NestedLoopJoinLoad", "RecursiveQuery"];
+
+/// Names a query that runs on several nodes. Its coordinator draws it at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct QueryId(pub u64);
+
 #[derive(Clone)]
 pub(super) struct Memory {
     node: Arc<Budget>,
+    /// The pools of the spread queries that have work on this node.
+    pools: Arc<Mutex<HashMap<QueryId, Weak<dyn MemoryPool>>>>,
     /// What the queries' environments share: the spill folder.
     shared: RuntimeEnv,
     /// What outlives them. It has a bound of its own.
@@ -55,12 +72,43 @@ impl Memory {
             RuntimeEnvBuilder::new().with_disk_manager_builder(disk).with_object_store_registry(Arc::new(stores));
         let node = Arc::new(Budget { limit_bytes: settings.memory_bytes, used_bytes: AtomicUsize::new(0) });
         let shelf = Arc::new(Shelf::new(settings.reuse_bytes));
-        Ok(Self { node, shared: shared.build().map_err(from_datafusion)?, shelf })
+        Ok(Self { node, pools: Arc::default(), shared: shared.build().map_err(from_datafusion)?, shelf })
     }
 
     pub(super) fn for_query(&self) -> Arc<RuntimeEnv> {
-        let share = Share { node: Arc::clone(&self.node), used_bytes: 0.into(), spillers: 0.into() };
-        Arc::new(RuntimeEnv { memory_pool: Arc::new(share), ..self.shared.clone() })
+        self.environment(self.new_pool())
+    }
+
+    /// Makes a query's pool, on its coordinator, the one that its tasks on this node will be given.
+    pub(super) fn register(&self, query: QueryId, pool: &Arc<dyn MemoryPool>) {
+        self.pool_of(query, || Arc::clone(pool));
+    }
+
+    /// For one task of a spread query.
+    pub(super) fn for_task(&self, query: QueryId) -> Arc<RuntimeEnv> {
+        self.environment(self.pool_of(query, || self.new_pool()))
+    }
+
+    fn pool_of(&self, query: QueryId, first: impl FnOnce() -> Arc<dyn MemoryPool>) -> Arc<dyn MemoryPool> {
+        let mut pools = self.pools.lock();
+        if let Some(pool) = pools.get(&query).and_then(Weak::upgrade) {
+            return pool;
+        }
+        if pools.len() == pools.capacity() {
+            pools.retain(|_, pool| pool.strong_count() > 0);
+        }
+        let pool = first();
+        pools.insert(query, Arc::downgrade(&pool));
+        pool
+    }
+
+    fn new_pool(&self) -> Arc<dyn MemoryPool> {
+        let node = Arc::clone(&self.node);
+        Arc::new(Share { node, used_bytes: 0.into(), understated_bytes: 0.into(), spillers: 0.into() })
+    }
+
+    fn environment(&self, memory_pool: Arc<dyn MemoryPool>) -> Arc<RuntimeEnv> {
+        Arc::new(RuntimeEnv { memory_pool, ..self.shared.clone() })
     }
 }
 
@@ -69,6 +117,8 @@ impl Memory {
 struct Share {
     node: Arc<Budget>,
     used_bytes: AtomicUsize,
+    /// How much of that is held by the [`UNDERSTATED`] operators.
+    understated_bytes: AtomicUsize,
     /// How many of its operators can spill.
     spillers: AtomicUsize,
 }
@@ -95,8 +145,15 @@ impl Share {
             && is_tight
             && reservation.size() > 0
             && reservation.size() + additional > fair_bytes;
-        query <= self.limit_bytes() && node <= node_limit && !should_spill
+        // An understated operator may grow only while there is room for what it and its like take without asking.
+        let unasked_bytes =
+            if is_understated(reservation) { self.understated_bytes.load(Relaxed) - additional } else { 0 };
+        query + unasked_bytes <= self.limit_bytes() && node <= node_limit && !should_spill
     }
+}
+
+fn is_understated(reservation: &MemoryReservation) -> bool {
+    UNDERSTATED.iter().any(|name| reservation.consumer().name().starts_with(name))
 }
 
 impl MemoryPool for Share {
@@ -112,12 +169,18 @@ impl MemoryPool for Share {
         self.spillers.fetch_sub(consumer.can_spill().into(), Relaxed);
     }
 
-    fn grow(&self, _: &MemoryReservation, additional: usize) {
+    fn grow(&self, reservation: &MemoryReservation, additional: usize) {
+        if is_understated(reservation) {
+            self.understated_bytes.fetch_add(additional, Relaxed);
+        }
         self.used_bytes.fetch_add(additional, Relaxed);
         self.node.used_bytes.fetch_add(additional, Relaxed);
     }
 
-    fn shrink(&self, _: &MemoryReservation, freed: usize) {
+    fn shrink(&self, reservation: &MemoryReservation, freed: usize) {
+        if is_understated(reservation) {
+            self.understated_bytes.fetch_sub(freed, Relaxed);
+        }
         self.used_bytes.fetch_sub(freed, Relaxed);
         self.node.used_bytes.fetch_sub(freed, Relaxed);
     }

@@ -9,6 +9,7 @@
 //! 4. [`Execution::stream`], the one place where a plan is turned into rows.
 
 mod activity;
+mod collecting;
 mod execution;
 mod memory;
 mod queue;
@@ -38,6 +39,7 @@ use self::activity::Activity;
 pub(crate) use self::activity::{ListQueries, Running};
 use self::execution::Execution;
 use self::memory::Memory;
+pub(crate) use self::memory::QueryId;
 pub use self::rows::Rows;
 pub(crate) use self::session::Sessions;
 use self::threads::Threads;
@@ -86,6 +88,9 @@ pub struct QuerySettings {
     pub distribute: Distribute,
     /// Whether filters, joins and aggregates may run inside the scan.
     pub fuse: bool,
+    /// Whether hash joins build on their larger sides, without key filters. It is for testing, and only planning reads it.
+    #[serde(skip)]
+    pub worst_join_sides: bool,
     #[serde(skip)]
     pub plan_cache_mode: PlanCacheMode,
     /// The number that the client knows its connection by.
@@ -102,6 +107,7 @@ impl Default for QuerySettings {
             reuse_aggregates: Reuse::On,
             distribute: Distribute::Auto,
             fuse: true,
+            worst_join_sides: false,
             plan_cache_mode: PlanCacheMode::Auto,
             connection: 0,
             variables: Arc::default(),
@@ -190,6 +196,7 @@ struct Shared {
 
 impl Engine {
     pub fn new(reader: Reader, log: LogClient, delta: DeltaClient, settings: EngineSettings) -> Result<Self> {
+        crate::scratch::follow_spawned_tasks();
         let (memory, threads) = (Memory::new(&settings)?, Threads::start(settings.threads, reader.cores())?);
         let sessions = Sessions::new(threads.count(), memory.clone());
         Ok(Self(Arc::new(Shared {
@@ -290,7 +297,7 @@ impl Engine {
         // A transaction that has written sees tables of its own.
         let is_plain = |it: &Scope| it.substitutes.is_empty() && Arc::ptr_eq(&it.catalog, it.snapshot.catalog());
         let shape = match &query.sql {
-            _ if settings.plan_cache_mode == PlanCacheMode::ForceCustom => None,
+            _ if settings.plan_cache_mode == PlanCacheMode::ForceCustom || settings.worst_join_sides => None,
             Sql::Text(text) if query.scope.as_ref().is_none_or(is_plain) => {
                 Shape::of(text, &query.parameters, &settings.time_zone)
             }

@@ -8,9 +8,10 @@ use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder,
 use datafusion::logical_expr::planner::ExprPlanner;
 use datafusion::prelude::SessionConfig;
 
-use super::QuerySettings;
-use super::memory::Memory;
+use super::memory::{Memory, QueryId};
+use super::{QuerySettings, collecting};
 use crate::functions::lists::{LISTS, Registered};
+use crate::joins::JoinOptions;
 use crate::planner::{Listed, Operators, optimiser, physical};
 
 /// It has no catalog, file formats, table factories or functions.
@@ -63,6 +64,10 @@ fn with_aggregates(builder: SessionStateBuilder) -> SessionState {
             drop(state.register_udaf(Arc::clone(function)));
         }
     }
+    for name in collecting::NAMES {
+        let function = state.udaf(name).expect("it is registered above");
+        drop(state.register_udaf(collecting::counted(function)));
+    }
     state
 }
 
@@ -75,6 +80,9 @@ fn apply(mut state: SessionState, settings: &Arc<QuerySettings>) -> SessionState
 
 fn configure(config: &mut SessionConfig, settings: &Arc<QuerySettings>) {
     config.set_extension(Arc::clone(settings));
+    if settings.worst_join_sides {
+        config.options_mut().extensions.insert(JoinOptions { worst_sides: true });
+    }
     if !settings.time_zone.is_utc() {
         config.options_mut().execution.time_zone = Some(settings.time_zone.name().to_owned());
     }
@@ -115,18 +123,24 @@ impl Sessions {
     /// All that it takes to run a plan that is already made.
     pub(crate) fn context<T: Send + Sync + 'static>(
         &self,
+        query: QueryId,
         settings: &Arc<QuerySettings>,
         extension: Arc<T>,
     ) -> Arc<TaskContext> {
         let mut config = self.base.config().clone().with_extension(extension);
         configure(&mut config, settings);
-        context(config, self.memory.for_query())
+        context(config, self.memory.for_task(query))
     }
 
     /// Of `config`, only the extensions are kept.
-    pub(crate) fn for_task(&self, mut config: SessionConfig, settings: &Arc<QuerySettings>) -> SessionState {
+    pub(crate) fn for_task(
+        &self,
+        query: QueryId,
+        mut config: SessionConfig,
+        settings: &Arc<QuerySettings>,
+    ) -> SessionState {
         // A state's memory cannot be swapped, and rebuilding a copy registers its functions in a random order.
-        let mut state = build(self.threads, self.memory.for_query());
+        let mut state = build(self.threads, self.memory.for_task(query));
         let extensions = std::mem::take(&mut config.options_mut().extensions);
         *config.options_mut() = ConfigOptions::clone(state.config_options());
         config.options_mut().extensions = extensions;

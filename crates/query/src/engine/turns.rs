@@ -1,4 +1,4 @@
-//! Keeps joins from holding a thread.
+//! Keeps joins from holding a thread, and prunes the [`string_buffers`] of their output.
 //!
 //! A query can be stopped, and its thread given to another, only when it yields. Scans yield between blocks, but a
 //! join can make hours of work out of one block, and DataFusion's own yields come only once in 128 batches of a leaf.
@@ -13,7 +13,9 @@ use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
+use futures::StreamExt;
 
+use crate::joins::string_buffers;
 use crate::scan::paced;
 
 pub(super) fn yield_above_joins(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
@@ -24,7 +26,7 @@ pub(super) fn yield_above_joins(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn 
     plan.transform_up(wrap).data()
 }
 
-/// Passes batches on, and yields when it has not for a while.
+/// Passes a join's batches on, and yields when it has not for a while.
 #[derive(Debug)]
 pub(crate) struct YieldExec {
     input: Arc<dyn ExecutionPlan>,
@@ -61,7 +63,8 @@ impl ExecutionPlan for YieldExec {
     }
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), paced(self.input.execute(partition, context)?))))
+        let batches = self.input.execute(partition, context)?.map(|batch| string_buffers::prune(batch?));
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), paced(batches))))
     }
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::LexOrdering;
 use datafusion::physical_plan::streaming::{PartitionStream, StreamingTableExec};
 use datafusion::physical_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
 use parking_lot::Mutex;
@@ -23,6 +24,11 @@ pub fn run_on(
 
 /// Rows that are already on their way, as a table that is read once.
 pub fn read_once(rows: SendableRecordBatchStream) -> Result<Plan> {
+    read_once_in_order(rows, None)
+}
+
+/// The same, for rows that the operator above is to take as sorted.
+pub fn read_once_in_order(rows: SendableRecordBatchStream, order: Option<LexOrdering>) -> Result<Plan> {
     struct Once(SchemaRef, Mutex<Option<SendableRecordBatchStream>>);
 
     impl PartitionStream for Once {
@@ -43,5 +49,5 @@ pub fn read_once(rows: SendableRecordBatchStream) -> Result<Plan> {
 
     let schema = rows.schema();
     let once = Arc::new(Once(schema.clone(), Mutex::new(Some(rows))));
-    Ok(Arc::new(StreamingTableExec::try_new(schema, vec![once], None, [], false, None)?))
+    Ok(Arc::new(StreamingTableExec::try_new(schema, vec![once], None, order, false, None)?))
 }

@@ -55,7 +55,7 @@ use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use self::best::Best;
 use self::chain::{Chain, Running};
-pub use self::feed::read_once;
+pub use self::feed::{read_once, read_once_in_order};
 use self::formula::{Formula, Frame};
 use self::grouping::Grouping;
 use self::groups::{Groups, MOST_GROUPS};

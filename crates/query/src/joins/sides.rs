@@ -1,17 +1,20 @@
-//! Which side of a join becomes its hash table, and whether that is collected whole or both sides are shuffled.
+//! Chooses each hash join's build side, and whether that side is collected whole or both sides are shuffled.
 //!
-//! DataFusion takes a join to be no larger than its smaller side, and so builds on joins of the biggest table. Once
-//! keys have been [transferred](super::transfer), nearly every row has a partner, and a join is about as large as its
-//! larger side.
+//! DataFusion takes a join to be no larger than its smaller side. It therefore believes that a fact table joined to a
+//! dimension is tiny, and builds the next join's hash table from it. In practice nearly every row has a partner, above
+//! all once keys have been [transferred](super::transfer), so here a join is taken to be as large as its larger side.
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::Transformed;
-use datafusion::common::{JoinType, Result};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{JoinType, Result, extensions_options};
+use datafusion::config::{ConfigExtension, ConfigOptions};
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::filter::FilterExec;
-use datafusion::physical_plan::joins::{HashJoinExec, PartitionMode};
+use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec, PartitionMode};
+use datafusion::physical_plan::statistics::{StatisticsArgs, StatisticsContext};
 
 use crate::scan::ScanExec;
 
@@ -22,17 +25,57 @@ const ALWAYS_COLLECTED_ROWS: u64 = 1 << 17;
 const MOST_COLLECTED_ROWS: u64 = 1 << 21;
 /// Collecting a row costs about as much as shuffling this many.
 const SHUFFLES_PER_COLLECTION: u64 = 4;
-/// A filter that is not a scan's, or a grouping, is taken to leave one row in this many.
+/// A grouping, or a filter whose rows have not been counted, is taken to leave one row in this many.
 const SHRINKAGE: u64 = 4;
+/// The estimate for an input that cannot tell its size, such as a generated series or a recursion's work table.
+const UNKNOWN_ROWS: u64 = 1000;
 
-pub fn choose_sides(plan: Plan) -> Result<Transformed<Plan>> {
+extensions_options! {
+    /// Carries the session's `silt.join_sides` to [`ChooseSides`], which sees only DataFusion's options.
+    pub struct JoinOptions {
+        /// Whether to build on the larger side. It is for testing what a bad estimate costs.
+        pub worst_sides: bool, default = false
+    }
+}
+
+impl ConfigExtension for JoinOptions {
+    const PREFIX: &'static str = "joins";
+}
+
+/// The optimiser rule. It runs after DataFusion's own choice, which it keeps when the sides seem equally large.
+#[derive(Debug)]
+pub struct ChooseSides;
+
+impl PhysicalOptimizerRule for ChooseSides {
+    fn name(&self) -> &str {
+        "ChooseSides"
+    }
+
+    fn schema_check(&self) -> bool {
+        true
+    }
+
+    fn optimize(&self, plan: Plan, options: &ConfigOptions) -> Result<Plan> {
+        let wants_worst = options.extensions.get::<JoinOptions>().is_some_and(|joins| joins.worst_sides);
+        plan.transform_up(|node| choose_sides(node, wants_worst)).data()
+    }
+}
+
+fn choose_sides(plan: Plan, wants_worst: bool) -> Result<Transformed<Plan>> {
     let Some(join) = plan.downcast_ref::<HashJoinExec>().filter(|join| !join.null_aware) else {
         return Ok(Transformed::no(plan));
     };
-    let Some((left, right)) = rows(join.left()).zip(rows(join.right())) else { return Ok(Transformed::no(plan)) };
-    let swaps = right < left && join.join_type().supports_swap();
+    let left = estimated_rows(join.left());
+    let right = estimated_rows(join.right());
+    let prefers_right = if wants_worst { right > left } else { right < left };
+    let swaps = prefers_right && join.join_type().supports_swap();
     let (built, probed) = if swaps { (right, left) } else { (left, right) };
-    let most_collected = (probed / SHUFFLES_PER_COLLECTION).clamp(ALWAYS_COLLECTED_ROWS, MOST_COLLECTED_ROWS);
+
+    // Keys are transferred only in joins of big tables. Other joins can run inside the scan, if they are collected.
+    let most_collected = match plan.exists(|node| Ok(rows_after_transfer(node).is_some()))? {
+        true => (probed / SHUFFLES_PER_COLLECTION).clamp(ALWAYS_COLLECTED_ROWS, MOST_COLLECTED_ROWS),
+        false => MOST_COLLECTED_ROWS,
+    };
     let mode = if built <= most_collected { PartitionMode::CollectLeft } else { PartitionMode::Partitioned };
     Ok(Transformed::yes(match swaps {
         true => join.swap_inputs(mode)?,
@@ -40,26 +83,53 @@ pub fn choose_sides(plan: Plan) -> Result<Transformed<Plan>> {
     }))
 }
 
-/// A guess, unless some scan below has none.
-fn rows(plan: &Plan) -> Option<u64> {
-    if let Some(scan) = plan.downcast_ref::<ScanExec>() {
-        return scan.spec().expected_rows;
-    }
-    let inputs = plan.children().into_iter().map(rows).collect::<Option<Vec<_>>>()?;
-    let guess = match (plan.downcast_ref::<HashJoinExec>(), &inputs[..]) {
-        (Some(join), &[left, right]) => match join.join_type() {
-            JoinType::LeftSemi | JoinType::RightSemi => left.min(right),
-            JoinType::LeftAnti | JoinType::LeftMark => left,
-            JoinType::RightAnti | JoinType::RightMark => right,
-            JoinType::Inner | JoinType::Left | JoinType::Right | JoinType::Full => left.max(right),
-        },
-        (_, &[input]) => match plan.downcast_ref::<AggregateExec>() {
-            Some(totals) if totals.group_expr().is_empty() => 1,
-            Some(totals) if *totals.mode() != AggregateMode::Partial => input / SHRINKAGE,
-            _ if plan.is::<FilterExec>() && !plan.children()[0].is::<ScanExec>() => input / SHRINKAGE,
-            _ => input,
-        },
-        _ => return None,
+/// For a scan whose keys were transferred, how many rows should pass its key filters and the query's own filters.
+fn rows_after_transfer(plan: &Plan) -> Option<u64> {
+    plan.downcast_ref::<ScanExec>()?.spec().expected_rows
+}
+
+fn estimated_rows(plan: &Plan) -> u64 {
+    let inputs = Vec::from_iter(plan.children().into_iter().map(estimated_rows));
+    let rows = match inputs[..] {
+        [] => rows_of_leaf(plan),
+        [input] => rows_of_unary(plan, input),
+        [left, right] if let Some(join) = plan.downcast_ref::<HashJoinExec>() => {
+            rows_of_join(*join.join_type(), left, right, left.max(right))
+        }
+        [left, right] if let Some(join) = plan.downcast_ref::<NestedLoopJoinExec>() => {
+            let pairs = left.saturating_mul(right) / SHRINKAGE;
+            rows_of_join(*join.join_type(), left, right, pairs.max(left).max(right))
+        }
+        [left, right] if plan.is::<CrossJoinExec>() => left.saturating_mul(right),
+        _ => inputs.into_iter().fold(0, u64::saturating_add),
     };
-    Some(plan.fetch().map_or(guess, |limit| guess.min(limit as u64)))
+    plan.fetch().map_or(rows, |limit| rows.min(limit as u64))
+}
+
+fn rows_of_leaf(plan: &Plan) -> u64 {
+    if let Some(scan) = plan.downcast_ref::<ScanExec>() {
+        return scan.spec().expected_rows.unwrap_or_else(|| scan.spec().live_rows());
+    }
+    let statistics = StatisticsContext::new().compute(&**plan, &StatisticsArgs::new()).ok();
+    let rows = statistics.and_then(|statistics| statistics.num_rows.get_value().copied());
+    rows.map_or(UNKNOWN_ROWS, |rows| rows as u64)
+}
+
+fn rows_of_unary(plan: &Plan, input: u64) -> u64 {
+    match plan.downcast_ref::<AggregateExec>() {
+        Some(totals) if totals.group_expr().is_empty() => 1,
+        Some(totals) if *totals.mode() != AggregateMode::Partial => input.div_ceil(SHRINKAGE),
+        _ if plan.is::<FilterExec>() && rows_after_transfer(plan.children()[0]).is_none() => input.div_ceil(SHRINKAGE),
+        _ => input,
+    }
+}
+
+/// `pairs` is the estimate for the kinds of join that return columns of both sides.
+fn rows_of_join(kind: JoinType, left: u64, right: u64, pairs: u64) -> u64 {
+    match kind {
+        JoinType::LeftSemi | JoinType::RightSemi => left.min(right),
+        JoinType::LeftAnti | JoinType::LeftMark => left,
+        JoinType::RightAnti | JoinType::RightMark => right,
+        JoinType::Inner | JoinType::Left | JoinType::Right | JoinType::Full => pairs,
+    }
 }

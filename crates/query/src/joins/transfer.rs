@@ -12,6 +12,7 @@ use datafusion::arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::Result as DataFusionResult;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::datasource::{provider_as_source, source_as_provider};
+use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, TableScan};
 use futures::future::try_join_all;
@@ -24,7 +25,7 @@ use crate::error::from_datafusion;
 use crate::scan::{KeyFilter, ScanSpec, SiltTable};
 
 const MOST_INPUTS: usize = 32;
-/// An input that gives more rows than this is given up. Their keys are held outside the query's memory.
+/// An input that gives more rows than this is given up. So is one whose keys do not fit in the query's memory.
 const MOST_ROWS: u64 = 1 << 22;
 /// A filter that passes more than this share of a table saves less than it costs.
 const USEFUL_SHARE: f64 = 0.6;
@@ -36,6 +37,9 @@ const SCANS_PER_JOIN: u64 = 12;
 pub trait Runner: Sync {
     /// Sends the rows of an optimised plan, until nobody listens.
     fn run(&self, plan: LogicalPlan, batches: mpsc::Sender<RecordBatch>) -> impl Future<Output = Result<()>> + Send;
+
+    /// An empty reservation in the query's memory.
+    fn reservation(&self) -> MemoryReservation;
 }
 
 /// `is_forced` takes every step that is allowed, for testing with tiny tables.
@@ -105,7 +109,7 @@ impl Transfer<'_> {
         let useful_rows = of_whole_table.map_or(MOST_ROWS, |scan| (scan.spec.table_rows as f64 * USEFUL_SHARE) as u64);
 
         let (sender, batches) = mpsc::channel(16);
-        let gathered = gather(batches, &columns, useful_rows.min(MOST_ROWS));
+        let gathered = gather(batches, &columns, useful_rows.min(MOST_ROWS), runner.reservation());
         let (ran, (rows, found)) = tokio::join!(runner.run(plan, sender), gathered);
         ran.ok()?;
         if let Some(scan) = self.scans.get_mut(&source) {
@@ -205,12 +209,14 @@ async fn gather(
     mut batches: mpsc::Receiver<RecordBatch>,
     columns: &[usize],
     most_rows: u64,
+    memory: MemoryReservation,
 ) -> (u64, Option<HashMap<usize, Arc<KeyFilter>>>) {
     let (mut rows, mut keys) = (0, vec![Vec::new(); columns.len()]);
     while let Some(batch) = batches.recv().await {
         rows += batch.num_rows() as u64;
+        let fits = memory.try_grow(batch.num_rows() * columns.len() * size_of::<i64>()).is_ok();
         for (keys, column) in keys.iter_mut().zip(batch.columns()) {
-            match cast(column, &DataType::Int64).ok().filter(|_| rows <= most_rows) {
+            match cast(column, &DataType::Int64).ok().filter(|_| fits && rows <= most_rows) {
                 Some(values) => keys.push(values.as_primitive::<Int64Type>().clone()),
                 None => return (rows, None),
             }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{JoinType, Result};
 use datafusion::config::ConfigOptions;
@@ -16,11 +17,13 @@ use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::limit::LocalLimitExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 
 use crate::functions::casts::NAMED_CAST;
-use crate::joins::choose_sides;
+use crate::functions::guards::ROOM_TO_REPEAT;
+use crate::joins::ChooseSides;
 
 type Plan = Arc<dyn ExecutionPlan>;
 
@@ -29,11 +32,12 @@ pub(crate) fn rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
     // It finds columns by name, and so reads `a.x OR b.x` as `a.x OR a.x`. The logical rule has done its work already.
     rules.retain(|rule| !rule.name().starts_with("FilterPushdown"));
     let selection = rules.iter().position(|rule| rule.name() == "join_selection").expect("it is DataFusion's own");
-    rules.insert(selection + 1, Arc::new(Repair("ChooseSides", choose_sides)));
+    rules.insert(selection + 1, Arc::new(ChooseSides));
     rules.insert(0, Arc::new(Repair("HideOuterConstants", hide_outer_constants)));
     rules.insert(0, Arc::new(Repair("HideRunningExtremes", hide_running_extremes)));
     rules.insert(0, Arc::new(Repair("HideComputedOrders", hide_computed_orders)));
     rules.push(Arc::new(Repair("SeparateThresholds", separate_thresholds)));
+    rules.push(Arc::new(Repair("CountRepeatedColumns", count_repeated_columns)));
     rules
 }
 
@@ -133,4 +137,32 @@ fn separate_thresholds(plan: Plan) -> Result<Transformed<Plan>> {
     }
     let whole = SortExec::new(sort.expr().clone(), Arc::clone(sort.input())).with_preserve_partitioning(true);
     Ok(Transformed::yes(Arc::new(LocalLimitExec::new(Arc::new(whole), fetch))))
+}
+
+/// `unnest` copies a row's other columns for each element of its array, and does not count the copies. That matters for
+/// the types whose values can be large and are not shared, as string views are.
+fn count_repeated_columns(plan: Plan) -> Result<Transformed<Plan>> {
+    let Some(unnest) = plan.downcast_ref::<UnnestExec>() else { return Ok(Transformed::no(plan)) };
+    let schema = unnest.input().schema();
+    let column = |index: usize| Arc::new(Column::new(schema.field(index).name(), index)) as Arc<dyn PhysicalExpr>;
+    let is_unnested = |index| unnest.list_column_indices().iter().any(|list| list.index_in_input_schema == index);
+    let is_large = |index: usize| {
+        let ty = schema.field(index).data_type();
+        ty.is_nested() || matches!(ty, DataType::Utf8 | DataType::LargeUtf8 | DataType::Binary)
+    };
+    let repeated = Vec::from_iter((0..schema.fields().len()).filter(|&index| !is_unnested(index) && is_large(index)));
+    if repeated.is_empty() {
+        return Ok(Transformed::no(plan));
+    }
+    let mut columns = Vec::new();
+    for (index, field) in schema.fields().iter().enumerate() {
+        let mut value = column(index);
+        if is_unnested(index) && matches!(field.data_type(), DataType::List(_)) {
+            let arguments = [index].iter().chain(&repeated).map(|&index| column(index)).collect();
+            let guard = ScalarFunctionExpr::try_new(Arc::clone(&ROOM_TO_REPEAT), arguments, &schema, Arc::default())?;
+            value = Arc::new(guard);
+        }
+        columns.push((value, field.name().clone()));
+    }
+    plan.map_children(|input| Ok(Transformed::yes(Arc::new(ProjectionExec::try_new(columns.clone(), input)?) as Plan)))
 }

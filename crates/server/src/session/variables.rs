@@ -18,7 +18,7 @@ const MAX_VARIABLES: usize = 256;
 const MAX_BYTES: usize = 4_096;
 
 /// Each with its default.
-const KNOWN: [(&str, &str); 33] = [
+const KNOWN: [(&str, &str); 34] = [
     ("application_name", ""),
     ("bytea_output", "hex"),
     ("client_encoding", "UTF8"),
@@ -45,6 +45,7 @@ const KNOWN: [(&str, &str); 33] = [
     ("session_authorization", super::startup::USER),
     ("silt.distribute", "auto"),
     ("silt.fuse", "on"),
+    ("silt.join_sides", "best"),
     ("silt.reuse_aggregates", "on"),
     ("silt.source", ""),
     ("standard_conforming_strings", "on"),
@@ -124,6 +125,19 @@ impl Values {
             "silt.fuse" => {
                 query.fuse = boolean(name, value)?;
                 on_off(query.fuse).to_owned()
+            }
+            "silt.join_sides" => {
+                query.worst_join_sides = match &*lower {
+                    "best" => false,
+                    "worst" => true,
+                    _ => {
+                        return Err(Error::invalid(
+                            SqlState::INVALID_PARAMETER,
+                            "silt.join_sides must be best or worst",
+                        ));
+                    }
+                };
+                lower
             }
             "silt.reuse_aggregates" if lower == "always" => {
                 query.reuse_aggregates = Reuse::Always;

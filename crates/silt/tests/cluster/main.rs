@@ -15,6 +15,7 @@ mod elastic;
 mod fused;
 mod local_files;
 mod log_disks;
+mod memory;
 mod objects;
 mod outages;
 mod plans;

@@ -1,0 +1,272 @@
+//! Runs DataFusion's window operators within the query's memory.
+//!
+//! Neither of them counts what it holds, and neither can spill. [`CountedWindowExec`] stands above each, and runs a
+//! copy of it on input that is counted on the way in:
+//!
+//! - `BoundedWindowAggExec` returns each row once its frame is complete. A row is counted until it has been returned,
+//!   but its strings until its window partition ends, because the operator's buffer keeps them alive until then.
+//! - `WindowAggExec` reads all of its input before it returns anything. The input is sorted by `PARTITION BY`, so it is
+//!   cut into chunks of whole window partitions, and the operator is run on one chunk at a time.
+//!
+//! An aggregate such as `array_agg` can return far more than it reads, so its [`results`] are counted as well.
+
+mod results;
+
+use std::collections::VecDeque;
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use datafusion::arrow::array::{Array, AsArray, RecordBatch};
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::utils::evaluate_partition_ranges;
+use datafusion::common::{DataFusionError, Result, ScalarValue, internal_err};
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::{LexOrdering, PhysicalExpr, PhysicalSortExpr};
+use datafusion::physical_plan::metrics::{BaselineMetrics, ExecutionPlanMetricsSet, MetricsSet, RecordOutput};
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec, WindowExpr};
+use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, InputOrderMode, PlanProperties};
+use futures::stream::BoxStream;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use parking_lot::Mutex;
+
+use crate::fused::read_once_in_order;
+
+type Plan = Arc<dyn ExecutionPlan>;
+type Batches = BoxStream<'static, Result<RecordBatch>>;
+
+/// Puts a [`CountedWindowExec`] above each window operator.
+pub fn count_memory(plan: Plan) -> Result<Plan> {
+    let wrap = |plan: Plan| match plan.is::<WindowAggExec>() || plan.is::<BoundedWindowAggExec>() {
+        true => Ok(Transformed::yes(CountedWindowExec::over(plan))),
+        false => Ok(Transformed::no(plan)),
+    };
+    plan.transform_up(wrap).data()
+}
+
+#[derive(Debug)]
+pub struct CountedWindowExec {
+    window: Plan,
+    metrics: ExecutionPlanMetricsSet,
+}
+
+impl CountedWindowExec {
+    pub fn over(window: Plan) -> Plan {
+        Arc::new(Self { window, metrics: ExecutionPlanMetricsSet::new() })
+    }
+}
+
+/// One partition of a window operator, and the memory that it holds.
+struct Window {
+    calls: Vec<Arc<dyn WindowExpr>>,
+    /// The keys of `PARTITION BY` that the input is sorted by.
+    sorted_keys: Vec<PhysicalSortExpr>,
+    input_schema: SchemaRef,
+    context: Arc<TaskContext>,
+    input_memory: MemoryReservation,
+    string_memory: MemoryReservation,
+    result_memory: Arc<MemoryReservation>,
+}
+
+impl Window {
+    fn new(
+        calls: &[Arc<dyn WindowExpr>],
+        order: &InputOrderMode,
+        input_schema: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<Self> {
+        let keys = calls[0].partition_by();
+        let sorted_keys = match order {
+            InputOrderMode::Sorted => keys.to_vec(),
+            InputOrderMode::PartiallySorted(indexes) => indexes.iter().map(|&index| keys[index].clone()).collect(),
+            InputOrderMode::Linear => Vec::new(),
+        };
+        let sorted_keys = sorted_keys.into_iter().map(PhysicalSortExpr::new_default).collect();
+        let input_memory = MemoryConsumer::new("a window").register(context.memory_pool());
+        let string_memory = input_memory.new_empty();
+        let result_memory = Arc::new(input_memory.new_empty());
+        let calls = calls.iter().map(|call| results::counted(call, &input_schema, &result_memory)).try_collect()?;
+        Ok(Self { calls, sorted_keys, input_schema, context, input_memory, string_memory, result_memory })
+    }
+
+    /// These rows, as the input of a copy of the operator.
+    ///
+    /// The operator checks that its input is sorted. The planner made sure of that, but it may have left a key out of
+    /// the sort because the key was constant or equal to another, and a worker does not know that of rows that come
+    /// from the network. So the order is declared here. Only the adjacency of equal keys matters, not their direction.
+    fn input_of(&self, rows: impl Stream<Item = Result<RecordBatch>> + Send + 'static) -> Result<Plan> {
+        let rows = Box::pin(RecordBatchStreamAdapter::new(self.input_schema.clone(), rows));
+        read_once_in_order(rows, LexOrdering::new(self.sorted_keys.clone()))
+    }
+
+    /// The rows of each window partition in a batch.
+    fn partitions_of(&self, batch: &RecordBatch) -> Result<Vec<Range<usize>>> {
+        let keys: Vec<_> = self.sorted_keys.iter().map(|key| key.evaluate_to_sort_column(batch)).try_collect()?;
+        evaluate_partition_ranges(batch.num_rows(), &keys)
+    }
+
+    /// Counts a batch that the operator is about to take, and returns its bytes apart from strings. The operator
+    /// concatenates its input, which makes a second copy, and it keeps a scalar for each row while it works on a call.
+    fn admit(&self, batch: &RecordBatch) -> Result<usize> {
+        let mut bytes = batch.num_rows() * size_of::<ScalarValue>();
+        for column in batch.columns() {
+            bytes += 2 * column.to_data().get_slice_memory_size()?;
+            if let Some(texts) = column.as_string_view_opt() {
+                // Rows may share their strings, and a buffer may hold the strings of other batches too.
+                self.string_memory.try_grow(texts.total_buffer_bytes_used().min(texts.get_buffer_memory_size()))?;
+            }
+        }
+        self.input_memory.try_grow(bytes)?;
+        Ok(bytes)
+    }
+
+    fn run_bounded(self, input: SendableRecordBatchStream, order: InputOrderMode) -> Result<Batches> {
+        let window = Arc::new(self);
+        let unreturned = Arc::new(Mutex::new(Unreturned::default()));
+        let admitted = input.map({
+            let (window, unreturned) = (window.clone(), unreturned.clone());
+            move |batch| {
+                let batch = batch?;
+                if window.string_memory.size() > 0 && window.partitions_of(&batch)?.len() > 1 {
+                    window.string_memory.free();
+                }
+                let bytes = window.admit(&batch)?;
+                unreturned.lock().add(batch.num_rows(), bytes);
+                Ok(batch)
+            }
+        });
+        let operator = BoundedWindowAggExec::try_new(window.calls.clone(), window.input_of(admitted)?, order, false)?;
+        let output = operator.execute(0, window.context.clone())?.map(move |batch| {
+            let batch = batch?;
+            window.input_memory.shrink(unreturned.lock().remove(batch.num_rows()));
+            window.result_memory.free();
+            Ok(batch)
+        });
+        Ok(output.boxed())
+    }
+
+    fn run_in_chunks(self, input: SendableRecordBatchStream) -> Batches {
+        let chunks = Chunks { input: input.fuse().boxed(), carried: None };
+        let outputs = stream::try_unfold((self, chunks), async |(window, mut chunks)| {
+            window.input_memory.free();
+            window.string_memory.free();
+            window.result_memory.free();
+            let chunk = chunks.next(&window).await?;
+            if chunk.is_empty() {
+                return Ok::<_, DataFusionError>(None);
+            }
+            let input = window.input_of(stream::iter(chunk).map(Ok))?;
+            let operator = WindowAggExec::try_new(window.calls.clone(), input, false)?;
+            let output = operator.execute(0, window.context.clone())?;
+            Ok(Some((output, (window, chunks))))
+        });
+        outputs.try_flatten().boxed()
+    }
+}
+
+/// The batches that a bounded window has taken and has not yet returned in full. It returns rows in their order.
+#[derive(Default)]
+struct Unreturned {
+    rows_taken: usize,
+    rows_returned: usize,
+    /// For each batch, how many rows had been taken by its end, and the bytes that were counted for it.
+    batches: VecDeque<(usize, usize)>,
+}
+
+impl Unreturned {
+    fn add(&mut self, rows: usize, bytes: usize) {
+        self.rows_taken += rows;
+        self.batches.push_back((self.rows_taken, bytes));
+    }
+
+    /// Returns the bytes of the batches that these rows complete.
+    fn remove(&mut self, rows: usize) -> usize {
+        self.rows_returned += rows;
+        let complete = self.batches.partition_point(|&(end, _)| end <= self.rows_returned);
+        self.batches.drain(..complete).map(|(_, bytes)| bytes).sum()
+    }
+}
+
+/// Cuts sorted rows between two window partitions.
+struct Chunks {
+    input: Batches,
+    /// The rows after the last cut.
+    carried: Option<RecordBatch>,
+}
+
+impl Chunks {
+    /// The next few whole partitions, which are counted in the window's memory. It is empty at the end of the input.
+    async fn next(&mut self, window: &Window) -> Result<Vec<RecordBatch>> {
+        let mut chunk = Vec::new();
+        if let Some(carried) = self.carried.take() {
+            window.admit(&carried)?;
+            chunk.push(carried);
+        }
+        while let Some(batch) = self.input.try_next().await? {
+            window.admit(&batch)?;
+            let partitions = window.partitions_of(&batch)?;
+            if let [_, .., last] = &partitions[..] {
+                chunk.push(batch.slice(0, last.start));
+                self.carried = Some(batch.slice(last.start, last.len()));
+                break;
+            }
+            chunk.push(batch);
+        }
+        Ok(chunk)
+    }
+}
+
+impl ExecutionPlan for CountedWindowExec {
+    fn name(&self) -> &str {
+        "CountedWindowExec"
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        self.window.properties()
+    }
+
+    fn children(&self) -> Vec<&Plan> {
+        vec![&self.window]
+    }
+
+    fn with_new_children(self: Arc<Self>, mut children: Vec<Plan>) -> Result<Plan> {
+        Ok(Self::over(children.remove(0)))
+    }
+
+    fn apply_expressions(
+        &self,
+        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
+    ) -> Result<TreeNodeRecursion> {
+        Ok(TreeNodeRecursion::Continue)
+    }
+
+    fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        let output = if let Some(bounded) = self.window.downcast_ref::<BoundedWindowAggExec>() {
+            let input = bounded.input().execute(partition, context.clone())?;
+            let order = bounded.input_order_mode.clone();
+            Window::new(bounded.window_expr(), &order, input.schema(), context)?.run_bounded(input, order)?
+        } else if let Some(whole) = self.window.downcast_ref::<WindowAggExec>() {
+            let input = whole.input().execute(partition, context.clone())?;
+            Window::new(whole.window_expr(), &InputOrderMode::Sorted, input.schema(), context)?.run_in_chunks(input)
+        } else {
+            return internal_err!("{} is not a window", self.window.name());
+        };
+        let metrics = BaselineMetrics::new(&self.metrics, partition);
+        let output = output.map_ok(move |batch| batch.record_output(&metrics));
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), output)))
+    }
+
+    fn metrics(&self) -> Option<MetricsSet> {
+        Some(self.metrics.clone_inner())
+    }
+}
+
+impl DisplayAs for CountedWindowExec {
+    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}

@@ -1,0 +1,132 @@
+//! A query stays within its memory or fails with `53200`, as the kernel sees it: by the node's peak resident size.
+
+use tokio_postgres::Client;
+
+use crate::harness::{Cluster, rows, try_rows};
+
+const QUERY_MIB: u64 = 128;
+/// What the limit does not cover: batches on their way between operators, code, stacks and the allocator's slack.
+const SLACK_MIB: u64 = 128;
+
+/// A cluster whose queries may each hold [`QUERY_MIB`] on a node. It has a fact table `g` and a dimension `dim`.
+async fn star_schema(query_nodes: usize) -> (Cluster, Client) {
+    let memory = format!("--set=engine.memory_bytes={}", (2 * QUERY_MIB) << 20);
+    let nodes = format!("--query-nodes={query_nodes}");
+    let mut cluster = Cluster::prepare(&[&nodes, &memory, "--set=engine.threads=4"]).await;
+    // Otherwise one query would be given the memory that an earlier one freed, and its own growth would not show.
+    cluster.set_variable("MIMALLOC_PURGE_DELAY", "0");
+    cluster.up().await;
+    let client = cluster.client(0).await;
+    for statement in [
+        "CREATE TABLE g (id INT PRIMARY KEY, k INT)",
+        "CREATE TABLE dim (k INT PRIMARY KEY, name TEXT)",
+        "INSERT INTO g SELECT i, i % 5 FROM generate_series(1, 400000) s(i)",
+        "INSERT INTO dim SELECT i, 'a name of over 12 bytes ' || i FROM generate_series(0, 4) s(i)",
+    ] {
+        rows(&client, statement).await;
+    }
+    (cluster, client)
+}
+
+fn star_join(dimensions: usize) -> String {
+    let joins = String::from_iter((0..dimensions).map(|n| format!(" JOIN dim d{n} ON d{n}.k = g.k")));
+    format!("SELECT d0.name, count(*) FROM g{joins} GROUP BY 1 ORDER BY 1 LIMIT 1")
+}
+
+/// Runs a query on the only query node, and returns its rows or its SQLSTATE. It panics if the node grew too much.
+async fn within_memory(cluster: &Cluster, client: &Client, sql: &str) -> String {
+    let process = format!("/proc/{}", cluster.node("query-1").await.pid.unwrap());
+    let peak_mib = || {
+        let status = std::fs::read_to_string(format!("{process}/status")).unwrap();
+        let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+        line.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
+    };
+    // This sets the peak back to the present size.
+    std::fs::write(format!("{process}/clear_refs"), "5").unwrap();
+    let most_mib = peak_mib() + QUERY_MIB + SLACK_MIB;
+    let mut answer = std::pin::pin!(try_rows(client, sql));
+    loop {
+        // It looks while the query runs, so that a failure does not take the whole machine's memory.
+        let answer = tokio::time::timeout(std::time::Duration::from_millis(20), &mut answer).await;
+        assert!(peak_mib() <= most_mib, "the node reached {} MiB, past {most_mib}, in {sql}", peak_mib());
+        match answer {
+            Ok(Ok(rows)) => return rows.join(" "),
+            Ok(Err(error)) => return error.code().unwrap_or_else(|| panic!("{sql}: {error:?}")).code().to_owned(),
+            Err(_) => {}
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_star_join_builds_on_its_dimensions_and_is_bounded_even_if_it_does_not() {
+    let (cluster, client) = star_schema(1).await;
+    // A plan lists each join's build side before its probe side.
+    let scanned_tables = async || {
+        let plan = rows(&client, &format!("EXPLAIN {}", star_join(5))).await;
+        Vec::from_iter(plan.iter().filter_map(|line| Some(line.split_once("table=")?.1.split_once(',')?.0.to_owned())))
+    };
+    assert_eq!(scanned_tables().await, ["dim", "dim", "dim", "dim", "dim", "g"]);
+    assert_eq!(within_memory(&cluster, &client, &star_join(5)).await, "a name of over 12 bytes 0|80000");
+
+    rows(&client, "SET silt.join_sides = worst").await;
+    assert_eq!(scanned_tables().await, ["g", "dim", "dim", "dim", "dim", "dim"]);
+    assert_eq!(within_memory(&cluster, &client, &star_join(6)).await, "a name of over 12 bytes 0|80000");
+    assert_eq!(within_memory(&cluster, &client, &star_join(30)).await, "53200");
+}
+
+#[tokio::test]
+async fn every_operator_stays_within_the_limit_or_fails() {
+    let (cluster, client) = star_schema(1).await;
+    let numbers = "generate_series(1, 100000000) s(i)";
+    let texts = &format!("(SELECT i, (i || repeat('x', 200))::text AS t FROM {numbers}) texts");
+    let window = |call: &str, from: &str| format!("SELECT max(length(w::text)) FROM (SELECT {call} w FROM {from}) q");
+    let too_large = [
+        format!("SELECT max(i + j) FROM {numbers} JOIN generate_series(1, 100000000) t(j) ON i = j"),
+        format!("SELECT max(i + j) FROM {numbers}, generate_series(1, 100000000) t(j)"),
+        format!("SELECT max(t) FROM (SELECT t FROM {texts} ORDER BY t LIMIT 50000000) q"),
+        format!("SELECT array_agg(t) FROM {texts}"),
+        format!("SELECT string_agg(t, ',') FROM {texts}"),
+        format!("SELECT array_agg(t) FROM {texts} GROUP BY i % 10"),
+        format!("SELECT string_agg(t, ',') FROM {texts} GROUP BY i % 1000"),
+        window("sum(i) OVER ()", numbers),
+        window("lag(t) OVER ()", texts),
+        window("lead(t, 90000000) OVER ()", texts),
+        window("array_agg(i) OVER (ORDER BY i)", "generate_series(1, 100000) s(i)"),
+        window("array_agg(i) OVER ()", "generate_series(1, 20000) s(i)"),
+        window("string_agg(i::text, ',') OVER (ORDER BY i)", "generate_series(1, 100000) s(i)"),
+        "SELECT max(a[n]) FROM (SELECT a, unnest(a) n FROM (SELECT array_agg(i) a FROM generate_series(1, 20000) s(i)) p) q"
+            .to_owned(),
+        "SELECT max(md5(repeat(i::text, 4000))) FROM generate_series(100000, 400000) s(i)".to_owned(),
+        "WITH RECURSIVE r (t) AS (SELECT 'a text of over 12 bytes' UNION ALL SELECT t FROM r, dim) SELECT max(t) FROM r"
+            .to_owned(),
+    ];
+    for sql in too_large {
+        assert_eq!(within_memory(&cluster, &client, &sql).await, "53200", "{sql}");
+    }
+
+    // A window holds only a few of its partitions at a time. These cross the edges of batches.
+    let sums = "SELECT i / 3 AS part, sum(i) OVER (PARTITION BY i / 3) AS total FROM generate_series(0, 2999999) s(i)";
+    let right = format!("SELECT count(*) FROM ({sums}) q WHERE total = 9 * part + 3");
+    assert_eq!(within_memory(&cluster, &client, &right).await, "3000000");
+}
+
+/// A spread query's stages run as separate tasks. Each join here is in a stage of its own, because its key differs
+/// from the last one's, and all of their hash tables are held at once.
+#[tokio::test]
+async fn the_tasks_of_a_spread_query_share_one_limit_on_each_node() {
+    let (_cluster, client) = star_schema(2).await;
+    rows(&client, "SET silt.distribute = shuffle").await;
+    let chain = |joins: usize| {
+        let join = |n| format!(" JOIN g g{n} ON g{n}.id = g{}.id + 1", n - 1);
+        format!("SELECT count(*) FROM g g0{}", String::from_iter((1..=joins).map(join)))
+    };
+    assert_eq!(rows(&client, &chain(2)).await, ["399998"]);
+    let error = try_rows(&client, &chain(24)).await.unwrap_err();
+    let message = error.as_db_error().unwrap().message();
+    let held_mib = |after: &str| -> u64 {
+        let rest = message.split_once(after).unwrap_or_else(|| panic!("{message}")).1;
+        rest.split(' ').next().unwrap().parse().unwrap()
+    };
+    // With a limit for each task, it would be the node's budget that ran out, at nearly twice this.
+    assert!(held_mib("all queries ") < QUERY_MIB * 5 / 4, "{message}");
+}
