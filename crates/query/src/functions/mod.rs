@@ -4,9 +4,6 @@
 //!
 //! None has state, so a worker finds each by its name alone. The time zone comes from the task's configuration.
 
-// Until the lists have overloads of every kind.
-#![allow(dead_code)]
-
 pub(crate) mod aggregates;
 pub(crate) mod arithmetic;
 pub(crate) mod arrays;

@@ -63,7 +63,6 @@ enum Category {
 }
 
 impl Type {
-    pub(crate) const INTEGERS: &[Self] = &[Self::Int2, Self::Int4, Self::Int8];
     pub(crate) const NUMBERS: &[Self] =
         &[Self::Int2, Self::Int4, Self::Int8, Self::Numeric, Self::Float4, Self::Float8];
     pub(crate) const INSTANTS: &[Self] = &[Self::Date, Self::Timestamp, Self::TimestampTz];

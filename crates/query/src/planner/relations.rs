@@ -266,9 +266,9 @@ impl ContextProvider for Relations<'_> {
         self.state.config_options()
     }
 
-    // DataFusion wants these names only to suggest one, and a name that is on no list has been refused by then.
+    // DataFusion suggests one of these when a listed function is called in the wrong way, such as `rank()` without `OVER`.
     fn udf_names(&self) -> Vec<String> {
-        Vec::new()
+        LISTS.public_names()
     }
 
     fn higher_order_function_names(&self) -> Vec<String> {
@@ -280,6 +280,6 @@ impl ContextProvider for Relations<'_> {
     }
 
     fn udwf_names(&self) -> Vec<String> {
-        Vec::new()
+        LISTS.public_names()
     }
 }

@@ -96,6 +96,10 @@ impl Lists {
         self.function(name).is_some_and(|entry| entry.standing != Standing::Internal)
     }
 
+    pub(crate) fn public_names(&self) -> Vec<String> {
+        self.functions.keys().filter(|name| self.is_public(name)).map(|&name| name.to_owned()).collect()
+    }
+
     /// The name to look for in the registry when a query calls a function that has no overloads.
     pub(crate) fn registered_name<'a>(&self, name: &'a str) -> Option<&'a str> {
         self.function(name).filter(|entry| entry.overloads.is_empty()).map(|entry| entry.target.unwrap_or(name))
