@@ -38,6 +38,12 @@ In the regression files for numbers and booleans, 422 queries agreed, 2 differed
 fails. With Silt's own functions 463 agree and none differs. One is still answered, by the documented overflow of floats
 (`oracle/regress.py --files boolean int2 int4 int8 float4 float8 numeric numerology uuid expressions`).
 
+Once every family had been through it, the comparison had 174,851 cases, and took 31 s on a busy machine of 32 cores with
+an unoptimised build. Of those, 161,380 agree, 9,793 fail on both sides, 3,502 are documented differences and 176 are
+refused. Of all 5,618 regression queries 3,030 agree, where 2,006 did, and 14 have
+[an accepted difference](../oracle/regress-accepted.txt). Silt refuses 1,558, both fail on 705, and 311 read tables that
+Silt cannot hold.
+
 PostgreSQL 15 is itself wrong in one place: `width_bucket` puts a value that is just inside a huge range outside it.
 Silt does not follow it, and the cases avoid such values.
 

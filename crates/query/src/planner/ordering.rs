@@ -139,10 +139,10 @@ pub(super) fn compare_by_keys(mut expr: Expr, schema: &DFSchema) -> Result<Expr>
                 schema,
             )?;
         }
-        Expr::ScalarFunction(call) if ["nullif", "greatest", "least"].contains(&call.name()) => {
-            if of_intervals(&call.args) {
-                return choose_interval(call, schema);
-            }
+        Expr::ScalarFunction(call)
+            if ["nullif", "greatest", "least"].contains(&call.name()) && of_intervals(&call.args) =>
+        {
+            return choose_interval(call, schema);
         }
         Expr::AggregateFunction(call) => {
             let params = &mut call.params;
