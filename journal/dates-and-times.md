@@ -32,10 +32,10 @@ PostgreSQL's six regression files on these types (`date`, `time`, `interval`, `t
 
 | queries | at `1ec471a` | now |
 |---|---|---|
-| agree | 217 | 529 |
+| agree | 217 | 534 |
 | differ | 11 | 0 |
 | answered, where PostgreSQL has a data error | 14 | 0 |
-| refused, where PostgreSQL answers | 455 | 154 |
+| refused, where PostgreSQL answers | 455 | 149 |
 
 Most of what is still refused is infinite dates, years after 199999, `TIME WITH TIME ZONE`, `OVERLAPS`, and abbreviations
 such as `MSK` whose offset has changed. `oracle/edges.py target/debug/silt times` compares 29,300 more cases, and none
