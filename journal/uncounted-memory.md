@@ -50,9 +50,10 @@ after 8 s. `tests/cluster/memory.rs` has most of these queries.
 | `array_agg` and `string_agg` in a window | 3,000 | 111 | The results grow with the square of the rows. |
 | `array_agg` of text | 1,457 | 268 | The views were counted, but not their strings. |
 | The same, in 10 groups | 3,000 | 248 | Also, spilled groups are merged 8,192 at a time, whatever their size. |
-| `string_agg` in 1,000 groups | 2,171 | 316 | The same merge |
+| `string_agg` in 1,000 groups | 2,171 | 316 and 384 | The same merge |
 | `unnest(a)` beside `a` itself | 3,000 | 0 | The array is copied for each of its elements. |
 | A recursion with `UNION` | 527 | 256 | Its hash table doubles before it is counted. |
+| `replace` that makes strings of 200 KB | 3,000 | 136 | It had no bound. |
 | `repeat` | 1,639 | 2 | Its bound was for one call, and every thread makes one. |
 
 Sorts, top-k, `count(DISTINCT)`, percentiles, `UNION`, `EXCEPT`, and cross and nested-loop joins grew by at most 414
@@ -83,8 +84,8 @@ longer cut into stages.
 
 ## What is left
 
-- A batch is bounded in rows and not in bytes. A join that repeats an array of 20,000 numbers for each row,
-  and a `replace` that makes strings of 200 KB, each still took a node past 3 GB.
+- A batch is bounded in rows and not in bytes. A join that repeats an array of 20,000 numbers for each row
+  still took a node past 3 GB.
 - A moving frame's earlier rows are counted only for their strings. One with 50 million of them grew by 450 MiB in 8 s.
 - A recursion that doubles one string in each round reached 950 MiB before it was refused.
 - Several calls of `repeat` in one task are counted as the largest of them.
