@@ -152,3 +152,28 @@ never patient, so only `random_faults` and `silt chaos` cover the beat.
 - **Seed 105255 was a race in the test.** Its small log reached its budget, so an unsaved pin was rightly given up, in the
   middle of a read of it, and a file was collected 250 ms later. The test looked at the pin only before reading. It now
   looks again after an error, with the same excuse and no other.
+
+## SQL clients
+
+The storm's query nodes were stand-ins, so the reader's caches and the write gateway met faults only in `silt chaos`, where a
+seed does not replay. With `SILT_SQL=1` each query node also runs the real reader, engine and gateway, with five SQL clients
+beside the old ones. The seeds without SQL keep their workload and their checks.
+
+**What a replay needed.** The engine runs on the node's own runtime when its host is simulated. The gateway's clock, the scan's
+pacing and the choice of a peer to borrow from now come from the host or from Tokio. Even so, ten seeds of twelve did not replay.
+We changed two things at once, after which all twelve did. The gateway listed a transaction's own rows in the order of a hash
+map, and now sorts them. DataFusion's `RepartitionExec` keeps its outputs in a hash map too, so the simulated engine has one
+partition. Races among the partitions of one query are therefore not simulated.
+
+**Planted bugs,** by `SILT_SEEDS=0..60 tests/simulation/storm/planted_bugs.py NAME`. A run stops after ten failures.
+
+| bug | caught by | how |
+|---|---|---|
+| The cache serves tombstones that are newer than the snapshot | 12 of seeds 0 to 25 | A read differs from the model |
+| The gateway commits over a row that has changed | all of seeds 0 to 24 | A read differs from the model |
+| The waiters of a failed load are never woken | 11 of seeds 0 to 57 | A SQL client hangs |
+
+**Seeds 0 to 399** made about 8,000 faults, 59,000 SQL commits, 59,000 checked SQL reads and 20,000 cancellations, with no wrong
+answer and no hang. Seed 145 failed, and the fault was the test's. It killed a query node while a lone `UPDATE` had its snapshot
+pinned in the log, and then expected no retired files, although such a pin is promised 330 s. With SQL clients the test now
+requires those pins to end within that time and a minute, and then makes the same checks as before.

@@ -165,6 +165,9 @@ async fn live(seed: u64, has_sql: bool, mut random: StdRng, lockstep: Lockstep) 
         lasting.check_and_end(&cluster.client, &oracle, is_budget_small).await;
         // A commit that is still on its way would land after the `CHECKPOINT`, and rightly stay in the delta.
         sleep_until((calmed + Weather::LATEST).max(Instant::now() + Duration::from_secs(1))).await;
+        if has_sql {
+            await_end_of_pins(&cluster, &oracle).await;
+        }
         assert_comes_to_rest(&cluster).await;
     }
 
@@ -211,6 +214,17 @@ async fn assert_no_sql_client_hangs(oracle: &Mutex<Oracle>, deadline: Instant) {
             assert!(Instant::now() < deadline, "{client} hangs");
             sleep(Duration::from_millis(100)).await;
         }
+    }
+}
+
+/// A query node may be killed while a lone `UPDATE` has its snapshot pinned in the log. That pin rightly keeps retired
+/// files for the time that it was promised, and must then end.
+async fn await_end_of_pins(cluster: &Cluster, oracle: &Mutex<Oracle>) {
+    let deadline = Instant::now() + cluster.client.settings.promised_pin + RESUMES_WITHIN;
+    while !cluster.snapshot().await.catalog.pins.is_empty() {
+        assert!(Instant::now() < deadline, "the pin of a dead query node never ended");
+        oracle.lock().note("seconds spent waiting for pins", ());
+        sleep(Duration::from_secs(1)).await;
     }
 }
 
