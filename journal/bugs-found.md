@@ -54,6 +54,7 @@ each new one, at the end. Bugs that were planted on purpose are not here.
 | DataFusion's `array_remove` and `array_replace` changed one element, its base64 had no padding, its patterns took the first alternative, `\|\|` joined `JSONB` as text, and a cast of an array truncated its elements. | Wrong answers | PostgreSQL's regression queries, and reading | `strings.slt`; [the journal](text-patterns-and-json.md) |
 | DataFusion counted `t.*` as `*`, compared rows as structs, typed a `CASE` by its first branch, cast `lag`'s default to the value's type, merged grouping keys with one expression, and misjudged NaN and constants in statistics. | Wrong answers | PostgreSQL's regression queries | `rows.slt`, `structure.slt`, `grouping.slt`, `aggregates.slt`; [rows-frames-and-grouping-sets](rows-frames-and-grouping-sets.md) |
 | It let a `RANGE` bound that overflows take in the nulls, rounded each round of a recursive query, took `DISTINCT ON (2)` for a constant, and ignored `DISTINCT` in a grouped `bit_xor` and `FILTER` on a scalar function. | Wrong answers | Awkward queries, written by hand | `windows.slt` and the same |
+| It pulled a subquery's condition on the outer row up past windows, grouping sets, outer joins and `DISTINCT`. | Wrong answers | The same | They are refused. `subqueries.slt` |
 | DataFusion's and Arrow's time functions count in nanoseconds, have a year 0, drop the fraction of `1.5 weeks`, and negate only the first part of `-INTERVAL '1 day 2 hours'`. Our own reader took `AT TIME ZONE '+05:30'` for east, and gave `CET` a summer time. | Wrong dates, times and intervals | PostgreSQL's regression queries, and reading | [They are all Silt's own now](dates-and-times.md). `times.slt`, `oracle/edges/times.txt` |
 | The tables of clock changes end in 2099, and every later instant had that December's offset. | Times an hour out | Random queries | Later years borrow a year with the same weekdays. `types.slt` |
 | A snapshot that could not be pinned in the log was only warned about, and its first query was answered. | It could be lost within its five minutes, with `40001`. | The audit's third round: a pause in that query | The transaction fails at once. The audit's `a_snapshot_is_paused_in_its_first_query` |

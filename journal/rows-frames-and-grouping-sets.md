@@ -48,5 +48,8 @@ round that needs more places is refused, with the cast to write. The other refus
 
 - "Expects PARTITION BY expression to be ordered" looked like a fault of the window in the query. It happened to any window
   whose sort had been shortened by a filter, once the filter and the window ran in different stages.
+- Keys were first widened before quotients and unions had their final types, which rounded them: a new wrong answer, found by
+  a second batch of 100 awkward queries. That batch also found five shapes of correlated subquery that DataFusion joins
+  wrongly. 20,000 random queries had found none of these, because their grammar has no such shapes.
 - The first test of a constant grouping key took its order from PostgreSQL 15, which does not sort by a constant even when
   a grouping set has made it null. Silt's order was the right one.

@@ -172,6 +172,13 @@ fn scalar(query: Subquery) -> Result<Expr> {
                 let subquery = Arc::new(totals.project(projection.expr.clone())?.build()?);
                 return Ok(Expr::ScalarSubquery(Subquery { subquery, ..query }));
             }
+            // DataFusion would lose the row that it has when nothing matches.
+            LogicalPlan::Filter(having)
+                if matches!(&*having.input, LogicalPlan::Aggregate(totals) if totals.group_expr.is_empty())
+                    && !projection.expr[0].any_column_refs() =>
+            {
+                return not_impl_err!("a correlated subquery with HAVING but no GROUP BY must return an aggregate");
+            }
             rows if rows.max_rows().is_none_or(|rows| rows > 1) => {
                 let value = aggregate(rows.clone(), max(projection.expr[0].clone().unalias()), &query)?;
                 return Ok(ONLY_ROW.call(vec![value, aggregate(rows.clone(), count(lit(1)), &query)?]));

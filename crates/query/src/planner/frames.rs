@@ -9,6 +9,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, IntervalMonthDayNano, TimeUnit};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err};
 use datafusion::logical_expr::{
     Expr, ExprSchemable, LogicalPlan, WindowFrame, WindowFrameBound, WindowFrameUnits, cast,
@@ -98,8 +99,13 @@ impl VisitorMut for Offsets {
     }
 }
 
-/// Settles the `RANGE` frames of a window node.
-pub(super) fn settle(node: LogicalPlan, zone: &TimeZone) -> Result<LogicalPlan> {
+/// Settles the `RANGE` frames of a plan. Its quotients and unions must have their final types by now, or widening a
+/// key could round it.
+pub(super) fn settle(plan: LogicalPlan, zone: &TimeZone) -> Result<LogicalPlan> {
+    Ok(plan.transform_up_with_subqueries(|node| settle_node(node, zone).map(Transformed::yes))?.data)
+}
+
+fn settle_node(node: LogicalPlan, zone: &TimeZone) -> Result<LogicalPlan> {
     let LogicalPlan::Window(window) = &node else { return Ok(node) };
     let schema = Arc::clone(window.input.schema());
 

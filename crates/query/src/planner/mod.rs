@@ -20,11 +20,12 @@
 //! | [`relations`] | finds the tables and views that it names, and no others |
 //! | [`typed`] | gives a `CASE` the type of all its branches, while the plan is built |
 //! | [`allow`] | refuses all but reading |
-//! | [`structure`] and [`frames`] | settle the counts of `LIMIT` and the frames of windows, and refuse what would come out wrong |
+//! | [`structure`] and [`pull_up`] | settle the counts of `LIMIT`, and refuse what would come out wrong |
 //! | [`text_types`] | tells JSON from text, which are one type to Arrow |
 //! | [`operands`] | gives literals the types of their neighbours, before DataFusion's coercion |
 //! | [`quotients`] and [`calls`] | adapt divisions and function calls, in the same pass |
 //! | [`correlated`] | recasts the subqueries that DataFusion cannot run as written |
+//! | [`frames`] | reads the offsets of window frames, and widens their keys |
 //! | [`strict`] | swaps in checked arithmetic and PostgreSQL's casts, after it |
 //! | [`ordering`] | says what to sort by, where DataFusion would choose badly |
 //! | [`optimiser`] and [`physical`] | keep its rules from what they get wrong |
@@ -53,6 +54,7 @@ mod ordering;
 mod parameters;
 mod parse;
 pub(crate) mod physical;
+mod pull_up;
 mod quotients;
 mod relations;
 pub(crate) mod rewrite;
@@ -128,9 +130,10 @@ pub(crate) fn plan(
 fn analyse(plan: LogicalPlan, relations: &Relations<'_>) -> Result<(LogicalPlan, Vec<ResultColumn>)> {
     let state: &SessionState = relations.state;
     allow::check(&plan)?;
-    let plan = structure::settle(plan, &relations.settings.time_zone).map_err(from_datafusion)?;
+    let plan = structure::settle(plan).map_err(from_datafusion)?;
     let (plan, text_types) = text_types::resolve(plan, relations.catalog()).map_err(from_datafusion)?;
     let plan = operands::align_all(plan).map_err(from_datafusion)?;
+    let plan = frames::settle(plan, &relations.settings.time_zone).map_err(from_datafusion)?;
     let plan = state.analyzer().execute_and_check(plan, state.config_options(), |_, _| {}).map_err(from_datafusion)?;
     correlated::check_outer_types(&plan).map_err(from_datafusion)?;
     let columns = plan.schema().fields().iter().zip(text_types).map(|(field, text_type)| {

@@ -313,8 +313,8 @@ fn with_fractions(union: &DFSchema, sides: &[Arc<LogicalPlan>]) -> Result<DFSche
     let fields = union.iter().enumerate().map(|(index, (table, field))| {
         let mut types = sides.iter().map(|side| side.schema().field(index).data_type());
         let common = types.try_fold(field.data_type().clone(), |common, ty| binary_numeric_coercion(&common, ty));
-        let is_exact = sides.iter().all(|side| exact_scale(side.schema().field(index).data_type()).is_some());
-        let ty = common.filter(|common| is_exact && common.is_decimal());
+        let is_numeric = sides.iter().all(|side| side.schema().field(index).data_type().is_numeric());
+        let ty = common.filter(|common| is_numeric && !common.is_integer());
         (table.cloned(), ty.map_or(field.clone(), |ty| Arc::new(Field::clone(field).with_data_type(ty))))
     });
     DFSchema::new_with_metadata(fields.collect(), union.metadata().clone())

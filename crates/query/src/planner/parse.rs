@@ -7,7 +7,8 @@ use datafusion::sql::sqlparser::ast::Statement;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Whitespace};
+use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
@@ -27,6 +28,7 @@ pub fn parse(sql: &str) -> Result<Statement> {
 
 /// They must have come from [`tokens`], which bounds their depth.
 pub(super) fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Statement> {
+    let tokens = without_casts_of_offsets(tokens);
     let grammar = Grammar::for_tokens(tokens.len());
     let mut parser = Parser::new(&grammar).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);
     match parser.parse_statements().map(<[_; 1]>::try_from) {
@@ -36,6 +38,27 @@ pub(super) fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Statement> {
         Err(ParserError::RecursionLimitExceeded) => Err(too_complex()),
         Err(ParserError::ParserError(message) | ParserError::TokenizerError(message)) => Err(syntax_error(message)),
     }
+}
+
+/// The parser reads a quoted offset of a window frame as an interval, and then stumbles over the cast in
+/// `'1 day'::interval PRECEDING`. So the cast is dropped.
+fn without_casts_of_offsets(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let solid = tokens.iter().enumerate().filter(|(_, token)| !matches!(token.token, Token::Whitespace(_)));
+    let casts = solid.tuple_windows().filter_map(|((_, text), (at, cast), (name_at, name), (_, side))| {
+        match [text, cast, name, side].map(|token| &token.token) {
+            [Token::SingleQuotedString(_), Token::DoubleColon, Token::Word(name), Token::Word(side)]
+                if name.keyword == Keyword::INTERVAL
+                    && matches!(side.keyword, Keyword::PRECEDING | Keyword::FOLLOWING) =>
+            {
+                Some([at, name_at])
+            }
+            _ => None,
+        }
+    });
+    for at in casts.flatten().collect_vec() {
+        tokens[at].token = Token::Whitespace(Whitespace::Space);
+    }
+    tokens
 }
 
 pub(super) fn tokens(sql: &str) -> Result<Vec<TokenWithSpan>> {

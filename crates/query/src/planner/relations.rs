@@ -275,8 +275,9 @@ impl ContextProvider for Relations<'_> {
         Vec::new()
     }
 
+    /// With no name at all to suggest, DataFusion reports a call that it cannot plan as an internal error.
     fn udaf_names(&self) -> Vec<String> {
-        Vec::new()
+        vec!["count".to_owned()]
     }
 
     fn udwf_names(&self) -> Vec<String> {

@@ -15,20 +15,20 @@ use itertools::Itertools;
 use silt_core::Error;
 use silt_core::error::SqlState;
 
-use super::{frames, ordering};
+use super::{ordering, pull_up};
 use crate::error::to_datafusion;
 use crate::functions::arithmetic::{QUOTIENT_SCALE, exact_scale};
 use crate::functions::records::{RECORD_IS_NOT_NULL, RECORD_IS_NULL};
 use crate::types::TimeZone;
 
-pub(super) fn settle(plan: LogicalPlan, zone: &TimeZone) -> Result<LogicalPlan> {
+pub(super) fn settle(plan: LogicalPlan) -> Result<LogicalPlan> {
     let settled = plan.transform_down_with_subqueries(|node| {
         match &node {
             LogicalPlan::RecursiveQuery(query) => check_recursive_types(&query.recursive_term)?,
             LogicalPlan::Sort(sort) => check_row_keys(&sort.expr, sort.input.schema())?,
-            _ => {}
+            other => pull_up::check(other)?,
         }
-        ordering::inherit(frames::settle(settle_counts(node)?, zone)?).map(Transformed::yes)
+        ordering::inherit(settle_counts(node)?).map(Transformed::yes)
     })?;
     Ok(settled.data)
 }

@@ -36,7 +36,10 @@ pub(super) fn spell_out(query: &mut Query, relations: &Relations<'_>) -> Result<
     if !survey.has_wildcard && survey.tables.is_disjoint(&survey.bare_names) {
         return Ok(());
     }
-    outcome(VisitMut::visit(query, &mut Speller { columns: Columns::new(relations), scopes: Vec::new() }))
+    outcome(VisitMut::visit(
+        query,
+        &mut Speller { columns: Columns::new(relations), scopes: Vec::new(), hidden_scopes: Vec::new() },
+    ))
 }
 
 /// What shows that a query may use a whole row. Most do not, and are spared the listing of their columns.
@@ -68,6 +71,7 @@ struct Speller<'a> {
     columns: Columns<'a>,
     /// The columns of each enclosing `SELECT`, innermost last, or `None` where they cannot be listed.
     scopes: Vec<Option<Vec<Visible>>>,
+    hidden_scopes: Vec<Option<Vec<Visible>>>,
 }
 
 impl VisitorMut for Speller<'_> {
@@ -89,6 +93,21 @@ impl VisitorMut for Speller<'_> {
     fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Error> {
         self.columns.leave();
         self.scopes.pop();
+        ControlFlow::Continue(())
+    }
+
+    /// A subquery in `FROM` does not see the columns of that same clause, among which are its own.
+    fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        if matches!(factor, TableFactor::Derived { lateral: false, .. }) {
+            self.hidden_scopes.extend(self.scopes.pop());
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        if matches!(factor, TableFactor::Derived { lateral: false, .. }) {
+            self.scopes.extend(self.hidden_scopes.pop());
+        }
         ControlFlow::Continue(())
     }
 
