@@ -8,7 +8,8 @@ use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::type_coercion::binary::type_union_coercion;
 use datafusion::logical_expr::{
-    Between, BinaryExpr, Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Operator, SortExpr, Values, cast,
+    Between, BinaryExpr, Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Operator, SortExpr, Values,
+    binary_expr, cast, lit,
 };
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use itertools::Itertools;
@@ -154,14 +155,22 @@ fn as_bigint(count: Expr) -> Result<Expr> {
     simplifier.simplify(super::strict::apply_to(simplifier.coerce(count, &nothing)?, &nothing, &TimeZone::utc())?)
 }
 
-/// Gives the operators on row values their meaning, and refuses the calls that DataFusion would misread.
+/// Respells the tests for null and for truth, and refuses the operators and calls that DataFusion would misread.
 pub(super) fn repair(expr: Expr, schema: &DFSchema) -> Result<Expr> {
-    use Operator::{Gt, GtEq, Lt, LtEq};
+    use Operator::{Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq};
+    let is_flag = |operand: &Expr| matches!(operand.get_type(schema), Ok(DataType::Boolean));
     let is_row = |operand: &Expr| is_row(operand, schema);
     let picks_by_order = |name: &str| ["min", "max", "least", "greatest"].contains(&name);
     match expr {
         Expr::IsNull(row) if is_row(&row) => Ok(RECORD_IS_NULL.call(vec![*row])),
         Expr::IsNotNull(row) if is_row(&row) => Ok(RECORD_IS_NOT_NULL.call(vec![*row])),
+        // DataFusion runs these as the comparisons below, and then finds that their nullability is not what it planned.
+        Expr::IsTrue(flag) if is_flag(&flag) => Ok(binary_expr(*flag, IsNotDistinctFrom, lit(true))),
+        Expr::IsFalse(flag) if is_flag(&flag) => Ok(binary_expr(*flag, IsNotDistinctFrom, lit(false))),
+        Expr::IsNotTrue(flag) if is_flag(&flag) => Ok(binary_expr(*flag, IsDistinctFrom, lit(true))),
+        Expr::IsNotFalse(flag) if is_flag(&flag) => Ok(binary_expr(*flag, IsDistinctFrom, lit(false))),
+        Expr::IsUnknown(flag) if is_flag(&flag) => Ok(flag.is_null()),
+        Expr::IsNotUnknown(flag) if is_flag(&flag) => Ok(flag.is_not_null()),
         // Arrow would take a null field for the least value, and PostgreSQL takes it for the greatest.
         Expr::BinaryExpr(BinaryExpr { left: row, op: Lt | LtEq | Gt | GtEq, .. })
         | Expr::Between(Between { expr: row, .. })
