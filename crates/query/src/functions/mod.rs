@@ -29,15 +29,16 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use datafusion::arrow::array::ArrayRef;
+use datafusion::arrow::array::{ArrayRef, new_null_array};
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::{Result as DataFusionResult, ScalarValue, internal_err};
 use datafusion::logical_expr::{
     ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility,
 };
-use silt_core::Result;
 use silt_core::error::SqlState;
+use silt_core::{Error, Result};
 
+use self::signature::Type;
 use crate::error::{from_datafusion, to_datafusion};
 use crate::types::TimeZone;
 
@@ -134,6 +135,25 @@ impl Call {
         crate::types::convert::cast(&self.array(index)?, ty, &self.zone()?)
     }
 
+    /// The same call with the types of `parameters` given to its untyped nulls, or `None` if it has none. To learn what
+    /// a join's condition makes of nulls, the optimiser runs it on columns that have no type at all.
+    fn with_typed_nulls(&self, parameters: &[Type]) -> Result<Option<Self>> {
+        if !self.arguments.args.iter().any(|argument| argument.data_type().is_null()) {
+            return Ok(None);
+        }
+        let mut arguments = self.arguments.clone();
+        let parameters = signature::spread(parameters, arguments.args.len()).unwrap_or_default();
+        for (argument, parameter) in arguments.args.iter_mut().zip(parameters) {
+            match parameter.concrete() {
+                _ if !argument.data_type().is_null() => {}
+                Some(ty) => *argument = new_null_array(&ty.arrow(), self.rows).into(),
+                None if parameter == Type::Array => return Err(Error::unsupported("this null array has no type")),
+                None => {}
+            }
+        }
+        Ok(Some(Self { arguments, rows: self.rows, arrays: vec![OnceCell::new(); self.arrays.len()] }))
+    }
+
     pub(crate) fn argument_count(&self) -> usize {
         self.arguments.args.len()
     }
@@ -170,7 +190,7 @@ impl ScalarUDFImpl for Function {
         let Some(ty) = (self.returns)(&types) else {
             let types: Vec<_> = types.iter().map(|ty| crate::types::PgType::of(ty).to_string()).collect();
             let message = format!("function {}({}) does not exist", self.name, types.join(", "));
-            return Err(to_datafusion(silt_core::Error::invalid(SqlState::UNDEFINED_FUNCTION, message)));
+            return Err(to_datafusion(Error::invalid(SqlState::UNDEFINED_FUNCTION, message)));
         };
         let nullable = match self.nulls {
             Nulls::IfAnyArgumentIs => fields.iter().any(|field| field.is_nullable()),

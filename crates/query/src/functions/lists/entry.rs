@@ -159,7 +159,11 @@ impl Entry {
     ) -> &mut Self {
         let returns = returns.into();
         let name = format!("{}({})", self.names[0], parameters.iter().join(", "));
-        let function = returns.kernel(name, body);
+        let declared = parameters.to_vec();
+        let function = returns.kernel(name, move |call| match call.with_typed_nulls(&declared)? {
+            Some(typed) => body(&typed),
+            None => body(call),
+        });
         self.registered.push(Registered::Scalar(Arc::clone(&function)));
         self.overload(parameters, returns, Body::Kernel(function))
     }
