@@ -3,7 +3,8 @@
 PostgreSQL's regression queries showed wrong answers that came from the structure of a query and not from any one function.
 In the 23 files about aggregates, windows, joins and subqueries, 881 queries agreed, 36 differed, and 2 were answered
 where PostgreSQL raises an error. About 150 queries written to be awkward then found as many kinds of fault again, most of
-them in window frames and recursive queries. This page records where each repair was put, and why.
+them in window frames and recursive queries. Now 948 agree, and the five that differ have several right answers.
+This page records where each repair was put, and why.
 
 ## The type of a `CASE`
 

@@ -275,9 +275,8 @@ impl ContextProvider for Relations<'_> {
         Vec::new()
     }
 
-    /// With no name at all to suggest, DataFusion reports a call that it cannot plan as an internal error.
     fn udaf_names(&self) -> Vec<String> {
-        vec!["count".to_owned()]
+        Vec::new()
     }
 
     fn udwf_names(&self) -> Vec<String> {
