@@ -9,10 +9,10 @@ export PATH := $(CURDIR)/.venv/bin:$(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 test: tools lint
 	cargo test --workspace --locked --no-fail-fast
 	tests/simulation/storm/planted_bugs.py --check
-	.venv/bin/python oracle/written.py
-	.venv/bin/python oracle/edges.py target/debug/silt
-	.venv/bin/python -m unittest discover peers
-	.venv/bin/python -m unittest discover audit
+	.venv/bin/python tests/differential/written.py
+	.venv/bin/python tests/differential/edges.py target/debug/silt
+	.venv/bin/python -m unittest discover tools/peers
+	.venv/bin/python -m unittest discover tests/audit
 
 quick:
 	cargo fmt --all --check
@@ -29,7 +29,7 @@ tools:
 compare: tools
 	.venv/bin/pip install --quiet --disable-pip-version-check chdb matplotlib
 	cargo build --workspace --locked --release
-	.venv/bin/python peers/compare.py $(OPTIONS)
+	.venv/bin/python tools/peers/compare.py $(OPTIONS)
 
 # Records the stored and sent formats, after a version has been raised or a type renamed. See docs/formats.md.
 formats:
@@ -37,18 +37,18 @@ formats:
 
 # Every decoder of outside bytes, under libFuzzer, for a minute. It needs a C++ compiler.
 fuzz:
-	crates/fuzz/run 60
+	tools/fuzz/run 60
 
 # Random queries, with Debian's `postgresql` as the judge. For example: make oracle OPTIONS="--seeds 100 200 --scale 6"
 oracle: tools
 	cargo build --workspace --locked
-	oracle/run target/debug/silt $(OPTIONS)
+	tests/differential/run target/debug/silt $(OPTIONS)
 
 # PostgreSQL 15's own regression queries, on Silt and on PostgreSQL. For example: make regress REGRESS=postgres/src/test/regress
 regress: tools
 	@test -d "$(REGRESS)/sql" || { echo "Set REGRESS to src/test/regress of PostgreSQL 15's source." >&2; exit 1; }
 	cargo build --workspace --locked
-	.venv/bin/python oracle/regress.py target/debug/silt $(REGRESS) $(OPTIONS)
+	.venv/bin/python tests/differential/regress.py target/debug/silt $(REGRESS) $(OPTIONS)
 
 # TPC-H against stock DataFusion. It needs 25 GB of memory and of disk. For example: make tpch OPTIONS="--scale 1"
 tpch:
@@ -62,4 +62,4 @@ tpch:
 tpcds: tools
 	.venv/bin/pip install --quiet --disable-pip-version-check duckdb-extension-tpcds
 	cargo build --workspace --locked --bin silt
-	.venv/bin/python oracle/tpcds.py target/debug/silt $(OPTIONS)
+	.venv/bin/python tests/differential/tpcds.py target/debug/silt $(OPTIONS)

@@ -55,7 +55,7 @@ each new one, at the end. Bugs that were planted on purpose are not here.
 | DataFusion counted `t.*` as `*`, compared rows as structs, typed a `CASE` by its first branch, cast `lag`'s default to the value's type, merged grouping keys with one expression, and misjudged NaN and constants in statistics. | Wrong answers | PostgreSQL's regression queries | `rows.slt`, `structure.slt`, `grouping.slt`, `aggregates.slt`; [rows-frames-and-grouping-sets](rows-frames-and-grouping-sets.md) |
 | It let a `RANGE` bound that overflows take in the nulls, rounded each round of a recursive query, took `DISTINCT ON (2)` for a constant, and ignored `DISTINCT` in a grouped `bit_xor` and `FILTER` on a scalar function. | Wrong answers | Awkward queries, written by hand | `windows.slt` and the same |
 | It pulled a subquery's condition on the outer row up past windows, grouping sets, outer joins and `DISTINCT`. | Wrong answers | The same | They are refused. `subqueries.slt` |
-| DataFusion's and Arrow's time functions count in nanoseconds, have a year 0, drop the fraction of `1.5 weeks`, and negate only the first part of `-INTERVAL '1 day 2 hours'`. Our own reader took `AT TIME ZONE '+05:30'` for east, and gave `CET` a summer time. | Wrong dates, times and intervals | PostgreSQL's regression queries, and reading | [They are all Silt's own now](dates-and-times.md). `times.slt`, `oracle/edges/times.txt` |
+| DataFusion's and Arrow's time functions count in nanoseconds, have a year 0, drop the fraction of `1.5 weeks`, and negate only the first part of `-INTERVAL '1 day 2 hours'`. Our own reader took `AT TIME ZONE '+05:30'` for east, and gave `CET` a summer time. | Wrong dates, times and intervals | PostgreSQL's regression queries, and reading | [They are all Silt's own now](dates-and-times.md). `times.slt`, `tests/differential/edges/times.txt` |
 | The tables of clock changes end in 2099, and every later instant had that December's offset. | Times an hour out | Random queries | Later years borrow a year with the same weekdays. `types.slt` |
 | A snapshot that could not be pinned in the log was only warned about, and its first query was answered. | It could be lost within its five minutes, with `40001`. | The audit's third round: a pause in that query | The transaction fails at once. The audit's `a_snapshot_is_paused_in_its_first_query` |
 | A query node holds gigabytes beside its cache while it warms a large share, whatever the machine has. | Eight nodes of 4 GiB were all killed when a fleet shrank to them, three times of three. | `elastic` on 2 billion rows | One cause is mended: every departure began a warm-up of its own. **Not run again at that size, so still open.** [two-hundred-nodes](two-hundred-nodes.md#elastic) |
@@ -65,7 +65,7 @@ each new one, at the end. Bugs that were planted on purpose are not here.
 | Stored formats changed several times under version 1, and a log node took any file that it could not decode for a damaged one. | Started on another build's folder, all three log nodes would discard their snapshot or log. | Reading | Intact files are refused and kept. `files_of_another_build_are_refused_and_left_alone`; [format-versions](format-versions.md) |
 | The Parquet and Arrow libraries panic on some malformed footers, pages and batches. | A panic in place of an error, for a file whose checksums held or a page from a worker | Fuzzing | `fuzz_parquet_footer`, `fuzz_parquet_pages`, `fuzz_page_of_rows`; the same page |
 | DataFusion's mathematical functions compute in floats or in 64 bits, whatever they are given, and have no errors of domain. | `power(3::numeric, 40)` lost its last digits, `1 << 33` and `to_hex(-1)` were too wide, and `ln(0)` and `gcd(-2147483648, 0)` were answered. | PostgreSQL's regression queries | Silt's own functions. `numbers.slt`; [lists-of-functions](lists-of-functions.md) |
-| A float cast to `NUMERIC` kept digits that PostgreSQL drops, one cast to `REAL` overflowed to `Infinity`, `nullif` dropped the sign of a zero, and `pg_size_pretty` mishandled negative sizes. | Wrong last digits, or no error | Edge values | `oracle/edges/numbers.txt` and `system.txt` |
+| A float cast to `NUMERIC` kept digits that PostgreSQL drops, one cast to `REAL` overflowed to `Infinity`, `nullif` dropped the sign of a zero, and `pg_size_pretty` mishandled negative sizes. | Wrong last digits, or no error | Edge values | `tests/differential/edges/numbers.txt` and `system.txt` |
 | A mask of tombstones from a peer or the disk cache could have any length. | A panic in the query that used it | libFuzzer, on the record of cache entries | `a_short_mask_from_a_peer_is_refused`; [format-versions](format-versions.md) |
 | Joins of tables under 2 million rows built on the larger side, and each join multiplied the lists of string buffers. Windows, `array_agg` and `repeat` also held memory that nothing counted. | A star join never ended, and took its node to 16 GB. | TPC-DS q99, and then the peak memory of each operator | Sides are always chosen, and the memory is counted. `tests/cluster/memory.rs`; [uncounted-memory](uncounted-memory.md) |
 | A worker could not tell that a window's input was sorted, and a recursion read a stage twice. | Internal errors, only when shuffled | TPC-DS q57, and a recursive query | The order is declared, and a recursion is not cut into stages. `joins.slt` |

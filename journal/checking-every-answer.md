@@ -44,7 +44,7 @@ The final comparison sorts nothing. Both sides add up a hash of each row's text,
 
 ## Why we believe it
 
-- `peers/test_replay.py` gives DuckDB the same rows and the tiles' real SQL. All sixteen kinds agreed at the first run, and so did
+- `tools/peers/test_replay.py` gives DuckDB the same rows and the tiles' real SQL. All sixteen kinds agreed at the first run, and so did
   ClickHouse. With a row taken from each answer, each is refused.
 - `check/tests.rs` plants each of the six faults in a toy database that keeps lines of text, and names the rule that must catch it.
 - `workload/tests.rs` holds the generator to the definition's rates and shares. It found one slip: addresses averaged 57 bytes, not 60.

@@ -38,7 +38,7 @@ PostgreSQL's six regression files on these types (`date`, `time`, `interval`, `t
 | refused, where PostgreSQL answers | 455 | 149 |
 
 Most of what is still refused is infinite dates, years after 199999, `TIME WITH TIME ZONE`, `OVERLAPS`, and abbreviations
-such as `MSK` whose offset has changed. `oracle/edges.py target/debug/silt times` compares 29,300 more cases, and none
+such as `MSK` whose offset has changed. `tests/differential/edges.py target/debug/silt times` compares 29,300 more cases, and none
 differs except as `docs/sql.md` says.
 
 ## What went wrong

@@ -44,7 +44,7 @@ log's state machine to decide alike in two builds. That is left for later. The f
   the entry's version says nothing about the header. Headers now have an envelope, which made the present data version 2.
 - Three new fuzz targets, for Parquet footers, Parquet pages and Arrow pages, each made its library panic within the 20,000 mutations
   of `make test`. The panics are now turned into errors.
-- `crates/fuzz/run 20` drove all 30 targets for 20 seconds each, unoptimised and on a busy machine. It found one more bug: a mask of
+- `tools/fuzz/run 20` drove all 30 targets for 20 seconds each, unoptimised and on a busy machine. It found one more bug: a mask of
   tombstones that a peer lent was not checked for its length.
 - We ran a build of `e31dc37^`, the last before the layout of `1ec471a`, and started the new build on its folders. One that had only a
   log tail was read correctly. One with a table in its snapshot was refused, with the advice to export it with the old build. That advice

@@ -10,8 +10,8 @@ those functions, so nobody had checked them.
 
 ## What was chosen
 
-Nothing is reachable unless it is on [a list](../crates/query/src/functions/lists/mod.rs), and everything listed as
-PostgreSQL's is [compared with a real PostgreSQL](../oracle/edges/README.md) by `make test`. The comparison reads the
+Nothing is reachable unless it is on [a list](../crates/sql/src/functions/lists/mod.rs), and everything listed as
+PostgreSQL's is [compared with a real PostgreSQL](../tests/differential/edges/README.md) by `make test`. The comparison reads the
 lists from the running server, so an entry without a case fails it.
 
 These were the choices. They were settled by reasoning, not by measurement.
@@ -36,12 +36,12 @@ On its first run, with only casts and a few operators, the comparison had 15,286
 
 In the regression files for numbers and booleans, 422 queries agreed, 2 differed and 28 were answered where PostgreSQL
 fails. With Silt's own functions 463 agree and none differs. One is still answered, by the documented overflow of floats
-(`oracle/regress.py --files boolean int2 int4 int8 float4 float8 numeric numerology uuid expressions`).
+(`tests/differential/regress.py --files boolean int2 int4 int8 float4 float8 numeric numerology uuid expressions`).
 
 Once every family had been through it, the comparison had 174,851 cases, and took 31 s on a busy machine of 32 cores with
 an unoptimised build. Of those, 161,380 agree, 9,793 fail on both sides, 3,502 are documented differences and 176 are
 refused. Of all 5,618 regression queries 3,030 agree, where 2,006 did, and 14 have
-[an accepted difference](../oracle/regress-accepted.txt). Silt refuses 1,558, both fail on 705, and 311 read tables that
+[an accepted difference](../tests/differential/regress-accepted.txt). Silt refuses 1,558, both fail on 705, and 311 read tables that
 Silt cannot hold.
 
 PostgreSQL 15 is itself wrong in one place: `width_bucket` puts a value that is just inside a huge range outside it.

@@ -23,7 +23,7 @@ key, 16 threads, DuckDB 2.0.1, on a shared machine:
 | `INSERT OR REPLACE`, then `DELETE` | 423 | 519 | 1,671 |
 | `DELETE` of every key, then `INSERT` | 191 | 239 | 575 |
 
-The last is what `peers/databases.py` does.
+The last is what `tools/peers/databases.py` does.
 
 ## ClickHouse cannot make a claim
 
@@ -33,7 +33,7 @@ after the stream stops. With 3 million orders and 50,000 changes a second, about
 
 ## First look
 
-`peers/drive.py PEER … --orders 3000000 --rate 50000 --warm-up 2 --measure 10 --seed 1`, on a shared machine. This shows only that the
+`tools/peers/drive.py PEER … --orders 3000000 --rate 50000 --warm-up 2 --measure 10 --seed 1`, on a shared machine. This shows only that the
 harness works: it is a thirtieth of the rows and an eighth of the stream. Every checked answer was right.
 
 | | dashboard p50, ms | p99 | acknowledgment p99 |
@@ -45,7 +45,7 @@ harness works: it is a thirtieth of the rows and an eighth of the stream. Every 
 ## A quarter of the size
 
 ```
-peers/compare.py --seed 1 --size quick --orders 25000000 --rate 100000 --sources 200 --tables 500 \
+tools/peers/compare.py --seed 1 --size quick --orders 25000000 --rate 100000 --sources 200 --tables 500 \
     --dashboards 0.5 --warm-up 20 --measure 60 --slower-runs 0
 ```
 

@@ -1,7 +1,7 @@
 # Random queries
 
 [Hand-written queries](postgresql-on-datafusion.md) had found a dozen wrong answers, and the rate had not fallen. So
-`oracle/` makes typed random queries, sends them to Silt and to PostgreSQL 15, and shrinks each that differs.
+`tests/differential/` makes typed random queries, sends them to Silt and to PostgreSQL 15, and shrinks each that differs.
 
 ## What made it work
 
@@ -82,7 +82,7 @@ So old causes still come at about one in 80,000 queries. There are probably more
 
 ## The written answers
 
-The `.slt` files had been compared only with their authors' answers. `oracle/written.py` replays their writes on DuckDB, by
+The `.slt` files had been compared only with their authors' answers. `tests/differential/written.py` replays their writes on DuckDB, by
 a few mechanical rules, and sends their queries unchanged. Of 330 queries DuckDB agrees with 243. We had hoped to mark only
 a few, but these files dwell on just what differs between dialects: 87 are marked, each with its reason. PostgreSQL agrees with
 304, which leaves 18 that neither can judge: Silt's own tables, settings and `version_column`, and its narrower sums. No

@@ -26,7 +26,7 @@ groups, where DataFusion needed one; it has not been timed. Back references and 
 
 ## What the edge values found
 
-`oracle/edges.py target/debug/silt strings arrays json` runs about 32,000 cases. Its first run found that DataFusion's `lpad`
+`tests/differential/edges.py target/debug/silt strings arrays json` runs about 32,000 cases. Its first run found that DataFusion's `lpad`
 and `rpad` panic on a negative length, so they are now Silt's own. It also found that PostgreSQL's `right(text, -2147483648)`
 returns the whole text, where every other negative count drops characters. Silt returns the empty text, and the cases leave
 that one value out.

@@ -10,9 +10,9 @@ use silt_core::{ColumnId, Result, Value};
 use silt_fold::Context;
 use silt_host::stall::StallWatch;
 use silt_log::{Guard, GuardKind, Pace};
-use silt_query::reader::Reader;
 use silt_query::{Engine, Query};
-use silt_server::gateway::Gateway;
+use silt_scan::reader::Reader;
+use silt_txn::Gateway;
 use tokio::time::{sleep, timeout};
 
 use crate::harness::{Cluster, Settings, Table, Write, simulate};

@@ -11,7 +11,7 @@
 //!
 //! Messages are never read across versions: nodes talk to each other only if both numbers are equal.
 //!
-//! Tests compare every format with its record in `formats/`, and fail until the right number is raised.
+//! Tests compare every format with its record in `tests/formats/`, and fail until the right number is raised.
 //! `docs/formats.md` has the steps.
 
 use std::cell::Cell;

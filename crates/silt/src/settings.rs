@@ -15,7 +15,7 @@ pub struct Settings {
     pub delta_client: silt_delta::ClientSettings,
     pub fold: silt_fold::Settings,
     pub engine: silt_query::EngineSettings,
-    pub server: silt_server::Settings,
+    pub server: silt_postgres::Settings,
     pub autoscale: crate::local::autoscale::Settings,
 }
 

@@ -9,7 +9,7 @@ use silt_core::catalog::{Catalog, Member, MemberState, Role};
 use silt_core::{Error, Lsn, ObjectName};
 use silt_fold::Context;
 use silt_log::{Report, Snapshot};
-use silt_query::reader::Reader;
+use silt_scan::reader::Reader;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::nodes::{LOG_NODES, member};

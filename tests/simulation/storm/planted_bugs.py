@@ -99,13 +99,13 @@ BUGS = {
 SQL_BUGS = {
     # A query takes more tombstones from the cache than its snapshot has, if a newer query has fetched them.
     "cached-tombstones-too-new": (
-        "query/src/reader/tombstones.rs",
+        "scan/src/reader/tombstones.rs",
         "is_in_reach.then(|| Self { count, ..self.clone() })",
         "is_in_reach.then(|| self.clone())",
     ),
     # The waiters of a shared load that fails are never told, so they hang.
     "failed-load-wakes-nobody": (
-        "query/src/reader/prefixes.rs",
+        "scan/src/reader/prefixes.rs",
         "Ok(load.wait().await?[index].clone())",
         """{
                 let outcome = load.wait().await;
@@ -115,7 +115,7 @@ SQL_BUGS = {
     ),
     # A transaction commits although another has changed a row that it read.
     "conflict-not-verified": (
-        "server/src/gateway/repair.rs",
+        "txn/src/repair.rs",
         "if before.row != after.row || after.outranks(&change?.1) {",
         "if before.row.is_some() != after.row.is_some() || after.outranks(&change?.1) {",
     ),

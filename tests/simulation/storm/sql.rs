@@ -26,10 +26,10 @@ use silt_core::{ColumnId, Error, ErrorKind, Lsn, Result, Value};
 use silt_fold::Context;
 use silt_host::rpc::Routes;
 use silt_log::{Pace, Source};
-use silt_query::reader::{ReadSnapshot, Reader};
 use silt_query::{Engine, EngineSettings, Query, Scope};
-use silt_server::gateway::{self, Gateway, Transaction};
+use silt_scan::reader::{ReadSnapshot, Reader};
 use silt_store::CacheSettings;
+use silt_txn::{Gateway, Transaction};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -61,8 +61,8 @@ pub async fn start(node: &Context, workload: &Workload, routes: &mut Routes, tas
     let settings = EngineSettings { threads: 1, small_query_rows, ..Default::default() };
     let engine = Engine::new(reader.clone(), log, delta, settings).unwrap();
 
-    let usual = gateway::Settings::default();
-    let settings = gateway::Settings {
+    let usual = silt_txn::Settings::default();
+    let settings = silt_txn::Settings {
         batch_bytes: *[200, usual.batch_bytes].choose(&mut random).unwrap(),
         buffer_bytes: *[2000, usual.buffer_bytes].choose(&mut random).unwrap(),
         stage_bytes: *[400, usual.stage_bytes].choose(&mut random).unwrap(),

@@ -18,12 +18,12 @@ use metrics::counter;
 use silt_core::catalog::Member;
 use silt_core::{Error, NodeName, Result};
 use silt_host::stall::waiting_for;
+use silt_sql::scratch;
 use tokio::sync::mpsc;
 
 use super::guard::unseal;
 use super::lease::Keep;
 use super::share::Dispatch;
-use crate::scratch;
 
 const ASK_EVERY: Duration = Duration::from_millis(250);
 const ANSWER_WITHIN: Duration = Duration::from_millis(1250);

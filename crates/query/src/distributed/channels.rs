@@ -17,13 +17,13 @@ use futures::stream::BoxStream;
 use http::HeaderMap;
 use parking_lot::Mutex;
 use silt_core::Error;
+use silt_sql::error::to_datafusion;
 use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
 use tonic::transport::Channel;
 use url::Url;
 
 use super::guard::network_failure;
-use crate::error::to_datafusion;
 
 /// One connection to each worker, with the host's keep-alives and `TCP_NODELAY`. Cheap to clone.
 #[derive(Clone)]

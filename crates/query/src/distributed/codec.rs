@@ -9,14 +9,14 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConverterExtension};
 use serde::{Deserialize, Serialize};
 use silt_core::{Error, NodeName};
+use silt_scan::fused::FusedExec;
+use silt_scan::leaf::YieldExec;
+use silt_scan::leaf::{ScanExec, ScanSpec};
+use silt_scan::reader::Reader;
+use silt_sql::error::to_datafusion;
 
 use super::guard::GuardExec;
 use super::share::Share;
-use crate::engine::YieldExec;
-use crate::error::to_datafusion;
-use crate::fused::FusedExec;
-use crate::reader::Reader;
-use crate::scan::{ScanExec, ScanSpec};
 use crate::windows::CountedWindowExec;
 
 #[derive(Debug)]

@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 use silt_core::catalog::Member;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
+use silt_scan::leaf::{Forecast, ScanSpec, Slice};
 
 use super::routing::Fleet;
-use crate::scan::{Forecast, ScanSpec, Slice};
 
 const WORKER_ROWS: u64 = 1 << 19;
 /// Caching this many rows twice costs less than a trip to the node that has them.

@@ -37,15 +37,15 @@ use datafusion::physical_plan::{
 use futures::{TryStreamExt, stream};
 use itertools::Itertools;
 use silt_core::catalog::Member;
+use silt_scan::fused::FusedExec;
+use silt_scan::leaf::YieldExec;
+use silt_scan::leaf::{ScanExec, ScanSpec};
+use silt_sql::error::to_datafusion;
 
 use super::crew::Crew;
 use super::merge::MergeExec;
 use super::share::{Dispatch, Report, Share};
 use super::stages::is_the_same_everywhere;
-use crate::engine::YieldExec;
-use crate::error::to_datafusion;
-use crate::fused::FusedExec;
-use crate::scan::{ScanExec, ScanSpec};
 
 type Plan = Arc<dyn ExecutionPlan>;
 

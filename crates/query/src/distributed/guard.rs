@@ -18,10 +18,10 @@ use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Pla
 use futures::StreamExt;
 use metrics::{Gauge, gauge};
 use silt_core::Error;
+use silt_sql::error::from_datafusion;
+use silt_sql::scratch;
 
 use super::lease::Lease;
-use crate::error::from_datafusion;
-use crate::scratch;
 
 const SEAL: &str = "silt error: ";
 

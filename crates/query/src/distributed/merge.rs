@@ -21,7 +21,7 @@ use datafusion::physical_plan::{
 };
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
-use crate::fused::read_once;
+use silt_scan::fused::read_once;
 
 type Plan = Arc<dyn ExecutionPlan>;
 

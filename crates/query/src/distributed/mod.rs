@@ -42,6 +42,9 @@ use silt_core::catalog::{Catalog, Member, MemberState, Role};
 use silt_core::{NodeName, Result};
 use silt_host::Host;
 use silt_host::rpc::Routes;
+use silt_scan::leaf::Forecast;
+use silt_scan::reader::Reader;
+use silt_sql::error::from_datafusion;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 
@@ -59,9 +62,6 @@ use self::warming::ScannedLately;
 pub(crate) use self::worker::TaskThreads;
 use self::worker::{Briefing, TaskSessions};
 use crate::engine::{ListQueries, QueryId, QuerySettings, Running, Sessions};
-use crate::error::from_datafusion;
-use crate::reader::Reader;
-use crate::scan::Forecast;
 
 /// By then the log has marked a silent worker `Down`, unless it is only this node that cannot reach it.
 const AVOID_FOR: Duration = Duration::from_secs(3);

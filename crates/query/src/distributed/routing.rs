@@ -14,8 +14,8 @@ use silt_core::{NodeName, PartId};
 use silt_part::BLOCK_ROWS;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::reader::Part;
-use crate::scan::{Rows, Slice};
+use silt_scan::leaf::{Rows, Slice};
+use silt_scan::reader::Part;
 
 /// A query waits for its busiest node, so runs are short, down to a block. But every node that has a run of a part
 /// follows all of that part's tombstones, so a part is cut into no more runs than this unless they are the longest.

@@ -23,6 +23,8 @@ use serde::{Deserialize, Serialize};
 use silt_core::catalog::Member;
 use silt_core::{Error, Result};
 use silt_host::rpc::{Lane, Request};
+use silt_scan::leaf::{ScanSpec, Slice};
+use silt_sql::error::from_join;
 use tokio::sync::{SetOnce, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -32,8 +34,6 @@ use super::guard::{GuardExec, unseal};
 use super::lease::{AttemptId, Lease};
 use super::pages::{self, Page};
 use crate::engine::{QueryId, QuerySettings};
-use crate::error::from_join;
-use crate::scan::{ScanSpec, Slice};
 
 type Plan = Arc<dyn ExecutionPlan>;
 

@@ -27,11 +27,11 @@ use datafusion_distributed::{
 };
 use itertools::Itertools;
 use silt_core::catalog::Member;
+use silt_scan::leaf::ScanExec;
 use url::Url;
 
 use super::crew::Crew;
 use super::guard::GuardExec;
-use crate::scan::ScanExec;
 
 type Plan = Arc<dyn ExecutionPlan>;
 
@@ -117,7 +117,7 @@ pub fn is_the_same_everywhere(plan: &Plan) -> bool {
     } else if let Some(projection) = plan.downcast_ref::<ProjectionExec>() {
         !projection.expr().iter().any(|column| is_volatile(&column.expr))
     } else {
-        plan.is::<crate::fused::FusedExec>()
+        plan.is::<silt_scan::fused::FusedExec>()
             || plan.is::<CoalescePartitionsExec>()
             || plan.downcast_ref::<ScanExec>().is_some_and(|scan| !scan.spec().is_of_big_table())
     };

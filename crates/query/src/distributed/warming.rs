@@ -20,11 +20,11 @@ use silt_core::{JobId, PartId, Result, TabletId};
 use silt_host::rpc::Request;
 use silt_log::WarmOutput;
 use silt_part::BLOCK_ROWS;
+use silt_scan::reader::{BlockId, Part, Reading, TableUse};
 use tokio::sync::Semaphore;
 
 use super::Distribution;
 use super::routing::Fleet;
-use crate::reader::{BlockId, Part, Reading, TableUse};
 
 const PEERS_ASKED: usize = 3;
 const PEER_TIMEOUT: Duration = Duration::from_secs(1);

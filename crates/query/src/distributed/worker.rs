@@ -13,6 +13,8 @@ use http::{HeaderMap, HeaderValue};
 use serde::{Deserialize, Serialize};
 use silt_core::{Epoch, Error, Result};
 use silt_host::rpc;
+use silt_scan::reader::Reader;
+use silt_sql::error::to_datafusion;
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -20,8 +22,6 @@ use super::channels::Channels;
 use super::codec::{Codec, Divided};
 use super::lease::{AttemptId, Leases};
 use crate::engine::{QueryId, QuerySettings, Sessions};
-use crate::error::to_datafusion;
-use crate::reader::Reader;
 
 const HEADER: &str = "silt-attempt";
 /// Tasks do not travel as [`rpc`] calls, so they carry the versions of their formats in a header.

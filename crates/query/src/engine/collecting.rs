@@ -17,8 +17,7 @@ use datafusion::logical_expr::utils::AggregateOrderSensitivity;
 use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, EmitTo, GroupsAccumulator, ReversedUDAF, Signature,
 };
-
-use crate::scratch;
+use silt_sql::scratch;
 
 pub(super) const NAMES: [&str; 2] = ["array_agg", "string_agg"];
 /// The state, and the result that is made from it.

@@ -12,16 +12,17 @@ use datafusion::physical_plan::statistics::{StatisticsArgs, StatisticsContext};
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use futures::TryStreamExt;
 use silt_core::{Error, Result};
+use silt_scan::leaf::Forecast;
+use silt_sql::error::from_datafusion;
+use silt_sql::scratch;
 use tokio::sync::mpsc;
 
-use super::{Engine, QueryId, QuerySettings, session, subqueries, turns};
+use super::{Engine, QueryId, QuerySettings, session, subqueries};
 use crate::distributed::{self, Attempt, Distribute, Distribution, Failure};
-use crate::error::from_datafusion;
 use crate::joins::{self, Runner};
 use crate::planner::Wanted;
 use crate::planner::generic::Bound;
-use crate::scan::Forecast;
-use crate::{scratch, windows};
+use crate::windows;
 
 /// Each attempt but the last has lost a different worker.
 const MAX_ATTEMPTS: usize = 6;
@@ -127,9 +128,11 @@ impl Execution {
         };
         let fuses = state.config().get_extension::<QuerySettings>().is_some_and(|settings| settings.fuse);
         let physical =
-            physical.and_then(|plan| if fuses { crate::fused::fuse(plan, forecast.groups) } else { Ok(plan) });
-        let physical =
-            physical.and_then(turns::yield_above_joins).and_then(windows::count_memory).map_err(from_datafusion)?;
+            physical.and_then(|plan| if fuses { silt_scan::fused::fuse(plan, forecast.groups) } else { Ok(plan) });
+        let physical = physical
+            .and_then(silt_scan::leaf::yield_above_joins)
+            .and_then(windows::count_memory)
+            .map_err(from_datafusion)?;
         let Some((distribution, crew)) = distribution.zip(crew) else { return Ok(Physical::Here(physical)) };
         let query = self.id(distribution);
         let attempt = distribution.attempt(query, physical.clone(), crew, state, &self.context, with_metrics).await?;

@@ -20,10 +20,10 @@ use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use silt_core::Result;
+use silt_scan::fused::Shelf;
+use silt_sql::error::from_datafusion;
 
 use super::EngineSettings;
-use crate::error::from_datafusion;
-use crate::fused::Shelf;
 
 /// Unbounded, the first partition to merge its spilled files takes all the memory that the others need for theirs.
 const MAX_FILES_MERGED: usize = 8;

@@ -17,7 +17,6 @@ mod rows;
 mod session;
 mod subqueries;
 mod threads;
-mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -34,6 +33,9 @@ use silt_delta::DeltaClient;
 use silt_host::Host;
 use silt_host::rpc::Routes;
 use silt_log::LogClient;
+use silt_scan::fused::Reuse;
+use silt_scan::reader::{ReadSnapshot, Reader};
+use silt_sql::types::{Parameter, PgType, TimeZone};
 
 use self::activity::Activity;
 pub(crate) use self::activity::{ListQueries, Running};
@@ -43,13 +45,9 @@ pub(crate) use self::memory::QueryId;
 pub use self::rows::Rows;
 pub(crate) use self::session::Sessions;
 use self::threads::Threads;
-pub(crate) use self::turns::YieldExec;
 use crate::distributed::{Distribute, Distribution};
-use crate::fused::Reuse;
 use crate::planner::generic::{Bound, GenericPlan, GenericPlans, Known, PlanCacheMode, Shape};
 use crate::planner::{self, Relations, ResultColumn, Wanted};
-use crate::reader::{ReadSnapshot, Reader};
-use crate::types::{Parameter, PgType, TimeZone};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -196,7 +194,7 @@ struct Shared {
 
 impl Engine {
     pub fn new(reader: Reader, log: LogClient, delta: DeltaClient, settings: EngineSettings) -> Result<Self> {
-        crate::scratch::follow_spawned_tasks();
+        silt_sql::scratch::follow_spawned_tasks();
         let (memory, threads) = (Memory::new(&settings)?, Threads::start(settings.threads, reader.cores())?);
         let sessions = Sessions::new(threads.count(), memory.clone());
         Ok(Self(Arc::new(Shared {

@@ -7,10 +7,10 @@ use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder, SessionStateDefaults, TaskContext};
 use datafusion::logical_expr::planner::ExprPlanner;
 use datafusion::prelude::SessionConfig;
+use silt_sql::functions::lists::{LISTS, Registered};
 
 use super::memory::{Memory, QueryId};
 use super::{QuerySettings, collecting};
-use crate::functions::lists::{LISTS, Registered};
 use crate::joins::JoinOptions;
 use crate::planner::{Listed, Operators, optimiser, physical};
 
@@ -80,6 +80,7 @@ fn apply(mut state: SessionState, settings: &Arc<QuerySettings>) -> SessionState
 
 fn configure(config: &mut SessionConfig, settings: &Arc<QuerySettings>) {
     config.set_extension(Arc::clone(settings));
+    config.set_extension(Arc::new(settings.reuse_aggregates));
     if settings.worst_join_sides {
         config.options_mut().extensions.insert(JoinOptions { worst_sides: true });
     }

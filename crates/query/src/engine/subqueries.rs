@@ -12,11 +12,11 @@ use datafusion::logical_expr::{Expr, LogicalPlan, Subquery, lit};
 use futures::future::{BoxFuture, FutureExt};
 use futures::{StreamExt, TryStreamExt, stream};
 use silt_core::Result;
+use silt_sql::error::from_datafusion;
+use silt_sql::functions::guards::more_than_one_row;
 use tokio::sync::mpsc;
 
 use super::execution::Execution;
-use crate::error::from_datafusion;
-use crate::functions::guards::more_than_one_row;
 use crate::planner::rewrite::each_expr;
 
 const MAX_AT_ONCE: usize = 8;

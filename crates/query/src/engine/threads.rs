@@ -17,13 +17,13 @@ use parking_lot::Mutex;
 use silt_core::Result;
 use silt_host::stall::{self, waiting_for};
 use silt_host::{Cores, Urgency};
+use silt_sql::error::from_join;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::queue::Queue;
 use crate::distributed::TaskThreads;
-use crate::error::from_join;
 
 /// Address space, not memory. Plans are walked recursively.
 const STACK_BYTES: usize = 128 << 20;

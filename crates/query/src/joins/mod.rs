@@ -14,11 +14,9 @@
 //! - [`partners`] says which scan's keys may filter which, without changing the answer.
 //! - [`transfer`] chooses those that are worth finding, and finds them.
 //! - [`sides`] chooses what each join builds its table from, by the counts that it saw or else by the tables' sizes.
-//! - [`string_buffers`] keeps a chain of joins from taking memory that nothing counts.
 
 mod partners;
 mod sides;
-pub(crate) mod string_buffers;
 mod transfer;
 
 pub(crate) use self::sides::{ChooseSides, JoinOptions};

@@ -18,11 +18,11 @@ use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, TableScan};
 use futures::future::try_join_all;
 use itertools::Itertools;
 use silt_core::Result;
+use silt_scan::leaf::{KeyFilter, ScanSpec, SiltTable};
+use silt_sql::error::from_datafusion;
 use tokio::sync::mpsc;
 
 use super::partners::{Input, Link, Partners};
-use crate::error::from_datafusion;
-use crate::scan::{KeyFilter, ScanSpec, SiltTable};
 
 const MOST_INPUTS: usize = 32;
 /// An input that gives more rows than this is given up. So is one whose keys do not fit in the query's memory.

@@ -12,10 +12,10 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast::{Query, TableFactor, Visit, Visitor};
 use silt_core::{Error, Result};
+use silt_sql::error::{from_datafusion, to_datafusion};
 
 use super::parse::too_complex;
 use super::syntax::{last_name, name_of, outcome};
-use crate::error::{from_datafusion, to_datafusion};
 
 /// Views that each name the last one twice double the plan, and the optimiser cannot be interrupted.
 const MAX_NODES: usize = 10_000;

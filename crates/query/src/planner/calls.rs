@@ -4,7 +4,7 @@ use datafusion::common::DFSchema;
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{Expr, ExprSchemable};
 
-use crate::functions::arrays::RECTANGULAR;
+use silt_sql::functions::arrays::RECTANGULAR;
 
 /// Before DataFusion's coercion, while the arguments have their own types.
 pub(super) fn adapt(call: ScalarFunction, schema: &DFSchema) -> Expr {

@@ -10,10 +10,10 @@ use datafusion::logical_expr::{self as logical, ExprSchemable};
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, DuplicateTreatment, Expr, Function, FunctionArgumentClause, FunctionArguments, OrderByExpr,
 };
+use silt_sql::functions::aggregates::collected::JOINED;
+use silt_sql::functions::records::RECORD;
 
 use super::syntax::{arguments, binary, call, last_name, string};
-use crate::functions::aggregates::collected::JOINED;
-use crate::functions::records::RECORD;
 
 pub(super) fn respell(function: &mut Function) -> Option<Expr> {
     let FunctionArguments::List(list) = &function.args else { return None };

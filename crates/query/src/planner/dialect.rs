@@ -11,14 +11,14 @@ use datafusion::sql::sqlparser::ast::{
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
+use silt_sql::types::convert::array_items;
+use silt_sql::types::input::Decimal;
 
 use super::syntax::{
     arguments, binary, call, cast, data_type, flow, last_name, literal, name_of, null, number, outcome, quoted, string,
     string_in, take,
 };
 use super::{collectors, containers, listed, names, rows, times, typed};
-use crate::types::convert::array_items;
-use crate::types::input::Decimal;
 use crate::{QuerySettings, system};
 
 /// An operand that is written more than once doubles with each level of nesting.

@@ -17,7 +17,7 @@ use datafusion::logical_expr::registry::FunctionRegistry;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, ident, lit, when};
 use itertools::Itertools;
 
-use crate::functions::bitmaps::{BITMAP_BIT, BITMAP_COUNT, BITMAP_WORD};
+use silt_sql::functions::bitmaps::{BITMAP_BIT, BITMAP_COUNT, BITMAP_WORD};
 
 /// `None` unless it counts the distinct values of one integer, and its other aggregates can be taken in two steps.
 pub(super) fn by_bitmaps(totals: &Aggregate, functions: &dyn FunctionRegistry) -> Result<Option<LogicalPlan>> {

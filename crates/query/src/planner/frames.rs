@@ -17,12 +17,12 @@ use datafusion::logical_expr::{
 use datafusion::sql::sqlparser::ast::{self, NamedWindowExpr, Value, VisitMut, VisitorMut, WindowSpec, WindowType};
 use silt_core::Error;
 use silt_core::error::SqlState;
+use silt_sql::error::to_datafusion;
+use silt_sql::types::input::Decimal;
+use silt_sql::types::{BaseType, PgType, TimeZone, convert};
 
 use super::rewrite::each_expr;
 use super::syntax::{number, string_in};
-use crate::error::to_datafusion;
-use crate::types::input::Decimal;
-use crate::types::{BaseType, PgType, TimeZone, convert};
 
 /// No two `INT`s are further apart than this.
 const MAX_INT_DISTANCE: i64 = 1 << 32;

@@ -1,4 +1,4 @@
-//! Holds a query to the lists of functions, operators and casts in [`crate::functions::lists`].
+//! Holds a query to the lists of functions, operators and casts in [`silt_sql::functions::lists`].
 //!
 //! Names are checked in the text, before the planner adds calls of internal functions. Types are checked in the plan.
 
@@ -15,14 +15,14 @@ use datafusion::sql::sqlparser::ast::{
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
+use silt_sql::error::to_datafusion;
+use silt_sql::functions::lists::{Kind, LISTS};
+use silt_sql::functions::overloads::Overloads;
+use silt_sql::functions::signature::Type;
+use silt_sql::types::PgType;
 
 use super::syntax::{call, flow, last_name, outcome, take};
-use crate::error::to_datafusion;
-use crate::functions::lists::{Kind, LISTS};
-use crate::functions::overloads::Overloads;
-use crate::functions::signature::Type;
 use crate::system;
-use crate::types::PgType;
 
 /// What the name of a call begins with, if it stands for an operator before its operand.
 pub(super) const PREFIX_OPERATOR: &str = "operator ";

@@ -73,6 +73,8 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast;
 use silt_core::{Error, Result};
+use silt_sql::error::from_datafusion;
+use silt_sql::types::{BaseType, Parameter, PgType};
 
 pub(crate) use self::listed::Listed;
 pub(crate) use self::operands::{Operators, TypeNames};
@@ -80,8 +82,6 @@ pub(crate) use self::parameters::describe as describe_parameters;
 pub use self::parse::parse;
 pub(crate) use self::relations::{Relations, names_a_relation};
 pub use self::text_types::TypedRows;
-use crate::error::from_datafusion;
-use crate::types::{BaseType, Parameter, PgType};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ResultColumn {

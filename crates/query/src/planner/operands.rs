@@ -24,13 +24,13 @@ use datafusion::logical_expr::{
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo, TimezoneInfo};
 use silt_core::ColumnType;
 use silt_part::arrow_type;
+use silt_sql::error::to_datafusion;
+use silt_sql::functions::arithmetic::{NUMERIC_DIV, NUMERIC_MUL, exact_scale};
+use silt_sql::functions::casts::TYPED_CASE;
+use silt_sql::types::{BaseType, PgType, input};
 
 use super::syntax::last_name;
 use super::{calls, correlated, listed, quotients, rewrite, structure, typed};
-use crate::error::to_datafusion;
-use crate::functions::arithmetic::{NUMERIC_DIV, NUMERIC_MUL, exact_scale};
-use crate::functions::casts::TYPED_CASE;
-use crate::types::{BaseType, PgType, input};
 
 /// Past this, the exact scale of a product leaves too few of 38 digits before the point.
 const MAX_PRODUCT_SCALE: i8 = 20;
@@ -91,7 +91,7 @@ fn arithmetic(
     left: &mut Expr,
     right: &mut Expr,
     schema: &DFSchema,
-) -> Result<Option<&'static crate::functions::Shared>> {
+) -> Result<Option<&'static silt_sql::functions::Shared>> {
     use BinaryOperator::*;
     align(vec![left, right], schema, Use::Computed)?;
     let (Ok(a), Ok(b)) = (left.get_type(schema), right.get_type(schema)) else { return Ok(None) };

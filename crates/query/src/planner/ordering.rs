@@ -15,11 +15,11 @@ use datafusion::logical_expr::{
     Case, Expr, ExprSchemable, FetchType, LogicalPlan, LogicalPlanBuilder, SortExpr, SubqueryAlias, WindowFrameUnits,
     lit, when,
 };
+use silt_sql::functions::casts::PG_CAST;
+use silt_sql::functions::extremes::{FLOAT_MAX, FLOAT_MIN};
 
 use super::dialect::MAX_COPIED_BYTES;
 use super::rewrite::each_expr;
-use crate::functions::casts::PG_CAST;
-use crate::functions::extremes::{FLOAT_MAX, FLOAT_MIN};
 
 /// More rows than any sort could hold.
 const ALL_ROWS: i64 = 1 << 48;

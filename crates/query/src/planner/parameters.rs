@@ -10,11 +10,11 @@ use datafusion::sql::planner::{PlannerContext, SqlToRel};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr, Value, visit_expressions_mut};
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result};
+use silt_sql::error::from_datafusion;
+use silt_sql::types::{Parameter, PgType, TimeZone};
 
 use super::syntax::{cast, data_type, flow, literal, null, outcome, string, take};
 use super::{Relations, ResultColumn};
-use crate::error::from_datafusion;
-use crate::types::{Parameter, PgType, TimeZone};
 
 /// The protocol counts parameters in 16 bits.
 const MAX_PARAMETERS: usize = u16::MAX as usize;

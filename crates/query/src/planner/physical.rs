@@ -20,9 +20,9 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
+use silt_sql::functions::casts::NAMED_CAST;
+use silt_sql::functions::guards::ROOM_TO_REPEAT;
 
-use crate::functions::casts::NAMED_CAST;
-use crate::functions::guards::ROOM_TO_REPEAT;
 use crate::joins::ChooseSides;
 
 type Plan = Arc<dyn ExecutionPlan>;

@@ -28,14 +28,15 @@ use datafusion::sql::sqlparser::ast::{self, Visit, Visitor};
 use silt_core::catalog::{Catalog, Relation};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
+use silt_sql::TimeZone;
+use silt_sql::error::{from_datafusion, to_datafusion};
+use silt_sql::functions::lists::{Kind, LISTS};
 
 use super::dialect::Moment;
 use super::{
     TypeNames, allow, dialect, frames, grouping, ignored, listed, parse, query_of, rows, times, using, whole_rows,
 };
-use crate::error::{from_datafusion, to_datafusion};
-use crate::functions::lists::{Kind, LISTS};
-use crate::{Engine, QuerySettings, Scope, TimeZone, system};
+use crate::{Engine, QuerySettings, Scope, system};
 
 const MAX_VIEW_DEPTH: usize = 64;
 

@@ -11,15 +11,15 @@ use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, cast, lit, when};
 use itertools::Itertools;
-
-use super::{ordering, rewrite};
-use crate::error::to_datafusion;
-use crate::functions::arithmetic::{
+use silt_sql::error::to_datafusion;
+use silt_sql::functions::arithmetic::{
     CHECKED_ADD, CHECKED_MUL, CHECKED_SUB, FLOAT_DIV, FLOAT_NULLIF, FLOAT_REM, ONE_NAN,
 };
-use crate::functions::casts::{NAMED_CAST, PG_CAST, TYPED_CASE};
-use crate::functions::guards::WITHIN_MEMORY;
-use crate::types::{TimeZone, convert};
+use silt_sql::functions::casts::{NAMED_CAST, PG_CAST, TYPED_CASE};
+use silt_sql::functions::guards::WITHIN_MEMORY;
+use silt_sql::types::{TimeZone, convert};
+
+use super::{ordering, rewrite};
 
 pub(super) fn apply(plan: LogicalPlan, zone: &TimeZone) -> Result<LogicalPlan> {
     let strict = plan.transform_up_with_subqueries(|node| {

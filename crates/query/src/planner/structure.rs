@@ -15,12 +15,12 @@ use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use itertools::Itertools;
 use silt_core::Error;
 use silt_core::error::SqlState;
+use silt_sql::error::to_datafusion;
+use silt_sql::functions::arithmetic::{QUOTIENT_SCALE, exact_scale};
+use silt_sql::functions::records::{RECORD_IS_NOT_NULL, RECORD_IS_NULL};
+use silt_sql::types::TimeZone;
 
 use super::{ordering, pull_up};
-use crate::error::to_datafusion;
-use crate::functions::arithmetic::{QUOTIENT_SCALE, exact_scale};
-use crate::functions::records::{RECORD_IS_NOT_NULL, RECORD_IS_NULL};
-use crate::types::TimeZone;
 
 pub(super) fn settle(plan: LogicalPlan) -> Result<LogicalPlan> {
     let settled = plan.transform_down_with_subqueries(|node| {

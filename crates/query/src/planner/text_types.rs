@@ -28,13 +28,13 @@ use silt_core::catalog::Catalog;
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error};
 
-use crate::error::to_datafusion;
-use crate::functions::casts::{TO_JSON, TO_JSONB};
-use crate::functions::json::build::EMBEDDED;
-use crate::functions::lists::{Kind, LISTS};
-use crate::functions::overloads::Overloads;
-use crate::functions::signature::Type;
-use crate::types::{TimeZone, convert};
+use silt_sql::error::to_datafusion;
+use silt_sql::functions::casts::{TO_JSON, TO_JSONB};
+use silt_sql::functions::json::build::EMBEDDED;
+use silt_sql::functions::lists::{Kind, LISTS};
+use silt_sql::functions::overloads::Overloads;
+use silt_sql::functions::signature::Type;
+use silt_sql::types::{TimeZone, convert};
 
 /// Rows in memory that have the columns of a table, such as those that a statement has just written.
 #[derive(Debug)]

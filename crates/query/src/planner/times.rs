@@ -14,14 +14,14 @@ use datafusion::sql::sqlparser::ast::{
 };
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
+use silt_sql::functions::lists::{Kind, LISTS};
+use silt_sql::functions::time::fields::is_whole_field;
+use silt_sql::types::TimeZone;
+use silt_sql::types::input::time::{Qualifier, interval};
+use silt_sql::types::interval::Interval;
+use silt_sql::types::unit::Unit;
 
 use super::syntax::{arguments, binary, call, cast, literal, name_of, number, string, string_in, take};
-use crate::functions::lists::{Kind, LISTS};
-use crate::functions::time::fields::is_whole_field;
-use crate::types::TimeZone;
-use crate::types::input::time::{Qualifier, interval};
-use crate::types::interval::Interval;
-use crate::types::unit::Unit;
 
 /// A cast that rounds or truncates, such as `::timestamp(0)`, or a literal interval.
 pub(super) fn respell_cast(value: &mut Expr, ty: &DataType) -> Result<Option<Expr>> {

@@ -8,10 +8,10 @@ use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::type_coercion::other::get_coerce_type_for_case_expression;
 use datafusion::logical_expr::{Expr, ExprSchemable, lit};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator};
+use silt_sql::functions::casts::TYPED_CASE;
 
 use super::syntax::{binary, null, take};
 use super::{collectors, operands};
-use crate::functions::casts::TYPED_CASE;
 
 const MARK: &str = "once typed";
 

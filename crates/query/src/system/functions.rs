@@ -11,9 +11,9 @@ use silt_core::catalog::{Catalog, Relation, Table};
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result, TableId};
 
-use crate::error::from_datafusion;
-use crate::functions::{Call, Function, Nulls};
-use crate::types::PgType;
+use silt_sql::error::from_datafusion;
+use silt_sql::functions::{Call, Function, Nulls};
+use silt_sql::types::PgType;
 
 /// PostgreSQL keeps the OIDs below this for itself.
 const FIRST_OID: i64 = 16_384;

@@ -16,13 +16,13 @@ use silt_core::ColumnType::{self, BigInt, Boolean, Double, Int, SmallInt, Text, 
 use silt_core::catalog::{Catalog, Relation, Table, Tablet};
 use silt_core::{Column, ColumnDefault, ColumnId, Result, TableId};
 use silt_part::{Vector, arrow_type};
+use silt_sql::error::to_datafusion;
+use silt_sql::functions::lists::{Kind, LISTS, Standing};
+use silt_sql::functions::signature::Type;
+use silt_sql::types::convert::{cast, plain};
+use silt_sql::types::{PgType, TimeZone};
 
 use super::functions::{key_oid, table_oid, view_oid};
-use crate::error::to_datafusion;
-use crate::functions::lists::{Kind, LISTS, Standing};
-use crate::functions::signature::Type;
-use crate::types::convert::{cast, plain};
-use crate::types::{PgType, TimeZone};
 use crate::{Engine, Query, QuerySettings, Scope};
 
 type Row = Vec<ScalarValue>;

@@ -34,7 +34,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
-use crate::fused::read_once_in_order;
+use silt_scan::fused::read_once_in_order;
 
 type Plan = Arc<dyn ExecutionPlan>;
 type Batches = BoxStream<'static, Result<RecordBatch>>;

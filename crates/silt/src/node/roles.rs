@@ -21,8 +21,8 @@ use silt_delta::{DeltaClient, DeltaNode};
 use silt_fold::Steward;
 use silt_host::{Host, grpc};
 use silt_log::{LogClient, LogNode, Maintenance, Report};
-use silt_query::reader::Reader;
 use silt_query::{Engine, EngineSettings};
+use silt_scan::reader::Reader;
 use silt_store::Store;
 use tokio::net::TcpListener;
 use tokio::time::timeout;
@@ -130,7 +130,7 @@ impl Node {
         self.vitals.follow(move || (probe(), false));
         let (host, settings) = (self.host.clone(), self.settings.server.clone());
         let serving = async {
-            silt_server::serve(sql, engine.clone(), host, settings, self.stop.clone()).await;
+            silt_postgres::serve(sql, engine.clone(), host, settings, self.stop.clone()).await;
             distribution.drain().await;
         };
         let warming = async {

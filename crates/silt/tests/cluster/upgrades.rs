@@ -1,6 +1,6 @@
 //! This build, started on the folder and bucket of a cluster that an older build left behind when it was killed.
 //!
-//! `formats/fixtures/make` made each archive, and its statements explain the figures here.
+//! `tests/formats/fixtures/make` made each archive, and its statements explain the figures here.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};

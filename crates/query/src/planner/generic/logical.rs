@@ -11,14 +11,14 @@ use datafusion::datasource::{provider_as_source, source_as_provider};
 use datafusion::logical_expr::{Between, BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, Volatility, lit};
 use silt_core::catalog::{Catalog, Relation};
 use silt_core::{Schema, TableId};
+use silt_scan::leaf::SiltTable;
+use silt_scan::reader::{ReadSnapshot, Reader};
+use silt_sql::types::TimeZone;
 
 use super::physical::{Layouts, StandIn};
 use super::shape::{Shape, Spelling};
 use crate::planner::parameters::index_in;
 use crate::planner::{Relations, ResultColumn, analyse};
-use crate::reader::{ReadSnapshot, Reader};
-use crate::scan::SiltTable;
-use crate::types::TimeZone;
 
 pub(crate) struct GenericPlan {
     pub(super) plan: LogicalPlan,

@@ -31,9 +31,9 @@ use datafusion::physical_plan::{ChildrenPropertiesMode, ExecutionPlan, ReplaceCh
 use itertools::Itertools;
 use parking_lot::Mutex;
 use silt_core::TableId;
+use silt_scan::leaf::{ScanExec, SiltTable};
 
 use super::logical::{Bound, rewrite};
-use crate::scan::{ScanExec, SiltTable};
 
 type Plan = Arc<dyn ExecutionPlan>;
 

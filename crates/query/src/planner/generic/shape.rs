@@ -12,12 +12,12 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Whitespace};
 use silt_core::ColumnType;
 use silt_part::arrow_type;
+use silt_sql::types::input::Decimal;
+use silt_sql::types::{Parameter, PgType, TimeZone, convert};
 
 use crate::planner::parameters::{index_in, is_text};
 use crate::planner::parse::{parse_tokens, tokens};
 use crate::planner::{Wanted, query_of};
-use crate::types::input::Decimal;
-use crate::types::{Parameter, PgType, TimeZone, convert};
 
 const MOST_TEXT_BYTES: usize = 8 << 10;
 

@@ -1,0 +1,109 @@
+//! A result on its way to the client. Only the batch that is being sent is held here.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{ArrayRef, RecordBatch, StringViewArray};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+use silt_query::{ResultColumn, Rows};
+use silt_sql::types::output::Printer;
+use silt_sql::{PgType, TimeZone};
+use silt_txn::Returned;
+
+use crate::wire::{Client, Formats, Replies};
+
+/// PostgreSQL's limit. The protocol's is not much higher.
+const MAX_COLUMNS: usize = 1_664;
+
+pub(super) struct Cursor {
+    pub columns: Vec<ResultColumn>,
+    batches: BoxStream<'static, Result<RecordBatch>>,
+    zone: TimeZone,
+    /// The present batch, and its rows that are still to be sent.
+    printers: Vec<Printer>,
+    rows: std::ops::Range<usize>,
+}
+
+impl Cursor {
+    pub fn new(rows: Rows, zone: &TimeZone) -> Result<Self> {
+        check_width(rows.columns())?;
+        Ok(Self {
+            columns: rows.columns().to_vec(),
+            batches: rows.boxed(),
+            zone: zone.clone(),
+            printers: vec![],
+            rows: 0..0,
+        })
+    }
+
+    pub fn of_returned(mut returned: Returned, zone: &TimeZone) -> Self {
+        let columns = returned.columns.clone();
+        // The stream owns it whole, and so its share of memory.
+        let batches = stream::iter(std::iter::from_fn(move || returned.next_batch().map(Ok))).boxed();
+        Self { columns, batches, zone: zone.clone(), printers: vec![], rows: 0..0 }
+    }
+
+    /// Columns of text, each with its name.
+    pub fn of_text(columns: Vec<(&str, Vec<&str>)>) -> Self {
+        let arrays = columns
+            .iter()
+            .map(|(name, values)| (name, Arc::new(StringViewArray::from_iter_values(values)) as ArrayRef));
+        let batch = RecordBatch::try_from_iter(arrays).map_err(Error::internal);
+        let columns =
+            columns.iter().map(|&(name, _)| ResultColumn { name: name.to_owned(), ty: PgType::TEXT }).collect();
+        Self { columns, batches: stream::iter([batch]).boxed(), zone: TimeZone::utc(), printers: vec![], rows: 0..0 }
+    }
+
+    /// Sends up to `max_rows` rows, or all if that is zero, and says how many there were.
+    pub async fn send(&mut self, client: &mut Client, formats: &Formats, max_rows: u64) -> Result<u64> {
+        formats.check(self.columns.len())?;
+        self.for_each(client, max_rows, |printers, row, replies| {
+            replies.row(|body| write_fields(printers, row, |column| formats.is_binary(column), body));
+        })
+        .await
+    }
+
+    pub async fn for_each(
+        &mut self,
+        client: &mut Client,
+        max_rows: u64,
+        mut write: impl FnMut(&[Printer], usize, &mut Replies),
+    ) -> Result<u64> {
+        let mut count = 0;
+        while count < max_rows || max_rows == 0 {
+            let Some(row) = self.rows.next() else {
+                let Some(batch) = client.watch(self.batches.try_next()).await? else { break };
+                let printers = self
+                    .columns
+                    .iter()
+                    .zip(batch.columns())
+                    .map(|(column, values)| Printer::new(column.ty, values, &self.zone));
+                (self.printers, self.rows) = (printers.collect::<Result<_>>()?, 0..batch.num_rows());
+                continue;
+            };
+            client.replies.or_nothing(|replies| write(&self.printers, row, replies))?;
+            count += 1;
+            if client.is_full() {
+                client.flush().await?;
+                // A fast reader would otherwise keep this thread from other connections, and from heartbeats.
+                tokio::task::yield_now().await;
+            }
+        }
+        Ok(count)
+    }
+}
+
+/// A count, then each value after its length: a `DataRow`, or a row of a binary `COPY`.
+pub(super) fn write_fields(printers: &[Printer], row: usize, is_binary: impl Fn(usize) -> bool, out: &mut Vec<u8>) {
+    out.extend((printers.len() as u16).to_be_bytes());
+    printers.iter().enumerate().for_each(|(column, printer)| printer.field(row, is_binary(column), out));
+}
+
+pub(super) fn check_width(columns: &[ResultColumn]) -> Result<()> {
+    match columns.len() {
+        ..=MAX_COLUMNS => Ok(()),
+        _ => Err(Error::invalid(SqlState::LIMIT_EXCEEDED, format!("a result can have at most {MAX_COLUMNS} columns"))),
+    }
+}

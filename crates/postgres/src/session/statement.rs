@@ -1,0 +1,335 @@
+//! What kind of statement a piece of text is, from its first few words.
+//!
+//! Those that belong to the session itself are read in full here. The rest keep their text, for the engine or the
+//! gateway to parse.
+
+use std::sync::Arc;
+
+use silt_core::{Error, Result};
+use silt_sql::PgType;
+
+use super::words::Words;
+
+#[derive(Clone, Debug, PartialEq)]
+pub(super) enum Statement {
+    Empty,
+    Query(Arc<str>),
+    /// DDL, `INSERT`, `UPDATE` or `DELETE`.
+    Write(Arc<str>),
+    CopyIn(Arc<str>),
+    CopyOut(Arc<str>),
+    Begin(Modes),
+    Commit,
+    Rollback,
+    Savepoint(String),
+    Release(String),
+    RollbackTo(String),
+    SetTransaction(Modes),
+    /// `SET SESSION CHARACTERISTICS`.
+    SetDefaults(Modes),
+    /// `None` is the default value.
+    Set {
+        name: String,
+        value: Option<String>,
+        is_local: bool,
+    },
+    /// `None` is `ALL`, here and below.
+    Reset(Option<String>),
+    Show(Option<String>),
+    DiscardAll,
+    Checkpoint,
+    SetFolding(bool),
+    Prepare {
+        name: String,
+        types: Vec<PgType>,
+        statement: Box<Statement>,
+    },
+    /// `arguments` is a query that computes them.
+    Execute {
+        name: String,
+        arguments: Option<Arc<str>>,
+    },
+    Deallocate(Option<String>),
+    Declare {
+        name: String,
+        query: Arc<str>,
+    },
+    Fetch {
+        name: String,
+        max_rows: u64,
+    },
+    Close(Option<String>),
+    /// Asks for what Silt does anyway, or has no need of. This is its tag.
+    Needless(&'static str),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) struct Modes {
+    pub isolation: Option<Isolation>,
+    pub read_only: Option<bool>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Isolation {
+    #[default]
+    ReadCommitted,
+    RepeatableRead,
+    Serializable,
+}
+
+impl Isolation {
+    pub const NAMED: [(&str, Self); 4] = [
+        ("read committed", Self::ReadCommitted),
+        ("read uncommitted", Self::ReadCommitted),
+        ("repeatable read", Self::RepeatableRead),
+        ("serializable", Self::Serializable),
+    ];
+
+    pub fn name(self) -> &'static str {
+        Self::NAMED.iter().find(|(_, level)| *level == self).map_or("", |(name, _)| name)
+    }
+}
+
+impl Statement {
+    pub fn classify(sql: &str) -> Result<Self> {
+        let mut words = Words::new(sql);
+        let at_start = words.clone();
+        let Some(first) = words.next() else { return Ok(Self::Empty) };
+        let mut verb = [0; 12];
+        let verb = verb.get_mut(..first.len()).ok_or_else(|| at_start.unexpected())?;
+        verb.copy_from_slice(first.as_bytes());
+        verb.make_ascii_lowercase();
+        let statement = match &*verb {
+            b"alter" if words.eat("system") => alter_system(&mut words)?,
+            b"insert" | b"update" | b"delete" | b"create" | b"alter" | b"drop" | b"truncate" => {
+                return Ok(Self::Write(sql.into()));
+            }
+            b"select" | b"values" | b"explain" | b"(" => return Ok(Self::Query(sql.into())),
+            b"table" => return Ok(Self::Query(format!("SELECT * FROM {}", words.rest()).into())),
+            b"with" => {
+                let reads =
+                    words.find_outermost(&["select", "insert", "update", "delete"]).is_none_or(|verb| verb == "select");
+                return Ok(if reads { Self::Query(sql.into()) } else { Self::Write(sql.into()) });
+            }
+            b"copy" => {
+                let is_out = words.find_outermost(&["from", "to"]) == Some("to");
+                return Ok(if is_out { Self::CopyOut(sql.into()) } else { Self::CopyIn(sql.into()) });
+            }
+            b"begin" | b"start" => {
+                words.eat_any(&["transaction", "work"]);
+                Self::Begin(modes(&mut words)?)
+            }
+            b"commit" | b"end" => end(&mut words, Self::Commit)?,
+            b"rollback" | b"abort" => end(&mut words, Self::Rollback)?,
+            b"set" => set(&mut words)?,
+            b"reset" => Self::Reset(if words.eat("all") { None } else { Some(variable(&mut words)?) }),
+            b"show" => Self::Show(if words.eat("all") { None } else { Some(variable(&mut words)?) }),
+            b"discard" if words.eat("all") => Self::DiscardAll,
+            b"discard" if words.eat_any(&["plans", "sequences", "temp", "temporary"]) => Self::Needless("DISCARD"),
+            b"checkpoint" => Self::Checkpoint,
+            b"prepare" => return prepare(&mut words),
+            b"execute" => return execute(&mut words),
+            b"deallocate" => {
+                words.eat("prepare");
+                Self::Deallocate(name_or_all(&mut words)?)
+            }
+            b"declare" => return declare(&mut words),
+            b"fetch" => fetch(&mut words)?,
+            b"close" => Self::Close(name_or_all(&mut words)?),
+            b"analyze" => return Ok(Self::Needless("ANALYZE")),
+            b"vacuum" => return Ok(Self::Needless("VACUUM")),
+            b"unlisten" => return Ok(Self::Needless("UNLISTEN")),
+            b"savepoint" => Self::Savepoint(words.text()?.into_owned()),
+            b"release" => Self::Release(savepoint(&mut words)?),
+            b"grant" | b"revoke" | b"listen" | b"notify" | b"lock" | b"merge" | b"call" | b"do" | b"comment"
+            | b"refresh" | b"reindex" | b"cluster" | b"move" | b"load" | b"import" => {
+                return Err(Error::unsupported(format!("{} is not supported", first.to_uppercase())));
+            }
+            _ => return Err(at_start.unexpected()),
+        };
+        if words.peek().is_some() { Err(words.unexpected()) } else { Ok(statement) }
+    }
+
+    /// How much of the client's text it holds.
+    pub fn size_bytes(&self) -> usize {
+        match self {
+            Self::Query(sql) | Self::Write(sql) | Self::CopyIn(sql) | Self::CopyOut(sql) => sql.len(),
+            Self::Declare { query: sql, .. } | Self::Execute { arguments: Some(sql), .. } => sql.len(),
+            Self::Prepare { statement, .. } => statement.size_bytes(),
+            Self::Set { value, .. } => value.as_ref().map_or(0, String::len),
+            _ => 0,
+        }
+    }
+}
+
+fn end(words: &mut Words<'_>, statement: Statement) -> Result<Statement> {
+    words.eat_any(&["transaction", "work"]);
+    if statement == Statement::Rollback && words.eat("to") {
+        return savepoint(words).map(Statement::RollbackTo);
+    }
+    words.eat("and no chain");
+    if words.eat_any(&["and chain", "prepared"]) {
+        return Err(Error::unsupported("chained and prepared transactions are not supported"));
+    }
+    Ok(statement)
+}
+
+fn savepoint(words: &mut Words<'_>) -> Result<String> {
+    words.eat("savepoint");
+    Ok(words.text()?.into_owned())
+}
+
+fn modes(words: &mut Words<'_>) -> Result<Modes> {
+    let mut modes = Modes::default();
+    while words.peek().is_some() {
+        if words.eat("isolation level") {
+            let level = Isolation::NAMED.iter().find(|(name, _)| words.eat(name));
+            modes.isolation = Some(level.ok_or_else(|| words.unexpected())?.1);
+        } else if words.eat("read only") {
+            modes.read_only = Some(true);
+        } else if words.eat("read write") {
+            modes.read_only = Some(false);
+        } else if !words.eat_any(&[",", "deferrable", "not deferrable"]) {
+            return Err(words.unexpected());
+        }
+    }
+    Ok(modes)
+}
+
+fn set(words: &mut Words<'_>) -> Result<Statement> {
+    let is_local = words.eat("local");
+    if words.eat("session characteristics as transaction") {
+        return modes(words).map(Statement::SetDefaults);
+    }
+    words.eat("session");
+    if words.eat("transaction") {
+        return modes(words).map(Statement::SetTransaction);
+    }
+    let name = variable(words)?;
+    if !words.eat_any(&["=", "to"]) && !["timezone", "client_encoding"].contains(&&*name) {
+        return Err(words.unexpected());
+    }
+    let value = if words.eat_any(&["default", "local"]) { None } else { Some(value(words)?) };
+    Ok(Statement::Set { name, value, is_local })
+}
+
+/// In lower case.
+fn variable(words: &mut Words<'_>) -> Result<String> {
+    let phrases = [
+        ("time zone", "timezone"),
+        ("names", "client_encoding"),
+        ("transaction isolation level", "transaction_isolation"),
+        ("session authorization", "session_authorization"),
+    ];
+    if let Some((_, name)) = phrases.iter().find(|(phrase, _)| words.eat(phrase)) {
+        return Ok((*name).to_owned());
+    }
+    let mut name = words.text()?.into_owned();
+    while words.eat(".") {
+        name.push('.');
+        name.push_str(&words.text()?);
+    }
+    name.make_ascii_lowercase();
+    Ok(name)
+}
+
+/// One item, or a list.
+fn value(words: &mut Words<'_>) -> Result<String> {
+    let mut value = String::new();
+    loop {
+        value.push_str(if words.eat("-") { "-" } else { "" });
+        value.push_str(&words.text()?);
+        match words.peek() {
+            Some(",") => value.push_str(", "),
+            Some(".") => value.push('.'),
+            _ => return Ok(value),
+        }
+        words.next();
+    }
+}
+
+fn alter_system(words: &mut Words<'_>) -> Result<Statement> {
+    if words.eat_any(&["reset folding", "reset all"]) {
+        return Ok(Statement::SetFolding(true));
+    }
+    words.expect("set")?;
+    match set(words)? {
+        Statement::Set { name, value, .. } if name == "folding" || name == "silt.folding" => {
+            Ok(Statement::SetFolding(value.map_or(Ok(true), |value| super::variables::boolean(&name, &value))?))
+        }
+        _ => Err(Error::unsupported("ALTER SYSTEM can only set folding")),
+    }
+}
+
+fn name_or_all(words: &mut Words<'_>) -> Result<Option<String>> {
+    Ok(if words.eat("all") { None } else { Some(words.text()?.into_owned()) })
+}
+
+fn prepare(words: &mut Words<'_>) -> Result<Statement> {
+    let name = words.text()?.into_owned();
+    let mut types = Vec::new();
+    while words.eat(if types.is_empty() { "(" } else { "," }) {
+        types.push(type_name(words)?);
+    }
+    words.expect(if types.is_empty() { "as" } else { ") as" })?;
+    // Looking first keeps `PREPARE a AS PREPARE b AS …` from recursing.
+    if !words.clone().eat_any(&["select", "values", "with", "table", "(", "insert", "update", "delete"]) {
+        return Err(words.unexpected());
+    }
+    Ok(Statement::Prepare { name, types, statement: Box::new(Statement::classify(words.rest())?) })
+}
+
+fn type_name(words: &mut Words<'_>) -> Result<PgType> {
+    let aliases = [("int", "int4"), ("decimal", "numeric"), ("float", "float8")];
+    let alias = aliases.iter().find(|(alias, _)| words.eat(alias)).map(|&(_, name)| name);
+    let named = PgType::bases().find(|ty| alias.map_or_else(|| words.eat(ty.sql_name()), |name| ty.name() == name));
+    let ty = named.or_else(|| PgType::bases().find(|ty| words.eat(ty.name()))).ok_or_else(|| words.unexpected())?;
+    if words.eat("(") {
+        words.find(|word| *word == ")");
+    }
+    Ok(PgType { is_array: words.eat("[ ]"), ..ty })
+}
+
+fn execute(words: &mut Words<'_>) -> Result<Statement> {
+    let name = words.text()?.into_owned();
+    let arguments = words.peek().map(|_| format!("VALUES {}", words.rest()).into());
+    Ok(Statement::Execute { name, arguments })
+}
+
+fn declare(words: &mut Words<'_>) -> Result<Statement> {
+    let name = words.text()?.into_owned();
+    while words.eat_any(&["no scroll", "insensitive", "asensitive"]) {}
+    if !words.eat_any(&["cursor for", "cursor without hold for"]) {
+        return Err(Error::unsupported("a cursor can only go forward, in text, within its transaction"));
+    }
+    Ok(Statement::Declare { name, query: words.rest().into() })
+}
+
+fn fetch(words: &mut Words<'_>) -> Result<Statement> {
+    words.eat_any(&["forward", "next"]);
+    let count = words.peek().and_then(|word| word.parse().ok()).filter(|&count| count > 0);
+    if count.is_some() {
+        words.next();
+    }
+    let max_rows = count.unwrap_or_else(|| u64::from(!words.eat("all")));
+    words.eat_any(&["from", "in"]);
+    Ok(Statement::Fetch { name: words.text()?.into_owned(), max_rows })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_statement() {
+        let examples = [
+            "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; SET LOCAL silt.source = E'a\\''; COMMIT",
+            "PREPARE p (int, numeric(3, 1)[]) AS SELECT $x$;$x$ /* ; /* */ */; EXECUTE \"p\"(1) -- ;",
+            "WITH w AS (SELECT 'é') DELETE FROM t; COPY (TABLE t) TO STDOUT; FETCH 5 FROM c; SET TIME ZONE -1.5",
+        ];
+        silt_fuzz::fuzz(&examples.map(Vec::from), |input| {
+            super::super::words::split(&String::from_utf8_lossy(input))
+                .for_each(|text| drop(Statement::classify(text)));
+        });
+    }
+}

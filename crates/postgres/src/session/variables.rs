@@ -1,0 +1,255 @@
+//! What `SET` sets and `SHOW` shows.
+//!
+//! A set of [`Values`] never changes, so a transaction can hold on to the ones that it may have to go back to.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+use silt_query::{POSTGRES_VERSION, QuerySettings};
+use silt_scan::fused::Reuse;
+use silt_sql::TimeZone;
+
+use super::statement::Isolation;
+use crate::wire::Replies;
+
+/// Names with a dot are the application's own, so there could be any number of them.
+const MAX_VARIABLES: usize = 256;
+const MAX_BYTES: usize = 4_096;
+
+/// Each with its default.
+const KNOWN: [(&str, &str); 34] = [
+    ("application_name", ""),
+    ("bytea_output", "hex"),
+    ("client_encoding", "UTF8"),
+    ("client_min_messages", "notice"),
+    ("datestyle", "ISO, MDY"),
+    ("default_transaction_isolation", "read committed"),
+    ("default_transaction_read_only", "off"),
+    ("extra_float_digits", "1"),
+    ("idle_in_transaction_session_timeout", "0"),
+    ("in_hot_standby", "off"),
+    ("integer_datetimes", "on"),
+    ("intervalstyle", "postgres"),
+    ("is_superuser", "on"),
+    ("jit", "off"),
+    ("lock_timeout", "0"),
+    ("max_identifier_length", "63"),
+    ("max_index_keys", "32"),
+    ("plan_cache_mode", "auto"),
+    ("row_security", "on"),
+    ("search_path", "public"),
+    ("server_encoding", "UTF8"),
+    ("server_version", POSTGRES_VERSION),
+    ("server_version_num", "150000"),
+    ("session_authorization", super::startup::USER),
+    ("silt.distribute", "auto"),
+    ("silt.fuse", "on"),
+    ("silt.join_sides", "best"),
+    ("silt.reuse_aggregates", "on"),
+    ("silt.source", ""),
+    ("standard_conforming_strings", "on"),
+    ("statement_timeout", "0"),
+    ("synchronous_commit", "on"),
+    ("timezone", "UTC"),
+    ("work_mem", "4MB"),
+];
+
+/// Those that a client is told of whenever they change, spelled as it expects.
+const REPORTED: [&str; 13] = [
+    "application_name",
+    "client_encoding",
+    "DateStyle",
+    "default_transaction_read_only",
+    "in_hot_standby",
+    "integer_datetimes",
+    "IntervalStyle",
+    "is_superuser",
+    "server_encoding",
+    "server_version",
+    "session_authorization",
+    "standard_conforming_strings",
+    "TimeZone",
+];
+
+#[derive(Clone)]
+pub(super) struct Values {
+    pub query: Arc<QuerySettings>,
+    pub statement_timeout: Option<Duration>,
+    pub idle_timeout: Option<Duration>,
+    pub isolation: Isolation,
+    pub read_only: bool,
+}
+
+impl Values {
+    pub fn new(connection: i32) -> Arc<Self> {
+        let variables = Arc::new(KNOWN.iter().map(|&(name, value)| (name.to_owned(), value.to_owned())).collect());
+        let query = Arc::new(QuerySettings { connection, variables, ..QuerySettings::default() });
+        Arc::new(Self {
+            query,
+            statement_timeout: None,
+            idle_timeout: None,
+            isolation: Isolation::default(),
+            read_only: false,
+        })
+    }
+
+    pub fn all(&self) -> &BTreeMap<String, String> {
+        &self.query.variables
+    }
+
+    pub fn get(&self, name: &str) -> Result<&str> {
+        self.all().get(name).map(String::as_str).ok_or_else(|| unrecognized(name))
+    }
+
+    pub fn with(&self, name: &str, value: &str) -> Result<Arc<Self>> {
+        let mut values = self.clone();
+        let query = Arc::make_mut(&mut values.query);
+        let (lower, on_off) = (value.to_lowercase(), |on| if on { "on" } else { "off" });
+        let shown = match name {
+            _ if name.len() + value.len() > MAX_BYTES || self.all().len() > MAX_VARIABLES => {
+                return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "the session's settings are too large"));
+            }
+            "timezone" => {
+                query.time_zone = time_zone(value)?;
+                query.time_zone.name().to_owned()
+            }
+            "plan_cache_mode" => {
+                query.plan_cache_mode = value.parse()?;
+                lower
+            }
+            "silt.distribute" => {
+                query.distribute = value.parse()?;
+                value.to_ascii_lowercase()
+            }
+            "silt.fuse" => {
+                query.fuse = boolean(name, value)?;
+                on_off(query.fuse).to_owned()
+            }
+            "silt.join_sides" => {
+                query.worst_join_sides = match &*lower {
+                    "best" => false,
+                    "worst" => true,
+                    _ => {
+                        return Err(Error::invalid(
+                            SqlState::INVALID_PARAMETER,
+                            "silt.join_sides must be best or worst",
+                        ));
+                    }
+                };
+                lower
+            }
+            "silt.reuse_aggregates" if lower == "always" => {
+                query.reuse_aggregates = Reuse::Always;
+                lower
+            }
+            "silt.reuse_aggregates" => {
+                query.reuse_aggregates = if boolean(name, value)? { Reuse::On } else { Reuse::Off };
+                on_off(query.reuse_aggregates == Reuse::On).to_owned()
+            }
+            "statement_timeout" => {
+                values.statement_timeout = duration(name, value)?;
+                show_duration(values.statement_timeout)
+            }
+            "idle_in_transaction_session_timeout" => {
+                values.idle_timeout = duration(name, value)?;
+                show_duration(values.idle_timeout)
+            }
+            "default_transaction_read_only" => {
+                values.read_only = boolean(name, value)?;
+                on_off(values.read_only).to_owned()
+            }
+            "default_transaction_isolation" => {
+                values.isolation = isolation(name, value)?;
+                values.isolation.name().to_owned()
+            }
+            // Silt has one way of doing these. Asking for it by another name is fine.
+            "client_encoding" if ["utf8", "utf-8", "unicode", "sql_ascii"].contains(&lower.trim_matches('\'')) => {
+                "UTF8".into()
+            }
+            "datestyle" if lower.starts_with("iso") => self.get(name)?.to_owned(),
+            // These change no answer here, so any value will do.
+            "application_name"
+            | "client_min_messages"
+            | "extra_float_digits"
+            | "jit"
+            | "lock_timeout"
+            | "row_security"
+            | "search_path"
+            | "silt.source"
+            | "synchronous_commit"
+            | "work_mem" => value.to_owned(),
+            _ if name.contains('.') && !name.starts_with("silt.") && !name.starts_with("datafusion.") => {
+                value.to_owned()
+            }
+            _ if self.get(name)?.eq_ignore_ascii_case(value) => self.get(name)?.to_owned(),
+            _ => return Err(Error::unsupported(format!("parameter \"{name}\" can only be \"{}\"", self.get(name)?))),
+        };
+        Arc::make_mut(&mut query.variables).insert(name.to_owned(), shown);
+        Ok(Arc::new(values))
+    }
+
+    /// Tells the client what differs from what it was last told.
+    pub fn report(&self, told: Option<&Self>, replies: &mut Replies) {
+        for name in REPORTED {
+            let [now, before] = [Some(self), told].map(|values| values?.all().get(&name.to_lowercase()));
+            if let Some(value) = now.filter(|_| now != before) {
+                replies.setting(name, value);
+            }
+        }
+    }
+}
+
+/// The heading under which `SHOW` gives it.
+pub(super) fn heading(name: &str) -> &str {
+    REPORTED.iter().find(|reported| reported.eq_ignore_ascii_case(name)).unwrap_or(&name)
+}
+
+pub(super) fn boolean(name: &str, value: &str) -> Result<bool> {
+    match &*value.to_lowercase() {
+        "on" | "true" | "yes" | "1" => Ok(true),
+        "off" | "false" | "no" | "0" => Ok(false),
+        _ => Err(invalid(name, value)),
+    }
+}
+
+pub(super) fn isolation(name: &str, value: &str) -> Result<Isolation> {
+    let level = Isolation::NAMED.iter().find(|(level, _)| level.eq_ignore_ascii_case(value));
+    level.map(|&(_, level)| level).ok_or_else(|| invalid(name, value))
+}
+
+/// A bare number is hours east of Greenwich. But `+05:30` and `GMT+5:30` are POSIX's notation, and count west.
+fn time_zone(value: &str) -> Result<TimeZone> {
+    let offset = value.trim_start_matches("GMT").trim_start_matches("UTC");
+    let (hours, minutes) = offset.split_once(':').unwrap_or((offset, "0"));
+    let (Ok(hours), Ok(minutes)) = (hours.parse::<i8>(), minutes.parse::<u8>()) else { return TimeZone::parse(value) };
+    let is_east = offset.starts_with('-') != value.parse::<i8>().is_ok();
+    TimeZone::parse(&format!("{}{:02}:{minutes:02}", if is_east { '+' } else { '-' }, hours.unsigned_abs()))
+}
+
+const UNITS_MS: [(&str, u32); 5] = [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1_000), ("ms", 1)];
+
+/// Milliseconds, unless it has a unit. Zero means none.
+fn duration(name: &str, value: &str) -> Result<Option<Duration>> {
+    let (number, unit) = value.split_at(value.find(char::is_alphabetic).unwrap_or(value.len()));
+    let unit = UNITS_MS.iter().find(|(known, _)| *known == unit).map(|&(_, ms)| ms).or(unit.is_empty().then_some(1));
+    let ms = number.trim().parse::<f64>().ok().zip(unit).map(|(number, unit)| (number * f64::from(unit)).ceil());
+    let ms = ms.filter(|ms| (0.0..=f64::from(i32::MAX)).contains(ms)).ok_or_else(|| invalid(name, value))?;
+    Ok((ms > 0.0).then(|| Duration::from_millis(ms as u64)))
+}
+
+fn show_duration(duration: Option<Duration>) -> String {
+    let ms = duration.unwrap_or_default().as_millis() as u32;
+    let unit = UNITS_MS.iter().find(|&&(_, unit)| ms > 0 && ms.is_multiple_of(unit));
+    unit.map_or("0".to_owned(), |(name, unit)| format!("{}{name}", ms / unit))
+}
+
+pub(super) fn invalid(name: &str, value: &str) -> Error {
+    Error::invalid(SqlState::INVALID_PARAMETER, format!("invalid value for parameter \"{name}\": \"{value}\""))
+}
+
+fn unrecognized(name: &str) -> Error {
+    Error::invalid(SqlState::UNDEFINED_OBJECT, format!("unrecognized configuration parameter \"{name}\""))
+}

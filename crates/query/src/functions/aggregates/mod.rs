@@ -1,7 +1,0 @@
-//! Aggregate and window functions that replace DataFusion's, whose answers differ from PostgreSQL's.
-
-pub(super) mod buckets;
-pub(crate) mod collected;
-mod moments;
-pub(super) mod offsets;
-pub(super) mod statistics;

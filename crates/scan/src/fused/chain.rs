@@ -1,0 +1,357 @@
+//! A scan, and the filters, projections and joins above it, read as a list of steps over stored columns.
+//!
+//! Projections vanish: each is substituted into whatever uses it.
+
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
+use datafusion::common::tree_node::TreeNode;
+use datafusion::common::{JoinSide, JoinType, Result};
+use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::MemoryConsumer;
+use datafusion::physical_expr::expressions::{CastExpr, Column, LambdaExpr};
+use datafusion::physical_expr::split_conjunction;
+use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::joins::{HashJoinExec, PartitionMode};
+use datafusion::physical_plan::projection::ProjectionExec;
+use futures::future::try_join_all;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use itertools::Itertools;
+use silt_core::{Class, ColumnType};
+use silt_host::Flight;
+use silt_part::{Vector, arrow_type};
+use silt_sql::error::{from_datafusion, to_datafusion};
+
+use super::formula::{Formula, Frame, Input, substitute, truths};
+use super::lookup::SmallTable;
+use super::mask::Mask;
+use super::sieve::Sieve;
+use super::{Expr, Plan};
+use crate::leaf::YieldExec;
+use crate::leaf::{Block, ScanExec};
+
+/// A frame's arrays stay in the processor's cache from one step to the next.
+const FRAME_ROWS: usize = 8192;
+/// Substituting can double an expression at each projection.
+const MOST_EXPRESSION_NODES: usize = 2000;
+
+pub struct Chain {
+    scan: Plan,
+    /// Every expression of the chain numbers its columns by this list.
+    stored: Vec<Input>,
+    steps: Vec<Step>,
+    pub outputs: Vec<Expr>,
+}
+
+enum Step {
+    Filter {
+        conjunct: Expr,
+        predicate: Formula,
+        sieve: Option<Sieve>,
+    },
+    /// An inner join on the whole primary key of `table`, so that a row has at most one match.
+    Join {
+        key: Input,
+        table: Arc<Chain>,
+        table_key: Input,
+    },
+}
+
+/// A step, as its plan put it.
+#[derive(Clone, Copy)]
+pub enum Clause<'a> {
+    Filter(&'a Expr),
+    /// On this key.
+    Join(Input),
+}
+
+impl Chain {
+    pub fn read(plan: &Plan) -> Option<Self> {
+        if let Some(scan) = plan.downcast_ref::<ScanExec>() {
+            let columns = scan.spec().columns.iter().enumerate();
+            let stored = columns.clone().map(|(vector, column)| Input { vector, table: 0, ty: column.ty }).collect();
+            let outputs = columns.map(|(index, column)| Arc::new(Column::new(&column.name, index)) as Expr).collect();
+            return Some(Self { scan: plan.clone(), stored, steps: Vec::new(), outputs });
+        } else if plan.fetch().is_some() {
+            return None;
+        } else if let Some(join) = plan.downcast_ref::<HashJoinExec>() {
+            return Self::read(join.right())?.join(join);
+        }
+        let input = || Self::read(plan.children()[0]);
+        if let Some(filter) = plan.downcast_ref::<FilterExec>() {
+            let mut chain = input()?;
+            chain.filter(&chain.resolve(filter.predicate())?)?;
+            Some(chain.project(filter.projection().as_deref()))
+        } else if let Some(projection) = plan.downcast_ref::<ProjectionExec>() {
+            let chain = input()?;
+            let outputs = projection.expr().iter().map(|column| chain.resolve(&column.expr)).collect::<Option<_>>()?;
+            Some(Self { outputs, ..chain })
+        } else {
+            plan.is::<YieldExec>().then(input)?
+        }
+    }
+
+    pub fn has_steps(&self) -> bool {
+        !self.steps.is_empty()
+    }
+
+    /// Restates an expression over the chain's outputs as one over stored columns.
+    ///
+    /// It may then be evaluated more or less often than the plan says, so it must not be volatile.
+    pub fn resolve(&self, expr: &Expr) -> Option<Expr> {
+        let (resolved, mut nodes) = (substitute(expr, |column| self.outputs[column.index()].clone())?, 0);
+        let is_unfit = |node: &Expr| {
+            nodes += 1;
+            Ok(nodes > MOST_EXPRESSION_NODES || node.is_volatile_node() || node.is::<LambdaExpr>())
+        };
+        (!resolved.exists(is_unfit).ok()?).then_some(resolved)
+    }
+
+    pub fn formula(&self, resolved: &[Expr]) -> Option<Formula> {
+        Formula::new(resolved, &self.stored)
+    }
+
+    /// The stored column that a resolved expression is, if it is one of integers, perhaps cast to wider ones.
+    pub fn integers(&self, resolved: &Expr) -> Option<Input> {
+        let Some(cast) = resolved.downcast_ref::<CastExpr>() else {
+            let input = self.stored[resolved.downcast_ref::<Column>()?.index()];
+            return (input.ty.class() == Class::Int).then_some(input);
+        };
+        let is_widened = |input: &Input| {
+            let (from, to) = (arrow_type(input.ty), cast.cast_type());
+            from.is_signed_integer() && to.is_signed_integer() && from.primitive_width() <= to.primitive_width()
+        };
+        self.integers(cast.expr()).filter(|_| cast.expr().is::<Column>()).filter(is_widened)
+    }
+
+    fn filter(&mut self, resolved: &Expr) -> Option<()> {
+        for conjunct in split_conjunction(resolved) {
+            let predicate = self.formula(std::slice::from_ref(conjunct))?;
+            let sieve = Sieve::read(conjunct, &predicate);
+            self.steps.push(Step::Filter { conjunct: conjunct.clone(), predicate, sieve });
+        }
+        Some(())
+    }
+
+    fn project(mut self, columns: Option<&[usize]>) -> Self {
+        if let Some(columns) = columns {
+            self.outputs = columns.iter().map(|&column| self.outputs[column].clone()).collect();
+        }
+        self
+    }
+
+    fn join(mut self, join: &HashJoinExec) -> Option<Self> {
+        let is_plain = *join.join_type() == JoinType::Inner && *join.partition_mode() == PartitionMode::CollectLeft;
+        let [(table_key, key)] = join.on() else { return None };
+        let gathered = join.left().downcast_ref::<CoalescePartitionsExec>().filter(|_| join.left().fetch().is_none());
+        let table = Self::read(gathered.map_or(join.left(), CoalescePartitionsExec::input))?;
+        let (table_key, key) = (table.integers(&table.resolve(table_key)?)?, self.integers(&self.resolve(key)?)?);
+        let spec = table.scan().spec();
+        if !is_plain || table.joins().next().is_some() || spec.key != [spec.columns[table_key.vector].id] {
+            return None;
+        }
+
+        let (first, number) = (self.stored.len(), self.joins().count() + 1);
+        let shift = |column: &Column| Arc::new(Column::new(column.name(), first + column.index())) as Expr;
+        let left: Vec<_> = table.outputs.iter().map(|output| substitute(output, shift)).collect::<Option<_>>()?;
+        self.stored.extend(table.stored.iter().map(|it| Input { vector: first + it.vector, table: number, ..*it }));
+        self.steps.push(Step::Join { key, table: Arc::new(table), table_key });
+        let right = std::mem::take(&mut self.outputs);
+        if let Some(filter) = join.filter() {
+            let side = |side| if side == JoinSide::Left { &left } else { &right };
+            self.outputs =
+                filter.column_indices().iter().map(|column| side(column.side)[column.index].clone()).collect();
+            self.filter(&self.resolve(filter.expression())?)?;
+        }
+        self.outputs = [left, right].concat();
+        Some(self.project(join.projection.as_deref()))
+    }
+
+    pub fn clauses(&self) -> impl Iterator<Item = Clause<'_>> {
+        self.steps.iter().map(|step| match step {
+            Step::Filter { conjunct, .. } => Clause::Filter(conjunct),
+            Step::Join { key, .. } => Clause::Join(*key),
+        })
+    }
+
+    /// Of the stored columns.
+    pub fn schema(&self) -> SchemaRef {
+        Arc::new(Schema::new(self.stored.iter().map(|it| Field::new("", arrow_type(it.ty), true)).collect_vec()))
+    }
+
+    /// Some of the steps, with all of the joins or none, for blocks that have other columns than the scan's. `place` says
+    /// where each stored column that they use is now: the joined tables' still come last.
+    pub fn restated(
+        &self,
+        columns: &[ColumnType],
+        place: impl Fn(usize) -> usize,
+        is_wanted: impl Fn(usize) -> bool,
+    ) -> Option<Self> {
+        let own = columns.iter().map(|&ty| Input { vector: 0, table: 0, ty });
+        let stored = own.chain(self.stored.iter().copied().filter(|input| input.table > 0));
+        let stored = stored.enumerate().map(|(vector, input)| Input { vector, ..input }).collect();
+        let mut chain = Self { scan: self.scan.clone(), stored, steps: Vec::new(), outputs: Vec::new() };
+        for (_, step) in self.steps.iter().enumerate().filter(|&(index, _)| is_wanted(index)) {
+            match step {
+                Step::Filter { conjunct, .. } => {
+                    chain.filter(&substitute(conjunct, |it| Arc::new(Column::new(it.name(), place(it.index()))))?)?;
+                }
+                &Step::Join { key, ref table, table_key } => {
+                    chain.steps.push(Step::Join {
+                        key: chain.stored[place(key.vector)],
+                        table: table.clone(),
+                        table_key,
+                    });
+                }
+            }
+        }
+        Some(chain)
+    }
+
+    pub fn scan(&self) -> &ScanExec {
+        self.scan.downcast_ref().expect("a chain starts at a scan")
+    }
+
+    fn joins(&self) -> impl Iterator<Item = (&Arc<Self>, Input)> {
+        self.steps.iter().filter_map(|step| match step {
+            Step::Join { table, table_key, .. } => Some((table, *table_key)),
+            Step::Filter { .. } => None,
+        })
+    }
+
+    pub fn start(self, context: &TaskContext) -> Running {
+        let load = |(table, key): (&Arc<Self>, Input)| {
+            let partitions = 0..table.scan().spec().partitions;
+            let (table, columns) = (table.clone(), table.stored.clone());
+            let blocks = partitions.map(|partition| table.scan().blocks(partition)).collect_vec();
+            let blocks = futures::stream::select_all(blocks).map_err(to_datafusion);
+            let sifter = Sifter { chain: table, tables: Arc::new([]) };
+            let blocks = blocks.map_ok(move |block| sifter.sift(block));
+            SmallTable::load(
+                blocks.boxed(),
+                columns,
+                key,
+                MemoryConsumer::new("SmallTable").register(context.memory_pool()),
+            )
+        };
+        let tables = try_join_all(self.joins().map(load).collect_vec()).map_ok(Arc::from).map_err(from_datafusion);
+        Running { tables: Flight::new(tables), chain: Arc::new(self) }
+    }
+}
+
+/// A chain, and the small tables that its partitions share.
+pub struct Running {
+    chain: Arc<Chain>,
+    tables: Flight<Arc<[SmallTable]>>,
+}
+
+impl Running {
+    pub fn chain(&self) -> &Arc<Chain> {
+        &self.chain
+    }
+
+    /// Waits for the small tables.
+    pub fn sifter(&self) -> impl Future<Output = Result<Sifter>> + use<> {
+        let chain = self.chain.clone();
+        self.tables.clone().wait().map_ok(|tables| Sifter { chain, tables }).map_err(to_datafusion)
+    }
+
+    pub fn blocks(&self, partition: usize) -> BoxStream<'static, Result<Sifted>> {
+        let (chain, sifter) = (self.chain.clone(), self.sifter());
+        let blocks = async move {
+            let mut blocks = Box::pin(chain.scan().blocks(partition).map_err(to_datafusion).peekable());
+            // Either may have to wait for the delta or the store.
+            let sifter = futures::join!(sifter, async { blocks.as_mut().peek().await.is_some() }).0?;
+            Ok(blocks.map_ok(move |block| sifter.sift(block)))
+        };
+        blocks.try_flatten_stream().boxed()
+    }
+}
+
+/// A chain that is ready for blocks. Cheap to clone.
+#[derive(Clone)]
+pub struct Sifter {
+    chain: Arc<Chain>,
+    tables: Arc<[SmallTable]>,
+}
+
+impl Sifter {
+    pub fn chain(&self) -> &Chain {
+        &self.chain
+    }
+
+    /// For a [restated](Chain::restated) chain, with the same small tables.
+    pub fn with_chain(&self, chain: Chain) -> Self {
+        let tables = if chain.joins().next().is_some() { self.tables.clone() } else { Arc::new([]) };
+        Self { chain: Arc::new(chain), tables }
+    }
+
+    /// Takes the rows of `block.live`, whatever they are.
+    pub fn sift(&self, block: Block) -> Sifted {
+        let mut mask = Mask::new(block.id.rows as usize, block.live.as_ref());
+        let mut is_left = vec![true; self.chain.steps.len()];
+        let sieves = self.chain.steps.iter().zip(&mut is_left).filter_map(|(step, is_left)| match step {
+            Step::Filter { predicate, sieve: Some(sieve), .. } => Some((predicate, sieve, is_left)),
+            _ => None,
+        });
+        for (predicate, sieve, is_left) in sieves.sorted_by_key(|(_, sieve, _)| sieve.cost(&block.vectors)) {
+            *is_left = mask.count() > 0 && !sieve.sift(predicate, &block.vectors, &mut mask);
+        }
+        let joined = self.tables.iter().flat_map(|table| table.vectors.iter().cloned());
+        Sifted { vectors: block.vectors.into_iter().chain(joined).collect(), mask, is_left, sifter: self.clone() }
+    }
+}
+
+/// A block after those filters that could work on its codes.
+pub struct Sifted {
+    pub vectors: Arc<[Arc<Vector>]>,
+    pub mask: Mask,
+    /// For each step, whether it is still to do.
+    is_left: Vec<bool>,
+    sifter: Sifter,
+}
+
+impl Sifted {
+    /// No more rows than this can pass.
+    pub fn count(&self) -> usize {
+        self.mask.count()
+    }
+
+    /// Those of them that also pass this, if their codes can tell.
+    pub fn passing(&self, predicate: &Formula, sieve: &Sieve) -> Option<Mask> {
+        let mut mask = self.mask.clone();
+        sieve.sift(predicate, &self.vectors, &mut mask).then_some(mask)
+    }
+
+    /// The rows that pass every step. No frame is empty.
+    pub fn frames(mut self) -> impl Iterator<Item = Result<Frame>> {
+        std::iter::from_fn(move || self.next_frame(FRAME_ROWS, &mut Vec::new()).transpose())
+    }
+
+    /// The next of them, made in the memory of `spare`. That of the last frame is still in the processor's cache.
+    pub fn next_frame(&mut self, about_rows: usize, spare: &mut Vec<u32>) -> Result<Option<Frame>> {
+        while self.mask.take_rows(about_rows, spare) {
+            let frame = self.finish(Frame { vectors: self.vectors.clone(), rows: vec![std::mem::take(spare)] })?;
+            if frame.len() > 0 {
+                return Ok(Some(frame));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The steps that are left run in the plan's order, so that `a <> 0 AND 1 / a > 0` never divides by zero.
+    fn finish(&self, mut frame: Frame) -> Result<Frame> {
+        for (step, _) in self.sifter.chain.steps.iter().zip(&self.is_left).filter(|(_, is_left)| **is_left) {
+            match step {
+                _ if frame.len() == 0 => break,
+                Step::Filter { predicate, .. } => {
+                    frame = frame.pick(&truths(&predicate.evaluate(&frame)?[0]).set_indices_u32().collect_vec());
+                }
+                Step::Join { key, .. } => frame = self.sifter.tables[frame.rows.len() - 1].join(frame, *key),
+            }
+        }
+        Ok(frame)
+    }
+}

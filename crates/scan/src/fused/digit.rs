@@ -1,0 +1,265 @@
+//! The columns that a grouping's keys use, and how each one's codes become a digit of a row's slot.
+//!
+//! Rows that are alike in those columns are in the same group, whatever the keys compute. A digit means the same in
+//! every block, though their codes do not, and zero is always null:
+//!
+//! ```text
+//! integers    a range of values, wider than the block's     offset + a constant
+//! times       a range of hours, if the key is the hour      by runs where they are sorted, and else by division
+//! text        the words seen so far                         a table from the block's codes
+//! ```
+
+use std::sync::{Arc, OnceLock};
+
+use datafusion::arrow::array::{ArrayRef, UInt32Array};
+use datafusion::arrow::compute::take;
+use datafusion::common::{Result, ScalarValue};
+use datafusion::physical_expr::ScalarFunctionExpr;
+use datafusion::physical_expr::expressions::{CastExpr, Column, Literal};
+use hashbrown::HashMap;
+use silt_core::{ColumnType, Datum};
+use silt_part::vector::{Code, Values};
+use silt_part::{Vector, arrow_type, with_codes};
+use silt_sql::error::to_datafusion;
+use silt_sql::functions::bitmaps::{BITMAP_WORD, WORD_BITS};
+use silt_sql::types::TimeZone;
+
+use super::Expr;
+use super::formula::{Frame, Input, code_at, integers};
+use super::term::array_of;
+
+const MICROS_A_DAY: i64 = 86_400_000_000;
+
+/// A column that the keys use.
+#[derive(Clone, Copy)]
+pub struct Source {
+    pub column: Input,
+    /// The keys cannot tell apart two values that lie between the same multiples of this.
+    pub step: i64,
+}
+
+/// Whether the key numbers the words of a column's bitmap.
+pub fn is_bitmap_word(key: &Expr) -> bool {
+    key.downcast_ref::<ScalarFunctionExpr>().is_some_and(|it| *it.fun() == **BITMAP_WORD && it.args()[0].is::<Column>())
+}
+
+/// For a key that truncates its column. An instant has a step only in UTC, where its days begin at multiples of one.
+pub fn step_of(key: &Expr, ty: ColumnType) -> Option<i64> {
+    if is_bitmap_word(key) {
+        return Some(WORD_BITS);
+    } else if !matches!(ty, ColumnType::Timestamp | ColumnType::TimestampTz) {
+        return None;
+    } else if let Some(cast) = key.downcast_ref::<CastExpr>() {
+        let is_date = *cast.cast_type() == arrow_type(ColumnType::Date) && cast.expr().is::<Column>();
+        return is_date.then_some(MICROS_A_DAY);
+    }
+    let call = key.downcast_ref::<ScalarFunctionExpr>().filter(|call| call.name().starts_with("date_trunc("))?;
+    if ty == ColumnType::TimestampTz && !TimeZone::of_session(call.config_options()).ok()?.is_utc() {
+        return None;
+    }
+    let [unit, time] = call.args() else { return None };
+    let unit = unit.downcast_ref::<Literal>().filter(|_| time.is::<Column>()).map(Literal::value);
+    match &*unit.and_then(ScalarValue::try_as_str)??.to_ascii_lowercase() {
+        "second" => Some(1_000_000),
+        "minute" => Some(60_000_000),
+        "hour" => Some(3_600_000_000),
+        "day" | "week" | "month" | "quarter" | "year" => Some(MICROS_A_DAY),
+        _ => None,
+    }
+}
+
+impl Source {
+    /// The first and last multiples of the step that the vector's values fall in.
+    fn span(&self, vector: &Vector) -> Option<(i64, i64)> {
+        let Values::Ints { min, max, .. } = *vector.values() else { return None };
+        // Before 1970, not every function rounds a time down.
+        let is_early = min < 0 && matches!(self.column.ty, ColumnType::Timestamp | ColumnType::TimestampTz);
+        (self.step == 1 || !is_early).then(|| (min.div_euclid(self.step), max.div_euclid(self.step)))
+    }
+}
+
+pub struct Digit {
+    source: Source,
+    /// How many values it can take, null among them.
+    pub radix: u32,
+    meaning: Meaning,
+}
+
+enum Meaning {
+    /// One is this many steps.
+    Ints { first: i64 },
+    Words {
+        digits: HashMap<Box<[u8]>, u32>,
+        /// The vector that was last admitted, and the digit of each of its codes.
+        latest: Option<(Arc<Vector>, Vec<u32>)>,
+        /// Each digit's word, once they are asked for.
+        words: OnceLock<silt_core::Result<ArrayRef>>,
+    },
+}
+
+impl Digit {
+    /// One for this vector, with some room to spare, since the next will be a little different.
+    pub fn new(source: Source, vector: &Vector) -> Option<Self> {
+        match vector.values() {
+            Values::Dictionary { words, .. } => Self::of_words(source, words.len() + words.len() / 8 + 1),
+            _ => source.span(vector).and_then(|(low, high)| Self::of_ints(source, low, high, 64)),
+        }
+    }
+
+    /// One that has room for all that this one has, and for the vector. Growing by half keeps that rare.
+    pub fn grown(&self, vector: &Vector) -> Option<Self> {
+        let room = self.radix as usize - 1;
+        match (&self.meaning, vector.values()) {
+            (Meaning::Words { digits, .. }, Values::Dictionary { words, .. }) => {
+                let unknown = words.iter().filter(|word| !digits.contains_key(*word)).count();
+                let is_enough = digits.len() + unknown <= room;
+                Self::of_words(self.source, if is_enough { room } else { (digits.len() + unknown) * 3 / 2 })
+            }
+            (&Meaning::Ints { first }, _) => {
+                let ((low, high), last) = (self.source.span(vector)?, first + (room as i64 - 1));
+                let share = if first <= low && high <= last { u64::MAX } else { 4 };
+                Self::of_ints(self.source, low.min(first), high.max(last), share)
+            }
+            _ => None,
+        }
+    }
+
+    fn of_words(source: Source, room: usize) -> Option<Self> {
+        let meaning = Meaning::Words { digits: HashMap::new(), latest: None, words: OnceLock::new() };
+        Some(Self { source, radix: u32::try_from(room + 1).ok()?, meaning })
+    }
+
+    /// It has one `share` of the range to spare, at each end.
+    fn of_ints(source: Source, low: i64, high: i64, share: u64) -> Option<Self> {
+        let spare = high.abs_diff(low).saturating_add(2) / share;
+        let (first, last) = (low.saturating_sub_unsigned(spare), high.saturating_add_unsigned(spare));
+        let radix = u32::try_from(last.abs_diff(first)).ok()?.checked_add(2)?;
+        Some(Self { source, radix, meaning: Meaning::Ints { first } })
+    }
+
+    /// Gets ready for this block, if every value in it has a digit or can be given one.
+    pub fn admit(&mut self, vectors: &[Arc<Vector>]) -> bool {
+        let (vector, room) = (&vectors[self.source.column.vector], self.radix - 1);
+        match (&mut self.meaning, vector.values()) {
+            (Meaning::Words { latest: Some((latest, _)), .. }, _) if Arc::ptr_eq(latest, vector) => true,
+            (Meaning::Words { digits, latest, .. }, Values::Dictionary { words, .. }) => {
+                let digit = |word: &[u8]| match (digits.get(word), digits.len() as u32) {
+                    (Some(&digit), _) => Some(digit),
+                    (None, known) if known < room => Some(*digits.entry(word.into()).or_insert(known + 1)),
+                    (None, _) => None,
+                };
+                *latest = words.iter().map(digit).collect::<Option<_>>().map(|recoded| (vector.clone(), recoded));
+                latest.is_some()
+            }
+            (&mut Meaning::Ints { first }, _) => {
+                self.source.span(vector).is_some_and(|(low, high)| first <= low && high.abs_diff(first) < room.into())
+            }
+            _ => false,
+        }
+    }
+
+    /// Its value, if that is sure to be the same in all the frame's rows.
+    pub fn constant(&self, frame: &Frame) -> Option<u32> {
+        let (vector, rows) = frame.column(self.source.column);
+        match &self.meaning {
+            _ if vector.nulls().is_some() => None,
+            Meaning::Words { latest, .. } => latest.as_ref().filter(|it| it.1.len() == 1).map(|it| it.1[0]),
+            &Meaning::Ints { first } => {
+                let (mut low, mut high, offsets) = integers(vector);
+                if self.is_in_order(vector) {
+                    [low, high] =
+                        [0, rows.len() - 1].map(|at| low.wrapping_add_unsigned(offsets.get(rows[at] as usize)));
+                }
+                let [low, high] = [low, high].map(|value| value.div_euclid(self.source.step));
+                (low == high).then(|| low.abs_diff(first) as u32 + 1)
+            }
+        }
+    }
+
+    /// A frame's own rows rise. Those that they are joined to do not.
+    fn is_in_order(&self, vector: &Vector) -> bool {
+        self.source.column.table == 0 && vector.is_sorted()
+    }
+
+    /// Adds its value in each row, times `place`, to that row's slot. The frame's block must have been admitted.
+    pub fn add_to(&self, slots: &mut [u32], place: u32, frame: &Frame) {
+        let (vector, rows) = frame.column(self.source.column);
+        match (&self.meaning, vector.values()) {
+            (Meaning::Words { latest: Some((_, recoded)), .. }, Values::Dictionary { codes, .. }) => {
+                with_codes!(codes, codes => add(slots, place, vector, rows, |row| recoded[code_at(codes, row) as usize]));
+            }
+            (&Meaning::Ints { first }, &Values::Ints { min, max, ref offsets }) => {
+                let lowest = min.div_euclid(self.source.step).abs_diff(first) as u32 + 1;
+                let (step, start) = (self.source.step as u64, min.rem_euclid(self.source.step) as u64);
+                let has_runs = max.abs_diff(min) / step < rows.len() as u64 / 32 && vector.nulls().is_none();
+                with_codes!(offsets, offsets => {
+                    let divided = |row: u32| lowest + ((start + offsets[row as usize].wide()) / step) as u32;
+                    if has_runs && self.is_in_order(vector) {
+                        add_runs(slots, place, rows, divided);
+                    } else if step.is_power_of_two() {
+                        let shift = step.trailing_zeros();
+                        add(slots, place, vector, rows, |row| lowest + ((start + code_at(offsets, row)) >> shift) as u32);
+                    } else {
+                        add(slots, place, vector, rows, divided);
+                    }
+                });
+            }
+            _ => unreachable!("the block was admitted"),
+        }
+    }
+
+    /// For each of these digits, a value of the column that has it. No block may be admitted after this.
+    pub fn values(&self, digits: Vec<u32>) -> Result<ArrayRef> {
+        let Source { column, step } = self.source;
+        match &self.meaning {
+            Meaning::Ints { first } => {
+                let values = digits.iter().map(|&digit| first.wrapping_add(i64::from(digit) - 1).wrapping_mul(step));
+                let valid = digits.contains(&0).then(|| digits.iter().map(|&digit| digit > 0).collect());
+                array_of(&arrow_type(column.ty), values.collect(), valid)
+            }
+            Meaning::Words { digits: known, words, .. } => {
+                let words = words.get_or_init(|| {
+                    let mut words = vec![Datum::Null; known.len() + 1];
+                    // A null row's word may be empty, which no UUID is.
+                    let known = known.iter().filter(|(word, _)| column.ty != ColumnType::Uuid || !word.is_empty());
+                    known.for_each(|(word, &digit)| words[digit as usize] = Datum::Bytes(word));
+                    Vector::arrow_of(column.ty, words.into_iter())
+                });
+                Ok(take(
+                    words.as_ref().map_err(|error| to_datafusion(error.clone()))?,
+                    &UInt32Array::from(digits),
+                    None,
+                )?)
+            }
+        }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        let Meaning::Words { digits, latest: Some((vector, _)), .. } = &self.meaning else { return 0 };
+        // Its words are taken to be as long as the latest.
+        let Values::Dictionary { words, .. } = vector.values() else { return 0 };
+        digits.allocation_size() + words.size_bytes() / words.len() * digits.len()
+    }
+}
+
+#[inline(always)]
+fn add(slots: &mut [u32], place: u32, vector: &Vector, rows: &[u32], digit: impl Fn(u32) -> u32) {
+    let slots = slots.iter_mut().zip(rows);
+    match vector.nulls() {
+        None => slots.for_each(|(slot, &row)| *slot += place * digit(row)),
+        Some(nulls) => slots.for_each(|(slot, &row)| {
+            *slot += place * digit(row) * u32::from(nulls.is_valid(row as usize));
+        }),
+    }
+}
+
+/// For digits that never fall. Most of the column is not even read.
+fn add_runs(slots: &mut [u32], place: u32, rows: &[u32], digit: impl Fn(u32) -> u32) {
+    let mut start = 0;
+    while let Some(&row) = rows.get(start) {
+        let value = digit(row);
+        let end = start + rows[start..].partition_point(|&row| digit(row) == value);
+        slots[start..end].iter_mut().for_each(|slot| *slot += place * value);
+        start = end;
+    }
+}

@@ -1,0 +1,176 @@
+//! A partial aggregate: in a [`Table`] while that is possible and pays, and otherwise [`Hashed`].
+//!
+//! A slot costs something even if no row reaches it, so slots are bought with rows. A million players get an array
+//! once some tens of thousands of rows have been hashed, and keys that keep outgrowing their table end up hashed.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::Result;
+use datafusion::execution::memory_pool::MemoryReservation;
+use datafusion::physical_plan::metrics::Time;
+use futures::stream::BoxStream;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use silt_part::vector::Values;
+
+use super::chain::Sifted;
+use super::digit::{Digit, Source};
+use super::grouping::Grouping;
+use super::hashed::Hashed;
+use super::table::Table;
+use crate::leaf::ARRAY_GROUPS;
+
+/// No table has more slots. With more hashed groups, they are passed on and begun afresh.
+pub const MOST_GROUPS: usize = ARRAY_GROUPS as usize;
+/// Making this many slots, and looking through them at the end, costs about as much as hashing a row.
+const SLOTS_PER_ROW: usize = 16;
+const FREE_SLOTS: usize = 256;
+const FREE_WORDS: usize = 64;
+const BATCH_ROWS: usize = 8192;
+
+/// One partition's groups so far.
+pub struct Groups {
+    grouping: Arc<Grouping>,
+    schema: SchemaRef,
+    table: Option<Table>,
+    hashed: Option<Hashed>,
+    /// The groups of tables that were given up, if they are many and hashing would not make them fewer.
+    done: Vec<RecordBatch>,
+    /// How many rows it has been given, and how many of them have paid for slots.
+    rows: usize,
+    rows_spent: usize,
+    memory: MemoryReservation,
+}
+
+impl Groups {
+    /// `schema` is the keys and then the aggregates' states.
+    pub fn new(grouping: Arc<Grouping>, schema: SchemaRef, memory: MemoryReservation) -> Result<Self> {
+        Ok(Self { grouping, schema, table: None, hashed: None, done: Vec::new(), rows: 0, rows_spent: 0, memory })
+    }
+
+    /// A key may come out more than once.
+    pub fn consume(
+        self,
+        blocks: BoxStream<'static, Result<Sifted>>,
+        time: Time,
+    ) -> impl Stream<Item = Result<RecordBatch>> {
+        let flushes = stream::try_unfold((self, blocks.fuse(), time), async |(mut groups, mut blocks, time)| {
+            groups.memory.free();
+            let batches = loop {
+                let block = blocks.try_next().await?;
+                let _timer = time.timer();
+                let Some(block) = block else { break groups.flush()? };
+                groups.add(block)?;
+                if groups.is_full() {
+                    break groups.flush()?;
+                } else if !groups.done.is_empty() {
+                    break std::mem::take(&mut groups.done);
+                }
+            };
+            let is_over = batches.is_empty() && blocks.is_done();
+            Result::<_>::Ok((!is_over).then(|| (stream::iter(batches).map(Ok), (groups, blocks, time))))
+        });
+        flushes.try_flatten()
+    }
+
+    pub fn add(&mut self, block: Sifted) -> Result<()> {
+        if block.count() == 0 {
+            return Ok(());
+        }
+        self.rows += block.count();
+        // A block's words must each be hashed. Those of a joined table are hashed once, for all blocks.
+        let rows = |source: &Source| if source.column.table == 0 { block.count() } else { self.rows };
+        let is_wordy = |source: &Source| match block.vectors[source.column.vector].values() {
+            Values::Dictionary { words, .. } => words.len() > 2 * rows(source) + FREE_WORDS,
+            _ => false,
+        };
+        if self.grouping.sources.iter().any(is_wordy) {
+            return self.hashed()?.add(block);
+        }
+        if !self.table.as_mut().is_some_and(|table| table.admit(&block)) {
+            let Some(digits) = self.buy_digits(&block) else { return self.hashed()?.add(block) };
+            self.give_up_table()?;
+            let table = self.table.insert(Table::new(self.grouping.clone(), digits, &block)?);
+            assert!(table.admit(&block), "it was made for this block");
+        }
+        self.table.as_mut().expect("it admitted the block").add(block)
+    }
+
+    /// The present ones, grown to take this block too. Or, if those are too dear, some for this block alone.
+    fn buy_digits(&mut self, block: &Sifted) -> Option<Vec<Digit>> {
+        let sources = || self.grouping.sources.iter().map(|source| (*source, &*block.vectors[source.column.vector]));
+        let is_affordable = |digits: &Vec<Digit>| {
+            let slots = Table::slots(digits);
+            slots <= ((self.rows - self.rows_spent) * SLOTS_PER_ROW + FREE_SLOTS).min(MOST_GROUPS)
+                && self.memory.try_resize(self.size_bytes() + slots * 8 * (1 + self.grouping.calls.len())).is_ok()
+        };
+        let grown = |table: &Table| table.digits().zip(sources()).map(|(digit, it)| digit.grown(it.1)).collect();
+        let fresh = || sources().map(|(source, vector)| Digit::new(source, vector)).collect::<Option<_>>();
+        let digits =
+            self.table.as_ref().and_then(grown).filter(is_affordable).or_else(|| fresh().filter(is_affordable))?;
+        self.rows_spent = self.rows.min(self.rows_spent + Table::slots(&digits) / SLOTS_PER_ROW);
+        Some(digits)
+    }
+
+    fn hashed(&mut self) -> Result<&mut Hashed> {
+        let hashed = self.hashed.take().map_or_else(|| Hashed::new(self.grouping.clone(), &self.schema), Ok)?;
+        Ok(self.hashed.insert(hashed))
+    }
+
+    fn table_batches(&mut self) -> Result<Vec<RecordBatch>> {
+        let pieces = self.table.take().map_or(Ok(Vec::new()), |table| table.finish(BATCH_ROWS))?;
+        pieces.into_iter().map(|arrays| Ok(RecordBatch::try_new(self.schema.clone(), arrays)?)).collect()
+    }
+
+    fn give_up_table(&mut self) -> Result<()> {
+        let batches = self.table_batches()?;
+        if self.grouping.is_one_to_one && batches.len() > 1 {
+            self.done.extend(batches);
+            return Ok(());
+        }
+        batches.iter().try_for_each(|batch| self.hashed()?.merge(batch))
+    }
+
+    fn hashed_batch(&mut self) -> Result<RecordBatch> {
+        match self.hashed.take().filter(|hashed| hashed.groups > 0) {
+            Some(hashed) => Ok(RecordBatch::try_new(self.schema.clone(), hashed.finish()?)?),
+            None => Ok(RecordBatch::new_empty(self.schema.clone())),
+        }
+    }
+
+    /// Gives up all its groups, and begins afresh.
+    fn flush(&mut self) -> Result<Vec<RecordBatch>> {
+        if self.grouping.is_one_to_one && self.hashed.is_none() {
+            return Ok([std::mem::take(&mut self.done), self.table_batches()?].concat());
+        }
+        self.give_up_table()?;
+        let hashed = self.hashed_batch()?;
+        Ok(self.done.drain(..).chain(in_batches(hashed)).collect())
+    }
+
+    /// The same, with each key once.
+    pub fn finish(&mut self) -> Result<RecordBatch> {
+        let mut batches = self.flush()?;
+        self.memory.free();
+        if batches.len() == 1 {
+            return Ok(batches.remove(0));
+        }
+        batches.iter().try_for_each(|batch| self.hashed()?.merge(batch))?;
+        self.hashed_batch()
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        let done: usize = self.done.iter().map(RecordBatch::get_array_memory_size).sum();
+        done + self.table.as_ref().map_or(0, Table::size_bytes) + self.hashed.as_ref().map_or(0, Hashed::size_bytes)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.hashed.as_ref().is_some_and(|hashed| hashed.groups > MOST_GROUPS)
+            || self.memory.try_resize(self.size_bytes()).is_err()
+    }
+}
+
+pub fn in_batches(all: RecordBatch) -> impl Iterator<Item = RecordBatch> {
+    (0..all.num_rows()).step_by(BATCH_ROWS).map(move |start| all.slice(start, BATCH_ROWS.min(all.num_rows() - start)))
+}

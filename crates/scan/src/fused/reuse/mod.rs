@@ -1,0 +1,132 @@
+//! Partial aggregates that are kept for each part and corrected by what has changed, so that a query which comes again
+//! costs what changed and not what is stored.
+//!
+//! ```text
+//! blocks that the scan wants ─▶ agenda ─┬▶ summary ± the rows that differ ─▶ filter, join, group ─┬▶ partial states
+//!                                       └▶ the rest are scanned as usual ─────────────────────────┘
+//! ```
+//!
+//! | what | where |
+//! |---|---|
+//! | Which aggregates can be corrected | [`measures`] |
+//! | Which queries share a summary | [`shape`] |
+//! | What a summary is, and how it differs from what is wanted | [`summary`] |
+//! | Making, correcting and reading one | [`recipe`], driven by [`share`] |
+//! | Whether that pays, part by part | [`agenda`], [`cost`] |
+//! | What is remembered, within a bound | [`shelf`] |
+//!
+//! **Nothing here fails a query.** A summary may cover rows that the query would have filtered out, or has since lost,
+//! and an expression may fail on those. So after any such error the part is scanned, and the scan has the last word.
+
+mod agenda;
+mod cost;
+mod measures;
+mod recipe;
+mod shape;
+mod share;
+mod shelf;
+mod summary;
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::Result;
+use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::MemoryReservation;
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, Time};
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryFutureExt};
+use serde::{Deserialize, Serialize};
+use silt_host::Flight;
+use silt_part::BLOCK_ROWS;
+use silt_sql::error::to_datafusion;
+
+use self::agenda::Agenda;
+use self::measures::Measures;
+use self::shape::is_of_scan;
+use self::share::{Counters, Worker};
+pub use self::shelf::Shelf;
+use super::chain::{Chain, Running};
+use super::grouping::Grouping;
+
+/// Scanning fewer rows than this takes about as long as naming a shape.
+const LEAST_ROWS: u64 = 2 * BLOCK_ROWS as u64;
+
+/// The setting `silt.reuse_aggregates`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reuse {
+    Off,
+    #[default]
+    On,
+    /// Whatever it costs. It is for testing with tiny tables.
+    Always,
+}
+
+/// One partial aggregate on one node.
+struct Question {
+    chain: Arc<Chain>,
+    grouping: Arc<Grouping>,
+    measures: Arc<Measures>,
+    time_zone: Option<String>,
+    mode: Reuse,
+    shelf: Arc<Shelf>,
+}
+
+/// What the partitions of a [`super::FusedExec`] share.
+pub struct Reusing {
+    question: Arc<Question>,
+    agenda: Flight<Arc<Agenda>>,
+    counters: Counters,
+}
+
+impl Reusing {
+    /// `None` if the aggregate is not one that could be reused.
+    pub fn start(
+        running: &Running,
+        grouping: &Arc<Grouping>,
+        context: &TaskContext,
+        metrics: &ExecutionPlanMetricsSet,
+    ) -> Option<Self> {
+        let (chain, config, aggregates) = (running.chain(), context.session_config(), &grouping.asked.aggregates);
+        let (mode, spec) = (*config.get_extension::<Reuse>()?, chain.scan().spec());
+        let is_wanted = mode == Reuse::Always || mode == Reuse::On && spec.rows_visited() >= LEAST_ROWS;
+        let mut arguments = aggregates.iter().flat_map(|it| it.arguments.iter().chain(&it.filter));
+        // The keys that filter a scan are those of another table, at this snapshot.
+        let is_whole = !spec.is_lookup() && spec.key_filters.is_empty();
+        if !is_wanted || !is_whole || !arguments.all(|argument| is_of_scan(chain, argument)) {
+            return None;
+        }
+        let question = Arc::new(Question {
+            chain: chain.clone(),
+            grouping: grouping.clone(),
+            measures: Arc::new(Measures::of(aggregates, &chain.scan().schema())?),
+            time_zone: config.options().execution.time_zone.clone(),
+            mode,
+            shelf: config.get_extension()?,
+        });
+        let agenda = {
+            let question = question.clone();
+            chain.scan().survey().map_ok(move |dealt| Arc::new(Agenda::new(&question, &dealt)))
+        };
+        Some(Self { question, agenda: Flight::new(agenda), counters: Counters::register(metrics) })
+    }
+
+    /// One partition's partial states.
+    pub fn groups(
+        &self,
+        partition: usize,
+        running: &Running,
+        schema: SchemaRef,
+        memory: MemoryReservation,
+        time: Time,
+    ) -> BoxStream<'static, Result<RecordBatch>> {
+        let (question, counters) = (self.question.clone(), self.counters.clone());
+        let ready = futures::future::try_join(self.agenda.clone().wait().map_err(to_datafusion), running.sifter());
+        let work = move |(agenda, sifter)| {
+            Arc::new(Worker { question, agenda, sifter, schema, memory, time, counters }).run(partition)
+        };
+        ready.map_ok(work).try_flatten_stream().boxed()
+    }
+}

@@ -1,0 +1,122 @@
+//! What a query is going to read, found out before its operators are chosen.
+//!
+//! Partitions and nodes have a fixed cost that dwarfs a small query, so their number follows the rows. Looking ahead
+//! also asks the delta about all of a query's tables at once.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::datasource::source_as_provider;
+use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan};
+use datafusion::prelude::SessionConfig;
+use futures::future::try_join_all;
+use silt_core::Result;
+use silt_sql::error::from_datafusion;
+use silt_sql::functions::bitmaps::{BITMAP_WORD, WORD_BITS};
+
+use super::spec::ScanSpec;
+use super::table::SiltTable;
+
+/// A partition is a task, and in most plans a hash table and a channel to every other. It should have this many rows.
+const PARTITION_ROWS: u64 = 1 << 19;
+/// Rows that go no further than an aggregate inside the scan cost far less each.
+const SUMMED_PARTITION_ROWS: u64 = 1 << 21;
+/// Each partition passes all its groups on, and merging one costs about as much as summing a tenth of this many rows.
+const ROWS_PER_GROUP: u64 = 512;
+const MOST_PARTITION_ROWS: u64 = 1 << 23;
+const FEW_GROUPS: u64 = 1 << 14;
+/// Up to this many groups are kept in an array, if their keys allow.
+pub const ARRAY_GROUPS: u64 = 1 << 22;
+/// The build side of a join is collected whole, rather than shuffled with the other side, up to this size.
+const COLLECTED_BYTES: usize = 64 << 20;
+
+pub struct Forecast {
+    /// One for each scan of a table of ours.
+    pub scans: Vec<Arc<ScanSpec>>,
+    /// The most groups that any aggregate seems able to make. It is a guess, and only steers.
+    pub groups: u64,
+    /// Whether the rows scanned tell the work. They do not for a cross join, a recursion or a generated series.
+    is_complete: bool,
+}
+
+/// In a session's extensions, it says that scans may be divided among nodes.
+pub(super) struct WillBeDivided;
+
+impl Forecast {
+    pub async fn of(plan: &LogicalPlan) -> Result<Self> {
+        let (mut scans, mut aggregates, mut is_complete) = (Vec::new(), Vec::new(), true);
+        let visited = plan.apply(|node| {
+            match node {
+                LogicalPlan::TableScan(scan) => {
+                    match source_as_provider(&scan.source).ok().and_then(SiltTable::from_provider) {
+                        Some(table) => scans.push((table, &scan.filters)),
+                        None => is_complete = false,
+                    }
+                }
+                LogicalPlan::Aggregate(aggregate) => aggregates.push(aggregate),
+                LogicalPlan::Join(join) if join.on.is_empty() => is_complete = false,
+                LogicalPlan::RecursiveQuery(_) | LogicalPlan::Unnest(_) => is_complete = false,
+                _ => {}
+            }
+            Ok(TreeNodeRecursion::Continue)
+        });
+        visited.map_err(from_datafusion)?;
+        let groups = aggregates.iter().map(|aggregate| groups_of(aggregate, scans.iter().map(|scan| &*scan.0))).max();
+        let scans = try_join_all(scans.iter().map(|(table, filters)| table.foresee(filters))).await?;
+        let rows = scans.iter().map(|scan| scan.rows_visited()).sum();
+        Ok(Self { scans, groups: groups.unwrap_or(0).min(rows), is_complete })
+    }
+
+    /// How many rows are worth a partition.
+    pub fn partition_rows(&self) -> u64 {
+        match &self.scans[..] {
+            [scan] if self.sums_into((scan.rows_visited() / 2).min(ARRAY_GROUPS)) => {
+                (self.groups * ROWS_PER_GROUP).clamp(SUMMED_PARTITION_ROWS, MOST_PARTITION_ROWS)
+            }
+            _ if self.is_summed() => SUMMED_PARTITION_ROWS,
+            _ => PARTITION_ROWS,
+        }
+    }
+
+    /// Whether the rows of at most one big table go into a few groups.
+    pub fn is_summed(&self) -> bool {
+        self.sums_into(FEW_GROUPS)
+    }
+
+    fn sums_into(&self, most_groups: u64) -> bool {
+        let big_tables = self.scans.iter().filter(|scan| scan.is_of_big_table()).count();
+        self.is_complete && (1..=most_groups).contains(&self.groups) && big_tables <= 1
+    }
+
+    /// Sizes the plan for running on this many nodes.
+    pub fn configure(&self, config: &mut SessionConfig, nodes: usize) {
+        let rows: u64 = self.scans.iter().map(|scan| scan.rows_visited()).sum();
+        let options = config.options_mut();
+        options.optimizer.hash_join_single_partition_threshold = COLLECTED_BYTES;
+        if self.is_complete {
+            let worth_having = (rows / nodes as u64).div_ceil(self.partition_rows()) as usize;
+            options.execution.target_partitions = worth_having.clamp(1, options.execution.target_partitions);
+            // Scans deal out their own rows evenly.
+            options.optimizer.enable_round_robin_repartition = false;
+        }
+        if nodes > 1 {
+            // An operator over a single partition assumes that it sees every row, so it could not be run on a share.
+            options.execution.target_partitions = options.execution.target_partitions.max(2);
+            options.optimizer.enable_round_robin_repartition = false;
+            config.set_extension(Arc::new(WillBeDivided));
+        }
+    }
+}
+
+/// Columns are matched by name. An expression, or a column of which nothing is known, is taken to have few values.
+fn groups_of<'a>(aggregate: &Aggregate, tables: impl Iterator<Item = &'a SiltTable> + Clone) -> u64 {
+    let values = |expr: &Expr| {
+        let (column, step) = match expr.clone().unalias() {
+            Expr::ScalarFunction(mut call) if call.func == *BITMAP_WORD => (call.args.pop()?, WORD_BITS as u64),
+            other => (other, 1),
+        };
+        let Expr::Column(column) = column else { return None };
+        tables.clone().filter_map(|table| table.most_values(&column.name, step)).max()
+    };
+    aggregate.group_expr.iter().filter_map(values).fold(1, u64::saturating_mul)
+}

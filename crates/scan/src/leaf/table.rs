@@ -1,0 +1,161 @@
+//! A table at one snapshot, as DataFusion's planner sees it.
+
+use std::any::Any;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::catalog::{Session, TableProvider};
+use datafusion::error::Result as DataFusionResult;
+use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
+use datafusion::physical_plan::ExecutionPlan;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use silt_core::catalog::Table;
+use silt_core::{Result, TableId, Value};
+use silt_sql::error::to_datafusion;
+
+use super::condition::{Condition, Span};
+use super::exec::{ScanExec, arrow_schema_of};
+use super::forecast::WillBeDivided;
+use super::key_filter::KeyFilter;
+use super::spec::{Rows, ScanSpec, Slice};
+use crate::reader::{Found, PartView, ReadSnapshot, Reader};
+
+/// A partition is a task, and in most plans a hash table. It is not worth having for fewer rows than this.
+const MIN_PARTITION_ROWS: u64 = 1 << 17;
+
+#[derive(Clone, Debug)]
+pub struct SiltTable {
+    reader: Reader,
+    snapshot: ReadSnapshot,
+    table: Arc<Table>,
+    schema: SchemaRef,
+    /// The scans that were [foreseen](Self::foresee), so that planning them asks nothing again.
+    foreseen: Arc<Mutex<Vec<Arc<ScanSpec>>>>,
+    /// By the names of their columns.
+    key_filters: Vec<(String, Arc<KeyFilter>)>,
+    expected_rows: Option<u64>,
+}
+
+impl SiltTable {
+    pub fn new(reader: Reader, snapshot: ReadSnapshot, table: Arc<Table>) -> Self {
+        let (schema, foreseen) = (arrow_schema_of(&table.schema.columns), Arc::default());
+        Self { reader, snapshot, table, schema, foreseen, key_filters: Vec::new(), expected_rows: None }
+    }
+
+    /// The table as one scan of a join is to see it.
+    pub fn narrowed(&self, key_filters: Vec<(String, Arc<KeyFilter>)>, expected_rows: u64) -> Self {
+        Self { key_filters, expected_rows: Some(expected_rows), ..self.clone() }
+    }
+
+    pub fn from_provider(provider: Arc<dyn TableProvider>) -> Option<Arc<Self>> {
+        (provider as Arc<dyn Any + Send + Sync>).downcast().ok()
+    }
+
+    pub fn id(&self) -> TableId {
+        self.table.id
+    }
+
+    /// What a scan under these filters has to visit. It has no columns yet, and one partition.
+    pub async fn foresee(&self, filters: &[Expr]) -> Result<Arc<ScanSpec>> {
+        let condition = Condition::from_filters(filters, &self.table.schema);
+        if let Some(known) = self.foreseen.lock().iter().find(|spec| spec.condition == condition) {
+            return Ok(known.clone());
+        }
+        let spec = Arc::new(self.spec(condition).await?);
+        self.foreseen.lock().push(spec.clone());
+        Ok(spec)
+    }
+
+    /// A limit on the number of distinct values in a column, if the catalog gives one. Integers that lie between the
+    /// same multiples of `step` count as one.
+    pub fn most_values(&self, name: &str, step: u64) -> Option<u64> {
+        let column = self.table.schema.column_named(name)?.id;
+        let files = || self.snapshot.catalog().tablets_of(&self.table).flat_map(|tablet| tablet.files.values());
+        let rows = files().map(|file| u64::from(file.rows)).sum();
+        if step == 1 && self.table.schema.key == [column] {
+            return Some(rows);
+        }
+        let stats = files().filter_map(|file| file.columns.iter().find(|stats| stats.id == column));
+        let ints = stats.flat_map(|stats| [&stats.min, &stats.max]).filter_map(|bound| match bound {
+            Value::Int(int) => Some(*int),
+            _ => None,
+        });
+        ints.minmax().into_option().map(|(min, max)| (max.abs_diff(min) / step).saturating_add(1).min(rows))
+    }
+
+    async fn spec(&self, condition: Condition) -> Result<ScanSpec> {
+        let schema = &self.table.schema;
+        let mut spec = ScanSpec {
+            table: self.table.id,
+            table_name: self.table.name.clone(),
+            table_rows: 0,
+            at: self.snapshot.lsn(),
+            columns: Vec::new(),
+            key: schema.key.clone(),
+            condition,
+            key_filters: Vec::new(),
+            expected_rows: None,
+            slices: Vec::new(),
+            parts_pruned: 0,
+            partitions: 1,
+        };
+        if let Some(keys) = spec.condition.keys(schema) {
+            let slice = |Found { part, rows }| Slice { part, rows: Rows::At(rows.iter().map(|row| row.0).collect()) };
+            spec.slices =
+                self.reader.locate(&self.snapshot, &self.table, &keys).await?.into_iter().map(slice).collect();
+            return Ok(spec);
+        }
+        for part in self.reader.describe(&self.snapshot, &self.table, &spec.condition.columns()).await?.parts() {
+            spec.table_rows += u64::from(part.rows());
+            let may_match = spec.condition.may_hold(&|column| Span::of_part(schema.column(column)?, part));
+            match may_match.then_some(part).and_then(PartView::to_part).filter(|part| part.live_rows() > 0) {
+                Some(part) => spec.slices.push(Slice::whole(&Arc::new(part))),
+                None => spec.parts_pruned += 1,
+            }
+        }
+        Ok(spec)
+    }
+}
+
+#[async_trait]
+impl TableProvider for SiltTable {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    fn table_type(&self) -> TableType {
+        TableType::Base
+    }
+
+    fn supports_filters_pushdown(&self, filters: &[&Expr]) -> DataFusionResult<Vec<TableProviderFilterPushDown>> {
+        Ok(vec![TableProviderFilterPushDown::Inexact; filters.len()])
+    }
+
+    /// The limit is ignored: it counts live rows, so it stays above the masks.
+    async fn scan(
+        &self,
+        session: &dyn Session,
+        projection: Option<&Vec<usize>>,
+        filters: &[Expr],
+        _limit: Option<usize>,
+    ) -> DataFusionResult<Arc<dyn ExecutionPlan>> {
+        let mut spec = ScanSpec::clone(&*self.foresee(filters).await.map_err(to_datafusion)?);
+        let columns = &self.table.schema.columns;
+        spec.columns = match projection {
+            Some(indexes) => indexes.iter().map(|&index| columns[index].clone()).collect(),
+            None => columns.clone(),
+        };
+        spec.expected_rows = self.expected_rows;
+        for (name, keys) in &self.key_filters {
+            let Some((index, column)) = spec.columns.iter().find_position(|it| it.name == *name) else { continue };
+            spec.condition = Condition::All(vec![spec.condition, keys.bounds(column.id)]);
+            spec.key_filters.push((index, keys.clone()));
+        }
+        let worth_having = spec.rows_visited().div_ceil(MIN_PARTITION_ROWS) as usize;
+        let fewest = if session.config().get_extension::<WillBeDivided>().is_some() { 2 } else { 1 };
+        spec.partitions = worth_having.min(session.config().target_partitions()).max(fewest);
+        Ok(Arc::new(ScanExec::new(self.reader.clone(), Arc::new(spec), None)))
+    }
+}

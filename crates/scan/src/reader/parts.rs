@@ -1,0 +1,211 @@
+//! The parts of a table at one snapshot: its files from the catalog, its chunks and dead counts from the delta.
+//!
+//! The answer depends only on the table's last write and on its tablets. So queries that agree on those share one
+//! round trip, and a table that has not changed costs none.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use silt_core::catalog::{Bitmap, ColumnStats, File, Table, Tablet};
+use silt_core::{ColumnId, ColumnType, Extent, Lsn, PartId, Result, TableId, TabletId};
+use silt_delta::{ChunkView, DeltaClient, TabletView};
+use silt_host::Flight;
+use silt_host::stall::waiting_for;
+use silt_part::BLOCK_ROWS;
+
+use super::ReadSnapshot;
+
+const MAX_TABLES_REMEMBERED: usize = 8192;
+
+/// One part at one snapshot: its first `rows` rows, less its first `dead` tombstones. It has at least one row.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Part {
+    pub id: PartId,
+    pub tablet: TabletId,
+    pub rows: u32,
+    pub dead: u32,
+    pub(super) origin: Origin,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Origin {
+    File { footer: Extent, checksum: u32, bitmap: Option<Bitmap> },
+    Chunk { columns: Arc<[(ColumnId, ColumnType)]> },
+}
+
+impl Part {
+    /// Nothing, for a file that holds only markers.
+    pub fn of_file(tablet: TabletId, file: &File, dead: u32) -> Option<Self> {
+        let footer = file.footer.clone().filter(|_| file.rows > 0)?;
+        let origin = Origin::File { footer, checksum: file.footer_checksum, bitmap: file.bitmap.clone() };
+        Some(Self { id: PartId::File(file.id), tablet, rows: file.rows, dead, origin })
+    }
+
+    /// A part that has no contents, for tests of routing and pruning.
+    pub fn made_up(job: u64, rows: u32) -> Self {
+        let id = PartId::File(silt_core::FileId { job: silt_core::JobId(job), serial: 0 });
+        Self { id, tablet: TabletId(1), rows, dead: 0, origin: Origin::Chunk { columns: Arc::new([]) } }
+    }
+
+    pub fn live_rows(&self) -> u32 {
+        self.rows.saturating_sub(self.dead)
+    }
+
+    pub fn block_rows(&self, block: u32) -> u32 {
+        (self.rows - block * BLOCK_ROWS).min(BLOCK_ROWS)
+    }
+
+    pub(super) fn bitmap(&self) -> Option<&Bitmap> {
+        match &self.origin {
+            Origin::File { bitmap, .. } => bitmap.as_ref(),
+            Origin::Chunk { .. } => None,
+        }
+    }
+}
+
+/// A part as the planner sees it, before it has decided to read it.
+#[derive(Clone, Copy)]
+pub struct PartView<'a> {
+    tablet: &'a TabletView,
+    kind: Kind<'a>,
+}
+
+#[derive(Clone, Copy)]
+enum Kind<'a> {
+    File(&'a File),
+    Chunk(&'a ChunkView),
+}
+
+impl<'a> PartView<'a> {
+    pub fn id(self) -> PartId {
+        match self.kind {
+            Kind::File(file) => PartId::File(file.id),
+            Kind::Chunk(chunk) => PartId::Chunk(chunk.id),
+        }
+    }
+
+    pub fn rows(self) -> u32 {
+        match self.kind {
+            Kind::File(file) => file.rows,
+            Kind::Chunk(chunk) => chunk.rows,
+        }
+    }
+
+    /// Whether its statistics may also cover rows that came after the snapshot.
+    pub fn is_open(self) -> bool {
+        matches!(self.kind, Kind::Chunk(chunk) if !chunk.sealed)
+    }
+
+    pub fn was_written_with(self, column: ColumnId) -> bool {
+        match self.kind {
+            Kind::File(file) => file.columns.iter().any(|stats| stats.id == column),
+            Kind::Chunk(chunk) => chunk.columns.iter().any(|&(id, _)| id == column),
+        }
+    }
+
+    /// A chunk has them only for the columns that were asked for.
+    pub fn stats(self, column: ColumnId) -> Option<&'a ColumnStats> {
+        let all = match self.kind {
+            Kind::File(file) => &file.columns,
+            Kind::Chunk(chunk) => &chunk.stats,
+        };
+        all.iter().find(|stats| stats.id == column)
+    }
+
+    pub fn to_part(self) -> Option<Part> {
+        let tablet = self.tablet.tablet;
+        match self.kind {
+            Kind::File(file) => Part::of_file(tablet, file, self.tablet.dead_in(file)),
+            Kind::Chunk(chunk) => {
+                let origin = Origin::Chunk { columns: chunk.columns.clone() };
+                Some(Part { id: self.id(), tablet, rows: chunk.rows, dead: chunk.dead, origin })
+            }
+        }
+    }
+}
+
+/// Every part of one table. Cheap to clone.
+#[derive(Clone)]
+pub struct TableView {
+    tablets: Arc<[Arc<Tablet>]>,
+    views: Arc<[TabletView]>,
+}
+
+impl TableView {
+    pub fn parts(&self) -> impl Iterator<Item = PartView<'_>> {
+        self.tablets.iter().zip(self.views.iter()).flat_map(|(tablet, view)| {
+            let files = tablet.files.values().filter(|file| file.rows > 0).map(|file| Kind::File(file));
+            files.chain(view.chunks.iter().map(Kind::Chunk)).map(move |kind| PartView { tablet: view, kind })
+        })
+    }
+}
+
+/// The latest description of each table.
+pub(super) struct Descriptions(Mutex<quick_cache::unsync::Cache<TableId, Description>>);
+
+#[derive(Clone)]
+struct Description {
+    at: Lsn,
+    last_write: Lsn,
+    tablets: Arc<[Arc<Tablet>]>,
+    /// The columns that its chunks have bounds for. The set only grows, so that queries with different filters share.
+    bounded: Arc<[ColumnId]>,
+    views: Flight<Arc<[TabletView]>>,
+}
+
+impl Descriptions {
+    pub fn new() -> Self {
+        Self(Mutex::new(quick_cache::unsync::Cache::new(MAX_TABLES_REMEMBERED)))
+    }
+
+    pub async fn describe(
+        &self,
+        delta: &DeltaClient,
+        snapshot: &ReadSnapshot,
+        table: &Table,
+        bounded: &[ColumnId],
+    ) -> Result<TableView> {
+        let Description { tablets, views, .. } = self.find_or_ask(delta, snapshot, table, bounded);
+        let views = waiting_for(|| format!("the list of parts of table {}", table.name), views.wait()).await?;
+        Ok(TableView { tablets, views })
+    }
+
+    fn find_or_ask(
+        &self,
+        delta: &DeltaClient,
+        snapshot: &ReadSnapshot,
+        table: &Table,
+        bounded: &[ColumnId],
+    ) -> Description {
+        let (at, last_write, catalog) = (snapshot.lsn(), snapshot.last_write(table.id), snapshot.catalog());
+        let mut latest = self.0.lock();
+        let known = latest.get(&table.id);
+        if let Some(known) = known
+            && known.last_write == last_write
+            && known.tablets.iter().map(Arc::as_ptr).eq(catalog.tablets_of(table).map(Arc::as_ptr))
+            && bounded.iter().all(|column| known.bounded.contains(column))
+            && !matches!(known.views.peek(), Some(Err(_)))
+        {
+            return known.clone();
+        }
+        let before = known.into_iter().flat_map(|known| known.bounded.iter());
+        let bounded: Arc<[_]> = before.chain(bounded).copied().sorted().dedup().collect();
+        let views = {
+            let (delta, catalog, table, bounded) =
+                (delta.clone(), snapshot.catalog_for_delta(), table.id, bounded.clone());
+            Flight::new(async move { Ok(delta.describe(&catalog, table, at, &bounded).await?.into()) })
+        };
+        let asked =
+            Description { at, last_write, tablets: catalog.tablets_of(table).cloned().collect(), bounded, views };
+        if known.is_none_or(|known| known.at <= at) {
+            latest.insert(table.id, asked.clone());
+        }
+        asked
+    }
+
+    pub fn forget(&self, table: TableId) {
+        self.0.lock().remove(&table);
+    }
+}

@@ -1,0 +1,7 @@
+//! Aggregate and window functions that replace DataFusion's, whose answers differ from PostgreSQL's.
+
+pub(super) mod buckets;
+pub mod collected;
+mod moments;
+pub(super) mod offsets;
+pub(super) mod statistics;

@@ -1,0 +1,161 @@
+//! Arithmetic that fails rather than wrap, and divides decimals to a useful number of places.
+//!
+//! DataFusion's own operators can check for overflow too, but lose that flag when they are folded as constants or
+//! sent to a worker. A function keeps its name.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{ArrayRef, AsArray, Datum, Decimal128Array, Float64Array};
+use datafusion::arrow::compute::kernels::numeric;
+use datafusion::arrow::datatypes::{DataType, Decimal128Type, Float64Type, i256};
+use datafusion::arrow::error::ArrowError;
+use datafusion::logical_expr::ScalarUDF;
+use datafusion::physical_expr_common::datum::apply;
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+
+use super::{Call, Function, Nulls, Shared};
+use crate::error::from_datafusion;
+use crate::types::convert::plain;
+
+/// The places that a quotient or an average gets, which is what PostgreSQL gives to one of ordinary size.
+pub const QUOTIENT_SCALE: i8 = 16;
+
+pub static CHECKED_ADD: Shared = Shared::new(|| checked("checked_add", numeric::add));
+pub static CHECKED_SUB: Shared = Shared::new(|| checked("checked_sub", numeric::sub));
+pub static CHECKED_MUL: Shared = Shared::new(|| checked("checked_mul", numeric::mul));
+
+pub static FLOAT_DIV: Shared = Shared::new(|| float_division("float_div", numeric::div));
+pub static FLOAT_REM: Shared = Shared::new(|| float_division("float_rem", numeric::rem));
+
+/// Arrow orders a NaN by its sign, which for `Infinity * 0` is negative. PostgreSQL's are all the greatest.
+pub static ONE_NAN: Shared = Shared::new(|| {
+    Function::udf(
+        "one_nan",
+        Nulls::IfAnyArgumentIs,
+        |types| types.first().copied().cloned(),
+        |call| {
+            let floats = call.array_as(0, &DataType::Float64)?;
+            let floats = floats.as_primitive::<Float64Type>();
+            if !floats.values().iter().fold(false, |any, value| any | value.is_nan()) {
+                return call.array(0);
+            }
+            let floats = floats.unary::<_, Float64Type>(|value| if value.is_nan() { f64::NAN } else { value });
+            plain(&(Arc::new(floats) as ArrayRef), call.result_type())
+        },
+    )
+});
+
+/// DataFusion's `nullif` compares the bits of floats, and so tells `-0` from `0`.
+pub static FLOAT_NULLIF: Shared = Shared::new(|| {
+    Function::udf("float_nullif", Nulls::Whenever, same_type, |call| {
+        let (values, others) = (call.array_as(0, &DataType::Float64)?, call.array_as(1, &DataType::Float64)?);
+        let pairs = values.as_primitive::<Float64Type>().iter().zip(others.as_primitive::<Float64Type>());
+        let is_equal = |a: f64, b: f64| a == b || (a.is_nan() && b.is_nan());
+        let kept = pairs.map(|(value, other)| value.filter(|&a| !other.is_some_and(|b| is_equal(a, b))));
+        plain(&(Arc::new(kept.collect::<Float64Array>()) as ArrayRef), call.result_type())
+    })
+});
+
+/// Arrow keeps only four more places than the dividend has, and truncates.
+pub static NUMERIC_DIV: Shared = Shared::new(|| {
+    let returns = |types: &[&DataType]| rounded_type(types, |dividend, _| dividend);
+    Function::udf("numeric_div", Nulls::IfAnyArgumentIs, returns, |call| {
+        decimals(call, |[dividend, divisor], [left, right, result]| quotient(dividend, divisor, result + right - left))
+    })
+});
+
+/// For products whose exact scale would leave little room before the point, such as that of two quotients.
+pub static NUMERIC_MUL: Shared = Shared::new(|| {
+    let returns = |types: &[&DataType]| rounded_type(types, i8::max);
+    Function::udf("numeric_mul", Nulls::IfAnyArgumentIs, returns, |call| {
+        decimals(call, |[a, b], [left, right, result]| {
+            rounded(i256::from_i128(a) * i256::from_i128(b), power_of_ten(left + right - result)?)
+        })
+    })
+});
+
+pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
+    let exact = [&CHECKED_ADD, &CHECKED_SUB, &CHECKED_MUL, &NUMERIC_DIV, &NUMERIC_MUL];
+    let others = [&FLOAT_DIV, &FLOAT_REM, &FLOAT_NULLIF, &ONE_NAN];
+    exact.into_iter().chain(others).map(|function| Arc::clone(function)).collect()
+}
+
+type Kernel = fn(&dyn Datum, &dyn Datum) -> Result<ArrayRef, ArrowError>;
+
+fn checked(name: &'static str, kernel: Kernel) -> Arc<ScalarUDF> {
+    Function::udf(name, Nulls::IfAnyArgumentIs, same_type, move |call| operate(call, kernel))
+}
+
+/// Arrow divides floats by zero without complaint.
+fn float_division(name: &'static str, kernel: Kernel) -> Arc<ScalarUDF> {
+    Function::udf(name, Nulls::IfAnyArgumentIs, same_type, move |call| {
+        let (dividends, divisors) = (call.array_as(0, &DataType::Float64)?, call.array_as(1, &DataType::Float64)?);
+        let mut pairs = dividends.as_primitive::<Float64Type>().iter().zip(divisors.as_primitive::<Float64Type>());
+        if pairs.any(|(dividend, divisor)| divisor == Some(0.0) && dividend.is_some_and(|it| !it.is_nan())) {
+            return Err(division_by_zero());
+        }
+        operate(call, kernel)
+    })
+}
+
+fn same_type(types: &[&DataType]) -> Option<DataType> {
+    matches!(types, [left, right] if left == right && left.is_numeric()).then(|| types[0].clone())
+}
+
+fn operate(call: &Call, kernel: Kernel) -> Result<ArrayRef> {
+    let result = apply(&call.arguments.args[0], &call.arguments.args[1], kernel);
+    result.and_then(|result| result.into_array(call.rows)).map_err(from_datafusion)
+}
+
+/// The scale of an integer or a decimal.
+pub fn exact_scale(ty: &DataType) -> Option<i8> {
+    match ty {
+        DataType::Decimal128(_, scale) => Some((*scale).max(0)),
+        _ => ty.is_integer().then_some(0),
+    }
+}
+
+fn rounded_type(types: &[&DataType], scale: fn(i8, i8) -> i8) -> Option<DataType> {
+    let [left, right] = types else { return None };
+    Some(DataType::Decimal128(38, scale(exact_scale(left)?, exact_scale(right)?).max(QUOTIENT_SCALE)))
+}
+
+/// Applies `operation` to each pair of unscaled values. It is also told the scales of the two, and of its result.
+fn decimals(call: &Call, operation: impl Fn([i128; 2], [i8; 3]) -> Result<i128>) -> Result<ArrayRef> {
+    let scale = |ty| exact_scale(ty).unwrap_or(0);
+    let fields = &call.arguments.arg_fields;
+    let scales = [scale(fields[0].data_type()), scale(fields[1].data_type()), scale(call.result_type())];
+    let left = call.array_as(0, &DataType::Decimal128(38, scales[0]))?;
+    let right = call.array_as(1, &DataType::Decimal128(38, scales[1]))?;
+    let pairs = left.as_primitive::<Decimal128Type>().iter().zip(right.as_primitive::<Decimal128Type>());
+    let results = pairs.map(|(a, b)| a.zip(b).map(|pair| operation(pair.into(), scales)).transpose());
+    Ok(Arc::new(results.collect::<Result<Decimal128Array>>()?.with_data_type(call.result_type().clone())))
+}
+
+/// `dividend × 10^shift / divisor`, rounded half away from zero.
+pub(super) fn quotient(dividend: i128, divisor: i128, shift: i8) -> Result<i128> {
+    if divisor == 0 {
+        return Err(division_by_zero());
+    }
+    let shifted = i256::from_i128(dividend).checked_mul(power_of_ten(shift)?).ok_or_else(overflow)?;
+    rounded(shifted, i256::from_i128(divisor))
+}
+
+fn rounded(dividend: i256, divisor: i256) -> Result<i128> {
+    let half = divisor.wrapping_abs() / i256::from_i128(2) * dividend.signum();
+    let result = dividend.checked_add(half).and_then(|nudged| (nudged / divisor).to_i128());
+    result.filter(|result| result.unsigned_abs() < 10_u128.pow(38)).ok_or_else(overflow)
+}
+
+fn power_of_ten(exponent: i8) -> Result<i256> {
+    u32::try_from(exponent).ok().and_then(|exponent| i256::from_i128(10).checked_pow(exponent)).ok_or_else(overflow)
+}
+
+pub(super) fn overflow() -> Error {
+    Error::invalid(SqlState::OUT_OF_RANGE, "numeric value out of range: it needs more than 38 digits")
+}
+
+pub(super) fn division_by_zero() -> Error {
+    Error::invalid(SqlState::DIVISION_BY_ZERO, "division by zero")
+}

@@ -1,0 +1,72 @@
+//! Casts, as functions, for where PostgreSQL's differ from Arrow's. [`crate::types::convert`] does the work.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{ArrayRef, StringViewArray};
+use datafusion::arrow::datatypes::DataType;
+use datafusion::logical_expr::ScalarUDF;
+use silt_core::{ColumnType, Result};
+
+use super::arithmetic::QUOTIENT_SCALE;
+use super::{Call, Function, Nulls, Shared};
+use crate::types::{PgType, convert};
+
+/// `pg_cast(value, NULL::target)`.
+pub static PG_CAST: Shared = Shared::new(|| {
+    let returns = |types: &[&DataType]| (types.len() == 2).then(|| types[1].clone());
+    Function::udf("pg_cast", Nulls::IfFirstArgumentIs, returns, cast_to_result)
+});
+
+/// `named_cast(CAST(value AS type), 'type')`. DataFusion leaves casts out of an expression's name, and so takes
+/// `max(t::date)` and `max(t)` for one column. This tells them apart, and is removed before the plan is optimised.
+/// It then serves to hide from the optimiser what it would misjudge.
+pub static NAMED_CAST: Shared = Shared::new(|| {
+    Function::udf("named_cast", Nulls::IfFirstArgumentIs, |types| types.first().copied().cloned(), |call| call.array(0))
+});
+
+/// `typed_case(CASE … END, NULL::type)` tells DataFusion the type of a `CASE` while the plan is built.
+pub static TYPED_CASE: Shared = Shared::new(|| {
+    let returns = |types: &[&DataType]| (types.len() == 2).then(|| types[1].clone());
+    Function::udf("typed_case", Nulls::IfFirstArgumentIs, returns, cast_to_result)
+});
+
+pub static TO_JSON: Shared = Shared::new(|| to_json("json", ColumnType::Json));
+pub static TO_JSONB: Shared = Shared::new(|| to_json("jsonb", ColumnType::Jsonb));
+
+fn to_json(name: &'static str, ty: ColumnType) -> Arc<ScalarUDF> {
+    let returns =
+        |types: &[&DataType]| matches!(types, [ty] if ty.is_string() || ty.is_null()).then_some(DataType::Utf8View);
+    Function::udf(name, Nulls::IfFirstArgumentIs, returns, move |call| {
+        convert(&call.array(0)?, ty.into(), &call.zone()?)
+    })
+}
+
+pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
+    let text = |types: &[&DataType]| (types.len() == 1).then_some(DataType::Utf8View);
+    vec![
+        Arc::clone(&PG_CAST),
+        Arc::clone(&NAMED_CAST),
+        Arc::clone(&TYPED_CASE),
+        Arc::clone(&TO_JSON),
+        Arc::clone(&TO_JSONB),
+        Function::udf("numeric", Nulls::IfFirstArgumentIs, any_numeric, cast_to_result),
+        Function::udf("pg_typeof", Nulls::Whenever, text, |call| {
+            let name = PgType::of(call.arguments.arg_fields[0].data_type()).to_string();
+            Ok(Arc::new(StringViewArray::from_iter_values(std::iter::repeat_n(name, call.rows))))
+        }),
+    ]
+}
+
+fn cast_to_result(call: &Call) -> Result<ArrayRef> {
+    call.array_as(0, call.result_type())
+}
+
+/// `::numeric` keeps the scale of an exact number. All values of a column share one scale, so others get a fixed one.
+fn any_numeric(types: &[&DataType]) -> Option<DataType> {
+    match types {
+        [ty @ DataType::Decimal128(..)] => Some((*ty).clone()),
+        [ty] if ty.is_integer() => Some(DataType::Decimal128(20, 0)),
+        [ty] if ty.is_floating() || ty.is_string() || ty.is_null() => Some(DataType::Decimal128(38, QUOTIENT_SCALE)),
+        _ => None,
+    }
+}

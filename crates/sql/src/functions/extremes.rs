@@ -1,0 +1,67 @@
+//! `min` and `max` of floats. With groups, DataFusion's own keep whichever came first beside a NaN, and start from the
+//! largest finite number, which an infinity then never replaces.
+
+use std::sync::{Arc, LazyLock};
+
+use datafusion::arrow::datatypes::{ArrowNativeTypeOp, ArrowPrimitiveType, DataType, Float32Type, Float64Type};
+use datafusion::common::Result;
+use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
+use datafusion::logical_expr::function::AccumulatorArgs;
+use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, GroupsAccumulator, Signature, Volatility};
+use datafusion_functions_aggregate_common::aggregate::groups_accumulator::prim_op::PrimitiveGroupsAccumulator;
+
+pub static FLOAT_MIN: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Extreme::udaf(false));
+pub static FLOAT_MAX: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Extreme::udaf(true));
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Extreme {
+    is_max: bool,
+    signature: Signature,
+}
+
+impl Extreme {
+    fn udaf(is_max: bool) -> Arc<AggregateUDF> {
+        let signature = Signature::uniform(1, vec![DataType::Float32, DataType::Float64], Volatility::Immutable);
+        Arc::new(Self { is_max, signature }.into())
+    }
+
+    fn groups<T: ArrowPrimitiveType + Send>(&self) -> Box<dyn GroupsAccumulator> {
+        let is_max = self.is_max;
+        let keep = move |best: &mut T::Native, value: T::Native| {
+            if value.is_gt(*best) == is_max {
+                *best = value;
+            }
+        };
+        let worst = if is_max { T::Native::MIN_TOTAL_ORDER } else { T::Native::MAX_TOTAL_ORDER };
+        Box::new(PrimitiveGroupsAccumulator::<T, _>::new(&T::DATA_TYPE, keep).with_starting_value(worst))
+    }
+}
+
+impl AggregateUDFImpl for Extreme {
+    fn name(&self) -> &str {
+        if self.is_max { "float_max" } else { "float_min" }
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+        Ok(types[0].clone())
+    }
+
+    fn accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        if self.is_max { max_udaf() } else { min_udaf() }.accumulator(arguments)
+    }
+
+    fn groups_accumulator_supported(&self, _: AccumulatorArgs) -> bool {
+        true
+    }
+
+    fn create_groups_accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
+        Ok(match arguments.return_type() {
+            DataType::Float32 => self.groups::<Float32Type>(),
+            _ => self.groups::<Float64Type>(),
+        })
+    }
+}

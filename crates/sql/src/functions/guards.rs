@@ -1,0 +1,79 @@
+//! Functions that pass a value through, or fail the query.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::AsArray;
+use datafusion::arrow::datatypes::{DataType, Float64Type, Int64Type};
+use datafusion::logical_expr::ScalarUDF;
+use silt_core::Error;
+use silt_core::error::SqlState;
+
+use super::{Function, Nulls, Shared};
+use crate::error::from_datafusion;
+use crate::scratch;
+
+/// The most that one function may build for one batch, however much memory its query has left.
+const MAX_BATCH_BYTES: usize = 256 << 20;
+/// A result may be copied to change its type, while the last batch's is still on its way to the next operator.
+const LIVE_COPIES: usize = 3;
+const BATCH_ROWS: usize = 8192;
+
+/// Fails before a function builds more than [`MAX_BATCH_BYTES`], or more than fits in its query's memory.
+pub(super) fn check_size(bytes: usize) -> silt_core::Result<()> {
+    if bytes > MAX_BATCH_BYTES {
+        return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "the requested length is too large"));
+    }
+    scratch::reserve(bytes * LIVE_COPIES).map_err(from_datafusion)
+}
+
+/// `within_memory(value, bytes)`: the value, unless the bytes of the batch's rows add up to too many, or do not fit in
+/// the query's memory.
+pub static WITHIN_MEMORY: Shared = Shared::new(|| {
+    Function::udf("within_memory", Nulls::IfFirstArgumentIs, first_of_two, |call| {
+        let bytes = call.array_as(1, &DataType::Float64)?;
+        let bytes: f64 = bytes.as_primitive::<Float64Type>().iter().flatten().map(|bytes| bytes.max(0.0)).sum();
+        check_size(bytes as usize)?;
+        call.array(0)
+    })
+});
+
+/// `room_to_repeat(array, columns…)`: the array, unless the query has no memory for `unnest` to copy the columns once
+/// for each of its elements.
+pub static ROOM_TO_REPEAT: Shared = Shared::new(|| {
+    let returns = |types: &[&DataType]| matches!(types, [DataType::List(_), ..]).then(|| types[0].clone());
+    Function::udf("room_to_repeat", Nulls::IfFirstArgumentIs, returns, |call| {
+        let arrays = call.array(0)?;
+        let lengths = || arrays.as_list::<i32>().offsets().lengths();
+        // An output batch has up to the usual number of rows, or else all the elements of one array.
+        let output_rows = lengths().sum::<usize>().min(lengths().fold(BATCH_ROWS, usize::max));
+        let mut input_bytes = 0;
+        for column in 1..call.argument_count() {
+            input_bytes += call.array(column)?.to_data().get_slice_memory_size().map_err(Error::internal)?;
+        }
+        scratch::reserve(input_bytes / call.rows().max(1) * output_rows * LIVE_COPIES).map_err(from_datafusion)?;
+        Ok(arrays)
+    })
+});
+
+/// `only_row(value, rows)`: the value of a subquery that gave that many rows.
+pub static ONLY_ROW: Shared = Shared::new(|| {
+    Function::udf("only_row", Nulls::IfFirstArgumentIs, first_of_two, |call| {
+        let rows = call.array_as(1, &DataType::Int64)?;
+        if rows.as_primitive::<Int64Type>().iter().flatten().any(|rows| rows > 1) {
+            return Err(more_than_one_row());
+        }
+        call.array(0)
+    })
+});
+
+pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
+    vec![Arc::clone(&WITHIN_MEMORY), Arc::clone(&ROOM_TO_REPEAT), Arc::clone(&ONLY_ROW)]
+}
+
+pub fn more_than_one_row() -> Error {
+    Error::invalid(SqlState::CARDINALITY_VIOLATION, "more than one row returned by a subquery used as an expression")
+}
+
+fn first_of_two(types: &[&DataType]) -> Option<DataType> {
+    (types.len() == 2).then(|| types[0].clone())
+}

@@ -1,0 +1,259 @@
+//! The operators and functions of `JSON` and `JSONB`.
+//!
+//! Both are held as text. The planner makes sure that what arrives here is valid JSON, and that `JSONB` is in its
+//! normal form. Whatever returns `JSONB` keeps that form.
+
+pub mod build;
+mod document;
+
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+
+use self::document::{Level, as_text, place, string};
+use super::rowwise::{Row, TextArray};
+use super::text::{int, invalid_argument};
+
+pub(super) fn member<'a>(json: &'a str, name: &str) -> Result<Option<&'a str>> {
+    Ok(if let Level::Object(members) = Level::read(json)? { members.get(name).copied() } else { None })
+}
+
+pub(super) fn element(json: &str, index: i32) -> Result<Option<&str>> {
+    let Level::Array(elements) = Level::read(json)? else { return Ok(None) };
+    Ok(place(index, elements.len()).map(|place| elements[place]))
+}
+
+pub(super) fn at_path<'a>(json: &'a str, path: TextArray) -> Result<Option<&'a str>> {
+    let mut json = json.trim_ascii();
+    for step in path {
+        let level = Level::read(json)?;
+        let Some(inner) = step.and_then(|step| level.step(step)) else { return Ok(None) };
+        json = inner;
+    }
+    Ok(Some(json))
+}
+
+/// The path is the rest of the arguments.
+pub(super) fn at_steps<'a>(row: Row<'a>) -> Result<Option<&'a str>> {
+    at_path(row.text(0), (1..row.argument_count()).map(|argument| row.optional_text(argument)).collect())
+}
+
+pub(super) fn text_of(json: Option<&str>) -> Result<Option<String>> {
+    json.map_or(Ok(None), as_text)
+}
+
+pub(super) fn type_name(json: &str) -> Result<&'static str> {
+    Ok(match json.trim_ascii_start().as_bytes().first() {
+        Some(b'{') => "object",
+        Some(b'[') => "array",
+        Some(b'"') => "string",
+        Some(b't' | b'f') => "boolean",
+        Some(b'n') => "null",
+        _ => "number",
+    })
+}
+
+/// The value, which a cast needs to be of this JSON type.
+pub(super) fn require_type<'a>(json: &'a str, wanted: &str) -> Result<&'a str> {
+    let found = type_name(json)?;
+    if found == wanted { Ok(json) } else { Err(invalid_argument(format!("a JSON {found} is not a {wanted}"))) }
+}
+
+fn elements_of(json: &str) -> Result<Vec<&str>> {
+    match Level::read(json)? {
+        Level::Array(elements) => Ok(elements),
+        _ => Err(invalid_argument(format!("a JSON {} is not an array", type_name(json)?))),
+    }
+}
+
+pub(super) fn array_length(json: &str) -> Result<i32> {
+    int(elements_of(json)?.len())
+}
+
+pub(super) fn elements(json: &str) -> Result<TextArray<'_>> {
+    Ok(elements_of(json)?.into_iter().map(Some).collect())
+}
+
+pub(super) fn elements_as_text(json: &str) -> Result<Vec<Option<String>>> {
+    elements_of(json)?.into_iter().map(as_text).collect()
+}
+
+pub(super) fn keys(json: &str) -> Result<Vec<Option<String>>> {
+    let Level::Object(members) = Level::read(json)? else {
+        return Err(invalid_argument(format!("a JSON {} has no keys", type_name(json)?)));
+    };
+    let mut names: Vec<_> = members.into_keys().collect();
+    names.sort_by_key(String::len);
+    Ok(names.into_iter().map(Some).collect())
+}
+
+/// Two objects are merged. Anything else is joined as arrays, in which what is not an array is one element.
+pub(super) fn concatenate(left: &str, right: &str) -> Result<String> {
+    fn as_elements<'a>(level: Level<'a>, json: &'a str) -> Vec<&'a str> {
+        if let Level::Array(elements) = level { elements } else { vec![json] }
+    }
+    let joined = match (Level::read(left)?, Level::read(right)?) {
+        (Level::Object(mut members), Level::Object(more)) => {
+            members.extend(more);
+            Level::Object(members)
+        }
+        (first, second) => Level::Array([as_elements(first, left), as_elements(second, right)].concat()),
+    };
+    Ok(joined.to_string())
+}
+
+/// `@>`. At the top level only, an array also contains a scalar that is one of its elements.
+pub(super) fn contains(outer: &str, inner: &str) -> Result<bool> {
+    if outer.starts_with('[') && !inner.starts_with(['[', '{']) {
+        return contains_alike(outer, &format!("[{inner}]"));
+    }
+    contains_alike(outer, inner)
+}
+
+fn contains_alike(outer: &str, inner: &str) -> Result<bool> {
+    match (Level::read(outer)?, Level::read(inner)?) {
+        (Level::Object(members), Level::Object(wanted)) => {
+            for (name, wanted) in wanted {
+                if !members.get(&name).map_or(Ok(false), |member| contains_alike(member, wanted))? {
+                    return Ok(false);
+                }
+            }
+            Ok(true)
+        }
+        (Level::Array(elements), Level::Array(wanted)) => {
+            'wanted: for wanted in wanted {
+                for element in &elements {
+                    if contains_alike(element, wanted)? {
+                        continue 'wanted;
+                    }
+                }
+                return Ok(false);
+            }
+            Ok(true)
+        }
+        (Level::Scalar(left), Level::Scalar(right)) => Ok(without_zeros(left) == without_zeros(right)),
+        _ => Ok(false),
+    }
+}
+
+/// The normal form keeps the zeros that end a fraction, though `1.50` equals `1.5`.
+fn without_zeros(scalar: &str) -> &str {
+    if scalar.contains('.') { scalar.trim_end_matches('0').trim_end_matches('.') } else { scalar }
+}
+
+/// `?`: whether the text is a key of the object, an element of the array, or the string itself.
+pub(super) fn has_key(json: &str, key: &str) -> Result<bool> {
+    Ok(match Level::read(json)? {
+        Level::Object(members) => members.contains_key(key),
+        Level::Array(elements) => elements.contains(&&*string(key)),
+        Level::Scalar(scalar) => scalar == string(key),
+    })
+}
+
+/// `?&` and `?|`.
+pub(super) fn has_keys(json: &str, keys: TextArray, needs_all: bool) -> Result<bool> {
+    for key in keys.into_iter().flatten() {
+        if has_key(json, key)? != needs_all {
+            return Ok(!needs_all);
+        }
+    }
+    Ok(needs_all)
+}
+
+pub(super) fn without_keys(json: &str, keys: TextArray) -> Result<String> {
+    let mut level = Level::read(json)?;
+    match &mut level {
+        Level::Object(members) => members.retain(|name, _| !keys.contains(&Some(name))),
+        Level::Array(elements) => elements.retain(|element| keys.iter().flatten().all(|key| string(key) != *element)),
+        Level::Scalar(_) => return Err(invalid_argument("cannot delete from a scalar")),
+    }
+    Ok(level.to_string())
+}
+
+pub(super) fn without_element(json: &str, index: i32) -> Result<String> {
+    let mut elements = elements_of(json)?;
+    if let Some(place) = place(index, elements.len()) {
+        elements.remove(place);
+    }
+    Ok(Level::Array(elements).to_string())
+}
+
+pub(super) fn without_nulls(json: &str) -> Result<String> {
+    let mut level = Level::read(json)?;
+    let inner: Vec<_> = match &mut level {
+        Level::Object(members) => {
+            members.retain(|_, member| *member != "null");
+            members.values().map(|member| without_nulls(member)).collect::<Result<_>>()?
+        }
+        Level::Array(elements) => elements.iter().map(|element| without_nulls(element)).collect::<Result<_>>()?,
+        Level::Scalar(_) => vec![],
+    };
+    let inner = inner.iter().map(String::as_str);
+    Ok(match level {
+        Level::Object(members) => Level::Object(members.into_keys().zip(inner).collect()).to_string(),
+        Level::Array(_) => Level::Array(inner.collect()).to_string(),
+        Level::Scalar(scalar) => scalar.to_owned(),
+    })
+}
+
+/// What to do at the end of a path.
+#[derive(Clone, Copy)]
+pub(super) enum Edit<'a> {
+    Delete,
+    Set { value: &'a str, creates: bool },
+    Insert { value: &'a str, is_after: bool },
+}
+
+/// `#-`, `jsonb_set` and `jsonb_insert`. A path that leads nowhere changes nothing.
+pub(super) fn edit(json: &str, path: &[Option<&str>], edit: Edit) -> Result<String> {
+    if !json.starts_with(['[', '{']) {
+        return Err(invalid_argument("cannot change a path in a scalar"));
+    }
+    if matches!(json, "[]" | "{}") && matches!(edit, Edit::Delete | Edit::Set { creates: false, .. }) {
+        return Ok(json.to_owned());
+    }
+    // A new value can make the whole too deep, and the normal form bounds that.
+    build::normalised(&edit_within(json, path, edit)?)
+}
+
+fn edit_within(json: &str, path: &[Option<&str>], edit: Edit) -> Result<String> {
+    let [step, rest @ ..] = path else { return Ok(json.to_owned()) };
+    let step = step.ok_or_else(|| Error::invalid(SqlState::NULL_NOT_ALLOWED, "an element of the path is null"))?;
+    let changed;
+    let mut level = Level::read(json)?;
+    match &mut level {
+        Level::Scalar(_) => {}
+        Level::Object(members) => match (members.get_mut(step), edit) {
+            (Some(member), _) if !rest.is_empty() => {
+                changed = edit_within(member, rest, edit)?;
+                *member = &changed;
+            }
+            (Some(_), Edit::Delete) => _ = members.remove(step),
+            (Some(member), Edit::Set { value, .. }) => *member = value,
+            (Some(_), Edit::Insert { .. }) => return Err(invalid_argument("cannot replace an existing key")),
+            (None, Edit::Set { value, creates: true } | Edit::Insert { value, .. }) if rest.is_empty() => {
+                members.insert(step.to_owned(), value);
+            }
+            (None, _) => {}
+        },
+        Level::Array(elements) => {
+            let not_an_index = |_| Error::invalid(SqlState::INVALID_TEXT, format!("\"{step}\" is not an array index"));
+            let index: i32 = step.trim_ascii_start().parse().map_err(not_an_index)?;
+            match (place(index, elements.len()), edit) {
+                (Some(place), _) if !rest.is_empty() => {
+                    changed = edit_within(elements[place], rest, edit)?;
+                    elements[place] = &changed;
+                }
+                (Some(place), Edit::Delete) => _ = elements.remove(place),
+                (Some(place), Edit::Set { value, .. }) => elements[place] = value,
+                (Some(place), Edit::Insert { value, is_after }) => {
+                    elements.insert(place + usize::from(is_after), value)
+                }
+                (None, Edit::Set { value, creates: true } | Edit::Insert { value, .. }) if rest.is_empty() => {
+                    elements.insert(if index < 0 { 0 } else { elements.len() }, value);
+                }
+                (None, _) => {}
+            }
+        }
+    }
+    Ok(level.to_string())
+}

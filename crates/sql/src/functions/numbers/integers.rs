@@ -1,0 +1,39 @@
+//! Functions of integers. `gcd` and `lcm` also serve decimals, once those have one scale.
+
+use silt_core::Result;
+
+use super::out_of_range;
+use crate::functions::arithmetic::overflow;
+
+pub fn gcd<T: Into<i128> + TryFrom<u128>>(a: T, b: T) -> Result<T> {
+    narrow(euclid(a.into().unsigned_abs(), b.into().unsigned_abs()))
+}
+
+pub fn lcm<T: Into<i128> + TryFrom<u128>>(a: T, b: T) -> Result<T> {
+    let (a, b) = (a.into().unsigned_abs(), b.into().unsigned_abs());
+    narrow((a / euclid(a, b).max(1)).checked_mul(b).ok_or_else(overflow)?)
+}
+
+fn euclid(mut a: u128, mut b: u128) -> u128 {
+    while b != 0 {
+        (a, b) = (b, a % b);
+    }
+    a
+}
+
+fn narrow<T: TryFrom<u128>>(value: u128) -> Result<T> {
+    T::try_from(value).map_err(|_| out_of_range("integer"))
+}
+
+pub fn factorial(n: i64) -> Result<i128> {
+    if n < 0 {
+        return Err(out_of_range("the argument of factorial is"));
+    }
+    // 33! has 37 digits, and 34! does not fit.
+    (1..=i128::from(n)).try_fold(1_i128, i128::checked_mul).ok_or_else(overflow)
+}
+
+/// An OID is an unsigned number of 32 bits.
+pub fn oid(value: i64) -> Result<i64> {
+    u32::try_from(value).map(i64::from).map_err(|_| out_of_range("OID"))
+}

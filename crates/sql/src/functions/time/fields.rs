@@ -1,0 +1,178 @@
+//! `extract` and `date_part`.
+//!
+//! Both return floats. Where a query names a field that is always whole, the planner calls `extract_whole` or
+//! `date_part_whole` instead, because integers are faster to group and to send. The two differ only for a date:
+//! `date_part` takes it for its midnight, and `extract` refuses to find a time in it.
+
+use chrono::Datelike;
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+
+use super::kernels::Kernels;
+use super::values::{Date, FromText, Instant, Output, Time, Timestamp};
+use crate::types::TimeZone;
+use crate::types::calendar::{
+    DAY_MICROS, EPOCH_JULIAN_DAY, HOUR_MICROS, MINUTE_MICROS, date_of, monday_of, period_of, sql_year,
+};
+use crate::types::interval::{Interval, MONTH_DAYS};
+use crate::types::unit::Unit;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) enum Field {
+    Of(Unit),
+    /// Sunday is 0.
+    DayOfWeek,
+    /// Sunday is 7.
+    IsoDayOfWeek,
+    DayOfYear,
+    IsoYear,
+    Julian,
+    #[default]
+    Epoch,
+    Offset,
+    OffsetHour,
+    OffsetMinute,
+}
+
+impl FromText for Field {
+    fn from_text(text: &str) -> Result<Self> {
+        Ok(match &*text.to_ascii_lowercase() {
+            name if let Some(unit) = Unit::named(name) => Self::Of(unit),
+            "dow" => Self::DayOfWeek,
+            "isodow" => Self::IsoDayOfWeek,
+            "doy" => Self::DayOfYear,
+            "isoyear" => Self::IsoYear,
+            "julian" | "j" | "jd" => Self::Julian,
+            "epoch" => Self::Epoch,
+            "timezone" => Self::Offset,
+            "timezone_hour" | "timezone_h" => Self::OffsetHour,
+            "timezone_minute" | "timezone_m" => Self::OffsetMinute,
+            _ => return Err(Error::invalid(SqlState::INVALID_PARAMETER, format!("unit \"{text}\" not recognized"))),
+        })
+    }
+}
+
+impl Field {
+    #[cold]
+    pub(super) fn unsupported(self, ty: &str) -> Error {
+        let name = if let Self::Of(unit) = self { format!("{unit:?}") } else { format!("{self:?}") };
+        Error::unsupported(format!("unit \"{}\" is not supported for type {ty}", name.to_lowercase()))
+    }
+}
+
+/// Whether a field of this name exists, and never has a fraction.
+pub fn is_whole_field(name: &str) -> bool {
+    use Field::*;
+    Field::from_text(name).is_ok_and(|field| !matches!(field, Of(Unit::Second | Unit::Millisecond) | Julian | Epoch))
+}
+
+pub fn extract<R: Output>(result: impl Fn(f64) -> R + Copy + Send + Sync + 'static) -> Kernels {
+    kernels(of_date, result)
+}
+
+pub fn date_part<R: Output>(result: impl Fn(f64) -> R + Copy + Send + Sync + 'static) -> Kernels {
+    kernels(|field, date| of_timestamp(field, date.midnight()), result)
+}
+
+pub fn whole(field: f64) -> i32 {
+    field as i32
+}
+
+/// Silt has no infinite dates.
+pub fn is_finite() -> Kernels {
+    Kernels::default().of1(|_, _: Instant| Ok(true)).of1(|_, _: Interval| Ok(true))
+}
+
+fn kernels<R: Output>(
+    of_date: impl Fn(Field, Date) -> Result<f64> + Send + Sync + 'static,
+    result: impl Fn(f64) -> R + Copy + Send + Sync + 'static,
+) -> Kernels {
+    Kernels::default()
+        .of2(move |zone, field, instant| of_instant(field, instant, zone).map(result))
+        .of2(move |_, field, timestamp| of_timestamp(field, timestamp).map(result))
+        .of2(move |_, field, date| of_date(field, date).map(result))
+        .of2(move |_, field, interval| of_interval(field, interval).map(result))
+        .of2(move |_, field, time| of_time(field, time).map(result))
+}
+
+#[inline]
+fn of_instant(field: Field, instant: Instant, zone: &TimeZone) -> Result<f64> {
+    Ok(match field {
+        Field::Epoch => instant.0 as f64 / 1e6,
+        Field::Offset => zone.offset_seconds(instant.0).into(),
+        Field::OffsetHour => (zone.offset_seconds(instant.0) / 3600).into(),
+        Field::OffsetMinute => (zone.offset_seconds(instant.0) / 60 % 60).into(),
+        _ => of_timestamp(field, instant.local(zone))?,
+    })
+}
+
+#[inline]
+fn of_timestamp(field: Field, Timestamp(micros): Timestamp) -> Result<f64> {
+    let (days, time) = (micros.div_euclid(DAY_MICROS), micros.rem_euclid(DAY_MICROS));
+    match field {
+        Field::Epoch => Ok(micros as f64 / 1e6),
+        Field::Julian => Ok((days + EPOCH_JULIAN_DAY) as f64 + time as f64 / 1e6 / 86_400.0),
+        Field::Of(unit) if unit < Unit::Day => of_time(field, Time(time)),
+        Field::Offset | Field::OffsetHour | Field::OffsetMinute => Err(field.unsupported("timestamp")),
+        _ => of_date(field, Date(days)),
+    }
+}
+
+#[inline]
+fn of_date(field: Field, Date(days): Date) -> Result<f64> {
+    let date = date_of(days)?;
+    let year = i64::from(date.year());
+    let value = match field {
+        Field::Of(Unit::Day) => date.day().into(),
+        Field::Of(Unit::Week) => date.iso_week().week().into(),
+        Field::Of(Unit::Month) => date.month().into(),
+        Field::Of(Unit::Quarter) => date.quarter().into(),
+        Field::Of(Unit::Year) => sql_year(year),
+        Field::Of(Unit::Decade) => year.div_euclid(10),
+        Field::Of(Unit::Century) => period_of(year, 100),
+        Field::Of(Unit::Millennium) => period_of(year, 1000),
+        Field::DayOfWeek => (days - monday_of(days) + 1) % 7,
+        Field::IsoDayOfWeek => days - monday_of(days) + 1,
+        Field::DayOfYear => date.ordinal().into(),
+        Field::IsoYear => sql_year(date.iso_week().year().into()),
+        Field::Julian => days + EPOCH_JULIAN_DAY,
+        Field::Epoch => days * 86_400,
+        _ => return Err(field.unsupported("date")),
+    };
+    Ok(value as f64)
+}
+
+/// The time may be that of an interval, and so be negative or longer than a day.
+#[inline]
+fn of_time(field: Field, Time(micros): Time) -> Result<f64> {
+    let past_minute = micros % MINUTE_MICROS;
+    Ok(match field {
+        Field::Of(Unit::Microsecond) => past_minute as f64,
+        Field::Of(Unit::Millisecond) => past_minute as f64 / 1e3,
+        Field::Of(Unit::Second) => past_minute as f64 / 1e6,
+        Field::Of(Unit::Minute) => (micros / MINUTE_MICROS % 60) as f64,
+        Field::Of(Unit::Hour) => (micros / HOUR_MICROS) as f64,
+        Field::Epoch => micros as f64 / 1e6,
+        _ => return Err(field.unsupported("time")),
+    })
+}
+
+fn of_interval(field: Field, Interval { months, days, micros }: Interval) -> Result<f64> {
+    let value = match field {
+        Field::Of(unit) if unit < Unit::Day => return of_time(field, Time(micros)),
+        Field::Of(Unit::Day) => days,
+        Field::Of(Unit::Month) => months % 12,
+        Field::Of(Unit::Quarter) => months % 12 / 3 + 1,
+        Field::Of(Unit::Year) => months / 12,
+        Field::Of(Unit::Decade) => months / 120,
+        Field::Of(Unit::Century) => months / 1_200,
+        Field::Of(Unit::Millennium) => months / 12_000,
+        // A year has 365¼ days, and a month that is left over has 30.
+        Field::Epoch => {
+            let days = (months / 12) as f64 * 365.25 + (months % 12 * MONTH_DAYS + days) as f64;
+            return Ok((days * DAY_MICROS as f64 + micros as f64) / 1e6);
+        }
+        _ => return Err(field.unsupported("interval")),
+    };
+    Ok(value as f64)
+}

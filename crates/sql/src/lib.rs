@@ -1,0 +1,13 @@
+//! PostgreSQL's types and functions, on Arrow arrays.
+//!
+//! [`types`] reads and writes values in the forms that clients use. [`functions`] has every function, operator and cast
+//! that SQL can reach. [`error`] carries Silt's errors through DataFusion, and gives DataFusion's their SQLSTATEs.
+//!
+//! Nothing here knows of tables, snapshots or other nodes.
+
+pub mod error;
+pub mod functions;
+pub mod scratch;
+pub mod types;
+
+pub use self::types::{Parameter, PgType, TimeZone};

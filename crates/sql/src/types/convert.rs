@@ -1,0 +1,300 @@
+//! PostgreSQL's casts, for the pairs of types where Arrow's differ.
+//!
+//! | from, to | Arrow | here |
+//! |---|---|---|
+//! | text, anything | its own spellings | those of `COPY` and of results |
+//! | fraction, integer | truncates | rounds |
+//! | instant, local time | in UTC | in the session's zone |
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{
+    Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, ListArray, StringViewArray, StringViewBuilder,
+    Time64NanosecondArray,
+};
+use datafusion::arrow::buffer::OffsetBuffer;
+use datafusion::arrow::compute::{CastOptions, cast_with_options};
+use datafusion::arrow::datatypes::{
+    DataType, DurationMicrosecondType, Field, Float32Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
+    IntervalUnit, Time64NanosecondType, TimeUnit, TimestampMicrosecondType,
+};
+use silt_core::error::SqlState;
+use silt_core::{ColumnType, Datum, Error, Result};
+use silt_part::VectorBuilder;
+
+use super::calendar::{DAY_MICROS, overflow};
+use super::input::time::{Qualifier, interval, time_of_day};
+use super::interval::Interval;
+use super::output::Printer;
+use super::{BaseType, PgType, TimeZone, input};
+use crate::error::from_arrow;
+
+const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
+
+/// Casts as an assignment to a column does. The result is of type `to.arrow()`.
+pub fn convert(values: &ArrayRef, to: PgType, zone: &TimeZone) -> Result<ArrayRef> {
+    match to.as_column() {
+        // These are text to Arrow, but not all text is one of them.
+        Some(ColumnType::Json | ColumnType::Jsonb | ColumnType::Varchar { max_chars: Some(_) }) => {
+            parse(cast(values, &DataType::Utf8View, zone)?.as_string_view(), to, zone)
+        }
+        _ => cast(values, &to.arrow(), zone),
+    }
+}
+
+/// Whether [`cast`] does anything that Arrow would not.
+pub fn differs_from_arrow(from: &DataType, to: &DataType, zone: &TimeZone) -> bool {
+    Route::between(from, to, zone).is_some()
+}
+
+pub fn cast(values: &ArrayRef, to: &DataType, zone: &TimeZone) -> Result<ArrayRef> {
+    let near = match Route::between(values.data_type(), to, zone) {
+        None => Arc::clone(values),
+        Some(Route::Parse) => {
+            let parsed = parse(plain(values, &DataType::Utf8View)?.as_string_view(), PgType::of(to), zone)?;
+            if matches!(to, DataType::Duration(_)) { cast(&parsed, to, zone)? } else { parsed }
+        }
+        Some(Route::EachElement) => {
+            let DataType::List(element) = to else { unreachable!("it is a route between lists") };
+            let (_, offsets, elements, nulls) = values.as_list::<i32>().clone().into_parts();
+            let elements = cast(&elements, element.data_type(), zone)?;
+            Arc::new(
+                ListArray::try_new(Arc::clone(element), offsets, elements, nulls)
+                    .map_err(|error| from_arrow(&error))?,
+            )
+        }
+        Some(Route::OtherDimensions) => return Err(several_dimensions()),
+        Some(Route::Print) => print(values, zone)?,
+        Some(Route::ThroughText) => parse(&trusted_digits(values)?, PgType::of(to), zone)?,
+        Some(Route::Reread) => parse(print(values, zone)?.as_string_view(), PgType::of(to), zone)?,
+        Some(Route::NarrowFloat) => narrow_floats(values)?,
+        Some(Route::RoundFloat) => {
+            let floats = plain(values, &DataType::Float64)?;
+            Arc::new(floats.as_primitive::<Float64Type>().unary::<_, Float64Type>(f64::round_ties_even))
+        }
+        Some(Route::RoundDecimal) => plain(values, &DataType::Decimal128(38, 0))?,
+        Some(Route::Rescale) => Arc::clone(values),
+        Some(Route::ToLocal) => shift(values, |micros| zone.to_local(micros))?,
+        Some(Route::FromLocal) => shift(values, |micros| zone.from_local(micros))?,
+        Some(Route::IntoDays) => {
+            let lengths = plain(values, &DataType::Duration(TimeUnit::Microsecond))?;
+            Arc::new(
+                lengths
+                    .as_primitive::<DurationMicrosecondType>()
+                    .unary::<_, IntervalMonthDayNanoType>(|micros| Interval::of_elapsed(micros).into()),
+            )
+        }
+        Some(Route::Flatten) => {
+            let intervals = plain(values, &DataType::Interval(IntervalUnit::MonthDayNano))?;
+            let intervals = intervals.as_primitive::<IntervalMonthDayNanoType>();
+            Arc::new(intervals.try_unary::<_, DurationMicrosecondType, _>(|interval| {
+                i64::try_from(Interval::from(interval).length_micros()).map_err(|_| overflow("the interval's length"))
+            })?)
+        }
+        Some(Route::SinceMidnight) => {
+            let times = values.as_primitive::<Time64NanosecondType>();
+            Arc::new(times.unary::<_, IntervalMonthDayNanoType>(|nanos| IntervalMonthDayNano::new(0, 0, nanos)))
+        }
+        Some(Route::OnTheClock) => {
+            let intervals = cast(values, &DataType::Interval(IntervalUnit::MonthDayNano), zone)?;
+            let intervals = intervals.as_primitive::<IntervalMonthDayNanoType>();
+            Arc::new(intervals.unary::<_, Time64NanosecondType>(|it| it.nanoseconds.rem_euclid(DAY_MICROS * 1000)))
+        }
+    };
+    match to {
+        // By now the numbers are instants. Arrow would take them for local times in the type's zone.
+        DataType::Timestamp(_, Some(label)) if *near.data_type() == TIMESTAMP => {
+            let instants = near.as_primitive::<TimestampMicrosecondType>().clone().with_timezone(Arc::clone(label));
+            plain(&(Arc::new(instants) as ArrayRef), to)
+        }
+        _ => plain(&near, to),
+    }
+}
+
+enum Route {
+    Parse,
+    Print,
+    EachElement,
+    /// Arrow would wrap each element in a list, or print the inner lists.
+    OtherDimensions,
+    ThroughText,
+    Reread,
+    RoundFloat,
+    NarrowFloat,
+    RoundDecimal,
+    /// Arrow rounds it rightly, but DataFusion's optimiser drops such a cast from a comparison.
+    Rescale,
+    ToLocal,
+    FromLocal,
+    /// An interval as one length of time, with 30 days to a month, which is how intervals compare.
+    Flatten,
+    /// The difference of two times is days and a rest.
+    IntoDays,
+    /// A time of day as an interval.
+    SinceMidnight,
+    /// An interval as a time of day.
+    OnTheClock,
+}
+
+impl Route {
+    fn between(from: &DataType, to: &DataType, zone: &TimeZone) -> Option<Self> {
+        use DataType::*;
+        Some(match (from, to) {
+            (Null | Dictionary(..), _) | (_, Null | Dictionary(..)) => return None,
+            (List(from), List(to)) => match (from.data_type(), to.data_type()) {
+                (from, to) if !from.is_null() && matches!(from, List(_)) != matches!(to, List(_)) => {
+                    Self::OtherDimensions
+                }
+                (from, to) => Self::between(from, to, zone).map(|_| Self::EachElement)?,
+            },
+            (_, List(to)) if matches!(to.data_type(), List(_)) => Self::OtherDimensions,
+            _ if from.is_string() && !to.is_string() => Self::Parse,
+            _ if to.is_string() && !from.is_string() => Self::Print,
+            _ if from.is_floating() && to.is_decimal() => Self::ThroughText,
+            _ if from.is_floating() && to.is_integer() => Self::RoundFloat,
+            _ if from.is_decimal() && to.is_integer() => Self::RoundDecimal,
+            (Float64, Float32) => Self::NarrowFloat,
+            // Arrow divides by a power of ten, and so rounds twice.
+            (Decimal128(..), Float32) => Self::Reread,
+            (Decimal128(_, from), Decimal128(_, to)) if to < from => Self::Rescale,
+            (Interval(_), Duration(_)) => Self::Flatten,
+            (Duration(_), Interval(_)) => Self::IntoDays,
+            (Time64(TimeUnit::Nanosecond), Interval(_)) => Self::SinceMidnight,
+            (Interval(_) | Duration(_), Time64(_)) => Self::OnTheClock,
+            _ if zone.is_utc() => return None,
+            (Timestamp(_, Some(_)), Timestamp(_, None) | Date32 | Time64(_)) => Self::ToLocal,
+            (Timestamp(_, None) | Date32, Timestamp(_, Some(_))) => Self::FromLocal,
+            _ => return None,
+        })
+    }
+}
+
+/// Arrow's cast, with errors instead of nulls.
+pub fn plain(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    let strict = CastOptions { safe: false, ..CastOptions::default() };
+    cast_with_options(values, to, &strict).map_err(|error| from_arrow(&error))
+}
+
+/// The digits that a decimal takes from a float: the 6 or 15 that any decimal would keep on its way there and back.
+fn trusted_digits(values: &ArrayRef) -> Result<StringViewArray> {
+    let places = if *values.data_type() == DataType::Float64 { f64::DIGITS } else { f32::DIGITS } as usize - 1;
+    let floats = plain(values, &DataType::Float64)?;
+    Ok(floats.as_primitive::<Float64Type>().iter().map(|float| Some(format!("{:.places$e}", float?))).collect())
+}
+
+/// Arrow would give an infinity, or zero.
+fn narrow_floats(values: &ArrayRef) -> Result<ArrayRef> {
+    let narrow = |wide: f64| match wide as f32 {
+        narrow if narrow.is_infinite() == wide.is_infinite() && (narrow == 0.0) == (wide == 0.0) => Ok(narrow),
+        _ => Err(Error::invalid(SqlState::OUT_OF_RANGE, format!("{wide:e} is out of range for a REAL"))),
+    };
+    Ok(Arc::new(values.as_primitive::<Float64Type>().try_unary::<_, Float32Type, _>(narrow)?))
+}
+
+fn shift(values: &ArrayRef, by: impl Fn(i64) -> i64) -> Result<ArrayRef> {
+    let micros = plain(values, &TIMESTAMP)?;
+    Ok(Arc::new(micros.as_primitive::<TimestampMicrosecondType>().unary::<_, TimestampMicrosecondType>(by)))
+}
+
+fn print(values: &ArrayRef, zone: &TimeZone) -> Result<ArrayRef> {
+    if *values.data_type() == DataType::Boolean {
+        // A cast spells them out, though results do not.
+        return plain(values, &DataType::Utf8View);
+    }
+    Ok(Arc::new(output_text(values, zone)?))
+}
+
+/// Each value as a result would show it.
+pub fn output_text(values: &ArrayRef, zone: &TimeZone) -> Result<StringViewArray> {
+    if let Some(texts) = values.as_string_view_opt() {
+        return Ok(texts.clone());
+    }
+    let printer = Printer::new(PgType::of(values.data_type()), values, zone)?;
+    let mut texts = StringViewBuilder::with_capacity(values.len());
+    let mut text = Vec::new();
+    for row in 0..values.len() {
+        text.clear();
+        texts.append_option((!printer.is_null(row)).then(|| {
+            printer.text(row, &mut text);
+            String::from_utf8_lossy(&text)
+        }));
+    }
+    Ok(texts.finish())
+}
+
+fn parse(texts: &StringViewArray, to: PgType, zone: &TimeZone) -> Result<ArrayRef> {
+    if to.is_array {
+        let arrays = texts.iter().map(|text| text.map_or(Ok(Vec::new()), array_items)).collect::<Result<Vec<_>>>()?;
+        let items = parse(&arrays.iter().flatten().map(Option::as_deref).collect(), to.base.into(), zone)?;
+        let field = Arc::new(Field::new_list_field(items.data_type().clone(), true));
+        let offsets = OffsetBuffer::from_lengths(arrays.iter().map(Vec::len));
+        return Ok(Arc::new(ListArray::new(field, offsets, items, texts.nulls().cloned())));
+    }
+    match to.base {
+        BaseType::Column(ty) => {
+            let mut values = VectorBuilder::new(ty.class());
+            let mut scratch = Vec::new();
+            for text in texts {
+                values.push(text.map_or(Ok(Datum::Null), |text| input::text(ty, text.as_bytes(), zone, &mut scratch))?);
+            }
+            values.finish().to_arrow(ty)
+        }
+        BaseType::Interval => {
+            let read = |text| interval(text, Qualifier::default()).map(IntervalMonthDayNano::from);
+            let intervals = texts.iter().map(|text| text.map(read).transpose());
+            Ok(Arc::new(intervals.collect::<Result<IntervalMonthDayNanoArray>>()?))
+        }
+        BaseType::Time => {
+            let times = texts.iter().map(|text| text.map(|text| Ok(time_of_day(text)? * 1000)).transpose());
+            Ok(Arc::new(times.collect::<Result<Time64NanosecondArray>>()?))
+        }
+        BaseType::Oid => plain(&(Arc::new(texts.clone()) as ArrayRef), &to.arrow()),
+    }
+}
+
+fn several_dimensions() -> Error {
+    Error::unsupported("an array of several dimensions, or with other bounds than 1, cannot be cast or read from text")
+}
+
+/// The items of `{1,"a b",NULL}`.
+pub fn array_items(text: &str) -> Result<Vec<Option<String>>> {
+    let malformed = || Error::invalid(SqlState::INVALID_TEXT, format!("malformed array literal: \"{text}\""));
+    let braced = text.trim_ascii();
+    let inside = braced.strip_prefix('{').and_then(|text| text.strip_suffix('}'));
+    if braced.starts_with('[') || inside.is_some_and(|inside| inside.trim_ascii_start().starts_with('{')) {
+        return Err(several_dimensions());
+    }
+    let mut rest = inside.filter(|inside| !inside.trim_ascii().is_empty());
+    let mut items = Vec::new();
+    inside.ok_or_else(malformed)?;
+    while let Some(text) = rest {
+        let (item, after) = array_item(text.trim_ascii_start()).ok_or_else(malformed)?;
+        items.push(item);
+        rest = if after.is_empty() { None } else { Some(after.strip_prefix(',').ok_or_else(malformed)?) };
+    }
+    Ok(items)
+}
+
+/// The first item, and what follows it. White space around an item is dropped, unless it is quoted or escaped.
+fn array_item(text: &str) -> Option<(Option<String>, &str)> {
+    let is_quoted = text.starts_with('"');
+    let mut letters = text[usize::from(is_quoted)..].chars();
+    let mut item = String::new();
+    let mut escaped_bytes = 0;
+    loop {
+        let rest = letters.as_str();
+        match letters.next() {
+            Some('\\') => {
+                item.push(letters.next()?);
+                escaped_bytes = item.len();
+            }
+            Some('"') if is_quoted => return Some((Some(item), letters.as_str().trim_ascii_start())),
+            None | Some(',') if !is_quoted && !item.is_empty() => {
+                item.truncate(item.trim_ascii_end().len().max(escaped_bytes));
+                return Some((Some(item).filter(|item| escaped_bytes > 0 || !item.eq_ignore_ascii_case("null")), rest));
+            }
+            Some(',' | '"' | '{' | '}') if !is_quoted => return None,
+            letter => item.push(letter?),
+        }
+    }
+}

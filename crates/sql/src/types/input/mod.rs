@@ -1,0 +1,177 @@
+//! Values as clients send them, in PostgreSQL's text and binary forms.
+//!
+//! Every value that is written passes through here, so the common spellings are read in one pass and allocate
+//! nothing. A value comes out exactly as its column holds it (rounded to the scale, JSONB normalised), so equal keys
+//! have equal bytes. The messages name the value; the caller adds the table, column and row.
+
+mod json;
+mod number;
+#[cfg(test)]
+mod tests;
+pub mod time;
+
+use silt_core::error::SqlState;
+use silt_core::{ColumnType, Datum, Error, Result};
+
+pub use self::number::{Decimal, check_int};
+use super::TimeZone;
+use super::calendar::{DAY_MICROS, POSTGRES_EPOCH_DAYS};
+pub use super::calendar::{check_date, check_timestamp};
+
+/// Reads a value's text form. `scratch` holds the result when it is not a piece of the input.
+#[inline]
+pub fn text<'a>(ty: ColumnType, input: &'a [u8], zone: &TimeZone, scratch: &'a mut Vec<u8>) -> Result<Datum<'a>> {
+    use ColumnType::*;
+    Ok(match ty {
+        SmallInt | Int | BigInt => Datum::Int(number::int(ty, input)?),
+        Text | Varchar { max_chars: None } => Datum::Bytes(utf8(input).map(|()| input)?),
+        Varchar { max_chars: Some(max_chars) } => Datum::Bytes(varchar(input, max_chars)?),
+        Boolean => Datum::Int(boolean(input).ok_or_else(|| not_a(ty, input))?.into()),
+        Real | Double => Datum::Float(number::float(ty, input)?),
+        Numeric { precision, scale } => Datum::Decimal(number::decimal(input, precision, scale)?),
+        Date => Datum::Int(time::date(input)?),
+        Timestamp | TimestampTz => Datum::Int(time::timestamp(ty, input, zone)?),
+        Json => Datum::Bytes(json::check(input).map(|_| input)?),
+        Jsonb => Datum::Bytes(json::normalise(input, scratch)?),
+        Bytea => Datum::Bytes(bytea(input, scratch).ok_or_else(|| not_a(ty, input))?),
+        Uuid => Datum::Bytes(uuid(input, scratch).ok_or_else(|| not_a(ty, input))?),
+    })
+}
+
+/// Reads a value's binary form.
+#[inline]
+pub fn binary<'a>(ty: ColumnType, input: &'a [u8], scratch: &'a mut Vec<u8>) -> Result<Datum<'a>> {
+    use ColumnType::*;
+    Ok(match ty {
+        Boolean => Datum::Int((exactly(ty, input)? != [0]).into()),
+        SmallInt => Datum::Int(i16::from_be_bytes(exactly(ty, input)?).into()),
+        Int => Datum::Int(i32::from_be_bytes(exactly(ty, input)?).into()),
+        BigInt => Datum::Int(i64::from_be_bytes(exactly(ty, input)?)),
+        Real => Datum::Float(number::one_nan(f32::from_be_bytes(exactly(ty, input)?).into())),
+        Double => Datum::Float(number::one_nan(f64::from_be_bytes(exactly(ty, input)?))),
+        Numeric { precision, scale } => {
+            Datum::Decimal(number::decimal(number::binary_as_text(input, scratch)?, precision, scale)?)
+        }
+        Date => Datum::Int(check_date(i64::from(i32::from_be_bytes(exactly(ty, input)?)) + POSTGRES_EPOCH_DAYS)?),
+        Timestamp | TimestampTz => {
+            let micros = i64::from_be_bytes(exactly(ty, input)?);
+            Datum::Int(check_timestamp(micros.saturating_add(POSTGRES_EPOCH_DAYS * DAY_MICROS))?)
+        }
+        Text | Varchar { max_chars: None } => Datum::Bytes(utf8(input).map(|()| input)?),
+        Varchar { max_chars: Some(max_chars) } => Datum::Bytes(varchar(input, max_chars)?),
+        Bytea => Datum::Bytes(input),
+        Uuid => Datum::Bytes(exactly::<16>(ty, input).map(|_| input)?),
+        Json => Datum::Bytes(json::check(input).map(|_| input)?),
+        Jsonb => match input {
+            [1, text @ ..] => Datum::Bytes(json::normalise(text, scratch)?),
+            _ => return Err(not_binary(ty, input)),
+        },
+    })
+}
+
+#[inline]
+fn exactly<const N: usize>(ty: ColumnType, input: &[u8]) -> Result<[u8; N]> {
+    input.try_into().map_err(|_| not_binary(ty, input))
+}
+
+#[inline]
+fn utf8(input: &[u8]) -> Result<()> {
+    // No early exit, so that the loop is vectorised.
+    let plain = input.iter().fold(true, |plain, &byte| plain & (byte as i8 > 0));
+    if plain || (std::str::from_utf8(input).is_ok() && !input.contains(&0)) {
+        return Ok(());
+    }
+    Err(Error::invalid(SqlState::INVALID_ENCODING, format!("{} is not UTF-8, or has a zero byte", quoted(input))))
+}
+
+/// As the standard demands, spaces past the limit are dropped and anything else is an error.
+fn varchar(input: &[u8], max_chars: u32) -> Result<&[u8]> {
+    utf8(input)?;
+    if input.len() <= max_chars as usize {
+        return Ok(input);
+    }
+    let mut starts = input.iter().enumerate().filter(|&(_, byte)| byte & 0xc0 != 0x80);
+    let (kept, excess) = input.split_at(starts.nth(max_chars as usize).map_or(input.len(), |(at, _)| at));
+    if excess.iter().all(|&byte| byte == b' ') {
+        return Ok(kept);
+    }
+    Err(Error::invalid(SqlState::STRING_TOO_LONG, format!("{} is too long for a VARCHAR({max_chars})", quoted(input))))
+}
+
+fn boolean(input: &[u8]) -> Option<bool> {
+    let input = input.trim_ascii();
+    let begins = |word: &[u8]| word.get(..input.len()).is_some_and(|start| start.eq_ignore_ascii_case(input));
+    let is_true = [&b"true"[..], b"yes", b"on", b"1"].into_iter().any(begins);
+    let is_false = [&b"false"[..], b"no", b"off", b"0"].into_iter().any(begins);
+    (is_true != is_false).then_some(is_true)
+}
+
+fn hex_pair(input: &mut &[u8]) -> Option<u8> {
+    let (&[high, low], rest) = input.split_first_chunk()?;
+    *input = rest;
+    Some((char::from(high).to_digit(16)? << 4 | char::from(low).to_digit(16)?) as u8)
+}
+
+/// `\x` and hex digits, or else bytes as they are, with `\\` and `\ooo`.
+fn bytea<'a>(mut input: &[u8], out: &'a mut Vec<u8>) -> Option<&'a [u8]> {
+    out.clear();
+    if let Some(hex) = input.strip_prefix(b"\\x") {
+        input = hex.trim_ascii_start();
+        while !input.is_empty() {
+            out.push(hex_pair(&mut input)?);
+            input = input.trim_ascii_start();
+        }
+    }
+    loop {
+        let byte;
+        (byte, input) = match *input {
+            [] => return Some(out),
+            [b'\\', b'\\', ref rest @ ..] => (b'\\', rest),
+            [b'\\', a @ b'0'..=b'3', b @ b'0'..=b'7', c @ b'0'..=b'7', ref rest @ ..] => {
+                ((a & 7) << 6 | (b & 7) << 3 | c & 7, rest)
+            }
+            [b'\\', ..] => return None,
+            [byte, ref rest @ ..] => (byte, rest),
+        };
+        out.push(byte);
+    }
+}
+
+/// 32 hex digits, perhaps in braces, and with a hyphen after any group of four.
+fn uuid<'a>(input: &[u8], out: &'a mut Vec<u8>) -> Option<&'a [u8]> {
+    let mut input = input.strip_prefix(b"{").map_or(Some(input), |inner| inner.strip_suffix(b"}"))?;
+    out.clear();
+    for index in 0..16 {
+        if index > 0 && index % 2 == 0 {
+            input = input.strip_prefix(b"-").unwrap_or(input);
+        }
+        out.push(hex_pair(&mut input)?);
+    }
+    input.is_empty().then_some(out)
+}
+
+/// The start of a value, fit for a message.
+fn quoted(input: &[u8]) -> String {
+    const SHOWN_BYTES: usize = 64;
+    let shown = String::from_utf8_lossy(&input[..input.len().min(SHOWN_BYTES)]).replace('\0', "\\0");
+    format!("\"{shown}{}\"", if input.len() > SHOWN_BYTES { "…" } else { "" })
+}
+
+fn article(ty: ColumnType) -> &'static str {
+    if ty == ColumnType::Int { "an" } else { "a" }
+}
+
+#[cold]
+fn not_a(ty: ColumnType, input: &[u8]) -> Error {
+    Error::invalid(SqlState::INVALID_TEXT, format!("{} is not {} {ty}", quoted(input), article(ty)))
+}
+
+#[cold]
+fn not_binary(ty: ColumnType, input: &[u8]) -> Error {
+    Error::invalid(SqlState::INVALID_BINARY, format!("these {} bytes are not a binary {ty}", input.len()))
+}
+
+#[cold]
+fn out_of_range(ty: ColumnType, input: &[u8]) -> Error {
+    Error::invalid(SqlState::OUT_OF_RANGE, format!("{} is out of range for {} {ty}", quoted(input), article(ty)))
+}

@@ -1,0 +1,96 @@
+//! Dates, times, timestamps and intervals, from text.
+//!
+//! Feeds send little but ISO 8601, so [`iso`] reads that in one pass without allocating. Any other text is split into
+//! [`tokens`], from which [`spelled`] makes a date or a time and [`interval`] makes an interval. Ambiguous dates are
+//! read month first, as under PostgreSQL's default `DateStyle`.
+
+mod interval;
+mod iso;
+mod spelled;
+mod tokens;
+
+use silt_core::error::SqlState;
+use silt_core::{ColumnType, Error, Result};
+
+pub use self::interval::{Qualifier, interval};
+pub use self::tokens::offset_seconds;
+use super::quoted;
+use crate::types::TimeZone;
+use crate::types::calendar::{DAY_MICROS, SECOND_MICROS, check_timestamp};
+
+/// What a text says, before its type decides which parts count.
+struct Moment {
+    days: i64,
+    micros: i64,
+    zone: Zone,
+}
+
+#[derive(Default)]
+enum Zone {
+    #[default]
+    Session,
+    East {
+        seconds: i64,
+    },
+    Named(TimeZone),
+}
+
+/// Why a text is not a value.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    Syntax,
+    FieldOutOfRange,
+    IntervalOutOfRange,
+    OffsetOutOfRange,
+    UnknownZone,
+}
+
+impl Fault {
+    /// `expected` is the type's name, with its article.
+    #[cold]
+    pub fn of(self, input: &[u8], expected: &str) -> Error {
+        let (code, complaint) = match self {
+            Self::Syntax => (SqlState::INVALID_DATETIME, format!("is not {expected}")),
+            Self::FieldOutOfRange => (SqlState::DATETIME_OVERFLOW, "is out of range".to_owned()),
+            Self::IntervalOutOfRange => (SqlState::INTERVAL_OVERFLOW, "is out of range".to_owned()),
+            Self::OffsetOutOfRange => (SqlState::INVALID_ZONE_OFFSET, "has an offset that is too large".to_owned()),
+            Self::UnknownZone => (SqlState::INVALID_PARAMETER, "names a time zone that is not known".to_owned()),
+        };
+        Error::invalid(code, format!("{} {complaint}", quoted(input)))
+    }
+}
+
+#[inline]
+fn moment(ty: ColumnType, input: &[u8]) -> Result<Moment> {
+    match iso::moment(input) {
+        Some(moment) => Ok(moment),
+        None => spelled::moment(input).map_err(|fault| fault.of(input, &format!("a {ty}"))),
+    }
+}
+
+pub(super) fn date(input: &[u8]) -> Result<i64> {
+    Ok(moment(ColumnType::Date, input)?.days)
+}
+
+#[inline]
+pub(super) fn timestamp(ty: ColumnType, input: &[u8], session_zone: &TimeZone) -> Result<i64> {
+    let moment = moment(ty, input)?;
+    let local = moment.days * DAY_MICROS + moment.micros;
+    check_timestamp(match moment.zone {
+        _ if ty == ColumnType::Timestamp => local,
+        Zone::Session => session_zone.from_local(local),
+        Zone::East { seconds } => local - seconds * SECOND_MICROS,
+        Zone::Named(zone) => zone.from_local(local),
+    })
+}
+
+/// A time of day, in microseconds since midnight.
+pub fn time_of_day(input: &str) -> Result<i64> {
+    spelled::time_of_day(input.as_bytes()).map_err(|fault| fault.of(input.as_bytes(), "a TIME"))
+}
+
+/// Rounds as PostgreSQL does, which reads the fraction as a float.
+#[inline]
+fn fraction_micros(fraction: f64) -> i64 {
+    (fraction * 1e6).round_ties_even() as i64
+}

@@ -1,0 +1,199 @@
+//! A session's time zone. A `TIMESTAMPTZ` is an instant: the zone only decides how one is read, shown and cut into days.
+
+use std::sync::Arc;
+
+use chrono::{DateTime, Datelike, NaiveDateTime, Offset, TimeZone as _};
+use chrono_tz::{TZ_VARIANTS, Tz, TzOffset};
+use datafusion::config::ConfigOptions;
+use serde::{Deserialize, Serialize};
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+
+use super::calendar::{DAY_MICROS, SECOND_MICROS};
+
+/// The tables of clock changes end with this year.
+const LAST_TABLED_YEAR: i32 = 2099;
+
+/// The abbreviations in common use, by their minutes east of Greenwich. Each means one offset all year round.
+const ABBREVIATIONS: [(i32, &[&str]); 25] = [
+    (-600, &["hst"]),
+    (-540, &["akst"]),
+    (-480, &["pst", "akdt"]),
+    (-420, &["mst", "pdt"]),
+    (-360, &["cst", "mdt"]),
+    (-300, &["est", "cdt"]),
+    (-240, &["ast", "edt"]),
+    (-210, &["nst"]),
+    (-180, &["adt", "brt"]),
+    (-150, &["ndt"]),
+    (0, &["utc", "ut", "uct", "gmt", "z", "zulu", "wet"]),
+    (60, &["cet", "met", "mez", "bst", "wat"]),
+    (120, &["eet", "cest", "mest", "mesz", "sast", "ist"]),
+    (180, &["eest", "eat", "idt"]),
+    (240, &["msd"]),
+    (300, &["pkt"]),
+    (420, &["ict"]),
+    (480, &["awst", "hkt", "pht"]),
+    (540, &["jst", "kst"]),
+    (570, &["acst"]),
+    (600, &["aest"]),
+    (630, &["acdt"]),
+    (660, &["aedt"]),
+    (720, &["nzst"]),
+    (780, &["nzdt"]),
+];
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct TimeZone {
+    name: Arc<str>,
+    rules: Rules,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Rules {
+    Fixed { seconds_east: i32 },
+    Tabled(Tz),
+}
+
+impl TimeZone {
+    pub fn utc() -> Self {
+        Self { name: "UTC".into(), rules: Rules::Fixed { seconds_east: 0 } }
+    }
+
+    /// Takes a name such as `Europe/Paris`, or an offset east of Greenwich such as `+05:30`.
+    pub fn parse(name: &str) -> Result<Self> {
+        if ["UTC", "Etc/UTC", "GMT", "Z", "+00:00"].iter().any(|utc| name.eq_ignore_ascii_case(utc)) {
+            return Ok(Self::utc());
+        }
+        if let Some(seconds_east) = offset_seconds(name).filter(|_| name.starts_with(['+', '-'])) {
+            return Ok(Self { name: name.into(), rules: Rules::Fixed { seconds_east } });
+        }
+        let in_any_case = || TZ_VARIANTS.iter().copied().find(|zone| zone.name().eq_ignore_ascii_case(name));
+        match name.parse().ok().or_else(in_any_case) {
+            Some(zone) => Ok(Self { name: zone.name().into(), rules: Rules::Tabled(zone) }),
+            None => Err(Error::invalid(SqlState::INVALID_PARAMETER, format!("time zone \"{name}\" not recognized"))),
+        }
+    }
+
+    /// The zone of the session that a function is planned or run in.
+    pub fn of_session(options: &ConfigOptions) -> Result<Self> {
+        options.execution.time_zone.as_deref().map_or(Ok(Self::utc()), Self::parse)
+    }
+
+    /// A zone as a value or `AT TIME ZONE` names it. An abbreviation comes before a zone of the same name, so `CET`
+    /// has no summer time here. `UTC+3` and `+03:00` are POSIX's notation, and count west.
+    pub fn in_query(name: &str) -> Result<Self> {
+        let is_name = |abbreviation: &&str| abbreviation.eq_ignore_ascii_case(name);
+        if let Some((minutes, _)) = ABBREVIATIONS.iter().find(|(_, names)| names.iter().any(is_name)) {
+            return Ok(Self::east(minutes * 60));
+        }
+        match offset_seconds(name.trim_start_matches(|letter: char| letter.is_ascii_alphabetic())) {
+            Some(seconds_west) => Ok(Self::east(-seconds_west)),
+            None => Self::parse(name),
+        }
+    }
+
+    /// The zone that is always so far ahead of UTC.
+    pub fn east(seconds_east: i32) -> Self {
+        let (sign, seconds) = (if seconds_east < 0 { '-' } else { '+' }, seconds_east.unsigned_abs());
+        let name = format!("{sign}{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60);
+        Self { name: name.into(), rules: Rules::Fixed { seconds_east } }
+    }
+
+    /// A name that [`Self::parse`] takes.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub fn is_utc(&self) -> bool {
+        self.rules == Rules::Fixed { seconds_east: 0 }
+    }
+
+    /// Whether its clocks never change.
+    pub fn is_fixed(&self) -> bool {
+        matches!(self.rules, Rules::Fixed { .. })
+    }
+
+    /// How far its clocks are ahead of UTC at this instant.
+    #[inline]
+    pub fn offset_seconds(&self, utc_micros: i64) -> i32 {
+        match self.rules {
+            Rules::Fixed { seconds_east } => seconds_east,
+            Rules::Tabled(zone) => tabled_offset(zone, utc_micros).fix().local_minus_utc(),
+        }
+    }
+
+    /// What its time is called at this instant, such as `CEST`.
+    pub fn abbreviation(&self, utc_micros: i64) -> String {
+        match self.rules {
+            Rules::Fixed { .. } => self.name.trim_end_matches(":00").to_owned(),
+            Rules::Tabled(zone) => tabled_offset(zone, utc_micros).to_string(),
+        }
+    }
+
+    /// What its clocks show at this instant.
+    #[inline]
+    pub fn to_local(&self, utc_micros: i64) -> i64 {
+        utc_micros.saturating_add(i64::from(self.offset_seconds(utc_micros)) * SECOND_MICROS)
+    }
+
+    /// The instant at which its clocks show this. As in PostgreSQL, a time that they show twice is the later one,
+    /// and one that they skip is read with the offset from before.
+    pub fn from_local(&self, local_micros: i64) -> i64 {
+        let with_offset_at =
+            |near: i64| local_micros.saturating_sub(i64::from(self.offset_seconds(near)) * SECOND_MICROS);
+        let after = with_offset_at(local_micros.saturating_add(DAY_MICROS));
+        if self.to_local(after) == local_micros {
+            after
+        } else {
+            with_offset_at(local_micros.saturating_sub(DAY_MICROS))
+        }
+    }
+}
+
+fn tabled_offset(zone: Tz, utc_micros: i64) -> TzOffset {
+    let instant = DateTime::from_timestamp_micros(utc_micros).unwrap_or_default();
+    zone.offset_from_utc_datetime(&tabled_twin(instant.naive_utc()))
+}
+
+/// A time within the tables that has the same date and weekday, which is all that a lasting rule looks at.
+fn tabled_twin(time: NaiveDateTime) -> NaiveDateTime {
+    if time.year() <= LAST_TABLED_YEAR {
+        return time;
+    }
+    let time = if (time.month(), time.day()) == (2, 29) { time.with_day(28).unwrap_or(time) } else { time };
+    let mut twins = (1..=LAST_TABLED_YEAR).rev().filter_map(|year| time.with_year(year));
+    twins.find(|twin| twin.weekday() == time.weekday()).unwrap_or(time)
+}
+
+/// Reads `5`, `-05:30` or `+05:30:15`.
+fn offset_seconds(text: &str) -> Option<i32> {
+    let mut parts = text.strip_prefix(['+', '-']).unwrap_or(text).split(':');
+    let mut seconds = 0;
+    for (limit, unit_seconds) in [(24, 3600), (60, 60), (60, 1)] {
+        let count = parts.next().map_or(Some(0), |digits| digits.parse::<u8>().ok())?;
+        seconds += i32::from(Some(count).filter(|&count| count < limit)?) * unit_seconds;
+    }
+    parts.next().is_none().then_some(if text.starts_with('-') { -seconds } else { seconds })
+}
+
+impl Default for TimeZone {
+    fn default() -> Self {
+        Self::utc()
+    }
+}
+
+impl TryFrom<String> for TimeZone {
+    type Error = Error;
+
+    fn try_from(name: String) -> Result<Self> {
+        Self::parse(&name)
+    }
+}
+
+impl From<TimeZone> for String {
+    fn from(zone: TimeZone) -> Self {
+        zone.name().to_owned()
+    }
+}

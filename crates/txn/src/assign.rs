@@ -1,0 +1,137 @@
+//! Storing a value of one type in a column of another: PostgreSQL's assignment casts.
+//!
+//! They round and check ranges, but never reinterpret: an integer is not a boolean, nor a timestamp a number. The one
+//! liberty is that text is read as the column's type, because a query's result no longer says which text was a literal.
+
+use std::io::Write;
+
+use datafusion::arrow::array::{ArrayRef, RecordBatch};
+use datafusion::arrow::datatypes::DataType;
+use silt_core::error::SqlState;
+use silt_core::{Class, ColumnType, Datum, Error, Result};
+use silt_part::Vector;
+use silt_sql::types::{self, PgType, TimeZone, input};
+
+const DAY_MICROS: i64 = 86_400_000_000;
+
+pub(super) fn is_text(ty: ColumnType) -> bool {
+    matches!(ty, ColumnType::Text | ColumnType::Varchar { .. })
+}
+
+pub(super) fn is_integer(ty: ColumnType) -> bool {
+    matches!(ty, ColumnType::SmallInt | ColumnType::Int | ColumnType::BigInt)
+}
+
+pub(super) fn is_number(ty: ColumnType) -> bool {
+    is_integer(ty) || matches!(ty.class(), Class::Float | Class::Decimal)
+}
+
+pub(super) fn mismatch(from: impl std::fmt::Display, to: ColumnType) -> Error {
+    Error::invalid(
+        SqlState::DATATYPE_MISMATCH,
+        format!("a value of type {from} cannot be stored as {to} without a cast"),
+    )
+}
+
+pub(super) fn value<'a>(
+    from: ColumnType,
+    datum: Datum<'a>,
+    to: ColumnType,
+    zone: &TimeZone,
+    scratch: &'a mut Vec<u8>,
+) -> Result<Datum<'a>> {
+    use ColumnType::*;
+    Ok(match (datum, from, to) {
+        (Datum::Null, ..) => datum,
+        (Datum::Int(int), Date | Timestamp | TimestampTz, Date | Timestamp | TimestampTz) => {
+            moment(from, int, to, zone)?
+        }
+        (Datum::Int(int), ..) if is_integer(from) && is_integer(to) => Datum::Int(input::check_int(to, int)?),
+        // Arithmetic can leave a decimal with more digits than its type says, and a NaN with a sign.
+        (Datum::Decimal(decimal), Numeric { precision, .. }, _)
+            if from == to && decimal.unsigned_abs() < 10_u128.pow(precision.into()) =>
+        {
+            datum
+        }
+        (Datum::Float(float), _, Real | Double) if float.is_nan() => Datum::Float(f64::NAN.abs()),
+        (Datum::Float(_), Real, Real | Double) | (Datum::Float(_), Double, Double) => datum,
+        (Datum::Int(_) | Datum::Bytes(_), ..) if from == to && to != Text => datum,
+        (Datum::Bytes(text), Text | Varchar { .. }, _) | (Datum::Bytes(text), Json | Jsonb, Json | Jsonb) => {
+            input::text(to, text, zone, scratch)?
+        }
+        _ if is_number(from) && is_number(to) => number(&spell_number(from, datum, to)?, to, zone)?,
+        _ if is_text(to) => {
+            let array = Vector::constant(from.class(), datum, 1).to_arrow(from)?;
+            let spelled = Vector::from_arrow(&types::convert(&array, PgType::TEXT, zone)?)?;
+            scratch.clear();
+            if let Datum::Bytes(text) = value(Text, spelled.get(0), to, zone, &mut Vec::new())? {
+                scratch.extend_from_slice(text);
+            }
+            Datum::Bytes(scratch)
+        }
+        _ => return Err(mismatch(from, to)),
+    })
+}
+
+fn moment(from: ColumnType, datum: i64, to: ColumnType, zone: &TimeZone) -> Result<Datum<'static>> {
+    let local = match from {
+        ColumnType::Date => input::check_date(datum)? * DAY_MICROS,
+        ColumnType::TimestampTz if to != from => zone.to_local(input::check_timestamp(datum)?),
+        _ => input::check_timestamp(datum)?,
+    };
+    Ok(Datum::Int(match to {
+        ColumnType::Date => local.div_euclid(DAY_MICROS),
+        ColumnType::TimestampTz if to != from => zone.from_local(local),
+        _ => local,
+    }))
+}
+
+/// Numbers change type by way of their digits, so that there is one set of rules for rounding and range.
+fn spell_number(from: ColumnType, datum: Datum<'_>, to: ColumnType) -> Result<Vec<u8>> {
+    let mut digits = Vec::with_capacity(48);
+    match (datum, from) {
+        (Datum::Float(float), _) if is_integer(to) => write!(digits, "{:.0}", float.round_ties_even()),
+        (Datum::Float(float), ColumnType::Real) => write!(digits, "{:e}", float as f32),
+        (Datum::Float(float), _) => write!(digits, "{float:e}"),
+        (Datum::Decimal(decimal), ColumnType::Numeric { scale, .. }) => write!(digits, "{decimal}e-{scale}"),
+        (Datum::Int(int), _) => write!(digits, "{int}"),
+        _ => return Err(mismatch(from, to)),
+    }?;
+    Ok(digits)
+}
+
+/// A number from its digits. Unlike text, it is rounded to fit an integer column.
+pub(super) fn number(digits: &[u8], to: ColumnType, zone: &TimeZone) -> Result<Datum<'static>> {
+    let read_as = if is_integer(to) { ColumnType::Numeric { precision: 38, scale: 0 } } else { to };
+    let too_large = || {
+        let message = format!("{} is out of range for {to}", String::from_utf8_lossy(&digits[..digits.len().min(64)]));
+        Error::invalid(SqlState::OUT_OF_RANGE, message)
+    };
+    match input::text(read_as, digits, zone, &mut Vec::new()).map_err(|_| too_large())? {
+        Datum::Decimal(whole) if is_integer(to) => {
+            Ok(Datum::Int(input::check_int(to, whole.try_into().map_err(|_| too_large())?)?))
+        }
+        Datum::Decimal(decimal) => Ok(Datum::Decimal(decimal)),
+        Datum::Float(float) => Ok(Datum::Float(float)),
+        _ => Err(mismatch("NUMERIC", to)),
+    }
+}
+
+/// A column of a query's result.
+pub(super) struct Output {
+    pub ty: ColumnType,
+    pub values: Vector,
+}
+
+pub(super) fn outputs(batch: &RecordBatch, zone: &TimeZone) -> Result<Vec<Output>> {
+    let output = |array: &ArrayRef| {
+        // What no column can hold, such as an interval or an array, can still be stored as text.
+        let ty = PgType::of(array.data_type()).as_column().unwrap_or(ColumnType::Text);
+        let values = match array.data_type() {
+            DataType::Null => Vector::constant(ty.class(), Datum::Null, array.len()),
+            _ => Vector::from_arrow(&types::convert(array, ty.into(), zone)?)?,
+        };
+        Ok(Output { ty, values })
+    };
+    batch.columns().iter().map(output).collect()
+}

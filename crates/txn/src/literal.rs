@@ -1,0 +1,151 @@
+//! The expressions that need no planner: literals, parameters, casts of them, and `now()`.
+
+use std::sync::Arc;
+
+use datafusion::sql::sqlparser::ast::{self, CastKind, Expr, FunctionArguments, UnaryOperator};
+use silt_core::error::SqlState;
+use silt_core::{ColumnType, Datum, Error, Result, Value};
+use silt_query::QuerySettings;
+use silt_sql::types::{Parameter, TimeZone, input};
+
+use super::{assign, ddl};
+
+/// What a statement's expressions can refer to, besides tables.
+#[derive(Clone)]
+pub(super) struct Bindings {
+    pub parameters: Vec<Parameter>,
+    pub settings: Arc<QuerySettings>,
+    /// When the transaction began.
+    pub now_micros: i64,
+}
+
+impl Bindings {
+    pub fn zone(&self) -> &TimeZone {
+        &self.settings.time_zone
+    }
+
+    /// The expression's value as a `ty`, or `None` if it takes the engine to tell.
+    pub fn literal(&self, expr: &Expr, ty: ColumnType) -> Result<Option<Value>> {
+        match expr {
+            Expr::Value(value) => self.value(&value.value, ty),
+            Expr::Nested(inner) => self.literal(inner, ty),
+            Expr::UnaryOp { op: UnaryOperator::Minus, expr } => match &**expr {
+                Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }) => {
+                    self.number(&format!("-{digits}"), ty)
+                }
+                _ => Ok(None),
+            },
+            Expr::TypedString(typed) => self.cast(&typed.data_type, ty, |via| self.value(&typed.value.value, via)),
+            Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, .. } => {
+                self.cast(data_type, ty, |via| self.literal(expr, via))
+            }
+            _ if is_now(expr) => self.assign(ColumnType::TimestampTz, Datum::Int(self.now_micros), ty).map(Some),
+            _ => Ok(None),
+        }
+    }
+
+    fn value(&self, value: &ast::Value, ty: ColumnType) -> Result<Option<Value>> {
+        use ast::Value::*;
+        match value {
+            Null => Ok(Some(Value::Null)),
+            Boolean(truth) => self.assign(ColumnType::Boolean, Datum::Int((*truth).into()), ty).map(Some),
+            Number(digits, _) => self.number(digits, ty),
+            SingleQuotedString(text)
+            | EscapedStringLiteral(text)
+            | UnicodeStringLiteral(text)
+            | NationalStringLiteral(text)
+            | DollarQuotedString(ast::DollarQuotedString { value: text, .. }) => {
+                self.text(text.as_bytes(), ty).map(Some)
+            }
+            Placeholder(name) => {
+                let parameter = parameter_index(name).and_then(|index| self.parameters.get(index));
+                let absent = || Error::invalid(SqlState::SYNTAX_ERROR, format!("there is no parameter {name}"));
+                self.parameter(parameter.ok_or_else(absent)?, ty)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    fn text(&self, text: &[u8], ty: ColumnType) -> Result<Value> {
+        input::text(ty, text, self.zone(), &mut Vec::new()).map(Datum::to_value)
+    }
+
+    fn number(&self, digits: &str, ty: ColumnType) -> Result<Option<Value>> {
+        match digits.parse() {
+            Ok(int) => self.assign(ColumnType::BigInt, Datum::Int(int), ty).map(Some),
+            _ if digits.contains('_') => self.number(&digits.replace('_', ""), ty),
+            _ if assign::is_number(ty) => Ok(Some(assign::number(digits.as_bytes(), ty, self.zone())?.to_value())),
+            _ => self.decimal(input::Decimal::from_text(digits.as_bytes())?, ty).map(Some),
+        }
+    }
+
+    fn decimal(&self, decimal: input::Decimal, ty: ColumnType) -> Result<Value> {
+        self.assign(ColumnType::Numeric { precision: 38, scale: decimal.scale }, Datum::Decimal(decimal.unscaled), ty)
+    }
+
+    fn parameter(&self, parameter: &Parameter, ty: ColumnType) -> Result<Option<Value>> {
+        let Some(bytes) = &parameter.bytes else { return Ok(Some(Value::Null)) };
+        let Some(sent_as) = parameter.ty.map_or(Some(ty), |declared| declared.as_column()) else { return Ok(None) };
+        let mut scratch = Vec::new();
+        let value = match (sent_as, parameter.binary) {
+            (ColumnType::Numeric { .. }, true) => self.decimal(input::Decimal::from_binary(bytes)?, ty),
+            (ColumnType::Numeric { .. }, false) => self.decimal(input::Decimal::from_text(bytes)?, ty),
+            (_, true) => self.assign(sent_as, input::binary(sent_as, bytes, &mut scratch)?, ty),
+            (_, false) => self.assign(sent_as, input::text(sent_as, bytes, self.zone(), &mut scratch)?, ty),
+        };
+        value.map(Some)
+    }
+
+    /// An explicit cast can do more than an assignment, so whatever an assignment refuses is left to the engine.
+    fn cast(
+        &self,
+        via: &ast::DataType,
+        ty: ColumnType,
+        inner: impl FnOnce(ColumnType) -> Result<Option<Value>>,
+    ) -> Result<Option<Value>> {
+        let Ok(via) = ddl::column_type(via) else { return Ok(None) };
+        match inner(via) {
+            Ok(Some(value)) => self.assign(via, value.as_datum(), ty).map(Some),
+            Err(error) if ![SqlState::DATATYPE_MISMATCH, SqlState::STRING_TOO_LONG].contains(&error.sql_state()) => {
+                Err(error)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    pub fn assign(&self, from: ColumnType, datum: Datum<'_>, to: ColumnType) -> Result<Value> {
+        assign::value(from, datum, to, self.zone(), &mut Vec::new()).map(Datum::to_value)
+    }
+}
+
+/// `$1` is 0.
+pub(super) fn parameter_index(name: &str) -> Option<usize> {
+    usize::from(name.strip_prefix('$')?.parse::<u16>().ok()?).checked_sub(1)
+}
+
+pub(super) fn is_now(expr: &Expr) -> bool {
+    let Expr::Function(function) = expr else { return false };
+    let has_arguments = match &function.args {
+        FunctionArguments::None => false,
+        FunctionArguments::List(list) => !list.args.is_empty(),
+        FunctionArguments::Subquery(_) => true,
+    };
+    let name = function.name.to_string().to_ascii_lowercase();
+    !has_arguments && ["now", "current_timestamp", "transaction_timestamp"].contains(&name.as_str())
+}
+
+pub(super) fn as_parameter(expr: &Expr) -> Option<usize> {
+    match expr {
+        Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) => parameter_index(name),
+        _ => None,
+    }
+}
+
+pub(super) fn parameters_in(tree: &impl ast::Visit) -> Vec<usize> {
+    let mut indexes = Vec::new();
+    let _ = ast::visit_expressions(tree, |expr| {
+        indexes.extend(as_parameter(expr));
+        std::ops::ControlFlow::<()>::Continue(())
+    });
+    indexes
+}
