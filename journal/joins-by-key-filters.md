@@ -67,7 +67,7 @@ took 358 ms, and query 4 once took 317 against DataFusion's 275. With one query 
 
 ## The first few rows
 
-DataFusion's dynamic filters also serve `ORDER BY … LIMIT`. In their place, `fused/best.rs` keeps a bar, and reads first
+DataFusion's dynamic filters also serve `ORDER BY … LIMIT`. In their place, `fused/top_k.rs` keeps a bar, and reads first
 the blocks whose bounds promise most. Two of us wrote it at once; the one on narrow codes was kept, and given the other's
 order of blocks. Five columns of the first 50 rows of `lineitem`, in ms, over three alternating starts of each build:
 

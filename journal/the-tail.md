@@ -49,7 +49,7 @@ and not in one each. That has a cost: against other busy sessions on the machine
   one hour reads a block or two of it. A test caught our first version changing an entry's weight while the cache held it.
 - **A growing chunk's vector is extended by copying its codes,** where they fit, and not encoded again.
 - **Open chunks are fetched beside the tombstones,** and not after them, which saves a round trip in each query.
-- **Blocks that a look-up of one key reads are cached on trial** (`reader/glances.rs`), so that they do not push out what scans need.
+- **Blocks that a look-up of one key reads are cached on trial** (`reader/probation.rs`), so that they do not push out what scans need.
 
 These landed among other changes, and were not timed one by one.
 

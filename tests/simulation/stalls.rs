@@ -11,7 +11,7 @@ use silt_fold::Context;
 use silt_host::stall::StallWatch;
 use silt_log::{Guard, GuardKind, Pace};
 use silt_query::{Engine, Query};
-use silt_scan::reader::Reader;
+use silt_scan::reader::TableReader;
 use silt_txn::Gateway;
 use tokio::time::{sleep, timeout};
 
@@ -24,7 +24,7 @@ async fn start() -> (Cluster, Table, Engine) {
     table.write(&cluster, &[Write::Upsert([(ColumnId(1), Value::Int(1))].into())]).await;
     cluster.fold_everything().await;
     let Context { host, store, log, delta, .. } = cluster.client.clone();
-    let reader = Reader::open(&host, store, log.clone(), delta.clone(), Path::new(""), Default::default()).await;
+    let reader = TableReader::open(&host, store, log.clone(), delta.clone(), Path::new(""), Default::default()).await;
     let engine = Engine::new(reader, log, delta, Default::default()).unwrap();
     (cluster, table, engine)
 }

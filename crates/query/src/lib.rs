@@ -1,7 +1,7 @@
 //! Queries on DataFusion: catalog, scan leaf, routing and retry.
 //!
 //! Start at [`Engine`], which runs SQL at one snapshot. It plans with `planner`, and reads tables through a
-//! [`silt_scan::reader::Reader`].
+//! [`silt_scan::reader::TableReader`].
 
 mod distributed;
 mod engine;

@@ -7,5 +7,7 @@
 //! 3. [`fused`] does the work of the filters, joins and aggregates above a scan, before its columns are decoded.
 
 pub mod fused;
+pub mod join_output;
 pub mod leaf;
 pub mod reader;
+mod yielding;

@@ -21,6 +21,7 @@ use silt_core::change::{Action, Change};
 use silt_core::{Column, Datum, Error, KeyHash, Result, Schema, TableId, Value, key, row};
 use silt_part::{Vector, VectorBuilder, arrow_type};
 use silt_query::{Scope, TypedRows};
+use silt_scan::leaf::SiltTable;
 use silt_scan::reader::ReadSnapshot;
 use silt_sql::error::from_datafusion;
 
@@ -259,7 +260,7 @@ impl Transaction {
         let key_rows = entries.iter().map(|(key, _)| key_row(key)).collect::<Result<Vec<_>>>()?;
         let own_keys = table_of(&Schema { columns: key.clone(), ..Schema::clone(schema) }, &key_rows)?;
 
-        let stored_rows = self.shared.engine.reader().table(snapshot, table.id)?;
+        let stored_rows = SiltTable::provider(self.shared.engine.reader(), snapshot, table.id)?;
         let as_altered =
             schema.columns.iter().map(|column| stored_column(column, &stored.schema)).collect::<Result<Vec<_>>>()?;
         let scan = |name: &str, provider| LogicalPlanBuilder::scan(name, provider_as_source(provider), None);

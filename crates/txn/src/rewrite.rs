@@ -19,7 +19,7 @@ use silt_core::catalog::{Catalog, Table};
 use silt_core::error::SqlState;
 use silt_core::{Datum, Error, Result, Value, key};
 use silt_query::Scope;
-use silt_scan::reader::Lasting;
+use silt_scan::reader::DeferredPin;
 
 use super::buffer::KeySet;
 use super::insert::{self, Assigned};
@@ -151,7 +151,7 @@ pub(super) struct Rewrite {
     scope: Scope,
     bindings: Bindings,
     /// Other writers can fill the delta, and so end an ordinary snapshot. They must not fail a lone statement.
-    _lasting: Option<Lasting>,
+    _lasting: Option<DeferredPin>,
 }
 
 enum Source {
@@ -225,7 +225,7 @@ impl Transaction {
         let scope = self.scope_for(&query, &keys).await?;
         let is_promised = self.is_lone && !request.is_given_rows;
         Ok(Rewrite {
-            _lasting: is_promised.then(|| self.shared.engine.reader().make_lasting(scope.snapshot.clone())),
+            _lasting: is_promised.then(|| self.shared.engine.reader().pin_durably(scope.snapshot.clone())),
             table: table.clone(),
             alias: alias.clone(),
             scope,

@@ -9,7 +9,7 @@ use silt_core::catalog::{Catalog, Member, MemberState, Role};
 use silt_core::{Error, Lsn, ObjectName};
 use silt_fold::Context;
 use silt_log::{Report, Snapshot};
-use silt_scan::reader::Reader;
+use silt_scan::reader::TableReader;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::nodes::{LOG_NODES, member};
@@ -91,10 +91,10 @@ impl Pins {
     }
 
     /// Reports the oldest of these and of the reader's, as a query node does.
-    pub async fn keep_reporting(self, client: Context, reader: Option<Reader>) {
+    pub async fn keep_reporting(self, client: Context, reader: Option<TableReader>) {
         let me = Member { state: MemberState::Up, ..member(client.name.as_str(), Role::Query) };
         let oldest_pin = move || {
-            let of_reader = reader.as_ref().and_then(Reader::oldest_pin);
+            let of_reader = reader.as_ref().and_then(TableReader::oldest_pin);
             self.0.lock().iter().filter_map(|pin| Some(*pin.upgrade()?)).chain(of_reader).min()
         };
         match client.log.keep_reporting(|| Report { oldest_pinned: oldest_pin(), ..Report::new(me.clone()) }).await {}

@@ -27,7 +27,7 @@ use silt_fold::Context;
 use silt_host::rpc::Routes;
 use silt_log::{Pace, Source};
 use silt_query::{Engine, EngineSettings, Query, Scope};
-use silt_scan::reader::{ReadSnapshot, Reader};
+use silt_scan::reader::{ReadSnapshot, TableReader};
 use silt_store::CacheSettings;
 use silt_txn::{Gateway, Transaction};
 use tokio::task::JoinSet;
@@ -49,12 +49,12 @@ const A: ColumnId = ColumnId(2);
 const B: ColumnId = ColumnId(3);
 
 /// Opens a reader, an engine and a gateway with small settings drawn at random, and starts their clients.
-pub async fn start(node: &Context, workload: &Workload, routes: &mut Routes, tasks: &mut JoinSet<()>) -> Reader {
+pub async fn start(node: &Context, workload: &Workload, routes: &mut Routes, tasks: &mut JoinSet<()>) -> TableReader {
     let mut random = StdRng::seed_from_u64(node.host.random.next_u64());
     let Context { host, store, log, delta, .. } = node.clone();
     let cache =
         CacheSettings { memory_bytes: *[0, 8000, 1 << 24, 1 << 24].choose(&mut random).unwrap(), disk_bytes: 0 };
-    let reader = Reader::open(&host, store, log.clone(), delta.clone(), Path::new(""), cache).await;
+    let reader = TableReader::open(&host, store, log.clone(), delta.clone(), Path::new(""), cache).await;
     reader.lend_to_peers(routes);
     let small_query_rows = *[10, 1 << 20].choose(&mut random).unwrap();
     // With more threads DataFusion repartitions, and then wakes its outputs in the order of a randomly seeded hash map.

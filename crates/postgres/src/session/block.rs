@@ -17,7 +17,7 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_log::{Pace, Source};
 use silt_query::Scope;
-use silt_scan::reader::Lasting;
+use silt_scan::reader::DeferredPin;
 use silt_txn::Transaction;
 use tokio::time::Instant;
 
@@ -45,7 +45,7 @@ pub(super) struct Block {
     pub writes: Option<Transaction>,
     /// What every query of a `REPEATABLE READ` block reads. The first one pins it.
     pinned: Option<Scope>,
-    pub lasting: Option<Lasting>,
+    pub lasting: Option<DeferredPin>,
     // These three are set in every transaction of a feed, so they bypass the session's variables.
     source: Option<String>,
     sequence: Option<u64>,
@@ -155,7 +155,7 @@ impl Session {
             Some(_) if repeats => Err(self.mixed()),
             Some(writes) => self.client.watch(writes.scope(&silt_query::parse(sql)?)).await.map(Some),
             None if repeats && self.block.pinned.is_none() => {
-                let (snapshot, lasting) = self.client.watch(self.server.engine.reader().lasting_snapshot()).await?;
+                let (snapshot, lasting) = self.client.watch(self.server.engine.reader().durable_snapshot()).await?;
                 (self.block.pinned, self.block.lasting) = (Some(Scope::at(snapshot)), Some(lasting));
                 Ok(self.block.pinned.clone())
             }

@@ -137,7 +137,7 @@ impl Session {
             if ends_in_ready {
                 // A client that has sent more is not yet waiting to hear that its snapshot is open.
                 if let Some(lasting) = self.block.lasting.as_mut().filter(|_| !self.client.has_sent_more())
-                    && let Err(error) = lasting.secure().await
+                    && let Err(error) = lasting.wait_until_durable().await
                 {
                     self.fail(&error);
                 }

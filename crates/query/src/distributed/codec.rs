@@ -10,9 +10,9 @@ use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConve
 use serde::{Deserialize, Serialize};
 use silt_core::{Error, NodeName};
 use silt_scan::fused::FusedExec;
-use silt_scan::leaf::YieldExec;
+use silt_scan::join_output::JoinOutputExec;
 use silt_scan::leaf::{ScanExec, ScanSpec};
-use silt_scan::reader::Reader;
+use silt_scan::reader::TableReader;
 use silt_sql::error::to_datafusion;
 
 use super::guard::GuardExec;
@@ -21,7 +21,7 @@ use crate::windows::CountedWindowExec;
 
 #[derive(Debug)]
 pub struct Codec {
-    pub reader: Reader,
+    pub reader: TableReader,
     /// A share's functions are looked up there, so that it needs no copy of them all. The library never asks.
     pub functions: Arc<SessionState>,
     pub divided: Divided,
@@ -37,7 +37,7 @@ pub enum Divided {
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Operator {
-    Scan { spec: Arc<ScanSpec>, share_of: Option<NodeName> },
+    Scan { spec: Arc<ScanSpec>, assigned_to: Option<NodeName> },
     DividedScan(Box<ScanSpec>),
     Guard,
     Yield,
@@ -57,11 +57,11 @@ impl PhysicalExtensionCodec for Codec {
                 Divided::Leaving(spec) if Arc::ptr_eq(spec, scan.spec()) => {
                     Operator::DividedScan(spec.of(Vec::new()).into())
                 }
-                _ => Operator::Scan { spec: scan.spec().clone(), share_of: scan.share_of().cloned() },
+                _ => Operator::Scan { spec: scan.spec().clone(), assigned_to: scan.assigned_to().cloned() },
             }
         } else if node.is::<GuardExec>() {
             Operator::Guard
-        } else if node.is::<YieldExec>() {
+        } else if node.is::<JoinOutputExec>() {
             Operator::Yield
         } else if node.is::<FusedExec>() {
             Operator::Fused
@@ -80,15 +80,15 @@ impl PhysicalExtensionCodec for Codec {
         _: &TaskContext,
         _: &dyn PhysicalProtoConverterExtension,
     ) -> Result<Arc<dyn ExecutionPlan>> {
-        let scan = |spec, share_of| Ok(Arc::new(ScanExec::new(self.reader.clone(), spec, share_of)) as _);
+        let scan = |spec, assigned_to| Ok(Arc::new(ScanExec::new(self.reader.clone(), spec, assigned_to)) as _);
         match (postcard::from_bytes(bytes), inputs) {
-            (Ok(Operator::Scan { spec, share_of }), []) => scan(spec, share_of),
+            (Ok(Operator::Scan { spec, assigned_to }), []) => scan(spec, assigned_to),
             (Ok(Operator::DividedScan(spec)), []) if let Divided::Arriving(share, node) = &self.divided => {
                 let Share { slices, partitions, parts_pruned } = share.clone();
                 scan(Arc::new(ScanSpec { slices, partitions, parts_pruned, ..*spec }), Some(node.clone()))
             }
             (Ok(Operator::Guard), [input]) => Ok(GuardExec::over(input.clone())),
-            (Ok(Operator::Yield), [input]) => Ok(YieldExec::over(input.clone())),
+            (Ok(Operator::Yield), [input]) => Ok(JoinOutputExec::over(input.clone())),
             (Ok(Operator::Fused), [input]) => Ok(FusedExec::over(input.clone())),
             (Ok(Operator::CountedWindow), [input]) => Ok(CountedWindowExec::over(input.clone())),
             _ => Err(to_datafusion(Error::corrupt("a plan holds an operator that this node does not know"))),

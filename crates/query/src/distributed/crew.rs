@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use silt_core::catalog::Member;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
-use silt_scan::leaf::{Forecast, ScanSpec, Slice};
+use silt_scan::leaf::{Estimate, PartSlice, ScanSpec};
 
 use super::routing::Fleet;
 
@@ -69,7 +69,7 @@ impl Crew {
     pub fn choose(
         available: impl FnOnce() -> Fleet,
         coordinator: &Arc<Member>,
-        forecast: &Forecast,
+        forecast: &Estimate,
         mode: Distribute,
     ) -> Option<Self> {
         let big = || forecast.scans.iter().filter(|scan| scan.is_of_big_table());
@@ -114,8 +114,8 @@ impl Crew {
     }
 
     /// How many partitions one node's share is worth.
-    pub fn partitions_for(&self, share: &[Slice]) -> usize {
-        let rows: u64 = share.iter().map(Slice::rows_visited).sum();
+    pub fn partitions_for(&self, share: &[PartSlice]) -> usize {
+        let rows: u64 = share.iter().map(PartSlice::rows_visited).sum();
         rows.div_ceil(self.partition_rows).max(1) as usize
     }
 
@@ -124,7 +124,7 @@ impl Crew {
     }
 
     /// One for each of the first `tasks` members.
-    pub fn shares(&self, slices: &[Slice], tasks: usize) -> Vec<Vec<Slice>> {
+    pub fn shares(&self, slices: &[PartSlice], tasks: usize) -> Vec<Vec<PartSlice>> {
         let scanners = self.fleet.first(tasks.min(self.scanners));
         let mut shares = if self.is_forced() { scanners.scatter(slices) } else { scanners.divide(slices) };
         shares.resize(tasks, Vec::new());

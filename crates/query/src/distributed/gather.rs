@@ -38,7 +38,7 @@ use futures::{TryStreamExt, stream};
 use itertools::Itertools;
 use silt_core::catalog::Member;
 use silt_scan::fused::FusedExec;
-use silt_scan::leaf::YieldExec;
+use silt_scan::join_output::JoinOutputExec;
 use silt_scan::leaf::{ScanExec, ScanSpec};
 use silt_sql::error::to_datafusion;
 
@@ -117,7 +117,7 @@ fn divided_scan<'a>(plan: &'a Plan, crew: &Crew) -> Option<&'a Arc<ScanSpec>> {
             || plan.is::<FilterExec>()
             || plan.is::<ProjectionExec>()
             || plan.is::<LocalLimitExec>()
-            || plan.is::<YieldExec>()
+            || plan.is::<JoinOutputExec>()
     };
     is_indifferent.then(|| divided_scan(plan.children().last()?, crew))?
 }

@@ -42,8 +42,8 @@ use silt_core::catalog::{Catalog, Member, MemberState, Role};
 use silt_core::{NodeName, Result};
 use silt_host::Host;
 use silt_host::rpc::Routes;
-use silt_scan::leaf::Forecast;
-use silt_scan::reader::Reader;
+use silt_scan::leaf::Estimate;
+use silt_scan::reader::TableReader;
 use silt_sql::error::from_datafusion;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
@@ -75,7 +75,7 @@ pub struct Distribution(Arc<Node>);
 struct Node {
     host: Host,
     me: Arc<Member>,
-    reader: Reader,
+    reader: TableReader,
     network: Handle,
     threads: TaskThreads,
     sessions: Sessions,
@@ -93,7 +93,7 @@ impl Distribution {
     pub(crate) fn new(
         host: Host,
         me: Member,
-        reader: Reader,
+        reader: TableReader,
         sessions: Sessions,
         threads: TaskThreads,
         routes: &mut Routes,
@@ -167,7 +167,7 @@ impl Distribution {
     }
 
     /// The nodes to run a query on, unless this one had better run it alone.
-    pub(crate) fn crew(&self, forecast: &Forecast, mode: Distribute) -> Option<Crew> {
+    pub(crate) fn crew(&self, forecast: &Estimate, mode: Distribute) -> Option<Crew> {
         let available = || {
             let (catalog, now) = (self.0.reader.latest_catalog(), Instant::now());
             let mut avoided = self.0.avoided_until.lock();
@@ -181,7 +181,7 @@ impl Distribution {
         QueryId(self.0.host.random.next_u64())
     }
 
-    /// Cuts a plan that was [made](Forecast::configure) for this crew. `None` if all of it has to run here after all.
+    /// Cuts a plan that was [made](Estimate::configure) for this crew. `None` if all of it has to run here after all.
     pub(crate) async fn attempt(
         &self,
         query: QueryId,

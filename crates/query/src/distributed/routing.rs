@@ -14,7 +14,7 @@ use silt_core::{NodeName, PartId};
 use silt_part::BLOCK_ROWS;
 use xxhash_rust::xxh3::xxh3_64;
 
-use silt_scan::leaf::{Rows, Slice};
+use silt_scan::leaf::{PartSlice, SliceRows};
 use silt_scan::reader::Part;
 
 /// A query waits for its busiest node, so runs are short, down to a block. But every node that has a run of a part
@@ -54,7 +54,7 @@ impl Fleet {
 
     /// The owners of these slices, the busiest first. Those who own only parts of a block or less, which are cheap to
     /// fetch again, are kept only while that leaves each about `rows_each`.
-    pub fn narrowed_to<'a>(&self, slices: impl Iterator<Item = &'a Slice>, rows_each: u64) -> Self {
+    pub fn narrowed_to<'a>(&self, slices: impl Iterator<Item = &'a PartSlice>, rows_each: u64) -> Self {
         let (mut rows, mut is_needed) = (vec![0; self.members.len()], vec![false; self.members.len()]);
         for slice in slices {
             for (owner, run) in self.runs(slice) {
@@ -70,34 +70,34 @@ impl Fleet {
     }
 
     /// Each member's share. Every row of every slice is in exactly one.
-    pub fn divide(&self, slices: &[Slice]) -> Vec<Vec<Slice>> {
+    pub fn divide(&self, slices: &[PartSlice]) -> Vec<Vec<PartSlice>> {
         let mut shares = vec![Vec::new(); self.members.len()];
         for slice in slices {
-            if let Rows::At(_) = slice.rows {
+            if let SliceRows::At(_) = slice.rows {
                 shares[self.owner(slice.part.id, 0)].push(slice.clone());
                 continue;
             }
             for (owner, runs) in self.runs(slice).into_group_map() {
-                shares[owner].push(Slice { part: slice.part.clone(), rows: Rows::LiveIn(runs) });
+                shares[owner].push(PartSlice { part: slice.part.clone(), rows: SliceRows::LiveIn(runs) });
             }
         }
         shares
     }
 
     /// As [`Self::divide`], but every part is cut among all the members, however small it is.
-    pub fn scatter(&self, slices: &[Slice]) -> Vec<Vec<Slice>> {
+    pub fn scatter(&self, slices: &[PartSlice]) -> Vec<Vec<PartSlice>> {
         let count = self.members.len();
-        let piece = |slice: &Slice, index: usize| {
+        let piece = |slice: &PartSlice, index: usize| {
             let cut = |length: usize| length * index / count..length * (index + 1) / count;
             let cut_range = |range: &Range<u32>| {
                 let Range { start, end } = cut(range.len());
                 Some(range.start + start as u32..range.start + end as u32).filter(|piece| !piece.is_empty())
             };
             let rows = match &slice.rows {
-                Rows::LiveIn(ranges) => Rows::LiveIn(ranges.iter().filter_map(cut_range).collect()),
-                Rows::At(positions) => Rows::At(positions[cut(positions.len())].to_vec()),
+                SliceRows::LiveIn(ranges) => SliceRows::LiveIn(ranges.iter().filter_map(cut_range).collect()),
+                SliceRows::At(positions) => SliceRows::At(positions[cut(positions.len())].to_vec()),
             };
-            Some(Slice { part: slice.part.clone(), rows }).filter(|piece| piece.rows_visited() > 0)
+            Some(PartSlice { part: slice.part.clone(), rows }).filter(|piece| piece.rows_visited() > 0)
         };
         (0..count).map(|index| slices.iter().filter_map(|slice| piece(slice, index)).collect()).collect()
     }
@@ -107,10 +107,10 @@ impl Fleet {
         !self.members.is_empty() && self.members[self.owner(part.id, block * BLOCK_ROWS / run_rows(part))].name == *node
     }
 
-    fn runs<'a>(&'a self, slice: &'a Slice) -> impl Iterator<Item = (usize, Range<u32>)> + 'a {
+    fn runs<'a>(&'a self, slice: &'a PartSlice) -> impl Iterator<Item = (usize, Range<u32>)> + 'a {
         let ranges = match &slice.rows {
-            Rows::LiveIn(ranges) => &ranges[..],
-            Rows::At(_) => &[],
+            SliceRows::LiveIn(ranges) => &ranges[..],
+            SliceRows::At(_) => &[],
         };
         let run_rows = run_rows(&slice.part);
         ranges.iter().flat_map(move |range| {
@@ -153,17 +153,17 @@ mod tests {
         }))
     }
 
-    fn files(rows: impl IntoIterator<Item = u32>) -> Vec<Slice> {
-        (0..).zip(rows).map(|(job, rows)| Slice::whole(&Arc::new(Part::made_up(job, rows)))).collect()
+    fn files(rows: impl IntoIterator<Item = u32>) -> Vec<PartSlice> {
+        (0..).zip(rows).map(|(job, rows)| PartSlice::whole(&Arc::new(Part::made_up(job, rows)))).collect()
     }
 
     /// Every piece, in order, with its node.
-    fn pieces(fleet: &Fleet, shares: Vec<Vec<Slice>>) -> BTreeMap<(PartId, u32, u32), NodeName> {
+    fn pieces(fleet: &Fleet, shares: Vec<Vec<PartSlice>>) -> BTreeMap<(PartId, u32, u32), NodeName> {
         let mut pieces = BTreeMap::new();
         for (member, slice) in
             fleet.members.iter().zip(shares).flat_map(|(member, share)| std::iter::repeat(member).zip(share))
         {
-            let Rows::LiveIn(ranges) = slice.rows else { panic!("these are whole files") };
+            let SliceRows::LiveIn(ranges) = slice.rows else { panic!("these are whole files") };
             for range in ranges {
                 assert!(pieces.insert((slice.part.id, range.start, range.end), member.name.clone()).is_none());
             }
@@ -201,7 +201,7 @@ mod tests {
     /// The busiest node's rows, in hundredths of the mean, over many windows of so many files.
     fn unevenness(nodes: u32, files_each: usize, file_rows: u32) -> u64 {
         let (fleet, slices) = (fleet(0..nodes), files(vec![file_rows; 100 * files_each]));
-        let rows = |share: &Vec<Slice>| share.iter().map(Slice::rows_visited).sum::<u64>();
+        let rows = |share: &Vec<PartSlice>| share.iter().map(PartSlice::rows_visited).sum::<u64>();
         let busiest = slices.chunks(files_each).map(|window| fleet.divide(window).iter().map(rows).max().unwrap());
         busiest.sum::<u64>() * u64::from(nodes) / (files_each as u64 * u64::from(file_rows))
     }
@@ -217,7 +217,7 @@ mod tests {
 
     #[test]
     fn the_number_of_workers_follows_the_rows() {
-        let workers = |slices: Vec<Slice>| fleet(0..200).narrowed_to(slices.iter(), RUN_ROWS.into()).members.len();
+        let workers = |slices: Vec<PartSlice>| fleet(0..200).narrowed_to(slices.iter(), RUN_ROWS.into()).members.len();
         assert_eq!(workers(files([1000; 100])), 1);
         assert_eq!(workers(files([BLOCK_ROWS; 40])), 5);
         assert_eq!(workers(files([2 * BLOCK_ROWS; 2])), 4, "the blocks of larger files stay with their owners");

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use silt_core::catalog::Member;
 use silt_core::{Error, Result};
 use silt_host::rpc::{Lane, Request};
-use silt_scan::leaf::{ScanSpec, Slice};
+use silt_scan::leaf::{PartSlice, ScanSpec};
 use silt_sql::error::from_join;
 use tokio::sync::{SetOnce, mpsc};
 use tokio_util::task::AbortOnDropHandle;
@@ -43,14 +43,14 @@ const PATIENCE: Duration = Duration::from_hours(24 * 7);
 /// What differs between the nodes that run one fragment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Share {
-    pub slices: Vec<Slice>,
+    pub slices: Vec<PartSlice>,
     pub partitions: usize,
     pub parts_pruned: usize,
 }
 
 impl Share {
     pub fn rows_visited(&self) -> u64 {
-        self.slices.iter().map(Slice::rows_visited).sum()
+        self.slices.iter().map(PartSlice::rows_visited).sum()
     }
 }
 

@@ -86,7 +86,7 @@ fn divide(event: ScaleUpLeafNodeEvent) -> Option<Result<ScaleUpLeafNodeEventResp
     let mut parts_pruned = scan.spec().parts_pruned;
     let shares = crew.shares(&scan.spec().slices, event.task_count).into_iter().zip(crew.fleet.members());
     let shares = shares.map(|(slices, member)| {
-        Arc::new(scan.share(member.name.clone(), slices, std::mem::take(&mut parts_pruned))) as Plan
+        Arc::new(scan.assign(member.name.clone(), slices, std::mem::take(&mut parts_pruned))) as Plan
     });
     let leaf = DistributedLeafExec::try_new(event.plan.clone(), shares);
     Some(leaf.map(|leaf| ScaleUpLeafNodeEventResponse::new(Arc::new(leaf))))

@@ -20,7 +20,7 @@ use silt_core::{JobId, PartId, Result, TabletId};
 use silt_host::rpc::Request;
 use silt_log::WarmOutput;
 use silt_part::BLOCK_ROWS;
-use silt_scan::reader::{BlockId, Part, Reading, TableUse};
+use silt_scan::reader::{BlockId, Part, ReadContext, TableUse};
 use tokio::sync::Semaphore;
 
 use super::Distribution;
@@ -110,7 +110,7 @@ impl Distribution {
             let Some(used) = table.and_then(|table| self.0.reader.usage().of(table)) else { continue };
             let parts = files.iter().filter_map(|file| Part::of_file(tablet, file, 0).map(Arc::new)).collect_vec();
             let (gain, now) = (self.new_files_in(now), now.clone());
-            let reading = self.0.reader.reading_ahead(now.horizon);
+            let reading = self.0.reader.prefetch_context(now.horizon);
             occasions.push(async move { note(self.warm(&reading, &now, &used, parts, &gain).await) }.boxed());
         }
         occasions
@@ -121,7 +121,7 @@ impl Distribution {
         let (reader, catalog) = (&self.0.reader, self.0.reader.latest_catalog());
         let Some(tablet) = catalog.tablets.get(&job.tablet) else { return Ok(()) };
         let Some(used) = reader.usage().of(tablet.table) else { return Ok(()) };
-        let reading = reader.reading_ahead(job.begun);
+        let reading = reader.prefetch_context(job.begun);
         let new = output.files.iter().filter_map(|file| Part::of_file(tablet.id, file, 0).map(Arc::new)).collect();
         let gain = self.new_files_in(&catalog);
         // These tombstones are about to leave the delta, and would then have to come from the store.
@@ -140,7 +140,7 @@ impl Distribution {
         let (reader, gain) = (&self.0.reader, Gain { now, before, turns: &self.0.warming.for_shares });
         let warm_all = async {
             let snapshot = reader.snapshot().await?;
-            let reading = reader.reading_ahead(snapshot.lsn());
+            let reading = reader.prefetch_context(snapshot.lsn());
             // Small tables are many, and are a request or two each. They can wait for their queries.
             for used in reader.usage().lately().iter().filter(|used| used.is_spread) {
                 let Ok(table) = snapshot.table(used.table) else { continue };
@@ -156,7 +156,7 @@ impl Distribution {
 
     async fn warm(
         &self,
-        reading: &Reading,
+        reading: &ReadContext,
         catalog: &Catalog,
         used: &TableUse,
         parts: Vec<Arc<Part>>,

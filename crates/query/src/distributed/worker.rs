@@ -13,7 +13,7 @@ use http::{HeaderMap, HeaderValue};
 use serde::{Deserialize, Serialize};
 use silt_core::{Epoch, Error, Result};
 use silt_host::rpc;
-use silt_scan::reader::Reader;
+use silt_scan::reader::TableReader;
 use silt_sql::error::to_datafusion;
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
@@ -59,7 +59,7 @@ impl Briefing {
 /// Gives each task the session that its query has on the coordinator, and the query's memory on this node.
 pub struct TaskSessions {
     pub sessions: Sessions,
-    pub reader: Reader,
+    pub reader: TableReader,
     pub leases: Arc<Leases>,
     pub channels: Channels,
 }

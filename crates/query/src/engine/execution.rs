@@ -12,7 +12,7 @@ use datafusion::physical_plan::statistics::{StatisticsArgs, StatisticsContext};
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use futures::TryStreamExt;
 use silt_core::{Error, Result};
-use silt_scan::leaf::Forecast;
+use silt_scan::leaf::Estimate;
 use silt_sql::error::from_datafusion;
 use silt_sql::scratch;
 use tokio::sync::mpsc;
@@ -114,7 +114,7 @@ impl Execution {
         mode: Distribute,
         with_metrics: bool,
     ) -> Result<Physical> {
-        let (forecast, distribution) = (Forecast::of(plan).await?, self.engine.0.distribution.get());
+        let (forecast, distribution) = (Estimate::of(plan).await?, self.engine.0.distribution.get());
         let crew = distribution.and_then(|distribution| distribution.crew(&forecast, mode));
         let mut state = self.state.clone();
         forecast.configure(state.config_mut(), crew.as_ref().map_or(1, |crew| crew.size()));
@@ -130,7 +130,7 @@ impl Execution {
         let physical =
             physical.and_then(|plan| if fuses { silt_scan::fused::fuse(plan, forecast.groups) } else { Ok(plan) });
         let physical = physical
-            .and_then(silt_scan::leaf::yield_above_joins)
+            .and_then(silt_scan::join_output::wrap_joins)
             .and_then(windows::count_memory)
             .map_err(from_datafusion)?;
         let Some((distribution, crew)) = distribution.zip(crew) else { return Ok(Physical::Here(physical)) };

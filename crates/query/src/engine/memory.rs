@@ -20,7 +20,7 @@ use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use silt_core::Result;
-use silt_scan::fused::Shelf;
+use silt_scan::fused::SummaryCache;
 use silt_sql::error::from_datafusion;
 
 use super::EngineSettings;
@@ -45,7 +45,7 @@ pub(super) struct Memory {
     /// What the queries' environments share: the spill folder.
     shared: RuntimeEnv,
     /// What outlives them. It has a bound of its own.
-    pub(super) shelf: Arc<Shelf>,
+    pub(super) shelf: Arc<SummaryCache>,
 }
 
 #[derive(Debug)]
@@ -71,7 +71,7 @@ impl Memory {
         let shared =
             RuntimeEnvBuilder::new().with_disk_manager_builder(disk).with_object_store_registry(Arc::new(stores));
         let node = Arc::new(Budget { limit_bytes: settings.memory_bytes, used_bytes: AtomicUsize::new(0) });
-        let shelf = Arc::new(Shelf::new(settings.reuse_bytes));
+        let shelf = Arc::new(SummaryCache::new(settings.reuse_bytes));
         Ok(Self { node, pools: Arc::default(), shared: shared.build().map_err(from_datafusion)?, shelf })
     }
 

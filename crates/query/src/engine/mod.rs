@@ -34,7 +34,7 @@ use silt_host::Host;
 use silt_host::rpc::Routes;
 use silt_log::LogClient;
 use silt_scan::fused::Reuse;
-use silt_scan::reader::{ReadSnapshot, Reader};
+use silt_scan::reader::{ReadSnapshot, TableReader};
 use silt_sql::types::{Parameter, PgType, TimeZone};
 
 use self::activity::Activity;
@@ -179,7 +179,7 @@ pub fn arrow_schema(schema: &Schema) -> SchemaRef {
 pub struct Engine(Arc<Shared>);
 
 struct Shared {
-    reader: Reader,
+    reader: TableReader,
     log: LogClient,
     delta: DeltaClient,
     settings: EngineSettings,
@@ -193,7 +193,7 @@ struct Shared {
 }
 
 impl Engine {
-    pub fn new(reader: Reader, log: LogClient, delta: DeltaClient, settings: EngineSettings) -> Result<Self> {
+    pub fn new(reader: TableReader, log: LogClient, delta: DeltaClient, settings: EngineSettings) -> Result<Self> {
         silt_sql::scratch::follow_spawned_tasks();
         let (memory, threads) = (Memory::new(&settings)?, Threads::start(settings.threads, reader.cores())?);
         let sessions = Sessions::new(threads.count(), memory.clone());
@@ -221,7 +221,7 @@ impl Engine {
             .get_or_init(|| Distribution::new(host.clone(), me, reader.clone(), sessions, threads.for_tasks(), routes))
     }
 
-    pub fn reader(&self) -> &Reader {
+    pub fn reader(&self) -> &TableReader {
         &self.0.reader
     }
 

@@ -173,7 +173,7 @@ impl<'a> Scan<'a> {
         let Some(table) = source_as_provider(&node.source).ok().and_then(SiltTable::from_provider) else {
             return Ok(None);
         };
-        let spec = table.foresee(&node.filters).await?;
+        let spec = table.prune(&node.filters).await?;
         Ok(Some(Self { node, table, spec, key_filters: Vec::new(), counted: None }))
     }
 

@@ -28,6 +28,7 @@ use datafusion::sql::sqlparser::ast::{self, Visit, Visitor};
 use silt_core::catalog::{Catalog, Relation};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
+use silt_scan::leaf::SiltTable;
 use silt_sql::TimeZone;
 use silt_sql::error::{from_datafusion, to_datafusion};
 use silt_sql::functions::lists::{Kind, LISTS};
@@ -128,7 +129,7 @@ impl<'a> Relations<'a> {
         let known = substitute.map(|(_, table)| Arc::clone(table)).or_else(|| self.found.borrow().get(name).cloned());
         let relation = match (known, scope.catalog.names.get(name)) {
             (Some(relation), _) => relation,
-            (None, Some(Relation::Table(id))) => self.engine.reader().table(&scope.snapshot, *id)?,
+            (None, Some(Relation::Table(id))) => SiltTable::provider(self.engine.reader(), &scope.snapshot, *id)?,
             (None, Some(Relation::View(view))) => self.view(name, &view.query)?,
             (None, None) => return Ok(None),
         };

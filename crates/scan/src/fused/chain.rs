@@ -24,38 +24,38 @@ use silt_host::Flight;
 use silt_part::{Vector, arrow_type};
 use silt_sql::error::{from_datafusion, to_datafusion};
 
-use super::formula::{Formula, Frame, Input, substitute, truths};
-use super::lookup::SmallTable;
-use super::mask::Mask;
-use super::sieve::Sieve;
+use super::direct_join::SmallTable;
+use super::filter::CodeFilter;
+use super::formula::{Formula, Frame, StoredColumn, substitute, truths};
+use super::mask::SelectionMask;
 use super::{Expr, Plan};
-use crate::leaf::YieldExec;
-use crate::leaf::{Block, ScanExec};
+use crate::join_output::JoinOutputExec;
+use crate::leaf::{ScanBlock, ScanExec};
 
 /// A frame's arrays stay in the processor's cache from one step to the next.
 const FRAME_ROWS: usize = 8192;
 /// Substituting can double an expression at each projection.
-const MOST_EXPRESSION_NODES: usize = 2000;
+const MAX_EXPRESSION_NODES: usize = 2000;
 
 pub struct Chain {
     scan: Plan,
     /// Every expression of the chain numbers its columns by this list.
-    stored: Vec<Input>,
-    steps: Vec<Step>,
+    stored: Vec<StoredColumn>,
+    steps: Vec<ChainStep>,
     pub outputs: Vec<Expr>,
 }
 
-enum Step {
+enum ChainStep {
     Filter {
         conjunct: Expr,
         predicate: Formula,
-        sieve: Option<Sieve>,
+        code_filter: Option<CodeFilter>,
     },
     /// An inner join on the whole primary key of `table`, so that a row has at most one match.
     Join {
-        key: Input,
+        key: StoredColumn,
         table: Arc<Chain>,
-        table_key: Input,
+        table_key: StoredColumn,
     },
 }
 
@@ -64,14 +64,15 @@ enum Step {
 pub enum Clause<'a> {
     Filter(&'a Expr),
     /// On this key.
-    Join(Input),
+    Join(StoredColumn),
 }
 
 impl Chain {
     pub fn read(plan: &Plan) -> Option<Self> {
         if let Some(scan) = plan.downcast_ref::<ScanExec>() {
             let columns = scan.spec().columns.iter().enumerate();
-            let stored = columns.clone().map(|(vector, column)| Input { vector, table: 0, ty: column.ty }).collect();
+            let stored =
+                columns.clone().map(|(vector, column)| StoredColumn { vector, table: 0, ty: column.ty }).collect();
             let outputs = columns.map(|(index, column)| Arc::new(Column::new(&column.name, index)) as Expr).collect();
             return Some(Self { scan: plan.clone(), stored, steps: Vec::new(), outputs });
         } else if plan.fetch().is_some() {
@@ -89,7 +90,7 @@ impl Chain {
             let outputs = projection.expr().iter().map(|column| chain.resolve(&column.expr)).collect::<Option<_>>()?;
             Some(Self { outputs, ..chain })
         } else {
-            plan.is::<YieldExec>().then(input)?
+            plan.is::<JoinOutputExec>().then(input)?
         }
     }
 
@@ -104,7 +105,7 @@ impl Chain {
         let (resolved, mut nodes) = (substitute(expr, |column| self.outputs[column.index()].clone())?, 0);
         let is_unfit = |node: &Expr| {
             nodes += 1;
-            Ok(nodes > MOST_EXPRESSION_NODES || node.is_volatile_node() || node.is::<LambdaExpr>())
+            Ok(nodes > MAX_EXPRESSION_NODES || node.is_volatile_node() || node.is::<LambdaExpr>())
         };
         (!resolved.exists(is_unfit).ok()?).then_some(resolved)
     }
@@ -114,12 +115,12 @@ impl Chain {
     }
 
     /// The stored column that a resolved expression is, if it is one of integers, perhaps cast to wider ones.
-    pub fn integers(&self, resolved: &Expr) -> Option<Input> {
+    pub fn integers(&self, resolved: &Expr) -> Option<StoredColumn> {
         let Some(cast) = resolved.downcast_ref::<CastExpr>() else {
             let input = self.stored[resolved.downcast_ref::<Column>()?.index()];
             return (input.ty.class() == Class::Int).then_some(input);
         };
-        let is_widened = |input: &Input| {
+        let is_widened = |input: &StoredColumn| {
             let (from, to) = (arrow_type(input.ty), cast.cast_type());
             from.is_signed_integer() && to.is_signed_integer() && from.primitive_width() <= to.primitive_width()
         };
@@ -129,8 +130,8 @@ impl Chain {
     fn filter(&mut self, resolved: &Expr) -> Option<()> {
         for conjunct in split_conjunction(resolved) {
             let predicate = self.formula(std::slice::from_ref(conjunct))?;
-            let sieve = Sieve::read(conjunct, &predicate);
-            self.steps.push(Step::Filter { conjunct: conjunct.clone(), predicate, sieve });
+            let code_filter = CodeFilter::read(conjunct, &predicate);
+            self.steps.push(ChainStep::Filter { conjunct: conjunct.clone(), predicate, code_filter });
         }
         Some(())
     }
@@ -156,8 +157,12 @@ impl Chain {
         let (first, number) = (self.stored.len(), self.joins().count() + 1);
         let shift = |column: &Column| Arc::new(Column::new(column.name(), first + column.index())) as Expr;
         let left: Vec<_> = table.outputs.iter().map(|output| substitute(output, shift)).collect::<Option<_>>()?;
-        self.stored.extend(table.stored.iter().map(|it| Input { vector: first + it.vector, table: number, ..*it }));
-        self.steps.push(Step::Join { key, table: Arc::new(table), table_key });
+        self.stored.extend(table.stored.iter().map(|it| StoredColumn {
+            vector: first + it.vector,
+            table: number,
+            ..*it
+        }));
+        self.steps.push(ChainStep::Join { key, table: Arc::new(table), table_key });
         let right = std::mem::take(&mut self.outputs);
         if let Some(filter) = join.filter() {
             let side = |side| if side == JoinSide::Left { &left } else { &right };
@@ -171,8 +176,8 @@ impl Chain {
 
     pub fn clauses(&self) -> impl Iterator<Item = Clause<'_>> {
         self.steps.iter().map(|step| match step {
-            Step::Filter { conjunct, .. } => Clause::Filter(conjunct),
-            Step::Join { key, .. } => Clause::Join(*key),
+            ChainStep::Filter { conjunct, .. } => Clause::Filter(conjunct),
+            ChainStep::Join { key, .. } => Clause::Join(*key),
         })
     }
 
@@ -189,17 +194,17 @@ impl Chain {
         place: impl Fn(usize) -> usize,
         is_wanted: impl Fn(usize) -> bool,
     ) -> Option<Self> {
-        let own = columns.iter().map(|&ty| Input { vector: 0, table: 0, ty });
+        let own = columns.iter().map(|&ty| StoredColumn { vector: 0, table: 0, ty });
         let stored = own.chain(self.stored.iter().copied().filter(|input| input.table > 0));
-        let stored = stored.enumerate().map(|(vector, input)| Input { vector, ..input }).collect();
+        let stored = stored.enumerate().map(|(vector, input)| StoredColumn { vector, ..input }).collect();
         let mut chain = Self { scan: self.scan.clone(), stored, steps: Vec::new(), outputs: Vec::new() };
         for (_, step) in self.steps.iter().enumerate().filter(|&(index, _)| is_wanted(index)) {
             match step {
-                Step::Filter { conjunct, .. } => {
+                ChainStep::Filter { conjunct, .. } => {
                     chain.filter(&substitute(conjunct, |it| Arc::new(Column::new(it.name(), place(it.index()))))?)?;
                 }
-                &Step::Join { key, ref table, table_key } => {
-                    chain.steps.push(Step::Join {
+                &ChainStep::Join { key, ref table, table_key } => {
+                    chain.steps.push(ChainStep::Join {
                         key: chain.stored[place(key.vector)],
                         table: table.clone(),
                         table_key,
@@ -214,21 +219,21 @@ impl Chain {
         self.scan.downcast_ref().expect("a chain starts at a scan")
     }
 
-    fn joins(&self) -> impl Iterator<Item = (&Arc<Self>, Input)> {
+    fn joins(&self) -> impl Iterator<Item = (&Arc<Self>, StoredColumn)> {
         self.steps.iter().filter_map(|step| match step {
-            Step::Join { table, table_key, .. } => Some((table, *table_key)),
-            Step::Filter { .. } => None,
+            ChainStep::Join { table, table_key, .. } => Some((table, *table_key)),
+            ChainStep::Filter { .. } => None,
         })
     }
 
-    pub fn start(self, context: &TaskContext) -> Running {
-        let load = |(table, key): (&Arc<Self>, Input)| {
+    pub fn start(self, context: &TaskContext) -> RunningChain {
+        let load = |(table, key): (&Arc<Self>, StoredColumn)| {
             let partitions = 0..table.scan().spec().partitions;
             let (table, columns) = (table.clone(), table.stored.clone());
             let blocks = partitions.map(|partition| table.scan().blocks(partition)).collect_vec();
             let blocks = futures::stream::select_all(blocks).map_err(to_datafusion);
-            let sifter = Sifter { chain: table, tables: Arc::new([]) };
-            let blocks = blocks.map_ok(move |block| sifter.sift(block));
+            let block_filter = BlockFilter { chain: table, tables: Arc::new([]) };
+            let blocks = blocks.map_ok(move |block| block_filter.apply(block));
             SmallTable::load(
                 blocks.boxed(),
                 columns,
@@ -237,34 +242,34 @@ impl Chain {
             )
         };
         let tables = try_join_all(self.joins().map(load).collect_vec()).map_ok(Arc::from).map_err(from_datafusion);
-        Running { tables: Flight::new(tables), chain: Arc::new(self) }
+        RunningChain { tables: Flight::new(tables), chain: Arc::new(self) }
     }
 }
 
 /// A chain, and the small tables that its partitions share.
-pub struct Running {
+pub struct RunningChain {
     chain: Arc<Chain>,
     tables: Flight<Arc<[SmallTable]>>,
 }
 
-impl Running {
+impl RunningChain {
     pub fn chain(&self) -> &Arc<Chain> {
         &self.chain
     }
 
     /// Waits for the small tables.
-    pub fn sifter(&self) -> impl Future<Output = Result<Sifter>> + use<> {
+    pub fn block_filter(&self) -> impl Future<Output = Result<BlockFilter>> + use<> {
         let chain = self.chain.clone();
-        self.tables.clone().wait().map_ok(|tables| Sifter { chain, tables }).map_err(to_datafusion)
+        self.tables.clone().wait().map_ok(|tables| BlockFilter { chain, tables }).map_err(to_datafusion)
     }
 
-    pub fn blocks(&self, partition: usize) -> BoxStream<'static, Result<Sifted>> {
-        let (chain, sifter) = (self.chain.clone(), self.sifter());
+    pub fn blocks(&self, partition: usize) -> BoxStream<'static, Result<FilteredBlock>> {
+        let (chain, block_filter) = (self.chain.clone(), self.block_filter());
         let blocks = async move {
             let mut blocks = Box::pin(chain.scan().blocks(partition).map_err(to_datafusion).peekable());
             // Either may have to wait for the delta or the store.
-            let sifter = futures::join!(sifter, async { blocks.as_mut().peek().await.is_some() }).0?;
-            Ok(blocks.map_ok(move |block| sifter.sift(block)))
+            let block_filter = futures::join!(block_filter, async { blocks.as_mut().peek().await.is_some() }).0?;
+            Ok(blocks.map_ok(move |block| block_filter.apply(block)))
         };
         blocks.try_flatten_stream().boxed()
     }
@@ -272,12 +277,12 @@ impl Running {
 
 /// A chain that is ready for blocks. Cheap to clone.
 #[derive(Clone)]
-pub struct Sifter {
+pub struct BlockFilter {
     chain: Arc<Chain>,
     tables: Arc<[SmallTable]>,
 }
 
-impl Sifter {
+impl BlockFilter {
     pub fn chain(&self) -> &Chain {
         &self.chain
     }
@@ -289,40 +294,49 @@ impl Sifter {
     }
 
     /// Takes the rows of `block.live`, whatever they are.
-    pub fn sift(&self, block: Block) -> Sifted {
-        let mut mask = Mask::new(block.id.rows as usize, block.live.as_ref());
+    pub fn apply(&self, block: ScanBlock) -> FilteredBlock {
+        let mut mask = SelectionMask::new(block.id.rows as usize, block.live.as_ref());
         let mut is_left = vec![true; self.chain.steps.len()];
-        let sieves = self.chain.steps.iter().zip(&mut is_left).filter_map(|(step, is_left)| match step {
-            Step::Filter { predicate, sieve: Some(sieve), .. } => Some((predicate, sieve, is_left)),
+        let code_filters = self.chain.steps.iter().zip(&mut is_left).filter_map(|(step, is_left)| match step {
+            ChainStep::Filter { predicate, code_filter: Some(code_filter), .. } => {
+                Some((predicate, code_filter, is_left))
+            }
             _ => None,
         });
-        for (predicate, sieve, is_left) in sieves.sorted_by_key(|(_, sieve, _)| sieve.cost(&block.vectors)) {
-            *is_left = mask.count() > 0 && !sieve.sift(predicate, &block.vectors, &mut mask);
+        for (predicate, code_filter, is_left) in
+            code_filters.sorted_by_key(|(_, code_filter, _)| code_filter.cost(&block.vectors))
+        {
+            *is_left = mask.count() > 0 && !code_filter.apply(predicate, &block.vectors, &mut mask);
         }
         let joined = self.tables.iter().flat_map(|table| table.vectors.iter().cloned());
-        Sifted { vectors: block.vectors.into_iter().chain(joined).collect(), mask, is_left, sifter: self.clone() }
+        FilteredBlock {
+            vectors: block.vectors.into_iter().chain(joined).collect(),
+            mask,
+            is_left,
+            block_filter: self.clone(),
+        }
     }
 }
 
 /// A block after those filters that could work on its codes.
-pub struct Sifted {
+pub struct FilteredBlock {
     pub vectors: Arc<[Arc<Vector>]>,
-    pub mask: Mask,
+    pub mask: SelectionMask,
     /// For each step, whether it is still to do.
     is_left: Vec<bool>,
-    sifter: Sifter,
+    block_filter: BlockFilter,
 }
 
-impl Sifted {
+impl FilteredBlock {
     /// No more rows than this can pass.
     pub fn count(&self) -> usize {
         self.mask.count()
     }
 
     /// Those of them that also pass this, if their codes can tell.
-    pub fn passing(&self, predicate: &Formula, sieve: &Sieve) -> Option<Mask> {
+    pub fn passing(&self, predicate: &Formula, code_filter: &CodeFilter) -> Option<SelectionMask> {
         let mut mask = self.mask.clone();
-        sieve.sift(predicate, &self.vectors, &mut mask).then_some(mask)
+        code_filter.apply(predicate, &self.vectors, &mut mask).then_some(mask)
     }
 
     /// The rows that pass every step. No frame is empty.
@@ -343,13 +357,13 @@ impl Sifted {
 
     /// The steps that are left run in the plan's order, so that `a <> 0 AND 1 / a > 0` never divides by zero.
     fn finish(&self, mut frame: Frame) -> Result<Frame> {
-        for (step, _) in self.sifter.chain.steps.iter().zip(&self.is_left).filter(|(_, is_left)| **is_left) {
+        for (step, _) in self.block_filter.chain.steps.iter().zip(&self.is_left).filter(|(_, is_left)| **is_left) {
             match step {
                 _ if frame.len() == 0 => break,
-                Step::Filter { predicate, .. } => {
+                ChainStep::Filter { predicate, .. } => {
                     frame = frame.pick(&truths(&predicate.evaluate(&frame)?[0]).set_indices_u32().collect_vec());
                 }
-                Step::Join { key, .. } => frame = self.sifter.tables[frame.rows.len() - 1].join(frame, *key),
+                ChainStep::Join { key, .. } => frame = self.block_filter.tables[frame.rows.len() - 1].join(frame, *key),
             }
         }
         Ok(frame)

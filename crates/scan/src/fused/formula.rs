@@ -19,7 +19,7 @@ use super::Expr;
 
 /// A stored column: one of the scan's, or of a table that is joined to it.
 #[derive(Clone, Copy, PartialEq)]
-pub struct Input {
+pub struct StoredColumn {
     /// Its place among a frame's vectors.
     pub vector: usize,
     /// Which table it is of: 0 for the scan's, and then each join's.
@@ -39,7 +39,7 @@ impl Frame {
         self.rows[0].len()
     }
 
-    pub fn column(&self, input: Input) -> (&Vector, &[u32]) {
+    pub fn column(&self, input: StoredColumn) -> (&Vector, &[u32]) {
         (&self.vectors[input.vector], &self.rows[input.table])
     }
 
@@ -52,14 +52,14 @@ impl Frame {
 
 /// Expressions, renumbered to a batch of just the columns that they use.
 pub struct Formula {
-    pub inputs: Vec<Input>,
+    pub inputs: Vec<StoredColumn>,
     expressions: Vec<Expr>,
     schema: SchemaRef,
 }
 
 impl Formula {
     /// The columns in `expressions` are indexes into `stored`.
-    pub fn new(expressions: &[Expr], stored: &[Input]) -> Option<Self> {
+    pub fn new(expressions: &[Expr], stored: &[StoredColumn]) -> Option<Self> {
         let used = expressions.iter().flat_map(collect_columns).map(|column| column.index()).sorted().dedup();
         let inputs = used.map(|index| stored[index]).collect_vec();
         let renumber = |column: &Column| {
@@ -81,7 +81,7 @@ impl Formula {
     }
 
     pub fn evaluate(&self, frame: &Frame) -> Result<Vec<ArrayRef>> {
-        let widen = |&input: &Input| {
+        let widen = |&input: &StoredColumn| {
             let (vector, rows) = frame.column(input);
             vector.to_arrow_at(input.ty, rows).map_err(to_datafusion)
         };

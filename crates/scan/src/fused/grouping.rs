@@ -10,11 +10,11 @@ use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 
 use super::Expr;
+use super::accumulator::AggregateKernel;
 use super::chain::Chain;
-use super::digit::{Source, is_bitmap_word, step_of};
+use super::filter::CodeFilter;
 use super::formula::{Formula, Frame};
-use super::sieve::Sieve;
-use super::tally::Kernel;
+use super::group_key::{KeyColumn, is_bitmap_word, step_of};
 
 /// One call of an aggregate function, on [resolved](Chain::resolve) expressions.
 #[derive(Clone)]
@@ -25,26 +25,26 @@ pub struct Aggregate {
 }
 
 /// A grouping, as its plan put it.
-pub struct Asked {
+pub struct GroupingSpec {
     pub keys: Vec<Expr>,
     pub aggregates: Vec<Aggregate>,
 }
 
 pub struct Grouping {
-    pub asked: Asked,
+    pub asked: GroupingSpec,
     pub keys: Formula,
     /// One for each input of the keys.
-    pub sources: Vec<Source>,
+    pub sources: Vec<KeyColumn>,
     /// Whether rows that differ in any digit are sure to differ in their keys.
     pub is_one_to_one: bool,
-    pub calls: Vec<Call>,
+    pub calls: Vec<AggregateCall>,
 }
 
-pub struct Call {
+pub struct AggregateCall {
     pub function: Arc<AggregateFunctionExpr>,
     pub arguments: Formula,
-    pub filter: Option<(Option<Sieve>, Formula)>,
-    pub kernel: Option<Arc<Kernel>>,
+    pub filter: Option<(Option<CodeFilter>, Formula)>,
+    pub kernel: Option<Arc<AggregateKernel>>,
 }
 
 impl Grouping {
@@ -68,15 +68,15 @@ impl Grouping {
         let aggregates = aggregate.aggr_expr().iter().zip(aggregate.filter_expr()).map(read);
         let grouping = Self::new(chain, &keys, &aggregates.collect::<Option<Vec<_>>>()?)?;
         // With no keys, DataFusion has faster accumulators than those for groups.
-        let is_ours = || !grouping.calls.is_empty() && grouping.calls.iter().all(|call| call.kernel.is_some());
-        (!keys.is_empty() || is_ours()).then_some(grouping)
+        let is_native = || !grouping.calls.is_empty() && grouping.calls.iter().all(|call| call.kernel.is_some());
+        (!keys.is_empty() || is_native()).then_some(grouping)
     }
 
     /// The keys must be [resolved](Chain::resolve). With none, all rows are one group, if there are any.
     pub fn new(chain: &Chain, keys: &[Expr], aggregates: &[Aggregate]) -> Option<Self> {
         let formula = |expr: &Expr| chain.formula(std::slice::from_ref(expr));
         let all = chain.formula(keys)?;
-        let mut sources = Vec::from_iter(all.inputs.iter().map(|&column| Source { column, step: i64::MAX }));
+        let mut sources = Vec::from_iter(all.inputs.iter().map(|&column| KeyColumn { column, step: i64::MAX }));
         for key in keys {
             let columns = formula(key)?.inputs;
             let step = if let [column] = columns[..] { step_of(key, column.ty).unwrap_or(1) } else { 1 };
@@ -89,16 +89,16 @@ impl Grouping {
             let filter = match filter {
                 Some(filter) => {
                     let predicate = formula(filter)?;
-                    Some((Sieve::read(filter, &predicate), predicate))
+                    Some((CodeFilter::read(filter, &predicate), predicate))
                 }
                 None => None,
             };
-            let kernel = Kernel::read(function, &arguments).map(Arc::new);
-            Some(Call { function: function.clone(), arguments, filter, kernel })
+            let kernel = AggregateKernel::read(function, &arguments).map(Arc::new);
+            Some(AggregateCall { function: function.clone(), arguments, filter, kernel })
         };
         let calls = aggregates.iter().map(call).collect::<Option<_>>()?;
         Some(Self {
-            asked: Asked { keys: keys.to_vec(), aggregates: aggregates.to_vec() },
+            asked: GroupingSpec { keys: keys.to_vec(), aggregates: aggregates.to_vec() },
             keys: all,
             sources,
             is_one_to_one: keys.iter().all(|key| key.is::<Column>() || is_bitmap_word(key)),
@@ -107,7 +107,7 @@ impl Grouping {
     }
 }
 
-impl Call {
+impl AggregateCall {
     /// Has DataFusion do it. Groups must be numbered in the order that the accumulator first meets them.
     pub fn accumulate(
         &self,

@@ -1,4 +1,4 @@
-//! A partial aggregate: in a [`Table`] while that is possible and pays, and otherwise [`Hashed`].
+//! A partial aggregate: in a [`GroupArray`] while that is possible and pays, and otherwise [`HashedGroups`].
 //!
 //! A slot costs something even if no row reaches it, so slots are bought with rows. A million players get an array
 //! once some tens of thousands of rows have been hashed, and keys that keep outgrowing their table end up hashed.
@@ -14,18 +14,18 @@ use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use silt_part::vector::Values;
 
-use super::chain::Sifted;
-use super::digit::{Digit, Source};
+use super::chain::FilteredBlock;
+use super::group_array::GroupArray;
+use super::group_key::{GroupKey, KeyColumn};
 use super::grouping::Grouping;
-use super::hashed::Hashed;
-use super::table::Table;
+use super::hashed::HashedGroups;
 use crate::leaf::ARRAY_GROUPS;
 
 /// No table has more slots. With more hashed groups, they are passed on and begun afresh.
-pub const MOST_GROUPS: usize = ARRAY_GROUPS as usize;
+pub const MAX_GROUPS: usize = ARRAY_GROUPS as usize;
 /// Making this many slots, and looking through them at the end, costs about as much as hashing a row.
-const SLOTS_PER_ROW: usize = 16;
-const FREE_SLOTS: usize = 256;
+const BUCKETS_PER_ROW: usize = 16;
+const FREE_BUCKETS: usize = 256;
 const FREE_WORDS: usize = 64;
 const BATCH_ROWS: usize = 8192;
 
@@ -33,8 +33,8 @@ const BATCH_ROWS: usize = 8192;
 pub struct Groups {
     grouping: Arc<Grouping>,
     schema: SchemaRef,
-    table: Option<Table>,
-    hashed: Option<Hashed>,
+    array: Option<GroupArray>,
+    hashed: Option<HashedGroups>,
     /// The groups of tables that were given up, if they are many and hashing would not make them fewer.
     done: Vec<RecordBatch>,
     /// How many rows it has been given, and how many of them have paid for slots.
@@ -46,13 +46,13 @@ pub struct Groups {
 impl Groups {
     /// `schema` is the keys and then the aggregates' states.
     pub fn new(grouping: Arc<Grouping>, schema: SchemaRef, memory: MemoryReservation) -> Result<Self> {
-        Ok(Self { grouping, schema, table: None, hashed: None, done: Vec::new(), rows: 0, rows_spent: 0, memory })
+        Ok(Self { grouping, schema, array: None, hashed: None, done: Vec::new(), rows: 0, rows_spent: 0, memory })
     }
 
     /// A key may come out more than once.
     pub fn consume(
         self,
-        blocks: BoxStream<'static, Result<Sifted>>,
+        blocks: BoxStream<'static, Result<FilteredBlock>>,
         time: Time,
     ) -> impl Stream<Item = Result<RecordBatch>> {
         let flushes = stream::try_unfold((self, blocks.fuse(), time), async |(mut groups, mut blocks, time)| {
@@ -74,57 +74,57 @@ impl Groups {
         flushes.try_flatten()
     }
 
-    pub fn add(&mut self, block: Sifted) -> Result<()> {
+    pub fn add(&mut self, block: FilteredBlock) -> Result<()> {
         if block.count() == 0 {
             return Ok(());
         }
         self.rows += block.count();
         // A block's words must each be hashed. Those of a joined table are hashed once, for all blocks.
-        let rows = |source: &Source| if source.column.table == 0 { block.count() } else { self.rows };
-        let is_wordy = |source: &Source| match block.vectors[source.column.vector].values() {
+        let rows = |source: &KeyColumn| if source.column.table == 0 { block.count() } else { self.rows };
+        let has_large_dictionary = |source: &KeyColumn| match block.vectors[source.column.vector].values() {
             Values::Dictionary { words, .. } => words.len() > 2 * rows(source) + FREE_WORDS,
             _ => false,
         };
-        if self.grouping.sources.iter().any(is_wordy) {
+        if self.grouping.sources.iter().any(has_large_dictionary) {
             return self.hashed()?.add(block);
         }
-        if !self.table.as_mut().is_some_and(|table| table.admit(&block)) {
-            let Some(digits) = self.buy_digits(&block) else { return self.hashed()?.add(block) };
-            self.give_up_table()?;
-            let table = self.table.insert(Table::new(self.grouping.clone(), digits, &block)?);
-            assert!(table.admit(&block), "it was made for this block");
+        if !self.array.as_mut().is_some_and(|array| array.admit(&block)) {
+            let Some(keys) = self.affordable_keys(&block) else { return self.hashed()?.add(block) };
+            self.retire_array()?;
+            let array = self.array.insert(GroupArray::new(self.grouping.clone(), keys, &block)?);
+            assert!(array.admit(&block), "it was made for this block");
         }
-        self.table.as_mut().expect("it admitted the block").add(block)
+        self.array.as_mut().expect("it admitted the block").add(block)
     }
 
     /// The present ones, grown to take this block too. Or, if those are too dear, some for this block alone.
-    fn buy_digits(&mut self, block: &Sifted) -> Option<Vec<Digit>> {
+    fn affordable_keys(&mut self, block: &FilteredBlock) -> Option<Vec<GroupKey>> {
         let sources = || self.grouping.sources.iter().map(|source| (*source, &*block.vectors[source.column.vector]));
-        let is_affordable = |digits: &Vec<Digit>| {
-            let slots = Table::slots(digits);
-            slots <= ((self.rows - self.rows_spent) * SLOTS_PER_ROW + FREE_SLOTS).min(MOST_GROUPS)
-                && self.memory.try_resize(self.size_bytes() + slots * 8 * (1 + self.grouping.calls.len())).is_ok()
+        let is_affordable = |keys: &Vec<GroupKey>| {
+            let buckets = GroupArray::buckets(keys);
+            buckets <= ((self.rows - self.rows_spent) * BUCKETS_PER_ROW + FREE_BUCKETS).min(MAX_GROUPS)
+                && self.memory.try_resize(self.size_bytes() + buckets * 8 * (1 + self.grouping.calls.len())).is_ok()
         };
-        let grown = |table: &Table| table.digits().zip(sources()).map(|(digit, it)| digit.grown(it.1)).collect();
-        let fresh = || sources().map(|(source, vector)| Digit::new(source, vector)).collect::<Option<_>>();
-        let digits =
-            self.table.as_ref().and_then(grown).filter(is_affordable).or_else(|| fresh().filter(is_affordable))?;
-        self.rows_spent = self.rows.min(self.rows_spent + Table::slots(&digits) / SLOTS_PER_ROW);
-        Some(digits)
+        let grown = |array: &GroupArray| array.keys().zip(sources()).map(|(key, it)| key.grown(it.1)).collect();
+        let fresh = || sources().map(|(source, vector)| GroupKey::new(source, vector)).collect::<Option<_>>();
+        let keys =
+            self.array.as_ref().and_then(grown).filter(is_affordable).or_else(|| fresh().filter(is_affordable))?;
+        self.rows_spent = self.rows.min(self.rows_spent + GroupArray::buckets(&keys) / BUCKETS_PER_ROW);
+        Some(keys)
     }
 
-    fn hashed(&mut self) -> Result<&mut Hashed> {
-        let hashed = self.hashed.take().map_or_else(|| Hashed::new(self.grouping.clone(), &self.schema), Ok)?;
+    fn hashed(&mut self) -> Result<&mut HashedGroups> {
+        let hashed = self.hashed.take().map_or_else(|| HashedGroups::new(self.grouping.clone(), &self.schema), Ok)?;
         Ok(self.hashed.insert(hashed))
     }
 
-    fn table_batches(&mut self) -> Result<Vec<RecordBatch>> {
-        let pieces = self.table.take().map_or(Ok(Vec::new()), |table| table.finish(BATCH_ROWS))?;
-        pieces.into_iter().map(|arrays| Ok(RecordBatch::try_new(self.schema.clone(), arrays)?)).collect()
+    fn array_batches(&mut self) -> Result<Vec<RecordBatch>> {
+        let columns = self.array.take().map_or(Ok(Vec::new()), |array| array.finish(BATCH_ROWS))?;
+        columns.into_iter().map(|arrays| Ok(RecordBatch::try_new(self.schema.clone(), arrays)?)).collect()
     }
 
-    fn give_up_table(&mut self) -> Result<()> {
-        let batches = self.table_batches()?;
+    fn retire_array(&mut self) -> Result<()> {
+        let batches = self.array_batches()?;
         if self.grouping.is_one_to_one && batches.len() > 1 {
             self.done.extend(batches);
             return Ok(());
@@ -142,9 +142,9 @@ impl Groups {
     /// Gives up all its groups, and begins afresh.
     fn flush(&mut self) -> Result<Vec<RecordBatch>> {
         if self.grouping.is_one_to_one && self.hashed.is_none() {
-            return Ok([std::mem::take(&mut self.done), self.table_batches()?].concat());
+            return Ok([std::mem::take(&mut self.done), self.array_batches()?].concat());
         }
-        self.give_up_table()?;
+        self.retire_array()?;
         let hashed = self.hashed_batch()?;
         Ok(self.done.drain(..).chain(in_batches(hashed)).collect())
     }
@@ -162,11 +162,12 @@ impl Groups {
 
     pub fn size_bytes(&self) -> usize {
         let done: usize = self.done.iter().map(RecordBatch::get_array_memory_size).sum();
-        done + self.table.as_ref().map_or(0, Table::size_bytes) + self.hashed.as_ref().map_or(0, Hashed::size_bytes)
+        done + self.array.as_ref().map_or(0, GroupArray::size_bytes)
+            + self.hashed.as_ref().map_or(0, HashedGroups::size_bytes)
     }
 
     pub fn is_full(&self) -> bool {
-        self.hashed.as_ref().is_some_and(|hashed| hashed.groups > MOST_GROUPS)
+        self.hashed.as_ref().is_some_and(|hashed| hashed.groups > MAX_GROUPS)
             || self.memory.try_resize(self.size_bytes()).is_err()
     }
 }

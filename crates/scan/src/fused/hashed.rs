@@ -11,10 +11,10 @@ use datafusion::physical_plan::aggregates::group_values::{GroupValues, new_group
 use datafusion::physical_plan::aggregates::order::GroupOrdering;
 use itertools::Itertools;
 
-use super::chain::Sifted;
+use super::chain::FilteredBlock;
 use super::grouping::Grouping;
 
-pub struct Hashed {
+pub struct HashedGroups {
     grouping: Arc<Grouping>,
     /// `None` if there are no keys.
     keys: Option<Box<dyn GroupValues>>,
@@ -24,7 +24,7 @@ pub struct Hashed {
     numbers: Vec<usize>,
 }
 
-impl Hashed {
+impl HashedGroups {
     /// `schema` is the keys and then the aggregates' states.
     pub fn new(grouping: Arc<Grouping>, schema: &SchemaRef) -> Result<Self> {
         let keys = Arc::new(schema.project(&(0..grouping.keys.expressions().len()).collect_vec())?);
@@ -33,7 +33,7 @@ impl Hashed {
         Ok(Self { grouping, keys, accumulators, groups: 0, numbers: Vec::new() })
     }
 
-    pub fn add(&mut self, block: Sifted) -> Result<()> {
+    pub fn add(&mut self, block: FilteredBlock) -> Result<()> {
         for frame in block.frames() {
             let frame = frame?;
             self.number(&self.grouping.keys.evaluate(&frame)?, frame.len())?;

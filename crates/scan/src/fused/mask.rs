@@ -11,7 +11,7 @@ use super::simd::{bits_of, widest};
 const LINE_BYTES: usize = 64;
 
 #[derive(Clone)]
-pub struct Mask {
+pub struct SelectionMask {
     words: Vec<u64>,
     /// How many bits are set, and have not been turned into rows.
     count: usize,
@@ -19,7 +19,7 @@ pub struct Mask {
     taken: usize,
 }
 
-impl Mask {
+impl SelectionMask {
     pub fn new(rows: usize, live: Option<&BooleanBuffer>) -> Self {
         let Some(live) = live else { return Self::new(rows, Some(&BooleanBuffer::new_set(rows))) };
         let chunks = live.bit_chunks();

@@ -1,6 +1,6 @@
 //! The final step of an aggregate over one integer key, with an array in place of its hash table.
 //!
-//! A [table](super::table) gives up its groups in the order of their keys. So merging a million players from several
+//! A [table](super::group_array) gives up its groups in the order of their keys. So merging a million players from several
 //! nodes walks through the array, where a hash table would miss the processor's cache for each.
 //!
 //! If the keys turn out to lie too far apart, or memory is short, what has been merged so far goes back in front of
@@ -24,9 +24,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 
 use super::Plan;
-use super::feed::run_on;
-use super::groups::{MOST_GROUPS, in_batches};
+use super::groups::{MAX_GROUPS, in_batches};
 use super::hashed::merge_states;
+use super::stream_input::run_on;
 
 /// The aggregate, if `plan` is one that can be merged this way.
 pub fn mergeable(plan: &Plan) -> Option<&AggregateExec> {
@@ -50,10 +50,10 @@ pub async fn merge(
 ) -> Result<BoxStream<'static, Result<RecordBatch>>> {
     let aggregate = mergeable(&plan).expect("the caller has asked");
     let memory = MemoryConsumer::new("Merge").with_can_spill(true).register(context.memory_pool());
-    let (mut input, mut numbers) = (aggregate.input().execute(partition, context.clone())?, Numbers::default());
+    let (mut input, mut numbers) = (aggregate.input().execute(partition, context.clone())?, GroupNumbers::default());
     let mut accumulators: Vec<_> =
         aggregate.aggr_expr().iter().map(|function| function.create_groups_accumulator()).try_collect()?;
-    let finish = |numbers: Numbers, accumulators: Vec<Box<dyn GroupsAccumulator>>, schema: SchemaRef, is_final| {
+    let finish = |numbers: GroupNumbers, accumulators: Vec<Box<dyn GroupsAccumulator>>, schema: SchemaRef, is_final| {
         if numbers.keys.is_empty() {
             return Ok(stream::iter(Vec::new()));
         }
@@ -84,7 +84,7 @@ pub async fn merge(
 
 /// Numbers groups in the order that their keys first come.
 #[derive(Default)]
-struct Numbers {
+struct GroupNumbers {
     least: i64,
     /// For each key from the least, one more than its group. Zero if it has none yet.
     groups: Vec<u32>,
@@ -92,7 +92,7 @@ struct Numbers {
     keys: Vec<i64>,
 }
 
-impl Numbers {
+impl GroupNumbers {
     /// Each row's group, unless some key is out of reach. Then nothing has been numbered.
     fn number(&mut self, keys: &ArrayRef) -> Option<Vec<usize>> {
         let keys = keys.as_primitive::<Int64Type>();
@@ -121,7 +121,7 @@ impl Numbers {
         // Growing downwards moves everything, so it leaves as much room again.
         let first = if low < least { low.saturating_sub(len as i64) } else { least };
         let last = high.max(greatest).abs_diff(first);
-        if last >= 2 * MOST_GROUPS as u64 {
+        if last >= 2 * MAX_GROUPS as u64 {
             return None;
         }
         self.groups.splice(..0, std::iter::repeat_n(0, least.abs_diff(first) as usize));

@@ -16,23 +16,23 @@
 //! [`Chain`] and does their work itself; if it cannot, it just runs them. So it has nothing to send to a worker, and
 //! `SET silt.fuse = off` gives the plan that it is tested against.
 
-mod best;
+mod accumulator;
 mod chain;
-mod digit;
-mod feed;
+mod direct_join;
+mod filter;
 mod formula;
+mod group_array;
+mod group_key;
 mod grouping;
 mod groups;
 mod hashed;
-mod lookup;
 mod mask;
 mod merge;
 mod reuse;
-mod sieve;
 mod simd;
-mod table;
-mod tally;
+mod stream_input;
 mod term;
+mod top_k;
 
 use std::fmt;
 use std::sync::{Arc, OnceLock};
@@ -53,14 +53,14 @@ use datafusion::physical_plan::{
 };
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 
-use self::best::Best;
-use self::chain::{Chain, Running};
-pub use self::feed::{read_once, read_once_in_order};
+use self::chain::{Chain, RunningChain};
 use self::formula::{Formula, Frame};
 use self::grouping::Grouping;
-use self::groups::{Groups, MOST_GROUPS};
+use self::groups::{Groups, MAX_GROUPS};
 use self::reuse::Reusing;
-pub use self::reuse::{Reuse, Shelf};
+pub use self::reuse::{Reuse, SummaryCache};
+pub use self::stream_input::{read_once, read_once_in_order};
+use self::top_k::TopK;
 
 type Plan = Arc<dyn ExecutionPlan>;
 type Expr = Arc<dyn PhysicalExpr>;
@@ -71,7 +71,7 @@ const MERGED_GROUPS: u64 = 1 << 14;
 /// Puts a [`FusedExec`] above each run of operators that it can do better. `groups` is the most that are expected.
 pub fn fuse(plan: Plan, groups: u64) -> Result<Plan> {
     let fuse = |plan: Plan| {
-        let has_too_many_groups = plan.is::<AggregateExec>() && groups > MOST_GROUPS as u64;
+        let has_too_many_groups = plan.is::<AggregateExec>() && groups > MAX_GROUPS as u64;
         if has_too_many_groups || Fusion::of(&plan).is_none() {
             return Ok(Transformed::no(plan));
         }
@@ -82,9 +82,7 @@ pub fn fuse(plan: Plan, groups: u64) -> Result<Plan> {
         Ok(Transformed::new(fused, true, TreeNodeRecursion::Jump))
     };
     let merge = |plan: Plan| match merge::mergeable(&plan) {
-        Some(_) if (MERGED_GROUPS..=MOST_GROUPS as u64).contains(&groups) => {
-            Ok(Transformed::yes(FusedExec::over(plan)))
-        }
+        Some(_) if (MERGED_GROUPS..=MAX_GROUPS as u64).contains(&groups) => Ok(Transformed::yes(FusedExec::over(plan))),
         _ => Ok(Transformed::no(plan)),
     };
     plan.transform_down(fuse)?.data.transform_up(merge).data()
@@ -103,13 +101,13 @@ fn in_two_steps(whole: &AggregateExec) -> Result<Plan> {
 /// The work of some operators.
 struct Fusion {
     chain: Chain,
-    ending: Ending,
+    output: FusedOutput,
 }
 
-enum Ending {
+enum FusedOutput {
     Rows(Arc<Formula>),
     /// Rows, for a sort with a limit that is the topmost of the operators.
-    Best(Arc<Formula>, Best),
+    TopK(Arc<Formula>, TopK),
     Groups(Arc<Grouping>),
 }
 
@@ -117,21 +115,21 @@ impl Fusion {
     fn of(plan: &Plan) -> Option<Self> {
         if let Some(aggregate) = plan.downcast_ref::<AggregateExec>() {
             let chain = Chain::read(aggregate.input())?;
-            return Some(Self { ending: Ending::Groups(Arc::new(Grouping::read(aggregate, &chain)?)), chain });
+            return Some(Self { output: FusedOutput::Groups(Arc::new(Grouping::read(aggregate, &chain)?)), chain });
         } else if let Some(sort) = plan.downcast_ref::<SortExec>() {
             let chain = Chain::read(sort.input())?;
-            let ending = Ending::Best(Arc::new(chain.formula(&chain.outputs)?), Best::read(sort, &chain)?);
-            return Some(Self { chain, ending });
+            let output = FusedOutput::TopK(Arc::new(chain.formula(&chain.outputs)?), TopK::read(sort, &chain)?);
+            return Some(Self { chain, output });
         }
         let chain = Chain::read(plan).filter(Chain::has_steps)?;
-        Some(Self { ending: Ending::Rows(Arc::new(chain.formula(&chain.outputs)?)), chain })
+        Some(Self { output: FusedOutput::Rows(Arc::new(chain.formula(&chain.outputs)?)), chain })
     }
 }
 
 pub struct FusedExec {
     operators: Plan,
     /// Shared by the partitions, so that a small table is read once. `None` if the operators must run themselves.
-    running: OnceLock<Option<(Running, Ending)>>,
+    running: OnceLock<Option<(RunningChain, FusedOutput)>>,
     reusing: OnceLock<Option<Reusing>>,
     metrics: ExecutionPlanMetricsSet,
 }
@@ -172,23 +170,23 @@ impl ExecutionPlan for FusedExec {
             return Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)));
         }
         // Cutting the plan into stages may have put a network between the operators.
-        let start = || Fusion::of(&self.operators).map(|Fusion { chain, ending }| (chain.start(&context), ending));
-        let Some((running, ending)) = self.running.get_or_init(start) else {
+        let start = || Fusion::of(&self.operators).map(|Fusion { chain, output }| (chain.start(&context), output));
+        let Some((running, output)) = self.running.get_or_init(start) else {
             return self.operators.execute(partition, context);
         };
         let (schema, metrics) = (self.schema(), BaselineMetrics::new(&self.metrics, partition));
         let (blocks, time) = (running.blocks(partition), metrics.elapsed_compute().clone());
-        let batches = match ending {
-            Ending::Rows(outputs) => {
+        let batches = match output {
+            FusedOutput::Rows(outputs) => {
                 let frames = blocks.map_ok(|block| stream::iter(block.frames())).try_flatten();
                 widened(frames, outputs.clone(), schema.clone(), time).boxed()
             }
-            Ending::Best(outputs, best) => {
-                let rows = widened(best.clone().frames(running, partition), outputs.clone(), schema.clone(), time);
+            FusedOutput::TopK(outputs, top_k) => {
+                let rows = widened(top_k.clone().frames(running, partition), outputs.clone(), schema.clone(), time);
                 let rows = Box::pin(RecordBatchStreamAdapter::new(schema.clone(), rows));
-                feed::run_on(&self.operators, rows, context)?.boxed()
+                stream_input::run_on(&self.operators, rows, context)?.boxed()
             }
-            Ending::Groups(grouping) => {
+            FusedOutput::Groups(grouping) => {
                 let memory = MemoryConsumer::new(self.name()).register(context.memory_pool());
                 match self.reusing.get_or_init(|| Reusing::start(running, grouping, &context, &self.metrics)) {
                     Some(reusing) => reusing.groups(partition, running, schema.clone(), memory, time),

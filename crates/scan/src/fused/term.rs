@@ -21,11 +21,11 @@ use silt_part::vector::Values;
 use silt_part::{Vector, with_codes};
 
 use super::Expr;
-use super::formula::{Formula, Frame, Input, code_at, integers};
+use super::formula::{Formula, Frame, StoredColumn, code_at, integers};
 
 /// A decimal is its digits, without the point. What a term gives for a row with a null input means nothing.
 pub enum Term {
-    Column(Input),
+    Column(StoredColumn),
     Constant(i64),
     Arithmetic(Box<Term>, Arithmetic, Box<Term>),
     /// The same value, in a type that holds no greater magnitude than this.

@@ -33,14 +33,14 @@ const ALWAYS: Condition = Condition::All(Vec::new());
 
 /// What is known of one column of some rows, in the column's present type. A null bound is unknown.
 #[derive(Clone, Copy, Debug)]
-pub struct Span<'a> {
+pub struct ZoneMap<'a> {
     pub min: Datum<'a>,
     pub max: Datum<'a>,
     pub has_nulls: bool,
     pub has_values: bool,
 }
 
-impl<'a> Span<'a> {
+impl<'a> ZoneMap<'a> {
     pub fn of_part(column: &'a Column, part: PartView<'a>) -> Option<Self> {
         if !part.was_written_with(column.id) {
             return Some(Self::of_backfill(column));
@@ -107,28 +107,32 @@ impl Condition {
         Some(Self::Within(column.id, low, high))
     }
 
-    /// Whether rows whose columns have these spans could meet it. `span` gives `None` for what it does not know.
-    pub fn may_hold<'a>(&self, span: &impl Fn(ColumnId) -> Option<Span<'a>>) -> bool {
+    /// Whether rows whose columns have these spans could meet it. `zone_map` gives `None` for what it does not know.
+    pub fn may_hold<'a>(&self, zone_map: &impl Fn(ColumnId) -> Option<ZoneMap<'a>>) -> bool {
         match self {
-            Self::All(all) => all.iter().all(|member| member.may_hold(span)),
-            Self::Any(any) => any.iter().any(|member| member.may_hold(span)),
-            Self::IsNull(column) => span(*column).is_none_or(|span| span.has_nulls),
-            Self::Within(column, low, high) => span(*column).is_none_or(|span| {
-                span.has_values && reaches(span.max, low, Ordering::Greater) && reaches(span.min, high, Ordering::Less)
+            Self::All(all) => all.iter().all(|member| member.may_hold(zone_map)),
+            Self::Any(any) => any.iter().any(|member| member.may_hold(zone_map)),
+            Self::IsNull(column) => zone_map(*column).is_none_or(|zone_map| zone_map.has_nulls),
+            Self::Within(column, low, high) => zone_map(*column).is_none_or(|zone_map| {
+                zone_map.has_values
+                    && reaches(zone_map.max, low, Ordering::Greater)
+                    && reaches(zone_map.min, high, Ordering::Less)
             }),
         }
     }
 
     /// Whether all rows whose columns have these spans are sure to meet it.
-    pub fn must_hold<'a>(&self, span: &impl Fn(ColumnId) -> Option<Span<'a>>) -> bool {
+    pub fn must_hold<'a>(&self, zone_map: &impl Fn(ColumnId) -> Option<ZoneMap<'a>>) -> bool {
         match self {
-            Self::All(all) => all.iter().all(|member| member.must_hold(span)),
-            Self::Any(any) => any.iter().any(|member| member.must_hold(span)),
-            Self::IsNull(column) => span(*column).is_some_and(|span| !span.has_values),
-            Self::Within(column, low, high) => span(*column).is_some_and(|Span { min, max, has_nulls, .. }| {
-                let is_known = !has_nulls && !min.is_null() && !max.is_null();
-                is_known && reaches(min, low, Ordering::Greater) && reaches(max, high, Ordering::Less)
-            }),
+            Self::All(all) => all.iter().all(|member| member.must_hold(zone_map)),
+            Self::Any(any) => any.iter().any(|member| member.must_hold(zone_map)),
+            Self::IsNull(column) => zone_map(*column).is_some_and(|zone_map| !zone_map.has_values),
+            Self::Within(column, low, high) => {
+                zone_map(*column).is_some_and(|ZoneMap { min, max, has_nulls, .. }| {
+                    let is_known = !has_nulls && !min.is_null() && !max.is_null();
+                    is_known && reaches(min, low, Ordering::Greater) && reaches(max, high, Ordering::Less)
+                })
+            }
         }
     }
 
@@ -238,12 +242,12 @@ mod tests {
             ][op];
             let (left, right) = if swapped { (lit(literal), col("v")) } else { (col("v"), lit(literal)) };
             let order = |value: i64| if swapped { literal.cmp(&value) } else { value.cmp(&literal) };
-            let span = Span { min: Datum::Int(min), max: Datum::Int(min + width), has_nulls: true, has_values: true };
+            let zone_map = ZoneMap { min: Datum::Int(min), max: Datum::Int(min + width), has_nulls: true, has_values: true };
             let condition = Condition::from_filters(&[binary_expr(left, op, right)], &schema());
-            prop_assert_eq!(condition.may_hold(&|_| Some(span)), (min..=min + width).map(order).any(passes));
-            prop_assert!(!condition.must_hold(&|_| Some(span)));
-            let span = Span { has_nulls: false, ..span };
-            prop_assert_eq!(condition.must_hold(&|_| Some(span)), (min..=min + width).map(order).all(passes));
+            prop_assert_eq!(condition.may_hold(&|_| Some(zone_map)), (min..=min + width).map(order).any(passes));
+            prop_assert!(!condition.must_hold(&|_| Some(zone_map)));
+            let zone_map = ZoneMap { has_nulls: false, ..zone_map };
+            prop_assert_eq!(condition.must_hold(&|_| Some(zone_map)), (min..=min + width).map(order).all(passes));
         }
     }
 
@@ -252,11 +256,11 @@ mod tests {
         let mut column = Column::new(ColumnId(1), "v", ColumnType::Numeric { precision: 12, scale: 2 });
         let at_least = |cents| Condition::Within(ColumnId(1), Included(Value::Decimal(cents)), Unbounded);
         let bounds = Bounds { min: Value::Null, max: Value::Int(7), nulls: 0, rows: 10 };
-        let widened = Span::of_block(&column, ColumnType::Int, &bounds);
+        let widened = ZoneMap::of_block(&column, ColumnType::Int, &bounds);
         assert!(at_least(700).may_hold(&|_| Some(widened)) && !at_least(701).may_hold(&|_| Some(widened)));
 
         column.backfill = Value::Decimal(900);
-        let added_later = Span::of_backfill(&column);
+        let added_later = ZoneMap::of_backfill(&column);
         assert!(at_least(900).may_hold(&|_| Some(added_later)));
         assert!(!Condition::IsNull(ColumnId(1)).may_hold(&|_| Some(added_later)));
     }

@@ -25,35 +25,35 @@ use silt_host::Flight;
 use silt_part::arrow_type;
 use silt_sql::error::to_datafusion;
 
-use super::blocks::{self, Block, Dealt, Wanted};
+use super::blocks::{self, BlocksByPartition, PlannedBlock, ScanBlock};
 use super::counters::ScanCounters;
-use super::pace::paced;
-use super::spec::{ScanSpec, Slice};
-use crate::reader::{Reader, Reading};
+use super::spec::{PartSlice, ScanSpec};
+use crate::reader::{ReadContext, TableReader};
+use crate::yielding::yield_periodically;
 
 /// It holds no pin, because a worker frees its plans at no particular time. The query's logical plan has the pin.
 pub struct ScanExec {
-    reader: Reader,
+    reader: TableReader,
     spec: Arc<ScanSpec>,
     /// The node that reads these slices, if other nodes read others.
-    share_of: Option<NodeName>,
+    assigned_to: Option<NodeName>,
     /// Whether a plan may rely on how many rows its table has.
     has_exact_count: bool,
     properties: Arc<PlanProperties>,
     metrics: ExecutionPlanMetricsSet,
-    started: OnceLock<Started>,
+    shared: OnceLock<SharedScan>,
 }
 
 /// What the partitions share.
 #[derive(Clone)]
-struct Started {
-    reading: Reading,
+struct SharedScan {
+    read_context: ReadContext,
     counters: ScanCounters,
-    survey: Flight<Dealt>,
+    plan_blocks: Flight<BlocksByPartition>,
 }
 
 impl ScanExec {
-    pub fn new(reader: Reader, spec: Arc<ScanSpec>, share_of: Option<NodeName>) -> Self {
+    pub fn new(reader: TableReader, spec: Arc<ScanSpec>, assigned_to: Option<NodeName>) -> Self {
         let properties = PlanProperties::new(
             EquivalenceProperties::new(arrow_schema_of(&spec.columns)),
             Partitioning::UnknownPartitioning(spec.partitions),
@@ -62,12 +62,12 @@ impl ScanExec {
         );
         Self {
             reader,
-            has_exact_count: share_of.is_none() && spec.condition.is_always_met(),
+            has_exact_count: assigned_to.is_none() && spec.condition.is_always_met(),
             spec,
-            share_of,
+            assigned_to,
             properties: Arc::new(properties.with_scheduling_type(SchedulingType::Cooperative)),
             metrics: ExecutionPlanMetricsSet::new(),
-            started: OnceLock::new(),
+            shared: OnceLock::new(),
         }
     }
 
@@ -75,12 +75,12 @@ impl ScanExec {
         &self.spec
     }
 
-    pub fn share_of(&self) -> Option<&NodeName> {
-        self.share_of.as_ref()
+    pub fn assigned_to(&self) -> Option<&NodeName> {
+        self.assigned_to.as_ref()
     }
 
     /// The same scan, of only these slices.
-    pub fn share(&self, node: NodeName, slices: Vec<Slice>, parts_pruned: usize) -> Self {
+    pub fn assign(&self, node: NodeName, slices: Vec<PartSlice>, parts_pruned: usize) -> Self {
         Self::new(self.reader.clone(), Arc::new(ScanSpec { parts_pruned, ..self.spec.of(slices) }), Some(node))
     }
 
@@ -94,48 +94,51 @@ impl ScanExec {
         Arc::new(Self::new(self.reader.clone(), Arc::new(self.spec.of(Vec::new())), None))
     }
 
-    pub fn reader(&self) -> &Reader {
+    pub fn reader(&self) -> &TableReader {
         &self.reader
     }
 
     /// One partition's blocks, with a vector for each column of the schema. It yields to other tasks now and then.
-    pub fn blocks(&self, partition: usize) -> BoxStream<'static, Result<Block>> {
+    pub fn blocks(&self, partition: usize) -> BoxStream<'static, Result<ScanBlock>> {
         let read = self.blocks_of();
-        self.survey().map_ok(move |dealt| read(dealt[partition].clone())).try_flatten_stream().boxed()
+        self.plan_blocks()
+            .map_ok(move |by_partition| read(by_partition[partition].clone()))
+            .try_flatten_stream()
+            .boxed()
     }
 
     /// The first half of [`Self::blocks`], for an operator that may not need to read them all.
-    pub fn survey(&self) -> impl Future<Output = Result<Dealt>> + use<> {
+    pub fn plan_blocks(&self) -> impl Future<Output = Result<BlocksByPartition>> + use<> {
         let (table, reader) = (self.spec.table, self.reader.clone());
-        self.started.get_or_init(|| self.start()).survey.clone().wait().inspect_err(move |_| reader.forget(table))
+        self.shared.get_or_init(|| self.start()).plan_blocks.clone().wait().inspect_err(move |_| reader.forget(table))
     }
 
     /// The second half. It takes any blocks of the scan's parts, under any masks.
-    pub fn read(&self, wanted: Vec<Wanted>) -> BoxStream<'static, Result<Block>> {
-        self.blocks_of()(wanted)
+    pub fn read(&self, planned: Vec<PlannedBlock>) -> BoxStream<'static, Result<ScanBlock>> {
+        self.blocks_of()(planned)
     }
 
-    fn blocks_of(&self) -> impl FnOnce(Vec<Wanted>) -> BoxStream<'static, Result<Block>> + use<> {
-        let Started { reading, counters, .. } = self.started.get_or_init(|| self.start()).clone();
+    fn blocks_of(&self) -> impl FnOnce(Vec<PlannedBlock>) -> BoxStream<'static, Result<ScanBlock>> + use<> {
+        let SharedScan { read_context, counters, .. } = self.shared.get_or_init(|| self.start()).clone();
         let (spec, table, reader) = (self.spec.clone(), self.spec.table, self.reader.clone());
-        move |wanted| {
-            let blocks = blocks::read(spec, reading, wanted).inspect_ok(move |_| counters.blocks_read.add(1));
-            paced(blocks).inspect_err(move |_| reader.forget(table)).boxed()
+        move |planned| {
+            let blocks = blocks::read(spec, read_context, planned).inspect_ok(move |_| counters.blocks_read.add(1));
+            yield_periodically(blocks).inspect_err(move |_| reader.forget(table)).boxed()
         }
     }
 
-    fn start(&self) -> Started {
+    fn start(&self) -> SharedScan {
         let (spec, counters) = (self.spec.clone(), ScanCounters::register(&self.metrics));
-        let reading = self.reader.reading(spec.at, counters.traffic.clone());
-        reading.touch(spec.slices.iter().map(|slice| &*slice.part));
+        let read_context = self.reader.read_context(spec.at, counters.traffic.clone());
+        read_context.touch(spec.slices.iter().map(|slice| &*slice.part));
         if !spec.is_lookup() {
             self.reader.usage().record(spec.table, spec.columns.iter().map(|column| column.id), spec.is_of_big_table());
         }
-        let survey = {
-            let (reading, counters) = (reading.clone(), counters.clone());
-            async move { blocks::survey(&spec, &reading, &counters).await }
+        let plan_blocks = {
+            let (read_context, counters) = (read_context.clone(), counters.clone());
+            async move { blocks::plan_blocks(&spec, &read_context, &counters).await }
         };
-        Started { reading, counters, survey: Flight::new(survey) }
+        SharedScan { read_context, counters, plan_blocks: Flight::new(plan_blocks) }
     }
 }
 
@@ -146,7 +149,7 @@ pub(super) fn arrow_schema_of(columns: &[Column]) -> SchemaRef {
 
 /// The live rows of a block, a batch at a time, so that each is still in the processor's cache for the next operator.
 fn batches(
-    block: Block,
+    block: ScanBlock,
     spec: Arc<ScanSpec>,
     schema: SchemaRef,
     batch_rows: usize,
@@ -234,7 +237,7 @@ impl DisplayAs for ScanExec {
     fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let spec = &self.spec;
         write!(f, "ScanExec: table={}", spec.table_name)?;
-        if let Some(node) = &self.share_of {
+        if let Some(node) = &self.assigned_to {
             write!(f, ", node={node}")?;
         }
         let columns = spec.columns.iter().map(|column| &column.name).join(", ");

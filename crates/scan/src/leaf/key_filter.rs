@@ -18,7 +18,7 @@ use silt_part::{Vector, with_codes};
 use super::condition::Condition;
 
 /// A filter is sent to every node that scans.
-const MOST_BITS: u64 = 1 << 26;
+const MAX_BITS: u64 = 1 << 26;
 /// Up to this many bits for each key, exactness is worth its size.
 const EXACT_BITS_PER_KEY: u64 = 1 << 7;
 const HASHED_BITS_PER_KEY: u64 = 1 << 5;
@@ -45,10 +45,10 @@ impl KeyFilter {
         let has_null = columns.iter().any(|column| column.null_count() > 0);
         let (min, max) = keys().minmax().into_option().unwrap_or((0, 0));
         let count = FEWEST_KEYS.max(columns.iter().map(|column| column.len() as u64).sum());
-        let (bits, factor, shift) = if max.abs_diff(min) < MOST_BITS.min(count * EXACT_BITS_PER_KEY) {
+        let (bits, factor, shift) = if max.abs_diff(min) < MAX_BITS.min(count * EXACT_BITS_PER_KEY) {
             (max.abs_diff(min) + 1, 1, 0)
         } else {
-            let bits = MOST_BITS.min((count * HASHED_BITS_PER_KEY).next_power_of_two());
+            let bits = MAX_BITS.min((count * HASHED_BITS_PER_KEY).next_power_of_two());
             (bits, SCATTER, u64::BITS - bits.ilog2())
         };
         let mut filter = Self { min, max, factor, shift, bits: Bytes::new(), keys: 0, has_null };

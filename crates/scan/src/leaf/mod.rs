@@ -7,27 +7,22 @@
 //! ```
 //!
 //! The first step runs on the coordinator and the others wherever the spec is sent. An operator that can work on
-//! narrow codes skips the last, by taking [`ScanExec::blocks`] from its child. [`forecast`] takes the first step early,
+//! narrow codes skips the last, by taking [`ScanExec::blocks`] from its child. [`estimate`] takes the first step early,
 //! to size the plan.
 
 mod blocks;
 mod condition;
 mod counters;
+mod estimate;
 mod exec;
-mod forecast;
 mod key_filter;
-mod pace;
 mod spec;
-mod string_buffers;
 mod table;
-mod yield_exec;
 
-pub use self::blocks::{Block, Dealt, Wanted, rows_of};
-pub use self::condition::Condition;
+pub(crate) use self::blocks::{BlocksByPartition, PlannedBlock, ScanBlock, rows_of};
+pub(crate) use self::condition::Condition;
+pub use self::estimate::{ARRAY_GROUPS, Estimate};
 pub use self::exec::ScanExec;
-pub use self::forecast::{ARRAY_GROUPS, Forecast};
 pub use self::key_filter::KeyFilter;
-pub use self::pace::paced;
-pub use self::spec::{Rows, SMALL_TABLE_ROWS, ScanSpec, Slice};
+pub use self::spec::{PartSlice, SMALL_TABLE_ROWS, ScanSpec, SliceRows};
 pub use self::table::SiltTable;
-pub use self::yield_exec::{YieldExec, yield_above_joins};

@@ -32,7 +32,7 @@ pub struct ScanSpec {
     /// How many rows are expected to pass those and the query's own filters, if a join has asked.
     pub expected_rows: Option<u64>,
     /// At most one for each part.
-    pub slices: Vec<Slice>,
+    pub slices: Vec<PartSlice>,
     /// How many parts the planner ruled out.
     pub parts_pruned: usize,
     pub partitions: usize,
@@ -40,55 +40,55 @@ pub struct ScanSpec {
 
 /// Some rows of one part.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Slice {
+pub struct PartSlice {
     pub part: Arc<Part>,
-    pub rows: Rows,
+    pub rows: SliceRows,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Rows {
+pub enum SliceRows {
     /// Those that are live in these ranges of positions, which are neither empty nor overlapping.
     LiveIn(Vec<Range<u32>>),
     /// Those at these rising positions, which the key index says are live.
     At(Vec<u32>),
 }
 
-impl Slice {
+impl PartSlice {
     pub fn whole(part: &Arc<Part>) -> Self {
-        Self { part: part.clone(), rows: Rows::LiveIn(std::iter::once(0..part.rows).collect()) }
+        Self { part: part.clone(), rows: SliceRows::LiveIn(std::iter::once(0..part.rows).collect()) }
     }
 
     /// How many rows it visits, dead or alive.
     pub fn rows_visited(&self) -> u64 {
         match &self.rows {
-            Rows::LiveIn(ranges) => ranges.iter().map(|range| range.len() as u64).sum(),
-            Rows::At(positions) => positions.len() as u64,
+            SliceRows::LiveIn(ranges) => ranges.iter().map(|range| range.len() as u64).sum(),
+            SliceRows::At(positions) => positions.len() as u64,
         }
     }
 
     /// Exact for a whole part, and for listed positions.
     pub fn live_rows(&self) -> u64 {
         match &self.rows {
-            Rows::LiveIn(_) => self.rows_visited() * u64::from(self.part.live_rows()) / u64::from(self.part.rows),
-            Rows::At(_) => self.rows_visited(),
+            SliceRows::LiveIn(_) => self.rows_visited() * u64::from(self.part.live_rows()) / u64::from(self.part.rows),
+            SliceRows::At(_) => self.rows_visited(),
         }
     }
 }
 
 impl ScanSpec {
     /// The same scan, of only these slices.
-    pub fn of(&self, slices: Vec<Slice>) -> Self {
+    pub fn of(&self, slices: Vec<PartSlice>) -> Self {
         let (table_name, columns) = (self.table_name.clone(), self.columns.clone());
         let (condition, key_filters) = (self.condition.clone(), self.key_filters.clone());
         Self { table_name, columns, key: self.key.clone(), condition, key_filters, slices, ..*self }
     }
 
     pub fn rows_visited(&self) -> u64 {
-        self.slices.iter().map(Slice::rows_visited).sum()
+        self.slices.iter().map(PartSlice::rows_visited).sum()
     }
 
     pub fn live_rows(&self) -> u64 {
-        self.slices.iter().map(Slice::live_rows).sum()
+        self.slices.iter().map(PartSlice::live_rows).sum()
     }
 
     pub fn is_of_big_table(&self) -> bool {
@@ -96,6 +96,6 @@ impl ScanSpec {
     }
 
     pub fn is_lookup(&self) -> bool {
-        self.slices.iter().all(|slice| matches!(slice.rows, Rows::At(_)))
+        self.slices.iter().all(|slice| matches!(slice.rows, SliceRows::At(_)))
     }
 }

@@ -15,33 +15,42 @@ use silt_core::catalog::Table;
 use silt_core::{Result, TableId, Value};
 use silt_sql::error::to_datafusion;
 
-use super::condition::{Condition, Span};
+use super::condition::{Condition, ZoneMap};
+use super::estimate::WillBeDivided;
 use super::exec::{ScanExec, arrow_schema_of};
-use super::forecast::WillBeDivided;
 use super::key_filter::KeyFilter;
-use super::spec::{Rows, ScanSpec, Slice};
-use crate::reader::{Found, PartView, ReadSnapshot, Reader};
+use super::spec::{PartSlice, ScanSpec, SliceRows};
+use crate::reader::{LocatedKeys, PartView, ReadSnapshot, TableReader};
 
 /// A partition is a task, and in most plans a hash table. It is not worth having for fewer rows than this.
 const MIN_PARTITION_ROWS: u64 = 1 << 17;
 
 #[derive(Clone, Debug)]
 pub struct SiltTable {
-    reader: Reader,
+    reader: TableReader,
     snapshot: ReadSnapshot,
     table: Arc<Table>,
     schema: SchemaRef,
-    /// The scans that were [foreseen](Self::foresee), so that planning them asks nothing again.
-    foreseen: Arc<Mutex<Vec<Arc<ScanSpec>>>>,
+    /// The scans that were [foreseen](Self::prune), so that planning them asks nothing again.
+    pruned: Arc<Mutex<Vec<Arc<ScanSpec>>>>,
     /// By the names of their columns.
     key_filters: Vec<(String, Arc<KeyFilter>)>,
     expected_rows: Option<u64>,
 }
 
 impl SiltTable {
-    pub fn new(reader: Reader, snapshot: ReadSnapshot, table: Arc<Table>) -> Self {
-        let (schema, foreseen) = (arrow_schema_of(&table.schema.columns), Arc::default());
-        Self { reader, snapshot, table, schema, foreseen, key_filters: Vec::new(), expected_rows: None }
+    /// The table as of `snapshot`, which stays pinned for as long as the provider lives.
+    pub fn provider(reader: &TableReader, snapshot: &ReadSnapshot, table: TableId) -> Result<Arc<dyn TableProvider>> {
+        let table = snapshot.table(table)?.clone();
+        Ok(Arc::new(Self {
+            reader: reader.clone(),
+            snapshot: snapshot.clone(),
+            schema: arrow_schema_of(&table.schema.columns),
+            table,
+            pruned: Arc::default(),
+            key_filters: Vec::new(),
+            expected_rows: None,
+        }))
     }
 
     /// The table as one scan of a join is to see it.
@@ -58,13 +67,13 @@ impl SiltTable {
     }
 
     /// What a scan under these filters has to visit. It has no columns yet, and one partition.
-    pub async fn foresee(&self, filters: &[Expr]) -> Result<Arc<ScanSpec>> {
+    pub async fn prune(&self, filters: &[Expr]) -> Result<Arc<ScanSpec>> {
         let condition = Condition::from_filters(filters, &self.table.schema);
-        if let Some(known) = self.foreseen.lock().iter().find(|spec| spec.condition == condition) {
+        if let Some(known) = self.pruned.lock().iter().find(|spec| spec.condition == condition) {
             return Ok(known.clone());
         }
         let spec = Arc::new(self.spec(condition).await?);
-        self.foreseen.lock().push(spec.clone());
+        self.pruned.lock().push(spec.clone());
         Ok(spec)
     }
 
@@ -102,16 +111,19 @@ impl SiltTable {
             partitions: 1,
         };
         if let Some(keys) = spec.condition.keys(schema) {
-            let slice = |Found { part, rows }| Slice { part, rows: Rows::At(rows.iter().map(|row| row.0).collect()) };
+            let slice = |LocatedKeys { part, rows }| PartSlice {
+                part,
+                rows: SliceRows::At(rows.iter().map(|row| row.0).collect()),
+            };
             spec.slices =
                 self.reader.locate(&self.snapshot, &self.table, &keys).await?.into_iter().map(slice).collect();
             return Ok(spec);
         }
         for part in self.reader.describe(&self.snapshot, &self.table, &spec.condition.columns()).await?.parts() {
             spec.table_rows += u64::from(part.rows());
-            let may_match = spec.condition.may_hold(&|column| Span::of_part(schema.column(column)?, part));
+            let may_match = spec.condition.may_hold(&|column| ZoneMap::of_part(schema.column(column)?, part));
             match may_match.then_some(part).and_then(PartView::to_part).filter(|part| part.live_rows() > 0) {
-                Some(part) => spec.slices.push(Slice::whole(&Arc::new(part))),
+                Some(part) => spec.slices.push(PartSlice::whole(&Arc::new(part))),
                 None => spec.parts_pruned += 1,
             }
         }
@@ -141,7 +153,7 @@ impl TableProvider for SiltTable {
         filters: &[Expr],
         _limit: Option<usize>,
     ) -> DataFusionResult<Arc<dyn ExecutionPlan>> {
-        let mut spec = ScanSpec::clone(&*self.foresee(filters).await.map_err(to_datafusion)?);
+        let mut spec = ScanSpec::clone(&*self.prune(filters).await.map_err(to_datafusion)?);
         let columns = &self.table.schema.columns;
         spec.columns = match projection {
             Some(indexes) => indexes.iter().map(|&index| columns[index].clone()).collect(),

@@ -11,32 +11,32 @@ use silt_core::{ColumnId, Epoch, Error, PartId, Result};
 use silt_part::{FileLayout, Vector};
 use silt_store::Cached;
 
-use super::tombstones::{Flat, Tombstones};
+use super::tombstones::{FlatTombstones, TombstonePrefix};
 
-pub(super) type Cache = silt_store::Cache<Key, Entry>;
+pub(super) type PartCache = silt_store::Cache<CacheKey, CacheEntry>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) struct Key {
+pub(super) struct CacheKey {
     pub epoch: Epoch,
     pub part: PartId,
-    pub item: Item,
+    pub item: CacheItem,
     /// Rows of a vector, or tombstones.
     pub length: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) enum Item {
+pub(super) enum CacheItem {
     Footer,
     Vector { block: u32, column: ColumnId },
     Tombstones,
 }
 
 #[derive(Clone)]
-pub(super) enum Entry {
+pub(super) enum CacheEntry {
     Footer(Arc<Footer>),
     /// In the type that it was written as.
     Vector(Arc<Vector>),
-    Tombstones(Tombstones),
+    Tombstones(TombstonePrefix),
 }
 
 /// A file's footer, and the rest of the file too if it is small.
@@ -60,7 +60,7 @@ impl Footer {
     }
 }
 
-impl Entry {
+impl CacheEntry {
     pub fn into_footer(self) -> Arc<Footer> {
         let Self::Footer(footer) = self else { unreachable!("a footer's key holds a footer") };
         footer
@@ -71,7 +71,7 @@ impl Entry {
         vector
     }
 
-    pub fn into_tombstones(self) -> Tombstones {
+    pub fn into_tombstones(self) -> TombstonePrefix {
         let Self::Tombstones(tombstones) = self else { unreachable!("the key of tombstones holds tombstones") };
         tombstones
     }
@@ -84,7 +84,7 @@ const FOOTER: u8 = 0;
 const VECTOR: u8 = 1;
 const TOMBSTONES: u8 = 2;
 
-impl Cached for Entry {
+impl Cached for CacheEntry {
     fn weight_bytes(&self) -> usize {
         match self {
             Self::Footer(footer) => footer.layout.size_bytes() + footer.bytes.len(),
@@ -96,7 +96,7 @@ impl Cached for Entry {
     fn encode(&self, out: &mut Vec<u8>) {
         let written = match self {
             Self::Footer(footer) => postcard::to_io(&(FOOTER, &footer.bytes, footer.start, footer.checksum), out),
-            Self::Tombstones(tombstones) => postcard::to_io(&(TOMBSTONES, Flat::from(tombstones)), out),
+            Self::Tombstones(tombstones) => postcard::to_io(&(TOMBSTONES, FlatTombstones::from(tombstones)), out),
             Self::Vector(vector) => {
                 out.push(VECTOR);
                 return vector.encode(out);
@@ -113,7 +113,7 @@ impl Cached for Entry {
             }
             Some((&VECTOR, rest)) => Self::Vector(Arc::new(Vector::decode(rest)?)),
             Some((&TOMBSTONES, rest)) => {
-                Self::Tombstones(postcard::from_bytes::<Flat>(rest).map_err(Error::corrupt)?.try_into()?)
+                Self::Tombstones(postcard::from_bytes::<FlatTombstones>(rest).map_err(Error::corrupt)?.try_into()?)
             }
             _ => return Err(Error::corrupt("a cache entry of no known kind")),
         })

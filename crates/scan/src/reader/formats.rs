@@ -6,11 +6,11 @@ use silt_formats::Record;
 use silt_part::Vector;
 use silt_store::Cached;
 
-use super::entry::{Entry, StoredFooter};
+use super::entry::{CacheEntry, StoredFooter};
 use super::peers::Borrow;
-use super::tombstones::{Flat, Tombstones};
+use super::tombstones::{FlatTombstones, TombstonePrefix};
 
-fn encode(entry: &Entry) -> Bytes {
+fn encode(entry: &CacheEntry) -> Bytes {
     let mut bytes = Vec::new();
     entry.encode(&mut bytes);
     bytes.into()
@@ -18,13 +18,13 @@ fn encode(entry: &Entry) -> Bytes {
 
 #[test]
 fn cache_entries() {
-    let vector = encode(&Entry::Vector(Vector::from_datums(Class::Int, [Datum::Int(1)]).into()));
-    let tombstones = encode(&Entry::Tombstones(Tombstones::none()));
-    let round_trip = |bytes: &[u8]| -> Result<Bytes> { Ok(encode(&Entry::decode(bytes)?)) };
+    let vector = encode(&CacheEntry::Vector(Vector::from_datums(Class::Int, [Datum::Int(1)]).into()));
+    let tombstones = encode(&CacheEntry::Tombstones(TombstonePrefix::none()));
+    let round_trip = |bytes: &[u8]| -> Result<Bytes> { Ok(encode(&CacheEntry::decode(bytes)?)) };
     Record::sent("cache")
         .request::<Borrow>()
         .postcard::<StoredFooter>("footer")
-        .postcard::<Flat>("masks")
+        .postcard::<FlatTombstones>("masks")
         .sample("vector", vector.clone(), vector, round_trip)
         .sample("tombstones", tombstones.clone(), tombstones, round_trip)
         .check();

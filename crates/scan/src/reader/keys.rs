@@ -12,7 +12,7 @@ use silt_core::{Column, Error, PartId, Result, TableId, Value};
 use silt_host::stall::waiting_for;
 use silt_part::BLOCK_ROWS;
 
-use super::{BlockId, Part, ReadSnapshot, Reader, Reading, Traffic};
+use super::{BlockId, Part, ReadContext, ReadCounters, ReadSnapshot, TableReader};
 
 /// A block of every column can be tens of megabytes.
 const BLOCKS_AT_ONCE: usize = 16;
@@ -20,13 +20,13 @@ const BLOCKS_AT_ONCE: usize = 16;
 const FEW_ROWS: usize = 64;
 
 /// The keys that were found in one part.
-pub struct Found {
+pub struct LocatedKeys {
     pub part: Arc<Part>,
     /// Each one's position and its index among the keys, by position.
     pub rows: Vec<(u32, usize)>,
 }
 
-impl Reader {
+impl TableReader {
     /// The live row of each encoded key, in the snapshot's schema.
     pub async fn rows_by_key(
         &self,
@@ -35,12 +35,12 @@ impl Reader {
         keys: &[Bytes],
     ) -> Result<Vec<Option<Vec<Value>>>> {
         let table = snapshot.table(table)?;
-        let reading = self.reading(snapshot.lsn(), Traffic::default());
+        let read_context = self.read_context(snapshot.lsn(), ReadCounters::default());
         let found = self.locate(snapshot, table, keys).await?;
         let mut reads = Vec::new();
-        for Found { part, rows } in &found {
+        for LocatedKeys { part, rows } in &found {
             for rows in rows.chunk_by(|a, b| a.0 / BLOCK_ROWS == b.0 / BLOCK_ROWS) {
-                reads.push(reading.rows_of_block(part, rows, &table.schema.columns));
+                reads.push(read_context.rows_of_block(part, rows, &table.schema.columns));
             }
         }
         let mut reads = stream::iter(reads).buffer_unordered(BLOCKS_AT_ONCE);
@@ -62,7 +62,7 @@ impl Reader {
     }
 
     /// Where the live rows of these keys are.
-    pub async fn locate(&self, snapshot: &ReadSnapshot, table: &Table, keys: &[Bytes]) -> Result<Vec<Found>> {
+    pub async fn locate(&self, snapshot: &ReadSnapshot, table: &Table, keys: &[Bytes]) -> Result<Vec<LocatedKeys>> {
         let catalog = snapshot.catalog_for_delta();
         let located = self.0.delta.locate(&catalog, table.id, keys, snapshot.lsn());
         let located = waiting_for(|| format!("the key index of table {}", table.name), located);
@@ -77,19 +77,19 @@ impl Reader {
             if let Some(rows) = by_part.get(&part.id())
                 && let Some(part) = part.to_part().filter(|part| rows.iter().all(|row| row.0 < part.rows))
             {
-                found.push(Found { part: Arc::new(part), rows: rows.iter().copied().sorted().collect() });
+                found.push(LocatedKeys { part: Arc::new(part), rows: rows.iter().copied().sorted().collect() });
             }
         }
         if found.len() < by_part.len() {
             self.forget(table.id);
             return Err(Error::retry(format!("a key of {} was found outside the parts of {snapshot:?}", table.name)));
         }
-        self.0.residents.touch(snapshot.lsn(), found.iter().map(|found| &*found.part));
+        self.0.cached_parts.touch(snapshot.lsn(), found.iter().map(|found| &*found.part));
         Ok(found)
     }
 }
 
-impl Reading {
+impl ReadContext {
     async fn rows_of_block(
         &self,
         part: &Arc<Part>,
@@ -118,8 +118,8 @@ impl Reading {
     ) -> Result<Vec<(usize, Vec<Value>)>> {
         let written = columns.iter().filter(|column| id.written_as(column.id).is_some()).collect_vec();
         let ids = rows.iter().cartesian_product(&written);
-        let pieces = ids.map(|(&(position, _), column)| (id.part.clone(), column.id, position..position + 1)).collect();
-        let mut fetched = self.fetch_rows(pieces).await?.into_iter();
+        let ranges = ids.map(|(&(position, _), column)| (id.part.clone(), column.id, position..position + 1)).collect();
+        let mut fetched = self.fetch_rows(ranges).await?.into_iter();
         let mut value = |column: &Column| match id.written_as(column.id) {
             Some(ty) => ty.widen(fetched.next().expect("it was asked for").get(0), column.ty).to_value(),
             None => column.backfill.clone(),

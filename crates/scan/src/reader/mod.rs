@@ -7,22 +7,22 @@
 //!
 //! 1. [`pins`]: a snapshot, held against the horizon.
 //! 2. [`parts`]: a table's parts and their counts. Or [`keys`]: the places of a few rows.
-//! 3. [`reading`]: footers and vectors, under the present schema. [`entry`] is how the cache holds them, and
+//! 3. [`context`]: footers and vectors, under the present schema. [`entry`] is how the cache holds them, and
 //!    [`peers`] stand in for a store that is away.
 //! 4. [`tails`]: what the delta has gained, which [`prefixes`] fetches once and [`tombstones`] turns into masks.
-//! 5. [`residents`]: retired parts leave the cache. So do blocks that only had [`glances`].
+//! 5. [`cached_parts`]: retired parts leave the cache. So do blocks that only had [`probation`].
 
+mod cached_parts;
+mod context;
 mod entry;
 #[cfg(test)]
 mod formats;
-mod glances;
 mod keys;
 mod parts;
 mod peers;
 mod pins;
 mod prefixes;
-mod reading;
-mod residents;
+mod probation;
 mod tails;
 mod tombstones;
 mod usage;
@@ -32,7 +32,6 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use datafusion::catalog::TableProvider;
 use silt_core::catalog::{Catalog, Table};
 use silt_core::{ColumnId, Epoch, Lsn, PartId, Result, TableId};
 use silt_delta::DeltaClient;
@@ -41,28 +40,27 @@ use silt_log::{LogClient, Snapshot};
 use silt_store::{CacheSettings, Store};
 use tokio::sync::watch;
 
-use self::entry::Cache;
+use self::cached_parts::CachedParts;
+pub use self::context::{BlockId, ReadContext, ReadCounters};
 pub use self::entry::Footer;
-use self::glances::Glances;
-pub use self::keys::Found;
-use self::parts::Descriptions;
+use self::entry::PartCache;
+pub use self::keys::LocatedKeys;
+use self::parts::PartListings;
 pub use self::parts::{Part, PartView, TableView};
 use self::pins::Pins;
-pub use self::pins::{Lasting, ReadSnapshot};
+pub use self::pins::{DeferredPin, ReadSnapshot};
 use self::prefixes::Prefixes;
-pub use self::reading::{BlockId, Reading, Traffic};
-use self::residents::Residents;
-pub use self::tombstones::{Mask, Tombstones};
-pub use self::usage::{TableUse, Usage};
-use crate::leaf::SiltTable;
+use self::probation::Probation;
+pub use self::tombstones::{LiveMask, TombstonePrefix};
+pub use self::usage::{ColumnUsage, TableUse};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 
 /// One for each query node. Cheap to clone.
 #[derive(Clone)]
-pub struct Reader(Arc<Inner>);
+pub struct TableReader(Arc<ReaderState>);
 
-struct Inner {
+struct ReaderState {
     log: LogClient,
     latest: watch::Receiver<Arc<Catalog>>,
     epoch: Epoch,
@@ -71,17 +69,17 @@ struct Inner {
     cores: Cores,
     rpc: Rpc,
     random: Random,
-    cache: Cache,
+    cache: PartCache,
     cache_bytes: u64,
     prefixes: Arc<Prefixes>,
-    descriptions: Descriptions,
-    residents: Residents,
-    glances: Glances,
+    listings: PartListings,
+    cached_parts: CachedParts,
+    probation: Probation,
     pins: Pins,
-    usage: Usage,
+    usage: ColumnUsage,
 }
 
-impl Reader {
+impl TableReader {
     /// Empties `folder`, and keeps it for the cache. Run [`Self::sweep`] beside it.
     pub async fn open(
         host: &Host,
@@ -91,10 +89,10 @@ impl Reader {
         folder: &Path,
         size: CacheSettings,
     ) -> Self {
-        let cache = Cache::open(folder, size).await;
+        let cache = PartCache::open(folder, size).await;
         let latest = log.watch();
         let epoch = latest.borrow().epoch;
-        Self(Arc::new(Inner {
+        Self(Arc::new(ReaderState {
             log,
             latest,
             epoch,
@@ -106,11 +104,11 @@ impl Reader {
             prefixes: Prefixes::new(cache.clone()),
             cache,
             cache_bytes: size.memory_bytes + size.disk_bytes,
-            descriptions: Descriptions::new(),
-            residents: Residents::default(),
-            glances: Glances::new(size.memory_bytes),
+            listings: PartListings::new(),
+            cached_parts: CachedParts::default(),
+            probation: Probation::new(size.memory_bytes),
             pins: Pins::default(),
-            usage: Usage::default(),
+            usage: ColumnUsage::default(),
         }))
     }
 
@@ -124,14 +122,14 @@ impl Reader {
     }
 
     /// For a `REPEATABLE READ` transaction. It is kept readable whichever nodes are paused, cut off or restarted.
-    pub async fn lasting_snapshot(&self) -> Result<(ReadSnapshot, Lasting)> {
+    pub async fn durable_snapshot(&self) -> Result<(ReadSnapshot, DeferredPin)> {
         let snapshot = self.snapshot().await?;
-        Ok((snapshot.clone(), self.make_lasting(snapshot)))
+        Ok((snapshot.clone(), self.pin_durably(snapshot)))
     }
 
     /// For one that has only just been taken.
-    pub fn make_lasting(&self, snapshot: ReadSnapshot) -> Lasting {
-        Lasting::new(snapshot, self.0.log.clone())
+    pub fn pin_durably(&self, snapshot: ReadSnapshot) -> DeferredPin {
+        DeferredPin::new(snapshot, self.0.log.clone())
     }
 
     /// For this node's heartbeats.
@@ -139,39 +137,35 @@ impl Reader {
         self.0.pins.oldest()
     }
 
-    pub fn table(&self, snapshot: &ReadSnapshot, table: TableId) -> Result<Arc<dyn TableProvider>> {
-        Ok(Arc::new(SiltTable::new(self.clone(), snapshot.clone(), snapshot.table(table)?.clone())))
-    }
-
     /// The table's parts. Its chunks come with bounds on at least the `bounded` columns.
     pub async fn describe(&self, snapshot: &ReadSnapshot, table: &Table, bounded: &[ColumnId]) -> Result<TableView> {
-        self.0.descriptions.describe(&self.0.delta, snapshot, table, bounded).await
+        self.0.listings.describe(&self.0.delta, snapshot, table, bounded).await
     }
 
     /// After a failed read, so that trying again starts from nothing.
     pub fn forget(&self, table: TableId) {
-        self.0.descriptions.forget(table);
+        self.0.listings.forget(table);
     }
 
     /// For parts that are alive at `at`, which some node has pinned.
-    pub fn reading(&self, at: Lsn, traffic: Traffic) -> Reading {
-        Reading { reader: self.clone(), store: self.0.store.clone(), at, traffic }
+    pub fn read_context(&self, at: Lsn, counters: ReadCounters) -> ReadContext {
+        ReadContext { reader: self.clone(), store: self.0.store.clone(), at, counters }
     }
 
     /// For reading files ahead of need, with a smaller share of the store.
-    pub fn reading_ahead(&self, at: Lsn) -> Reading {
-        Reading { store: self.0.store.background(), ..self.reading(at, Traffic::default()) }
+    pub fn prefetch_context(&self, at: Lsn) -> ReadContext {
+        ReadContext { store: self.0.store.background(), ..self.read_context(at, ReadCounters::default()) }
     }
 
     pub fn has_read(&self, part: PartId) -> bool {
-        self.0.residents.contains(part)
+        self.0.cached_parts.contains(part)
     }
 
     pub fn cores(&self) -> &Cores {
         &self.0.cores
     }
 
-    pub fn usage(&self) -> &Usage {
+    pub fn usage(&self) -> &ColumnUsage {
         &self.0.usage
     }
 
@@ -194,7 +188,7 @@ impl Reader {
         loop {
             tokio::time::sleep(SWEEP_INTERVAL).await;
             self.0.usage.sweep();
-            let gone = self.0.residents.sweep(&self.latest_catalog());
+            let gone = self.0.cached_parts.sweep(&self.latest_catalog());
             if !gone.is_empty() {
                 self.0.prefixes.retain(|part| !gone.contains(&part));
                 self.0.cache.retain(|key| !gone.contains(&key.part));
@@ -203,18 +197,18 @@ impl Reader {
     }
 }
 
-impl Reading {
+impl ReadContext {
     pub fn bytes_fetched(&self) -> u64 {
-        (self.traffic.store_bytes.value() + self.traffic.delta_bytes.value()) as u64
+        (self.counters.store_bytes.value() + self.counters.delta_bytes.value()) as u64
     }
 
     /// Notes that these parts are in use, and are to be dropped from the cache once they retire.
     pub fn touch<'a>(&self, parts: impl Iterator<Item = &'a Part>) {
-        self.reader.0.residents.touch(self.at, parts);
+        self.reader.0.cached_parts.touch(self.at, parts);
     }
 }
 
-impl std::fmt::Debug for Reader {
+impl std::fmt::Debug for TableReader {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str("Reader")
     }

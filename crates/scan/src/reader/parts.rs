@@ -69,11 +69,11 @@ impl Part {
 #[derive(Clone, Copy)]
 pub struct PartView<'a> {
     tablet: &'a TabletView,
-    kind: Kind<'a>,
+    kind: PartKind<'a>,
 }
 
 #[derive(Clone, Copy)]
-enum Kind<'a> {
+enum PartKind<'a> {
     File(&'a File),
     Chunk(&'a ChunkView),
 }
@@ -81,35 +81,35 @@ enum Kind<'a> {
 impl<'a> PartView<'a> {
     pub fn id(self) -> PartId {
         match self.kind {
-            Kind::File(file) => PartId::File(file.id),
-            Kind::Chunk(chunk) => PartId::Chunk(chunk.id),
+            PartKind::File(file) => PartId::File(file.id),
+            PartKind::Chunk(chunk) => PartId::Chunk(chunk.id),
         }
     }
 
     pub fn rows(self) -> u32 {
         match self.kind {
-            Kind::File(file) => file.rows,
-            Kind::Chunk(chunk) => chunk.rows,
+            PartKind::File(file) => file.rows,
+            PartKind::Chunk(chunk) => chunk.rows,
         }
     }
 
     /// Whether its statistics may also cover rows that came after the snapshot.
     pub fn is_open(self) -> bool {
-        matches!(self.kind, Kind::Chunk(chunk) if !chunk.sealed)
+        matches!(self.kind, PartKind::Chunk(chunk) if !chunk.sealed)
     }
 
     pub fn was_written_with(self, column: ColumnId) -> bool {
         match self.kind {
-            Kind::File(file) => file.columns.iter().any(|stats| stats.id == column),
-            Kind::Chunk(chunk) => chunk.columns.iter().any(|&(id, _)| id == column),
+            PartKind::File(file) => file.columns.iter().any(|stats| stats.id == column),
+            PartKind::Chunk(chunk) => chunk.columns.iter().any(|&(id, _)| id == column),
         }
     }
 
     /// A chunk has them only for the columns that were asked for.
     pub fn stats(self, column: ColumnId) -> Option<&'a ColumnStats> {
         let all = match self.kind {
-            Kind::File(file) => &file.columns,
-            Kind::Chunk(chunk) => &chunk.stats,
+            PartKind::File(file) => &file.columns,
+            PartKind::Chunk(chunk) => &chunk.stats,
         };
         all.iter().find(|stats| stats.id == column)
     }
@@ -117,8 +117,8 @@ impl<'a> PartView<'a> {
     pub fn to_part(self) -> Option<Part> {
         let tablet = self.tablet.tablet;
         match self.kind {
-            Kind::File(file) => Part::of_file(tablet, file, self.tablet.dead_in(file)),
-            Kind::Chunk(chunk) => {
+            PartKind::File(file) => Part::of_file(tablet, file, self.tablet.dead_in(file)),
+            PartKind::Chunk(chunk) => {
                 let origin = Origin::Chunk { columns: chunk.columns.clone() };
                 Some(Part { id: self.id(), tablet, rows: chunk.rows, dead: chunk.dead, origin })
             }
@@ -136,17 +136,17 @@ pub struct TableView {
 impl TableView {
     pub fn parts(&self) -> impl Iterator<Item = PartView<'_>> {
         self.tablets.iter().zip(self.views.iter()).flat_map(|(tablet, view)| {
-            let files = tablet.files.values().filter(|file| file.rows > 0).map(|file| Kind::File(file));
-            files.chain(view.chunks.iter().map(Kind::Chunk)).map(move |kind| PartView { tablet: view, kind })
+            let files = tablet.files.values().filter(|file| file.rows > 0).map(|file| PartKind::File(file));
+            files.chain(view.chunks.iter().map(PartKind::Chunk)).map(move |kind| PartView { tablet: view, kind })
         })
     }
 }
 
 /// The latest description of each table.
-pub(super) struct Descriptions(Mutex<quick_cache::unsync::Cache<TableId, Description>>);
+pub(super) struct PartListings(Mutex<quick_cache::unsync::Cache<TableId, PartListing>>);
 
 #[derive(Clone)]
-struct Description {
+struct PartListing {
     at: Lsn,
     last_write: Lsn,
     tablets: Arc<[Arc<Tablet>]>,
@@ -155,7 +155,7 @@ struct Description {
     views: Flight<Arc<[TabletView]>>,
 }
 
-impl Descriptions {
+impl PartListings {
     pub fn new() -> Self {
         Self(Mutex::new(quick_cache::unsync::Cache::new(MAX_TABLES_REMEMBERED)))
     }
@@ -167,7 +167,7 @@ impl Descriptions {
         table: &Table,
         bounded: &[ColumnId],
     ) -> Result<TableView> {
-        let Description { tablets, views, .. } = self.find_or_ask(delta, snapshot, table, bounded);
+        let PartListing { tablets, views, .. } = self.find_or_ask(delta, snapshot, table, bounded);
         let views = waiting_for(|| format!("the list of parts of table {}", table.name), views.wait()).await?;
         Ok(TableView { tablets, views })
     }
@@ -178,7 +178,7 @@ impl Descriptions {
         snapshot: &ReadSnapshot,
         table: &Table,
         bounded: &[ColumnId],
-    ) -> Description {
+    ) -> PartListing {
         let (at, last_write, catalog) = (snapshot.lsn(), snapshot.last_write(table.id), snapshot.catalog());
         let mut latest = self.0.lock();
         let known = latest.get(&table.id);
@@ -198,7 +198,7 @@ impl Descriptions {
             Flight::new(async move { Ok(delta.describe(&catalog, table, at, &bounded).await?.into()) })
         };
         let asked =
-            Description { at, last_write, tablets: catalog.tablets_of(table).cloned().collect(), bounded, views };
+            PartListing { at, last_write, tablets: catalog.tablets_of(table).cloned().collect(), bounded, views };
         if known.is_none_or(|known| known.at <= at) {
             latest.insert(table.id, asked.clone());
         }

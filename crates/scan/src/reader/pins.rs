@@ -2,7 +2,7 @@
 //!
 //! A pin here is a request, not a promise: if the horizon passes it anyway, reads are refused and never wrong. A
 //! `REPEATABLE READ` transaction does have a promise, and so does a lone `UPDATE`. Their snapshots are
-//! [pinned in the log](Lasting) instead.
+//! [pinned in the log](DeferredPin) instead.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -58,12 +58,12 @@ impl Drop for Pinned {
 }
 
 /// Pins a snapshot in the log if it is still open after a moment, or as soon as a client is to rely on it.
-pub struct Lasting {
+pub struct DeferredPin {
     hurry: CancellationToken,
     task: Option<AbortOnDropHandle<Result<()>>>,
 }
 
-impl Lasting {
+impl DeferredPin {
     pub(super) fn new(ReadSnapshot(pinned): ReadSnapshot, log: LogClient) -> Self {
         let hurry = CancellationToken::new();
         let hurried = hurry.clone().cancelled_owned();
@@ -79,7 +79,7 @@ impl Lasting {
     }
 
     /// Fails if the snapshot cannot be promised, as when this node was paused before it could ask.
-    pub async fn secure(&mut self) -> Result<()> {
+    pub async fn wait_until_durable(&mut self) -> Result<()> {
         self.hurry.cancel();
         let Some(task) = self.task.take() else { return Ok(()) };
         let pinned = task.await.map_err(Error::retry)?;

@@ -18,42 +18,42 @@ use parking_lot::Mutex;
 use silt_core::{Error, PartId, Result};
 use silt_host::{Flight, WeakFlight};
 
-use super::entry::{Cache, Entry, Item, Key};
+use super::entry::{CacheEntry, CacheItem, CacheKey, PartCache};
 
 pub(super) struct Prefixes {
-    cache: Cache,
-    tips: Mutex<HashMap<(PartId, Item), Tip>>,
+    cache: PartCache,
+    tips: Mutex<HashMap<(PartId, CacheItem), Tip>>,
 }
 
 #[derive(Default)]
 struct Tip {
     /// The longest prefix that was put in the cache, which may have dropped it since.
-    held: Option<Key>,
+    held: Option<CacheKey>,
     /// The longest that was asked for: its length, the load that brings it, and its place in that load.
     arriving: Option<(u32, WeakFlight<Entries>, usize)>,
 }
 
 /// What one load brings.
-type Entries = Arc<[Entry]>;
+type Entries = Arc<[CacheEntry]>;
 
 /// A prefix that is here, or soon will be.
 #[derive(Clone)]
 pub(super) struct Prefix {
     pub length: u32,
-    source: Source,
+    source: PrefixSource,
 }
 
 #[derive(Clone)]
-enum Source {
-    Here(Entry),
+enum PrefixSource {
+    Here(CacheEntry),
     Arriving(Flight<Entries>, usize),
 }
 
 impl Prefix {
-    pub async fn entry(self) -> Result<Entry> {
+    pub async fn entry(self) -> Result<CacheEntry> {
         match self.source {
-            Source::Here(entry) => Ok(entry),
-            Source::Arriving(load, index) => Ok(load.wait().await?[index].clone()),
+            PrefixSource::Here(entry) => Ok(entry),
+            PrefixSource::Arriving(load, index) => Ok(load.wait().await?[index].clone()),
         }
     }
 }
@@ -66,15 +66,19 @@ pub(super) struct Gap {
 }
 
 impl Prefixes {
-    pub fn new(cache: Cache) -> Arc<Self> {
+    pub fn new(cache: PartCache) -> Arc<Self> {
         Arc::new(Self { cache, tips: Mutex::default() })
     }
 
     /// For each key, a prefix of at least its length. `fill` is called at most once, and returns for each gap the
     /// prefix of exactly the wanted length.
-    pub async fn get<F>(self: &Arc<Self>, wants: &[Key], fill: impl FnOnce(Vec<Gap>) -> F) -> Result<Vec<Entry>>
+    pub async fn get<F>(
+        self: &Arc<Self>,
+        wants: &[CacheKey],
+        fill: impl FnOnce(Vec<Gap>) -> F,
+    ) -> Result<Vec<CacheEntry>>
     where
-        F: Future<Output = Result<Vec<Entry>>> + Send + 'static,
+        F: Future<Output = Result<Vec<CacheEntry>>> + Send + 'static,
     {
         let held = self.held(wants).await;
         let prefixes = match held.iter().zip(wants).all(|(held, want)| covers(held.as_ref(), want)) {
@@ -85,7 +89,7 @@ impl Prefixes {
     }
 
     /// The prefix in memory, if it is long enough.
-    pub fn peek(&self, want: &Key) -> Option<Entry> {
+    pub fn peek(&self, want: &CacheKey) -> Option<CacheEntry> {
         let held = self.tips.lock().get(&(want.part, want.item))?.held?;
         self.cache.get(&held).filter(|_| held.length >= want.length)
     }
@@ -95,29 +99,29 @@ impl Prefixes {
     }
 
     /// What the cache has of each, in memory or on disk.
-    async fn held(&self, wants: &[Key]) -> Vec<Option<Prefix>> {
+    async fn held(&self, wants: &[CacheKey]) -> Vec<Option<Prefix>> {
         let keys: Vec<_> = {
             let tips = self.tips.lock();
             wants.iter().map(|want| tips.get(&(want.part, want.item))?.held).collect()
         };
-        let read = async |key: Option<Key>| {
+        let read = async |key: Option<CacheKey>| {
             let entry = self.cache.get_or_fetch(key?, async || Err(Error::retry("it has left the cache"))).await;
-            Some(Prefix { length: key?.length, source: Source::Here(entry.ok()?) })
+            Some(Prefix { length: key?.length, source: PrefixSource::Here(entry.ok()?) })
         };
         join_all(keys.into_iter().map(read)).await
     }
 
     fn claim<F>(
         self: &Arc<Self>,
-        wants: &[Key],
+        wants: &[CacheKey],
         held: Vec<Option<Prefix>>,
         fill: impl FnOnce(Vec<Gap>) -> F,
     ) -> Vec<Prefix>
     where
-        F: Future<Output = Result<Vec<Entry>>> + Send + 'static,
+        F: Future<Output = Result<Vec<CacheEntry>>> + Send + 'static,
     {
         let mut tips = self.tips.lock();
-        let longest = |(want, held): (&Key, Option<Prefix>)| {
+        let longest = |(want, held): (&CacheKey, Option<Prefix>)| {
             let newer = tips.get(&(want.part, want.item)).into_iter().flat_map(|tip| self.candidates(tip));
             newer.chain(held).max_by_key(|prefix| prefix.length)
         };
@@ -126,11 +130,11 @@ impl Prefixes {
         if !lacking.is_empty() {
             let filled = fill(lacking.iter().map(|&want| Gap { want, before: found[want].take() }).collect());
             let keys = lacking.iter().map(|&want| wants[want]).collect();
-            let load = Flight::new(self.clone().settle(keys, filled));
+            let load = Flight::new(self.clone().insert_loaded(keys, filled));
             for (index, want) in lacking.into_iter().enumerate() {
-                let Key { part, item, length, .. } = wants[want];
+                let CacheKey { part, item, length, .. } = wants[want];
                 tips.entry((part, item)).or_default().arriving = Some((length, load.downgrade(), index));
-                found[want] = Some(Prefix { length, source: Source::Arriving(load.clone(), index) });
+                found[want] = Some(Prefix { length, source: PrefixSource::Arriving(load.clone(), index) });
             }
         }
         found.into_iter().flatten().collect()
@@ -138,18 +142,19 @@ impl Prefixes {
 
     fn candidates(&self, tip: &Tip) -> impl Iterator<Item = Prefix> + use<> {
         let arriving = tip.arriving.as_ref().and_then(|(length, load, index)| {
-            Some(Prefix { length: *length, source: Source::Arriving(load.upgrade()?, *index) })
+            Some(Prefix { length: *length, source: PrefixSource::Arriving(load.upgrade()?, *index) })
         });
-        let held =
-            tip.held.and_then(|key| Some(Prefix { length: key.length, source: Source::Here(self.cache.get(&key)?) }));
+        let held = tip
+            .held
+            .and_then(|key| Some(Prefix { length: key.length, source: PrefixSource::Here(self.cache.get(&key)?) }));
         arriving.into_iter().chain(held)
     }
 
     /// Puts the outcome of a load in the cache, in place of what it extends.
-    async fn settle(
+    async fn insert_loaded(
         self: Arc<Self>,
-        keys: Vec<Key>,
-        filled: impl Future<Output = Result<Vec<Entry>>>,
+        keys: Vec<CacheKey>,
+        filled: impl Future<Output = Result<Vec<CacheEntry>>>,
     ) -> Result<Entries> {
         let entries = filled.await;
         for (key, entry) in keys.iter().zip(entries.iter().flatten()) {
@@ -169,7 +174,7 @@ impl Prefixes {
     }
 }
 
-fn covers(prefix: Option<&Prefix>, want: &Key) -> bool {
+fn covers(prefix: Option<&Prefix>, want: &CacheKey) -> bool {
     prefix.is_some_and(|prefix| prefix.length >= want.length)
 }
 
@@ -185,19 +190,20 @@ mod tests {
     use super::*;
 
     /// A column whose row `i` is `i`, a second away.
-    struct Column {
+    struct TestColumn {
         prefixes: Arc<Prefixes>,
         fetched: Arc<Mutex<Vec<Range<u32>>>>,
     }
 
-    impl Column {
+    impl TestColumn {
         fn new(cache_bytes: u64) -> Self {
-            Self { prefixes: Prefixes::new(Cache::in_memory(cache_bytes)), fetched: Arc::default() }
+            Self { prefixes: Prefixes::new(PartCache::in_memory(cache_bytes)), fetched: Arc::default() }
         }
 
         async fn read(&self, length: u32, fails: bool) -> Result<()> {
             let part = PartId::Chunk(ChunkId { tablet: TabletId(1), serial: 1 });
-            let key = Key { epoch: Epoch(1), part, item: Item::Vector { block: 0, column: ColumnId(1) }, length };
+            let key =
+                CacheKey { epoch: Epoch(1), part, item: CacheItem::Vector { block: 0, column: ColumnId(1) }, length };
             let fetched = self.fetched.clone();
             let fill = async move |mut gaps: Vec<Gap>| {
                 let before = gaps.remove(0).before;
@@ -208,7 +214,7 @@ mod tests {
                 if let Some(before) = before {
                     vector = Vector::concat(&[&*before.entry().await?.into_vector(), &vector]);
                 }
-                if fails { Err(Error::retry("away")) } else { Ok(vec![Entry::Vector(Arc::new(vector))]) }
+                if fails { Err(Error::retry("away")) } else { Ok(vec![CacheEntry::Vector(Arc::new(vector))]) }
             };
             let vector = self.prefixes.get(&[key], fill).await?.remove(0).into_vector();
             assert!(vector.iter().take(length as usize).eq((0..length).map(|row| Datum::Int(row.into()))));
@@ -218,7 +224,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn each_row_is_fetched_once_and_nobody_queues() {
-        let column = Column::new(1 << 20);
+        let column = TestColumn::new(1 << 20);
         column.read(100, false).await.unwrap();
         let started = tokio::time::Instant::now();
         try_join_all([120, 110, 130, 90, 130].map(|length| column.read(length, false))).await.unwrap();
@@ -229,10 +235,15 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn loads_that_wait_behind_a_slow_one_do_not_poll_it_again_and_again() {
-        let (prefixes, polls) = (Prefixes::new(Cache::in_memory(1 << 20)), Arc::new(Mutex::new(0)));
+        let (prefixes, polls) = (Prefixes::new(PartCache::in_memory(1 << 20)), Arc::new(Mutex::new(0)));
         let read = async |length: u32| {
             let part = PartId::Chunk(ChunkId { tablet: TabletId(1), serial: 1 });
-            let key = |id| Key { epoch: Epoch(1), part, item: Item::Vector { block: 0, column: ColumnId(id) }, length };
+            let key = |id| CacheKey {
+                epoch: Epoch(1),
+                part,
+                item: CacheItem::Vector { block: 0, column: ColumnId(id) },
+                length,
+            };
             let polls = polls.clone();
             let fill = async move |gaps: Vec<Gap>| {
                 let mut fetch = Box::pin(tokio::time::sleep(Duration::from_secs(1)));
@@ -242,7 +253,7 @@ mod tests {
                 });
                 let before = try_join_all(gaps.into_iter().flat_map(|gap| gap.before).map(Prefix::entry));
                 futures::future::join(counted, before).await.1?;
-                Ok(vec![Entry::Vector(Arc::new(Vector::constant(Class::Int, Datum::Int(0), length as usize))); 2])
+                Ok(vec![CacheEntry::Vector(Arc::new(Vector::constant(Class::Int, Datum::Int(0), length as usize))); 2])
             };
             prefixes.get(&[key(1), key(2)], fill).await
         };
@@ -254,15 +265,20 @@ mod tests {
     #[test]
     fn no_reader_hangs_under_any_interleaving() {
         let schedules = silt_host::simulated::explore(1, |schedule| {
-            let prefixes = Prefixes::new(Cache::in_memory(1 << 20));
+            let prefixes = Prefixes::new(PartCache::in_memory(1 << 20));
             let read = |length: u32| {
                 let part = PartId::Chunk(ChunkId { tablet: TabletId(1), serial: 1 });
-                let key = Key { epoch: Epoch(1), part, item: Item::Vector { block: 0, column: ColumnId(1) }, length };
+                let key = CacheKey {
+                    epoch: Epoch(1),
+                    part,
+                    item: CacheItem::Vector { block: 0, column: ColumnId(1) },
+                    length,
+                };
                 let (prefixes, fetch) = (prefixes.clone(), schedule.fetch());
                 let fill = async move |gaps: Vec<Gap>| {
                     fetch.await;
                     try_join_all(gaps.into_iter().flat_map(|gap| gap.before).map(Prefix::entry)).await?;
-                    Ok(vec![Entry::Vector(Arc::new(Vector::constant(Class::Int, Datum::Int(0), length as usize)))])
+                    Ok(vec![CacheEntry::Vector(Arc::new(Vector::constant(Class::Int, Datum::Int(0), length as usize)))])
                 };
                 let read = async move {
                     let vector = prefixes.get(&[key], fill).await.unwrap().remove(0).into_vector();
@@ -277,7 +293,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_fetch_that_fails_or_is_abandoned_leaves_what_was_held() {
-        let column = Column::new(1 << 20);
+        let column = TestColumn::new(1 << 20);
         column.read(100, false).await.unwrap();
         column.read(120, true).await.unwrap_err();
         tokio::time::timeout(Duration::from_millis(1), column.read(130, false)).await.unwrap_err();
@@ -287,7 +303,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn what_the_cache_has_dropped_is_fetched_from_its_start() {
-        let column = Column::new(0);
+        let column = TestColumn::new(0);
         column.read(100, false).await.unwrap();
         column.read(50, false).await.unwrap();
         assert_eq!(*column.fetched.lock(), [0..100, 0..50]);

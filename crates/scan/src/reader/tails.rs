@@ -12,15 +12,15 @@ use silt_delta::{Fetched, Want};
 use silt_host::stall::waiting_for;
 use silt_part::{DeleteBitmap, Vector};
 
-use super::entry::{Entry, Item};
+use super::context::{ReadContext, VectorId};
+use super::entry::{CacheEntry, CacheItem};
 use super::parts::Part;
 use super::prefixes::{Gap, Prefix};
-use super::reading::{Reading, VectorId};
-use super::tombstones::Tombstones;
+use super::tombstones::TombstonePrefix;
 
-impl Reading {
+impl ReadContext {
     /// Each vector has at least its block's rows.
-    pub(super) async fn chunk_vectors(&self, ids: Vec<VectorId>, missed: &Count) -> Result<Vec<Entry>> {
+    pub(super) async fn chunk_vectors(&self, ids: Vec<VectorId>, missed: &Count) -> Result<Vec<CacheEntry>> {
         let keys = ids.iter().map(|id| self.vector_key(id)).collect_vec();
         let fill = |gaps: Vec<Gap>| {
             missed.add(gaps.len());
@@ -29,14 +29,14 @@ impl Reading {
         self.reader.0.prefixes.get(&keys, fill).await
     }
 
-    async fn extend_vectors(self, gaps: Vec<(VectorId, Option<Prefix>)>) -> Result<Vec<Entry>> {
+    async fn extend_vectors(self, gaps: Vec<(VectorId, Option<Prefix>)>) -> Result<Vec<CacheEntry>> {
         let lacking = |((block, column), before): &(VectorId, Option<Prefix>)| {
             (block.part.clone(), *column, before.as_ref().map_or(0, |before| before.length)..block.rows)
         };
         let tails = self.fetch_rows(gaps.iter().map(lacking).collect()).await?;
         let mut extended = Vec::with_capacity(gaps.len());
         for ((_, before), tail) in gaps.into_iter().zip(tails) {
-            extended.push(Entry::Vector(Arc::new(match before {
+            extended.push(CacheEntry::Vector(Arc::new(match before {
                 Some(before) => Vector::concat(&[&*before.entry().await?.into_vector(), &tail]),
                 None => tail,
             })));
@@ -45,17 +45,17 @@ impl Reading {
     }
 
     /// Those rows of that column of that chunk, for each. Neighbours that differ only in the column are one want.
-    pub(super) async fn fetch_rows(&self, pieces: Vec<(Arc<Part>, ColumnId, Range<u32>)>) -> Result<Vec<Vector>> {
+    pub(super) async fn fetch_rows(&self, ranges: Vec<(Arc<Part>, ColumnId, Range<u32>)>) -> Result<Vec<Vector>> {
         let want = |group: &[(Arc<Part>, ColumnId, Range<u32>)]| {
             let (part, _, rows) = &group[0];
             let PartId::Chunk(chunk) = part.id else { unreachable!("only chunks have rows in the delta") };
             (
                 part.tablet,
-                Want::Rows { chunk, columns: group.iter().map(|piece| piece.1).collect(), rows: rows.clone() },
+                Want::Rows { chunk, columns: group.iter().map(|range| range.1).collect(), rows: rows.clone() },
             )
         };
-        let wants = pieces.chunk_by(|a, b| (a.0.id, &a.2) == (b.0.id, &b.2)).map(want).collect();
-        let fetched = waiting_for(|| self.describe_parts(pieces.iter().map(|piece| &*piece.0)), self.read_delta(wants));
+        let wants = ranges.chunk_by(|a, b| (a.0.id, &a.2) == (b.0.id, &b.2)).map(want).collect();
+        let fetched = waiting_for(|| self.describe_parts(ranges.iter().map(|range| &*range.0)), self.read_delta(wants));
         let mut encoded = fetched.await?.into_iter().flat_map(|fetched| match fetched {
             Fetched::Rows(vectors) => vectors,
             Fetched::Tombstones(_) | Fetched::Gone => Vec::new(),
@@ -66,31 +66,32 @@ impl Reading {
                 Some(Err(error)) => Err(error.context(part.id)),
                 _ => Err(Error::corrupt(format!("the delta did not send rows {rows:?} of {}", part.id))),
             };
-        pieces.into_iter().map(decode).collect()
+        ranges.into_iter().map(decode).collect()
     }
 
     /// Exactly the first `dead` of each part.
-    pub async fn tombstones(&self, parts: &[Arc<Part>]) -> Result<Vec<Tombstones>> {
+    pub async fn tombstones(&self, parts: &[Arc<Part>]) -> Result<Vec<TombstonePrefix>> {
         let with_dead = parts.iter().filter(|part| part.dead > 0).collect_vec();
-        let keys = with_dead.iter().map(|part| self.key(part, Item::Tombstones, part.dead)).collect_vec();
+        let keys = with_dead.iter().map(|part| self.key(part, CacheItem::Tombstones, part.dead)).collect_vec();
         let fill = |gaps: Vec<Gap>| {
             self.clone()
                 .extend_tombstones(gaps.into_iter().map(|gap| (with_dead[gap.want].clone(), gap.before)).collect())
         };
         let mut kept = self.reader.0.prefixes.get(&keys, fill).await?.into_iter();
         let found = parts.iter().map(|part| match part.dead {
-            0 => Some(Tombstones::none()),
+            0 => Some(TombstonePrefix::none()),
             dead => kept.next().expect("it was asked for").into_tombstones().first(dead),
         });
         let mut found = found.collect_vec();
         // What is kept of these starts from a bitmap that is newer than this snapshot.
         let too_new = found.iter_mut().zip(parts).filter(|(found, _)| found.is_none());
-        let afresh = too_new.map(|(found, part)| self.tombstones_afresh(part).map_ok(|afresh| *found = Some(afresh)));
+        let afresh =
+            too_new.map(|(found, part)| self.tombstones_from_bitmap(part).map_ok(|afresh| *found = Some(afresh)));
         try_join_all(afresh.collect_vec()).await?;
         Ok(found.into_iter().flatten().collect())
     }
 
-    async fn extend_tombstones(self, gaps: Vec<(Arc<Part>, Option<Prefix>)>) -> Result<Vec<Entry>> {
+    async fn extend_tombstones(self, gaps: Vec<(Arc<Part>, Option<Prefix>)>) -> Result<Vec<CacheEntry>> {
         let from = |(part, before): &(Arc<Part>, Option<Prefix>)| {
             before.as_ref().map_or(published(part), |before| before.length)
         };
@@ -100,33 +101,34 @@ impl Reading {
             None => self.published_tombstones(part).await,
         };
         let (starts, tails) = try_join(try_join_all(gaps.iter().map(start)), self.fetch_tombstones(&lacking)).await?;
-        let finish = async |part: &Part, start: Tombstones, tail: Option<Vec<u32>>| {
+        let finish = async |part: &Part, start: TombstonePrefix, tail: Option<Vec<u32>>| {
             let tombstones = match tail {
                 Some(tail) => start.extended(&tail, part.rows).map_err(|error| error.context(part.id))?,
-                None => self.tombstones_afresh(part).await?,
+                None => self.tombstones_from_bitmap(part).await?,
             };
-            Ok(Entry::Tombstones(tombstones))
+            Ok(CacheEntry::Tombstones(tombstones))
         };
         let finished = itertools::izip!(&gaps, starts, tails).map(|((part, _), start, tail)| finish(part, start, tail));
         try_join_all(finished.collect_vec()).await
     }
 
     /// From the snapshot's own bitmap on, whatever the cache holds.
-    async fn tombstones_afresh(&self, part: &Part) -> Result<Tombstones> {
+    async fn tombstones_from_bitmap(&self, part: &Part) -> Result<TombstonePrefix> {
         let lacking = [(part, published(part))];
         let (start, mut tail) = try_join(self.published_tombstones(part), self.fetch_tombstones(&lacking)).await?;
         let tail = tail.remove(0).ok_or_else(|| self.too_old())?;
         start.extended(&tail, part.rows).map_err(|error| error.context(part.id))
     }
 
-    async fn published_tombstones(&self, part: &Part) -> Result<Tombstones> {
-        let Some(bitmap) = part.bitmap() else { return Ok(Tombstones::none()) };
+    async fn published_tombstones(&self, part: &Part) -> Result<TombstonePrefix> {
+        let Some(bitmap) = part.bitmap() else { return Ok(TombstonePrefix::none()) };
         let read = async {
             let bytes = self.read_store(std::slice::from_ref(&bitmap.extent)).await?.remove(0);
-            let tombstones = Tombstones::from_bitmap(DeleteBitmap::decode(&bytes, part.id, bitmap)?.dead, part.rows)?;
-            Ok(vec![Entry::Tombstones(tombstones)])
+            let tombstones =
+                TombstonePrefix::from_bitmap(DeleteBitmap::decode(&bytes, part.id, bitmap)?.dead, part.rows)?;
+            Ok(vec![CacheEntry::Tombstones(tombstones)])
         };
-        let keys = [self.key(part, Item::Tombstones, bitmap.dead)];
+        let keys = [self.key(part, CacheItem::Tombstones, bitmap.dead)];
         let mut entries = waiting_for(|| self.describe_parts([part]), self.reader.read_or_borrow(&keys, read)).await?;
         Ok(entries.remove(0).into_tombstones())
     }

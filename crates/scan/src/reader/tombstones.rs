@@ -20,25 +20,25 @@ const BLOCK_WORDS: usize = BLOCK_ROWS as usize / 64;
 
 /// The first tombstones of one part. It has no `Default`: "not loaded yet" is not "nothing deleted".
 #[derive(Clone)]
-pub struct Tombstones {
+pub struct TombstonePrefix {
     count: u32,
     /// Shared with longer and shorter prefixes. It only grows, so what they add changes nothing here.
-    history: Arc<Mutex<History>>,
+    history: Arc<Mutex<TombstoneHistory>>,
     /// As of when this was made. The cache needs a weight that never changes.
     pub(super) size_bytes: usize,
 }
 
-struct History {
+struct TombstoneHistory {
     /// How many came as a bitmap, whose order is unknown. No lower count can be served.
     base: u32,
     count: u32,
-    blocks: Vec<Block>,
+    blocks: Vec<BlockTombstones>,
 }
 
 #[derive(Default)]
-struct Block {
+struct BlockTombstones {
     /// The tombstones after the bitmap: each one's number among the part's, and its row.
-    deaths: Vec<(u32, u16)>,
+    tombstones: Vec<(u32, u16)>,
     /// A bit for each row, set while it lives, under the first `applied` of them. Absent until a row is dead.
     mask: Option<Buffer>,
     applied: usize,
@@ -46,12 +46,12 @@ struct Block {
 }
 
 /// The live rows of a block in which some have died.
-pub struct Mask {
+pub struct LiveMask {
     pub live: BooleanBuffer,
     pub dead: u32,
 }
 
-impl Tombstones {
+impl TombstonePrefix {
     pub(super) fn none() -> Self {
         Self::of_masks(Vec::new())
     }
@@ -67,29 +67,29 @@ impl Tombstones {
     }
 
     fn of_masks(masks: Vec<Option<Vec<u64>>>) -> Self {
-        let block = |mask: Option<Vec<u64>>| Block {
+        let block = |mask: Option<Vec<u64>>| BlockTombstones {
             dead_in_bitmap: mask.iter().flatten().map(|word| word.count_zeros()).sum(),
             mask: mask.map(Buffer::from_vec),
-            ..Block::default()
+            ..BlockTombstones::default()
         };
         let blocks = Vec::from_iter(masks.into_iter().map(block));
         let count = blocks.iter().map(|block| block.dead_in_bitmap).sum();
-        let size_bytes = blocks.iter().map(Block::size_bytes).sum();
-        Self { count, history: Arc::new(Mutex::new(History { base: count, count, blocks })), size_bytes }
+        let size_bytes = blocks.iter().map(BlockTombstones::size_bytes).sum();
+        Self { count, history: Arc::new(Mutex::new(TombstoneHistory { base: count, count, blocks })), size_bytes }
     }
 
     /// With the tombstones that come next, in a part of this many rows.
     pub(super) fn extended(&self, positions: &[u32], rows: u32) -> Result<Self> {
         let history = &mut *self.history.lock();
         let blocks = history.blocks.len().max(rows.div_ceil(BLOCK_ROWS) as usize);
-        history.blocks.resize_with(blocks, Block::default);
+        history.blocks.resize_with(blocks, BlockTombstones::default);
         // Another query may have brought some of them already.
         for &position in positions.iter().skip((history.count - self.count) as usize) {
             let (block, row) = place(position, rows)?;
-            history.blocks[block].deaths.push((history.count, row));
+            history.blocks[block].tombstones.push((history.count, row));
             history.count += 1;
         }
-        let size_bytes = history.blocks.iter().map(Block::size_bytes).sum();
+        let size_bytes = history.blocks.iter().map(BlockTombstones::size_bytes).sum();
         Ok(Self { count: self.count + positions.len() as u32, history: self.history.clone(), size_bytes })
     }
 
@@ -100,25 +100,25 @@ impl Tombstones {
     }
 
     /// Of a block that has so many rows. `None` if all are live.
-    pub fn mask(&self, block: u32, rows: u32) -> Result<Option<Mask>> {
+    pub fn mask(&self, block: u32, rows: u32) -> Result<Option<LiveMask>> {
         let mut history = self.history.lock();
         let Some(block) = history.blocks.get_mut(block as usize) else { return Ok(None) };
         block.bring_to(self.count)?;
         let dead = block.dead_in_bitmap + block.applied as u32;
         let mask = block.mask.clone().filter(|_| dead > 0);
-        Ok(mask.map(|mask| Mask { live: BooleanBuffer::new(mask, 0, rows as usize), dead }))
+        Ok(mask.map(|mask| LiveMask { live: BooleanBuffer::new(mask, 0, rows as usize), dead }))
     }
 }
 
-impl Block {
+impl BlockTombstones {
     /// As it will be once its mask has been asked for.
     fn size_bytes(&self) -> usize {
-        let mask_words = if self.mask.is_some() || !self.deaths.is_empty() { BLOCK_WORDS } else { 0 };
-        size_of::<Self>() + mask_words * size_of::<u64>() + self.deaths.capacity() * size_of::<(u32, u16)>()
+        let mask_words = if self.mask.is_some() || !self.tombstones.is_empty() { BLOCK_WORDS } else { 0 };
+        size_of::<Self>() + mask_words * size_of::<u64>() + self.tombstones.capacity() * size_of::<(u32, u16)>()
     }
 
     fn bring_to(&mut self, count: u32) -> Result<()> {
-        let wanted = self.deaths.partition_point(|&(number, _)| number < count);
+        let wanted = self.tombstones.partition_point(|&(number, _)| number < count);
         if wanted == self.applied {
             return Ok(());
         }
@@ -129,7 +129,7 @@ impl Block {
             let kills = self.applied < wanted;
             let next = if kills { self.applied } else { self.applied - 1 };
             outcome =
-                flip(&mut words, self.deaths[next].1, kills).inspect(|()| self.applied = next + usize::from(kills));
+                flip(&mut words, self.tombstones[next].1, kills).inspect(|()| self.applied = next + usize::from(kills));
         }
         self.mask = Some(Buffer::from_vec(words));
         outcome
@@ -160,20 +160,20 @@ fn flip(words: &mut [u64], row: u16, was_live: bool) -> Result<()> {
 
 /// The form that the disk cache holds and peers lend: as if all had come in a bitmap.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Flat(Result<Vec<Option<Vec<u64>>>>);
+pub(super) struct FlatTombstones(Result<Vec<Option<Vec<u64>>>>);
 
-impl From<&Tombstones> for Flat {
-    fn from(tombstones: &Tombstones) -> Self {
+impl From<&TombstonePrefix> for FlatTombstones {
+    fn from(tombstones: &TombstonePrefix) -> Self {
         let blocks = tombstones.history.lock().blocks.len() as u32;
-        let words = |mask: Mask| mask.live.inner().typed_data().to_vec();
+        let words = |mask: LiveMask| mask.live.inner().typed_data().to_vec();
         Self((0..blocks).map(|block| Ok(tombstones.mask(block, BLOCK_ROWS)?.map(words))).collect())
     }
 }
 
-impl TryFrom<Flat> for Tombstones {
+impl TryFrom<FlatTombstones> for TombstonePrefix {
     type Error = Error;
 
-    fn try_from(Flat(masks): Flat) -> Result<Self> {
+    fn try_from(FlatTombstones(masks): FlatTombstones) -> Result<Self> {
         let masks = masks?;
         if masks.iter().flatten().any(|mask| mask.len() != BLOCK_WORDS) {
             return Err(Error::corrupt("a mask of tombstones does not cover one block"));
@@ -193,16 +193,18 @@ mod tests {
 
     #[test]
     fn a_short_mask_from_a_peer_is_refused() {
-        assert!(Tombstones::try_from(Flat(Ok(vec![Some(vec![0])]))).is_err());
+        assert!(TombstonePrefix::try_from(FlatTombstones(Ok(vec![Some(vec![0])]))).is_err());
     }
 
-    fn masks(tombstones: &Tombstones) -> Vec<Option<Mask>> {
+    fn masks(tombstones: &TombstonePrefix) -> Vec<Option<LiveMask>> {
         (0..3).map(|block| tombstones.mask(block, BLOCK_ROWS).unwrap()).collect()
     }
 
-    fn dead_rows(masks: &[Option<Mask>]) -> Vec<u32> {
+    fn dead_rows(masks: &[Option<LiveMask>]) -> Vec<u32> {
         let mut rows = Vec::new();
-        for (block, Mask { live, dead }) in (0..).zip(masks).filter_map(|(block, mask)| Some((block, mask.as_ref()?))) {
+        for (block, LiveMask { live, dead }) in
+            (0..).zip(masks).filter_map(|(block, mask)| Some((block, mask.as_ref()?)))
+        {
             assert_eq!(live.count_set_bits() as u32 + dead, BLOCK_ROWS);
             rows.extend((!live).set_indices_u32().map(|row| block * BLOCK_ROWS + row));
         }
@@ -218,7 +220,7 @@ mod tests {
         ) {
             let order = Vec::from_iter(order.into_iter().unique());
             let first = |count: u32| Vec::from_iter(order[..count as usize].iter().copied().sorted());
-            let mut kept = vec![Tombstones::from_bitmap(order[..2].iter().copied(), ROWS).unwrap()];
+            let mut kept = vec![TombstonePrefix::from_bitmap(order[..2].iter().copied(), ROWS).unwrap()];
             // Any prefix may be extended, not only the longest.
             for (which, more) in steps {
                 let next = Vec::from_iter(order[which.get(&kept).count as usize..].iter().copied().take(more));
@@ -229,7 +231,7 @@ mod tests {
                 let served = tombstones.first(count);
                 prop_assert_eq!(served.is_some(), (2..=tombstones.count).contains(&count));
                 let Some(served) = served else { continue };
-                let flattened = Tombstones::try_from(Flat::from(&served)).unwrap();
+                let flattened = TombstonePrefix::try_from(FlatTombstones::from(&served)).unwrap();
                 prop_assert_eq!((flattened.count, dead_rows(&masks(&flattened))), (count, first(count)));
                 prop_assert_eq!(dead_rows(&masks(&served)), first(count));
                 held.extend((count % 3 == 0).then(|| (count, masks(&served))));
@@ -244,7 +246,7 @@ mod tests {
     #[test]
     fn a_tombstone_that_would_spoil_the_count_is_refused() {
         let is_refused = |next: &[u32]| {
-            let before = Tombstones::from_bitmap([3], 10).unwrap();
+            let before = TombstonePrefix::from_bitmap([3], 10).unwrap();
             let outcome = before.extended(next, 10).and_then(|after| after.mask(0, 10));
             assert_eq!(dead_rows(&masks(&before)), [3]);
             outcome.is_err()

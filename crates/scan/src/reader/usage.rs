@@ -8,10 +8,10 @@ use serde::{Deserialize, Serialize};
 use silt_core::{ColumnId, TableId};
 use tokio::time::Instant;
 
-const LATELY: Duration = Duration::from_secs(300);
+const RECENT_WINDOW: Duration = Duration::from_secs(300);
 
 #[derive(Default)]
-pub struct Usage(Mutex<BTreeMap<TableId, Scanned>>);
+pub struct ColumnUsage(Mutex<BTreeMap<TableId, Scanned>>);
 
 #[derive(Default)]
 struct Scanned {
@@ -27,7 +27,7 @@ pub struct TableUse {
     pub is_spread: bool,
 }
 
-impl Usage {
+impl ColumnUsage {
     pub fn record(&self, table: TableId, columns: impl Iterator<Item = ColumnId>, is_spread: bool) {
         let (now, mut tables) = (Instant::now(), self.0.lock());
         let scanned = tables.entry(table).or_default();
@@ -38,7 +38,8 @@ impl Usage {
     pub fn of(&self, table: TableId) -> Option<TableUse> {
         let tables = self.0.lock();
         let scanned = tables.get(&table)?;
-        let columns = scanned.columns.iter().filter(|(_, used)| used.elapsed() < LATELY).map(|(&column, _)| column);
+        let columns =
+            scanned.columns.iter().filter(|(_, used)| used.elapsed() < RECENT_WINDOW).map(|(&column, _)| column);
         let used = TableUse { table, columns: columns.collect(), is_spread: scanned.is_spread };
         (!used.columns.is_empty()).then_some(used)
     }
@@ -49,6 +50,6 @@ impl Usage {
     }
 
     pub(super) fn sweep(&self) {
-        self.0.lock().retain(|_, scanned| scanned.columns.values().any(|used| used.elapsed() < LATELY));
+        self.0.lock().retain(|_, scanned| scanned.columns.values().any(|used| used.elapsed() < RECENT_WINDOW));
     }
 }

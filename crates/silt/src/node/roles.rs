@@ -22,7 +22,7 @@ use silt_fold::Steward;
 use silt_host::{Host, grpc};
 use silt_log::{LogClient, LogNode, Maintenance, Report};
 use silt_query::{Engine, EngineSettings};
-use silt_scan::reader::Reader;
+use silt_scan::reader::TableReader;
 use silt_store::Store;
 use tokio::net::TcpListener;
 use tokio::time::timeout;
@@ -108,7 +108,8 @@ impl Node {
         let Some(log) = self.stop.run_until_cancelled(self.connect()).await else { return Ok(()) };
         let (delta, mut routes) = (self.delta_client(), self.host.rpc.routes());
         let (store, cache) = (self.store.clone(), self.folder.join("cache"));
-        let reader = Reader::open(&self.host, store, log.clone(), delta.clone(), &cache, self.settings.cache).await;
+        let reader =
+            TableReader::open(&self.host, store, log.clone(), delta.clone(), &cache, self.settings.cache).await;
         let settings = EngineSettings { spill_folder: Some(self.folder.join("spill")), ..self.settings.engine.clone() };
         let engine = Engine::new(reader.clone(), log.clone(), delta, settings)?;
         let distribution = engine.distribute(&self.host, self.member.clone(), &mut routes);

@@ -12,7 +12,7 @@ use datafusion::logical_expr::{Between, BinaryExpr, Expr, ExprSchemable, Logical
 use silt_core::catalog::{Catalog, Relation};
 use silt_core::{Schema, TableId};
 use silt_scan::leaf::SiltTable;
-use silt_scan::reader::{ReadSnapshot, Reader};
+use silt_scan::reader::{ReadSnapshot, TableReader};
 use silt_sql::types::TimeZone;
 
 use super::physical::{Layouts, StandIn};
@@ -67,12 +67,12 @@ impl GenericPlan {
         self: Arc<Self>,
         shape: &Shape,
         zone: &TimeZone,
-        reader: &Reader,
+        reader: &TableReader,
         snapshot: &ReadSnapshot,
     ) -> Option<Bound> {
         let values = shape.values(&self.types, zone)?;
         let table = |stand_in: Arc<dyn TableProvider>| {
-            reader.table(snapshot, (&*stand_in as &dyn Any).downcast_ref::<StandIn>()?.table).ok()
+            SiltTable::provider(reader, snapshot, (&*stand_in as &dyn Any).downcast_ref::<StandIn>()?.table).ok()
         };
         let plan = rewrite(self.plan.clone(), table, |index| Some(lit(values[index].clone()))).ok()?;
         Some(Bound { generic: self, values, plan })

@@ -15,7 +15,7 @@ use silt_part::BLOCK_ROWS;
 /// Reading a layer, and each of its groups. Those of a cube are mostly only filtered out.
 const READ_NS: f64 = 6_000.0;
 const READ_GROUP_NS: f64 = 15.0;
-const SIFT_GROUP_NS: f64 = 4.0;
+const FILTER_GROUP_NS: f64 = 4.0;
 /// Making a layer, and each group that has to be keyed for it.
 const WRITE_NS: f64 = 30_000.0;
 const WRITE_GROUP_NS: f64 = 100.0;
@@ -29,12 +29,12 @@ const REMEMBERED_ROWS: f64 = (1 << 24) as f64;
 
 /// So much of something for each row, lately.
 #[derive(Clone, Copy, Default)]
-pub struct Rate {
+pub struct RowRate {
     amount: f64,
     rows: f64,
 }
 
-impl Rate {
+impl RowRate {
     /// A few rows are mostly fixed costs, and are ignored.
     pub fn observe(&mut self, amount: f64, rows: u64) {
         if rows >= u64::from(BLOCK_ROWS / 8) {
@@ -52,25 +52,25 @@ impl Rate {
 #[derive(Clone, Copy, Default)]
 pub struct Rates {
     /// Of the queries that it could have served.
-    pub scan_ns: Rate,
-    pub tally_ns: Rate,
-    pub groups: Rate,
+    pub scan_ns: RowRate,
+    pub aggregate_ns: RowRate,
+    pub groups: RowRate,
 }
 
 /// The time for a row in each of some blocks. Their median is not misled by a thread that lost its core.
 #[derive(Default)]
-pub struct Laps {
+pub struct BlockTimings {
     row_ns: Vec<f64>,
     rows: u64,
 }
 
-impl Laps {
+impl BlockTimings {
     pub fn push(&mut self, start: Instant, rows: u32) {
         self.row_ns.push(start.elapsed().as_nanos() as f64 / f64::from(rows));
         self.rows += u64::from(rows);
     }
 
-    pub fn teach(&mut self, rate: &mut Rate) {
+    pub fn update(&mut self, rate: &mut RowRate) {
         self.row_ns.sort_by(f64::total_cmp);
         if let Some(median) = self.row_ns.get(self.row_ns.len().saturating_sub(1) / 2) {
             rate.observe(median * self.rows as f64, self.rows);
@@ -82,7 +82,7 @@ impl Laps {
 pub struct Prices {
     rows: f64,
     groups: f64,
-    tally_row_ns: f64,
+    aggregate_row_ns: f64,
     columns: f64,
     extremes: f64,
     is_cube: bool,
@@ -94,7 +94,7 @@ impl Prices {
         Self {
             rows: rows as f64,
             groups: rates.groups.get().unwrap_or(0.0) * rows as f64,
-            tally_row_ns: rates.tally_ns.get().or(like_scan).unwrap_or(CUBE_ROW_NS),
+            aggregate_row_ns: rates.aggregate_ns.get().or(like_scan).unwrap_or(CUBE_ROW_NS),
             columns: columns as f64,
             extremes: extremes as f64,
             is_cube: like_scan.is_none(),
@@ -107,7 +107,7 @@ impl Prices {
 
     /// To make it and read it.
     pub fn afresh_ns(&self) -> f64 {
-        self.read_ns() + WRITE_NS + self.groups * WRITE_GROUP_NS + self.rows * self.tally_row_ns
+        self.read_ns() + WRITE_NS + self.groups * WRITE_GROUP_NS + self.rows * self.aggregate_row_ns
     }
 
     /// To correct it by so many rows of each block, and read it.
@@ -116,7 +116,7 @@ impl Prices {
         if changed == 0.0 {
             return self.read_ns();
         }
-        let whole_block_ns = f64::from(BLOCK_ROWS) * self.tally_row_ns;
+        let whole_block_ns = f64::from(BLOCK_ROWS) * self.aggregate_row_ns;
         let visit = |rows: f64| rows.min(1.0) * VISIT_NS + (rows * self.columns * VALUE_NS).min(whole_block_ns);
         // Each correction is one more layer to read, until that has cost as much as flattening them.
         let (keyed, flatten_ns) = (changed.min(self.groups), flatten_ns(self.groups));
@@ -137,7 +137,7 @@ impl Prices {
     }
 
     fn layer_ns(&self, groups: f64) -> f64 {
-        READ_NS + groups * if self.is_cube { SIFT_GROUP_NS } else { READ_GROUP_NS }
+        READ_NS + groups * if self.is_cube { FILTER_GROUP_NS } else { READ_GROUP_NS }
     }
 }
 
@@ -148,7 +148,7 @@ fn flatten_ns(groups: f64) -> f64 {
 /// Takes the groups in each of a summary's layers. Every correction has been read once for each that came after it.
 pub fn is_worth_flattening(layers: &[usize]) -> bool {
     let corrections = layers.iter().skip(1).rev().zip(1..);
-    let wasted_ns = corrections.map(|(&groups, reads)| f64::from(reads) * (READ_NS + groups as f64 * SIFT_GROUP_NS));
+    let wasted_ns = corrections.map(|(&groups, reads)| f64::from(reads) * (READ_NS + groups as f64 * FILTER_GROUP_NS));
     wasted_ns.sum::<f64>() > flatten_ns(layers.iter().sum::<usize>() as f64)
 }
 

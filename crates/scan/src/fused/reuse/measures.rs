@@ -52,10 +52,10 @@ impl Measure {
 pub struct Measures {
     pub all: Vec<Measure>,
     /// One for each column of the aggregates' partial states.
-    states: Vec<State>,
+    states: Vec<StateColumn>,
 }
 
-struct State {
+struct StateColumn {
     measure: usize,
     /// The state is null wherever this measure is zero.
     count: Option<usize>,
@@ -71,17 +71,17 @@ impl Measures {
             let by = |function| Measure { function, arguments: arguments.clone(), filter: filter.clone(), ty };
             let states = match (function.fun().name(), ty) {
                 (name, _) if EXTREMES.contains(&name) => {
-                    vec![State { measure: measures.add(by(Arc::new(function.fun().clone()))), count: None }]
+                    vec![StateColumn { measure: measures.add(by(Arc::new(function.fun().clone()))), count: None }]
                 }
                 _ if function.is_distinct() => return None,
                 ("count", _) => {
-                    vec![State { measure: measures.count(arguments, filter.clone(), schema)?, count: None }]
+                    vec![StateColumn { measure: measures.count(arguments, filter.clone(), schema)?, count: None }]
                 }
                 (name @ ("sum" | "avg"), ColumnType::Numeric { .. }) => {
                     let count = measures.count(arguments, filter.clone(), schema)?;
-                    let sum = State { measure: measures.add(by(EXACT_SUM.clone())), count: Some(count) };
+                    let sum = StateColumn { measure: measures.add(by(EXACT_SUM.clone())), count: Some(count) };
                     std::iter::once(sum)
-                        .chain((name == "avg").then_some(State { measure: count, count: None }))
+                        .chain((name == "avg").then_some(StateColumn { measure: count, count: None }))
                         .collect()
                 }
                 _ => return None,
@@ -114,7 +114,7 @@ impl Measures {
         let keys = groups.num_columns() - self.all.len();
         let groups = without_empty(groups, keys)?;
         let (keys, measures) = groups.columns().split_at(keys);
-        let state = |&State { measure, count }: &State| match count {
+        let state = |&StateColumn { measure, count }: &StateColumn| match count {
             Some(count) => Ok(nullif(&measures[measure], &is_zero(&measures[count])?)?),
             None => Ok(measures[measure].clone()),
         };

@@ -11,21 +11,21 @@
 //! | Which aggregates can be corrected | [`measures`] |
 //! | Which queries share a summary | [`shape`] |
 //! | What a summary is, and how it differs from what is wanted | [`summary`] |
-//! | Making, correcting and reading one | [`recipe`], driven by [`share`] |
-//! | Whether that pays, part by part | [`agenda`], [`cost`] |
-//! | What is remembered, within a bound | [`shelf`] |
+//! | Making, correcting and reading one | [`recipe`], driven by [`worker`] |
+//! | Whether that pays, part by part | [`plan`], [`cost`] |
+//! | What is remembered, within a bound | [`cache`] |
 //!
 //! **Nothing here fails a query.** A summary may cover rows that the query would have filtered out, or has since lost,
 //! and an expression may fail on those. So after any such error the part is scanned, and the scan has the last word.
 
-mod agenda;
+mod cache;
 mod cost;
 mod measures;
+mod plan;
 mod recipe;
 mod shape;
-mod share;
-mod shelf;
 mod summary;
+mod worker;
 
 use std::sync::Arc;
 
@@ -43,12 +43,12 @@ use silt_host::Flight;
 use silt_part::BLOCK_ROWS;
 use silt_sql::error::to_datafusion;
 
-use self::agenda::Agenda;
+pub use self::cache::SummaryCache;
 use self::measures::Measures;
+use self::plan::ReusePlan;
 use self::shape::is_of_scan;
-use self::share::{Counters, Worker};
-pub use self::shelf::Shelf;
-use super::chain::{Chain, Running};
+use self::worker::{ReuseCounters, ReuseWorker};
+use super::chain::{Chain, RunningChain};
 use super::grouping::Grouping;
 
 /// Scanning fewer rows than this takes about as long as naming a shape.
@@ -65,26 +65,26 @@ pub enum Reuse {
 }
 
 /// One partial aggregate on one node.
-struct Question {
+struct ReusableAggregate {
     chain: Arc<Chain>,
     grouping: Arc<Grouping>,
     measures: Arc<Measures>,
     time_zone: Option<String>,
     mode: Reuse,
-    shelf: Arc<Shelf>,
+    cache: Arc<SummaryCache>,
 }
 
 /// What the partitions of a [`super::FusedExec`] share.
 pub struct Reusing {
-    question: Arc<Question>,
-    agenda: Flight<Arc<Agenda>>,
-    counters: Counters,
+    query: Arc<ReusableAggregate>,
+    plan: Flight<Arc<ReusePlan>>,
+    counters: ReuseCounters,
 }
 
 impl Reusing {
     /// `None` if the aggregate is not one that could be reused.
     pub fn start(
-        running: &Running,
+        running: &RunningChain,
         grouping: &Arc<Grouping>,
         context: &TaskContext,
         metrics: &ExecutionPlanMetricsSet,
@@ -98,34 +98,34 @@ impl Reusing {
         if !is_wanted || !is_whole || !arguments.all(|argument| is_of_scan(chain, argument)) {
             return None;
         }
-        let question = Arc::new(Question {
+        let query = Arc::new(ReusableAggregate {
             chain: chain.clone(),
             grouping: grouping.clone(),
             measures: Arc::new(Measures::of(aggregates, &chain.scan().schema())?),
             time_zone: config.options().execution.time_zone.clone(),
             mode,
-            shelf: config.get_extension()?,
+            cache: config.get_extension()?,
         });
-        let agenda = {
-            let question = question.clone();
-            chain.scan().survey().map_ok(move |dealt| Arc::new(Agenda::new(&question, &dealt)))
+        let plan = {
+            let query = query.clone();
+            chain.scan().plan_blocks().map_ok(move |by_partition| Arc::new(ReusePlan::new(&query, &by_partition)))
         };
-        Some(Self { question, agenda: Flight::new(agenda), counters: Counters::register(metrics) })
+        Some(Self { query, plan: Flight::new(plan), counters: ReuseCounters::register(metrics) })
     }
 
     /// One partition's partial states.
     pub fn groups(
         &self,
         partition: usize,
-        running: &Running,
+        running: &RunningChain,
         schema: SchemaRef,
         memory: MemoryReservation,
         time: Time,
     ) -> BoxStream<'static, Result<RecordBatch>> {
-        let (question, counters) = (self.question.clone(), self.counters.clone());
-        let ready = futures::future::try_join(self.agenda.clone().wait().map_err(to_datafusion), running.sifter());
-        let work = move |(agenda, sifter)| {
-            Arc::new(Worker { question, agenda, sifter, schema, memory, time, counters }).run(partition)
+        let (query, counters) = (self.query.clone(), self.counters.clone());
+        let ready = futures::future::try_join(self.plan.clone().wait().map_err(to_datafusion), running.block_filter());
+        let work = move |(plan, block_filter)| {
+            Arc::new(ReuseWorker { query, plan, block_filter, schema, memory, time, counters }).run(partition)
         };
         ready.map_ok(work).try_flatten_stream().boxed()
     }

@@ -24,13 +24,13 @@ use silt_part::{BLOCK_ROWS, Vector, arrow_type};
 use silt_sql::error::to_datafusion;
 
 use super::measures::{Measures, exactly, without_empty};
-use super::shape::{Role, Shape};
+use super::shape::{StepRole, SummaryShape};
 use crate::fused::Expr;
-use crate::fused::chain::{Chain, Sifter};
+use crate::fused::chain::{BlockFilter, Chain};
 use crate::fused::formula::substitute;
 use crate::fused::grouping::{Aggregate, Grouping};
 use crate::fused::groups::Groups;
-use crate::leaf::Block;
+use crate::leaf::ScanBlock;
 use crate::reader::BlockId;
 
 /// A row for each group: its dimensions, its measures, and then each extreme again, of the rows that were taken back.
@@ -46,8 +46,8 @@ impl Layer {
         self.0.iter().map(|vector| vector.size_bytes()).sum()
     }
 
-    fn as_block(&self, of: &BlockId) -> Block {
-        Block { id: BlockId { rows: self.groups() as u32, ..of.clone() }, vectors: self.0.clone(), live: None }
+    fn as_block(&self, of: &BlockId) -> ScanBlock {
+        ScanBlock { id: BlockId { rows: self.groups() as u32, ..of.clone() }, vectors: self.0.clone(), live: None }
     }
 }
 
@@ -58,7 +58,7 @@ pub enum Sign {
 }
 
 pub struct Recipe {
-    pub tally: Pass,
+    pub aggregate: Pass,
     flatten: Pass,
     answer: Pass,
     measures: Arc<Measures>,
@@ -68,44 +68,44 @@ pub struct Recipe {
 }
 
 impl Recipe {
-    pub fn new(shape: &Shape, keys: &[Expr], sifter: &Sifter) -> Option<Self> {
-        let (chain, measures, dimensions) = (sifter.chain(), &shape.measures.all, shape.dimensions.len());
+    pub fn new(shape: &SummaryShape, keys: &[Expr], block_filter: &BlockFilter) -> Option<Self> {
+        let (chain, measures, dimensions) = (block_filter.chain(), &shape.measures.all, shape.dimensions.len());
         let scanned = chain.scan().spec().columns.iter().map(|column| column.ty).collect_vec();
         let held = measures.iter().chain(shape.measures.extremes().map(|index| &measures[index])).collect_vec();
         let types = shape.dimensions.iter().map(|&(_, ty)| ty).chain(held.iter().map(|it| it.ty)).collect_vec();
         let column = |index| Arc::new(Column::new("", index)) as Expr;
         let combined = (dimensions..).zip(&held).map(|(index, it)| (it.combiner(), vec![column(index)], None));
 
-        let kept = chain.restated(&scanned, |index| index, |step| shape.roles[step] == Role::Kept)?;
+        let kept = chain.restated(&scanned, |index| index, |step| shape.roles[step] == StepRole::Kept)?;
         let by = shape.dimensions.iter().map(|(expr, _)| expr.clone()).collect_vec();
         let calls = measures.iter().map(|it| (it.function.clone(), it.arguments.clone(), it.filter.clone()));
-        let tally = Pass::new(sifter, kept, &by, calls)?;
+        let aggregate = Pass::new(block_filter, kept, &by, calls)?;
 
         let bare = chain.restated(&types, |index| index, |_| false)?;
-        let flatten = Pass::new(sifter, bare, &(0..dimensions).map(column).collect_vec(), combined.clone())?;
+        let flatten = Pass::new(block_filter, bare, &(0..dimensions).map(column).collect_vec(), combined.clone())?;
 
         let place = |index: usize| shape.place_of(index).unwrap_or_else(|| types.len() + index - scanned.len());
-        let put_off = chain.restated(&types, place, |step| shape.roles[step] == Role::PutOff)?;
+        let put_off = chain.restated(&types, place, |step| shape.roles[step] == StepRole::PutOff)?;
         let restate = |key: &Expr| match by.iter().position(|dimension| Arc::ptr_eq(dimension, key)) {
             Some(index) => Some(column(index)),
             None => substitute(key, |it| column(place(it.index()))),
         };
         let keys = keys.iter().map(restate).collect::<Option<Vec<_>>>()?;
-        let answer = Pass::new(sifter, put_off, &keys, combined.take(measures.len()))?;
-        Some(Self { tally, flatten, answer, measures: shape.measures.clone(), dimensions, types })
+        let answer = Pass::new(block_filter, put_off, &keys, combined.take(measures.len()))?;
+        Some(Self { aggregate, flatten, answer, measures: shape.measures.clone(), dimensions, types })
     }
 
     pub fn has_extremes(&self) -> bool {
         self.measures.extremes().next().is_some()
     }
 
-    /// From the groups that [`Self::tally`] made.
-    pub fn layer(&self, tallied: &RecordBatch, sign: Sign) -> Result<Layer> {
-        let mut columns = tallied.columns().to_vec();
+    /// From the groups that [`Self::aggregate`] made.
+    pub fn layer(&self, aggregated: &RecordBatch, sign: Sign) -> Result<Layer> {
+        let mut columns = aggregated.columns().to_vec();
         for (index, measure) in (self.dimensions..).zip(&self.measures.all) {
             if measure.is_extreme() {
                 let last = columns.len();
-                columns.push(new_null_array(columns[index].data_type(), tallied.num_rows()));
+                columns.push(new_null_array(columns[index].data_type(), aggregated.num_rows()));
                 if sign == Sign::TakenBack {
                     columns.swap(index, last);
                 }
@@ -161,18 +161,23 @@ impl Recipe {
 }
 
 /// A function, its arguments and its `FILTER`.
-type Call = (Arc<AggregateUDF>, Vec<Expr>, Option<Expr>);
+type PassCall = (Arc<AggregateUDF>, Vec<Expr>, Option<Expr>);
 
 pub struct Pass {
-    sifter: Sifter,
+    block_filter: BlockFilter,
     grouping: Arc<Grouping>,
     schema: SchemaRef,
 }
 
 impl Pass {
-    fn new(sifter: &Sifter, chain: Chain, keys: &[Expr], calls: impl Iterator<Item = Call>) -> Option<Self> {
+    fn new(
+        block_filter: &BlockFilter,
+        chain: Chain,
+        keys: &[Expr],
+        calls: impl Iterator<Item = PassCall>,
+    ) -> Option<Self> {
         let rows = chain.schema();
-        let aggregate = |(function, arguments, filter): Call| {
+        let aggregate = |(function, arguments, filter): PassCall| {
             let function =
                 AggregateExprBuilder::new(function, arguments.clone()).schema(rows.clone()).alias("").build();
             let function = function.ok().filter(|function| function.groups_accumulator_supported())?;
@@ -183,14 +188,14 @@ impl Pass {
         let types = keys.iter().map(|key| key.data_type(&rows).ok()).chain(states);
         let fields = types.map(|ty| Some(Field::new("", ty?, true))).collect::<Option<Vec<_>>>()?;
         let grouping = Arc::new(Grouping::new(&chain, keys, &aggregates)?);
-        Some(Self { sifter: sifter.with_chain(chain), grouping, schema: Arc::new(Schema::new(fields)) })
+        Some(Self { block_filter: block_filter.with_chain(chain), grouping, schema: Arc::new(Schema::new(fields)) })
     }
 
     pub fn start(&self, memory: &MemoryReservation) -> Result<Groups> {
         Groups::new(self.grouping.clone(), self.schema.clone(), memory.new_empty())
     }
 
-    pub fn add(&self, groups: &mut Groups, block: Block) -> Result<()> {
-        groups.add(self.sifter.sift(block))
+    pub fn add(&self, groups: &mut Groups, block: ScanBlock) -> Result<()> {
+        groups.add(self.block_filter.apply(block))
     }
 }

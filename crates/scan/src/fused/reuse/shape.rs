@@ -12,7 +12,7 @@
 //! cube                          game, country     the join, country = 'PT'
 //! ```
 //!
-//! `at >= …` is in neither. It is a [window](super::agenda), and only blocks that lie wholly inside it are summarised.
+//! `at >= …` is in neither. It is a [window](super::plan), and only blocks that lie wholly inside it are summarised.
 
 use std::sync::Arc;
 
@@ -28,7 +28,7 @@ use itertools::Itertools;
 use prost::Message;
 use silt_core::ColumnType;
 
-use super::Question;
+use super::ReusableAggregate;
 use super::measures::{Measures, stored_as};
 use crate::fused::Expr;
 use crate::fused::chain::{Chain, Clause};
@@ -36,14 +36,14 @@ use crate::fused::formula::substitute;
 
 /// What becomes of one step of the chain.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Role {
+pub enum StepRole {
     Window,
     Kept,
     PutOff,
 }
 
-pub struct Shape {
-    pub roles: Vec<Role>,
+pub struct SummaryShape {
+    pub roles: Vec<StepRole>,
     /// Expressions of the scan's columns.
     pub dimensions: Vec<(Expr, ColumnType)>,
     pub measures: Arc<Measures>,
@@ -51,9 +51,9 @@ pub struct Shape {
     pub name: Vec<u8>,
 }
 
-impl Shape {
-    pub fn new(question: &Question, roles: Vec<Role>) -> Option<Self> {
-        let Question { chain, grouping, measures, .. } = question;
+impl SummaryShape {
+    pub fn new(query: &ReusableAggregate, roles: Vec<StepRole>) -> Option<Self> {
+        let ReusableAggregate { chain, grouping, measures, .. } = query;
         let schema = chain.scan().schema();
         let typed = |expr: &Expr| Some((expr.clone(), stored_as(&expr.data_type(&schema).ok()?)?));
         let (mut dimensions, mut needed) = (Vec::new(), Vec::new());
@@ -63,7 +63,7 @@ impl Shape {
                 _ => needed.extend(columns_of(key)),
             }
         }
-        for (clause, _) in chain.clauses().zip(&roles).filter(|(_, role)| **role == Role::PutOff) {
+        for (clause, _) in chain.clauses().zip(&roles).filter(|(_, role)| **role == StepRole::PutOff) {
             match clause {
                 Clause::Filter(conjunct) => needed.extend(columns_of(conjunct)),
                 Clause::Join(key) => needed.push(key.vector),
@@ -74,7 +74,7 @@ impl Shape {
             dimensions.push((Arc::new(Column::new(&columns[index].name, index)), columns[index].ty));
         }
         let mut shape = Self { roles, dimensions, measures: measures.clone(), name: Vec::new() };
-        shape.name = shape.spell(question)?;
+        shape.name = shape.spell(query)?;
         Some(shape)
     }
 
@@ -87,7 +87,7 @@ impl Shape {
 
     /// Expressions are spelt as they would be sent to a worker, which is known to lose nothing. Columns go by id and
     /// type, so no `ALTER` can confuse two shapes, and it does not matter what else the query reads.
-    fn spell(&self, Question { chain, time_zone, .. }: &Question) -> Option<Vec<u8>> {
+    fn spell(&self, ReusableAggregate { chain, time_zone, .. }: &ReusableAggregate) -> Option<Vec<u8>> {
         let columns = &chain.scan().spec().columns;
         let spell = |expr: &Expr| {
             let by_id = |column: &Column| Arc::new(Column::new("", columns[column.index()].id.0 as usize)) as Expr;
@@ -98,7 +98,7 @@ impl Shape {
         };
         let spell_all = |all: &mut dyn Iterator<Item = &Expr>| all.map(spell).collect::<Option<Vec<_>>>();
         let mut kept = chain.clauses().zip(&self.roles).filter_map(|step| match step {
-            (Clause::Filter(conjunct), Role::Kept) => Some(conjunct),
+            (Clause::Filter(conjunct), StepRole::Kept) => Some(conjunct),
             _ => None,
         });
         let measures = self.measures.all.iter().map(|it| {

@@ -16,18 +16,18 @@ use datafusion::arrow::buffer::{BooleanBuffer, Buffer, ScalarBuffer};
 use itertools::{EitherOrBoth, Itertools};
 
 use super::recipe::Layer;
-use crate::leaf::Wanted;
+use crate::leaf::PlannedBlock;
 use crate::reader::BlockId;
 
 #[derive(Default)]
 pub struct Summary {
-    counted: Vec<Counted>,
+    counted: Vec<CountedBlock>,
     /// They add up to the groups of the counted rows. None is empty.
     pub layers: Vec<Layer>,
 }
 
 /// The rows of one block that are in a summary.
-struct Counted {
+struct CountedBlock {
     block: u32,
     rows: u32,
     live: Option<BooleanBuffer>,
@@ -37,14 +37,14 @@ struct Counted {
 /// What takes a summary to the rows that a query wants.
 #[derive(Default)]
 pub struct Difference {
-    pub added: Vec<Wanted>,
-    pub taken_back: Vec<Wanted>,
+    pub added: Vec<PlannedBlock>,
+    pub taken_back: Vec<PlannedBlock>,
 }
 
 impl Summary {
     /// `wanted` must be of one part, in rising blocks.
-    pub fn new(wanted: &[Wanted], mut layers: Vec<Layer>) -> Self {
-        let counted = wanted.iter().map(|Wanted { id, live, live_rows, .. }| Counted {
+    pub fn new(wanted: &[PlannedBlock], mut layers: Vec<Layer>) -> Self {
+        let counted = wanted.iter().map(|PlannedBlock { id, live, live_rows, .. }| CountedBlock {
             block: id.block,
             rows: id.rows,
             live: live.clone(),
@@ -60,7 +60,8 @@ impl Summary {
 
     /// Its masks are counted in full, though the reader and other summaries often share them.
     pub fn size_bytes(&self) -> usize {
-        let block = |it: &Counted| size_of::<Counted>() + it.live.as_ref().map_or(0, |live| live.inner().len());
+        let block =
+            |it: &CountedBlock| size_of::<CountedBlock>() + it.live.as_ref().map_or(0, |live| live.inner().len());
         self.counted.iter().map(block).sum::<usize>() + self.layers.iter().map(Layer::size_bytes).sum::<usize>()
     }
 
@@ -70,8 +71,8 @@ impl Summary {
 
     /// A guess at how many rows of each block differ, without looking at the masks. `None` if it has counted rows that
     /// the query's snapshot cannot read, because they came later.
-    pub fn distance(&self, wanted: &[Wanted]) -> Option<Vec<u32>> {
-        let rows = |pair: EitherOrBoth<&Counted, &Wanted>| match pair {
+    pub fn distance(&self, wanted: &[PlannedBlock]) -> Option<Vec<u32>> {
+        let rows = |pair: EitherOrBoth<&CountedBlock, &PlannedBlock>| match pair {
             EitherOrBoth::Both(counted, wanted) if counted.rows > wanted.id.rows => None,
             EitherOrBoth::Both(counted, wanted) => {
                 let grown = wanted.id.rows - counted.rows;
@@ -84,7 +85,7 @@ impl Summary {
     }
 
     /// For blocks that it has a [distance](Self::distance) to.
-    pub fn difference(&self, wanted: &[Wanted]) -> Difference {
+    pub fn difference(&self, wanted: &[PlannedBlock]) -> Difference {
         let mut difference = Difference::default();
         for pair in self.beside(wanted) {
             match pair {
@@ -94,9 +95,9 @@ impl Summary {
                     difference.added.extend(added);
                     difference.taken_back.extend(taken_back);
                 }
-                EitherOrBoth::Left(&Counted { block, rows, ref live, live_rows }) => {
+                EitherOrBoth::Left(&CountedBlock { block, rows, ref live, live_rows }) => {
                     let id = BlockId { block, rows, ..wanted[0].id.clone() };
-                    difference.taken_back.push(Wanted { id, live: live.clone(), live_rows, ..wanted[0] });
+                    difference.taken_back.push(PlannedBlock { id, live: live.clone(), live_rows, ..wanted[0] });
                 }
                 EitherOrBoth::Right(wanted) => difference.added.push(wanted.clone()),
             }
@@ -104,13 +105,16 @@ impl Summary {
         difference
     }
 
-    fn beside<'a>(&'a self, wanted: &'a [Wanted]) -> impl Iterator<Item = EitherOrBoth<&'a Counted, &'a Wanted>> {
+    fn beside<'a>(
+        &'a self,
+        wanted: &'a [PlannedBlock],
+    ) -> impl Iterator<Item = EitherOrBoth<&'a CountedBlock, &'a PlannedBlock>> {
         self.counted.iter().merge_join_by(wanted, |counted, wanted| counted.block.cmp(&wanted.id.block))
     }
 }
 
-impl Counted {
-    fn is_surely(&self, wanted: &Wanted) -> bool {
+impl CountedBlock {
+    fn is_surely(&self, wanted: &PlannedBlock) -> bool {
         self.rows == wanted.id.rows
             && match (&self.live, &wanted.live) {
                 (Some(counted), Some(wanted)) => counted.ptr_eq(wanted),
@@ -120,7 +124,7 @@ impl Counted {
 }
 
 /// The rows of a block that are only in the new mask, and those that are only in the old.
-fn compare(old: &Counted, new: &Wanted) -> [Option<Wanted>; 2] {
+fn compare(old: &CountedBlock, new: &PlannedBlock) -> [Option<PlannedBlock>; 2] {
     let count = new.id.rows.div_ceil(64) as usize;
     let (old_words, new_words) = (words(&old.live, old.rows, count), words(&new.live, new.id.rows, count));
     let mut sides = [(Vec::new(), 0), (Vec::new(), 0)];
@@ -133,7 +137,7 @@ fn compare(old: &Counted, new: &Wanted) -> [Option<Wanted>; 2] {
     }
     sides.map(|(words, live_rows)| {
         let live = || Some(BooleanBuffer::new(Buffer::from_vec(words), 0, new.id.rows as usize));
-        (live_rows > 0).then(|| Wanted { id: new.id.clone(), live: live(), live_rows, ..*new })
+        (live_rows > 0).then(|| PlannedBlock { id: new.id.clone(), live: live(), live_rows, ..*new })
     })
 }
 
@@ -157,19 +161,19 @@ mod tests {
     use crate::reader::Part;
 
     /// For each of three blocks, its mask if it is wanted. Only the last can be short, and grow.
-    fn blocks(masks: &[Option<Vec<bool>>], last_rows: usize) -> Vec<Wanted> {
+    fn blocks(masks: &[Option<Vec<bool>>], last_rows: usize) -> Vec<PlannedBlock> {
         let part = Arc::new(Part::made_up(1, 1));
         let block = |(block, mask): (u32, &Option<Vec<bool>>)| {
             let mask = &mask.as_ref()?[..if block == 2 { last_rows } else { 128 }];
             let id = BlockId { part: part.clone(), block, rows: mask.len() as u32, footer: None };
             let live_rows = mask.iter().filter(|&&is_live| is_live).count() as u32;
-            Some(Wanted { live: (live_rows < id.rows).then(|| mask.into()), id, live_rows, size_bytes: 0 })
+            Some(PlannedBlock { live: (live_rows < id.rows).then(|| mask.into()), id, live_rows, size_bytes: 0 })
         };
         (0..).zip(masks).filter_map(block).collect()
     }
 
-    fn rows(blocks: &[Wanted]) -> BTreeSet<(u32, u32)> {
-        let rows = |it: &Wanted| {
+    fn rows(blocks: &[PlannedBlock]) -> BTreeSet<(u32, u32)> {
+        let rows = |it: &PlannedBlock| {
             let live = (0..it.id.rows).filter(|&row| it.live.as_ref().is_none_or(|live| live.value(row as usize)));
             let live = live.map(|row| (it.id.block, row)).collect_vec();
             assert_eq!(live.len(), it.live_rows as usize);

@@ -23,17 +23,17 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 const ENTRY_BYTES: usize = 192;
 
 /// One for each query node. Sessions have it among their extensions.
-pub struct Shelf(Mutex<Inner>);
+pub struct SummaryCache(Mutex<SummaryCacheState>);
 
-struct Inner {
-    habits: Cache<Vec<u8>, Arc<Habit>, ByBytes>,
-    accounts: Cache<(u64, PartId), Account, ByBytes>,
-    habits_made: u64,
+struct SummaryCacheState {
+    shapes: Cache<Vec<u8>, Arc<ShapeStats>, SummaryWeighter>,
+    accounts: Cache<(u64, PartId), PartAccount, SummaryWeighter>,
+    shapes_seen: u64,
     swept: Instant,
 }
 
 /// A shape that has been asked for.
-pub struct Habit {
+pub struct ShapeStats {
     /// Never used again, so that if it is forgotten its accounts are only ever evicted.
     number: u64,
     pub rates: Mutex<Rates>,
@@ -41,7 +41,7 @@ pub struct Habit {
 
 /// One shape's dealings with one part.
 #[derive(Clone, Default)]
-pub struct Account {
+pub struct PartAccount {
     pub credit_ns: f64,
     /// The part's rows and tombstones together, when the shape was last asked of it.
     pub changes_seen: Option<u64>,
@@ -49,35 +49,35 @@ pub struct Account {
     pub summaries: Vec<Arc<Summary>>,
 }
 
-impl Shelf {
+impl SummaryCache {
     pub fn new(size_bytes: u64) -> Self {
-        let for_habits = size_bytes / 16;
-        Self(Mutex::new(Inner {
-            habits: Cache::with_weighter(1 << 12, for_habits, ByBytes),
-            accounts: Cache::with_weighter(1 << 14, size_bytes - for_habits, ByBytes),
-            habits_made: 0,
+        let for_shapes = size_bytes / 16;
+        Self(Mutex::new(SummaryCacheState {
+            shapes: Cache::with_weighter(1 << 12, for_shapes, SummaryWeighter),
+            accounts: Cache::with_weighter(1 << 14, size_bytes - for_shapes, SummaryWeighter),
+            shapes_seen: 0,
             swept: Instant::now(),
         }))
     }
 
     /// Also says whether it is new.
-    pub(super) fn habit(&self, name: &[u8]) -> (Arc<Habit>, bool) {
+    pub(super) fn stats(&self, name: &[u8]) -> (Arc<ShapeStats>, bool) {
         let mut inner = self.0.lock();
-        if let Some(habit) = inner.habits.get(name) {
-            return (habit.clone(), false);
+        if let Some(stats) = inner.shapes.get(name) {
+            return (stats.clone(), false);
         }
-        inner.habits_made += 1;
-        let habit = Arc::new(Habit { number: inner.habits_made, rates: Mutex::default() });
-        inner.habits.insert(name.to_vec(), habit.clone());
-        (habit, true)
+        inner.shapes_seen += 1;
+        let stats = Arc::new(ShapeStats { number: inner.shapes_seen, rates: Mutex::default() });
+        inner.shapes.insert(name.to_vec(), stats.clone());
+        (stats, true)
     }
 
-    pub(super) fn account(&self, habit: &Habit, part: PartId) -> Account {
-        self.0.lock().accounts.get(&(habit.number, part)).cloned().unwrap_or_default()
+    pub(super) fn account(&self, stats: &ShapeStats, part: PartId) -> PartAccount {
+        self.0.lock().accounts.get(&(stats.number, part)).cloned().unwrap_or_default()
     }
 
-    pub(super) fn amend(&self, habit: &Habit, part: PartId, amend: impl FnOnce(&mut Account)) {
-        let (mut inner, key) = (self.0.lock(), (habit.number, part));
+    pub(super) fn amend(&self, stats: &ShapeStats, part: PartId, amend: impl FnOnce(&mut PartAccount)) {
+        let (mut inner, key) = (self.0.lock(), (stats.number, part));
         let mut account = inner.accounts.peek(&key).cloned().unwrap_or_default();
         amend(&mut account);
         inner.accounts.insert(key, account);
@@ -90,11 +90,11 @@ impl Shelf {
             inner.swept = Instant::now();
             inner.accounts.retain(|&(_, part), _| is_alive(part));
         }
-        gauge!("silt_reuse_memory_bytes").set((inner.habits.weight() + inner.accounts.weight()) as f64);
+        gauge!("silt_reuse_memory_bytes").set((inner.shapes.weight() + inner.accounts.weight()) as f64);
     }
 }
 
-impl Account {
+impl PartAccount {
     pub fn keep(&mut self, summary: Arc<Summary>) {
         self.summaries.retain(|other| !other.has_the_blocks_of(&summary));
         self.summaries.truncate(SUMMARIES_EACH - 1);
@@ -103,16 +103,16 @@ impl Account {
 }
 
 #[derive(Clone)]
-struct ByBytes;
+struct SummaryWeighter;
 
-impl Weighter<Vec<u8>, Arc<Habit>> for ByBytes {
-    fn weight(&self, name: &Vec<u8>, _: &Arc<Habit>) -> u64 {
+impl Weighter<Vec<u8>, Arc<ShapeStats>> for SummaryWeighter {
+    fn weight(&self, name: &Vec<u8>, _: &Arc<ShapeStats>) -> u64 {
         (ENTRY_BYTES + name.len()) as u64
     }
 }
 
-impl Weighter<(u64, PartId), Account> for ByBytes {
-    fn weight(&self, _: &(u64, PartId), account: &Account) -> u64 {
+impl Weighter<(u64, PartId), PartAccount> for SummaryWeighter {
+    fn weight(&self, _: &(u64, PartId), account: &PartAccount) -> u64 {
         (ENTRY_BYTES + account.summaries.iter().map(|summary| summary.size_bytes()).sum::<usize>()) as u64
     }
 }

@@ -3,6 +3,8 @@
 //! A query can be stopped, and its thread given to another, only when it yields. Scans yield between blocks, but a
 //! join can make hours of work out of one block, and DataFusion's own yields come only once in 128 batches of a leaf.
 
+mod string_buffers;
+
 use std::fmt;
 use std::sync::Arc;
 
@@ -15,31 +17,31 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use futures::StreamExt;
 
-use super::{paced, string_buffers};
+use crate::yielding::yield_periodically;
 
-pub fn yield_above_joins(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
+pub fn wrap_joins(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
     let wrap = |plan: Arc<dyn ExecutionPlan>| {
         let is_join = plan.is::<HashJoinExec>() || plan.is::<CrossJoinExec>() || plan.is::<NestedLoopJoinExec>();
-        Ok(if is_join { Transformed::yes(YieldExec::over(plan)) } else { Transformed::no(plan) })
+        Ok(if is_join { Transformed::yes(JoinOutputExec::over(plan)) } else { Transformed::no(plan) })
     };
     plan.transform_up(wrap).data()
 }
 
 /// Passes a join's batches on, and yields when it has not for a while.
 #[derive(Debug)]
-pub struct YieldExec {
+pub struct JoinOutputExec {
     input: Arc<dyn ExecutionPlan>,
 }
 
-impl YieldExec {
+impl JoinOutputExec {
     pub fn over(input: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
         Arc::new(Self { input })
     }
 }
 
-impl ExecutionPlan for YieldExec {
+impl ExecutionPlan for JoinOutputExec {
     fn name(&self) -> &str {
-        "YieldExec"
+        "JoinOutputExec"
     }
 
     fn properties(&self) -> &Arc<PlanProperties> {
@@ -63,12 +65,12 @@ impl ExecutionPlan for YieldExec {
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         let batches = self.input.execute(partition, context)?.map(|batch| string_buffers::prune(batch?));
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), paced(batches))))
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), yield_periodically(batches))))
     }
 }
 
-impl DisplayAs for YieldExec {
+impl DisplayAs for JoinOutputExec {
     fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("YieldExec")
+        f.write_str("JoinOutputExec")
     }
 }

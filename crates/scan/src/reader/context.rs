@@ -16,16 +16,16 @@ use silt_host::stall::{note_progress, waiting_for};
 use silt_part::Vector;
 use silt_store::Store;
 
-use super::entry::{Entry, Footer, Item, Key};
+use super::entry::{CacheEntry, CacheItem, CacheKey, Footer};
 use super::parts::{Origin, Part};
-use super::{Inner, Reader};
+use super::{ReaderState, TableReader};
 
 /// A file of up to this size comes whole with its footer: more bytes, but one request.
 const SMALL_FILE_BYTES: u64 = 2 << 20;
 
 /// Where a scan's bytes came from. A thing that another query was already fetching counts as a hit.
 #[derive(Clone, Default)]
-pub struct Traffic {
+pub struct ReadCounters {
     pub cache_hits: Count,
     pub cache_misses: Count,
     pub store_bytes: Count,
@@ -66,18 +66,18 @@ pub(super) type VectorId = (BlockId, ColumnId);
 
 /// Cheap to clone.
 #[derive(Clone)]
-pub struct Reading {
-    pub(super) reader: Reader,
+pub struct ReadContext {
+    pub(super) reader: TableReader,
     pub(super) store: Store,
     pub(super) at: Lsn,
-    pub(super) traffic: Traffic,
+    pub(super) counters: ReadCounters,
 }
 
-impl Reading {
+impl ReadContext {
     /// A chunk has none.
     pub async fn footer(&self, part: &Part) -> Result<Option<Arc<Footer>>> {
         let Origin::File { footer, checksum, .. } = &part.origin else { return Ok(None) };
-        let key = self.key(part, Item::Footer, 0);
+        let key = self.key(part, CacheItem::Footer, 0);
         if let Some(entry) = self.reader.0.cache.get(&key) {
             return Ok(Some(entry.into_footer()));
         }
@@ -88,7 +88,7 @@ impl Reading {
             if (0..footer.layout.blocks()).map(|block| footer.layout.block_rows(block)).sum::<u32>() != rows {
                 return Err(Error::corrupt("its footer and the catalog disagree on its rows"));
             }
-            Ok(vec![Entry::Footer(Arc::new(footer))])
+            Ok(vec![CacheEntry::Footer(Arc::new(footer))])
         };
         let reader = self.reader.clone();
         let fetch = async move || Ok(reader.read_or_borrow(&[key], read).await?.remove(0));
@@ -107,8 +107,8 @@ impl Reading {
         let (in_files, in_chunks) =
             try_join(self.file_vectors(in_files, missed.clone()), self.chunk_vectors(in_chunks, &missed)).await?;
         note_progress();
-        self.traffic.cache_hits.add(wanted - missed.value());
-        self.traffic.cache_misses.add(missed.value());
+        self.counters.cache_hits.add(wanted - missed.value());
+        self.counters.cache_misses.add(missed.value());
 
         let (mut in_files, mut in_chunks) = (in_files.into_iter(), in_chunks.into_iter());
         let mut present = |block: &BlockId, column: &Column| {
@@ -123,26 +123,26 @@ impl Reading {
     }
 
     /// For a look-up that has read these columns of a block, and wanted only a few of its rows.
-    pub fn note_glance(&self, table: TableId, block: &BlockId, columns: &[Column], vectors: &[Arc<Vector>]) {
-        let Inner { usage, glances, cache, .. } = &*self.reader.0;
+    pub fn note_lookup(&self, table: TableId, block: &BlockId, columns: &[Column], vectors: &[Arc<Vector>]) {
+        let ReaderState { usage, probation, cache, .. } = &*self.reader.0;
         let scanned = usage.of(table).map_or(Vec::new(), |used| used.columns);
         let unscanned =
             columns.iter().zip(vectors).filter(|(it, _)| block.footer.is_some() && !scanned.contains(&it.id));
         let size_bytes = unscanned.clone().map(|(_, vector)| vector.size_bytes() as u64).sum();
         let keys = unscanned.map(|(column, _)| self.vector_key(&(block.clone(), column.id))).collect();
-        glances.note((block.part.id, block.block), keys, size_bytes).iter().for_each(|key| cache.remove(key));
+        probation.note((block.part.id, block.block), keys, size_bytes).iter().for_each(|key| cache.remove(key));
     }
 
     /// Only brings them into the cache.
     pub async fn fetch_chunks(&self, chunks: &[BlockId], columns: &[Column]) -> Result<()> {
         let ids = written(chunks, columns).map(|(chunk, column)| (chunk.clone(), column.id));
-        self.chunk_vectors(ids.collect(), &self.traffic.cache_misses).await.map(drop)
+        self.chunk_vectors(ids.collect(), &self.counters.cache_misses).await.map(drop)
     }
 
-    async fn file_vectors(&self, ids: Vec<VectorId>, missed: Count) -> Result<Vec<Entry>> {
+    async fn file_vectors(&self, ids: Vec<VectorId>, missed: Count) -> Result<Vec<CacheEntry>> {
         let keys = ids.iter().map(|id| self.vector_key(id)).collect_vec();
         let this = self.clone();
-        let fetch = async move |absent: Vec<Key>| {
+        let fetch = async move |absent: Vec<CacheKey>| {
             missed.add(absent.len());
             let mut next = absent.iter().copied().peekable();
             let ids = ids.into_iter().filter(|id| next.next_if_eq(&this.vector_key(id)).is_some()).collect_vec();
@@ -152,7 +152,7 @@ impl Reading {
         self.reader.0.cache.get_or_fetch_many(&keys, fetch).await
     }
 
-    async fn decode_from_store(&self, ids: Vec<VectorId>) -> Result<Vec<Entry>> {
+    async fn decode_from_store(&self, ids: Vec<VectorId>) -> Result<Vec<CacheEntry>> {
         let extent = |(block, column): &VectorId| {
             let Origin::File { footer, .. } = &block.part.origin else { unreachable!("only files are in the store") };
             let bytes = block.footer().layout.byte_range(block.block, *column).expect("it was written");
@@ -171,9 +171,9 @@ impl Reading {
                 None => fetched.next().expect("it was asked for"),
             };
             let vector = block.footer().layout.decode(block.block, *column, bytes);
-            Ok(Entry::Vector(Arc::new(vector.map_err(|error| error.context(block.part.id))?)))
+            Ok(CacheEntry::Vector(Arc::new(vector.map_err(|error| error.context(block.part.id))?)))
         };
-        let footers = ids.iter().map(|(block, _)| self.key(&block.part, Item::Footer, 0)).dedup().collect_vec();
+        let footers = ids.iter().map(|(block, _)| self.key(&block.part, CacheItem::Footer, 0)).dedup().collect_vec();
         let decoded: Result<_> = self.reader.0.cores.foreground(move || ids.iter().map(&mut decode).collect()).await;
         // The damage may be in the bytes that came with a footer, so the next read must not find those.
         decoded.inspect_err(|_| footers.iter().for_each(|footer| self.reader.0.cache.remove(footer)))
@@ -181,7 +181,7 @@ impl Reading {
 
     pub(super) async fn read_store(&self, extents: &[Extent]) -> Result<Vec<Bytes>> {
         let size_bytes: u64 = extents.iter().map(Extent::size_bytes).sum();
-        self.traffic.store_bytes.add(size_bytes as usize);
+        self.counters.store_bytes.add(size_bytes as usize);
         counter!("silt_scan_store_bytes_total").increment(size_bytes);
         self.store.get_extents(extents).await.map_err(|error| match error.kind {
             // The object is missing because it was collected, not because it was lost.
@@ -208,7 +208,7 @@ impl Reading {
             Fetched::Gone => 0,
         };
         let size_bytes: usize = fetched.iter().map(size).sum();
-        self.traffic.delta_bytes.add(size_bytes);
+        self.counters.delta_bytes.add(size_bytes);
         counter!("silt_scan_delta_bytes_total").increment(size_bytes as u64);
         Ok(fetched)
     }
@@ -230,11 +230,11 @@ impl Reading {
         Error::retry(format!("the snapshot at {} is too old", self.at))
     }
 
-    pub(super) fn key(&self, part: &Part, item: Item, length: u32) -> Key {
-        Key { epoch: self.reader.0.epoch, part: part.id, item, length }
+    pub(super) fn key(&self, part: &Part, item: CacheItem, length: u32) -> CacheKey {
+        CacheKey { epoch: self.reader.0.epoch, part: part.id, item, length }
     }
 
-    pub(super) fn vector_key(&self, (block, column): &VectorId) -> Key {
-        self.key(&block.part, Item::Vector { block: block.block, column: *column }, block.rows)
+    pub(super) fn vector_key(&self, (block, column): &VectorId) -> CacheKey {
+        self.key(&block.part, CacheItem::Vector { block: block.block, column: *column }, block.rows)
     }
 }

@@ -23,14 +23,14 @@ const PARTITION_ROWS: u64 = 1 << 19;
 const SUMMED_PARTITION_ROWS: u64 = 1 << 21;
 /// Each partition passes all its groups on, and merging one costs about as much as summing a tenth of this many rows.
 const ROWS_PER_GROUP: u64 = 512;
-const MOST_PARTITION_ROWS: u64 = 1 << 23;
+const MAX_PARTITION_ROWS: u64 = 1 << 23;
 const FEW_GROUPS: u64 = 1 << 14;
 /// Up to this many groups are kept in an array, if their keys allow.
 pub const ARRAY_GROUPS: u64 = 1 << 22;
 /// The build side of a join is collected whole, rather than shuffled with the other side, up to this size.
 const COLLECTED_BYTES: usize = 64 << 20;
 
-pub struct Forecast {
+pub struct Estimate {
     /// One for each scan of a table of ours.
     pub scans: Vec<Arc<ScanSpec>>,
     /// The most groups that any aggregate seems able to make. It is a guess, and only steers.
@@ -42,7 +42,7 @@ pub struct Forecast {
 /// In a session's extensions, it says that scans may be divided among nodes.
 pub(super) struct WillBeDivided;
 
-impl Forecast {
+impl Estimate {
     pub async fn of(plan: &LogicalPlan) -> Result<Self> {
         let (mut scans, mut aggregates, mut is_complete) = (Vec::new(), Vec::new(), true);
         let visited = plan.apply(|node| {
@@ -62,7 +62,7 @@ impl Forecast {
         });
         visited.map_err(from_datafusion)?;
         let groups = aggregates.iter().map(|aggregate| groups_of(aggregate, scans.iter().map(|scan| &*scan.0))).max();
-        let scans = try_join_all(scans.iter().map(|(table, filters)| table.foresee(filters))).await?;
+        let scans = try_join_all(scans.iter().map(|(table, filters)| table.prune(filters))).await?;
         let rows = scans.iter().map(|scan| scan.rows_visited()).sum();
         Ok(Self { scans, groups: groups.unwrap_or(0).min(rows), is_complete })
     }
@@ -71,7 +71,7 @@ impl Forecast {
     pub fn partition_rows(&self) -> u64 {
         match &self.scans[..] {
             [scan] if self.sums_into((scan.rows_visited() / 2).min(ARRAY_GROUPS)) => {
-                (self.groups * ROWS_PER_GROUP).clamp(SUMMED_PARTITION_ROWS, MOST_PARTITION_ROWS)
+                (self.groups * ROWS_PER_GROUP).clamp(SUMMED_PARTITION_ROWS, MAX_PARTITION_ROWS)
             }
             _ if self.is_summed() => SUMMED_PARTITION_ROWS,
             _ => PARTITION_ROWS,

@@ -20,8 +20,8 @@ use itertools::Itertools;
 use silt_part::vector::Scattered;
 use silt_part::{Vector, with_codes};
 
-use super::chain::Sifted;
-use super::formula::{Frame, Input, code_at, integers, retain};
+use super::chain::FilteredBlock;
+use super::formula::{Frame, StoredColumn, code_at, integers, retain};
 
 const NO_MATCH: u32 = u32::MAX;
 /// Rows are placed by key unless that would take more than this many places for each that was read.
@@ -31,11 +31,11 @@ const FREE_PLACES: u64 = 1 << 14;
 /// Its live rows that passed its filters.
 pub struct SmallTable {
     pub vectors: Vec<Arc<Vector>>,
-    index: Index,
+    index: JoinIndex,
     _memory: MemoryReservation,
 }
 
-enum Index {
+enum JoinIndex {
     /// `filled` is absent if every place is.
     ByKey {
         least: i64,
@@ -47,9 +47,9 @@ enum Index {
 
 impl SmallTable {
     pub async fn load(
-        mut blocks: BoxStream<'static, Result<Sifted>>,
-        columns: Vec<Input>,
-        key: Input,
+        mut blocks: BoxStream<'static, Result<FilteredBlock>>,
+        columns: Vec<StoredColumn>,
+        key: StoredColumn,
         memory: MemoryReservation,
     ) -> Result<Self> {
         let (mut frames, mut rows_read) = (Vec::new(), 0);
@@ -73,7 +73,7 @@ impl SmallTable {
                 places.iter().flatten().for_each(|&place| filled[place as usize] = true);
                 BooleanBuffer::collect_bool(len, |place| filled[place])
             });
-            (len, places, Index::ByKey { least, greatest, filled })
+            (len, places, JoinIndex::ByKey { least, greatest, filled })
         } else {
             memory.try_grow(rows * (2 * size_of::<(i64, u32)>() + columns.len() * size_of::<u64>()))?;
             let mut index = HashMap::with_capacity(rows);
@@ -81,9 +81,9 @@ impl SmallTable {
                 let place = index.len() as u32;
                 *index.entry(key).or_insert(place)
             };
-            (rows, frames.iter().map(|frame| place(frame, key, &mut next)).collect(), Index::Hashed(index))
+            (rows, frames.iter().map(|frame| place(frame, key, &mut next)).collect(), JoinIndex::Hashed(index))
         };
-        let lay_out = |&column: &Input| {
+        let lay_out = |&column: &StoredColumn| {
             let sources = frames.iter().map(|frame| frame.column(column)).zip(&places);
             let sources = sources.map(|((vector, rows), places)| Scattered { vector, rows, places }).collect_vec();
             Arc::new(Vector::scatter(column.ty.class(), len, &sources))
@@ -92,20 +92,20 @@ impl SmallTable {
     }
 
     /// Gives each row of the frame its match, and drops those that have none.
-    pub fn join(&self, mut frame: Frame, key: Input) -> Frame {
+    pub fn join(&self, mut frame: Frame, key: StoredColumn) -> Frame {
         let (keys, rows) = frame.column(key);
         let (min, max, _) = integers(keys);
         let mut matches = match self.index {
-            Index::ByKey { least, greatest, filled: None } if least <= min && max <= greatest => {
+            JoinIndex::ByKey { least, greatest, filled: None } if least <= min && max <= greatest => {
                 place(&frame, key, |key| key.wrapping_sub(least) as u32)
             }
-            Index::ByKey { least, greatest, ref filled } => place(&frame, key, |key| {
+            JoinIndex::ByKey { least, greatest, ref filled } => place(&frame, key, |key| {
                 // A key below the least wraps round to far past the end.
                 let (place, last) = (key.wrapping_sub(least) as u64, greatest.abs_diff(least));
                 let is_filled = filled.as_ref().is_none_or(|filled| filled.value(place.min(last) as usize));
                 std::hint::select_unpredictable(is_filled & (place <= last), place as u32, NO_MATCH)
             }),
-            Index::Hashed(ref places) => place(&frame, key, |key| places.get(&key).copied().unwrap_or(NO_MATCH)),
+            JoinIndex::Hashed(ref places) => place(&frame, key, |key| places.get(&key).copied().unwrap_or(NO_MATCH)),
         };
         if let Some(nulls) = keys.nulls() {
             let nulls = matches.iter_mut().zip(rows).filter(|(_, row)| nulls.is_null(**row as usize));
@@ -122,7 +122,7 @@ impl SmallTable {
 }
 
 /// The place of each row's key.
-fn place(frame: &Frame, key: Input, mut place: impl FnMut(i64) -> u32) -> Vec<u32> {
+fn place(frame: &Frame, key: StoredColumn, mut place: impl FnMut(i64) -> u32) -> Vec<u32> {
     let (keys, rows) = frame.column(key);
     let (min, _, offsets) = integers(keys);
     with_codes!(offsets, offsets => {

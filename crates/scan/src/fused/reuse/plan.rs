@@ -9,96 +9,98 @@ use std::sync::Arc;
 use datafusion::physical_expr::expressions::{BinaryExpr, Column, Literal};
 use itertools::Itertools;
 
+use super::cache::{PartAccount, ShapeStats};
 use super::cost::{Offer, Prices, choose};
-use super::shape::{Role, Shape, is_of_scan};
-use super::shelf::{Account, Habit};
+use super::shape::{StepRole, SummaryShape, is_of_scan};
 use super::summary::Summary;
-use super::{Question, Reuse};
+use super::{ReusableAggregate, Reuse};
 use crate::fused::chain::Clause;
-use crate::leaf::{Condition, Dealt, Wanted, rows_of};
+use crate::leaf::{BlocksByPartition, Condition, PlannedBlock, rows_of};
 use crate::reader::Part;
 
 /// A partition is not worth waking for less.
 const PARTITION_NS: f64 = 1e6;
 /// A query may spend this much more than its scan would take, for the sake of later ones.
-const SPARE_SHARE: f64 = 0.5;
+const SPARE_FRACTION: f64 = 0.5;
 
-pub struct Agenda {
+pub struct ReusePlan {
     /// The exact shape and the cube, or the one if they are the same.
-    pub candidates: Vec<Candidate>,
+    pub candidates: Vec<CandidateShape>,
     /// One for each partition.
-    pub shares: Vec<Share>,
+    pub work_by_partition: Vec<PartitionWork>,
 }
 
-pub struct Candidate {
-    pub shape: Shape,
-    pub habit: Arc<Habit>,
+pub struct CandidateShape {
+    pub shape: SummaryShape,
+    pub stats: Arc<ShapeStats>,
     is_new: bool,
     is_exact: bool,
 }
 
 #[derive(Default)]
-pub struct Share {
-    pub tasks: Vec<Task>,
-    pub scanned: Vec<Wanted>,
+pub struct PartitionWork {
+    pub tasks: Vec<SummaryTask>,
+    pub scanned: Vec<PlannedBlock>,
 }
 
 /// Some blocks of one part, to be answered from a summary.
 #[derive(Clone)]
-pub struct Task {
+pub struct SummaryTask {
     pub candidate: usize,
-    pub blocks: Vec<Wanted>,
+    pub blocks: Vec<PlannedBlock>,
     /// Without one, it is made afresh.
     pub from: Option<Arc<Summary>>,
 }
 
-enum Work {
-    Summarise(Task),
-    Scan(Wanted),
+enum WorkItem {
+    Summarise(SummaryTask),
+    Scan(PlannedBlock),
 }
 
-impl Agenda {
-    pub fn new(question: &Question, dealt: &Dealt) -> Self {
-        let blocks = dealt.iter().flatten().collect_vec();
-        let windows = windows(question, &blocks);
-        let candidates = candidates(question, &windows);
+impl ReusePlan {
+    pub fn new(query: &ReusableAggregate, by_partition: &BlocksByPartition) -> Self {
+        let blocks = by_partition.iter().flatten().collect_vec();
+        let windows = windows(query, &blocks);
+        let candidates = candidates(query, &windows);
         let windows = Condition::All(windows.into_iter().flatten().collect());
-        let spec = question.chain.scan().spec();
+        let spec = query.chain.scan().spec();
 
         // Nothing is spent on a shape until it has been asked for twice, and the first time has shown what a scan costs.
-        let row_ns = candidates.iter().find_map(|it| it.habit.rates.lock().scan_ns.get().filter(|_| !it.is_new));
-        let Some(row_ns) = row_ns.or((question.mode == Reuse::Always).then_some(1.0)) else {
-            return Self::scanning(candidates, dealt);
+        let row_ns = candidates.iter().find_map(|it| it.stats.rates.lock().scan_ns.get().filter(|_| !it.is_new));
+        let Some(row_ns) = row_ns.or((query.mode == Reuse::Always).then_some(1.0)) else {
+            return Self::scanning(candidates, by_partition);
         };
-        let spare_ns = SPARE_SHARE * rows_of(&blocks) as f64 * row_ns;
-        let mut judge = Judge { question, candidates: &candidates, row_ns, spare_ns };
+        let spare_ns = SPARE_FRACTION * rows_of(&blocks) as f64 * row_ns;
+        let mut chooser = Chooser { query, candidates: &candidates, row_ns, spare_ns };
         let mut work = Vec::new();
         for part in blocks.chunk_by(|a, b| a.id.part.id == b.id.part.id && a.id.block < b.id.block) {
             let (inside, mut scanned): (Vec<_>, Vec<_>) =
                 part.iter().map(|&block| block.clone()).partition(|block| block.lies_within(&windows, spec));
-            match judge.decide(&inside) {
-                Some((task, cost_ns)) => work.push((Work::Summarise(task), cost_ns)),
+            match chooser.decide(&inside) {
+                Some((task, cost_ns)) => work.push((WorkItem::Summarise(task), cost_ns)),
                 None => scanned = part.iter().map(|&block| block.clone()).collect(),
             }
-            let cost_ns = |block: &Wanted| f64::from(block.id.rows) * row_ns;
-            work.extend(scanned.into_iter().map(|block| (cost_ns(&block), block)).map(|(ns, it)| (Work::Scan(it), ns)));
+            let cost_ns = |block: &PlannedBlock| f64::from(block.id.rows) * row_ns;
+            work.extend(
+                scanned.into_iter().map(|block| (cost_ns(&block), block)).map(|(ns, it)| (WorkItem::Scan(it), ns)),
+            );
         }
-        question.shelf.sweep(|part| question.chain.scan().reader().has_read(part));
-        if work.iter().all(|(work, _)| matches!(work, Work::Scan(_))) {
-            return Self::scanning(candidates, dealt);
+        query.cache.sweep(|part| query.chain.scan().reader().has_read(part));
+        if work.iter().all(|(work, _)| matches!(work, WorkItem::Scan(_))) {
+            return Self::scanning(candidates, by_partition);
         }
-        Self { candidates, shares: deal(work, dealt.len()) }
+        Self { candidates, work_by_partition: divide(work, by_partition.len()) }
     }
 
-    fn scanning(candidates: Vec<Candidate>, dealt: &Dealt) -> Self {
-        let share = |blocks: &Vec<Wanted>| Share { tasks: Vec::new(), scanned: blocks.clone() };
-        Self { candidates, shares: dealt.iter().map(share).collect() }
+    fn scanning(candidates: Vec<CandidateShape>, by_partition: &BlocksByPartition) -> Self {
+        let assigned = |blocks: &Vec<PlannedBlock>| PartitionWork { tasks: Vec::new(), scanned: blocks.clone() };
+        Self { candidates, work_by_partition: by_partition.iter().map(assigned).collect() }
     }
 }
 
 /// For each step of the chain, its condition if it is a window. Chunks have no say, since they come with no bounds.
-fn windows(question: &Question, blocks: &[&Wanted]) -> Vec<Option<Condition>> {
-    let spec = question.chain.scan().spec();
+fn windows(query: &ReusableAggregate, blocks: &[&PlannedBlock]) -> Vec<Option<Condition>> {
+    let spec = query.chain.scan().spec();
     let bounded = blocks.iter().filter(|block| block.id.footer.is_some()).count();
     let window = |clause| {
         let Clause::Filter(conjunct) = clause else { return None };
@@ -108,72 +110,77 @@ fn windows(question: &Question, blocks: &[&Wanted]) -> Vec<Option<Condition>> {
         let condition = Condition::comparing(column, *comparison.op(), constant)?;
         (4 * blocks.iter().filter(|block| block.lies_within(&condition, spec)).count() > bounded).then_some(condition)
     };
-    question.chain.clauses().map(window).collect()
+    query.chain.clauses().map(window).collect()
 }
 
-fn candidates(question: &Question, windows: &[Option<Condition>]) -> Vec<Candidate> {
-    let Question { chain, shelf, .. } = question;
+fn candidates(query: &ReusableAggregate, windows: &[Option<Condition>]) -> Vec<CandidateShape> {
+    let ReusableAggregate { chain, cache, .. } = query;
     let roles = |is_exact: bool| {
         let role = |(clause, window): (Clause, &Option<Condition>)| match clause {
-            _ if window.is_some() => Role::Window,
-            Clause::Filter(conjunct) if is_exact && is_of_scan(chain, conjunct) => Role::Kept,
-            _ => Role::PutOff,
+            _ if window.is_some() => StepRole::Window,
+            Clause::Filter(conjunct) if is_exact && is_of_scan(chain, conjunct) => StepRole::Kept,
+            _ => StepRole::PutOff,
         };
         (is_exact, chain.clauses().zip(windows).map(role).collect_vec())
     };
     let candidate = |(is_exact, roles)| {
-        let shape = Shape::new(question, roles)?;
-        let (habit, is_new) = shelf.habit(&shape.name);
-        Some(Candidate { shape, habit, is_new, is_exact })
+        let shape = SummaryShape::new(query, roles)?;
+        let (stats, is_new) = cache.stats(&shape.name);
+        Some(CandidateShape { shape, stats, is_new, is_exact })
     };
     [true, false].map(roles).into_iter().dedup_by(|a, b| a.1 == b.1).filter_map(candidate).collect()
 }
 
-struct Judge<'a> {
-    question: &'a Question,
-    candidates: &'a [Candidate],
+struct Chooser<'a> {
+    query: &'a ReusableAggregate,
+    candidates: &'a [CandidateShape],
     /// What a scan takes for a row.
     row_ns: f64,
     spare_ns: f64,
 }
 
-impl Judge<'_> {
+impl Chooser<'_> {
     /// A task and its cost, unless these blocks had better be scanned.
-    fn decide(&mut self, blocks: &[Wanted]) -> Option<(Task, f64)> {
-        let (shelf, part) = (&self.question.shelf, &blocks.first()?.id.part);
-        let task = |candidate, from| Task { candidate, blocks: blocks.to_vec(), from };
-        if self.question.mode == Reuse::Always {
+    fn decide(&mut self, blocks: &[PlannedBlock]) -> Option<(SummaryTask, f64)> {
+        let (cache, part) = (&self.query.cache, &blocks.first()?.id.part);
+        let task = |candidate, from| SummaryTask { candidate, blocks: blocks.to_vec(), from };
+        if self.query.mode == Reuse::Always {
             let candidate =
                 self.candidates.iter().position(|it| !it.is_new).or(self.candidates.len().checked_sub(1))?;
-            let mut summaries = shelf.account(&self.candidates[candidate].habit, part.id).summaries.into_iter();
+            let mut summaries = cache.account(&self.candidates[candidate].stats, part.id).summaries.into_iter();
             return Some((task(candidate, summaries.find(|it| it.distance(blocks).is_some())), PARTITION_NS));
         }
 
         let known = self.candidates.iter().enumerate().filter(|(_, it)| !it.is_new);
-        let offer = |(index, it): (usize, &Candidate)| {
-            let (offer, from) = self.offer(it, shelf.account(&it.habit, part.id), blocks);
+        let offer = |(index, it): (usize, &CandidateShape)| {
+            let (offer, from) = self.offer(it, cache.account(&it.stats, part.id), blocks);
             (offer, (index, from))
         };
         let (mut offers, mut ways): (Vec<_>, Vec<_>) = known.map(offer).unzip();
         let chosen = choose(rows_of(blocks) as f64 * self.row_ns, &mut offers, &mut self.spare_ns);
         for (offer, &(index, _)) in offers.iter().zip(&ways) {
-            shelf.amend(&self.candidates[index].habit, part.id, |account| {
+            cache.amend(&self.candidates[index].stats, part.id, |account| {
                 account.credit_ns = offer.credit_ns;
                 account.changes_seen = account.changes_seen.max(Some(changes(part)));
             });
         }
         let (candidate, from) = ways.swap_remove(chosen?);
         // A shape's first summary is a trial. It may take many times longer than was guessed, and be of no use.
-        if self.candidates[candidate].habit.rates.lock().tally_ns.get().is_none() {
+        if self.candidates[candidate].stats.rates.lock().aggregate_ns.get().is_none() {
             self.spare_ns = 0.0;
         }
         Some((task(candidate, from), offers[chosen?].now_ns))
     }
 
     /// With the summary that it would start from.
-    fn offer(&self, candidate: &Candidate, account: Account, blocks: &[Wanted]) -> (Offer, Option<Arc<Summary>>) {
-        let (part, rates) = (&blocks[0].id.part, *candidate.habit.rates.lock());
-        let (columns, extremes) = (self.question.chain.scan().spec().columns.len(), self.question.measures.extremes());
+    fn offer(
+        &self,
+        candidate: &CandidateShape,
+        account: PartAccount,
+        blocks: &[PlannedBlock],
+    ) -> (Offer, Option<Arc<Summary>>) {
+        let (part, rates) = (&blocks[0].id.part, *candidate.stats.rates.lock());
+        let (columns, extremes) = (self.query.chain.scan().spec().columns.len(), self.query.measures.extremes());
         let like_scan = candidate.is_exact.then_some(self.row_ns);
         let mut prices = Prices::new(rates, like_scan, rows_of(blocks), columns, extremes.count());
         if let Some(summary) = account.summaries.first() {
@@ -186,8 +193,8 @@ impl Judge<'_> {
         let (now_ns, from) = corrected.fold((prices.afresh_ns(), None), |a, b| if b.0 < a.0 { b } else { a });
         // How fast its rows die is not known until the second time, and many parts do not live to see that.
         let kept_up_ns = account.changes_seen.map_or(now_ns, |seen| {
-            let share = changes(part).saturating_sub(seen) as f64 / f64::from(part.rows);
-            prices.corrected_ns(blocks.iter().map(|block| share * f64::from(block.id.rows)))
+            let fraction = changes(part).saturating_sub(seen) as f64 / f64::from(part.rows);
+            prices.corrected_ns(blocks.iter().map(|block| fraction * f64::from(block.id.rows)))
         });
         (Offer { now_ns, kept_up_ns: kept_up_ns.min(now_ns), credit_ns: account.credit_ns }, from)
     }
@@ -198,17 +205,19 @@ fn changes(part: &Part) -> u64 {
 }
 
 /// In even runs, so that neighbours stay together and their reads can be joined.
-fn deal(work: Vec<(Work, f64)>, partitions: usize) -> Vec<Share> {
+fn divide(work: Vec<(WorkItem, f64)>, partitions: usize) -> Vec<PartitionWork> {
     let total_ns: f64 = work.iter().map(|(_, cost_ns)| cost_ns).sum();
     let used = ((total_ns / PARTITION_NS) as usize).clamp(1, partitions);
-    let (mut shares, mut before_ns) = (Vec::from_iter((0..partitions).map(|_| Share::default())), 0.0);
+    let (mut work_by_partition, mut before_ns) =
+        (Vec::from_iter((0..partitions).map(|_| PartitionWork::default())), 0.0);
     for (work, cost_ns) in work {
-        let share = &mut shares[(((before_ns + cost_ns / 2.0) / total_ns * used as f64) as usize).min(used - 1)];
+        let assigned =
+            &mut work_by_partition[(((before_ns + cost_ns / 2.0) / total_ns * used as f64) as usize).min(used - 1)];
         before_ns += cost_ns;
         match work {
-            Work::Summarise(task) => share.tasks.push(task),
-            Work::Scan(block) => share.scanned.push(block),
+            WorkItem::Summarise(task) => assigned.tasks.push(task),
+            WorkItem::Scan(block) => assigned.scanned.push(block),
         }
     }
-    shares
+    work_by_partition
 }

@@ -18,15 +18,15 @@ use super::formula::{Formula, Frame};
 use super::term::{Term, array_of, digits_of};
 
 /// An aggregate function that we can compute ourselves.
-pub struct Kernel {
-    operation: Operation,
+pub struct AggregateKernel {
+    operation: AggregateOperation,
     term: Term,
     /// The type of its partial state.
     state: DataType,
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Operation {
+enum AggregateOperation {
     Count,
     Sum,
     Average,
@@ -36,7 +36,7 @@ enum Operation {
     Bits,
 }
 
-impl Kernel {
+impl AggregateKernel {
     pub fn read(function: &AggregateFunctionExpr, arguments: &Formula) -> Option<Self> {
         let [argument] = arguments.expressions() else { return None };
         let (ty, state) = (arguments.type_of(argument)?, function.state_fields().ok()?.first()?.data_type().clone());
@@ -46,15 +46,19 @@ impl Kernel {
         let operation = match function.fun().name() {
             _ if function.is_distinct() => return None,
             "count" if is_there || argument.is::<Column>() => {
-                return Some(Self { operation: Operation::Count, term: Term::Constant(0), state });
+                return Some(Self { operation: AggregateOperation::Count, term: Term::Constant(0), state });
             }
-            "sum" if is_number => Operation::Sum,
-            "avg" if is_number => Operation::Average,
-            "min" if is_ordered => Operation::Min,
-            "max" if is_ordered => Operation::Max,
+            "sum" if is_number => AggregateOperation::Sum,
+            "avg" if is_number => AggregateOperation::Average,
+            "min" if is_ordered => AggregateOperation::Min,
+            "max" if is_ordered => AggregateOperation::Max,
             "bit_or" => {
                 let bit = argument.downcast_ref::<ScalarFunctionExpr>().filter(|it| *it.fun() == **BITMAP_BIT)?;
-                return Some(Self { operation: Operation::Bits, term: Term::read(&bit.args()[0], arguments)?, state });
+                return Some(Self {
+                    operation: AggregateOperation::Bits,
+                    term: Term::read(&bit.args()[0], arguments)?,
+                    state,
+                });
             }
             _ => return None,
         };
@@ -62,7 +66,7 @@ impl Kernel {
     }
 }
 
-impl Operation {
+impl AggregateOperation {
     fn identity(self) -> i64 {
         match self {
             Self::Count | Self::Sum | Self::Average | Self::Bits => 0,
@@ -82,51 +86,51 @@ impl Operation {
 }
 
 /// Where each row of a frame goes.
-pub enum Slots {
+pub enum Buckets {
     All(u32),
     Each(Vec<u32>),
 }
 
-impl Slots {
+impl Buckets {
     pub fn pick(&self, picks: &[u32]) -> Self {
         match self {
-            &Self::All(slot) => Self::All(slot),
-            Self::Each(slots) => Self::Each(picks.iter().map(|&pick| slots[pick as usize]).collect()),
+            &Self::All(bucket) => Self::All(bucket),
+            Self::Each(buckets) => Self::Each(picks.iter().map(|&pick| buckets[pick as usize]).collect()),
         }
     }
 
     pub fn count(&self, rows: usize, counts: &mut [i64]) {
         match self {
-            &Self::All(slot) => counts[slot as usize] += rows as i64,
-            Self::Each(slots) => slots.iter().for_each(|&slot| counts[slot as usize] += 1),
+            &Self::All(bucket) => counts[bucket as usize] += rows as i64,
+            Self::Each(buckets) => buckets.iter().for_each(|&bucket| counts[bucket as usize] += 1),
         }
     }
 }
 
-pub struct Tally {
-    kernel: Arc<Kernel>,
+pub struct ArrayAccumulator {
+    kernel: Arc<AggregateKernel>,
     /// A count has none.
-    cells: Vec<i64>,
+    totals: Vec<i64>,
     /// The rows in each slot that it has taken. Until it leaves one out, they are the table's.
     counts: Option<Vec<i64>>,
     /// What can still be added to any cell.
     room: u64,
 }
 
-impl Tally {
+impl ArrayAccumulator {
     /// `None` if even a new one could not take this block.
-    pub fn new(kernel: &Arc<Kernel>, slots: usize, vectors: &[Arc<Vector>], rows: usize) -> Option<Self> {
-        let mut tally = Self { kernel: kernel.clone(), cells: Vec::new(), counts: None, room: i64::MAX as u64 };
-        tally.need(vectors, rows).filter(|&need| need <= tally.room)?;
-        if kernel.operation != Operation::Count {
-            tally.cells = vec![kernel.operation.identity(); slots];
+    pub fn new(kernel: &Arc<AggregateKernel>, buckets: usize, vectors: &[Arc<Vector>], rows: usize) -> Option<Self> {
+        let mut accumulator = Self { kernel: kernel.clone(), totals: Vec::new(), counts: None, room: i64::MAX as u64 };
+        accumulator.need(vectors, rows).filter(|&need| need <= accumulator.room)?;
+        if kernel.operation != AggregateOperation::Count {
+            accumulator.totals = vec![kernel.operation.identity(); buckets];
         }
-        Some(tally)
+        Some(accumulator)
     }
 
     fn need(&self, vectors: &[Arc<Vector>], rows: usize) -> Option<u64> {
         let (min, max) = self.kernel.term.bounds(vectors)?;
-        let adds = matches!(self.kernel.operation, Operation::Sum | Operation::Average);
+        let adds = matches!(self.kernel.operation, AggregateOperation::Sum | AggregateOperation::Average);
         min.unsigned_abs().max(max.unsigned_abs()).checked_mul(if adds { rows as u64 } else { 0 })
     }
 
@@ -137,49 +141,57 @@ impl Tally {
     }
 
     /// Takes the rows at `picks`, or all. `counts` are the table's, before this frame.
-    pub fn add(&mut self, frame: &Frame, slots: &Slots, picks: Option<&[u32]>, counts: &[i64]) {
+    pub fn add(&mut self, frame: &Frame, buckets: &Buckets, picks: Option<&[u32]>, counts: &[i64]) {
         let mut own = self.counts.take().or_else(|| picks.map(|_| counts.to_vec()));
         match picks {
-            Some(picks) => self.combine(&frame.pick(picks), &slots.pick(picks), own.as_deref_mut()),
-            None => self.combine(frame, slots, own.as_deref_mut()),
+            Some(picks) => self.combine(&frame.pick(picks), &buckets.pick(picks), own.as_deref_mut()),
+            None => self.combine(frame, buckets, own.as_deref_mut()),
         }
         self.counts = own;
     }
 
     /// Whether it has cells, and has left no row out so far.
     pub fn can_count(&self) -> bool {
-        !self.cells.is_empty() && self.counts.is_none()
+        !self.totals.is_empty() && self.counts.is_none()
     }
 
     /// Takes all the rows, and counts them too if asked. That costs less in the same loop than in one of its own.
-    pub fn combine(&mut self, frame: &Frame, slots: &Slots, counts: Option<&mut [i64]>) {
+    pub fn combine(&mut self, frame: &Frame, buckets: &Buckets, counts: Option<&mut [i64]>) {
         match self.kernel.operation {
-            Operation::Count => counts.into_iter().for_each(|counts| slots.count(frame.len(), counts)),
-            Operation::Sum | Operation::Average => self.combine_by(frame, slots, counts, i64::wrapping_add),
-            Operation::Min => self.combine_by(frame, slots, counts, i64::min),
-            Operation::Max => self.combine_by(frame, slots, counts, i64::max),
-            Operation::Bits => self.combine_by(frame, slots, counts, |word, value| word | bit_of(value)),
+            AggregateOperation::Count => counts.into_iter().for_each(|counts| buckets.count(frame.len(), counts)),
+            AggregateOperation::Sum | AggregateOperation::Average => {
+                self.combine_by(frame, buckets, counts, i64::wrapping_add)
+            }
+            AggregateOperation::Min => self.combine_by(frame, buckets, counts, i64::min),
+            AggregateOperation::Max => self.combine_by(frame, buckets, counts, i64::max),
+            AggregateOperation::Bits => self.combine_by(frame, buckets, counts, |word, value| word | bit_of(value)),
         }
     }
 
     #[inline(never)]
-    fn combine_by(&mut self, frame: &Frame, slots: &Slots, counts: Option<&mut [i64]>, by: impl Fn(i64, i64) -> i64) {
-        let (term, cells) = (&self.kernel.term, &mut self.cells[..]);
-        match (slots, counts) {
-            (&Slots::All(slot), counts) => {
-                let mut cell = cells[slot as usize];
-                term.zip(frame, 0..frame.len(), |_, value| cell = by(cell, value));
-                cells[slot as usize] = cell;
-                counts.into_iter().for_each(|counts| slots.count(frame.len(), counts));
+    fn combine_by(
+        &mut self,
+        frame: &Frame,
+        buckets: &Buckets,
+        counts: Option<&mut [i64]>,
+        by: impl Fn(i64, i64) -> i64,
+    ) {
+        let (term, totals) = (&self.kernel.term, &mut self.totals[..]);
+        match (buckets, counts) {
+            (&Buckets::All(bucket), counts) => {
+                let mut total = totals[bucket as usize];
+                term.zip(frame, 0..frame.len(), |_, value| total = by(total, value));
+                totals[bucket as usize] = total;
+                counts.into_iter().for_each(|counts| buckets.count(frame.len(), counts));
             }
-            (Slots::Each(slots), None) => term.zip(frame, slots.iter(), |&slot, value| {
-                cells[slot as usize] = by(cells[slot as usize], value);
+            (Buckets::Each(buckets), None) => term.zip(frame, buckets.iter(), |&bucket, value| {
+                totals[bucket as usize] = by(totals[bucket as usize], value);
             }),
-            (Slots::Each(slots), Some(counts)) => {
-                let counts = &mut counts[..cells.len()];
-                term.zip(frame, slots.iter(), |&slot, value| {
-                    cells[slot as usize] = by(cells[slot as usize], value);
-                    counts[slot as usize] += 1;
+            (Buckets::Each(buckets), Some(counts)) => {
+                let counts = &mut counts[..totals.len()];
+                term.zip(frame, buckets.iter(), |&bucket, value| {
+                    totals[bucket as usize] = by(totals[bucket as usize], value);
+                    counts[bucket as usize] += 1;
                 });
             }
         }
@@ -187,27 +199,27 @@ impl Tally {
 
     /// DataFusion's partial state, for the groups that have `lanes` slots from each of `firsts`.
     pub fn state(&self, firsts: &[u32], lanes: usize, counts: &[i64]) -> Result<Vec<ArrayRef>> {
-        let gather = |cells: &[i64], operation: Operation| -> Vec<i64> {
+        let gather = |totals: &[i64], operation: AggregateOperation| -> Vec<i64> {
             if lanes == 1 {
-                return firsts.iter().map(|&slot| cells[slot as usize]).collect();
+                return firsts.iter().map(|&bucket| totals[bucket as usize]).collect();
             }
-            let lanes = firsts.iter().map(|&first| &cells[first as usize..][..lanes]);
+            let lanes = firsts.iter().map(|&first| &totals[first as usize..][..lanes]);
             lanes.map(|lanes| lanes[1..].iter().fold(lanes[0], |a, &b| operation.combine(a, b))).collect()
         };
-        let Kernel { operation, ref state, .. } = *self.kernel;
-        let counts = || gather(self.counts.as_deref().unwrap_or(counts), Operation::Count);
-        if operation == Operation::Count {
+        let AggregateKernel { operation, ref state, .. } = *self.kernel;
+        let counts = || gather(self.counts.as_deref().unwrap_or(counts), AggregateOperation::Count);
+        if operation == AggregateOperation::Count {
             return Ok(vec![array_of(state, counts(), None)?]);
         }
         let valid = self.counts.is_some().then(|| counts().into_iter().map(|count| count > 0).collect());
-        let mut states = vec![array_of(state, gather(&self.cells, operation), valid)?];
-        if operation == Operation::Average {
+        let mut states = vec![array_of(state, gather(&self.totals, operation), valid)?];
+        if operation == AggregateOperation::Average {
             states.push(Arc::new(UInt64Array::from_iter_values(counts().into_iter().map(i64::unsigned_abs))));
         }
         Ok(states)
     }
 
     pub fn size_bytes(&self) -> usize {
-        size_of_val(&self.cells[..]) + size_of_val(self.counts.as_deref().unwrap_or_default())
+        size_of_val(&self.totals[..]) + size_of_val(self.counts.as_deref().unwrap_or_default())
     }
 }

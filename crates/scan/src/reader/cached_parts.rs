@@ -16,22 +16,22 @@ use super::Part;
 const MAX_IDLE_SWEEPS: u32 = 720;
 
 #[derive(Default)]
-pub(super) struct Residents(Mutex<HashMap<PartId, Resident>>);
+pub(super) struct CachedParts(Mutex<HashMap<PartId, CachedPart>>);
 
-struct Resident {
+struct CachedPart {
     tablet: TabletId,
     /// The first snapshot that it was read at. A fold that began later has taken it, if it is a chunk.
     alive_at: Lsn,
     idle_sweeps: u32,
 }
 
-impl Residents {
+impl CachedParts {
     pub fn touch<'a>(&self, at: Lsn, parts: impl Iterator<Item = &'a Part>) {
-        let mut residents = self.0.lock();
+        let mut cached_parts = self.0.lock();
         for part in parts {
-            let resident =
-                residents.entry(part.id).or_insert(Resident { tablet: part.tablet, alive_at: at, idle_sweeps: 0 });
-            (resident.tablet, resident.idle_sweeps) = (part.tablet, 0);
+            let cached =
+                cached_parts.entry(part.id).or_insert(CachedPart { tablet: part.tablet, alive_at: at, idle_sweeps: 0 });
+            (cached.tablet, cached.idle_sweeps) = (part.tablet, 0);
         }
     }
 
@@ -41,18 +41,18 @@ impl Residents {
 
     /// Forgets and returns the retired parts that nobody has read since the last sweep.
     pub fn sweep(&self, catalog: &Catalog) -> HashSet<PartId> {
-        let mut residents = self.0.lock();
-        let is_gone = |&part: &PartId, resident: &mut Resident| {
-            resident.idle_sweeps = resident.idle_sweeps.saturating_add(1);
-            resident.idle_sweeps > 1 && resident.is_retired(part, catalog)
+        let mut cached_parts = self.0.lock();
+        let is_gone = |&part: &PartId, cached: &mut CachedPart| {
+            cached.idle_sweeps = cached.idle_sweeps.saturating_add(1);
+            cached.idle_sweeps > 1 && cached.is_retired(part, catalog)
         };
-        residents.extract_if(is_gone).map(|(part, _)| part).collect()
+        cached_parts.extract_if(is_gone).map(|(part, _)| part).collect()
     }
 }
 
-impl Resident {
+impl CachedPart {
     fn is_retired(&self, part: PartId, catalog: &Catalog) -> bool {
-        match (part, catalog.tablets.get(&self.tablet).or_else(|| self.heir(part, catalog))) {
+        match (part, catalog.tablets.get(&self.tablet).or_else(|| self.successor(part, catalog))) {
             (PartId::File(file), _) if catalog.jobs.contains_key(&file.job) => false,
             (PartId::File(file), Some(tablet)) => !tablet.files.contains_key(&file),
             (PartId::Chunk(_), Some(tablet)) => {
@@ -63,11 +63,11 @@ impl Resident {
     }
 
     /// The tablet that a split handed it to. For a chunk, any of them will do.
-    fn heir<'a>(&self, part: PartId, catalog: &'a Catalog) -> Option<&'a Arc<Tablet>> {
-        let mut heirs = catalog.tablets.values().filter(|tablet| tablet.parent == Some(self.tablet));
+    fn successor<'a>(&self, part: PartId, catalog: &'a Catalog) -> Option<&'a Arc<Tablet>> {
+        let mut successors = catalog.tablets.values().filter(|tablet| tablet.parent == Some(self.tablet));
         match part {
-            PartId::File(file) => heirs.find(|tablet| tablet.files.contains_key(&file)),
-            PartId::Chunk(_) => heirs.next(),
+            PartId::File(file) => successors.find(|tablet| tablet.files.contains_key(&file)),
+            PartId::Chunk(_) => successors.next(),
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Does one partition's share of an [`Agenda`]: brings its summaries to the query's snapshot, answers from them, and
+//! Does one partition's share of an [`ReusePlan`]: brings its summaries to the query's snapshot, answers from them, and
 //! scans the rest.
 
 use std::sync::Arc;
@@ -16,76 +16,76 @@ use itertools::Itertools;
 use metrics::counter;
 use silt_sql::error::to_datafusion;
 
-use super::Question;
-use super::agenda::{Agenda, Candidate, Task};
-use super::cost::{Laps, is_worth_flattening};
+use super::ReusableAggregate;
+use super::cost::{BlockTimings, is_worth_flattening};
+use super::plan::{CandidateShape, ReusePlan, SummaryTask};
 use super::recipe::{Layer, Recipe, Sign};
 use super::summary::{Difference, Summary};
-use crate::fused::chain::Sifter;
+use crate::fused::chain::BlockFilter;
 use crate::fused::groups::Groups;
-use crate::leaf::{Block, Wanted, rows_of};
+use crate::leaf::{PlannedBlock, ScanBlock, rows_of};
 
 /// How many summaries a partition holds at once, besides the shelf's.
 const SUMMARIES_AT_ONCE: usize = 64;
 /// Groups that take more than this will not fit in a layer, so there is no point in going on.
-const MOST_TALLY_BYTES: usize = 8 << 20;
+const MAX_AGGREGATE_BYTES: usize = 8 << 20;
 
 type Batches = BoxStream<'static, Result<RecordBatch>>;
-type Blocks = BoxStream<'static, silt_core::Result<Block>>;
+type Blocks = BoxStream<'static, silt_core::Result<ScanBlock>>;
 
-pub struct Worker {
-    pub question: Arc<Question>,
-    pub agenda: Arc<Agenda>,
-    pub sifter: Sifter,
+pub struct ReuseWorker {
+    pub query: Arc<ReusableAggregate>,
+    pub plan: Arc<ReusePlan>,
+    pub block_filter: BlockFilter,
     pub schema: SchemaRef,
     pub memory: MemoryReservation,
     pub time: Time,
-    pub counters: Counters,
+    pub counters: ReuseCounters,
 }
 
-impl Worker {
+impl ReuseWorker {
     pub fn run(self: Arc<Self>, partition: usize) -> Batches {
-        let (share, mut batches) = (&self.agenda.shares[partition], Vec::new());
-        for (candidate, tasks) in share.tasks.iter().cloned().into_group_map_by(|task| task.candidate) {
+        let (assigned, mut batches) = (&self.plan.work_by_partition[partition], Vec::new());
+        for (candidate, tasks) in assigned.tasks.iter().cloned().into_group_map_by(|task| task.candidate) {
             for tasks in tasks.chunks(SUMMARIES_AT_ONCE) {
                 batches.push(self.clone().summarise(candidate, tasks.to_vec()).try_flatten_stream().boxed());
             }
         }
-        batches.push(self.clone().scan(share.scanned.clone()));
+        batches.push(self.clone().scan(assigned.scanned.clone()));
         stream::iter(batches).flatten().boxed()
     }
 
     /// As if there were no reuse, but timed.
-    fn scan(self: Arc<Self>, wanted: Vec<Wanted>) -> Batches {
+    fn scan(self: Arc<Self>, wanted: Vec<PlannedBlock>) -> Batches {
         if wanted.is_empty() {
             return stream::empty().boxed();
         }
-        let groups = Groups::new(self.question.grouping.clone(), self.schema.clone(), self.memory.new_empty());
-        let (time, mut blocks) = (self.time.clone(), self.question.chain.scan().read(wanted).map_err(to_datafusion));
-        let (mut laps, mut lap) = (Laps::default(), None);
+        let groups = Groups::new(self.query.grouping.clone(), self.schema.clone(), self.memory.new_empty());
+        let (time, mut blocks) = (self.time.clone(), self.query.chain.scan().read(wanted).map_err(to_datafusion));
+        let (mut timings, mut lap) = (BlockTimings::default(), None);
         // A block has been summed by the time that the next is asked for.
         let timed = stream::poll_fn(move |task| {
-            lap.take().into_iter().for_each(|(start, rows)| laps.push(start, rows));
+            lap.take().into_iter().for_each(|(start, rows)| timings.push(start, rows));
             let Some(block) = ready!(blocks.poll_next_unpin(task)) else {
-                self.agenda.candidates.iter().for_each(|it| laps.teach(&mut it.habit.rates.lock().scan_ns));
+                self.plan.candidates.iter().for_each(|it| timings.update(&mut it.stats.rates.lock().scan_ns));
                 return Poll::Ready(None);
             };
             lap = block.as_ref().ok().map(|block| (Instant::now(), block.id.rows));
-            Poll::Ready(Some(block.map(|block| self.sifter.sift(block))))
+            Poll::Ready(Some(block.map(|block| self.block_filter.apply(block))))
         });
         future::ready(groups.map(|groups| groups.consume(timed.boxed(), time))).try_flatten_stream().boxed()
     }
 
-    async fn summarise(self: Arc<Self>, candidate: usize, tasks: Vec<Task>) -> Result<Batches> {
-        let candidate = &self.agenda.candidates[candidate];
-        let Some(recipe) = Recipe::new(&candidate.shape, &self.question.grouping.asked.keys, &self.sifter) else {
+    async fn summarise(self: Arc<Self>, candidate: usize, tasks: Vec<SummaryTask>) -> Result<Batches> {
+        let candidate = &self.plan.candidates[candidate];
+        let Some(recipe) = Recipe::new(&candidate.shape, &self.query.grouping.asked.keys, &self.block_filter) else {
             return Ok(self.scan(tasks.into_iter().flat_map(|task| task.blocks).collect()));
         };
         let nothing = Summary::default();
-        let difference = |task: &Task| task.from.as_deref().unwrap_or(&nothing).difference(&task.blocks);
+        let difference = |task: &SummaryTask| task.from.as_deref().unwrap_or(&nothing).difference(&task.blocks);
         let differences = tasks.iter().map(difference).collect_vec();
         let changed = differences.iter().flat_map(|it| it.added.iter().chain(&it.taken_back));
-        let mut blocks = self.question.chain.scan().read(changed.cloned().collect());
+        let mut blocks = self.query.chain.scan().read(changed.cloned().collect());
 
         let (mut current, mut failed) = (Vec::new(), Vec::new());
         for (task, difference) in tasks.iter().zip(&differences) {
@@ -111,25 +111,25 @@ impl Worker {
     /// The summary of just the task's rows, if one can be had. It takes the blocks of the difference from `blocks`.
     async fn update(
         &self,
-        Candidate { habit, .. }: &Candidate,
+        CandidateShape { stats, .. }: &CandidateShape,
         recipe: &Recipe,
-        task: &Task,
+        task: &SummaryTask,
         difference: &Difference,
         blocks: &mut Blocks,
     ) -> Result<Option<Arc<Summary>>> {
         if difference.added.is_empty() && difference.taken_back.is_empty() {
             return Ok(task.from.clone());
         }
-        let (mut laps, id, rows) = (Laps::default(), &task.blocks[0].id, rows_of(&task.blocks));
-        let added = self.tally(recipe, blocks, difference.added.len(), &mut laps).await?;
-        let taken_back = self.tally(recipe, blocks, difference.taken_back.len(), &mut laps).await?;
+        let (mut timings, id, rows) = (BlockTimings::default(), &task.blocks[0].id, rows_of(&task.blocks));
+        let added = self.aggregate(recipe, blocks, difference.added.len(), &mut timings).await?;
+        let taken_back = self.aggregate(recipe, blocks, difference.taken_back.len(), &mut timings).await?;
         let groups = added.as_ref().map_or(rows as usize, |added| added.as_ref().map_or(0, RecordBatch::num_rows));
 
         let timer = self.time.timer();
         let layers = || -> Result<Vec<Layer>> {
             let mut layers = task.from.as_ref().map_or(Vec::new(), |from| from.layers.clone());
-            for (tallied, sign) in [(added?, Sign::Added), (taken_back?, Sign::TakenBack)] {
-                layers.extend(tallied.map(|tallied| recipe.layer(&tallied, sign)).transpose()?);
+            for (aggregated, sign) in [(added?, Sign::Added), (taken_back?, Sign::TakenBack)] {
+                layers.extend(aggregated.map(|aggregated| recipe.layer(&aggregated, sign)).transpose()?);
             }
             if is_worth_flattening(&layers.iter().map(Layer::groups).collect_vec())
                 || recipe.has_extremes() && layers.len() > 1
@@ -142,11 +142,11 @@ impl Worker {
         timer.done();
 
         if task.from.is_none() {
-            let mut rates = habit.rates.lock();
-            laps.teach(&mut rates.tally_ns);
+            let mut rates = stats.rates.lock();
+            timings.update(&mut rates.aggregate_ns);
             rates.groups.observe(groups as f64, rows);
         }
-        self.question.shelf.amend(habit, id.part.id, |account| match &summary {
+        self.query.cache.amend(stats, id.part.id, |account| match &summary {
             Some(summary) => account.keep(summary.clone()),
             None => account.summaries.clear(),
         });
@@ -154,23 +154,23 @@ impl Worker {
     }
 
     /// The groups of the next `count` blocks, if they have any. Only a failure to read them is the outer error.
-    async fn tally(
+    async fn aggregate(
         &self,
         recipe: &Recipe,
         blocks: &mut Blocks,
         count: usize,
-        laps: &mut Laps,
+        timings: &mut BlockTimings,
     ) -> Result<Result<Option<RecordBatch>>> {
         if count == 0 {
             return Ok(Ok(None));
         }
-        let (mut groups, mut blocks) = (recipe.tally.start(&self.memory), blocks.take(count));
+        let (mut groups, mut blocks) = (recipe.aggregate.start(&self.memory), blocks.take(count));
         while let Some(block) = blocks.try_next().await.map_err(to_datafusion)? {
             let (_timer, start, rows) = (self.time.timer(), Instant::now(), block.id.rows);
             groups = groups.and_then(|mut groups| {
-                recipe.tally.add(&mut groups, block)?;
-                laps.push(start, rows);
-                if groups.is_full() || groups.size_bytes() > MOST_TALLY_BYTES {
+                recipe.aggregate.add(&mut groups, block)?;
+                timings.push(start, rows);
+                if groups.is_full() || groups.size_bytes() > MAX_AGGREGATE_BYTES {
                     exec_err!("too many groups")
                 } else {
                     Ok(groups)
@@ -184,7 +184,7 @@ impl Worker {
 
 /// What `EXPLAIN ANALYZE` says of reuse on one node.
 #[derive(Clone)]
-pub struct Counters {
+pub struct ReuseCounters {
     made: Count,
     reused: Count,
     given_up: Count,
@@ -193,7 +193,7 @@ pub struct Counters {
     rows_corrected: Count,
 }
 
-impl Counters {
+impl ReuseCounters {
     pub fn register(metrics: &ExecutionPlanMetricsSet) -> Self {
         let counter = |name: &'static str| MetricBuilder::new(metrics).global_counter(name);
         Self {
@@ -205,12 +205,12 @@ impl Counters {
         }
     }
 
-    fn count(&self, task: &Task, difference: &Difference) {
+    fn count(&self, task: &SummaryTask, difference: &Difference) {
         let add = |count: &Count, name: &'static str, amount: usize| {
             count.add(amount);
             counter!(name).increment(amount as u64);
         };
-        let live_rows = |blocks: &[Wanted]| blocks.iter().map(|block| block.live_rows as usize).sum::<usize>();
+        let live_rows = |blocks: &[PlannedBlock]| blocks.iter().map(|block| block.live_rows as usize).sum::<usize>();
         if task.from.is_none() {
             return add(&self.made, "silt_reuse_summaries_made_total", 1);
         }

@@ -18,21 +18,21 @@ use silt_part::vector::{Code, Values};
 use silt_part::{Vector, arrow_type, with_codes};
 
 use super::Expr;
-use super::formula::{Formula, Input, integers, truths};
-use super::mask::Mask;
+use super::formula::{Formula, StoredColumn, integers, truths};
+use super::mask::SelectionMask;
 use super::term::integer_of;
 
 /// Up to this many codes are compared with, which is done many rows at a time. More are looked up, a row at a time.
-const MOST_COMPARISONS: usize = 4;
+const MAX_COMPARISONS: usize = 4;
 
-pub struct Sieve {
-    column: Input,
+pub struct CodeFilter {
+    column: StoredColumn,
     range: Option<RangeInclusive<i128>>,
 }
 
-impl Sieve {
+impl CodeFilter {
     pub fn read(conjunct: &Expr, predicate: &Formula) -> Option<Self> {
-        let [column @ Input { table: 0, .. }] = predicate.inputs[..] else { return None };
+        let [column @ StoredColumn { table: 0, .. }] = predicate.inputs[..] else { return None };
         Some(Self { column, range: range_of(conjunct, column) })
     }
 
@@ -43,10 +43,10 @@ impl Sieve {
     }
 
     /// Says whether it could. If not, the mask is as it was.
-    pub fn sift(&self, predicate: &Formula, vectors: &[Arc<Vector>], mask: &mut Mask) -> bool {
+    pub fn apply(&self, predicate: &Formula, vectors: &[Arc<Vector>], mask: &mut SelectionMask) -> bool {
         let vector = &vectors[self.column.vector];
         let (Some(range), Values::Ints { .. }) = (&self.range, vector.values()) else {
-            return self.sift_by_values(predicate, vector, mask).is_some();
+            return self.apply_by_values(predicate, vector, mask).is_some();
         };
         keep_within(vector, range, mask);
         if let Some(valid) = vector.nulls() {
@@ -55,7 +55,7 @@ impl Sieve {
         true
     }
 
-    fn sift_by_values(&self, predicate: &Formula, vector: &Vector, mask: &mut Mask) -> Option<()> {
+    fn apply_by_values(&self, predicate: &Formula, vector: &Vector, mask: &mut SelectionMask) -> Option<()> {
         let (codes, values) = match vector.values() {
             Values::Dictionary { words, codes } if words.len() * 4 <= mask.count() => {
                 (codes, words.iter().map(Datum::Bytes).collect_vec())
@@ -78,10 +78,10 @@ impl Sieve {
         }
         let passing = passes.iter().filter(|&&passes| passes).count();
         let rare = passing * 2 <= passes.len();
-        match passes.iter().positions(|&passes| passes == rare).take(MOST_COMPARISONS + 1).collect_vec()[..] {
+        match passes.iter().positions(|&passes| passes == rare).take(MAX_COMPARISONS + 1).collect_vec()[..] {
             [] if rare => mask.keep_rows(0..0),
             [] => {}
-            ref few if few.len() <= MOST_COMPARISONS => with_codes!(codes, codes => mask.keep(codes, among(few, rare))),
+            ref few if few.len() <= MAX_COMPARISONS => with_codes!(codes, codes => mask.keep(codes, among(few, rare))),
             _ => with_codes!(codes, codes => mask.keep_each(codes, |code| passes[code.wide() as usize])),
         }
         if let Some((before, valid)) = before {
@@ -92,7 +92,7 @@ impl Sieve {
 }
 
 /// For a vector of integers. A null row stays or goes by whatever code it has.
-pub fn keep_within(vector: &Vector, range: &RangeInclusive<i128>, mask: &mut Mask) {
+pub fn keep_within(vector: &Vector, range: &RangeInclusive<i128>, mask: &mut SelectionMask) {
     let (min, max, offsets) = integers(vector);
     let (min, max) = (i128::from(min), i128::from(max));
     let (low, high) = ((*range.start()).max(min) - min, (*range.end()).min(max) - min);
@@ -116,12 +116,12 @@ fn between<C: Code>(low: u64, high: u64) -> impl Fn(C) -> bool {
 }
 
 fn among<C: Code>(few: &[usize], wanted: bool) -> impl Fn(C) -> bool {
-    let few: [C; MOST_COMPARISONS] = std::array::from_fn(|index| C::narrow(few[index % few.len()] as u64));
+    let few: [C; MAX_COMPARISONS] = std::array::from_fn(|index| C::narrow(few[index % few.len()] as u64));
     move |code| few.iter().fold(false, |found, &one| found | (code == one)) == wanted
 }
 
 /// The values that pass, if the conjunct compares the column with a constant of its own type.
-fn range_of(conjunct: &Expr, column: Input) -> Option<RangeInclusive<i128>> {
+fn range_of(conjunct: &Expr, column: StoredColumn) -> Option<RangeInclusive<i128>> {
     let comparison = conjunct.downcast_ref::<BinaryExpr>().filter(|binary| binary.left().is::<Column>())?;
     let constant = comparison.right().downcast_ref::<Literal>()?.value();
     let value = integer_of(constant).filter(|_| constant.data_type() == arrow_type(column.ty))?;

@@ -9,36 +9,36 @@ use std::collections::VecDeque;
 use parking_lot::Mutex;
 use silt_core::PartId;
 
-use super::entry::Key;
+use super::entry::CacheKey;
 
 /// Of the cache's memory.
-const SHARE: u64 = 16;
+const CACHE_FRACTION: u64 = 16;
 const BLOCKS_REMEMBERED: usize = 1 << 14;
 
 type BlockName = (PartId, u32);
 
-pub(super) struct Glances {
-    most_bytes: u64,
-    state: Mutex<State>,
+pub(super) struct Probation {
+    max_bytes: u64,
+    state: Mutex<ProbationState>,
 }
 
-struct State {
+struct ProbationState {
     /// Whether each was looked into again. That is remembered for longer than the block stays.
     seen_again: quick_cache::unsync::Cache<BlockName, bool>,
     /// Oldest first, each with its size.
-    on_trial: VecDeque<(BlockName, Vec<Key>, u64)>,
+    on_probation: VecDeque<(BlockName, Vec<CacheKey>, u64)>,
     size_bytes: u64,
 }
 
-impl Glances {
+impl Probation {
     pub fn new(cache_memory_bytes: u64) -> Self {
         let seen_again = quick_cache::unsync::Cache::new(BLOCKS_REMEMBERED);
-        let state = Mutex::new(State { seen_again, on_trial: VecDeque::new(), size_bytes: 0 });
-        Self { most_bytes: cache_memory_bytes / SHARE, state }
+        let state = Mutex::new(ProbationState { seen_again, on_probation: VecDeque::new(), size_bytes: 0 });
+        Self { max_bytes: cache_memory_bytes / CACHE_FRACTION, state }
     }
 
     /// A look-up has read these vectors of one block. Returns those that should now leave the cache.
-    pub fn note(&self, block: BlockName, vectors: Vec<Key>, size_bytes: u64) -> Vec<Key> {
+    pub fn note(&self, block: BlockName, vectors: Vec<CacheKey>, size_bytes: u64) -> Vec<CacheKey> {
         let state = &mut *self.state.lock();
         let is_again = state.seen_again.contains_key(&block);
         state.seen_again.insert(block, is_again);
@@ -46,8 +46,8 @@ impl Glances {
         if is_again || vectors.is_empty() {
             return leaving;
         }
-        while state.size_bytes + size_bytes > self.most_bytes
-            && let Some((oldest, vectors, size_bytes)) = state.on_trial.pop_front()
+        while state.size_bytes + size_bytes > self.max_bytes
+            && let Some((oldest, vectors, size_bytes)) = state.on_probation.pop_front()
         {
             state.size_bytes -= size_bytes;
             if state.seen_again.peek(&oldest) != Some(&true) {
@@ -55,7 +55,7 @@ impl Glances {
             }
         }
         state.size_bytes += size_bytes;
-        state.on_trial.push_back((block, vectors, size_bytes));
+        state.on_probation.push_back((block, vectors, size_bytes));
         leaving
     }
 }
@@ -66,14 +66,19 @@ mod tests {
 
     use super::*;
     use crate::reader::Part;
-    use crate::reader::entry::Item;
+    use crate::reader::entry::CacheItem;
 
     #[test]
     fn a_block_leaves_unless_it_is_looked_into_again() {
-        let (glances, part) = (Glances::new(2 * SHARE), Part::made_up(1, 1).id);
+        let (probation, part) = (Probation::new(2 * CACHE_FRACTION), Part::made_up(1, 1).id);
         let look_into = |block: u32| {
-            let key = Key { epoch: Epoch(1), part, item: Item::Vector { block, column: ColumnId(1) }, length: block };
-            Vec::from_iter(glances.note((part, block), vec![key], 1).iter().map(|key| key.length))
+            let key = CacheKey {
+                epoch: Epoch(1),
+                part,
+                item: CacheItem::Vector { block, column: ColumnId(1) },
+                length: block,
+            };
+            Vec::from_iter(probation.note((part, block), vec![key], 1).iter().map(|key| key.length))
         };
         let left = [1, 2, 2, 3, 4, 1, 5, 6, 7].map(look_into);
         assert_eq!(left, [&[][..], &[], &[], &[1], &[], &[], &[3], &[4], &[5]]);

@@ -21,36 +21,36 @@ use silt_core::{Class, Datum};
 use silt_part::vector::Values;
 use silt_sql::error::to_datafusion;
 
-use super::chain::{Chain, Running, Sifted};
-use super::formula::{Frame, Input, retain};
-use super::sieve::keep_within;
+use super::chain::{Chain, FilteredBlock, RunningChain};
+use super::filter::keep_within;
+use super::formula::{Frame, StoredColumn, retain};
 use super::term::Term;
-use crate::leaf::{ScanSpec, Wanted};
+use crate::leaf::{PlannedBlock, ScanSpec};
 
 /// Past this, choosing the best anew for each block costs more than it saves.
-const MOST_ROWS: usize = 4096;
+const MAX_ROWS: usize = 4096;
 /// How many blocks are asked for before the bar is looked at again. A cold scan waits for the store in each round.
 const ROUNDS: [usize; 3] = [2, 32, usize::MAX];
 
 #[derive(Clone)]
-pub struct Best {
-    key: Input,
+pub struct TopK {
+    key: StoredColumn,
     descends: bool,
     limit: usize,
     /// The highest so far, at most `limit` of them. A score rises as its value gets better.
     scores: Vec<i64>,
     /// The lowest of them, once there are `limit`, in whichever partition that is highest.
-    bar: Arc<AtomicI64>,
+    threshold: Arc<AtomicI64>,
 }
 
-impl Best {
+impl TopK {
     pub fn read(sort: &SortExec, chain: &Chain) -> Option<Self> {
-        let (first, limit) = (sort.expr().first(), sort.fetch().filter(|limit| (1..=MOST_ROWS).contains(limit))?);
+        let (first, limit) = (sort.expr().first(), sort.fetch().filter(|limit| (1..=MAX_ROWS).contains(limit))?);
         let key = chain.resolve(&first.expr).filter(|key| key.is::<Column>())?;
         let key = chain.formula(&[key])?.inputs[0];
         let is_fit = key.table == 0 && matches!(key.ty.class(), Class::Int | Class::Decimal);
-        let (descends, bar) = (first.options.descending, Arc::new(i64::MIN.into()));
-        is_fit.then(|| Self { key, descends, limit, scores: Vec::new(), bar })
+        let (descends, threshold) = (first.options.descending, Arc::new(i64::MIN.into()));
+        is_fit.then(|| Self { key, descends, limit, scores: Vec::new(), threshold })
     }
 
     /// It is its own inverse.
@@ -59,25 +59,28 @@ impl Best {
     }
 
     /// One partition's rows that are in the running when they come.
-    pub fn frames(mut self, running: &Running, partition: usize) -> impl Stream<Item = Result<Frame>> + use<> {
+    pub fn frames(mut self, running: &RunningChain, partition: usize) -> impl Stream<Item = Result<Frame>> + use<> {
         let chain = running.chain().clone();
-        let started = try_join(chain.scan().survey().map_err(to_datafusion), running.sifter());
-        let frames = started.map_ok(move |(dealt, sifter)| {
-            let hope = |block: &Wanted| (self.hope(block, chain.scan().spec()).unwrap_or(i64::MAX), block.clone());
-            let mut hopes = dealt[partition].iter().map(hope).sorted_by_key(|(hope, _)| Reverse(*hope));
-            let bar = self.bar.clone();
+        let started = try_join(chain.scan().plan_blocks().map_err(to_datafusion), running.block_filter());
+        let frames = started.map_ok(move |(by_partition, block_filter)| {
+            let best_score =
+                |block: &PlannedBlock| (self.best_score(block, chain.scan().spec()).unwrap_or(i64::MAX), block.clone());
+            let mut best_scores =
+                by_partition[partition].iter().map(best_score).sorted_by_key(|(best_score, _)| Reverse(*best_score));
+            let threshold = self.threshold.clone();
             let blocks = stream::iter(ROUNDS).flat_map(move |blocks| {
-                let hopeful = hopes.by_ref().take(blocks).filter(|(hope, _)| *hope >= bar.load(Relaxed));
-                chain.scan().read(hopeful.map(|(_, block)| block).collect()).map_err(to_datafusion)
+                let candidates =
+                    best_scores.by_ref().take(blocks).filter(|(best_score, _)| *best_score >= threshold.load(Relaxed));
+                chain.scan().read(candidates.map(|(_, block)| block).collect()).map_err(to_datafusion)
             });
-            blocks.try_filter_map(move |block| ready(self.narrow(sifter.sift(block))))
+            blocks.try_filter_map(move |block| ready(self.narrow(block_filter.apply(block))))
         });
         frames.try_flatten_stream()
     }
 
     /// The highest score that a block's bounds allow. A chunk has none, and nulls are always let through.
-    fn hope(&self, block: &Wanted, spec: &ScanSpec) -> Option<i64> {
-        let span = block.span(spec.columns[self.key.vector].id, spec).filter(|span| !span.has_nulls)?;
+    fn best_score(&self, block: &PlannedBlock, spec: &ScanSpec) -> Option<i64> {
+        let span = block.zone_map(spec.columns[self.key.vector].id, spec).filter(|span| !span.has_nulls)?;
         match if self.descends { span.max } else { span.min } {
             Datum::Int(int) => Some(self.score(int)),
             Datum::Decimal(decimal) => Some(self.score(decimal.try_into().ok()?)),
@@ -85,13 +88,13 @@ impl Best {
         }
     }
 
-    fn narrow(&mut self, mut block: Sifted) -> Result<Option<Frame>> {
+    fn narrow(&mut self, mut block: FilteredBlock) -> Result<Option<Frame>> {
         let keys = block.vectors[self.key.vector].clone();
-        let mut bar = self.bar.load(Relaxed);
+        let mut threshold = self.threshold.load(Relaxed);
         if !matches!(keys.values(), Values::Ints { .. }) {
             return block.next_frame(usize::MAX, &mut Vec::new());
         } else if keys.nulls().is_none() {
-            let ends = [bar, i64::MAX].map(|score| i128::from(self.score(score)));
+            let ends = [threshold, i64::MAX].map(|score| i128::from(self.score(score)));
             keep_within(&keys, &(ends[0].min(ends[1])..=ends[0].max(ends[1])), &mut block.mask);
         }
         let Some(frame) = block.next_frame(usize::MAX, &mut Vec::new())? else { return Ok(None) };
@@ -99,11 +102,11 @@ impl Best {
         let is_null = |place: usize| keys.is_null(frame.rows[0][place] as usize);
         self.scores.extend((0..).zip(&scores).filter(|&(place, _)| !is_null(place)).map(|(_, score)| score));
         if self.scores.len() >= self.limit {
-            bar = bar.max(*self.scores.select_nth_unstable_by(self.limit - 1, |a, b| b.cmp(a)).1);
-            self.bar.fetch_max(bar, Relaxed);
+            threshold = threshold.max(*self.scores.select_nth_unstable_by(self.limit - 1, |a, b| b.cmp(a)).1);
+            self.threshold.fetch_max(threshold, Relaxed);
             self.scores.truncate(self.limit);
         }
-        let picks = retain((0..frame.len() as u32).collect(), |place| scores[place] >= bar || is_null(place));
+        let picks = retain((0..frame.len() as u32).collect(), |place| scores[place] >= threshold || is_null(place));
         Ok((!picks.is_empty()).then(|| frame.pick(&picks)))
     }
 }

@@ -25,15 +25,15 @@ use silt_sql::functions::bitmaps::{BITMAP_WORD, WORD_BITS};
 use silt_sql::types::TimeZone;
 
 use super::Expr;
-use super::formula::{Frame, Input, code_at, integers};
+use super::formula::{Frame, StoredColumn, code_at, integers};
 use super::term::array_of;
 
 const MICROS_A_DAY: i64 = 86_400_000_000;
 
 /// A column that the keys use.
 #[derive(Clone, Copy)]
-pub struct Source {
-    pub column: Input,
+pub struct KeyColumn {
+    pub column: StoredColumn,
     /// The keys cannot tell apart two values that lie between the same multiples of this.
     pub step: i64,
 }
@@ -68,7 +68,7 @@ pub fn step_of(key: &Expr, ty: ColumnType) -> Option<i64> {
     }
 }
 
-impl Source {
+impl KeyColumn {
     /// The first and last multiples of the step that the vector's values fall in.
     fn span(&self, vector: &Vector) -> Option<(i64, i64)> {
         let Values::Ints { min, max, .. } = *vector.values() else { return None };
@@ -78,18 +78,18 @@ impl Source {
     }
 }
 
-pub struct Digit {
-    source: Source,
+pub struct GroupKey {
+    source: KeyColumn,
     /// How many values it can take, null among them.
     pub radix: u32,
-    meaning: Meaning,
+    encoding: KeyEncoding,
 }
 
-enum Meaning {
+enum KeyEncoding {
     /// One is this many steps.
     Ints { first: i64 },
     Words {
-        digits: HashMap<Box<[u8]>, u32>,
+        ordinals: HashMap<Box<[u8]>, u32>,
         /// The vector that was last admitted, and the digit of each of its codes.
         latest: Option<(Arc<Vector>, Vec<u32>)>,
         /// Each digit's word, once they are asked for.
@@ -97,9 +97,9 @@ enum Meaning {
     },
 }
 
-impl Digit {
+impl GroupKey {
     /// One for this vector, with some room to spare, since the next will be a little different.
-    pub fn new(source: Source, vector: &Vector) -> Option<Self> {
+    pub fn new(source: KeyColumn, vector: &Vector) -> Option<Self> {
         match vector.values() {
             Values::Dictionary { words, .. } => Self::of_words(source, words.len() + words.len() / 8 + 1),
             _ => source.span(vector).and_then(|(low, high)| Self::of_ints(source, low, high, 64)),
@@ -109,49 +109,49 @@ impl Digit {
     /// One that has room for all that this one has, and for the vector. Growing by half keeps that rare.
     pub fn grown(&self, vector: &Vector) -> Option<Self> {
         let room = self.radix as usize - 1;
-        match (&self.meaning, vector.values()) {
-            (Meaning::Words { digits, .. }, Values::Dictionary { words, .. }) => {
-                let unknown = words.iter().filter(|word| !digits.contains_key(*word)).count();
-                let is_enough = digits.len() + unknown <= room;
-                Self::of_words(self.source, if is_enough { room } else { (digits.len() + unknown) * 3 / 2 })
+        match (&self.encoding, vector.values()) {
+            (KeyEncoding::Words { ordinals, .. }, Values::Dictionary { words, .. }) => {
+                let unknown = words.iter().filter(|word| !ordinals.contains_key(*word)).count();
+                let is_enough = ordinals.len() + unknown <= room;
+                Self::of_words(self.source, if is_enough { room } else { (ordinals.len() + unknown) * 3 / 2 })
             }
-            (&Meaning::Ints { first }, _) => {
+            (&KeyEncoding::Ints { first }, _) => {
                 let ((low, high), last) = (self.source.span(vector)?, first + (room as i64 - 1));
-                let share = if first <= low && high <= last { u64::MAX } else { 4 };
-                Self::of_ints(self.source, low.min(first), high.max(last), share)
+                let slack_divisor = if first <= low && high <= last { u64::MAX } else { 4 };
+                Self::of_ints(self.source, low.min(first), high.max(last), slack_divisor)
             }
             _ => None,
         }
     }
 
-    fn of_words(source: Source, room: usize) -> Option<Self> {
-        let meaning = Meaning::Words { digits: HashMap::new(), latest: None, words: OnceLock::new() };
-        Some(Self { source, radix: u32::try_from(room + 1).ok()?, meaning })
+    fn of_words(source: KeyColumn, room: usize) -> Option<Self> {
+        let encoding = KeyEncoding::Words { ordinals: HashMap::new(), latest: None, words: OnceLock::new() };
+        Some(Self { source, radix: u32::try_from(room + 1).ok()?, encoding })
     }
 
-    /// It has one `share` of the range to spare, at each end.
-    fn of_ints(source: Source, low: i64, high: i64, share: u64) -> Option<Self> {
-        let spare = high.abs_diff(low).saturating_add(2) / share;
+    /// It has one `slack_divisor` of the range to spare, at each end.
+    fn of_ints(source: KeyColumn, low: i64, high: i64, slack_divisor: u64) -> Option<Self> {
+        let spare = high.abs_diff(low).saturating_add(2) / slack_divisor;
         let (first, last) = (low.saturating_sub_unsigned(spare), high.saturating_add_unsigned(spare));
         let radix = u32::try_from(last.abs_diff(first)).ok()?.checked_add(2)?;
-        Some(Self { source, radix, meaning: Meaning::Ints { first } })
+        Some(Self { source, radix, encoding: KeyEncoding::Ints { first } })
     }
 
     /// Gets ready for this block, if every value in it has a digit or can be given one.
     pub fn admit(&mut self, vectors: &[Arc<Vector>]) -> bool {
         let (vector, room) = (&vectors[self.source.column.vector], self.radix - 1);
-        match (&mut self.meaning, vector.values()) {
-            (Meaning::Words { latest: Some((latest, _)), .. }, _) if Arc::ptr_eq(latest, vector) => true,
-            (Meaning::Words { digits, latest, .. }, Values::Dictionary { words, .. }) => {
-                let digit = |word: &[u8]| match (digits.get(word), digits.len() as u32) {
-                    (Some(&digit), _) => Some(digit),
-                    (None, known) if known < room => Some(*digits.entry(word.into()).or_insert(known + 1)),
+        match (&mut self.encoding, vector.values()) {
+            (KeyEncoding::Words { latest: Some((latest, _)), .. }, _) if Arc::ptr_eq(latest, vector) => true,
+            (KeyEncoding::Words { ordinals, latest, .. }, Values::Dictionary { words, .. }) => {
+                let ordinal = |word: &[u8]| match (ordinals.get(word), ordinals.len() as u32) {
+                    (Some(&ordinal), _) => Some(ordinal),
+                    (None, known) if known < room => Some(*ordinals.entry(word.into()).or_insert(known + 1)),
                     (None, _) => None,
                 };
-                *latest = words.iter().map(digit).collect::<Option<_>>().map(|recoded| (vector.clone(), recoded));
+                *latest = words.iter().map(ordinal).collect::<Option<_>>().map(|recoded| (vector.clone(), recoded));
                 latest.is_some()
             }
-            (&mut Meaning::Ints { first }, _) => {
+            (&mut KeyEncoding::Ints { first }, _) => {
                 self.source.span(vector).is_some_and(|(low, high)| first <= low && high.abs_diff(first) < room.into())
             }
             _ => false,
@@ -161,10 +161,10 @@ impl Digit {
     /// Its value, if that is sure to be the same in all the frame's rows.
     pub fn constant(&self, frame: &Frame) -> Option<u32> {
         let (vector, rows) = frame.column(self.source.column);
-        match &self.meaning {
+        match &self.encoding {
             _ if vector.nulls().is_some() => None,
-            Meaning::Words { latest, .. } => latest.as_ref().filter(|it| it.1.len() == 1).map(|it| it.1[0]),
-            &Meaning::Ints { first } => {
+            KeyEncoding::Words { latest, .. } => latest.as_ref().filter(|it| it.1.len() == 1).map(|it| it.1[0]),
+            &KeyEncoding::Ints { first } => {
                 let (mut low, mut high, offsets) = integers(vector);
                 if self.is_in_order(vector) {
                     [low, high] =
@@ -181,26 +181,26 @@ impl Digit {
         self.source.column.table == 0 && vector.is_sorted()
     }
 
-    /// Adds its value in each row, times `place`, to that row's slot. The frame's block must have been admitted.
-    pub fn add_to(&self, slots: &mut [u32], place: u32, frame: &Frame) {
+    /// Adds its value in each row, times `stride`, to that row's slot. The frame's block must have been admitted.
+    pub fn add_to(&self, buckets: &mut [u32], stride: u32, frame: &Frame) {
         let (vector, rows) = frame.column(self.source.column);
-        match (&self.meaning, vector.values()) {
-            (Meaning::Words { latest: Some((_, recoded)), .. }, Values::Dictionary { codes, .. }) => {
-                with_codes!(codes, codes => add(slots, place, vector, rows, |row| recoded[code_at(codes, row) as usize]));
+        match (&self.encoding, vector.values()) {
+            (KeyEncoding::Words { latest: Some((_, recoded)), .. }, Values::Dictionary { codes, .. }) => {
+                with_codes!(codes, codes => add(buckets, stride, vector, rows, |row| recoded[code_at(codes, row) as usize]));
             }
-            (&Meaning::Ints { first }, &Values::Ints { min, max, ref offsets }) => {
+            (&KeyEncoding::Ints { first }, &Values::Ints { min, max, ref offsets }) => {
                 let lowest = min.div_euclid(self.source.step).abs_diff(first) as u32 + 1;
                 let (step, start) = (self.source.step as u64, min.rem_euclid(self.source.step) as u64);
-                let has_runs = max.abs_diff(min) / step < rows.len() as u64 / 32 && vector.nulls().is_none();
+                let has_long_stretches = max.abs_diff(min) / step < rows.len() as u64 / 32 && vector.nulls().is_none();
                 with_codes!(offsets, offsets => {
                     let divided = |row: u32| lowest + ((start + offsets[row as usize].wide()) / step) as u32;
-                    if has_runs && self.is_in_order(vector) {
-                        add_runs(slots, place, rows, divided);
+                    if has_long_stretches && self.is_in_order(vector) {
+                        add_stretches(buckets, stride, rows, divided);
                     } else if step.is_power_of_two() {
                         let shift = step.trailing_zeros();
-                        add(slots, place, vector, rows, |row| lowest + ((start + code_at(offsets, row)) >> shift) as u32);
+                        add(buckets, stride, vector, rows, |row| lowest + ((start + code_at(offsets, row)) >> shift) as u32);
                     } else {
-                        add(slots, place, vector, rows, divided);
+                        add(buckets, stride, vector, rows, divided);
                     }
                 });
             }
@@ -209,25 +209,26 @@ impl Digit {
     }
 
     /// For each of these digits, a value of the column that has it. No block may be admitted after this.
-    pub fn values(&self, digits: Vec<u32>) -> Result<ArrayRef> {
-        let Source { column, step } = self.source;
-        match &self.meaning {
-            Meaning::Ints { first } => {
-                let values = digits.iter().map(|&digit| first.wrapping_add(i64::from(digit) - 1).wrapping_mul(step));
-                let valid = digits.contains(&0).then(|| digits.iter().map(|&digit| digit > 0).collect());
+    pub fn values(&self, ordinals: Vec<u32>) -> Result<ArrayRef> {
+        let KeyColumn { column, step } = self.source;
+        match &self.encoding {
+            KeyEncoding::Ints { first } => {
+                let values =
+                    ordinals.iter().map(|&ordinal| first.wrapping_add(i64::from(ordinal) - 1).wrapping_mul(step));
+                let valid = ordinals.contains(&0).then(|| ordinals.iter().map(|&ordinal| ordinal > 0).collect());
                 array_of(&arrow_type(column.ty), values.collect(), valid)
             }
-            Meaning::Words { digits: known, words, .. } => {
+            KeyEncoding::Words { ordinals: known, words, .. } => {
                 let words = words.get_or_init(|| {
                     let mut words = vec![Datum::Null; known.len() + 1];
                     // A null row's word may be empty, which no UUID is.
                     let known = known.iter().filter(|(word, _)| column.ty != ColumnType::Uuid || !word.is_empty());
-                    known.for_each(|(word, &digit)| words[digit as usize] = Datum::Bytes(word));
+                    known.for_each(|(word, &ordinal)| words[ordinal as usize] = Datum::Bytes(word));
                     Vector::arrow_of(column.ty, words.into_iter())
                 });
                 Ok(take(
                     words.as_ref().map_err(|error| to_datafusion(error.clone()))?,
-                    &UInt32Array::from(digits),
+                    &UInt32Array::from(ordinals),
                     None,
                 )?)
             }
@@ -235,31 +236,31 @@ impl Digit {
     }
 
     pub fn size_bytes(&self) -> usize {
-        let Meaning::Words { digits, latest: Some((vector, _)), .. } = &self.meaning else { return 0 };
+        let KeyEncoding::Words { ordinals, latest: Some((vector, _)), .. } = &self.encoding else { return 0 };
         // Its words are taken to be as long as the latest.
         let Values::Dictionary { words, .. } = vector.values() else { return 0 };
-        digits.allocation_size() + words.size_bytes() / words.len() * digits.len()
+        ordinals.allocation_size() + words.size_bytes() / words.len() * ordinals.len()
     }
 }
 
 #[inline(always)]
-fn add(slots: &mut [u32], place: u32, vector: &Vector, rows: &[u32], digit: impl Fn(u32) -> u32) {
-    let slots = slots.iter_mut().zip(rows);
+fn add(buckets: &mut [u32], stride: u32, vector: &Vector, rows: &[u32], ordinal: impl Fn(u32) -> u32) {
+    let buckets = buckets.iter_mut().zip(rows);
     match vector.nulls() {
-        None => slots.for_each(|(slot, &row)| *slot += place * digit(row)),
-        Some(nulls) => slots.for_each(|(slot, &row)| {
-            *slot += place * digit(row) * u32::from(nulls.is_valid(row as usize));
+        None => buckets.for_each(|(bucket, &row)| *bucket += stride * ordinal(row)),
+        Some(nulls) => buckets.for_each(|(bucket, &row)| {
+            *bucket += stride * ordinal(row) * u32::from(nulls.is_valid(row as usize));
         }),
     }
 }
 
 /// For digits that never fall. Most of the column is not even read.
-fn add_runs(slots: &mut [u32], place: u32, rows: &[u32], digit: impl Fn(u32) -> u32) {
+fn add_stretches(buckets: &mut [u32], stride: u32, rows: &[u32], ordinal: impl Fn(u32) -> u32) {
     let mut start = 0;
     while let Some(&row) = rows.get(start) {
-        let value = digit(row);
-        let end = start + rows[start..].partition_point(|&row| digit(row) == value);
-        slots[start..end].iter_mut().for_each(|slot| *slot += place * value);
+        let value = ordinal(row);
+        let end = start + rows[start..].partition_point(|&row| ordinal(row) == value);
+        buckets[start..end].iter_mut().for_each(|bucket| *bucket += stride * value);
         start = end;
     }
 }

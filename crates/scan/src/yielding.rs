@@ -9,13 +9,13 @@ use tokio::time::Instant;
 const TURN: Duration = Duration::from_millis(1);
 
 /// The same items. It yields to other tasks before one of them, if it has not for a while.
-pub fn paced<S: Stream + Unpin>(items: S) -> impl Stream<Item = S::Item> {
-    let paced = stream::unfold((items, Instant::now()), async |(mut items, mut yielded)| {
+pub fn yield_periodically<S: Stream + Unpin>(items: S) -> impl Stream<Item = S::Item> {
+    let yield_periodically = stream::unfold((items, Instant::now()), async |(mut items, mut yielded)| {
         if yielded.elapsed() > TURN {
             tokio::task::yield_now().await;
             yielded = Instant::now();
         }
         Some((items.next().await?, (items, yielded)))
     });
-    paced.fuse()
+    yield_periodically.fuse()
 }

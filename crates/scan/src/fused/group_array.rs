@@ -1,0 +1,242 @@
+//! Groups in an array, found without hashing.
+//!
+//! A row's [digits](super::group_key) are the digits of one number, its slot. Keys are evaluated only at the end, once for
+//! each slot that got a row:
+//!
+//! ```text
+//! GROUP BY country, upper(platform)     slot = country's digit × 8 + platform's digit     sums[slot] += amount
+//! ```
+//!
+//! A table lasts for as many blocks as it can admit.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{ArrayRef, UInt32Array};
+use datafusion::arrow::compute::take_arrays;
+use datafusion::common::Result;
+use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
+use itertools::{Itertools, izip};
+
+use super::accumulator::{ArrayAccumulator, Buckets};
+use super::chain::FilteredBlock;
+use super::formula::{Frame, retain, truths};
+use super::group_key::GroupKey;
+use super::grouping::{AggregateCall, Grouping};
+use super::mask::SelectionMask;
+
+/// A frame's rows, slots and values all stay in the processor's first cache.
+const FRAME_ROWS: usize = 2048;
+/// Adding to a cell must wait for the last addition to it. So each of a few groups has several, which rows take in turn.
+const LANES: usize = 4;
+const MAX_GROUPS_IN_LANES: usize = 128;
+const UNSEEN: u32 = u32::MAX;
+
+pub struct GroupArray {
+    grouping: Arc<Grouping>,
+    /// Each with the slots between two of its values.
+    keys: Vec<(GroupKey, u32)>,
+    lanes: usize,
+    /// The rows in each slot.
+    counts: Vec<i64>,
+    /// One for each call.
+    columns: Vec<CallAccumulator>,
+    /// For DataFusion's accumulators, if there are any: each slot's group, and how many have been numbered.
+    numbers: Vec<u32>,
+    numbered: usize,
+    /// The memory of the last frame's rows and slots.
+    spare_rows: Vec<u32>,
+    spare_buckets: Vec<u32>,
+}
+
+enum CallAccumulator {
+    Native(ArrayAccumulator),
+    DataFusion(Box<dyn GroupsAccumulator>),
+}
+
+impl GroupArray {
+    /// How many slots these digits make.
+    pub fn buckets(keys: &[GroupKey]) -> usize {
+        keys.iter().fold(1, |buckets, key| buckets.saturating_mul(key.radix as usize))
+    }
+
+    /// One that will admit this block, if its digits do.
+    pub fn new(grouping: Arc<Grouping>, keys: Vec<GroupKey>, block: &FilteredBlock) -> Result<Self> {
+        let groups = Self::buckets(&keys);
+        let lanes = if (2..=MAX_GROUPS_IN_LANES).contains(&groups) { LANES } else { 1 };
+        let buckets = groups * lanes;
+        let column = |call: &AggregateCall| {
+            let accumulator = call
+                .kernel
+                .as_ref()
+                .and_then(|kernel| ArrayAccumulator::new(kernel, buckets, &block.vectors, block.count()));
+            accumulator.map_or_else(
+                || call.function.create_groups_accumulator().map(CallAccumulator::DataFusion),
+                |it| Ok(CallAccumulator::Native(it)),
+            )
+        };
+        let columns: Vec<_> = grouping.calls.iter().map(column).try_collect()?;
+        let has_fallback = columns.iter().any(|column| matches!(column, CallAccumulator::DataFusion(_)));
+        let mut stride = buckets as u32;
+        let keys = keys.into_iter().map(|key| {
+            stride /= key.radix;
+            (key, stride)
+        });
+        let (keys, numbers) = (keys.collect(), vec![UNSEEN; if has_fallback { groups } else { 0 }]);
+        let (spare_rows, spare_buckets) = Default::default();
+        Ok(Self {
+            grouping,
+            keys,
+            lanes,
+            counts: vec![0; buckets],
+            columns,
+            numbers,
+            numbered: 0,
+            spare_rows,
+            spare_buckets,
+        })
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = &GroupKey> {
+        self.keys.iter().map(|(key, _)| key)
+    }
+
+    /// Gets ready for this block, if it can take it.
+    pub fn admit(&mut self, block: &FilteredBlock) -> bool {
+        self.keys.iter_mut().all(|(key, _)| key.admit(&block.vectors))
+            && self.columns.iter_mut().all(|column| match column {
+                CallAccumulator::Native(accumulator) => accumulator.admit(&block.vectors, block.count()),
+                CallAccumulator::DataFusion(_) => true,
+            })
+    }
+
+    /// Takes the block that it has just admitted.
+    pub fn add(&mut self, mut block: FilteredBlock) -> Result<()> {
+        let grouping = self.grouping.clone();
+        let passing = |(call, column): (&AggregateCall, &CallAccumulator)| match (&call.filter, column) {
+            (Some((Some(code_filter), predicate)), CallAccumulator::Native(_)) => block.passing(predicate, code_filter),
+            _ => None,
+        };
+        let masks = grouping.calls.iter().zip(&self.columns).map(passing).collect_vec();
+        while let Some(mut frame) = block.next_frame(FRAME_ROWS, &mut self.spare_rows)? {
+            let buckets = self.buckets_of(&frame);
+            let numbers = if self.numbers.is_empty() { Vec::new() } else { self.number(&buckets, frame.len()) };
+            // The others may copy the counts, so the one that also counts the frame goes last.
+            let mut counter = None;
+            for (call, column, mask) in izip!(&grouping.calls, &mut self.columns, &masks) {
+                match column {
+                    CallAccumulator::Native(accumulator) => match taken(call, mask.as_ref(), &frame)? {
+                        None if counter.is_none() && accumulator.can_count() => counter = Some(accumulator),
+                        picks => accumulator.add(&frame, &buckets, picks.as_deref(), &self.counts),
+                    },
+                    CallAccumulator::DataFusion(fallback) => {
+                        call.accumulate(&mut **fallback, &frame, &numbers, self.numbered)?
+                    }
+                }
+            }
+            match counter {
+                Some(accumulator) => accumulator.combine(&frame, &buckets, Some(&mut self.counts)),
+                None => buckets.count(frame.len(), &mut self.counts),
+            }
+            self.spare_rows = frame.rows.swap_remove(0);
+            if let Buckets::Each(buckets) = buckets {
+                self.spare_buckets = buckets;
+            }
+        }
+        Ok(())
+    }
+
+    fn buckets_of(&mut self, frame: &Frame) -> Buckets {
+        let (mut shared, mut varying) = (0, Vec::new());
+        for (key, stride) in &self.keys {
+            match key.constant(frame) {
+                Some(value) => shared += value * stride,
+                None => varying.push((key, *stride)),
+            }
+        }
+        if varying.is_empty() {
+            return Buckets::All(shared);
+        }
+        let last_lane = self.lanes as u32 - 1;
+        let mut buckets = std::mem::take(&mut self.spare_buckets);
+        buckets.clear();
+        buckets.extend((0..frame.len() as u32).map(|row| shared + (row & last_lane)));
+        varying.into_iter().for_each(|(key, stride)| key.add_to(&mut buckets, stride, frame));
+        Buckets::Each(buckets)
+    }
+
+    fn number(&mut self, buckets: &Buckets, rows: usize) -> Vec<usize> {
+        let mut number = |bucket: u32| {
+            let number = &mut self.numbers[bucket as usize >> self.lanes.trailing_zeros()];
+            if *number == UNSEEN {
+                *number = self.numbered as u32;
+                self.numbered += 1;
+            }
+            *number as usize
+        };
+        match buckets {
+            &Buckets::All(bucket) => vec![number(bucket); rows],
+            Buckets::Each(buckets) => buckets.iter().map(|&bucket| number(bucket)).collect(),
+        }
+    }
+
+    /// The keys and then the partial states of each slot that has rows, in pieces of up to so many.
+    pub fn finish(mut self, most_rows: usize) -> Result<Vec<Vec<ArrayRef>>> {
+        let (lanes, counts) = (self.lanes, &self.counts);
+        let firsts = match lanes {
+            1 => retain((0..counts.len() as u32).collect(), |bucket| counts[bucket] > 0),
+            _ => retain((0..counts.len() as u32).step_by(lanes).collect(), |first| {
+                counts[first..][..lanes] != [0; LANES]
+            }),
+        };
+        let fallback = self.columns.iter_mut().map(|column| match column {
+            CallAccumulator::DataFusion(accumulator) if !firsts.is_empty() => accumulator.state(EmitTo::All),
+            _ => Ok(Vec::new()),
+        });
+        let fallback: Vec<_> = fallback.try_collect()?;
+        let batch = |firsts: &[u32]| {
+            let values = |(key, stride): &(GroupKey, u32)| match key.radix as usize == self.counts.len() {
+                true => key.values(firsts.to_vec()),
+                false => key.values(firsts.iter().map(|first| first / stride % key.radix).collect()),
+            };
+            let mut arrays =
+                self.grouping.keys.evaluate_on(self.keys.iter().map(values).try_collect()?, firsts.len())?;
+            for (column, states) in self.columns.iter().zip(&fallback) {
+                arrays.extend(match column {
+                    CallAccumulator::Native(accumulator) => accumulator.state(firsts, self.lanes, &self.counts)?,
+                    CallAccumulator::DataFusion(_) => {
+                        let numbers = firsts.iter().map(|&first| self.numbers[first as usize / self.lanes]);
+                        take_arrays(states, &UInt32Array::from_iter_values(numbers), None)?
+                    }
+                });
+            }
+            Ok(arrays)
+        };
+        firsts.chunks(most_rows).map(batch).collect()
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        let columns = self.columns.iter().map(|column| match column {
+            CallAccumulator::Native(accumulator) => accumulator.size_bytes(),
+            CallAccumulator::DataFusion(accumulator) => accumulator.size(),
+        });
+        let parts = columns.chain(self.keys().map(GroupKey::size_bytes));
+        size_of_val(&self.counts[..]) + size_of_val(&self.numbers[..]) + parts.sum::<usize>()
+    }
+}
+
+/// The places of the frame's rows that pass a call's `FILTER` and have no null argument, unless all are sure to.
+/// `passing` is the filter's answer for the whole block, if its codes could give that.
+fn taken(call: &AggregateCall, passing: Option<&SelectionMask>, frame: &Frame) -> Result<Option<Vec<u32>>> {
+    let all = || Vec::from_iter(0..frame.len() as u32);
+    let mut picks = match (passing, &call.filter) {
+        (Some(mask), _) => Some(retain(all(), |pick| mask.contains(frame.rows[0][pick]))),
+        (None, Some((_, predicate))) => Some(truths(&predicate.evaluate(frame)?[0]).set_indices_u32().collect()),
+        (None, None) => None,
+    };
+    for (vector, rows) in call.arguments.inputs.iter().map(|&input| frame.column(input)) {
+        if let Some(nulls) = vector.nulls() {
+            picks = Some(retain(picks.unwrap_or_else(all), |pick| nulls.is_valid(rows[pick] as usize)));
+        }
+    }
+    Ok(picks)
+}
