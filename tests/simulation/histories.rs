@@ -1,6 +1,6 @@
 //! One random history, under many settings and faults, against a plain map.
 //!
-//! The steward decides what is folded and when. No setting and no fault may change an answer, and every run must end
+//! The scheduler decides what is folded and when. No setting and no fault may change an answer, and every run must end
 //! tidy: an empty delta, nothing in the bucket but what is needed, and a log at rest.
 
 use std::time::Duration;
@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use tokio::time::sleep;
 
 use crate::harness::{Cluster, Moment, Settings, Table, random_alteration, random_write, simulate};
-use crate::stewardship::assert_comes_to_rest;
+use crate::scheduling::assert_comes_to_rest;
 
 const STEPS: u32 = 150;
 const KEYS: i64 = 120;

@@ -2,7 +2,7 @@
 //!
 //! - [`stories`] are races, staged one step at a time.
 //! - [`histories`] run one random history under many settings and faults.
-//! - [`stewardship`] is what a cluster does when it is left to itself.
+//! - [`scheduling`] is what a cluster does when it is left to itself.
 //! - [`storm`] is everything at once: many clients, and every fault that we know of.
 //! - [`slow_links`] are delta nodes that cannot read the log as fast as it is written.
 //! - [`mishaps`] are single faults, staged by hand.
@@ -11,9 +11,9 @@
 mod harness;
 mod histories;
 mod mishaps;
+mod scheduling;
 mod slow_links;
 mod stalls;
-mod stewardship;
 mod stories;
 mod storm;
 

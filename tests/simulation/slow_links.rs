@@ -12,7 +12,7 @@ use silt_log::Feed;
 use tokio::time::{Instant, sleep};
 
 use crate::harness::{Cluster, Settings, Table, simulate};
-use crate::stewardship::upserts;
+use crate::scheduling::upserts;
 
 const SECOND: Duration = Duration::from_secs(1);
 const ROWS_PER_WRITE: i64 = 200;

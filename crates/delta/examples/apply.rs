@@ -192,7 +192,7 @@ impl Stream {
                 folds_delta: true,
                 files: Vec::new(),
                 schema: catalog.tables[&BIG].schema.clone(),
-                cells: vec![hashes],
+                split_ranges: vec![hashes],
                 runner: "delta".into(),
                 output: None,
             })));

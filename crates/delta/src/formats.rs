@@ -12,20 +12,20 @@ use crate::node::{staged, tail};
 fn checkpoints() {
     Record::stored("checkpoint")
         .envelope::<Manifest>(checkpoint::FORMAT)
-        .envelope::<pack::Contents>(pack::FORMAT)
+        .envelope::<pack::PieceContents>(pack::FORMAT)
         .check();
 }
 
 #[test]
 fn delta_messages() {
     Record::sent("delta")
-        .request::<Ask<Reached>>()
+        .request::<Ask<HasApplied>>()
         .request::<Ask<Describe>>()
         .request::<Ask<Want>>()
         .request::<Ask<Locate>>()
         .request::<Ask<DeletedVersions>>()
-        .request::<Ask<Inputs>>()
-        .request::<Ask<Markers>>()
+        .request::<Ask<GetJobInput>>()
+        .request::<Ask<GetMarkers>>()
         .request::<Ask<Stats>>()
         .request::<Ask<pack::Pack>>()
         .request::<AwaitIndexes>()

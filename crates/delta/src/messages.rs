@@ -107,11 +107,11 @@ pub struct TabletStats {
 }
 
 /// A question for one tablet. Those for the tablets of one node travel together, in an [`Ask`].
-pub(crate) trait Question: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
+pub(crate) trait TabletRequest: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
     const METHOD: &'static str;
     const LANE: Lane;
     /// It may rightly take minutes, and to ask again meanwhile would double the work. Its caller must time it.
-    const IS_A_CHORE: bool = false;
+    const IS_LONG_RUNNING: bool = false;
     type Answer: Serialize + DeserializeOwned + Send + 'static;
 }
 
@@ -120,11 +120,11 @@ pub(crate) trait Question: Serialize + DeserializeOwned + Clone + Send + Sync + 
 pub(crate) struct Ask<Q> {
     pub at: Lsn,
     /// Every replica has already refused, so it is worth replaying the log for.
-    pub insists: bool,
+    pub may_replay: bool,
     pub questions: Vec<(TabletId, Q)>,
 }
 
-impl<Q: Question> Request for Ask<Q> {
+impl<Q: TabletRequest> Request for Ask<Q> {
     const METHOD: &'static str = Q::METHOD;
     const LANE: Lane = Q::LANE;
     type Reply = Vec<Result<Q::Answer>>;
@@ -132,7 +132,7 @@ impl<Q: Question> Request for Ask<Q> {
 
 macro_rules! question {
     ($question:ty, $method:literal, $lane:ident, $answer:ty) => {
-        impl Question for $question {
+        impl TabletRequest for $question {
             const METHOD: &'static str = $method;
             const LANE: Lane = Lane::$lane;
             type Answer = $answer;
@@ -142,7 +142,7 @@ macro_rules! question {
 
 /// Whether the tablet has got to `at`.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Reached;
+pub(crate) struct HasApplied;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Describe {
@@ -161,21 +161,21 @@ pub(crate) struct DeletedVersions {
 
 /// Answered with the view, and the numbers of the markers.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Inputs(pub JobId);
+pub(crate) struct GetJobInput(pub JobId);
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Markers(pub Range<u64>);
+pub(crate) struct GetMarkers(pub Range<u64>);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Stats;
 
-question!(Reached, "delta.reached", Quick, ());
+question!(HasApplied, "delta.reached", Quick, ());
 question!(Describe, "delta.describe", Quick, TabletView);
 question!(Want, "delta.fetch", Bulk, Fetched);
 question!(Locate, "delta.locate", Quick, Vec<Option<Location>>);
 question!(DeletedVersions, "delta.deleted_versions", Quick, Vec<Option<i64>>);
-question!(Inputs, "delta.job_input", Quick, (TabletView, Range<u64>));
-question!(Markers, "delta.markers", Bulk, Vec<Marker>);
+question!(GetJobInput, "delta.job_input", Quick, (TabletView, Range<u64>));
+question!(GetMarkers, "delta.markers", Bulk, Vec<Marker>);
 question!(Stats, "delta.stats", Quick, TabletStats);
 
 /// Answered once the node has the key indexes of a job's output on its disk, and has got ready for the swap.

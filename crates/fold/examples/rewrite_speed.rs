@@ -14,7 +14,7 @@ use silt_core::ColumnType::{BigInt, Int, Text, Timestamp};
 use silt_core::catalog::{File, Job};
 use silt_core::{ColumnId, Datum, Epoch, Extent, HashRange, JobId, Lsn, Result, Schema, TabletId, UnixMillis};
 use silt_fold::Settings;
-use silt_fold::rewrite::{Piece, Rewrite, Run};
+use silt_fold::rewrite::{Rewrite, SortedBlock, SortedRun};
 use silt_host::simulated::World;
 use silt_part::{BLOCK_ROWS, FileLayout, Vector, VectorBuilder};
 use silt_store::Store;
@@ -40,7 +40,7 @@ async fn main() -> Result<()> {
         folds_delta: true,
         files: vec![],
         schema: schema.clone(),
-        cells: vec![HashRange::ALL],
+        split_ranges: vec![HashRange::ALL],
         runner: "node".into(),
         output: None,
     });
@@ -53,7 +53,9 @@ async fn main() -> Result<()> {
     let folds = (0..FOLDS * CHUNKS_PER_FOLD).map(|serial| chunk(&schema, serial)).collect_vec();
     let (started, mut files) = (Instant::now(), Vec::new());
     for chunks in folds.chunks(CHUNKS_PER_FOLD as usize) {
-        files.extend(rewrite(chunks.iter().map(|chunk| Run::of([piece(&schema, chunk.clone())])).collect()).await?);
+        files.extend(
+            rewrite(chunks.iter().map(|chunk| SortedRun::of([sorted_block(&schema, chunk.clone())])).collect()).await?,
+        );
     }
     report("fold", started, &files);
 
@@ -74,22 +76,22 @@ fn report(what: &str, started: Instant, files: &[Arc<File>]) {
 }
 
 /// A fifth of every input is dead.
-fn piece(schema: &Schema, vectors: Vec<Vector>) -> Piece {
+fn sorted_block(schema: &Schema, vectors: Vec<Vector>) -> SortedBlock {
     let live = (0..vectors[0].len() as u32).filter(|row| row % 5 != 0).collect();
-    Piece::new(schema, vectors, live)
+    SortedBlock::new(schema, vectors, live)
 }
 
-async fn read(store: &Store, schema: Arc<Schema>, file: &File) -> Result<Run> {
+async fn read(store: &Store, schema: Arc<Schema>, file: &File) -> Result<SortedRun> {
     let Extent { object, bytes: footer } = file.footer.as_ref().expect("it has rows");
     let bytes = store.get(object).await?;
     let slice = move |range: std::ops::Range<u64>| bytes.slice(range.start as usize..range.end as usize);
     let layout = FileLayout::parse(slice(footer.clone()), file.footer_checksum)?;
     let count = layout.blocks();
-    let pieces = (0..count).map(move |block| {
+    let inputs = (0..count).map(move |block| {
         let vector = |id| layout.decode(block, id, slice(layout.byte_range(block, id).expect("it has every column")));
-        Ok(piece(&schema, schema.columns.iter().map(|column| vector(column.id)).try_collect()?))
+        Ok(sorted_block(&schema, schema.columns.iter().map(|column| vector(column.id)).try_collect()?))
     });
-    Ok(Run { pieces: stream::iter(pieces).boxed(), count })
+    Ok(SortedRun { inputs: stream::iter(inputs).boxed(), count })
 }
 
 /// The columns after the key and the time, and how many values each takes.

@@ -1,7 +1,7 @@
 //! Rewriting parts, and everything else that keeps a cluster tidy.
 //!
 //! ```text
-//! steward (in the log's leader)                    runner (on a delta node)
+//! scheduler (in the log's leader)                    runner (on a delta node)
 //!   plan ── BeginJobs at a ──── "run this job" ──▶   read the rows that are live at a
 //!   cut, raise the horizon,                          sort, write files, indexes and bitmaps
 //!   collect garbage, place tablets  ◀── done ─────   AnnounceOutput, wait for replicas, Swap at b
@@ -15,8 +15,8 @@ mod formats;
 pub mod plan;
 pub mod rewrite;
 pub mod runner;
+pub mod scheduler;
 mod settings;
-pub mod steward;
 
 use std::sync::Arc;
 
@@ -27,10 +27,10 @@ use silt_log::LogClient;
 use silt_store::Store;
 
 pub use self::runner::serve_jobs;
+pub use self::scheduler::Scheduler;
 pub use self::settings::Settings;
-pub use self::steward::Steward;
 
-/// All that a steward or a runner can reach. Cheap to clone.
+/// All that a scheduler or a runner can reach. Cheap to clone.
 #[derive(Clone)]
 pub struct Context {
     pub name: NodeName,

@@ -10,7 +10,7 @@ const DAY: Duration = Duration::from_secs(86_400);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    /// How often the steward looks at the cluster.
+    /// How often the scheduler looks at the cluster.
     #[serde(rename = "tick_ms", with = "millis")]
     pub tick: Duration,
     /// How long it waits, at first, for the delta's figures or for a small checkpoint.

@@ -154,7 +154,7 @@ async fn keep(client: LogClient) {
     loop {
         sleep(Duration::from_secs(3)).await;
         let cut = client.propose(Maintenance::Cut).await.unwrap().lsn;
-        // The steward may have seen the open cut, and replaced it.
+        // The scheduler may have seen the open cut, and replaced it.
         client.propose(Maintenance::FinishCheckpoint(Checkpoint { cut, manifest: "none".into() })).await.ok();
     }
 }

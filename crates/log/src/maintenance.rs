@@ -1,4 +1,4 @@
-//! What the steward, the runners and the leader itself ask of the log.
+//! What the scheduler, the runners and the leader itself ask of the log.
 //!
 //! The ledger checks every command against the catalog of the moment, so a proposer that is stale, duplicated or long
 //! paused can do no harm. One that is refused fails with `55000`.
@@ -29,7 +29,7 @@ pub enum Maintenance {
     },
     BeginSplit {
         tablet: TabletId,
-        cells: Vec<HashRange>,
+        split_ranges: Vec<HashRange>,
     },
     FinishSplit {
         tablet: TabletId,
@@ -102,7 +102,7 @@ impl Accepted {
     }
 }
 
-/// `CHECKPOINT`: asks the steward, in the leader's process, to fold every write up to `through`.
+/// `CHECKPOINT`: asks the scheduler, in the leader's process, to fold every write up to `through`.
 ///
 /// It replies within [`Self::MAX_WAIT`] whether that is done, and is asked again until it is.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

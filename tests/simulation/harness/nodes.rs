@@ -7,7 +7,7 @@ use object_store::ObjectStore;
 use silt_core::catalog::{Catalog, Member, MemberState, Role};
 use silt_core::{Lsn, Result};
 use silt_delta::{DeltaClient, DeltaNode, LogFeed};
-use silt_fold::{Context, Steward};
+use silt_fold::{Context, Scheduler};
 use silt_host::Host;
 use silt_host::simulated::MemoryNetwork;
 use silt_log::{Feed, LogClient, LogNode, Report};
@@ -24,7 +24,7 @@ pub struct Settings {
     pub delta: silt_delta::Settings,
     pub fold: silt_fold::Settings,
     /// Leaves every job, cut and collection to the test.
-    pub has_no_steward: bool,
+    pub has_no_scheduler: bool,
     pub tap: Option<Tap>,
 }
 
@@ -43,19 +43,19 @@ impl Equipment {
         let Self { name, host, settings, .. } = &self;
         let (me, mut routes) = (member(name, Role::Log), host.rpc.routes());
         let (node, run) = LogNode::start(host.clone(), self.store(), me, join(), settings.log.clone(), &mut routes);
-        let steward = Steward::new(node.leading(), &mut routes);
+        let scheduler = Scheduler::new(node.leading(), &mut routes);
         started(node);
         let _serving = self.network.serve(name, routes);
-        let stewardship = async {
-            if !settings.has_no_steward {
-                steward.run(self.connect().await).await;
+        let scheduling = async {
+            if !settings.has_no_scheduler {
+                scheduler.run(self.connect().await).await;
             }
             std::future::pending::<Infallible>().await
         };
         let error = tokio::select! {
             biased;
             outcome = run => outcome.expect_err("a log node runs for ever"),
-            never = stewardship => match never {},
+            never = scheduling => match never {},
         };
         assert!(error.message.contains("disk"), "{name} stopped by itself: {error}");
     }

@@ -1,4 +1,4 @@
-//! Races, staged one step at a time. There is no steward: the story begins each job, and says when it goes on.
+//! Races, staged one step at a time. There is no scheduler: the story begins each job, and says when it goes on.
 //!
 //! A story is paragraphs of commands, each followed by `---` and what they printed. `UPDATE_GOLDENFILES=1` rewrites
 //! that. Every `scan` is also checked against the model, so a wrong answer cannot be written down as right.
@@ -29,7 +29,7 @@ use silt_core::catalog::{Catalog, File, JobOutput};
 use silt_core::object::Publisher;
 use silt_core::{Column, ColumnId, ColumnType, FileId, JobId, ObjectName, Result, Schema, TabletId, Value};
 use silt_fold::runner::{RunJob, write_output};
-use silt_fold::steward::{collect_retired, save_pin, sweep};
+use silt_fold::scheduler::{collect_retired, save_pin, sweep};
 use silt_log::{Alteration, JobPlan, Maintenance};
 
 use crate::harness::{Cluster, Moment, Row, Settings, Table, Write, simulate};
@@ -48,7 +48,7 @@ fn every_story_ends_as_written() {
 }
 
 async fn tell(text: &str) -> String {
-    let cluster = Cluster::start(0, Settings { has_no_steward: true, ..Settings::default() }).await;
+    let cluster = Cluster::start(0, Settings { has_no_scheduler: true, ..Settings::default() }).await;
     let table = Table::create(&cluster, "t", text.lines().any(|line| line == "create versioned")).await;
     let mut story = Story { cluster, table, moments: BTreeMap::new(), runners: BTreeMap::new(), printed: Vec::new() };
     let mut paragraphs = Vec::new();
@@ -127,8 +127,11 @@ impl Story {
                 }
             }
             ["begin", "split"] => {
-                self.propose(Maintenance::BeginSplit { tablet: tablets[0].id, cells: tablets[0].hashes.divide(2) })
-                    .await?;
+                self.propose(Maintenance::BeginSplit {
+                    tablet: tablets[0].id,
+                    split_ranges: tablets[0].hashes.divide(2),
+                })
+                .await?;
             }
             ["finish", "split"] => self.propose(Maintenance::FinishSplit { tablet: tablets[0].id }).await?,
 

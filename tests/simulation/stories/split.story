@@ -7,7 +7,7 @@ begin fold
 begin split
 upsert k7 a=7, k8 a=8
 delete k5
-publish 2                # begun before the split, so its file straddles the cells
+publish 2                # begun before the split, so its file straddles the split ranges
 finish split
 parts
 ---

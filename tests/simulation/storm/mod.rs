@@ -43,7 +43,7 @@ use self::oracle::Oracle;
 use self::seeds::{exit_on_trouble, on_a_large_stack, run_all};
 use crate::harness::{Cluster, Machines, Moment, Settings, Table, Weather, eventually};
 use crate::histories::{hasty_folds, seeds, tiny_delta, tiny_files};
-use crate::stewardship::assert_comes_to_rest;
+use crate::scheduling::assert_comes_to_rest;
 
 /// After the last fault. It allows for a store request and a job to time out, one after the other.
 const RESUMES_WITHIN: Duration = Duration::from_secs(60);

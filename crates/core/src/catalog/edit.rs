@@ -57,9 +57,9 @@ pub enum Edit {
 
     BeginSplit {
         tablet: TabletId,
-        cells: Vec<HashRange>,
+        split_ranges: Vec<HashRange>,
     },
-    /// Replaces the tablet with one for each cell. No part straddles cells any more, and no job is open.
+    /// Replaces the tablet with one for each split range. No part straddles split ranges any more, and no job is open.
     FinishSplit {
         tablet: TabletId,
     },
@@ -135,8 +135,8 @@ impl Catalog {
             Edit::Swap { job } => self.swap(lsn, *job),
             Edit::AbortJob { job } => drop(self.jobs.remove(job)),
 
-            Edit::BeginSplit { tablet, cells } => {
-                self.tablet_mut(*tablet).split = Some(Split { begun: lsn, cells: cells.clone() });
+            Edit::BeginSplit { tablet, split_ranges } => {
+                self.tablet_mut(*tablet).split = Some(Split { begun: lsn, split_ranges: split_ranges.clone() });
             }
             Edit::FinishSplit { tablet } => self.finish_split(lsn, *tablet),
             Edit::PlaceTablet { tablet, replicas } => self.tablet_mut(*tablet).replicas.clone_from(replicas),
@@ -230,11 +230,11 @@ impl Catalog {
 
     fn finish_split(&mut self, lsn: Lsn, parent: TabletId) {
         let parent = self.tablets.remove(&parent).expect("only a live tablet is split");
-        for &cell in parent.cells() {
-            let child = self.add_tablet(lsn, parent.table, cell, parent.replicas.clone());
+        for &range in parent.split_ranges() {
+            let child = self.add_tablet(lsn, parent.table, range, parent.replicas.clone());
             child.parent = Some(parent.id);
             child.folded_through = parent.folded_through;
-            let files = parent.files.values().filter(|file| cell.covers(file.hashes));
+            let files = parent.files.values().filter(|file| range.covers(file.hashes));
             child.files = files.map(|file| (file.id, file.clone())).collect();
         }
     }

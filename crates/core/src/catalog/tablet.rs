@@ -29,8 +29,8 @@ pub struct Tablet {
 
 impl Tablet {
     /// The ranges that no new part may straddle.
-    pub fn cells(&self) -> &[HashRange] {
-        self.split.as_ref().map_or(std::slice::from_ref(&self.hashes), |split| &split.cells)
+    pub fn split_ranges(&self) -> &[HashRange] {
+        self.split.as_ref().map_or(std::slice::from_ref(&self.hashes), |split| &split.split_ranges)
     }
 }
 
@@ -39,7 +39,7 @@ impl Tablet {
 pub struct Split {
     pub begun: Lsn,
     /// The ranges of the tablets to come, in order.
-    pub cells: Vec<HashRange>,
+    pub split_ranges: Vec<HashRange>,
 }
 
 /// An open fold or compaction. It rewrites the rows of its inputs that are live at `begun`.
@@ -53,9 +53,9 @@ pub struct Job {
     pub folds_delta: bool,
     /// No file is the input of two open jobs.
     pub files: Vec<FileId>,
-    /// The table's schema and the tablet's [cells](Tablet::cells) at `begun`, which shape the output.
+    /// The table's schema and the tablet's [split_ranges](Tablet::split_ranges) at `begun`, which shape the output.
     pub schema: Arc<Schema>,
-    pub cells: Vec<HashRange>,
+    pub split_ranges: Vec<HashRange>,
     /// The node that was asked to run it.
     pub runner: NodeName,
     /// What it has uploaded, announced ahead of the swap so that replicas and readers can fetch it first.

@@ -8,15 +8,15 @@ use silt_fuzz::{fuzz, reseal};
 use silt_log::LedgerAtCut;
 use silt_part::Vector;
 
-use super::pieces::Piece;
+use super::pieces::PackPiece;
 use super::{Manifest, StoredTablet, pack};
-use crate::tablet::Tablet;
+use crate::tablet::DeltaTablet;
 use crate::tablet::image::{Items, Stream};
 
 const CHUNK: ChunkId = ChunkId { tablet: TabletId(1), serial: 0 };
 
-fn piece() -> Piece {
-    Piece { items: 0..2, extent: Extent { object: "pack".into(), bytes: 0..9 }, pack_bytes: 9 }
+fn piece() -> PackPiece {
+    PackPiece { items: 0..2, extent: Extent { object: "pack".into(), bytes: 0..9 }, pack_bytes: 9 }
 }
 
 #[test]
@@ -38,7 +38,8 @@ fn fuzz_manifest() {
     let schema = Arc::new(Schema::new(&[("k", ColumnType::BigInt)], 1));
     let replicas = vec![vec!["delta".into()]];
     catalog.apply(Lsn(1), &Edit::CreateTable { table: TableId(1), name: "t".into(), schema: schema.clone(), replicas });
-    let mut tablet = Tablet::new(CHUNK.tablet, catalog.tablets[&CHUNK.tablet].hashes, Lsn(1), schema, Rules::default());
+    let mut tablet =
+        DeltaTablet::new(CHUNK.tablet, catalog.tablets[&CHUNK.tablet].hashes, Lsn(1), schema, Rules::default());
     tablet.cut(cut);
     let stored = StoredTablet { header: tablet.header(cut).unwrap().clone(), pieces: vec![vec![piece()]] };
     let ledger = LedgerAtCut { cut, catalog: Arc::new(catalog), sources: vec![("source".into(), 7)] };

@@ -13,8 +13,7 @@
 #[cfg(test)]
 mod fuzz;
 pub(crate) mod pack;
-mod pieces;
-pub(crate) mod rebuild;
+pub(crate) mod pieces;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -28,9 +27,9 @@ use silt_log::LedgerAtCut;
 use silt_store::Store;
 
 use self::pack::Pack;
-use self::pieces::Piece;
+use self::pieces::PackPiece;
 use crate::DeltaClient;
-use crate::tablet::image::{Header, Stream};
+use crate::tablet::image::{ImageHeader, Stream};
 
 pub(crate) const FORMAT: Format = Format { name: "a checkpoint's manifest", magic: *b"SMAN" };
 
@@ -85,14 +84,14 @@ async fn save(
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Manifest {
     pub ledger: LedgerAtCut,
-    tablets: BTreeMap<TabletId, StoredTablet>,
+    pub(crate) tablets: BTreeMap<TabletId, StoredTablet>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct StoredTablet {
-    header: Header,
+    pub header: ImageHeader,
     /// For each of the header's streams, in order and with no gaps.
-    pieces: Vec<Vec<Piece>>,
+    pub pieces: Vec<Vec<PackPiece>>,
 }
 
 impl Manifest {
@@ -110,7 +109,7 @@ impl Manifest {
         files.chain(bitmaps).chain(packs).cloned().collect()
     }
 
-    fn streams(&self) -> impl Iterator<Item = (Stream, &[Piece])> {
+    pub(crate) fn streams(&self) -> impl Iterator<Item = (Stream, &[PackPiece])> {
         let streams = self.tablets.values().flat_map(|stored| stored.header.streams.iter().zip(&stored.pieces));
         streams.map(|((stream, _), pieces)| (*stream, &pieces[..]))
     }
@@ -123,7 +122,7 @@ impl Manifest {
         out
     }
 
-    fn decode(bytes: &[u8], checkpoint: &Checkpoint) -> Result<Self> {
+    pub(crate) fn decode(bytes: &[u8], checkpoint: &Checkpoint) -> Result<Self> {
         let corrupt = |why: &dyn std::fmt::Display| Error::corrupt(format!("{}: {why}", checkpoint.manifest));
         let compressed = FORMAT.payload(bytes).map_err(|error| error.context(&checkpoint.manifest))?;
         let (size, block) = lz4_flex::block::uncompressed_size(compressed.bytes).map_err(|error| corrupt(&error))?;

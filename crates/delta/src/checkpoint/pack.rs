@@ -1,36 +1,24 @@
-//! A replica's share of a checkpoint.
+//! The format of a pack, and the request that asks a replica to write some.
 //!
-//! A pack is pieces end to end, each in its own envelope, and only the manifest knows where they are. Busy tablets and
-//! quiet ones get different packs: a busy tablet's pieces are folded within the minute, and then its pack can go whole.
+//! A pack is a sequence of pieces, each in its own checksummed envelope. Only the manifest knows where they are.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::sync::Arc;
 
-use futures::future::try_join_all;
-use futures::{FutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::Checkpoint;
 use silt_core::envelope::Format;
-use silt_core::object::Publisher;
-use silt_core::{Error, Extent, Lsn, ObjectName, Result};
+use silt_core::{Error, Lsn, Result};
 use silt_host::rpc::Lane;
-use silt_store::Store;
 
-use super::pieces::{self, Piece};
-use super::{Manifest, StoredTablet};
-use crate::messages::{Ask, Question};
-use crate::node::{Node, Slot};
+use super::StoredTablet;
+use super::pieces::PackPiece;
+use crate::messages::TabletRequest;
 use crate::tablet::image::{Items, Stream};
 
 pub(crate) const FORMAT: Format = Format { name: "a piece of a pack", magic: *b"SPAK" };
-/// A tablet is busy if it has this many new rows and tombstones.
-const BUSY_ITEMS: u64 = 1 << 16;
-/// These packs are most of the memory that a checkpoint takes, and each goes up over several connections.
-const UPLOADS_AT_ONCE: usize = 4;
 
 /// What one envelope of a pack holds: which items of which stream, and those items.
-pub(crate) type Contents = (Stream, Range<u64>, Items);
+pub(crate) type PieceContents = (Stream, Range<u64>, Items);
 
 /// Asked at a cut, or at a pin before it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -40,127 +28,16 @@ pub struct Pack {
     pub others: Vec<Checkpoint>,
 }
 
-impl Question for Pack {
+impl TabletRequest for Pack {
     const METHOD: &'static str = "delta.pack";
     const LANE: Lane = Lane::Bulk;
-    const IS_A_CHORE: bool = true;
+    const IS_LONG_RUNNING: bool = true;
     type Answer = StoredTablet;
 }
 
-/// A piece to be written, and where in the reply it goes.
-struct Planned {
-    answer: usize,
-    stream_index: usize,
-    slot: Arc<Slot>,
-    stream: Stream,
-    items: Range<u64>,
-    busy: bool,
-}
-
-pub async fn write(node: Arc<Node>, ask: Ask<Pack>) -> Result<Vec<Result<StoredTablet>>> {
-    let cut = ask.at;
-    let tablets = Vec::from_iter(ask.questions.iter().map(|(tablet, _)| *tablet));
-    let is_pin = ask.questions.iter().any(|(_, pack)| pack.open_cut != cut);
-    let revived = if is_pin && ask.insists { node.revive(cut, true, &tablets).await } else { None };
-    let slots = match revived {
-        Some(slots) => slots,
-        None => node.reach(cut, tablets).await?,
-    };
-    let Some((_, Pack { open_cut, others })) = ask.questions.into_iter().next() else { return Ok(Vec::new()) };
-    let manifests = try_join_all(others.iter().map(|other| node.store.get(&other.manifest))).await?;
-    let planning = node.host.cores.foreground(move || {
-        let others = manifests.iter().zip(&others).map(|(bytes, other)| Manifest::decode(bytes, other));
-        Ok::<_, Error>(plan(cut, is_pin, slots, &others.collect::<Result<Vec<_>>>()?))
-    });
-    let (mut answers, planned) = planning.await?;
-
-    let run = node.host.random.next_u64();
-    let packs = stream::try_unfold((node, 0, planned), move |(node, serial, mut planned)| async move {
-        if planned.is_empty() {
-            return Ok::<_, Error>(None);
-        }
-        let name = ObjectName::new(node.epoch, Publisher::Checkpoint { cut: open_cut }, run, serial, "pack");
-        let pack_bytes = node.settings.pack_bytes;
-        let (pack, planned) = node.host.cores.foreground(move || (fill(cut, &mut planned, pack_bytes), planned)).await;
-        Ok(Some((upload(node.store.clone(), name, pack?).boxed(), (node, serial + 1, planned))))
-    });
-    let written: Vec<_> = packs.try_buffer_unordered(UPLOADS_AT_ONCE).try_concat().boxed().await?;
-    for (planned, piece) in written {
-        if let Ok(stored) = &mut answers[planned.answer] {
-            let pieces = &mut stored.pieces[planned.stream_index];
-            pieces.insert(pieces.partition_point(|other| other.items.start < piece.items.start), piece);
-        }
-    }
-    Ok(answers)
-}
-
-fn plan(
-    cut: Lsn,
-    is_pin: bool,
-    slots: Vec<Result<Arc<Slot>>>,
-    others: &[Manifest],
-) -> (Vec<Result<StoredTablet>>, VecDeque<Planned>) {
-    let others = Vec::from_iter(others.iter().map(|other| BTreeMap::from_iter(other.streams())));
-    // A pin ends too soon to be worth tidying for.
-    let tidied = others.iter().filter(|_| !is_pin);
-    let mostly_dead = pieces::mostly_dead(tidied.flat_map(BTreeMap::values).copied().flatten());
-    let mut planned = Vec::new();
-    let answers = Vec::from_iter(slots.into_iter().enumerate().map(|(answer, slot)| {
-        let slot = slot?;
-        let header =
-            slot.read(|tablet| if is_pin { tablet.header_for_reading(cut) } else { tablet.header(cut).cloned() })?;
-        let plans = header.streams.iter().map(|(stream, needed)| {
-            let old = others.iter().filter_map(|other| Some(pieces::usable(needed, other.get(stream)?)));
-            let longest = old.max_by_key(|old| old.last().map(|piece| piece.items.end));
-            pieces::plan(needed, longest.unwrap_or_default(), &mostly_dead)
-        });
-        let (kept, new): (Vec<_>, Vec<_>) = plans.unzip();
-        let busy = new.iter().flatten().map(|items| items.end - items.start).sum::<u64>() >= BUSY_ITEMS;
-        for (stream_index, ((stream, _), new)) in header.streams.iter().zip(new).enumerate() {
-            let plan = |items| Planned { answer, stream_index, slot: slot.clone(), stream: *stream, items, busy };
-            planned.extend(new.into_iter().map(plan));
-        }
-        Ok(StoredTablet { header, pieces: kept })
-    }));
-    planned.sort_by_key(|planned| planned.busy);
-    (answers, planned.into())
-}
-
-struct Filled {
-    bytes: Vec<u8>,
-    pieces: Vec<(Planned, Range<u64>)>,
-}
-
-/// Takes one pack's worth off the front.
-fn fill(cut: Lsn, planned: &mut VecDeque<Planned>, pack_bytes: u64) -> Result<Filled> {
-    let (mut encoded, mut pieces, mut end, busy) = (Vec::new(), Vec::new(), 0, planned[0].busy);
-    while let Some(next) = planned.pop_front_if(|next| next.busy == busy && end <= pack_bytes) {
-        let excerpt = next.slot.read(|tablet| tablet.excerpt(cut, next.stream, next.items.clone()))?;
-        let items = next.slot.check_disk(excerpt.load())?;
-        let (start, bytes) = (end, FORMAT.encode::<Contents>(&(next.stream, next.items.clone(), items)));
-        end += bytes.len() as u64;
-        encoded.push(bytes);
-        pieces.push((next, start..end));
-    }
-    // One buffer that grew by doubling would be twice the pack.
-    Ok(Filled { bytes: encoded.concat(), pieces })
-}
-
-async fn upload(store: Store, name: ObjectName, pack: Filled) -> Result<Vec<(Planned, Piece)>> {
-    let pack_bytes = pack.bytes.len() as u64;
-    store.put(&name, pack.bytes.into()).await?;
-    metrics::counter!("silt_delta_packs_total").increment(1);
-    metrics::counter!("silt_delta_pack_bytes_total").increment(pack_bytes);
-    let pieces = pack.pieces.into_iter().map(|(planned, bytes)| {
-        let piece = Piece { items: planned.items.clone(), extent: Extent { object: name.clone(), bytes }, pack_bytes };
-        (planned, piece)
-    });
-    Ok(pieces.collect())
-}
-
 /// Reads the piece that the manifest names, and refuses any other.
-pub(super) fn decode(bytes: &[u8], stream: Stream, piece: &Piece) -> Result<Items> {
-    match FORMAT.decode::<Contents>(bytes).map_err(|error| error.context(&piece.extent.object))? {
+pub(crate) fn decode(bytes: &[u8], stream: Stream, piece: &PackPiece) -> Result<Items> {
+    match FORMAT.decode::<PieceContents>(bytes).map_err(|error| error.context(&piece.extent.object))? {
         (found, range, items) if found == stream && range == piece.items => Ok(items),
         _ => Err(Error::corrupt(format!("{} does not hold {stream:?} where it should", piece.extent.object))),
     }

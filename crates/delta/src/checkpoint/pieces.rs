@@ -14,7 +14,7 @@ use silt_core::{Extent, ObjectName};
 const MAX_PIECE_ITEMS: u64 = 1 << 17;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Piece {
+pub struct PackPiece {
     pub items: Range<u64>,
     pub extent: Extent,
     /// The size of the whole pack.
@@ -22,7 +22,7 @@ pub struct Piece {
 }
 
 /// The packs of which these pieces are less than half.
-pub fn mostly_dead<'a>(pieces: impl Iterator<Item = &'a Piece>) -> BTreeSet<ObjectName> {
+pub fn mostly_dead<'a>(pieces: impl Iterator<Item = &'a PackPiece>) -> BTreeSet<ObjectName> {
     let mut packs = BTreeMap::new();
     for piece in pieces {
         packs.entry(&piece.extent.object).or_insert((0, piece.pack_bytes)).0 += piece.extent.size_bytes();
@@ -31,15 +31,19 @@ pub fn mostly_dead<'a>(pieces: impl Iterator<Item = &'a Piece>) -> BTreeSet<Obje
 }
 
 /// Those of a stream's pieces that can stand for the start of `needed`. They may come from a later cut.
-pub fn usable<'a>(needed: &Range<u64>, pieces: &'a [Piece]) -> &'a [Piece] {
+pub fn usable<'a>(needed: &Range<u64>, pieces: &'a [PackPiece]) -> &'a [PackPiece] {
     let has_start = pieces.first().is_some_and(|first| first.items.start <= needed.start);
     &pieces[..pieces.partition_point(|piece| has_start && piece.items.end <= needed.end)]
 }
 
 /// Covers `needed` with old pieces to keep and ranges to write.
-pub fn plan(needed: &Range<u64>, old: &[Piece], mostly_dead: &BTreeSet<ObjectName>) -> (Vec<Piece>, Vec<Range<u64>>) {
+pub fn plan(
+    needed: &Range<u64>,
+    old: &[PackPiece],
+    mostly_dead: &BTreeSet<ObjectName>,
+) -> (Vec<PackPiece>, Vec<Range<u64>>) {
     let mut old = Vec::from_iter(old.iter().filter(|piece| piece.items.end > needed.start));
-    let needed_of = |piece: &Piece| piece.items.start.max(needed.start)..piece.items.end;
+    let needed_of = |piece: &PackPiece| piece.items.start.max(needed.start)..piece.items.end;
     let mut tail = old.last().map_or(needed.start, |piece| piece.items.end)..needed.end;
     while let Some(last) = old.last().map(|piece| needed_of(piece))
         && last.end - last.start <= tail.end - tail.start
@@ -57,8 +61,8 @@ pub fn plan(needed: &Range<u64>, old: &[Piece], mostly_dead: &BTreeSet<ObjectNam
 mod tests {
     use super::*;
 
-    fn piece(items: Range<u64>, pack: &str) -> Piece {
-        Piece { extent: Extent { object: pack.into(), bytes: items.clone() }, items, pack_bytes: 100 }
+    fn piece(items: Range<u64>, pack: &str) -> PackPiece {
+        PackPiece { extent: Extent { object: pack.into(), bytes: items.clone() }, items, pack_bytes: 100 }
     }
 
     #[test]

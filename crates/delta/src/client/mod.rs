@@ -19,7 +19,7 @@ use silt_host::Host;
 
 use self::replicas::Replicas;
 use crate::messages::{
-    Ask, AwaitIndexes, DeletedVersions, Describe, Inputs, Locate, Markers, Question, Reached, Stats,
+    Ask, AwaitIndexes, DeletedVersions, Describe, GetJobInput, GetMarkers, HasApplied, Locate, Stats, TabletRequest,
 };
 use crate::{Fetched, JobInput, Location, TabletStats, TabletView, Want};
 
@@ -108,7 +108,7 @@ impl DeltaClient {
     }
 
     /// Asks each tablet about its own keys. The answers are in the order of `keys`.
-    async fn ask_by_key<T: Copy, Q: Question<Answer = Vec<Option<T>>>>(
+    async fn ask_by_key<T: Copy, Q: TabletRequest<Answer = Vec<Option<T>>>>(
         &self,
         catalog: &Catalog,
         table: TableId,
@@ -133,11 +133,11 @@ impl DeltaClient {
 
     /// What an open job is to rewrite. Fetch its rows and tombstones at `job.begun`.
     pub async fn job_input(&self, catalog: &Catalog, job: &Job) -> Result<JobInput> {
-        let (view, numbers) = self.ask_one(catalog, job, Inputs(job.id)).await?;
+        let (view, numbers) = self.ask_one(catalog, job, GetJobInput(job.id)).await?;
         let mut markers = Vec::new();
         for start in numbers.clone().step_by(MARKERS_PER_REQUEST as usize) {
             let end = numbers.end.min(start + MARKERS_PER_REQUEST);
-            markers.extend(self.ask_one(catalog, job, Markers(start..end)).await?);
+            markers.extend(self.ask_one(catalog, job, GetMarkers(start..end)).await?);
         }
         Ok(JobInput { view, markers })
     }
@@ -165,7 +165,8 @@ impl DeltaClient {
         if tablets.is_empty() {
             return tablets;
         }
-        let request = Ask { at, insists: false, questions: tablets.iter().map(|&tablet| (tablet, Reached)).collect() };
+        let request =
+            Ask { at, may_replay: false, questions: tablets.iter().map(|&tablet| (tablet, HasApplied)).collect() };
         let answers = self.replicas.host.rpc.call(&node.rpc, &request, timeout).await.unwrap_or_default();
         tablets.into_iter().zip(answers).filter(|(_, answer)| answer.is_ok()).map(|(tablet, _)| tablet).collect()
     }
@@ -180,13 +181,13 @@ impl DeltaClient {
         join_all(calls).await.iter().all(Result::is_ok)
     }
 
-    async fn ask_one<Q: Question>(&self, catalog: &Catalog, job: &Job, question: Q) -> Result<Q::Answer> {
+    async fn ask_one<Q: TabletRequest>(&self, catalog: &Catalog, job: &Job, question: Q) -> Result<Q::Answer> {
         let mut answers = self.ask_all(catalog, job.begun, vec![(job.tablet, question)]).await?;
         Ok(answers.remove(0))
     }
 
     /// Every answer, asking again for a while where every replica refused.
-    pub(crate) async fn ask_all<Q: Question>(
+    pub(crate) async fn ask_all<Q: TabletRequest>(
         &self,
         catalog: &Catalog,
         at: Lsn,

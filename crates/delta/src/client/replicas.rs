@@ -21,31 +21,31 @@ use silt_host::rpc::{CallError, Lane};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::ClientSettings;
-use crate::messages::{Ask, Question, Reached};
+use crate::messages::{Ask, HasApplied, TabletRequest};
 
 /// A big question is given this many times as long before it is asked again.
-const BULK_PATIENCE: u32 = 8;
-const LONGEST_CHORE: Duration = Duration::from_secs(3600);
+const BULK_RETRY_FACTOR: u32 = 8;
+const LONG_RUNNING_TIMEOUT: Duration = Duration::from_secs(3600);
 
 pub(crate) struct Replicas {
     pub host: Host,
     pub settings: ClientSettings,
-    turn: AtomicUsize,
+    round_robin: AtomicUsize,
     avoided_until: Mutex<BTreeMap<NodeName, Instant>>,
 }
 
 impl Replicas {
     pub fn new(host: Host, settings: ClientSettings) -> Self {
-        let turn = AtomicUsize::new(host.random.next_u64() as u16 as usize);
-        Self { host, settings, turn, avoided_until: Mutex::default() }
+        let round_robin = AtomicUsize::new(host.random.next_u64() as u16 as usize);
+        Self { host, settings, round_robin, avoided_until: Mutex::default() }
     }
 
     /// Puts each question to its tablet's replicas until one answers, with one request for each set of replicas.
-    pub async fn ask<Q: Question>(
+    pub async fn ask<Q: TabletRequest>(
         &self,
         catalog: &Catalog,
         at: Lsn,
-        insists: bool,
+        may_replay: bool,
         questions: &[(TabletId, Q)],
     ) -> Vec<Result<Q::Answer>> {
         let mut groups = BTreeMap::<Vec<&NodeName>, Vec<usize>>::new();
@@ -54,7 +54,7 @@ impl Replicas {
         }
         let asks = groups.into_iter().map(|(names, indexes)| async move {
             let request =
-                Ask { at, insists, questions: indexes.iter().map(|&index| questions[index].clone()).collect() };
+                Ask { at, may_replay, questions: indexes.iter().map(|&index| questions[index].clone()).collect() };
             let answers = self.ask_until_heard(&self.in_order(catalog, &names), &request).await;
             indexes.into_iter().zip(answers)
         });
@@ -65,8 +65,8 @@ impl Replicas {
     /// Those likeliest to answer come first.
     pub fn in_order<'a>(&self, catalog: &'a Catalog, names: &[&NodeName]) -> Vec<&'a Member> {
         let mut members = names.iter().filter_map(|name| Some(&**catalog.members.get(*name)?)).collect_vec();
-        let turn = self.turn.fetch_add(1, Ordering::Relaxed) % members.len().max(1);
-        members.rotate_left(turn);
+        let round_robin = self.round_robin.fetch_add(1, Ordering::Relaxed) % members.len().max(1);
+        members.rotate_left(round_robin);
         let (mut avoided, now) = (self.avoided_until.lock(), Instant::now());
         avoided.retain(|_, until| *until > now);
         members.sort_by_key(|member| (avoided.contains_key(&member.name), member.state != MemberState::Up));
@@ -75,15 +75,15 @@ impl Replicas {
 
     /// One replica may be silent while the other, which refused a moment ago, could answer by now. But silence may also
     /// be a long apply, so each round goes on beside the next, and they come ever more rarely.
-    async fn ask_until_heard<Q: Question>(&self, members: &[&Member], request: &Ask<Q>) -> Vec<Result<Q::Answer>> {
-        if Q::IS_A_CHORE {
-            return self.ask_in_turn(members, request).await;
+    async fn ask_until_heard<Q: TabletRequest>(&self, members: &[&Member], request: &Ask<Q>) -> Vec<Result<Q::Answer>> {
+        if Q::IS_LONG_RUNNING {
+            return self.ask_with_hedging(members, request).await;
         }
-        let times = if Q::LANE == Lane::Bulk { BULK_PATIENCE } else { 1 };
+        let times = if Q::LANE == Lane::Bulk { BULK_RETRY_FACTOR } else { 1 };
         let (mut rounds, mut wait) =
             (FuturesUnordered::new(), Duration::from_millis(self.settings.ask_again_ms) * times);
         loop {
-            rounds.push(self.ask_in_turn(members, request));
+            rounds.push(self.ask_with_hedging(members, request));
             if let Ok(Some(answers)) = timeout(wait, rounds.next()).await {
                 return answers;
             }
@@ -91,11 +91,16 @@ impl Replicas {
         }
     }
 
-    async fn ask_in_turn<Q: Question>(&self, members: &[&Member], request: &Ask<Q>) -> Vec<Result<Q::Answer>> {
+    async fn ask_with_hedging<Q: TabletRequest>(
+        &self,
+        members: &[&Member],
+        request: &Ask<Q>,
+    ) -> Vec<Result<Q::Answer>> {
         let unknown = |(tablet, _): &(TabletId, Q)| Err(Error::retry(format!("tablet {tablet} has no replica")));
         let mut answers = request.questions.iter().map(unknown).collect_vec();
         let mut calls = FuturesUnordered::new();
-        let allowed = if Q::IS_A_CHORE { LONGEST_CHORE } else { Duration::from_millis(self.settings.timeout_ms) };
+        let allowed =
+            if Q::IS_LONG_RUNNING { LONG_RUNNING_TIMEOUT } else { Duration::from_millis(self.settings.timeout_ms) };
         let mut members = members.iter().peekable();
         while let Some(&member) = members.next() {
             // Only what is still unanswered.
@@ -103,18 +108,21 @@ impl Replicas {
             let questions = indexes.iter().map(|&index| request.questions[index].clone()).collect();
             let (at, tablet) = (request.at, request.questions[indexes[0]].0);
             calls.push(async move {
-                let reply =
-                    self.host.rpc.call(&member.rpc, &Ask { at, insists: request.insists, questions }, allowed).await;
+                let reply = self
+                    .host
+                    .rpc
+                    .call(&member.rpc, &Ask { at, may_replay: request.may_replay, questions }, allowed)
+                    .await;
                 (member, indexes, reply)
             });
 
             let is_last = members.peek().is_none();
-            let mut doubt = pin!(self.doubt(member, at, tablet, Q::LANE));
+            let mut until_hedge = pin!(self.until_hedge(member, at, tablet, Q::LANE));
             loop {
                 let reply = tokio::select! {
                     biased;
                     reply = calls.next() => reply,
-                    () = &mut doubt, if !is_last => break,
+                    () = &mut until_hedge, if !is_last => break,
                 };
                 let Some((replier, indexes, reply)) = reply else { break };
                 self.record(replier, &indexes, reply, &mut answers);
@@ -149,10 +157,10 @@ impl Replicas {
     }
 
     /// Resolves when it is time to ask someone else as well.
-    pub async fn doubt(&self, member: &Member, at: Lsn, tablet: TabletId, lane: Lane) {
+    pub async fn until_hedge(&self, member: &Member, at: Lsn, tablet: TabletId, lane: Lane) {
         sleep(Duration::from_millis(self.settings.hedge_after_ms)).await;
         if lane == Lane::Bulk {
-            let check = Ask { at, insists: false, questions: vec![(tablet, Reached)] };
+            let check = Ask { at, may_replay: false, questions: vec![(tablet, HasApplied)] };
             let timeout = Duration::from_millis(self.settings.check_timeout_ms);
             while self.host.rpc.call(&member.rpc, &check, timeout).await.is_ok_and(|all| all.iter().all(Result::is_ok))
             {

@@ -17,10 +17,10 @@ use silt_core::{Lsn, Result};
 use silt_log::Feed;
 use tokio::time::{Instant, timeout_at};
 
-use super::follower::{Follower, Scope};
+use super::follower::{Follower, FollowerScope};
 use super::progress::Second;
 use super::tail::{rebuild, truncated};
-use super::{LogFeed, Node, Served};
+use super::{DeltaState, LogFeed, Served};
 
 /// A follower is close once it takes less than this to get to where the first one just was.
 const CLOSE: Duration = Duration::from_millis(50);
@@ -30,26 +30,26 @@ const ASK_INTERVAL: Duration = Duration::from_millis(4);
 /// How often, at most, to look for tablets that have failed.
 const FAILURE_CHECK: Duration = Duration::from_millis(500);
 
-pub async fn follow_for_ever(node: &Arc<Node>, log: &impl LogFeed) -> Infallible {
+pub async fn follow_for_ever(node: &Arc<DeltaState>, log: &impl LogFeed) -> Infallible {
     loop {
         let Err(error) = follow(node, log).await;
         tracing::warn!(%error, "rebuilding every tablet from the last checkpoint");
         metrics::counter!("silt_delta_full_rebuilds_total").increment(1);
         node.served.send_replace(Served::NOTHING);
-        node.odometer.set_second(None);
+        node.read_progress.set_second(None);
         node.pause().await;
     }
 }
 
-pub async fn find_end(node: &Node, log: &impl LogFeed) -> Infallible {
+pub async fn find_end(node: &DeltaState, log: &impl LogFeed) -> Infallible {
     while log.end().await.map(|end| node.first_end.set(end)).is_err() {
         node.pause().await;
     }
     std::future::pending().await
 }
 
-async fn follow(node: &Arc<Node>, log: &impl LogFeed) -> Result<Infallible> {
-    let mut follower = rebuild(node, log, Scope::Placed).await?;
+async fn follow(node: &Arc<DeltaState>, log: &impl LogFeed) -> Result<Infallible> {
+    let mut follower = rebuild(node, log, FollowerScope::Placed).await?;
     let mut chase: Option<BoxFuture<'_, Result<Follower>>> = None;
     let (mut up_at, mut log_end, mut checked) = (None, None, Instant::now());
     let mut ask_at = Instant::now();
@@ -61,7 +61,7 @@ async fn follow(node: &Arc<Node>, log: &impl LogFeed) -> Result<Infallible> {
             chase = scope_of_missing(&follower).map(|scope| run_after(node, log, scope).boxed());
         }
         if chase.is_none() {
-            node.odometer.set_second(None);
+            node.read_progress.set_second(None);
         }
         up_at = up_at.filter(|_| chase.is_none());
         publish(node, &mut follower, up_at, log_end);
@@ -122,17 +122,17 @@ async fn beside<T, S>(side: &mut Option<BoxFuture<'_, S>>, main: impl Future<Out
     }
 }
 
-fn scope_of_missing(follower: &Follower) -> Option<Scope> {
-    follower.missing().next().map(|_| Scope::around(follower.missing()))
+fn scope_of_missing(follower: &Follower) -> Option<FollowerScope> {
+    follower.missing().next().map(|_| FollowerScope::around(follower.missing()))
 }
 
 /// Shows readers how far the follower has got.
-fn publish(node: &Node, follower: &mut Follower, up_at: Option<Lsn>, log_end: Option<Lsn>) {
-    node.odometer.set_first(follower.through);
+fn publish(node: &DeltaState, follower: &mut Follower, up_at: Option<Lsn>, log_end: Option<Lsn>) {
+    node.read_progress.set_first(follower.through);
     node.served.send_modify(|served| {
         // One that is already spent must be looked at again, to be taken out.
-        follower.unpublished.iter().for_each(|slot| slot.stir());
-        served.slots.extend(follower.unpublished.drain(..).map(|slot| (slot.id, slot)));
+        follower.unpublished.iter().for_each(|mailbox| mailbox.mark_dirty());
+        served.mailboxes.extend(follower.unpublished.drain(..).map(|mailbox| (mailbox.id, mailbox)));
         served.horizon = follower.horizon();
         (served.through, served.up_at) = (follower.through, up_at);
         served.in_step_at = served.in_step_at.or(log_end);
@@ -140,13 +140,13 @@ fn publish(node: &Node, follower: &mut Follower, up_at: Option<Lsn>, log_end: Op
 }
 
 /// Rebuilds some tablets, and brings them close behind the first follower.
-async fn run_after(node: &Arc<Node>, log: &impl LogFeed, scope: Scope) -> Result<Follower> {
+async fn run_after(node: &Arc<DeltaState>, log: &impl LogFeed, scope: FollowerScope) -> Result<Follower> {
     let mut chaser = rebuild(node, log, scope).await?;
     loop {
         let target = node.once_through(chaser.through, |served| served.through).await;
         let began = Instant::now();
         while chaser.through < target {
-            node.odometer.set_second(Some(Second::Chasing(chaser.through)));
+            node.read_progress.set_second(Some(Second::Chasing(chaser.through)));
             read_on(node, log, &mut chaser, target).await?;
         }
         if began.elapsed() < CLOSE {
@@ -155,7 +155,7 @@ async fn run_after(node: &Arc<Node>, log: &impl LogFeed, scope: Scope) -> Result
     }
 }
 
-pub async fn run_to(node: &Node, log: &impl LogFeed, mut follower: Follower, target: Lsn) -> Result<Follower> {
+pub async fn run_to(node: &DeltaState, log: &impl LogFeed, mut follower: Follower, target: Lsn) -> Result<Follower> {
     while follower.through < target {
         read_on(node, log, &mut follower, target).await?;
     }
@@ -163,7 +163,7 @@ pub async fn run_to(node: &Node, log: &impl LogFeed, mut follower: Follower, tar
 }
 
 /// Takes one reply of the log, but nothing past `target`.
-async fn read_on(node: &Node, log: &impl LogFeed, follower: &mut Follower, target: Lsn) -> Result<()> {
+async fn read_on(node: &DeltaState, log: &impl LogFeed, follower: &mut Follower, target: Lsn) -> Result<()> {
     match node.read_log(log, follower.through).await? {
         Feed::Records { records, through, .. } => follower.advance(records, through.min(target)).await,
         Feed::Truncated => return Err(truncated(follower.through)),

@@ -1,4 +1,4 @@
-//! Reads the log for some tablets, and deals its steps out to their slots. It keeps its own catalog, as of the last
+//! Reads the log for some tablets, and deals its steps out to their mailboxes. It keeps its own catalog, as of the last
 //! record that it read, and does no work per row.
 
 use std::collections::BTreeMap;
@@ -9,30 +9,30 @@ use silt_core::{HashRange, JobId, Lsn, Result, TableId, TabletId, UnixMillis};
 use silt_log::{Record, StagingId, Step};
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::Node;
+use super::DeltaState;
 use super::indexes::Download;
-use super::slot::{Duty, Event, Purpose, Slot, Work};
+use super::mailbox::{Event, Mailbox, Purpose, QueuedEvent, Wakeup};
+use super::restore::restore;
 use super::staged::StagedBatch;
-use crate::checkpoint::rebuild::rebuild;
-use crate::tablet::{Shared, Tablet};
+use crate::tablet::{BatchContext, DeltaTablet};
 
 /// Which tablets a follower holds.
 #[derive(Clone)]
-pub enum Scope {
+pub enum FollowerScope {
     /// Those that the catalog places on this node.
     Placed,
     /// Those that overlap these ranges: some wanted tablets, and their ancestors and descendants.
     Ranges(BTreeMap<TableId, Vec<HashRange>>),
 }
 
-impl Scope {
+impl FollowerScope {
     pub fn around<'a>(tablets: impl Iterator<Item = &'a Arc<catalog::Tablet>>) -> Self {
         let mut ranges = BTreeMap::<_, Vec<_>>::new();
         tablets.for_each(|tablet| ranges.entry(tablet.table).or_default().push(tablet.hashes));
         Self::Ranges(ranges)
     }
 
-    fn holds(&self, node: &Node, tablet: &catalog::Tablet) -> bool {
+    fn holds(&self, node: &DeltaState, tablet: &catalog::Tablet) -> bool {
         let overlaps = |range: &HashRange| range.first <= tablet.hashes.last && tablet.hashes.first <= range.last;
         match self {
             Self::Placed => tablet.replicas.contains(&node.name),
@@ -42,16 +42,16 @@ impl Scope {
 }
 
 pub struct Follower {
-    node: Arc<Node>,
-    scope: Scope,
+    node: Arc<DeltaState>,
+    scope: FollowerScope,
     purpose: Purpose,
     pub catalog: Catalog,
     pub through: Lsn,
     /// Of tablets that are in the catalog.
-    pub slots: BTreeMap<TabletId, Arc<Slot>>,
-    /// Slots that readers have yet to be shown.
-    pub unpublished: Vec<Arc<Slot>>,
-    /// Whether a tablet may have come into scope that has no slot.
+    pub mailboxes: BTreeMap<TabletId, Arc<Mailbox>>,
+    /// Mailboxes that readers have yet to be shown.
+    pub unpublished: Vec<Arc<Mailbox>>,
+    /// Whether a tablet may have come into scope that has no mailbox.
     pub placement_changed: bool,
     /// Of every table, because a tablet may be adopted between a piece and its commit.
     staged: BTreeMap<StagingId, Vec<StagedBatch>>,
@@ -60,31 +60,31 @@ pub struct Follower {
 }
 
 /// The entry being dealt out, and what the feed has made ready so far.
-struct Dealing {
+struct Dispatch {
     lsn: Lsn,
     at: UnixMillis,
     room: Arc<OwnedSemaphorePermit>,
-    ready: Vec<Arc<Slot>>,
-    resting: Vec<Arc<Slot>>,
+    ready: Vec<Arc<Mailbox>>,
+    deferred: Vec<Arc<Mailbox>>,
     bytes: usize,
 }
 
-impl Dealing {
-    fn give(&mut self, slot: &Arc<Slot>, event: Event) {
-        match slot.push(Work { lsn: self.lsn, at: self.at, event, _room: self.room.clone() }) {
-            Duty::None => {}
-            Duty::List => self.resting.push(slot.clone()),
-            Duty::Schedule => self.ready.push(slot.clone()),
+impl Dispatch {
+    fn give(&mut self, mailbox: &Arc<Mailbox>, event: Event) {
+        match mailbox.push(QueuedEvent { lsn: self.lsn, at: self.at, event, _room: self.room.clone() }) {
+            Wakeup::None => {}
+            Wakeup::List => self.deferred.push(mailbox.clone()),
+            Wakeup::Schedule => self.ready.push(mailbox.clone()),
         }
     }
 }
 
-/// A follower may be dropped in the middle of a feed, and slots that it marked as scheduled must still be run.
-struct ScheduleOnDrop<'a>(&'a Node, Dealing);
+/// A follower may be dropped in the middle of a feed, and mailboxes that it marked as scheduled must still be run.
+struct ScheduleOnDrop<'a>(&'a DeltaState, Dispatch);
 
 impl Drop for ScheduleOnDrop<'_> {
     fn drop(&mut self) {
-        self.0.workers.list(std::mem::take(&mut self.1.resting));
+        self.0.workers.list(std::mem::take(&mut self.1.deferred));
         self.0.workers.schedule(std::mem::take(&mut self.1.ready), self.1.bytes);
     }
 }
@@ -92,13 +92,13 @@ impl Drop for ScheduleOnDrop<'_> {
 impl Follower {
     /// Starts from a checkpoint, or without one from the log's beginning.
     pub async fn start(
-        node: &Arc<Node>,
-        scope: Scope,
+        node: &Arc<DeltaState>,
+        scope: FollowerScope,
         purpose: Purpose,
         checkpoint: Option<&Checkpoint>,
     ) -> Result<Self> {
-        let (catalog, slots) = match checkpoint {
-            Some(checkpoint) => rebuild(node, checkpoint, purpose, |tablet| scope.holds(node, tablet)).await?,
+        let (catalog, mailboxes) = match checkpoint {
+            Some(checkpoint) => restore(node, checkpoint, purpose, |tablet| scope.holds(node, tablet)).await?,
             None => (node.genesis.clone(), BTreeMap::new()),
         };
         let mut follower = Self {
@@ -107,8 +107,8 @@ impl Follower {
             purpose,
             catalog,
             through: checkpoint.map_or(Lsn::ZERO, |checkpoint| checkpoint.cut),
-            unpublished: slots.values().cloned().collect(),
-            slots,
+            unpublished: mailboxes.values().cloned().collect(),
+            mailboxes,
             placement_changed: false,
             staged: BTreeMap::new(),
             announced: BTreeMap::new(),
@@ -122,18 +122,18 @@ impl Follower {
         self.catalog.open_cut.map_or(self.catalog.horizon, |cut| cut.min(self.catalog.horizon))
     }
 
-    /// Those in scope that have no working slot.
+    /// Those in scope that have no working mailbox.
     pub fn missing(&self) -> impl Iterator<Item = &Arc<catalog::Tablet>> {
         let in_scope = self.catalog.tablets.values().filter(|tablet| self.scope.holds(&self.node, tablet));
-        in_scope.filter(|tablet| self.slots.get(&tablet.id).is_none_or(|slot| slot.has_failed()))
+        in_scope.filter(|tablet| self.mailboxes.get(&tablet.id).is_none_or(|mailbox| mailbox.has_failed()))
     }
 
     /// Takes the tablets that it lacks from a follower that is at the same LSN.
     pub fn adopt(&mut self, mut other: Self) {
         assert_eq!(self.through, other.through, "a tablet must not miss or repeat a step");
-        for slot in Vec::from_iter(self.missing().filter_map(|tablet| other.slots.remove(&tablet.id))) {
-            self.unpublished.push(slot.clone());
-            self.slots.insert(slot.id, slot);
+        for mailbox in Vec::from_iter(self.missing().filter_map(|tablet| other.mailboxes.remove(&tablet.id))) {
+            self.unpublished.push(mailbox.clone());
+            self.mailboxes.insert(mailbox.id, mailbox);
         }
         self.fetch_announced();
     }
@@ -144,27 +144,28 @@ impl Follower {
         let bytes = steps.map(|step| if let Step::Write(batch) = step { batch.size_bytes() } else { 64 }).sum();
         let node = self.node.clone();
         let room = Arc::new(node.workers.make_room(bytes).await);
-        let dealing = Dealing { lsn: self.through, at: UnixMillis::ZERO, room, ready: vec![], resting: vec![], bytes };
-        let ScheduleOnDrop(_, dealing) = &mut ScheduleOnDrop(&node, dealing);
+        let dispatch =
+            Dispatch { lsn: self.through, at: UnixMillis::ZERO, room, ready: vec![], deferred: vec![], bytes };
+        let ScheduleOnDrop(_, dispatch) = &mut ScheduleOnDrop(&node, dispatch);
         for Record { lsn, at, steps } in records.into_iter().take_while(|record| record.lsn <= through) {
-            (dealing.lsn, dealing.at) = (lsn, at);
+            (dispatch.lsn, dispatch.at) = (lsn, at);
             for step in steps {
-                self.step(dealing, step).await;
+                self.step(dispatch, step).await;
             }
         }
         self.through = self.through.max(through);
     }
 
-    async fn step(&mut self, dealing: &mut Dealing, step: Step) {
+    async fn step(&mut self, dispatch: &mut Dispatch, step: Step) {
         match step {
             Step::Write(batch) => {
                 // Most batches are a row or two, which concern few of the table's tablets.
                 let table = &self.catalog.tables[&batch.table];
-                let (is_few, write) = (batch.len() < table.tablets.len(), Arc::new((batch, Shared::default())));
+                let (is_few, write) = (batch.len() < table.tablets.len(), Arc::new((batch, BatchContext::default())));
                 let share = write.0.len().div_ceil(table.tablets.len());
-                for (id, slot) in table.tablets.values().filter_map(|id| self.slots.get_key_value(id)) {
+                for (id, mailbox) in table.tablets.values().filter_map(|id| self.mailboxes.get_key_value(id)) {
                     if !is_few || write.0.hashes.iter().any(|hash| table.tablet_of(hash) == *id) {
-                        dealing.give(slot, Event::Write(write.clone(), share));
+                        dispatch.give(mailbox, Event::Write(write.clone(), share));
                     }
                 }
             }
@@ -175,45 +176,52 @@ impl Follower {
             Step::CommitStaged { id, table, void } => {
                 let void = Arc::new(void.into_iter().collect());
                 for batch in self.staged.remove(&id).unwrap_or_default() {
-                    dealing.bytes += batch.size_bytes();
-                    self.give_table(dealing, table, &Event::WriteStaged(Arc::new((batch, Shared::skipping(&void)))));
+                    dispatch.bytes += batch.size_bytes();
+                    self.give_table(
+                        dispatch,
+                        table,
+                        &Event::WriteStaged(Arc::new((batch, BatchContext::skipping(&void)))),
+                    );
                 }
             }
             Step::AbortStaged { id } => drop(self.staged.remove(&id)),
-            Step::Edit(edit) => self.edit(dealing, &edit),
+            Step::Edit(edit) => self.edit(dispatch, &edit),
         }
     }
 
-    fn edit(&mut self, dealing: &mut Dealing, edit: &Edit) {
+    fn edit(&mut self, dispatch: &mut Dispatch, edit: &Edit) {
         let before = self.catalog.clone();
-        self.catalog.apply(dealing.lsn, edit);
+        self.catalog.apply(dispatch.lsn, edit);
         match edit {
             Edit::CreateTable { table, .. } | Edit::TruncateTable { table } | Edit::DropTable { table } => {
                 let old = before.tables.get(table).into_iter().flat_map(|table| table.tablets.values());
-                old.for_each(|&tablet| self.retire(dealing, tablet, Event::Retire));
-                self.create_tablets(dealing.lsn, *table);
+                old.for_each(|&tablet| self.retire(dispatch, tablet, Event::Retire));
+                self.create_tablets(dispatch.lsn, *table);
             }
-            Edit::AlterTable { table, schema, .. } => self.give_table(dealing, *table, &Event::Alter(schema.clone())),
-            Edit::BeginJob(job) => self.give(dealing, job.tablet, Event::BeginJob(job.clone())),
-            Edit::AbortJob { job } => self.give(dealing, before.jobs[job].tablet, Event::AbortJob(*job)),
+            Edit::AlterTable { table, schema, .. } => self.give_table(dispatch, *table, &Event::Alter(schema.clone())),
+            Edit::BeginJob(job) => self.give(dispatch, job.tablet, Event::BeginJob(job.clone())),
+            Edit::AbortJob { job } => self.give(dispatch, before.jobs[job].tablet, Event::AbortJob(*job)),
             Edit::Swap { job } => {
                 let job = before.jobs[job].clone();
-                self.give(dealing, job.tablet, Event::Swap { indexes: self.indexes_of(&job), job });
+                self.give(dispatch, job.tablet, Event::Swap { indexes: self.indexes_of(&job), job });
             }
-            Edit::BeginSplit { tablet, cells } => self.give(dealing, *tablet, Event::BeginSplit(cells.clone())),
-            Edit::FinishSplit { tablet } if self.slots.contains_key(tablet) => {
+            Edit::BeginSplit { tablet, split_ranges } => {
+                self.give(dispatch, *tablet, Event::BeginSplit(split_ranges.clone()))
+            }
+            Edit::FinishSplit { tablet } if self.mailboxes.contains_key(tablet) => {
                 let children = self.catalog.tablets.range(before.next.tablet..);
-                let children = Vec::from_iter(children.map(|(_, child)| self.node.new_slot(child, None, self.purpose)));
+                let children =
+                    Vec::from_iter(children.map(|(_, child)| self.node.new_mailbox(child, None, self.purpose)));
                 children.iter().for_each(|child| self.add(child.clone()));
-                self.retire(dealing, *tablet, Event::FinishSplit { children });
+                self.retire(dispatch, *tablet, Event::FinishSplit { children });
             }
             Edit::PlaceTablet { tablet, .. } => {
                 self.placement_changed = true;
                 if !self.scope.holds(&self.node, &self.catalog.tablets[tablet]) {
-                    self.retire(dealing, *tablet, Event::Retire);
+                    self.retire(dispatch, *tablet, Event::Retire);
                 }
             }
-            Edit::Cut => self.slots.values().for_each(|slot| dealing.give(slot, Event::Cut)),
+            Edit::Cut => self.mailboxes.values().for_each(|mailbox| dispatch.give(mailbox, Event::Cut)),
             Edit::AnnounceOutput { job, .. } => {
                 self.announced.insert(*job, self.indexes_of(&self.catalog.jobs[job]));
             }
@@ -229,31 +237,31 @@ impl Follower {
         for id in table.tablets.values() {
             let entry = &self.catalog.tablets[id];
             if self.scope.holds(&self.node, entry) {
-                let tablet = Tablet::new(*id, entry.hashes, lsn, table.schema.clone(), self.catalog.rules);
-                self.add(self.node.new_slot(entry, Some(tablet), self.purpose));
+                let tablet = DeltaTablet::new(*id, entry.hashes, lsn, table.schema.clone(), self.catalog.rules);
+                self.add(self.node.new_mailbox(entry, Some(tablet), self.purpose));
             }
         }
     }
 
-    fn add(&mut self, slot: Arc<Slot>) {
-        self.unpublished.push(slot.clone());
-        self.slots.insert(slot.id, slot);
+    fn add(&mut self, mailbox: Arc<Mailbox>) {
+        self.unpublished.push(mailbox.clone());
+        self.mailboxes.insert(mailbox.id, mailbox);
     }
 
-    fn retire(&mut self, dealing: &mut Dealing, tablet: TabletId, last: Event) {
-        if let Some(slot) = self.slots.remove(&tablet) {
-            dealing.give(&slot, last);
+    fn retire(&mut self, dispatch: &mut Dispatch, tablet: TabletId, last: Event) {
+        if let Some(mailbox) = self.mailboxes.remove(&tablet) {
+            dispatch.give(&mailbox, last);
         }
     }
 
-    fn give(&self, dealing: &mut Dealing, tablet: TabletId, event: Event) {
-        if let Some(slot) = self.slots.get(&tablet) {
-            dealing.give(slot, event);
+    fn give(&self, dispatch: &mut Dispatch, tablet: TabletId, event: Event) {
+        if let Some(mailbox) = self.mailboxes.get(&tablet) {
+            dispatch.give(mailbox, event);
         }
     }
 
-    fn give_table(&self, dealing: &mut Dealing, table: TableId, event: &Event) {
-        self.catalog.tables[&table].tablets.values().for_each(|&tablet| self.give(dealing, tablet, event.clone()));
+    fn give_table(&self, dispatch: &mut Dispatch, table: TableId, event: &Event) {
+        self.catalog.tables[&table].tablets.values().for_each(|&tablet| self.give(dispatch, tablet, event.clone()));
     }
 
     fn fetch_announced(&mut self) {
@@ -262,7 +270,7 @@ impl Follower {
 
     /// Starts fetching the indexes of a job's output, if it is for one of this follower's tablets.
     fn indexes_of(&self, job: &Job) -> Vec<Arc<Download>> {
-        let output = job.output.iter().filter(|_| self.slots.contains_key(&job.tablet));
+        let output = job.output.iter().filter(|_| self.mailboxes.contains_key(&job.tablet));
         output.flat_map(|output| &output.files).map(|file| self.node.indexes.want(&file.index)).collect()
     }
 }

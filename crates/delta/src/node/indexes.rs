@@ -30,7 +30,7 @@ const DOWNLOADS_AT_ONCE: usize = 32;
 const READ_BYTES: u64 = 8 << 20;
 
 pub struct Indexes {
-    shared: Arc<Shared>,
+    shared: Arc<IndexContext>,
     /// By the name of the local file.
     downloads: Mutex<BTreeMap<String, Arc<Download>>>,
     swept_leftovers: AtomicBool,
@@ -40,11 +40,11 @@ pub struct Indexes {
     cooled: Mutex<String>,
 }
 
-struct Shared {
+struct IndexContext {
     host: Host,
     store: Store,
     retry_interval: Duration,
-    turns: Semaphore,
+    download_permits: Semaphore,
     room: Arc<Room>,
     /// By the serial number of an [`OnDisk`]. A name would not do, because a damaged file is replaced under its name.
     open_files: Cache<u64, Arc<dyn disk::File>>,
@@ -91,11 +91,11 @@ impl Download {
 
 impl Indexes {
     pub fn new(host: &Host, store: Store, settings: &Settings) -> Self {
-        let shared = Shared {
+        let shared = IndexContext {
             host: host.clone(),
             store,
             retry_interval: Duration::from_millis(settings.retry_interval_ms),
-            turns: Semaphore::new(DOWNLOADS_AT_ONCE),
+            download_permits: Semaphore::new(DOWNLOADS_AT_ONCE),
             room: Room::new(settings.index_cache_bytes),
             open_files: Cache::new(settings.open_indexes),
             next_serial: AtomicU64::new(0),
@@ -198,7 +198,7 @@ impl Indexes {
 }
 
 struct LocalCopy {
-    shared: Arc<Shared>,
+    shared: Arc<IndexContext>,
     name: String,
     index: KeyIndex,
     damaged: Arc<AtomicBool>,
@@ -207,8 +207,8 @@ struct LocalCopy {
 
 impl LocalCopy {
     async fn obtain(self: Arc<Self>) -> Result<IndexReader> {
-        let Shared { host, turns, retry_interval, .. } = &*self.shared;
-        let _turn = turns.acquire().await;
+        let IndexContext { host, download_permits, retry_interval, .. } = &*self.shared;
+        let _permit = download_permits.acquire().await;
         let this = self.clone();
         let reuse = move || this.open(this.shared.host.disk.open(&this.name).ok()??).ok();
         if let Some(reader) = host.cores.foreground(reuse).await {
@@ -229,7 +229,7 @@ impl LocalCopy {
     }
 
     async fn download(self: &Arc<Self>) -> Result<IndexReader> {
-        let (Shared { host, store, .. }, KeyIndex { object, size_bytes, .. }) = (&*self.shared, &self.index);
+        let (IndexContext { host, store, .. }, KeyIndex { object, size_bytes, .. }) = (&*self.shared, &self.index);
         let this = self.clone();
         let file = host.cores.foreground(move || this.shared.host.disk.create(&this.name)).await?;
         for start in (0..*size_bytes).step_by(READ_BYTES as usize) {
@@ -254,7 +254,7 @@ impl LocalCopy {
 }
 
 struct OnDisk {
-    shared: Arc<Shared>,
+    shared: Arc<IndexContext>,
     serial: u64,
     name: String,
     damaged: Arc<AtomicBool>,

@@ -1,7 +1,7 @@
 //! A delta node: the thin shell around its tablets.
 //!
 //! ```text
-//! log ──▶ follower ──▶ a queue for each tablet (slot) ──▶ workers ──▶ tablets ◀── reads (serve)
+//! log ──▶ follower ──▶ a queue for each tablet (mailbox) ──▶ workers ──▶ tablets ◀── reads (serve)
 //!            └──▶ indexes, fetched ahead of their swap                   ▲
 //!                                      upkeep: count, release, spill ────┘
 //! ```
@@ -13,10 +13,12 @@ mod accounts;
 mod catch_up;
 mod follower;
 mod indexes;
+mod mailbox;
+mod pack_writer;
 mod progress;
-mod revivals;
+mod rehydrations;
+mod restore;
 mod serve;
-mod slot;
 mod spill;
 pub(crate) mod staged;
 pub(crate) mod tail;
@@ -38,16 +40,15 @@ use silt_log::{DeltaReport, Feed, LogClient, Report};
 use silt_part::Vector;
 use silt_store::Store;
 
-use self::accounts::Stirred;
 use self::indexes::Indexes;
-use self::progress::Odometer;
-use self::revivals::Revivals;
-pub(crate) use self::slot::{Purpose, Slot};
+use self::mailbox::{DirtySet, Mailbox, Purpose};
+use self::progress::ReadProgress;
+use self::rehydrations::Rehydrations;
 use self::spill::Scratch;
-use self::staged::Staging;
+use self::staged::StagedBatches;
 pub use self::workers::FOREGROUND_THREADS;
 use self::workers::Workers;
-use crate::tablet::{Found, Slice, Tablet};
+use crate::tablet::{DeltaTablet, Found, Slice};
 use crate::{Settings, Want};
 
 /// What a delta node needs of the log. A test can stand in for it.
@@ -91,7 +92,7 @@ impl LogFeed for LogClient {
 }
 
 #[derive(Clone)]
-pub struct DeltaNode(Arc<Node>);
+pub struct DeltaNode(Arc<DeltaState>);
 
 impl DeltaNode {
     /// Adds the node's handlers to `routes`. The future does the rest, and dropping it is a crash.
@@ -103,14 +104,14 @@ impl DeltaNode {
         settings: Settings,
         routes: &mut Routes,
     ) -> (Self, impl Future<Output = Infallible> + Send + use<L>) {
-        let node = Arc::new(Node::new(host, store, member.name.clone(), &log.catalog(), settings));
+        let node = Arc::new(DeltaState::new(host, store, member.name.clone(), &log.catalog(), settings));
         serve::add_routes(&node, routes);
         let handle = Self(node.clone());
         let running = async move {
             let scratch = node.scratch.clone();
             node.host.cores.foreground(move || scratch.remove_leftovers()).await;
             let report = || {
-                let Status { is_up, is_in_step, report } = node.status.lock().clone();
+                let DeltaStatus { is_up, is_in_step, report } = node.status.lock().clone();
                 let (state, progress) = (node.state(is_up), Some(node.progress(report.applied)));
                 Report {
                     delta: is_in_step.then_some(report),
@@ -122,7 +123,7 @@ impl DeltaNode {
                 biased;
                 never = log.keep_reporting(report) => never,
                 never = node.workers.run(&node.host.cores) => never,
-                never = revivals::run(&node, &log) => never,
+                never = rehydrations::run(&node, &log) => never,
                 never = catch_up::find_end(&node, &log) => never,
                 never = upkeep::run(&node) => never,
                 never = catch_up::follow_for_ever(&node, &log) => never,
@@ -148,9 +149,9 @@ impl DeltaNode {
     /// Columns of a sealed chunk, for a job that runs on this node: what a fetch would give, but with nothing copied.
     /// `None` if it cannot give them at once.
     pub async fn columns(&self, tablet: TabletId, at: Lsn, rows: Want) -> Option<Vec<Vector>> {
-        let slot = self.0.served.borrow().slots.get(&tablet).cloned()?;
-        let read = move || match slot.read(|tablet| tablet.fetch(at, &rows)).ok()? {
-            Found::Rows(slices) => slot.check_disk(slices.into_iter().map(Slice::load).collect()).ok(),
+        let mailbox = self.0.served.borrow().mailboxes.get(&tablet).cloned()?;
+        let read = move || match mailbox.read(|tablet| tablet.fetch(at, &rows)).ok()? {
+            Found::Rows(slices) => mailbox.check_disk(slices.into_iter().map(Slice::load).collect()).ok(),
             Found::Ready(_) => None,
         };
         self.0.host.cores.foreground(read).await
@@ -162,7 +163,7 @@ impl DeltaNode {
     }
 }
 
-pub(crate) struct Node {
+pub(crate) struct DeltaState {
     pub host: Host,
     pub store: Store,
     pub epoch: Epoch,
@@ -172,28 +173,28 @@ pub(crate) struct Node {
     genesis: Catalog,
     name: NodeName,
     pub scratch: Arc<Scratch>,
-    staging: Staging,
-    revivals: Revivals,
+    staging: StagedBatches,
+    rehydrations: Rehydrations,
     workers: Arc<Workers>,
     served: watch::Sender<Served>,
     /// The highest LSN that anyone has waited for.
     awaited: watch::Sender<Lsn>,
     /// Those that are still being rebuilt too.
-    stirred: Arc<Stirred>,
+    dirty: Arc<DirtySet>,
     /// Some tablet has failed since the follower last looked.
     may_lack_tablets: AtomicBool,
     /// Where the log truly ended when the node started. A log node that is itself replaying knows less.
     first_end: OnceLock<Lsn>,
-    pub odometer: Odometer,
-    status: Mutex<Status>,
+    pub read_progress: ReadProgress,
+    status: Mutex<DeltaStatus>,
     is_retiring: AtomicBool,
 }
 
-/// What readers see. It changes as a whole, so a slot found here has been given all its work up to `through`.
+/// What readers see. It changes as a whole, so a mailbox found here has been given all its work up to `through`.
 struct Served {
     through: Lsn,
     /// Retired ones too, until the horizon passes them.
-    slots: BTreeMap<TabletId, Arc<Slot>>,
+    mailboxes: BTreeMap<TabletId, Arc<Mailbox>>,
     horizon: Lsn,
     /// The node is up once it has applied this much. Unknown while any tablet that is placed on it is missing.
     up_at: Option<Lsn>,
@@ -203,18 +204,18 @@ struct Served {
 
 impl Served {
     const NOTHING: Self =
-        Self { through: Lsn::ZERO, slots: BTreeMap::new(), horizon: Lsn::ZERO, up_at: None, in_step_at: None };
+        Self { through: Lsn::ZERO, mailboxes: BTreeMap::new(), horizon: Lsn::ZERO, up_at: None, in_step_at: None };
 }
 
 #[derive(Clone)]
-struct Status {
+struct DeltaStatus {
     is_up: bool,
     /// Until then its lag is history that other replicas have applied, and must not slow the writers.
     is_in_step: bool,
     report: DeltaReport,
 }
 
-impl Node {
+impl DeltaState {
     fn new(host: &Host, store: Store, name: NodeName, catalog: &Catalog, settings: Settings) -> Self {
         let scratch = Arc::new(Scratch::new(host, settings.spill_cache_bytes));
         let report = DeltaReport {
@@ -226,16 +227,16 @@ impl Node {
         Self {
             host: host.clone(),
             indexes: Indexes::new(host, store.clone(), &settings),
-            staging: Staging::new(scratch.clone(), settings.staged_memory_bytes),
+            staging: StagedBatches::new(scratch.clone(), settings.staged_memory_bytes),
             workers: Arc::new(Workers::new(settings.queue_bytes)),
-            revivals: Revivals::default(),
+            rehydrations: Rehydrations::default(),
             served: watch::Sender::new(Served::NOTHING),
             awaited: watch::Sender::new(Lsn::ZERO),
-            stirred: Arc::default(),
+            dirty: Arc::default(),
             may_lack_tablets: AtomicBool::new(false),
             first_end: OnceLock::new(),
-            odometer: Odometer::new(),
-            status: Mutex::new(Status { is_up: false, is_in_step: false, report }),
+            read_progress: ReadProgress::new(),
+            status: Mutex::new(DeltaStatus { is_up: false, is_in_step: false, report }),
             is_retiring: AtomicBool::new(false),
             store,
             name,
@@ -254,28 +255,28 @@ impl Node {
         }
     }
 
-    /// Without a tablet, the slot waits for its parent's split to bring one.
-    pub fn new_slot(&self, entry: &catalog::Tablet, tablet: Option<Tablet>, purpose: Purpose) -> Arc<Slot> {
-        Slot::new(entry.id, entry.table, tablet, purpose, self.stirred.clone())
+    /// Without a tablet, the mailbox waits for its parent's split to bring one.
+    pub fn new_mailbox(&self, entry: &catalog::Tablet, tablet: Option<DeltaTablet>, purpose: Purpose) -> Arc<Mailbox> {
+        Mailbox::new(entry.id, entry.table, tablet, purpose, self.dirty.clone())
     }
 
     /// Waits until these tablets have applied `at`.
-    pub async fn reach(&self, at: Lsn, tablets: Vec<TabletId>) -> Result<Vec<Result<Arc<Slot>>>> {
+    pub async fn reach(&self, at: Lsn, tablets: Vec<TabletId>) -> Result<Vec<Result<Arc<Mailbox>>>> {
         let reaching = async {
             let absent = |id| Error::retry(format!("{} does not hold tablet {id}", self.name));
             let find = |served: &Served| {
-                Vec::from_iter(tablets.iter().map(|id| served.slots.get(id).cloned().ok_or_else(|| absent(id))))
+                Vec::from_iter(tablets.iter().map(|id| served.mailboxes.get(id).cloned().ok_or_else(|| absent(id))))
             };
-            let mut slots = self.once_through(at, find).await;
-            self.workers.hurry(slots.iter().flatten(), at);
-            for entry in &mut slots {
-                if let Ok(slot) = entry
-                    && let Err(error) = slot.reach(at).await
+            let mut mailboxes = self.once_through(at, find).await;
+            self.workers.prioritize(mailboxes.iter().flatten(), at);
+            for entry in &mut mailboxes {
+                if let Ok(mailbox) = entry
+                    && let Err(error) = mailbox.reach(at).await
                 {
                     *entry = Err(error);
                 }
             }
-            slots
+            mailboxes
         };
         let reached = tokio::time::timeout(Duration::from_millis(self.settings.read_wait_ms), reaching).await;
         reached.map_err(|_| Error::retry(format!("{} has yet to apply LSN {at}", self.name)))

@@ -9,9 +9,9 @@ use parking_lot::Mutex;
 use silt_core::{Lsn, Result};
 use silt_log::{Feed, Progress, Step};
 
-use super::{LogFeed, Node};
+use super::{DeltaState, LogFeed};
 
-pub struct Odometer {
+pub struct ReadProgress {
     first_read_through: Mutex<Lsn>,
     second: Mutex<Option<Second>>,
     /// Of changes and packs. The indexes count their own.
@@ -25,7 +25,7 @@ pub enum Second {
     Chasing(Lsn),
 }
 
-impl Odometer {
+impl ReadProgress {
     pub fn new() -> Self {
         Self { first_read_through: Mutex::new(Lsn::ZERO), second: Mutex::new(None), received_bytes: AtomicU64::new(0) }
     }
@@ -43,11 +43,11 @@ impl Odometer {
     }
 }
 
-impl Node {
+impl DeltaState {
     /// `applied` is how far the tablets that it serves have got.
     pub(super) fn progress(&self, applied: Lsn) -> Progress {
-        let first = *self.odometer.first_read_through.lock();
-        let second = *self.odometer.second.lock();
+        let first = *self.read_progress.first_read_through.lock();
+        let second = *self.read_progress.second.lock();
         let (needs_after, read_through) = match second {
             None => (applied, first),
             Some(Second::Rebuilding(through)) => (Lsn::ZERO, first.min(through)),
@@ -57,7 +57,7 @@ impl Node {
             needs_after,
             read_through,
             is_chasing: matches!(second, Some(Second::Chasing(_))),
-            received_bytes: self.odometer.received_bytes.load(Ordering::Relaxed) + self.indexes.received_bytes(),
+            received_bytes: self.read_progress.received_bytes.load(Ordering::Relaxed) + self.indexes.received_bytes(),
             budget_bytes: self.settings.budget_bytes,
         }
     }
@@ -70,7 +70,7 @@ impl Node {
                 Step::Write(batch) | Step::Stage { batch, .. } => batch.size_bytes() as u64,
                 _ => 0,
             };
-            self.odometer.count_received(records.iter().flat_map(|record| &record.steps).map(size_bytes).sum());
+            self.read_progress.count_received(records.iter().flat_map(|record| &record.steps).map(size_bytes).sum());
         }
         Ok(feed)
     }

@@ -16,34 +16,34 @@ use super::spill::{Scratch, SpillFile};
 
 pub(crate) const FORMAT: Format = Format { name: "a staged batch", magic: *b"SSTG" };
 /// The share of the memory limit that pieces which were read back may take besides.
-const READ_BACK_SHARE: u64 = 4;
+const READ_BACK_DIVISOR: u64 = 4;
 
-pub struct Staging {
+pub struct StagedBatches {
     scratch: Arc<Scratch>,
-    in_memory: Arc<Total>,
-    on_disk: Arc<Total>,
-    read_back: Arc<Total>,
+    in_memory: Arc<ByteCounter>,
+    on_disk: Arc<ByteCounter>,
+    read_back: Arc<ByteCounter>,
 }
 
 pub struct StagedBatch {
-    kept: Kept,
-    share: Share,
+    kept: StagedData,
+    reservation: StagedBytes,
 }
 
-enum Kept {
+enum StagedData {
     InMemory(Batch),
-    OnDisk { file: SpillFile, read_back: Arc<Total>, copy: Mutex<Option<(Batch, Share)>> },
+    OnDisk { file: SpillFile, read_back: Arc<ByteCounter>, copy: Mutex<Option<(Batch, StagedBytes)>> },
 }
 
-struct Total {
+struct ByteCounter {
     bytes: AtomicU64,
     limit_bytes: u64,
 }
 
 /// It leaves its total when it is dropped.
-struct Share(Arc<Total>, u64);
+struct StagedBytes(Arc<ByteCounter>, u64);
 
-impl Total {
+impl ByteCounter {
     fn new(limit_bytes: u64) -> Arc<Self> {
         Arc::new(Self { bytes: AtomicU64::new(0), limit_bytes })
     }
@@ -52,22 +52,22 @@ impl Total {
         self.bytes.load(Ordering::Relaxed) + bytes <= self.limit_bytes
     }
 
-    fn add(self: &Arc<Self>, bytes: u64) -> Share {
+    fn add(self: &Arc<Self>, bytes: u64) -> StagedBytes {
         self.bytes.fetch_add(bytes, Ordering::Relaxed);
-        Share(self.clone(), bytes)
+        StagedBytes(self.clone(), bytes)
     }
 }
 
-impl Drop for Share {
+impl Drop for StagedBytes {
     fn drop(&mut self) {
         self.0.bytes.fetch_sub(self.1, Ordering::Relaxed);
     }
 }
 
-impl Staging {
+impl StagedBatches {
     pub fn new(scratch: Arc<Scratch>, memory_limit_bytes: u64) -> Self {
         let [in_memory, on_disk, read_back] =
-            [memory_limit_bytes, u64::MAX, memory_limit_bytes / READ_BACK_SHARE].map(Total::new);
+            [memory_limit_bytes, u64::MAX, memory_limit_bytes / READ_BACK_DIVISOR].map(ByteCounter::new);
         Self { scratch, in_memory, on_disk, read_back }
     }
 
@@ -78,43 +78,45 @@ impl Staging {
     pub async fn keep(&self, cores: &Cores, batch: Batch) -> StagedBatch {
         let size_bytes = batch.size_bytes() as u64;
         let kept = if self.in_memory.has_room_for(size_bytes) {
-            Kept::InMemory(batch)
+            StagedData::InMemory(batch)
         } else {
             let (scratch, read_back) = (self.scratch.clone(), self.read_back.clone());
             cores.foreground(move || spill(&scratch, read_back, batch)).await
         };
-        let total = if matches!(kept, Kept::InMemory(_)) { &self.in_memory } else { &self.on_disk };
-        StagedBatch { kept, share: total.add(size_bytes) }
+        let total = if matches!(kept, StagedData::InMemory(_)) { &self.in_memory } else { &self.on_disk };
+        StagedBatch { kept, reservation: total.add(size_bytes) }
     }
 }
 
-fn spill(scratch: &Arc<Scratch>, read_back: Arc<Total>, batch: Batch) -> Kept {
+fn spill(scratch: &Arc<Scratch>, read_back: Arc<ByteCounter>, batch: Batch) -> StagedData {
     match scratch.write(&FORMAT.encode(&batch)) {
-        Ok(file) => Kept::OnDisk { file, read_back, copy: Mutex::default() },
+        Ok(file) => StagedData::OnDisk { file, read_back, copy: Mutex::default() },
         Err(error) => {
             // The budget still bounds it.
             tracing::warn!(%error, "cannot spill a staged batch");
-            Kept::InMemory(batch)
+            StagedData::InMemory(batch)
         }
     }
 }
 
 impl StagedBatch {
     pub fn size_bytes(&self) -> usize {
-        self.share.1 as usize
+        self.reservation.1 as usize
     }
 
     /// It may block.
     pub fn load(&self) -> Result<Batch> {
         match &self.kept {
-            Kept::InMemory(batch) => Ok(batch.clone()),
-            Kept::OnDisk { file, read_back, copy } => {
+            StagedData::InMemory(batch) => Ok(batch.clone()),
+            StagedData::OnDisk { file, read_back, copy } => {
                 let mut copy = copy.lock();
                 if let Some((batch, _)) = &*copy {
                     return Ok(batch.clone());
                 }
                 let batch: Batch = FORMAT.decode(&file.read_all()?)?;
-                *copy = read_back.has_room_for(self.share.1).then(|| (batch.clone(), read_back.add(self.share.1)));
+                *copy = read_back
+                    .has_room_for(self.reservation.1)
+                    .then(|| (batch.clone(), read_back.add(self.reservation.1)));
                 Ok(batch)
             }
         }

@@ -11,23 +11,23 @@ use silt_core::{Error, Lsn, Result};
 use silt_log::{Feed, Record};
 use tokio::sync::mpsc;
 
-use super::follower::{Follower, Scope};
+use super::follower::{Follower, FollowerScope};
 use super::progress::Second;
 use super::spill::SpillFile;
-use super::{LogFeed, Node, Purpose};
+use super::{DeltaState, LogFeed, Purpose};
 
 pub(crate) const FORMAT: Format = Format { name: "the log's tail", magic: *b"STAL" };
 /// Each is at most a few megabytes.
 const MAX_FEEDS: usize = 2048;
 
 /// A follower that has been rebuilt from the last checkpoint, and has caught up with what came meanwhile.
-pub async fn rebuild(node: &Arc<Node>, log: &impl LogFeed, scope: Scope) -> Result<Follower> {
+pub async fn rebuild(node: &Arc<DeltaState>, log: &impl LogFeed, scope: FollowerScope) -> Result<Follower> {
     let checkpoint = log.catalog().checkpoint.clone();
     let cut = checkpoint.as_ref().map_or(Lsn::ZERO, |it| it.cut);
-    let is_first = matches!(scope, Scope::Placed);
+    let is_first = matches!(scope, FollowerScope::Placed);
     let note_read = |through| match is_first {
-        true => node.odometer.set_first(through),
-        false => node.odometer.set_second(Some(Second::Rebuilding(through))),
+        true => node.read_progress.set_first(through),
+        false => node.read_progress.set_second(Some(Second::Rebuilding(through))),
     };
     note_read(cut);
     let (keep, mut kept) = mpsc::channel::<SpillFile>(MAX_FEEDS);
@@ -51,7 +51,7 @@ pub async fn rebuild(node: &Arc<Node>, log: &impl LogFeed, scope: Scope) -> Resu
 
 /// Without a disk it just stops: the log may well still have the tail.
 async fn copy(
-    node: &Node,
+    node: &DeltaState,
     log: &impl LogFeed,
     mut after: Lsn,
     keep: mpsc::Sender<SpillFile>,

@@ -13,14 +13,14 @@ use silt_core::Lsn;
 use silt_log::DeltaReport;
 
 use super::accounts::Accounts;
-use super::{Node, Purpose, Slot, Status};
-use crate::tablet::{Spillable, Usage};
+use super::{DeltaState, DeltaStatus, Mailbox, Purpose};
+use crate::tablet::{Spillable, TabletUsage};
 
 const HEAVIEST_TABLES: usize = 8;
 /// A round spills no more than this, so that the heartbeat's figures stay fresh.
 const SPILL_BYTES_PER_ROUND: u64 = 256 << 20;
 
-pub async fn run(node: &Arc<Node>) -> Infallible {
+pub async fn run(node: &Arc<DeltaState>) -> Infallible {
     let mut accounts = Accounts::default();
     loop {
         let shared = node.clone();
@@ -29,30 +29,35 @@ pub async fn run(node: &Arc<Node>) -> Infallible {
     }
 }
 
-fn round(node: &Node, mut accounts: Accounts) -> Accounts {
-    // Before counting, so that the bytes cover at least this LSN. Any slot with work up to `through` has been stirred.
-    let (mut slots, applied, horizon, [is_up, is_in_step]) = {
+fn round(node: &DeltaState, mut accounts: Accounts) -> Accounts {
+    // Before counting, so that the bytes cover at least this LSN. Any mailbox with work up to `through` has been dirty.
+    let (mut mailboxes, applied, horizon, [is_up, is_in_step]) = {
         let served = node.served.borrow();
-        let slots = node.stirred.take();
-        let is_served = |slot: &Arc<Slot>| served.slots.get(&slot.id).is_some_and(|served| Arc::ptr_eq(served, slot));
-        let pending =
-            slots.values().filter_map(Weak::upgrade).filter(is_served).filter_map(|slot| slot.pending().ok()?);
+        let mailboxes = node.dirty.take();
+        let is_served = |mailbox: &Arc<Mailbox>| {
+            served.mailboxes.get(&mailbox.id).is_some_and(|served| Arc::ptr_eq(served, mailbox))
+        };
+        let pending = mailboxes
+            .values()
+            .filter_map(Weak::upgrade)
+            .filter(is_served)
+            .filter_map(|mailbox| mailbox.pending().ok()?);
         let applied = pending.filter(|&lsn| lsn > Lsn::ZERO).map(|lsn| Lsn(lsn.0 - 1)).fold(served.through, Lsn::min);
         let up_at = served.up_at.zip(node.first_end.get()).map(|(at, &end)| at.max(end));
-        (slots, applied, served.horizon, [up_at, served.in_step_at].map(|at| at.is_some_and(|at| applied >= at)))
+        (mailboxes, applied, served.horizon, [up_at, served.in_step_at].map(|at| at.is_some_and(|at| applied >= at)))
     };
-    slots.extend(accounts.due(horizon));
+    mailboxes.extend(accounts.due(horizon));
     counter!("silt_delta_upkeep_rounds_total").increment(1);
-    counter!("silt_delta_upkeep_visits_total").increment(slots.len() as u64);
-    for (serial, slot) in slots {
+    counter!("silt_delta_upkeep_visits_total").increment(mailboxes.len() as u64);
+    for (serial, mailbox) in mailboxes {
         let before = accounts.close(serial);
-        let after = slot.upgrade().and_then(|slot| tidy(node, &slot, horizon, &mut accounts));
+        let after = mailbox.upgrade().and_then(|mailbox| tidy(node, &mailbox, horizon, &mut accounts));
         if after.map_or(0, |usage| usage.files) != before.files {
             node.indexes.note_change();
         }
     }
 
-    let (Usage { delta_bytes, retained_bytes, spillable_bytes, dead_set_bytes, .. }, staged_bytes) =
+    let (TabletUsage { delta_bytes, retained_bytes, spillable_bytes, dead_set_bytes, .. }, staged_bytes) =
         (accounts.sum, node.staging.size_bytes());
     let report = DeltaReport {
         applied,
@@ -62,7 +67,7 @@ fn round(node: &Node, mut accounts: Accounts) -> Accounts {
     };
     gauge!("silt_delta_used_bytes").set(report.used_bytes as f64);
     gauge!("silt_delta_budget_bytes").set(report.budget_bytes as f64);
-    *node.status.lock() = Status { is_up, is_in_step, report };
+    *node.status.lock() = DeltaStatus { is_up, is_in_step, report };
     gauge!("silt_delta_applied_lsn").set(applied.0 as f64);
     gauge!("silt_delta_bytes").set(delta_bytes as f64);
     gauge!("silt_delta_retained_bytes").set(retained_bytes as f64);
@@ -84,31 +89,32 @@ fn round(node: &Node, mut accounts: Accounts) -> Accounts {
     accounts
 }
 
-/// Returns nothing for a slot that is of no more use.
-fn tidy(node: &Node, slot: &Arc<Slot>, horizon: Lsn, accounts: &mut Accounts) -> Option<Usage> {
-    let is_following = slot.purpose == Purpose::Following;
-    let Some(usage) = slot.tidy(if is_following { horizon } else { Lsn::ZERO }).filter(|_| !slot.has_failed()) else {
-        node.may_lack_tablets.fetch_or(slot.has_failed(), Ordering::Relaxed);
+/// Returns nothing for a mailbox that is of no more use.
+fn tidy(node: &DeltaState, mailbox: &Arc<Mailbox>, horizon: Lsn, accounts: &mut Accounts) -> Option<TabletUsage> {
+    let is_following = mailbox.purpose == Purpose::Following;
+    let Some(usage) = mailbox.tidy(if is_following { horizon } else { Lsn::ZERO }).filter(|_| !mailbox.has_failed())
+    else {
+        node.may_lack_tablets.fetch_or(mailbox.has_failed(), Ordering::Relaxed);
         node.served.send_if_modified(|served| {
-            if served.slots.get(&slot.id).is_some_and(|served| Arc::ptr_eq(served, slot)) {
-                served.slots.remove(&slot.id);
+            if served.mailboxes.get(&mailbox.id).is_some_and(|served| Arc::ptr_eq(served, mailbox)) {
+                served.mailboxes.remove(&mailbox.id);
             }
             false
         });
         return None;
     };
-    accounts.open(slot, usage, slot.release_due().filter(|_| is_following));
+    accounts.open(mailbox, usage, mailbox.release_due().filter(|_| is_following));
     Some(usage)
 }
 
 /// It starts anywhere, and a second pass takes warm pages too.
-fn page_out(node: &Node, mut slots: Vec<Arc<Slot>>, mut excess_bytes: u64) {
-    let start = node.host.random.next_u64() as usize % slots.len().max(1);
-    slots.rotate_left(start);
-    for slot in slots.iter().chain(&slots) {
+fn page_out(node: &DeltaState, mut mailboxes: Vec<Arc<Mailbox>>, mut excess_bytes: u64) {
+    let start = node.host.random.next_u64() as usize % mailboxes.len().max(1);
+    mailboxes.rotate_left(start);
+    for mailbox in mailboxes.iter().chain(&mailboxes) {
         let mut outcome = Ok(());
-        slot.change(|tablet| outcome = tablet.cool(&mut excess_bytes, &|| node.scratch.page_file()));
-        if let Err(error) = slot.check_disk(outcome) {
+        mailbox.change(|tablet| outcome = tablet.cool(&mut excess_bytes, &|| node.scratch.page_file()));
+        if let Err(error) = mailbox.check_disk(outcome) {
             return tracing::warn!(%error, "cannot page out dead rows");
         } else if excess_bytes == 0 {
             return;
@@ -117,16 +123,16 @@ fn page_out(node: &Node, mut slots: Vec<Arc<Slot>>, mut excess_bytes: u64) {
 }
 
 /// Retired chunks go first, and then the oldest, which readers are likeliest to have already.
-fn spill(node: &Node, slots: &[Arc<Slot>], mut excess_bytes: u64) {
+fn spill(node: &DeltaState, mailboxes: &[Arc<Mailbox>], mut excess_bytes: u64) {
     let mut chunks = Vec::new();
-    for slot in slots {
-        let found = slot.read(|tablet| Ok(tablet.spillable().collect_vec())).unwrap_or_default();
-        chunks.extend(found.into_iter().map(|chunk| (slot, chunk)));
+    for mailbox in mailboxes {
+        let found = mailbox.read(|tablet| Ok(tablet.spillable().collect_vec())).unwrap_or_default();
+        chunks.extend(found.into_iter().map(|chunk| (mailbox, chunk)));
     }
     chunks.sort_by_key(|(_, Spillable { life: (born, retired), .. })| (retired.is_none(), *born));
-    for (slot, chunk) in chunks {
+    for (mailbox, chunk) in chunks {
         match node.scratch.write_chunk(&chunk.vectors) {
-            Ok(spilled) => slot.change(|tablet| tablet.spill(chunk.serial, spilled)),
+            Ok(spilled) => mailbox.change(|tablet| tablet.spill(chunk.serial, spilled)),
             Err(error) => return tracing::warn!(%error, "cannot spill a chunk"),
         }
         excess_bytes = excess_bytes.saturating_sub(chunk.size_bytes);

@@ -1,9 +1,9 @@
-//! The threads that apply. Slots with work wait in one line, and each worker takes the next for a turn.
+//! The threads that apply. Mailboxes with work wait in one line, and each worker takes the next for a turn.
 //!
 //! A worker goes on until the line is empty. So a feed that touches a hundred small tables costs one hand-over to a
 //! thread, not a hundred.
 //!
-//! Slots whose few writes are resting are only listed. A reader that needs one puts it at the head of the line. The
+//! Mailboxes whose few writes are resting are only listed. A reader that needs one puts it at the head of the line. The
 //! others have their turn a few times a second, whenever the line is empty.
 
 use std::collections::VecDeque;
@@ -20,7 +20,7 @@ use silt_host::Cores;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use super::indexes::Download;
-use super::slot::{Slot, Stop};
+use super::mailbox::{Mailbox, Stop};
 
 /// Less work than this is not worth waking another thread for.
 const BYTES_PER_WORKER: usize = 256 << 10;
@@ -28,18 +28,18 @@ const BYTES_PER_WORKER: usize = 256 << 10;
 pub const FOREGROUND_THREADS: usize = 16;
 const MAX_WORKERS: usize = FOREGROUND_THREADS - 6;
 /// A reader waits for at most this many tablets in a row, unless it needs more than there are workers for.
-const SLOTS_PER_HURRIED_WORKER: usize = 2;
-const LONGEST_REST: Duration = Duration::from_millis(200);
+const MAILBOXES_PER_WOKEN_WORKER: usize = 2;
+const FLUSH_INTERVAL: Duration = Duration::from_millis(200);
 
-/// A slot is in at most one of `ready` and `stalled`, and one of `resting` and `rested`, once. That bounds them.
+/// A mailbox is in at most one of `ready` and `stalled`, and one of `deferred` and `due`, once. That bounds them.
 pub struct Workers {
-    ready: Mutex<VecDeque<Arc<Slot>>>,
+    ready: Mutex<VecDeque<Arc<Mailbox>>>,
     work_came: Notify,
-    resting: Mutex<Vec<Arc<Slot>>>,
-    rest_began: Notify,
-    rested: Mutex<VecDeque<Arc<Slot>>>,
-    stalled: Mutex<Vec<(Arc<Slot>, Arc<Download>)>>,
-    slot_stalled: Notify,
+    deferred: Mutex<Vec<Arc<Mailbox>>>,
+    deferral_began: Notify,
+    due: Mutex<VecDeque<Arc<Mailbox>>>,
+    stalled: Mutex<Vec<(Arc<Mailbox>, Arc<Download>)>>,
+    mailbox_stalled: Notify,
     /// A permit for each KiB that may be queued.
     room: Arc<Semaphore>,
     room_kib: u32,
@@ -51,11 +51,11 @@ impl Workers {
         Self {
             ready: Mutex::default(),
             work_came: Notify::new(),
-            resting: Mutex::default(),
-            rest_began: Notify::new(),
-            rested: Mutex::default(),
+            deferred: Mutex::default(),
+            deferral_began: Notify::new(),
+            due: Mutex::default(),
             stalled: Mutex::default(),
-            slot_stalled: Notify::new(),
+            mailbox_stalled: Notify::new(),
             room: Arc::new(Semaphore::new(room_kib as usize)),
             room_kib,
         }
@@ -65,49 +65,49 @@ impl Workers {
     pub async fn make_room(&self, bytes: usize) -> OwnedSemaphorePermit {
         let kib = bytes.div_ceil(1 << 10).min(self.room_kib as usize) as u32;
         if self.room.available_permits() < kib as usize {
-            self.end_rest();
+            self.release_deferred();
         }
         self.room.clone().acquire_many_owned(kib).await.expect("it is never closed")
     }
 
     /// `bytes` is roughly how much work they have.
-    pub fn schedule(&self, slots: Vec<Arc<Slot>>, bytes: usize) {
-        let workers = slots.len().min(1 + bytes / BYTES_PER_WORKER).min(MAX_WORKERS);
-        self.ready.lock().extend(slots);
+    pub fn schedule(&self, mailboxes: Vec<Arc<Mailbox>>, bytes: usize) {
+        let workers = mailboxes.len().min(1 + bytes / BYTES_PER_WORKER).min(MAX_WORKERS);
+        self.ready.lock().extend(mailboxes);
         (0..workers).for_each(|_| self.work_came.notify_one());
     }
 
     /// For a reader that is about to wait until these have applied `at`.
-    pub fn hurry<'a>(&self, slots: impl Iterator<Item = &'a Arc<Slot>>, at: Lsn) {
-        let roused = Vec::from_iter(slots.filter(|slot| slot.rouse(at)).cloned());
+    pub fn prioritize<'a>(&self, mailboxes: impl Iterator<Item = &'a Arc<Mailbox>>, at: Lsn) {
+        let woken = Vec::from_iter(mailboxes.filter(|mailbox| mailbox.wake(at)).cloned());
         let waiting = {
             let mut ready = self.ready.lock();
-            roused.into_iter().rev().for_each(|slot| ready.push_front(slot));
+            woken.into_iter().rev().for_each(|mailbox| ready.push_front(mailbox));
             ready.len()
         };
-        (0..waiting.div_ceil(SLOTS_PER_HURRIED_WORKER).min(MAX_WORKERS)).for_each(|_| self.work_came.notify_one());
+        (0..waiting.div_ceil(MAILBOXES_PER_WOKEN_WORKER).min(MAX_WORKERS)).for_each(|_| self.work_came.notify_one());
     }
 
     /// These have work that can rest.
-    pub fn list(&self, slots: Vec<Arc<Slot>>) {
-        let mut resting = self.resting.lock();
-        if resting.is_empty() && !slots.is_empty() {
-            self.rest_began.notify_one();
+    pub fn list(&self, mailboxes: Vec<Arc<Mailbox>>) {
+        let mut deferred = self.deferred.lock();
+        if deferred.is_empty() && !mailboxes.is_empty() {
+            self.deferral_began.notify_one();
         }
-        resting.extend(slots);
+        deferred.extend(mailboxes);
     }
 
-    fn end_rest(&self) {
-        let resting = std::mem::take(&mut *self.resting.lock());
-        self.rested.lock().extend(resting);
+    fn release_deferred(&self) {
+        let deferred = std::mem::take(&mut *self.deferred.lock());
+        self.due.lock().extend(deferred);
         self.work_came.notify_one();
     }
 
-    async fn time_rests(&self) -> Infallible {
+    async fn run_flush_timer(&self) -> Infallible {
         loop {
-            self.rest_began.notified().await;
-            tokio::time::sleep(LONGEST_REST).await;
-            self.end_rest();
+            self.deferral_began.notified().await;
+            tokio::time::sleep(FLUSH_INTERVAL).await;
+            self.release_deferred();
         }
     }
 
@@ -123,32 +123,32 @@ impl Workers {
         tokio::select! {
             biased;
             never = self.resume_stalled() => never,
-            never = self.time_rests() => never,
+            never = self.run_flush_timer() => never,
             _ = workers => unreachable!("workers never end"),
         }
     }
 
-    fn next_slot(&self) -> Option<Arc<Slot>> {
+    fn next_mailbox(&self) -> Option<Arc<Mailbox>> {
         let ready = self.ready.lock().pop_front();
-        ready.or_else(|| std::iter::from_fn(|| self.rested.lock().pop_front()).find(|slot| slot.come_round()))
+        ready.or_else(|| std::iter::from_fn(|| self.due.lock().pop_front()).find(|mailbox| mailbox.wake_from_list()))
     }
 
     fn drain(&self) {
-        while let Some(slot) = self.next_slot() {
-            match slot.run() {
+        while let Some(mailbox) = self.next_mailbox() {
+            match mailbox.run() {
                 Stop::Idle => {}
                 Stop::Yield => {
                     let mut ready = self.ready.lock();
                     if !ready.is_empty() {
                         self.work_came.notify_one();
                     }
-                    ready.push_back(slot);
+                    ready.push_back(mailbox);
                 }
-                Stop::Split(children) => self.schedule([vec![slot], children].concat(), usize::MAX),
+                Stop::Split(children) => self.schedule([vec![mailbox], children].concat(), usize::MAX),
                 Stop::AwaitIndex(download) => {
                     metrics::counter!("silt_delta_index_stalls_total").increment(1);
-                    self.stalled.lock().push((slot, download));
-                    self.slot_stalled.notify_one();
+                    self.stalled.lock().push((mailbox, download));
+                    self.mailbox_stalled.notify_one();
                 }
             }
         }
@@ -159,12 +159,12 @@ impl Workers {
         loop {
             tokio::select! {
                 biased;
-                Some(slot) = waits.next() => self.schedule(vec![slot], 0),
-                () = self.slot_stalled.notified() => {
-                    waits.extend(self.stalled.lock().drain(..).map(|(slot, download)| async move {
+                Some(mailbox) = waits.next() => self.schedule(vec![mailbox], 0),
+                () = self.mailbox_stalled.notified() => {
+                    waits.extend(self.stalled.lock().drain(..).map(|(mailbox, download)| async move {
                         // The swap itself meets any error.
                         drop(download.finished().await);
-                        slot
+                        mailbox
                     }));
                 }
             }

@@ -10,9 +10,9 @@ use silt_core::{
 };
 use silt_part::{Bounds, Vector, VectorBuilder};
 
-use super::growth::{Growth, Lifetime};
 use super::keys::KeyList;
 use super::tombstones::Tombstones;
+use super::versioned::{Lifetime, VersionedCount};
 
 /// What a value counts for in an open chunk, besides any text.
 const VALUE_BYTES: usize = 8;
@@ -25,18 +25,18 @@ pub struct Chunk {
     pub hashes: HashRange,
     pub life: Lifetime,
     pub shape: Shape,
-    pub rows: Growth,
+    pub rows: VersionedCount,
     pub tombstones: Tombstones,
     /// The open job that has taken it.
     pub job: Option<JobId>,
     /// Each row's key and version stay in memory while the chunk is alive, so that a write never reads a spilled one.
     pub keys: KeyList,
-    body: Body,
+    body: ChunkBody,
     body_bytes: u64,
 }
 
 #[derive(Clone)]
-enum Body {
+enum ChunkBody {
     Open(Vec<VectorBuilder>),
     Sealed { columns: Columns, bounds: Arc<[Bounds]> },
 }
@@ -95,18 +95,18 @@ impl Chunk {
             id,
             hashes,
             life: Lifetime::from(born),
-            rows: Growth::new(0),
+            rows: VersionedCount::new(0),
             tombstones: Tombstones::none(),
             job: None,
             keys: KeyList::default(),
-            body: Body::Open(builders),
+            body: ChunkBody::Open(builders),
             body_bytes: 0,
             shape,
         }
     }
 
     pub fn is_open(&self) -> bool {
-        matches!(self.body, Body::Open(_))
+        matches!(self.body, ChunkBody::Open(_))
     }
 
     /// While it is open, this depends only on the values, so replicas agree on it.
@@ -124,7 +124,7 @@ impl Chunk {
     }
 
     pub fn push_values(&mut self, values: &[Datum<'_>]) {
-        let Body::Open(builders) = &mut self.body else { panic!("chunk {} is sealed", self.id) };
+        let ChunkBody::Open(builders) = &mut self.body else { panic!("chunk {} is sealed", self.id) };
         let mut bytes = VALUE_BYTES * values.len();
         for (builder, &value) in builders.iter_mut().zip(values) {
             if let Datum::Bytes(text) = value {
@@ -137,7 +137,7 @@ impl Chunk {
 
     /// The same, for encoded rows. Each adds at most [`Self::most_bytes`].
     pub fn push_rows(&mut self, rows: &mut [row::Reader<'_>]) -> Result<()> {
-        let Body::Open(builders) = &mut self.body else { panic!("chunk {} is sealed", self.id) };
+        let ChunkBody::Open(builders) = &mut self.body else { panic!("chunk {} is sealed", self.id) };
         for (index, builder) in builders.iter_mut().enumerate() {
             self.body_bytes += (VALUE_BYTES * rows.len() + builder.push_from(rows, index)?) as u64;
         }
@@ -157,7 +157,7 @@ impl Chunk {
 
     /// If it was open, returns its builders, emptied.
     pub fn seal(&mut self) -> Option<Vec<VectorBuilder>> {
-        let Body::Open(builders) = &mut self.body else { return None };
+        let ChunkBody::Open(builders) = &mut self.body else { return None };
         let mut builders = std::mem::take(builders);
         self.seal_as(builders.iter().map(VectorBuilder::finish).collect());
         builders.iter_mut().for_each(VectorBuilder::clear);
@@ -168,7 +168,7 @@ impl Chunk {
         self.keys.shrink();
         self.body_bytes = vectors.iter().map(|vector| vector.size_bytes() as u64).sum();
         let bounds = vectors.iter().map(Vector::bounds).collect();
-        self.body = Body::Sealed { columns: Columns::InMemory(vectors), bounds };
+        self.body = ChunkBody::Sealed { columns: Columns::InMemory(vectors), bounds };
     }
 
     /// Returns its keys, which it no longer needs.
@@ -195,7 +195,7 @@ impl Chunk {
                 self.keys.push(&key, version);
             }
         }
-        self.rows = Growth::new(rows as u32);
+        self.rows = VersionedCount::new(rows as u32);
         if !open {
             self.seal_as(vectors.into());
         }
@@ -204,13 +204,13 @@ impl Chunk {
     /// Its columns, if it is sealed and has not been spilled.
     pub fn spillable(&self) -> Option<&Arc<[Vector]>> {
         match &self.body {
-            Body::Sealed { columns: Columns::InMemory(vectors), .. } => Some(vectors),
+            ChunkBody::Sealed { columns: Columns::InMemory(vectors), .. } => Some(vectors),
             _ => None,
         }
     }
 
     pub fn spill(&mut self, spilled: Arc<dyn SpilledColumns>) {
-        if let Body::Sealed { columns, .. } = &mut self.body {
+        if let ChunkBody::Sealed { columns, .. } = &mut self.body {
             *columns = Columns::Spilled(spilled);
         }
     }
@@ -222,16 +222,16 @@ impl Chunk {
     pub fn stats(&self, id: ColumnId) -> Option<ColumnStats> {
         let column = self.index_of(id)?;
         let bounds = match &self.body {
-            Body::Open(builders) => builders[column].bounds(),
-            Body::Sealed { bounds, .. } => bounds[column].clone(),
+            ChunkBody::Open(builders) => builders[column].bounds(),
+            ChunkBody::Sealed { bounds, .. } => bounds[column].clone(),
         };
         Some(bounds.into_stats(id, self.shape[column].1))
     }
 
     pub fn slice(&self, column: usize, rows: Range<u32>) -> Slice {
         match &self.body {
-            Body::Open(builders) => Slice::Copied(builders[column].slice(rows.start as usize..rows.end as usize)),
-            Body::Sealed { columns, .. } => Slice::Of { columns: columns.clone(), column, rows },
+            ChunkBody::Open(builders) => Slice::Copied(builders[column].slice(rows.start as usize..rows.end as usize)),
+            ChunkBody::Sealed { columns, .. } => Slice::Of { columns: columns.clone(), column, rows },
         }
     }
 
@@ -245,9 +245,9 @@ impl Chunk {
             };
             let widen = |datum: Datum<'_>| self.shape[index].1.widen(datum, column.ty).to_value();
             Ok(match &self.body {
-                Body::Open(builders) => widen(builders[index].get(row)),
-                Body::Sealed { columns: Columns::InMemory(vectors), .. } => widen(vectors[index].get(row)),
-                Body::Sealed { columns, .. } => widen(columns.get(index)?.get(row)),
+                ChunkBody::Open(builders) => widen(builders[index].get(row)),
+                ChunkBody::Sealed { columns: Columns::InMemory(vectors), .. } => widen(vectors[index].get(row)),
+                ChunkBody::Sealed { columns, .. } => widen(columns.get(index)?.get(row)),
             })
         });
         values.collect()

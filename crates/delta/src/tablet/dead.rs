@@ -24,7 +24,7 @@ pub type NewPageFile<'a> = &'a dyn Fn() -> Result<Arc<dyn PageFile>>;
 
 #[derive(Default)]
 pub struct DeadRows {
-    pages: Vec<Page>,
+    pages: Vec<BitPage>,
     /// A clone shares it, until either has something to write.
     file: Option<Arc<dyn PageFile>>,
     resident_pages: AtomicU64,
@@ -32,7 +32,7 @@ pub struct DeadRows {
 
 /// With neither words nor a checksum, it has no dead row.
 #[derive(Default)]
-struct Page {
+struct BitPage {
     /// Up to the last dead row.
     words: OnceLock<Vec<u64>>,
     /// Of what the file has, if that is up to date.
@@ -68,7 +68,7 @@ impl DeadRows {
     pub fn insert(&mut self, row: u32) -> Result<bool> {
         let (number, word, bit) = ((row / PAGE_ROWS) as usize, (row % PAGE_ROWS / 64) as usize, 1 << (row % 64));
         loop {
-            if let Some(Page { words, checksum, .. }) = self.pages.get_mut(number)
+            if let Some(BitPage { words, checksum, .. }) = self.pages.get_mut(number)
                 && let Some(word) = words.get_mut().and_then(|words| words.get_mut(word))
             {
                 *checksum = None;
@@ -108,7 +108,7 @@ impl DeadRows {
 
     #[cold]
     fn make_word(&mut self, number: usize, word: usize) -> Result<()> {
-        self.pages.resize_with(self.pages.len().max(number + 1), Page::default);
+        self.pages.resize_with(self.pages.len().max(number + 1), BitPage::default);
         let page = &mut self.pages[number];
         match page.words.get_mut() {
             Some(words) => words.resize((word + 1).next_power_of_two(), 0),
@@ -152,7 +152,8 @@ impl DeadRows {
 
 impl Clone for DeadRows {
     fn clone(&self) -> Self {
-        let page = |page: &Page| Page { words: page.words.clone(), checksum: page.checksum, is_warm: false.into() };
+        let page =
+            |page: &BitPage| BitPage { words: page.words.clone(), checksum: page.checksum, is_warm: false.into() };
         let pages = Vec::from_iter(self.pages.iter().map(page));
         let resident_pages = pages.iter().filter(|page| page.words.get().is_some()).count() as u64;
         Self { pages, file: self.file.clone(), resident_pages: resident_pages.into() }

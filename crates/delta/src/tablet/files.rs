@@ -6,8 +6,8 @@ use silt_core::catalog::File;
 use silt_core::{FileId, JobId, Lsn, Position, Result};
 use silt_part::index::{Entry, IndexReader, Key, head};
 
-use super::growth::{Growth, Lifetime};
 use super::tombstones::Tombstones;
+use super::versioned::{Lifetime, VersionedCount};
 
 /// Past everything that has been applied.
 pub const NOW: Lsn = Lsn(u64::MAX);
@@ -21,7 +21,7 @@ pub struct BaseFile {
     pub life: Lifetime,
     pub tombstones: Tombstones,
     /// How many of its tombstones a bitmap in the store covers.
-    pub published: Growth,
+    pub published: VersionedCount,
     /// The open job that has taken it.
     pub job: Option<JobId>,
     /// The heads of its first and last keys.
@@ -31,7 +31,7 @@ pub struct BaseFile {
 impl BaseFile {
     /// `tombstones` are the published ones.
     pub fn new(file: Arc<File>, index: Arc<IndexReader>, born: Lsn, tombstones: Tombstones) -> Self {
-        let published = Growth::new(tombstones.count());
+        let published = VersionedCount::new(tombstones.count());
         let heads = (head(&file.index.first_key), head(&file.index.last_key));
         Self { file, index, life: Lifetime::from(born), tombstones, published, job: None, heads }
     }

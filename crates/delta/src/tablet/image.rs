@@ -1,7 +1,7 @@
 //! A tablet at a cut, and how to get it back.
 //!
 //! All that is big in a tablet is a [`Stream`] that only grows: a chunk's rows, a part's tombstones, and so on. So its
-//! state at a cut is a small [`Header`], which says how much of each stream there was. Noting that is all that apply
+//! state at a cut is a small [`ImageHeader`], which says how much of each stream there was. Noting that is all that apply
 //! does at a cut. The streams are copied out afterwards, and only what earlier checkpoints lack.
 
 use std::collections::BTreeMap;
@@ -17,12 +17,12 @@ use silt_core::{
 use silt_part::Vector;
 use silt_part::index::IndexReader;
 
-use super::Tablet;
+use super::DeltaTablet;
 use super::chunk::{Chunk, Shape, Slice};
 use super::files::BaseFile;
-use super::key_map::Place;
+use super::key_map::RowPointer;
 use super::keys::{self, Markers};
-use super::rewrite::Inputs;
+use super::rewrite::JobStart;
 use super::tombstones::Tombstones;
 use crate::Marker;
 
@@ -62,10 +62,10 @@ impl Excerpt {
 
 /// With the catalog of the cut and the streams, this is the whole tablet.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Header {
+pub struct ImageHeader {
     next_serial: u64,
     chunks: Vec<ChunkHeader>,
-    jobs: Vec<(JobId, Inputs)>,
+    jobs: Vec<(JobId, JobStart)>,
     first_marker: u64,
     unfolded_since: Option<UnixMillis>,
     /// The items that are needed, of each stream that has any.
@@ -81,20 +81,20 @@ struct ChunkHeader {
 }
 
 /// Rows and tombstones stay in the tablet until the cut is closed. Markers and jobs may not, so it keeps their lists.
-pub struct Image {
+pub struct TabletImage {
     pub cut: Lsn,
-    header: Header,
+    header: ImageHeader,
     markers: imbl::Vector<Marker>,
     died: BTreeMap<JobId, imbl::Vector<Bytes>>,
 }
 
-impl Tablet {
+impl DeltaTablet {
     pub fn cut(&mut self, cut: Lsn) {
-        let Header { chunks, mut streams, .. } = self.parts_at(cut);
+        let ImageHeader { chunks, mut streams, .. } = self.parts_at(cut);
         streams.insert(0, (Stream::Markers(self.id), self.markers.numbers()));
         streams.extend(self.jobs.iter().map(|(&id, job)| (Stream::Died(id), 0..job.died.len() as u64)));
         streams.retain(|(_, items)| !items.is_empty());
-        let header = Header {
+        let header = ImageHeader {
             next_serial: self.next_serial,
             chunks,
             jobs: self.jobs.iter().map(|(&id, job)| (id, job.inputs.clone())).collect(),
@@ -103,19 +103,19 @@ impl Tablet {
             streams,
         };
         let died = self.jobs.iter().map(|(&id, job)| (id, job.died.clone())).collect();
-        self.image = Some(Image { cut, header, markers: self.markers.list().clone(), died });
+        self.image = Some(TabletImage { cut, header, markers: self.markers.list().clone(), died });
     }
 
-    pub fn header(&self, cut: Lsn) -> Result<&Header> {
+    pub fn header(&self, cut: Lsn) -> Result<&ImageHeader> {
         Ok(&self.image(cut)?.header)
     }
 
     /// For a pin, whose LSN was not a cut. It leaves out jobs and markers, so what it restores can only be read.
-    pub fn header_for_reading(&self, at: Lsn) -> Result<Header> {
+    pub fn header_for_reading(&self, at: Lsn) -> Result<ImageHeader> {
         self.check(at).map(|()| self.parts_at(at))
     }
 
-    fn parts_at(&self, at: Lsn) -> Header {
+    fn parts_at(&self, at: Lsn) -> ImageHeader {
         let (mut chunks, mut streams) = (Vec::new(), Vec::new());
         for chunk in self.chunks.values().filter(|chunk| chunk.life.contains(at)) {
             let (id, hashes, shape, rows) = (chunk.id, chunk.hashes, chunk.shape.clone(), chunk.rows.at(at));
@@ -128,7 +128,7 @@ impl Tablet {
             streams.push((Stream::Tombstones(PartId::File(id)), unpublished));
         }
         streams.retain(|(_, items)| !items.is_empty());
-        Header {
+        ImageHeader {
             next_serial: self.next_serial,
             chunks,
             jobs: Vec::new(),
@@ -164,7 +164,7 @@ impl Tablet {
         excerpt.ok_or_else(|| Error::retry(format!("tablet {} no longer has {stream:?}", self.id)))
     }
 
-    fn image(&self, cut: Lsn) -> Result<&Image> {
+    fn image(&self, cut: Lsn) -> Result<&TabletImage> {
         let image = self.image.as_ref().filter(|image| image.cut == cut);
         image.ok_or_else(|| Error::retry(format!("tablet {} has no image at cut {cut}", self.id)))
     }
@@ -175,15 +175,16 @@ impl Tablet {
         catalog: &Catalog,
         cut: Lsn,
         entry: &catalog::Tablet,
-        header: &Header,
+        header: &ImageHeader,
         mut file: impl FnMut(FileId) -> (Arc<IndexReader>, Tombstones),
     ) -> Self {
         let mut tablet =
             Self::new(entry.id, entry.hashes, cut, catalog.tables[&entry.table].schema.clone(), catalog.rules);
         (tablet.next_serial, tablet.unfolded_since) = (header.next_serial, header.unfolded_since);
         tablet.markers = Markers::new(header.first_marker, []);
-        let open_in = |cell| header.chunks.iter().find(|chunk| chunk.open && chunk.hashes == cell);
-        tablet.cells = entry.cells().iter().map(|&cell| (cell, open_in(cell).map(|chunk| chunk.id.serial))).collect();
+        let open_in = |range| header.chunks.iter().find(|chunk| chunk.open && chunk.hashes == range);
+        tablet.split_ranges =
+            entry.split_ranges().iter().map(|&range| (range, open_in(range).map(|chunk| chunk.id.serial))).collect();
         for ChunkHeader { id, hashes, shape, .. } in &header.chunks {
             tablet.chunks.insert(id.serial, Chunk::open(*id, *hashes, cut, shape.clone()));
         }
@@ -226,17 +227,18 @@ impl Tablet {
         if let (Stream::Rows(id), Some(first)) = (stream, rows.first()) {
             let column = |index| Vector::concat(&Vec::from_iter(rows.iter().map(|piece| &piece[index])));
             let vectors = if rows.len() == 1 { first.clone() } else { (0..first.len()).map(column).collect() };
-            let (open, schema) = (self.cells.iter().any(|&(_, open)| open == Some(id.serial)), self.schema.clone());
+            let (open, schema) =
+                (self.split_ranges.iter().any(|&(_, open)| open == Some(id.serial)), self.schema.clone());
             self.chunk_mut(id.serial).refill(vectors, open, &schema);
         }
         Ok(())
     }
 
     /// Builds the key map, and checks that the tablet is now what the header said.
-    pub fn finish_restoring(&mut self, header: &Header) -> Result<()> {
+    pub fn finish_restoring(&mut self, header: &ImageHeader) -> Result<()> {
         for (&serial, chunk) in &self.chunks {
             for position in (0..chunk.rows.now()).map(Position).filter(|&row| !chunk.tombstones.contains(row)) {
-                self.keys.update(KeyHash::of(chunk.keys.get(position)), None, Some(Place::new(serial, position)));
+                self.keys.update(KeyHash::of(chunk.keys.get(position)), None, Some(RowPointer::new(serial, position)));
             }
         }
         self.cut(self.life.born);

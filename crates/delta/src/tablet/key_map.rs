@@ -21,9 +21,9 @@ const FEWEST_SLOTS: usize = 8;
 
 /// A row of the delta: its chunk's serial, and 16 bits of position. Never zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Place(u64);
+pub struct RowPointer(u64);
 
-impl Place {
+impl RowPointer {
     pub fn new(serial: u64, position: Position) -> Self {
         Self((serial + 1) << 16 | u64::from(position.0))
     }
@@ -40,8 +40,8 @@ impl Place {
 #[derive(Default)]
 pub struct KeyMap {
     /// The rows of chunks before `fresh_from`, which a fold has taken, or once took.
-    taken: Table,
-    fresh: Table,
+    taken: HashTable,
+    fresh: HashTable,
     fresh_from: u64,
 }
 
@@ -53,14 +53,14 @@ impl KeyMap {
     }
 
     #[inline]
-    pub fn get(&self, hash: KeyHash, key: &[u8], chunks: &BTreeMap<u64, Chunk>) -> Option<Place> {
-        let is_it = |place: Place| chunks[&place.serial()].keys.get(place.position()) == key;
+    pub fn get(&self, hash: KeyHash, key: &[u8], chunks: &BTreeMap<u64, Chunk>) -> Option<RowPointer> {
+        let is_it = |place: RowPointer| chunks[&place.serial()].keys.get(place.position()) == key;
         self.fresh.find(hash, is_it).or_else(|| self.taken.find(hash, is_it))
     }
 
     /// Records that the key that was at `old`, if anywhere, is now at `new`, if anywhere.
     #[inline]
-    pub fn update(&mut self, hash: KeyHash, old: Option<Place>, new: Option<Place>) {
+    pub fn update(&mut self, hash: KeyHash, old: Option<RowPointer>, new: Option<RowPointer>) {
         if let Some(old) = old {
             // A row that replaces another is always in a fresh chunk.
             if let Some(new) = new.filter(|_| old.serial() >= self.fresh_from) {
@@ -74,7 +74,7 @@ impl KeyMap {
     }
 
     /// A fold takes every chunk that there is, which are those before this one.
-    pub fn set_apart(&mut self, serial: u64) {
+    pub fn freeze(&mut self, serial: u64) {
         // Something was set apart before only if its fold was aborted.
         let mut smaller = std::mem::take(&mut self.fresh);
         if smaller.len > self.taken.len {
@@ -84,11 +84,11 @@ impl KeyMap {
         self.fresh_from = serial;
     }
 
-    pub fn forget_those_apart(&mut self) {
-        self.taken = Table::default();
+    pub fn drop_frozen(&mut self) {
+        self.taken = HashTable::default();
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (KeyHash, Place)> {
+    pub fn iter(&self) -> impl Iterator<Item = (KeyHash, RowPointer)> {
         self.taken.iter().chain(self.fresh.iter())
     }
 
@@ -102,19 +102,19 @@ impl KeyMap {
     }
 
     #[inline]
-    fn table_of(&mut self, place: Place) -> &mut Table {
+    fn table_of(&mut self, place: RowPointer) -> &mut HashTable {
         if place.serial() < self.fresh_from { &mut self.taken } else { &mut self.fresh }
     }
 }
 
 #[derive(Default)]
-struct Table {
+struct HashTable {
     /// None, one, or [`SHARDS`]. A hash's lowest bits choose: all the keys of a tablet share its highest.
     shards: Vec<Shard>,
     len: usize,
 }
 
-impl Table {
+impl HashTable {
     #[inline]
     fn shard_of(&self, hash: KeyHash) -> usize {
         hash.0 as usize & self.shards.len().wrapping_sub(1)
@@ -129,13 +129,13 @@ impl Table {
     }
 
     #[inline]
-    fn find(&self, hash: KeyHash, is_it: impl Fn(Place) -> bool) -> Option<Place> {
+    fn find(&self, hash: KeyHash, is_it: impl Fn(RowPointer) -> bool) -> Option<RowPointer> {
         let shard = self.shards.get(self.shard_of(hash))?;
-        shard.find(hash, is_it).map(|at| Place(shard.slots[at][1]))
+        shard.find(hash, is_it).map(|at| RowPointer(shard.slots[at][1]))
     }
 
     #[inline]
-    fn insert(&mut self, hash: KeyHash, place: Place) {
+    fn insert(&mut self, hash: KeyHash, place: RowPointer) {
         if self.shards.is_empty() {
             self.shards.push(Shard::of(FEWEST_SLOTS));
         } else if self.len == SHARD_FROM && self.shards.len() == 1 {
@@ -149,40 +149,40 @@ impl Table {
     }
 
     #[inline]
-    fn repoint(&mut self, hash: KeyHash, old: Place, new: Place) {
+    fn repoint(&mut self, hash: KeyHash, old: RowPointer, new: RowPointer) {
         let (shard, at) = self.slot_of(hash, old);
         shard.slots[at][1] = new.0;
     }
 
     #[inline]
-    fn remove(&mut self, hash: KeyHash, place: Place) {
+    fn remove(&mut self, hash: KeyHash, place: RowPointer) {
         let (shard, at) = self.slot_of(hash, place);
         shard.remove(at);
         self.len -= 1;
     }
 
     #[inline]
-    fn slot_of(&mut self, hash: KeyHash, place: Place) -> (&mut Shard, usize) {
+    fn slot_of(&mut self, hash: KeyHash, place: RowPointer) -> (&mut Shard, usize) {
         let shard = self.shard_of(hash);
         let at = self.shards[shard].find(hash, |other| other == place).expect("a live row is in the map");
         (&mut self.shards[shard], at)
     }
 
-    fn iter(&self) -> impl Iterator<Item = (KeyHash, Place)> {
+    fn iter(&self) -> impl Iterator<Item = (KeyHash, RowPointer)> {
         let slots = self.shards.iter().flat_map(|shard| &shard.slots);
-        slots.filter(|slot| **slot != EMPTY).map(|&[hash, place]| (KeyHash(hash), Place(place)))
+        slots.filter(|slot| **slot != EMPTY).map(|&[hash, place]| (KeyHash(hash), RowPointer(place)))
     }
 }
 
 /// An entry lies at its hash's home, or after it with no empty slot between. At least a quarter of them are empty.
 struct Shard {
-    slots: Box<[Slot]>,
+    slots: Box<[MapEntry]>,
     len: usize,
 }
 
 /// A hash and a place.
-type Slot = [u64; 2];
-const EMPTY: Slot = [0; 2];
+type MapEntry = [u64; 2];
+const EMPTY: MapEntry = [0; 2];
 
 impl Shard {
     fn of(slots: usize) -> Self {
@@ -200,19 +200,19 @@ impl Shard {
     }
 
     #[inline]
-    fn find(&self, hash: KeyHash, is_it: impl Fn(Place) -> bool) -> Option<usize> {
+    fn find(&self, hash: KeyHash, is_it: impl Fn(RowPointer) -> bool) -> Option<usize> {
         let mut at = self.home(hash.0);
         loop {
             match self.slots[at] {
                 [_, 0] => return None,
-                [other, place] if other == hash.0 && is_it(Place(place)) => return Some(at),
+                [other, place] if other == hash.0 && is_it(RowPointer(place)) => return Some(at),
                 _ => at = self.wrap(at + 1),
             }
         }
     }
 
     #[inline]
-    fn insert(&mut self, entry: Slot) {
+    fn insert(&mut self, entry: MapEntry) {
         if 4 * (self.len + 1) > 3 * self.slots.len() {
             self.grow();
         }
@@ -226,7 +226,7 @@ impl Shard {
     }
 
     #[inline]
-    fn put(&mut self, entry: Slot) {
+    fn put(&mut self, entry: MapEntry) {
         let mut at = self.home(entry[0]);
         while self.slots[at][1] != 0 {
             at = self.wrap(at + 1);
@@ -259,14 +259,14 @@ mod tests {
 
     #[test]
     fn a_table_keeps_what_a_list_does_through_collisions_growth_and_sharding() {
-        let (mut random, mut table, mut list) = (SmallRng::seed_from_u64(1), Table::default(), Vec::new());
+        let (mut random, mut table, mut list) = (SmallRng::seed_from_u64(1), HashTable::default(), Vec::new());
         for serial in 0..60_000 {
             if !list.is_empty() && random.random_ratio(2, 5) {
                 let (hash, place) = list.swap_remove(random.random_range(0..list.len()));
                 table.remove(hash, place);
                 assert_eq!(table.find(hash, |other| other == place), None);
             } else {
-                list.push((KeyHash::of(&random.random::<u16>().to_le_bytes()), Place::new(serial, Position(0))));
+                list.push((KeyHash::of(&random.random::<u16>().to_le_bytes()), RowPointer::new(serial, Position(0))));
                 table.insert(list[list.len() - 1].0, list[list.len() - 1].1);
             }
         }

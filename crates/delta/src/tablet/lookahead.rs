@@ -17,7 +17,7 @@ use silt_core::{Error, HashRange, KeyHash, Lsn, Result, UnixMillis};
 use silt_part::index::Key;
 use silt_part::prefetch;
 
-use super::Tablet;
+use super::DeltaTablet;
 use super::files::{self, Probe};
 
 /// One batch, and its place in the log.
@@ -26,19 +26,19 @@ pub struct Write<'a> {
     pub lsn: Lsn,
     pub at: UnixMillis,
     pub batch: &'a Batch,
-    pub shared: &'a Shared,
+    pub shared: &'a BatchContext,
 }
 
 /// What the tablets of a table share when they apply one batch.
 #[derive(Default)]
-pub struct Shared {
+pub struct BatchContext {
     /// Keys whose changes are to be skipped.
     void: Option<Arc<HashSet<Bytes>>>,
     /// Found by the first tablet, so that the others need not walk through changes that are not theirs.
     starts: OnceLock<Result<Vec<u32>>>,
 }
 
-impl Shared {
+impl BatchContext {
     pub fn skipping(void: &Arc<HashSet<Bytes>>) -> Self {
         Self { void: (!void.is_empty()).then(|| void.clone()), ..Self::default() }
     }
@@ -54,21 +54,21 @@ impl Shared {
 }
 
 /// One of this tablet's changes.
-pub struct Own<'a> {
+pub struct OwnChange<'a> {
     /// Which write brought it.
     pub write: usize,
     pub hash: KeyHash,
     pub change: Change<'a>,
 }
 
-impl Tablet {
-    pub(super) fn own_changes<'a>(&self, writes: &[Write<'a>]) -> Result<Vec<Own<'a>>> {
+impl DeltaTablet {
+    pub(super) fn select_changes<'a>(&self, writes: &[Write<'a>]) -> Result<Vec<OwnChange<'a>>> {
         let mut changes = Vec::with_capacity(writes.len());
         if self.hashes == HashRange::ALL {
             writes.iter().filter_map(|write| write.batch.changes.first()).for_each(prefetch);
             for (write, Write { batch, .. }) in writes.iter().enumerate() {
                 for change in batch.iter() {
-                    changes.push(change.map(|(hash, change)| Own { write, hash, change })?);
+                    changes.push(change.map(|(hash, change)| OwnChange { write, hash, change })?);
                 }
             }
         } else {
@@ -87,7 +87,7 @@ impl Tablet {
             places.iter().for_each(|&(write, _, start)| prefetch(&writes[write].batch.changes[start as usize]));
             changes.reserve(places.len());
             for (write, hash, start) in places {
-                changes.push(Own { write, hash, change: writes[write].batch.change_at(start)? });
+                changes.push(OwnChange { write, hash, change: writes[write].batch.change_at(start)? });
             }
         }
         changes.retain(|own| writes[own.write].shared.void.as_ref().is_none_or(|void| !void.contains(own.change.key)));
@@ -99,14 +99,14 @@ impl Tablet {
     }
 
     /// What the files say of each change's key, or nothing if the delta knows it.
-    pub(super) fn look_up(&self, changes: &[Own<'_>]) -> Result<Vec<Probe>> {
+    pub(super) fn look_up(&self, changes: &[OwnChange<'_>]) -> Result<Vec<Probe>> {
         changes.iter().for_each(|own| self.keys.prefetch(own.hash));
         let mut answers = vec![Probe::default(); changes.len()];
         if self.files.is_empty() {
             return Ok(answers);
         }
         let (mut unknown, mut numbers) = (Vec::with_capacity(changes.len()), Vec::with_capacity(changes.len()));
-        for (number, &Own { hash, change: Change { key, .. }, .. }) in changes.iter().enumerate() {
+        for (number, &OwnChange { hash, change: Change { key, .. }, .. }) in changes.iter().enumerate() {
             if self.keys.get(hash, key, &self.chunks).is_none() && self.markers.version(key).is_none() {
                 unknown.push(Key::new(key, hash));
                 numbers.push(number);

@@ -1,6 +1,6 @@
 //! One tablet, as a pure function of the log (I3).
 //!
-//! A [`Tablet`] takes the log's steps in order, as calls, and has no clock, queue or lock. Everything in it either only
+//! A [`DeltaTablet`] takes the log's steps in order, as calls, and has no clock, queue or lock. Everything in it either only
 //! grows or has a [`Lifetime`], so it can answer for any LSN from its horizon on while it goes on applying.
 //!
 //! ```text
@@ -17,7 +17,6 @@ mod chunk;
 mod copies;
 mod dead;
 mod files;
-mod growth;
 pub mod image;
 mod key_map;
 mod keys;
@@ -27,6 +26,7 @@ mod rewrite;
 #[cfg(test)]
 mod tests;
 mod tombstones;
+mod versioned;
 mod write;
 
 use std::collections::BTreeMap;
@@ -41,16 +41,16 @@ pub use self::chunk::{Slice, SpilledColumns};
 pub use self::copies::Copies;
 pub use self::dead::{NewPageFile, PageFile};
 use self::files::BaseFile;
-use self::growth::Lifetime;
-use self::image::Image;
+use self::image::TabletImage;
 use self::key_map::KeyMap;
 use self::keys::Markers;
-pub use self::lookahead::{Shared, Write};
+pub use self::lookahead::{BatchContext, Write};
 pub use self::read::Found;
 use self::rewrite::OpenJob;
 pub use self::tombstones::Tombstones;
+use self::versioned::Lifetime;
 
-pub struct Tablet {
+pub struct DeltaTablet {
     id: TabletId,
     hashes: HashRange,
     rules: Rules,
@@ -59,7 +59,7 @@ pub struct Tablet {
     schema: Arc<Schema>,
     shape: Shape,
     /// The ranges that no new chunk may straddle, each with the serial of its open chunk.
-    cells: Vec<(HashRange, Option<u64>)>,
+    split_ranges: Vec<(HashRange, Option<u64>)>,
     /// By serial. Children of a split go on from their parent's, so serials rise with birth.
     chunks: BTreeMap<u64, Chunk>,
     next_serial: u64,
@@ -71,16 +71,16 @@ pub struct Tablet {
     jobs: BTreeMap<JobId, OpenJob>,
     unfolded_since: Option<UnixMillis>,
     /// How it stood at the last cut.
-    image: Option<Image>,
-    litter: Litter,
+    image: Option<TabletImage>,
+    deferred_drops: DeferredDrops,
 }
 
 /// What a tablet has done with. Freeing it takes milliseconds, so that is left to upkeep, once it has let go of the lock.
-pub type Litter = Vec<Box<dyn Send + Sync>>;
+pub type DeferredDrops = Vec<Box<dyn Send + Sync>>;
 
 /// Where the bytes are. Spilled chunks count too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Usage {
+pub struct TabletUsage {
     /// What the latest snapshot needs,
     pub delta_bytes: u64,
     /// of which this much is columns.
@@ -102,7 +102,7 @@ pub struct Spillable {
     pub vectors: Arc<[Vector]>,
 }
 
-impl Tablet {
+impl DeltaTablet {
     pub fn new(id: TabletId, hashes: HashRange, born: Lsn, schema: Arc<Schema>, rules: Rules) -> Self {
         assert!(rules.chunk_rows <= silt_part::BLOCK_ROWS, "a chunk is at most a block");
         Self {
@@ -112,7 +112,7 @@ impl Tablet {
             life: Lifetime::from(born),
             shape: shape_of(&schema),
             schema,
-            cells: vec![(hashes, None)],
+            split_ranges: vec![(hashes, None)],
             chunks: BTreeMap::new(),
             next_serial: 0,
             spare: None,
@@ -122,7 +122,7 @@ impl Tablet {
             jobs: BTreeMap::new(),
             unfolded_since: None,
             image: None,
-            litter: Vec::new(),
+            deferred_drops: Vec::new(),
         }
     }
 
@@ -145,29 +145,30 @@ impl Tablet {
 
     /// Gives up what only snapshots before `horizon` need. Replicas do this at different times, so nothing that
     /// applying the log decides may depend on it.
-    pub fn release(&mut self, horizon: Lsn) -> Litter {
+    pub fn release(&mut self, horizon: Lsn) -> DeferredDrops {
         self.life.born = self.life.born.max(horizon);
         let image = self.image.take_if(|image| image.cut < horizon);
         let chunks = self.chunks.extract_if(.., |_, chunk| {
-            chunk.rows.settle(horizon);
+            chunk.rows.truncate_history(horizon);
             chunk.tombstones.release(horizon, 0);
             chunk.life.ended_by(horizon)
         });
         let files = self.files.extract_if(.., |_, file| {
-            file.tombstones.release(horizon, file.published.settle(horizon));
+            file.tombstones.release(horizon, file.published.truncate_history(horizon));
             file.life.ended_by(horizon)
         });
-        self.litter.push(Box::new((image, Vec::from_iter(chunks), Vec::from_iter(files))));
-        std::mem::take(&mut self.litter)
+        self.deferred_drops.push(Box::new((image, Vec::from_iter(chunks), Vec::from_iter(files))));
+        std::mem::take(&mut self.deferred_drops)
     }
 
     /// Whether it has retired, and the horizon has passed that.
-    pub fn is_spent(&self) -> bool {
+    pub fn is_expired(&self) -> bool {
         self.life.ended_by(self.life.born)
     }
 
-    pub fn usage(&self) -> Usage {
-        let mut usage = Usage { delta_bytes: self.keys.size_bytes() + self.markers.size_bytes(), ..Usage::default() };
+    pub fn usage(&self) -> TabletUsage {
+        let mut usage =
+            TabletUsage { delta_bytes: self.keys.size_bytes() + self.markers.size_bytes(), ..TabletUsage::default() };
         let mut count = |life: Lifetime, (current, history): (u64, u64)| {
             *(if life.is_alive() { &mut usage.delta_bytes } else { &mut usage.retained_bytes }) += current;
             usage.retained_bytes += history;
@@ -207,7 +208,7 @@ impl Tablet {
 
     fn seal_open_chunks(&mut self) {
         self.spare = None;
-        for serial in self.cells.iter_mut().filter_map(|(_, open)| open.take()) {
+        for serial in self.split_ranges.iter_mut().filter_map(|(_, open)| open.take()) {
             self.chunks.get_mut(&serial).expect("an open chunk exists").seal();
         }
     }

@@ -12,7 +12,7 @@ use silt_part::index::Key;
 use super::chunk::{Chunk, Slice};
 use super::files::{self, Probe};
 use super::tombstones::Tombstones;
-use super::{Tablet, keys};
+use super::{DeltaTablet, keys};
 use crate::{ChunkView, Fetched, Location, Marker, TabletStats, TabletView, Want};
 
 /// The answer to a [`Want`], but for the work that needs no lock.
@@ -30,7 +30,7 @@ impl Found {
     }
 }
 
-impl Tablet {
+impl DeltaTablet {
     pub fn describe(&self, at: Lsn, bounded: &[ColumnId]) -> Result<TabletView> {
         self.check(at)?;
         let chunks =

@@ -11,7 +11,7 @@ use silt_core::catalog::Job;
 use silt_core::{Error, FileId, HashRange, JobId, KeyHash, Lsn, Result, TabletId};
 use silt_part::index::IndexReader;
 
-use super::Tablet;
+use super::DeltaTablet;
 use super::copies::Copies;
 use super::files::BaseFile;
 use super::keys::Markers;
@@ -20,7 +20,7 @@ use super::tombstones::Tombstones;
 /// How a job found the tablet. It is kept, and not worked out again, because a replica that was rebuilt from a later
 /// cut knows nothing else of that LSN.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Inputs {
+pub struct JobStart {
     /// Those that it took, by serial, with their dead rows.
     pub chunks: Vec<(u64, u32)>,
     /// Of every file that had dead rows, taken or not.
@@ -31,7 +31,7 @@ pub struct Inputs {
 }
 
 pub struct OpenJob {
-    pub inputs: Inputs,
+    pub inputs: JobStart,
     /// The keys of its input rows that have died since it began.
     pub died: imbl::Vector<Bytes>,
     died_bytes: u64,
@@ -45,7 +45,7 @@ impl OpenJob {
         self.died.push_back(key);
     }
 
-    pub fn keep_copies_up(&mut self) -> Result<()> {
+    pub fn find_new_copies(&mut self) -> Result<()> {
         self.copies.as_mut().map_or(Ok(()), |copies| copies.find(&self.died))
     }
 
@@ -54,9 +54,9 @@ impl OpenJob {
     }
 }
 
-impl Tablet {
+impl DeltaTablet {
     pub fn begin_job(&mut self, job: &Job) {
-        let mut inputs = Inputs { chunks: Vec::new(), file_dead: Vec::new(), markers_end: 0, live_rows: 0 };
+        let mut inputs = JobStart { chunks: Vec::new(), file_dead: Vec::new(), markers_end: 0, live_rows: 0 };
         if job.folds_delta {
             self.seal_open_chunks();
             inputs.markers_end = self.markers.numbers().end;
@@ -73,10 +73,10 @@ impl Tablet {
         self.open_job(job, inputs);
     }
 
-    pub(super) fn open_job(&mut self, job: &Job, inputs: Inputs) {
+    pub(super) fn open_job(&mut self, job: &Job, inputs: JobStart) {
         inputs.chunks.iter().for_each(|&(serial, _)| self.chunk_mut(serial).job = Some(job.id));
         if let Some(&(last, _)) = inputs.chunks.last() {
-            self.keys.set_apart(last + 1);
+            self.keys.freeze(last + 1);
         }
         job.files.iter().for_each(|&file| self.file_mut(file).job = Some(job.id));
         self.jobs.insert(job.id, OpenJob { inputs, died: imbl::Vector::new(), died_bytes: 0, copies: None });
@@ -115,7 +115,7 @@ impl Tablet {
         let found_ahead = copies.filter(|copies| copies.are_in(&output.files));
         let mut copies = found_ahead.unwrap_or_else(|| Copies::new(&output.files, &indexes));
         copies.find(&died)?;
-        self.litter.push(Box::new(died));
+        self.deferred_drops.push(Box::new(died));
         for (file, index) in output.files.iter().zip(indexes) {
             self.files.insert(file.id, BaseFile::new(file.clone(), index, lsn, Tombstones::none()));
         }
@@ -129,7 +129,7 @@ impl Tablet {
         }
         inputs.chunks.iter().for_each(|&(serial, _)| drop(self.chunk_mut(serial).retire(lsn)));
         if !inputs.chunks.is_empty() {
-            self.keys.forget_those_apart();
+            self.keys.drop_frozen();
         }
         for (file, bitmap) in &output.bitmaps {
             // As in the catalog: the file may have been rewritten since, or have a later bitmap.
@@ -150,36 +150,36 @@ impl Tablet {
         Ok(())
     }
 
-    pub fn begin_split(&mut self, cells: &[HashRange]) {
+    pub fn begin_split(&mut self, split_ranges: &[HashRange]) {
         self.seal_open_chunks();
-        self.cells = cells.iter().map(|&cell| (cell, None)).collect();
+        self.split_ranges = split_ranges.iter().map(|&range| (range, None)).collect();
     }
 
-    /// Hands each part to the child whose cell it lies in, and retires. `children` has an id for each cell.
-    pub fn finish_split(&mut self, lsn: Lsn, children: &[TabletId]) -> Result<Vec<Tablet>> {
+    /// Hands each part to the child whose split range it lies in, and retires. `children` has an id for each split range.
+    pub fn finish_split(&mut self, lsn: Lsn, children: &[TabletId]) -> Result<Vec<DeltaTablet>> {
         self.seal_open_chunks();
-        let child = |(&id, &(cell, _)): (&TabletId, &(HashRange, _))| {
-            let markers = self.markers.list().iter().filter(|marker| cell.contains(KeyHash::of(&marker.key)));
-            Tablet {
+        let child = |(&id, &(range, _)): (&TabletId, &(HashRange, _))| {
+            let markers = self.markers.list().iter().filter(|marker| range.contains(KeyHash::of(&marker.key)));
+            DeltaTablet {
                 next_serial: self.next_serial,
                 unfolded_since: self.unfolded_since,
                 markers: Markers::new(0, markers.cloned()),
-                ..Tablet::new(id, cell, lsn, self.schema.clone(), self.rules)
+                ..DeltaTablet::new(id, range, lsn, self.schema.clone(), self.rules)
             }
         };
-        let mut children = Vec::from_iter(children.iter().zip(&self.cells).map(child));
-        let heir = |hashes: HashRange| {
-            let found = self.cells.iter().position(|(cell, _)| cell.covers(hashes));
+        let mut children = Vec::from_iter(children.iter().zip(&self.split_ranges).map(child));
+        let child_for = |hashes: HashRange| {
+            let found = self.split_ranges.iter().position(|(range, _)| range.covers(hashes));
             found.ok_or_else(|| Error::internal(format!("a part straddles the split of tablet {}", self.id)))
         };
         for (&serial, chunk) in self.chunks.iter().filter(|(_, chunk)| chunk.life.is_alive()) {
-            children[heir(chunk.hashes)?].chunks.insert(serial, chunk.clone());
+            children[child_for(chunk.hashes)?].chunks.insert(serial, chunk.clone());
         }
         for (&id, base) in self.files.iter().filter(|(_, base)| base.life.is_alive()) {
-            children[heir(base.file.hashes)?].files.insert(id, base.clone());
+            children[child_for(base.file.hashes)?].files.insert(id, base.clone());
         }
         for (hash, place) in self.keys.iter() {
-            children[heir(HashRange { first: hash, last: hash })?].keys.update(hash, None, Some(place));
+            children[child_for(HashRange { first: hash, last: hash })?].keys.update(hash, None, Some(place));
         }
         self.retire(lsn);
         Ok(children)

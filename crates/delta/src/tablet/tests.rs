@@ -10,12 +10,12 @@ use silt_part::index::{Entry, IndexReader, IndexWriter};
 
 use super::*;
 
-fn write(tablet: &mut Tablet, lsn: u64, builder: BatchBuilder) {
-    let (batch, shared) = (&builder.finish(TableId(1), tablet.schema.version), &Shared::default());
+fn write(tablet: &mut DeltaTablet, lsn: u64, builder: BatchBuilder) {
+    let (batch, shared) = (&builder.finish(TableId(1), tablet.schema.version), &BatchContext::default());
     tablet.write(&[Write { lsn: Lsn(lsn), at: UnixMillis::ZERO, batch, shared }]).unwrap();
 }
 
-fn apply(tablet: &mut Tablet, lsn: u64, values: &[Datum<'_>], named: Option<u8>) {
+fn apply(tablet: &mut DeltaTablet, lsn: u64, values: &[Datum<'_>], named: Option<u8>) {
     let (mut row, mut builder, bits) = (Vec::new(), BatchBuilder::default(), [named.unwrap_or(0)]);
     row::encode(values.iter().copied(), &mut row);
     let row = &row[..];
@@ -45,7 +45,7 @@ fn fold(schema: &Arc<Schema>, output: &[Arc<File>]) -> Job {
         folds_delta: true,
         files: Vec::new(),
         schema: schema.clone(),
-        cells: vec![HashRange::ALL],
+        split_ranges: vec![HashRange::ALL],
         runner: "delta".into(),
         output: Some(Arc::new(JobOutput { files: output.to_vec(), bitmaps: Vec::new() })),
     }
@@ -71,13 +71,13 @@ fn how_batches_are_grouped_changes_no_row_position_or_snapshot() {
     for seed in 0..60 {
         let mut schema = Schema::new(&[("k", BigInt), ("version", BigInt), ("note", Text)], 1);
         schema.version_column = (seed % 2 == 0).then_some(schema.columns[1].id);
-        let (schema, mut random, shared) = (Arc::new(schema), SmallRng::seed_from_u64(seed), &Shared::default());
+        let (schema, mut random, shared) = (Arc::new(schema), SmallRng::seed_from_u64(seed), &BatchContext::default());
         let batches = Vec::from_iter((0..200).map(|number| random_batch(&schema, number, &mut random)));
         let at = UnixMillis::ZERO;
         let writes = Vec::from_iter(batches.iter().zip(4..).map(|(batch, n)| Write { lsn: Lsn(n), at, batch, shared }));
         let outcome = |together| {
             let rules = Rules { chunk_rows: 24, chunk_bytes: 900, compact_dead_rows: 4, ..Rules::default() };
-            let mut tablet = Tablet::new(TabletId(1), HashRange::ALL, Lsn(1), schema.clone(), rules);
+            let mut tablet = DeltaTablet::new(TabletId(1), HashRange::ALL, Lsn(1), schema.clone(), rules);
             let (files, indexes) = file_of("base", 30, |key| key);
             let base = BaseFile::new(files[0].clone(), indexes[0].clone(), Lsn(1), tombstones::Tombstones::none());
             tablet.files.insert(files[0].id, base);
@@ -97,7 +97,7 @@ fn how_batches_are_grouped_changes_no_row_position_or_snapshot() {
 #[test]
 fn a_merge_widens_the_values_that_it_keeps() {
     let mut schema = Schema::new(&[("k", BigInt), ("price", Int), ("note", Text)], 1);
-    let mut tablet = Tablet::new(TabletId(1), HashRange::ALL, Lsn(1), Arc::new(schema.clone()), Rules::default());
+    let mut tablet = DeltaTablet::new(TabletId(1), HashRange::ALL, Lsn(1), Arc::new(schema.clone()), Rules::default());
     apply(&mut tablet, 2, &[Datum::Int(1), Datum::Int(7), Datum::Null], None);
     schema.columns[1].ty = Numeric { precision: 12, scale: 2 };
     tablet.alter(Arc::new(schema.clone()));
@@ -110,7 +110,7 @@ fn a_merge_widens_the_values_that_it_keeps() {
 fn a_chunk_is_sealed_only_to_snapshots_that_see_all_of_it() {
     let schema = Arc::new(Schema::new(&[("k", BigInt), ("n", BigInt)], 1));
     let rules = Rules { chunk_rows: 2, ..Rules::default() };
-    let mut tablet = Tablet::new(TabletId(1), HashRange::ALL, Lsn(1), schema.clone(), rules);
+    let mut tablet = DeltaTablet::new(TabletId(1), HashRange::ALL, Lsn(1), schema.clone(), rules);
     (2..4).for_each(|lsn| apply(&mut tablet, lsn, &[Datum::Int(1), Datum::Int(lsn as i64)], None));
     let chunk_at = |lsn| tablet.describe(Lsn(lsn), &[schema.columns[1].id]).unwrap().chunks.pop();
     let counts_at = |lsn| chunk_at(lsn).map(|chunk| (chunk.rows, chunk.dead, chunk.sealed));
@@ -121,7 +121,7 @@ fn a_chunk_is_sealed_only_to_snapshots_that_see_all_of_it() {
 #[test]
 fn a_swap_kills_the_same_copies_in_the_same_order_however_many_were_found_ahead() {
     let schema = Arc::new(Schema::new(&[("k", BigInt)], 1));
-    let upsert = |tablet: &mut Tablet, lsn, keys: &[u8]| {
+    let upsert = |tablet: &mut DeltaTablet, lsn, keys: &[u8]| {
         let (mut row, mut builder) = (Vec::new(), BatchBuilder::default());
         row::encode([Datum::Int(0)].into_iter(), &mut row);
         keys.chunks(1)
@@ -133,7 +133,7 @@ fn a_swap_kills_the_same_copies_in_the_same_order_however_many_were_found_ahead(
     let (files, indexes) = output("announced", 0);
     let job = fold(&schema, &files);
     for expected in [None, Some((files.clone(), indexes.clone())), Some(output("another", 4))] {
-        let mut tablet = Tablet::new(job.tablet, HashRange::ALL, Lsn(1), schema.clone(), Rules::default());
+        let mut tablet = DeltaTablet::new(job.tablet, HashRange::ALL, Lsn(1), schema.clone(), Rules::default());
         upsert(&mut tablet, 2, &Vec::from_iter(0..10));
         tablet.begin_job(&job);
         upsert(&mut tablet, 4, &[7, 2]);

@@ -17,14 +17,14 @@ use roaring::RoaringBitmap;
 use silt_core::{Error, Lsn, Position, Result};
 
 use super::dead::DeadRows;
-use super::growth::Growth;
+use super::versioned::VersionedCount;
 
 #[derive(Clone)]
 pub struct Tombstones {
     /// How many have been forgotten.
     first: u32,
     positions: Vec<Position>,
-    count: Growth,
+    count: VersionedCount,
     pub dead: DeadRows,
 }
 
@@ -33,7 +33,7 @@ impl Tombstones {
         let (first, mut dead) = (published.len() as u32, DeadRows::default());
         // The last comes first, so that there is one allocation for each page.
         published.into_iter().rev().for_each(|row| _ = dead.insert(row).expect("no page has left memory"));
-        Self { first, positions: Vec::new(), count: Growth::new(first), dead }
+        Self { first, positions: Vec::new(), count: VersionedCount::new(first), dead }
     }
 
     pub fn none() -> Self {
@@ -88,7 +88,7 @@ impl Tombstones {
 
     /// Forgets the order of events up to `horizon`, and the `published` first tombstones.
     pub fn release(&mut self, horizon: Lsn, published: u32) {
-        self.count.settle(horizon);
+        self.count.truncate_history(horizon);
         if published > self.first {
             self.positions = self.positions.split_off((published - self.first) as usize);
             self.first = published;

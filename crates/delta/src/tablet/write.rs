@@ -10,10 +10,10 @@ use silt_core::change::{Action, Change};
 use silt_core::{ChunkId, Datum, Error, FileId, KeyHash, Lsn, Position, Result, Schema, UnixMillis, Value, row};
 use silt_part::prefetch;
 
-use super::Tablet;
+use super::DeltaTablet;
 use super::chunk::{Chunk, as_version};
 use super::files::Probe;
-use super::key_map::Place;
+use super::key_map::RowPointer;
 use super::lookahead::Write;
 use super::rewrite::OpenJob;
 use crate::Marker;
@@ -24,65 +24,71 @@ const CHANGES_AT_ONCE: usize = 1024;
 const ROWS_AT_ONCE: usize = 128;
 
 #[derive(Clone, Copy)]
-enum Live {
-    InChunk(Place),
+enum LiveRow {
+    InChunk(RowPointer),
     InFile(FileId, Position),
 }
 
 /// What the changes of one call share.
-struct Writing<'a> {
+struct WriteState<'a> {
     /// Of the batch in hand.
     lsn: Lsn,
     at: UnixMillis,
     schema: &'a Schema,
     version_column: Option<usize>,
     values: Vec<Datum<'a>>,
-    /// For each cell, the rows that its open chunk has only the keys of.
-    owed: Vec<Owed<'a>>,
+    /// For each split range, the rows that its open chunk has only the keys of.
+    pending: Vec<PendingRows<'a>>,
     /// Chunks that the batch in hand has left mostly dead.
-    wasted: Vec<u64>,
+    mostly_dead: Vec<u64>,
 }
 
 #[derive(Default)]
-struct Owed<'a> {
+struct PendingRows<'a> {
     rows: Vec<row::Reader<'a>>,
     most_bytes: u64,
 }
 
-impl Tablet {
+impl DeltaTablet {
     /// Applies those of the batches' changes that are this tablet's, in order.
     pub fn write(&mut self, writes: &[Write<'_>]) -> Result<()> {
-        let changes = self.own_changes(writes)?;
+        let changes = self.select_changes(writes)?;
         let Some(first) = changes.first().map(|own| writes[own.write]) else { return Ok(()) };
         self.unfolded_since.get_or_insert(first.at);
 
         let schema = self.schema.clone();
-        let writing = &mut Writing {
+        let writing = &mut WriteState {
             lsn: first.lsn,
             at: first.at,
             schema: &schema,
             version_column: schema.version_column.and_then(|id| schema.index_of(id)),
             values: Vec::new(),
-            owed: self.cells.iter().map(|_| Owed::default()).collect(),
-            wasted: Vec::new(),
+            pending: self.split_ranges.iter().map(|_| PendingRows::default()).collect(),
+            mostly_dead: Vec::new(),
         };
-        let mut in_hand = changes[0].write;
+        let mut current_write = changes[0].write;
         for changes in changes.chunks(CHANGES_AT_ONCE) {
             for (own, probe) in changes.iter().zip(self.look_up(changes)?) {
-                if own.write != in_hand {
-                    self.compact_wasted(writing)?;
-                    (in_hand, writing.lsn, writing.at) = (own.write, writes[own.write].lsn, writes[own.write].at);
+                if own.write != current_write {
+                    self.compact_mostly_dead(writing)?;
+                    (current_write, writing.lsn, writing.at) = (own.write, writes[own.write].lsn, writes[own.write].at);
                 }
                 self.change(writing, own.hash, own.change, probe)?;
             }
         }
-        self.compact_wasted(writing)?;
-        self.pay_all(writing)?;
-        self.jobs.values_mut().try_for_each(OpenJob::keep_copies_up)
+        self.compact_mostly_dead(writing)?;
+        self.flush_pending(writing)?;
+        self.jobs.values_mut().try_for_each(OpenJob::find_new_copies)
     }
 
     #[inline]
-    fn change<'a>(&mut self, writing: &mut Writing<'a>, hash: KeyHash, change: Change<'a>, probe: Probe) -> Result<()> {
+    fn change<'a>(
+        &mut self,
+        writing: &mut WriteState<'a>,
+        hash: KeyHash,
+        change: Change<'a>,
+        probe: Probe,
+    ) -> Result<()> {
         let Change { key, version, action } = change;
         let place = self.keys.get(hash, key, &self.chunks);
         if version.is_some() && version < self.last_version(key, place, probe) {
@@ -90,7 +96,8 @@ impl Tablet {
         }
         // A change since the probe may have killed what it found.
         let in_file = || probe.live.filter(|(file, at)| !self.files[file].tombstones.contains(*at));
-        let live = place.map(Live::InChunk).or_else(|| in_file().map(|(file, position)| Live::InFile(file, position)));
+        let live =
+            place.map(LiveRow::InChunk).or_else(|| in_file().map(|(file, position)| LiveRow::InFile(file, position)));
 
         let new = match action {
             Action::Delete => {
@@ -101,7 +108,7 @@ impl Tablet {
             }
             Action::Upsert { row } => Some(self.append_row(writing, hash, key, row)?),
             Action::Merge { row, named, hint } => {
-                self.pay_all(writing)?;
+                self.flush_pending(writing)?;
                 row::decode(writing.schema, row, &mut writing.values)?;
                 let old = self.row_to_merge_onto(writing.schema, live, hint)?;
                 let mut merged = writing.values.clone();
@@ -117,7 +124,7 @@ impl Tablet {
         live.map_or(Ok(()), |live| self.kill(writing, live, key))
     }
 
-    fn last_version(&self, key: &[u8], place: Option<Place>, probe: Probe) -> Option<i64> {
+    fn last_version(&self, key: &[u8], place: Option<RowPointer>, probe: Probe) -> Option<i64> {
         match place {
             Some(place) => self.chunks[&place.serial()].keys.version(place.position()),
             None => self.markers.version(key).or(probe.version),
@@ -125,17 +132,17 @@ impl Tablet {
     }
 
     /// Empty if there is none.
-    fn row_to_merge_onto(&self, schema: &Schema, live: Option<Live>, hint: Option<&[u8]>) -> Result<Vec<Value>> {
+    fn row_to_merge_onto(&self, schema: &Schema, live: Option<LiveRow>, hint: Option<&[u8]>) -> Result<Vec<Value>> {
         match (live, hint) {
             (None, _) => Ok(Vec::new()),
-            (Some(Live::InChunk(place)), _) => self.chunks[&place.serial()].row(place.position(), schema),
-            (Some(Live::InFile(..)), Some(hint)) => {
+            (Some(LiveRow::InChunk(place)), _) => self.chunks[&place.serial()].row(place.position(), schema),
+            (Some(LiveRow::InFile(..)), Some(hint)) => {
                 let mut values = Vec::new();
                 row::decode(schema, hint, &mut values)?;
                 Ok(values.into_iter().map(Datum::to_value).collect())
             }
             // The log's guard rules this out. To go on would silently lose the columns that were not named.
-            (Some(Live::InFile(file, _)), None) => {
+            (Some(LiveRow::InFile(file, _)), None) => {
                 Err(Error::internal(format!("a partial update of a row in {file} has no hint")))
             }
         }
@@ -143,40 +150,52 @@ impl Tablet {
 
     /// A chunk that may be full is paid at once, so that it ends at the same row however the batches were grouped.
     #[inline]
-    fn append_row<'a>(&mut self, writing: &mut Writing<'a>, hash: KeyHash, key: &[u8], row: &'a [u8]) -> Result<Place> {
+    fn append_row<'a>(
+        &mut self,
+        writing: &mut WriteState<'a>,
+        hash: KeyHash,
+        key: &[u8],
+        row: &'a [u8],
+    ) -> Result<RowPointer> {
         // From the row, as a fold will take it, and not from the change.
         let version = match writing.version_column {
             Some(index) => row::decode(writing.schema, row, &mut writing.values).map(|()| Some(writing.values[index])),
             None => Ok(None),
         };
-        let (rules, (cell, chunk)) = (self.rules, self.open_chunk(hash, writing.lsn));
-        let place = Place::new(chunk.id.serial, chunk.push_key(writing.lsn, key, version?.map(as_version)));
-        let owed = &mut writing.owed[cell];
+        let (rules, (range, chunk)) = (self.rules, self.open_chunk(hash, writing.lsn));
+        let place = RowPointer::new(chunk.id.serial, chunk.push_key(writing.lsn, key, version?.map(as_version)));
+        let pending = &mut writing.pending[range];
         prefetch(&row[..row.len().min(256)]);
-        owed.rows.push(row::Reader::new(row, chunk.shape.len())?);
-        owed.most_bytes += chunk.most_bytes(row);
-        if owed.rows.len() == ROWS_AT_ONCE || chunk.is_full(rules, owed.most_bytes) {
-            owed.pay(chunk)?;
-            self.seal_if_full(cell, place.serial());
+        pending.rows.push(row::Reader::new(row, chunk.shape.len())?);
+        pending.most_bytes += chunk.most_bytes(row);
+        if pending.rows.len() == ROWS_AT_ONCE || chunk.is_full(rules, pending.most_bytes) {
+            pending.flush(chunk)?;
+            self.seal_if_full(range, place.serial());
         }
         Ok(place)
     }
 
     /// Nothing may be owed.
-    fn append_values(&mut self, writing: &Writing<'_>, hash: KeyHash, key: &[u8], values: &[Datum<'_>]) -> Place {
-        let (cell, chunk) = self.open_chunk(hash, writing.lsn);
+    fn append_values(
+        &mut self,
+        writing: &WriteState<'_>,
+        hash: KeyHash,
+        key: &[u8],
+        values: &[Datum<'_>],
+    ) -> RowPointer {
+        let (range, chunk) = self.open_chunk(hash, writing.lsn);
         let version = writing.version_column.map(|index| as_version(values[index]));
-        let place = Place::new(chunk.id.serial, chunk.push_key(writing.lsn, key, version));
+        let place = RowPointer::new(chunk.id.serial, chunk.push_key(writing.lsn, key, version));
         chunk.push_values(values);
-        self.seal_if_full(cell, place.serial());
+        self.seal_if_full(range, place.serial());
         place
     }
 
-    /// The key's cell, and its open chunk.
+    /// The key's split range, and its open chunk.
     #[inline]
     fn open_chunk(&mut self, hash: KeyHash, lsn: Lsn) -> (usize, &mut Chunk) {
-        let cell = self.cells.partition_point(|(cell, _)| cell.last < hash);
-        let (hashes, open) = &mut self.cells[cell];
+        let range = self.split_ranges.partition_point(|(range, _)| range.last < hash);
+        let (hashes, open) = &mut self.split_ranges[range];
         let serial = *open.get_or_insert_with(|| {
             let id = ChunkId { tablet: self.id, serial: self.next_serial };
             self.next_serial += 1;
@@ -187,36 +206,36 @@ impl Tablet {
             self.chunks.insert(id.serial, chunk);
             id.serial
         });
-        (cell, self.chunk_mut(serial))
+        (range, self.chunk_mut(serial))
     }
 
-    fn seal_if_full(&mut self, cell: usize, serial: u64) {
+    fn seal_if_full(&mut self, range: usize, serial: u64) {
         let chunk = self.chunks.get_mut(&serial).expect("an open chunk exists");
         if chunk.is_full(self.rules, 0) {
-            (self.spare, self.cells[cell].1) = (chunk.seal(), None);
+            (self.spare, self.split_ranges[range].1) = (chunk.seal(), None);
         }
     }
 
-    fn pay_all(&mut self, writing: &mut Writing<'_>) -> Result<()> {
-        for (cell, owed) in writing.owed.iter_mut().enumerate().filter(|(_, owed)| !owed.rows.is_empty()) {
-            owed.pay(self.chunk_mut(self.cells[cell].1.expect("only an open chunk is owed rows")))?;
+    fn flush_pending(&mut self, writing: &mut WriteState<'_>) -> Result<()> {
+        for (range, pending) in writing.pending.iter_mut().enumerate().filter(|(_, pending)| !pending.rows.is_empty()) {
+            pending.flush(self.chunk_mut(self.split_ranges[range].1.expect("only an open chunk is pending rows")))?;
         }
         Ok(())
     }
 
     #[inline]
-    fn kill(&mut self, writing: &mut Writing<'_>, live: Live, key: &[u8]) -> Result<()> {
+    fn kill(&mut self, writing: &mut WriteState<'_>, live: LiveRow, key: &[u8]) -> Result<()> {
         let job = match live {
-            Live::InChunk(place) => {
+            LiveRow::InChunk(place) => {
                 let least_dead = self.rules.compact_dead_rows;
                 let chunk = self.chunk_mut(place.serial());
                 chunk.tombstones.push(writing.lsn, place.position())?;
-                if is_wasted(chunk, least_dead) && !writing.wasted.contains(&place.serial()) {
-                    writing.wasted.push(place.serial());
+                if is_mostly_dead(chunk, least_dead) && !writing.mostly_dead.contains(&place.serial()) {
+                    writing.mostly_dead.push(place.serial());
                 }
                 chunk.job
             }
-            Live::InFile(file, position) => {
+            LiveRow::InFile(file, position) => {
                 let file = self.file_mut(file);
                 file.tombstones.push(writing.lsn, position)?;
                 file.job
@@ -228,21 +247,21 @@ impl Tablet {
         Ok(())
     }
 
-    fn compact_wasted(&mut self, writing: &mut Writing<'_>) -> Result<()> {
-        std::mem::take(&mut writing.wasted).into_iter().try_for_each(|serial| self.compact(writing, serial))
+    fn compact_mostly_dead(&mut self, writing: &mut WriteState<'_>) -> Result<()> {
+        std::mem::take(&mut writing.mostly_dead).into_iter().try_for_each(|serial| self.compact(writing, serial))
     }
 
     /// Moves a mostly dead chunk's live rows to the open chunk, so that a small hot table does not drown in versions.
     ///
     /// Rows only move from one chunk that no fold has taken to another, so they all stay on the same side of
     /// `folded_through`.
-    fn compact(&mut self, writing: &mut Writing<'_>, serial: u64) -> Result<()> {
+    fn compact(&mut self, writing: &mut WriteState<'_>, serial: u64) -> Result<()> {
         let is_small = self.keys.len() as u64 <= self.rules.compact_live_rows;
-        if !is_small || !is_wasted(&self.chunks[&serial], self.rules.compact_dead_rows) {
+        if !is_small || !is_mostly_dead(&self.chunks[&serial], self.rules.compact_dead_rows) {
             return Ok(());
         }
-        self.pay_all(writing)?;
-        self.cells.iter_mut().for_each(|(_, open)| *open = open.filter(|&open| open != serial));
+        self.flush_pending(writing)?;
+        self.split_ranges.iter_mut().for_each(|(_, open)| *open = open.filter(|&open| open != serial));
         let keys = self.chunk_mut(serial).retire(writing.lsn);
         for position in (0..self.chunks[&serial].rows.now()).map(Position) {
             let chunk = &self.chunks[&serial];
@@ -250,15 +269,15 @@ impl Tablet {
                 let (key, row) = (keys.get(position), chunk.row(position, writing.schema)?);
                 let hash = KeyHash::of(key);
                 let new = self.append_values(writing, hash, key, &Vec::from_iter(row.iter().map(Value::as_datum)));
-                self.keys.update(hash, Some(Place::new(serial, position)), Some(new));
+                self.keys.update(hash, Some(RowPointer::new(serial, position)), Some(new));
             }
         }
         Ok(())
     }
 }
 
-impl Owed<'_> {
-    fn pay(&mut self, chunk: &mut Chunk) -> Result<()> {
+impl PendingRows<'_> {
+    fn flush(&mut self, chunk: &mut Chunk) -> Result<()> {
         chunk.push_rows(&mut self.rows)?;
         self.rows.clear();
         self.most_bytes = 0;
@@ -266,7 +285,7 @@ impl Owed<'_> {
     }
 }
 
-fn is_wasted(chunk: &Chunk, least_dead: u32) -> bool {
+fn is_mostly_dead(chunk: &Chunk, least_dead: u32) -> bool {
     let dead = chunk.tombstones.count();
     chunk.job.is_none() && dead >= least_dead && dead * 4 >= chunk.rows.now() * 3
 }

@@ -104,7 +104,7 @@ impl History {
             }
             540..660 => self.end_a_job().await,
             660..670 if catalog.tablets.len() < 5 => {
-                propose(Maintenance::BeginSplit { tablet: tablet.id, cells: tablet.hashes.divide(2) });
+                propose(Maintenance::BeginSplit { tablet: tablet.id, split_ranges: tablet.hashes.divide(2) });
             }
             670..720 => propose(Maintenance::FinishSplit { tablet: tablet.id }),
             720..735 => {

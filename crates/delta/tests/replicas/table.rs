@@ -183,7 +183,7 @@ impl Table {
         let run = cluster.world.random.next_u64();
         let name = |serial, extension| ObjectName::new(Epoch(1), Publisher::Job(job.id), run, serial, extension);
         let mut output = JobOutput { files: Vec::new(), bitmaps: Vec::new() };
-        for (&hashes, serial) in job.cells.iter().zip(0..) {
+        for (&hashes, serial) in job.split_ranges.iter().zip(0..) {
             let keys =
                 BTreeSet::from_iter(live.keys().chain(markers.keys()).filter(|key| hashes.contains(KeyHash::of(key))));
             // In falling order, so that a row's position is not its place in the index.

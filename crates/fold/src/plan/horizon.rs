@@ -15,11 +15,11 @@ use silt_log::Reports;
 
 use crate::Settings;
 
-/// Where the log was, and when. Times count from the steward's start, so a change of leader renews every pin.
+/// Where the log was, and when. Times count from the scheduler's start, so a change of leader renews every pin.
 #[derive(Debug, Default)]
-pub struct Trail(VecDeque<(Duration, Lsn)>);
+pub struct LsnTimeline(VecDeque<(Duration, Lsn)>);
 
-impl Trail {
+impl LsnTimeline {
     pub fn note(&mut self, now: Duration, lsn: Lsn, settings: &Settings) {
         if self.0.back().is_none_or(|&(_, last)| last < lsn) {
             self.0.push_back((now, lsn));
@@ -31,13 +31,13 @@ impl Trail {
 
     /// `pressure` is the share of its budget that the fullest delta node has used.
     pub fn horizon(&self, now: Duration, oldest_pin: Option<Lsn>, pressure: f64, settings: &Settings) -> Lsn {
-        let (lag, patience) = match pressure {
+        let (lag, max_age) = match pressure {
             _ if pressure >= settings.unpin_share => (settings.horizon_lag / 3, settings.horizon_lag),
             _ if pressure >= settings.pressure_share => (settings.horizon_lag / 3, settings.promised_pin),
             _ => (settings.horizon_lag, settings.longest_pin),
         };
         let unpinned = self.lsn_before(now, lag);
-        oldest_pin.map_or(unpinned, |pin| pin.max(self.lsn_before(now, patience)).min(unpinned))
+        oldest_pin.map_or(unpinned, |pin| pin.max(self.lsn_before(now, max_age)).min(unpinned))
     }
 
     /// The pins in the log that are over, by the entries that made them.
@@ -45,14 +45,14 @@ impl Trail {
         let is_full = reports.delta_pressure.max(reports.log_pressure) >= Reports::AT_BUDGET;
         let has_ended = |&(&made, pin): &(&Lsn, &Pin)| {
             let report = reports.members.iter().find(|report| report.member.name == pin.holder);
-            let patience = match report {
+            let max_age = match report {
                 Some(report) if report.ended_pins.binary_search(&made).is_ok() => return true,
                 _ if is_full && pin.saved.is_none() => settings.horizon_lag,
                 Some(_) => settings.longest_pin,
                 // Its holder may only be paused.
                 None => settings.promised_pin,
             };
-            made <= self.lsn_before(now, patience)
+            made <= self.lsn_before(now, max_age)
         };
         catalog.pins.iter().filter(has_ended).map(|(&made, _)| made).collect()
     }
@@ -75,9 +75,9 @@ mod tests {
 
     /// The horizon of a log that has gained one entry a second for `seconds`.
     fn horizon(seconds: u64, pin: Option<u64>, pressure: f64) -> u64 {
-        let (mut trail, settings) = (Trail::default(), Settings::default());
-        (0..=seconds).for_each(|second| trail.note(Duration::from_secs(second), Lsn(second), &settings));
-        trail.horizon(Duration::from_secs(seconds), pin.map(Lsn), pressure, &settings).0
+        let (mut timeline, settings) = (LsnTimeline::default(), Settings::default());
+        (0..=seconds).for_each(|second| timeline.note(Duration::from_secs(second), Lsn(second), &settings));
+        timeline.horizon(Duration::from_secs(seconds), pin.map(Lsn), pressure, &settings).0
     }
 
     #[test]

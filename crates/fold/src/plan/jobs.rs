@@ -7,7 +7,7 @@
 //! written every second but stays small waits for an hour, like one that is written once.
 //!
 //! A table's tablets fill at the same pace. If they folded together, they would take most of the cores for a moment, and
-//! queries would wait. So each has its own [turn](since_turn) in every `fold_interval`. Their files come due
+//! queries would wait. So each has its own [phase](since_turn) in every `fold_interval`. Their files come due
 //! together too, so a runner does one big compaction at a time, but for a tablet that is half way between its turns.
 
 use std::cmp::Reverse;
@@ -22,9 +22,9 @@ use silt_log::JobPlan;
 use super::compaction::{self, Candidate};
 use crate::Settings;
 
-/// What the steward knows of a tablet, beyond the catalog.
+/// What the scheduler knows of a tablet, beyond the catalog.
 #[derive(Clone, Debug, Default)]
-pub struct Figures {
+pub struct PlanStats {
     /// Whether a thorough fold would find anything: chunks, markers or unpublished tombstones.
     pub has_delta: bool,
     /// All that such a fold would free, and the part of that which is live rows.
@@ -34,24 +34,24 @@ pub struct Figures {
     pub waited: Duration,
     pub since_fold: Duration,
     /// How long it is since its turn came round.
-    pub since_turn: Duration,
+    pub since_phase: Duration,
     /// A compaction began less than `fold_interval` ago.
     pub just_compacted: bool,
     /// The dead rows of each file that has more than its published bitmap says.
     pub dead: BTreeMap<FileId, u32>,
     /// A `CHECKPOINT` is waiting for this tablet.
     pub is_awaited: bool,
-    pub folds: Record,
-    pub compactions: Record,
+    pub folds: LastOutcome,
+    pub compactions: LastOutcome,
 }
 
 /// How a tablet's last job of some kind went.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Record {
+pub enum LastOutcome {
     #[default]
     Good,
     /// It failed, and it is too soon for another.
-    Resting,
+    BackingOff,
     Failed,
 }
 
@@ -68,7 +68,7 @@ pub enum Reason {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Order {
+pub struct JobOrder {
     pub plan: JobPlan,
     pub reason: Reason,
     /// About how much it will read.
@@ -76,31 +76,32 @@ pub struct Order {
     pub file_bytes: u64,
 }
 
-impl Order {
+impl JobOrder {
     /// Whether it publishes every tombstone, and not only those that make a fair bitmap.
     pub fn is_thorough(&self) -> bool {
         matches!(self.reason, Reason::Pressure | Reason::Checkpoint | Reason::Age)
     }
 }
 
-pub struct Situation<'a> {
+pub struct JobPlanner<'a> {
     pub catalog: &'a Catalog,
     /// A tablet that is absent is left alone.
-    pub figures: &'a BTreeMap<TabletId, Figures>,
+    pub plan_stats: &'a BTreeMap<TabletId, PlanStats>,
     pub runners: &'a [NodeName],
-    pub running: &'a [&'a Order],
+    pub running: &'a [&'a JobOrder],
     /// The share of its budget that the fullest delta node has used, and the smallest budget.
     pub pressure: f64,
     pub budget_bytes: u64,
     pub settings: &'a Settings,
 }
 
-impl Situation<'_> {
-    pub fn orders(&self) -> Vec<Order> {
+impl JobPlanner<'_> {
+    pub fn orders(&self) -> Vec<JobOrder> {
         let heavy_bytes = self.heavy_bytes();
-        let tablets = self.figures.iter().filter_map(|(id, figures)| Some((self.catalog.tablets.get(id)?, figures)));
-        let wanted = tablets.flat_map(|(tablet, figures)| self.wanted(tablet, figures, heavy_bytes));
-        let mut granted: Vec<Order> = Vec::new();
+        let tablets =
+            self.plan_stats.iter().filter_map(|(id, plan_stats)| Some((self.catalog.tablets.get(id)?, plan_stats)));
+        let wanted = tablets.flat_map(|(tablet, plan_stats)| self.wanted(tablet, plan_stats, heavy_bytes));
+        let mut granted: Vec<JobOrder> = Vec::new();
         for mut order in wanted.sorted_by_key(|order| (order.reason, Reverse(order.input_bytes))) {
             if granted.len() + self.running.len() >= self.runners.len() * self.settings.jobs_per_runner {
                 break;
@@ -113,32 +114,37 @@ impl Situation<'_> {
         granted
     }
 
-    /// Whether it wants no job, and would want none however long it were left alone, short of its [`ripe_age`].
-    pub fn is_content(&self, id: TabletId) -> bool {
-        let (tablet, figures) = (&self.catalog.tablets[&id], &self.figures[&id]);
-        let may_come_to_want = figures.just_compacted
-            || [figures.folds, figures.compactions].contains(&Record::Resting)
-            || (self.catalog.folding && figures.live_bytes >= self.settings.fair_fold_bytes);
+    /// Whether it wants no job, and would want none however long it were left alone, short of its [`max_delta_age`].
+    pub fn is_idle(&self, id: TabletId) -> bool {
+        let (tablet, plan_stats) = (&self.catalog.tablets[&id], &self.plan_stats[&id]);
+        let may_come_to_want = plan_stats.just_compacted
+            || [plan_stats.folds, plan_stats.compactions].contains(&LastOutcome::BackingOff)
+            || (self.catalog.folding && plan_stats.live_bytes >= self.settings.fair_fold_bytes);
         let is_busy = tablet.split.is_some() || self.running.iter().any(|order| order.plan.tablet == id);
-        !(may_come_to_want || is_busy || self.runners.is_empty()) && self.wanted(tablet, figures, None).is_empty()
+        !(may_come_to_want || is_busy || self.runners.is_empty()) && self.wanted(tablet, plan_stats, None).is_empty()
     }
 
     /// Under pressure, the size from which a tablet folds at once.
     fn heavy_bytes(&self) -> Option<u64> {
-        let sizes = self.figures.values().filter(|figures| figures.has_delta).map(|figures| figures.delta_bytes);
+        let sizes =
+            self.plan_stats.values().filter(|plan_stats| plan_stats.has_delta).map(|plan_stats| plan_stats.delta_bytes);
         let (count, total) = sizes.fold((0, 0), |(count, total), bytes| (count + 1, total + bytes));
         // If little can be folded, the budget is held by pins or by lag, and more folds would only make crumbs.
         (self.pressure >= self.settings.pressure_share && total > self.budget_bytes / 16).then(|| total / count)
     }
 
-    fn wanted(&self, tablet: &Tablet, figures: &Figures, heavy_bytes: Option<u64>) -> Vec<Order> {
-        let (Some(runner), true) = (self.runners.first(), self.catalog.folding || figures.is_awaited) else {
+    fn wanted(&self, tablet: &Tablet, plan_stats: &PlanStats, heavy_bytes: Option<u64>) -> Vec<JobOrder> {
+        let (Some(runner), true) = (self.runners.first(), self.catalog.folding || plan_stats.is_awaited) else {
             return Vec::new();
         };
         let open = self.running.iter().filter(|order| order.plan.tablet == tablet.id).collect_vec();
         let schema = &self.catalog.tables[&tablet.table].schema;
         let files = tablet.files.values().map(|file| {
-            Candidate::new(file, figures.dead.get(&file.id).map_or(0, |&dead| dead).max(file.published_dead()), schema)
+            Candidate::new(
+                file,
+                plan_stats.dead.get(&file.id).map_or(0, |&dead| dead).max(file.published_dead()),
+                schema,
+            )
         });
         let mut free = files.collect_vec();
         let base_bytes = free.iter().map(Candidate::live_bytes).sum();
@@ -147,70 +153,78 @@ impl Situation<'_> {
         let file_bytes = compaction::file_bytes(base_bytes, self.settings);
         let order = |reason, folds_delta, files: Vec<FileId>| {
             let input_bytes = files.iter().map(|id| tablet.files[id].size_bytes()).sum::<u64>()
-                + if folds_delta { figures.delta_bytes } else { 0 };
+                + if folds_delta { plan_stats.delta_bytes } else { 0 };
             let plan = JobPlan { tablet: tablet.id, folds_delta, files, runner: runner.clone() };
-            Order { plan, reason, input_bytes, file_bytes }
+            JobOrder { plan, reason, input_bytes, file_bytes }
         };
 
         let mut wanted = Vec::new();
-        let may_fold = figures.folds != Record::Resting && !open.iter().any(|order| order.plan.folds_delta);
-        if may_fold && let Some(reason) = self.reason_to_fold(tablet, figures, open.is_empty(), heavy_bytes) {
+        let may_fold = plan_stats.folds != LastOutcome::BackingOff && !open.iter().any(|order| order.plan.folds_delta);
+        if may_fold && let Some(reason) = self.reason_to_fold(tablet, plan_stats, open.is_empty(), heavy_bytes) {
             // After a failure the files stay out, so that one bad object cannot keep the delta from folding.
-            let takes_files = base_bytes <= self.settings.small_tablet_bytes && figures.folds == Record::Good;
+            let takes_files = base_bytes <= self.settings.small_tablet_bytes && plan_stats.folds == LastOutcome::Good;
             let files = compaction::one_job(free.iter().copied().filter(|_| takes_files), file_bytes, self.settings);
             free.retain(|file| !files.contains(&file.id));
             wanted.push(order(reason, true, files));
         }
         let fits_one_file =
             base_bytes <= file_bytes / 2 && free.iter().all(|file| file.is_small(file_bytes, self.settings));
-        let is_held = figures.is_awaited || open.iter().any(|order| order.reason == Reason::Checkpoint);
-        if !is_held && figures.compactions != Record::Resting {
+        let is_held = plan_stats.is_awaited || open.iter().any(|order| order.reason == Reason::Checkpoint);
+        if !is_held && plan_stats.compactions != LastOutcome::BackingOff {
             let (reason, files) = if tablet.split.is_some() {
                 // Nothing else is compacted meanwhile, or there might never be a moment with no job open.
                 let straddles = |file: &Candidate<'_>| straddles(tablet, file.id);
-                // A job holds an unfinished file for each cell, so it is given less to read.
+                // A job holds an unfinished file for each split range, so it is given less to read.
                 (Reason::Split, compaction::one_job(free.into_iter().filter(straddles), file_bytes / 4, self.settings))
-            } else if !figures.has_delta && free.len() > 1 && fits_one_file {
+            } else if !plan_stats.has_delta && free.len() > 1 && fits_one_file {
                 (Reason::Upkeep, compaction::one_job(free, file_bytes, self.settings))
             } else {
                 (Reason::Upkeep, compaction::choose(&free, file_bytes, self.settings))
             };
             // A small file whose rows are dying fast would be rewritten every few seconds. Waiting lets them die.
-            let can_wait =
-                |order: &Order| reason == Reason::Upkeep && figures.just_compacted && order.input_bytes < file_bytes;
+            let can_wait = |order: &JobOrder| {
+                reason == Reason::Upkeep && plan_stats.just_compacted && order.input_bytes < file_bytes
+            };
             wanted.extend((!files.is_empty()).then(|| order(reason, false, files)).filter(|order| !can_wait(order)));
         }
         wanted
     }
 
-    fn reason_to_fold(&self, tablet: &Tablet, figures: &Figures, is_alone: bool, heavy: Option<u64>) -> Option<Reason> {
+    fn reason_to_fold(
+        &self,
+        tablet: &Tablet,
+        plan_stats: &PlanStats,
+        is_alone: bool,
+        heavy: Option<u64>,
+    ) -> Option<Reason> {
         let settings = self.settings;
-        let is_due = figures.since_fold >= figures.since_turn + settings.fold_interval / 2 || figures.is_awaited;
-        let is_fair = figures.live_bytes >= settings.fair_fold_bytes && is_due;
+        let is_due =
+            plan_stats.since_fold >= plan_stats.since_phase + settings.fold_interval / 2 || plan_stats.is_awaited;
+        let is_fair = plan_stats.live_bytes >= settings.fair_fold_bytes && is_due;
         match () {
             // A fold publishes no bitmap for another job's inputs, so it can vouch for the tablet only when alone.
-            () if figures.is_awaited && is_alone => Some(Reason::Checkpoint),
+            () if plan_stats.is_awaited && is_alone => Some(Reason::Checkpoint),
             () if !self.catalog.folding => None,
-            () if figures.has_delta && heavy.is_some_and(|heavy| figures.delta_bytes >= heavy) => {
+            () if plan_stats.has_delta && heavy.is_some_and(|heavy| plan_stats.delta_bytes >= heavy) => {
                 Some(Reason::Pressure)
             }
-            () if figures.has_delta && (is_fair || figures.live_bytes >= settings.full_fold_bytes) => {
+            () if plan_stats.has_delta && (is_fair || plan_stats.live_bytes >= settings.full_fold_bytes) => {
                 Some(Reason::Size)
             }
             () if tablet.split.as_ref().is_some_and(|split| tablet.folded_through < split.begun) => Some(Reason::Split),
-            () if figures.has_delta && figures.waited >= ripe_age(tablet.id, settings) => Some(Reason::Age),
+            () if plan_stats.has_delta && plan_stats.waited >= max_delta_age(tablet.id, settings) => Some(Reason::Age),
             () => None,
         }
     }
 
     /// The least busy runner that has room. Big folds and big compactions have room of their own, so that neither
     /// starves the other.
-    fn runner_for(&self, order: &Order, granted: &[Order]) -> Option<&NodeName> {
-        let is_big = |order: &Order| order.input_bytes > self.settings.fair_fold_bytes;
+    fn runner_for(&self, order: &JobOrder, granted: &[JobOrder]) -> Option<&NodeName> {
+        let is_big = |order: &JobOrder| order.input_bytes > self.settings.fair_fold_bytes;
         let Settings { fold_interval, tick, big_jobs_per_runner, .. } = *self.settings;
         let half_way = fold_interval / 2..fold_interval / 2 + 2 * tick;
         let can_wait =
-            order.reason == Reason::Upkeep && !half_way.contains(&self.figures[&order.plan.tablet].since_turn);
+            order.reason == Reason::Upkeep && !half_way.contains(&self.plan_stats[&order.plan.tablet].since_phase);
         let most_rivals = if can_wait { 1 } else { big_jobs_per_runner };
         let load_if_it_fits = |runner: &NodeName| {
             let jobs = self.running.iter().copied().chain(granted).filter(|other| other.plan.runner == *runner);
@@ -226,19 +240,19 @@ impl Situation<'_> {
 
 /// When a tablet's delta is folded for its age alone. Tablets that were first written together should not all come of
 /// age together.
-pub fn ripe_age(tablet: TabletId, settings: &Settings) -> Duration {
+pub fn max_delta_age(tablet: TabletId, settings: &Settings) -> Duration {
     settings.oldest_delta.mul_f64(1.0 - f64::from(tablet.0 % 256) / 1024.0)
 }
 
 /// Steps of the golden ratio spread any run of ids evenly, and the tablets of one split are such a run.
-pub fn since_turn(tablet: TabletId, now: UnixMillis, settings: &Settings) -> Duration {
+pub fn since_phase(tablet: TabletId, now: UnixMillis, settings: &Settings) -> Duration {
     let interval_ms = (settings.fold_interval.as_millis() as u64).max(1);
     let offset_ms = (u128::from(tablet.0.wrapping_mul(0x9e37_79b9)) * u128::from(interval_ms)) >> 32;
     Duration::from_millis((now.0 + offset_ms as u64) % interval_ms)
 }
 
 fn straddles(tablet: &Tablet, file: FileId) -> bool {
-    !tablet.cells().iter().any(|cell| cell.covers(tablet.files[&file].hashes))
+    !tablet.split_ranges().iter().any(|range| range.covers(tablet.files[&file].hashes))
 }
 
 /// Whether every part from before the tablet's split began has been rewritten.
@@ -259,54 +273,55 @@ mod tests {
 
     const MIB: u64 = 1 << 20;
 
-    fn holding(live_bytes: u64, seconds: u64) -> Figures {
+    fn holding(live_bytes: u64, seconds: u64) -> PlanStats {
         let waited = Duration::from_secs(seconds);
-        Figures {
+        PlanStats {
             has_delta: true,
             delta_bytes: live_bytes,
             live_bytes,
             waited,
             since_fold: waited,
-            ..Figures::default()
+            ..PlanStats::default()
         }
     }
 
     /// What begins on two runners, for tablets numbered from 1.
-    fn orders(figures: Vec<Figures>, running: &[&Order], pressure: f64) -> Vec<Order> {
+    fn orders(plan_stats: Vec<PlanStats>, running: &[&JobOrder], pressure: f64) -> Vec<JobOrder> {
         let mut catalog = Catalog::new(Epoch(1));
-        let (schema, replicas) = (Arc::new(Schema::new(&[("k", ColumnType::Int)], 1)), vec![vec![]; figures.len()]);
+        let (schema, replicas) = (Arc::new(Schema::new(&[("k", ColumnType::Int)], 1)), vec![vec![]; plan_stats.len()]);
         catalog.apply(Lsn(1), &Edit::CreateTable { table: TableId(1), name: "t".into(), schema, replicas });
-        let figures = &(1..).map(TabletId).zip(figures).collect();
+        let plan_stats = &(1..).map(TabletId).zip(plan_stats).collect();
         let (runners, settings) = (&["a".into(), "b".into()], &Settings::default());
-        Situation { catalog: &catalog, figures, runners, running, pressure, budget_bytes: 100 * MIB, settings }.orders()
+        JobPlanner { catalog: &catalog, plan_stats, runners, running, pressure, budget_bytes: 100 * MIB, settings }
+            .orders()
     }
 
-    fn reasons(orders: &[Order]) -> Vec<(u32, Reason)> {
+    fn reasons(orders: &[JobOrder]) -> Vec<(u32, Reason)> {
         orders.iter().map(|order| (order.plan.tablet.0, order.reason)).collect()
     }
 
     #[test]
     fn bytes_earn_a_fold_and_time_alone_takes_an_hour() {
-        let figures = vec![
+        let plan_stats = vec![
             holding(20 * MIB, 5),
             holding(20 * MIB, 15),
             holding(200 * MIB, 1),
             holding(MIB, 600),
             holding(1, 3600),
         ];
-        assert_eq!(reasons(&orders(figures, &[], 0.1)), [(3, Reason::Size), (2, Reason::Size), (5, Reason::Age)]);
+        assert_eq!(reasons(&orders(plan_stats, &[], 0.1)), [(3, Reason::Size), (2, Reason::Size), (5, Reason::Age)]);
     }
 
     #[test]
     fn tablets_that_fill_together_fold_one_after_another() {
         let (mut last_folds, mut folds) = ([0; 8], Vec::new());
         for now in (0..60_000).step_by(500) {
-            let figures = (1..).zip(last_folds).map(|(id, last)| Figures {
+            let plan_stats = (1..).zip(last_folds).map(|(id, last)| PlanStats {
                 since_fold: Duration::from_millis(now - last),
-                since_turn: since_turn(TabletId(id), UnixMillis(now), &Settings::default()),
+                since_phase: since_phase(TabletId(id), UnixMillis(now), &Settings::default()),
                 ..holding(100 * MIB, 1)
             });
-            for order in orders(figures.collect(), &[], 0.1) {
+            for order in orders(plan_stats.collect(), &[], 0.1) {
                 last_folds[order.plan.tablet.0 as usize - 1] = now;
                 folds.extend((now >= 30_000).then_some(now));
             }
@@ -316,29 +331,30 @@ mod tests {
 
     #[test]
     fn pressure_folds_the_heavy_but_makes_no_crumbs() {
-        let figures = |heavy| vec![holding(1000, 1), holding(heavy, 1), holding(1000, 1)];
-        assert_eq!(reasons(&orders(figures(10 * MIB), &[], 0.6)), [(2, Reason::Pressure)]);
-        assert_eq!(reasons(&orders(figures(MIB), &[], 0.6)), []);
+        let plan_stats = |heavy| vec![holding(1000, 1), holding(heavy, 1), holding(1000, 1)];
+        assert_eq!(reasons(&orders(plan_stats(10 * MIB), &[], 0.6)), [(2, Reason::Pressure)]);
+        assert_eq!(reasons(&orders(plan_stats(MIB), &[], 0.6)), []);
     }
 
     #[test]
     fn big_jobs_are_spread_and_bounded_and_small_ones_pass_them() {
-        let figures = [vec![holding(200 * MIB, 1); 10], vec![holding(1, 3600)]].concat();
-        let first = orders(figures.clone(), &[], 0.1);
+        let plan_stats = [vec![holding(200 * MIB, 1); 10], vec![holding(1, 3600)]].concat();
+        let first = orders(plan_stats.clone(), &[], 0.1);
         assert_eq!(first.iter().map(|order| &order.plan.runner).join(""), "ababababa");
-        assert_eq!(reasons(&orders(figures, &first[1..].iter().collect_vec(), 0.1)), [(1, Reason::Size)]);
+        assert_eq!(reasons(&orders(plan_stats, &first[1..].iter().collect_vec(), 0.1)), [(1, Reason::Size)]);
     }
 
     #[test]
     fn a_second_big_compaction_waits_for_its_tablets_moment() {
         let mut order = orders(vec![holding(200 * MIB, 1)], &[], 0.1).remove(0);
         (order.reason, order.plan.folds_delta) = (Reason::Upkeep, false);
-        let has_runner = |since_turn_ms, running: &[&Order]| {
-            let figures = Figures { since_turn: Duration::from_millis(since_turn_ms), ..Figures::default() };
-            let (catalog, figures) = (&Catalog::new(Epoch(1)), &BTreeMap::from([(order.plan.tablet, figures)]));
+        let has_runner = |since_phase_ms, running: &[&JobOrder]| {
+            let plan_stats = PlanStats { since_phase: Duration::from_millis(since_phase_ms), ..PlanStats::default() };
+            let (catalog, plan_stats) = (&Catalog::new(Epoch(1)), &BTreeMap::from([(order.plan.tablet, plan_stats)]));
             let (runners, settings) = (&["a".into()], &Settings::default());
-            let situation = Situation { catalog, figures, runners, running, pressure: 0.0, budget_bytes: 0, settings };
-            situation.runner_for(&order, &[]).is_some()
+            let planner =
+                JobPlanner { catalog, plan_stats, runners, running, pressure: 0.0, budget_bytes: 0, settings };
+            planner.runner_for(&order, &[]).is_some()
         };
         assert!(has_runner(0, &[]) && !has_runner(0, &[&order]));
         assert!(has_runner(8000, &[&order]) && !has_runner(8000, &[&order; 4]));
@@ -346,19 +362,19 @@ mod tests {
 
     #[test]
     fn a_checkpoint_is_not_starved_by_busier_tablets() {
-        let awaited = Figures { is_awaited: true, ..holding(100 * MIB, 1) };
-        let figures = [vec![holding(200 * MIB, 1); 10], vec![awaited]].concat();
+        let awaited = PlanStats { is_awaited: true, ..holding(100 * MIB, 1) };
+        let plan_stats = [vec![holding(200 * MIB, 1); 10], vec![awaited]].concat();
         for pressure in [0.1, 0.6] {
-            assert!(reasons(&orders(figures.clone(), &[], pressure)).contains(&(11, Reason::Checkpoint)));
+            assert!(reasons(&orders(plan_stats.clone(), &[], pressure)).contains(&(11, Reason::Checkpoint)));
         }
     }
 
     #[test]
     fn a_checkpoint_waits_until_its_fold_would_be_alone() {
-        let figures = vec![Figures { is_awaited: true, ..holding(1, 1) }];
-        let mut compaction = orders(figures.clone(), &[], 0.0).remove(0);
+        let plan_stats = vec![PlanStats { is_awaited: true, ..holding(1, 1) }];
+        let mut compaction = orders(plan_stats.clone(), &[], 0.0).remove(0);
         assert_eq!(compaction.reason, Reason::Checkpoint);
         (compaction.reason, compaction.plan.folds_delta) = (Reason::Upkeep, false);
-        assert_eq!(orders(figures, &[&compaction], 0.0), []);
+        assert_eq!(orders(plan_stats, &[&compaction], 0.0), []);
     }
 }

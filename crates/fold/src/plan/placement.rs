@@ -6,7 +6,7 @@
 //! [a, b]  ── add ──▶  [a, b, c]  ── c has caught up ──▶  [b, c]
 //! ```
 //!
-//! Nothing is remembered between the steps. A list that is too long *is* a move in progress, for any steward to finish.
+//! Nothing is remembered between the steps. A list that is too long *is* a move in progress, for any scheduler to finish.
 //! The replica that is to go is put first in it. [`balance`](super::balance) says which moves are worth making.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,9 +28,9 @@ pub struct Fleet {
     pub expected: BTreeSet<NodeName>,
 }
 
-/// What the steward has seen of the tablets, beyond the catalog.
+/// What the scheduler has seen of the tablets, beyond the catalog.
 #[derive(Clone, Debug, Default)]
-pub struct Activity {
+pub struct TabletActivity {
     /// A tablet that is not listed has none.
     pub changes_per_second: BTreeMap<TabletId, f64>,
     /// Those that must not be moved merely for balance.
@@ -41,7 +41,7 @@ pub struct Activity {
 pub fn moves(
     catalog: &Catalog,
     fleet: &Fleet,
-    activity: &Activity,
+    activity: &TabletActivity,
     has_caught_up: impl Fn(TabletId, &NodeName) -> bool,
     settings: &Settings,
 ) -> Vec<(TabletId, Vec<NodeName>)> {
@@ -52,7 +52,7 @@ pub fn moves(
     // The heaviest are placed first, and the light ones fill the gaps that they leave.
     tablets.sort_by(|(_, a), (_, b)| scale.overlap(*b, *b).total_cmp(&scale.overlap(*a, *a)));
 
-    let mut loads = Loads { nodes: fleet.up.iter().map(|node| (node, Load::default())).collect(), scale };
+    let mut loads = Loads { nodes: fleet.up.iter().map(|node| (node, NodeLoad::default())).collect(), scale };
     for &(tablet, weight) in &tablets {
         for node in fleet.keepers(tablet) {
             loads.add(node, weight, !has_caught_up(tablet.id, node));
@@ -93,14 +93,14 @@ impl Fleet {
 }
 
 #[derive(Default)]
-struct Load {
+struct NodeLoad {
     weight: Weight,
     catching_up: usize,
 }
 
 /// Of the nodes that are up, as they will be when every move has ended.
 struct Loads<'a> {
-    nodes: BTreeMap<&'a NodeName, Load>,
+    nodes: BTreeMap<&'a NodeName, NodeLoad>,
     scale: Scale,
 }
 
@@ -171,7 +171,7 @@ mod tests {
     fn settle(catalog: &mut Catalog, fleet: &Fleet, caught_up: &str) -> Vec<(String, usize)> {
         let has_caught_up = |_, node: &NodeName| caught_up.contains(node.as_str());
         for _ in 0..20 {
-            let moves = moves(catalog, fleet, &Activity::default(), has_caught_up, &Settings::default());
+            let moves = moves(catalog, fleet, &TabletActivity::default(), has_caught_up, &Settings::default());
             if moves.is_empty() {
                 let replicas = catalog.tablets.values().flat_map(|tablet| &tablet.replicas);
                 return replicas.map(NodeName::to_string).counts().into_iter().sorted().collect();
@@ -209,13 +209,13 @@ mod tests {
     struct Weighted {
         catalog: Catalog,
         fleet: Fleet,
-        activity: Activity,
+        activity: TabletActivity,
     }
 
     impl Weighted {
         /// Each tablet is given as its replicas, its GiB and its thousands of changes a second.
         fn new(up: &str, tablets: &[(&str, u64, u64)]) -> Self {
-            let (mut catalog, mut activity) = (Catalog::new(Epoch(1)), Activity::default());
+            let (mut catalog, mut activity) = (Catalog::new(Epoch(1)), TabletActivity::default());
             let schema = Arc::new(Schema::new(&[("k", ColumnType::Int)], 1));
             let replicas = tablets.iter().map(|(replicas, ..)| nodes(replicas)).collect();
             catalog.apply(Lsn(1), &Edit::CreateTable { table: TableId(1), name: "t".into(), schema, replicas });

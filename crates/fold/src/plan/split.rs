@@ -16,12 +16,12 @@ use silt_core::HashRange;
 
 use crate::Settings;
 
-const MOST_PIECES: u32 = 8;
+const MOST_CHILDREN: u32 = 8;
 /// The first split makes at least this many.
 const FEWEST_TABLETS: u32 = 4;
 
-/// The cells that a tablet should be split into, if it should.
-pub fn cells(
+/// The split ranges that a tablet should be split into, if it should.
+pub fn split_ranges(
     hashes: HashRange,
     live_rows: u64,
     changes_per_second: f64,
@@ -29,24 +29,24 @@ pub fn cells(
 ) -> Option<Vec<HashRange>> {
     // How many tablets the table would have if all were as wide as this one.
     let tablets = (u64::MAX as f64 / (hashes.last.0 - hashes.first.0) as f64).round() as u32;
-    let is_enough = |pieces: u32| {
-        let (tablets, pieces) = (f64::from(tablets) * f64::from(pieces), f64::from(pieces));
-        changes_per_second / pieces <= settings.busy_changes_per_second * tablets.sqrt().max(tablets / 2.0)
-            && live_rows as f64 / pieces <= settings.big_tablet_rows as f64 * tablets * tablets
+    let is_enough = |children: u32| {
+        let (tablets, children) = (f64::from(tablets) * f64::from(children), f64::from(children));
+        changes_per_second / children <= settings.busy_changes_per_second * tablets.sqrt().max(tablets / 2.0)
+            && live_rows as f64 / children <= settings.big_tablet_rows as f64 * tablets * tablets
     };
-    let most = MOST_PIECES.min(settings.most_tablets / tablets);
+    let most = MOST_CHILDREN.min(settings.most_tablets / tablets);
     if most < 2 || is_enough(1) {
         return None;
     }
-    let serves = |&pieces: &u32| tablets * pieces >= FEWEST_TABLETS && is_enough(pieces);
+    let serves = |&children: &u32| tablets * children >= FEWEST_TABLETS && is_enough(children);
     Some(hashes.divide([2, 4].into_iter().find(serves).unwrap_or(most).min(most)))
 }
 
-/// The cells for a table's only tablet, if the changes of one `rate_window` already call for the boldest split. Short
+/// The split ranges for a table's only tablet, if the changes of one `rate_window` already call for the boldest split. Short
 /// of that there is no hurry, and to choose too few would mean rewriting the load.
-pub fn cells_for_load(hashes: HashRange, changes: u64, settings: &Settings) -> Option<Vec<HashRange>> {
-    let cells = cells(hashes, 0, changes as f64 / settings.rate_window.as_secs_f64(), settings)?;
-    (hashes == HashRange::ALL && cells.len() == MOST_PIECES as usize).then_some(cells)
+pub fn ranges_for_load(hashes: HashRange, changes: u64, settings: &Settings) -> Option<Vec<HashRange>> {
+    let split_ranges = split_ranges(hashes, 0, changes as f64 / settings.rate_window.as_secs_f64(), settings)?;
+    (hashes == HashRange::ALL && split_ranges.len() == MOST_CHILDREN as usize).then_some(split_ranges)
 }
 
 #[cfg(test)]
@@ -58,8 +58,8 @@ mod tests {
         let mut tablets = 1;
         loop {
             let first = HashRange::ALL.divide(tablets as u32)[0];
-            match cells(first, rows / tablets as u64, rate / tablets as f64, &Settings::default()) {
-                Some(cells) => tablets *= cells.len(),
+            match split_ranges(first, rows / tablets as u64, rate / tablets as f64, &Settings::default()) {
+                Some(split_ranges) => tablets *= split_ranges.len(),
                 None => return tablets,
             }
         }
@@ -76,9 +76,11 @@ mod tests {
 
     #[test]
     fn only_a_lone_tablet_splits_for_a_load_and_only_boldly() {
-        let pieces = |hashes, changes| cells_for_load(hashes, changes, &Settings::default()).map(|cells| cells.len());
-        assert_eq!(pieces(HashRange::ALL, 1_000_000), None);
-        assert_eq!(pieces(HashRange::ALL, 2_000_000), Some(8));
-        assert_eq!(pieces(HashRange::ALL.divide(4)[0], 100_000_000), None);
+        let children = |hashes, changes| {
+            ranges_for_load(hashes, changes, &Settings::default()).map(|split_ranges| split_ranges.len())
+        };
+        assert_eq!(children(HashRange::ALL, 1_000_000), None);
+        assert_eq!(children(HashRange::ALL, 2_000_000), Some(8));
+        assert_eq!(children(HashRange::ALL.divide(4)[0], 100_000_000), None);
     }
 }

@@ -14,14 +14,14 @@ use silt_core::object::Publisher;
 use silt_core::{Extent, FileId, ObjectName, PartId, Result};
 use silt_part::DeleteBitmap;
 
-use super::input::Inputs;
+use super::input::JobReader;
 
 const FILES_AT_ONCE: usize = 16;
 /// An object lives as long as any bitmap in it does, so it should not be large.
 const OBJECT_BYTES: usize = 8 << 20;
 
-pub(super) async fn publish(inputs: &Inputs, catalog: &Catalog, is_thorough: bool) -> Result<Vec<(FileId, Bitmap)>> {
-    let Inputs { context, job, view, .. } = inputs;
+pub(super) async fn publish(inputs: &JobReader, catalog: &Catalog, is_thorough: bool) -> Result<Vec<(FileId, Bitmap)>> {
+    let JobReader { context, job, view, .. } = inputs;
     let is_due = |file: &&Arc<File>| {
         // A big bitmap is not written again for a small gain.
         let fair = context.settings.fair_bitmap_tombstones.max(file.published_dead() / 8);

@@ -18,7 +18,7 @@ use silt_part::{BLOCK_ROWS, DeleteBitmap, FileLayout, Vector};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Context;
-use crate::rewrite::{Piece, Run};
+use crate::rewrite::{SortedBlock, SortedRun};
 
 /// How many blocks of each file are on their way from the store.
 const READ_AHEAD: usize = 2;
@@ -26,14 +26,14 @@ const CHUNKS_AT_ONCE: usize = 4;
 
 /// Cheap to clone.
 #[derive(Clone)]
-pub(super) struct Inputs {
+pub(super) struct JobReader {
     pub context: Context,
     pub job: Arc<Job>,
     pub view: Arc<TabletView>,
     files: Arc<[Arc<File>]>,
 }
 
-impl Inputs {
+impl JobReader {
     /// Also returns the markers that the job takes from the delta.
     pub async fn open(context: &Context, catalog: &Catalog, job: &Arc<Job>) -> Result<(Self, Vec<Marker>)> {
         let input = context.delta.job_input(catalog, job).await?;
@@ -51,15 +51,15 @@ impl Inputs {
     }
 
     /// A run for each file that has a live row.
-    pub async fn file_runs(&self) -> Result<Vec<Run>> {
+    pub async fn file_runs(&self) -> Result<Vec<SortedRun>> {
         let live = self.files.iter().filter(|file| self.view.dead_in(file) < file.rows);
         futures::future::try_join_all(live.map(|file| self.file_run(file)).collect_vec()).await
     }
 
     /// The chunks that have a live row, oldest first.
-    pub fn chunk_pieces(&self) -> BoxStream<'static, Result<Piece>> {
+    pub fn chunk_blocks(&self) -> BoxStream<'static, Result<SortedBlock>> {
         let live = self.view.chunks.iter().filter(|chunk| chunk.dead < chunk.rows);
-        let reads = live.map(|chunk| self.clone().chunk_piece(chunk.clone())).collect_vec();
+        let reads = live.map(|chunk| self.clone().chunk_block(chunk.clone())).collect_vec();
         stream::iter(reads).buffered(CHUNKS_AT_ONCE).boxed()
     }
 
@@ -124,14 +124,14 @@ impl Inputs {
         answers.pop().ok_or_else(|| Error::corrupt("the delta left a request unanswered"))
     }
 
-    async fn chunk_piece(self, chunk: ChunkView) -> Result<Piece> {
+    async fn chunk_block(self, chunk: ChunkView) -> Result<SortedBlock> {
         let schema = self.job.schema.clone();
         let columns = chunk.columns.iter().copied().filter(|(id, _)| schema.column(*id).is_some()).collect_vec();
         let ids = columns.iter().map(|&(id, _)| id).collect();
         let rows = self.columns(Want::Rows { chunk: chunk.id, columns: ids, rows: 0..chunk.rows });
         let dead = self.add_tombstones(PartId::Chunk(chunk.id), chunk.rows, RoaringBitmap::new(), chunk.dead);
         let (vectors, dead) = futures::try_join!(rows, dead)?;
-        self.context.host.cores.background(move || piece(&schema, &columns, vectors, 0..chunk.rows, &dead)).await
+        self.context.host.cores.background(move || sorted_block(&schema, &columns, vectors, 0..chunk.rows, &dead)).await
     }
 
     /// A runner is usually one of the tablet's replicas, and then shares their memory.
@@ -147,7 +147,7 @@ impl Inputs {
         self.context.host.cores.background(move || encoded.iter().map(|bytes| Vector::decode(bytes)).collect()).await
     }
 
-    async fn file_run(&self, file: &File) -> Result<Run> {
+    async fn file_run(&self, file: &File) -> Result<SortedRun> {
         let (store, cores, schema) =
             (self.context.store.clone(), self.context.host.cores.clone(), self.job.schema.clone());
         let footer =
@@ -176,29 +176,29 @@ impl Inputs {
                 Ok::<_, Error>((block, rows, store.get_extents(&extents).await?))
             }))
         });
-        let pieces = reads.buffered(READ_AHEAD).map(|read| read.map_err(Error::internal)?).and_then(
+        let inputs = reads.buffered(READ_AHEAD).map(|read| read.map_err(Error::internal)?).and_then(
             move |(block, rows, bytes)| {
                 let (cores, schema, layout) = (cores.clone(), schema.clone(), layout.clone());
                 let (columns, dead) = (columns.clone(), dead.clone());
                 let decode = move || {
                     let vectors = columns.iter().zip(bytes).map(|(&(id, _), bytes)| layout.decode(block, id, bytes));
-                    piece(&schema, &columns, vectors.try_collect()?, rows, &dead)
+                    sorted_block(&schema, &columns, vectors.try_collect()?, rows, &dead)
                 };
                 async move { cores.background(decode).await }
             },
         );
-        Ok(Run { pieces: pieces.boxed(), count })
+        Ok(SortedRun { inputs: inputs.boxed(), count })
     }
 }
 
 /// Brings the `rows` of a part, stored as these `columns`, to the schema.
-fn piece(
+fn sorted_block(
     schema: &Schema,
     columns: &[(ColumnId, ColumnType)],
     vectors: Vec<Vector>,
     rows: std::ops::Range<u32>,
     dead: &RoaringBitmap,
-) -> Result<Piece> {
+) -> Result<SortedBlock> {
     let fits =
         |(vector, (_, ty)): (&Vector, &(_, ColumnType))| vector.len() == rows.len() && vector.class() == ty.class();
     if vectors.len() != columns.len() || !vectors.iter().zip(columns).all(fits) {
@@ -211,5 +211,5 @@ fn piece(
     let mut live = RoaringBitmap::new();
     live.insert_range(rows.clone());
     live -= dead;
-    Ok(Piece::new(schema, vectors.collect(), live.iter().map(|position| position - rows.start).collect()))
+    Ok(SortedBlock::new(schema, vectors.collect(), live.iter().map(|position| position - rows.start).collect()))
 }

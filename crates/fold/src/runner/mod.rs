@@ -20,9 +20,9 @@ use silt_delta::DeltaNode;
 use silt_host::rpc::{Request, Routes};
 use silt_log::Maintenance;
 
-use self::input::Inputs;
+use self::input::JobReader;
 use crate::Context;
-use crate::rewrite::{Rewrite, Run};
+use crate::rewrite::{Rewrite, SortedRun};
 
 /// Answered once the job is swapped in.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -93,21 +93,21 @@ async fn run((context, jobs): (Context, Jobs), request: RunJob) -> Result<()> {
 /// Reads the job's inputs and uploads what is to replace them. `catalog` is any in which the job is open.
 pub async fn write_output(context: &Context, catalog: &Catalog, job: &Arc<Job>, request: RunJob) -> Result<JobOutput> {
     let Context { host, store, settings, .. } = context;
-    let (inputs, delta_markers) = Inputs::open(context, catalog, job).await?;
+    let (inputs, delta_markers) = JobReader::open(context, catalog, job).await?;
 
     let files = async {
         let mut rewrite =
             Rewrite::new(job.clone(), catalog.epoch, request.file_bytes, host, store.clone(), settings.clone());
         let mut runs = inputs.file_runs().await?;
         // Chunks are sorted a slice at a time, into files that overlap. Compaction can merge those at its leisure.
-        let (mut chunks, mut slice_bytes) = (inputs.chunk_pieces(), 0);
-        while let Some(piece) = chunks.try_next().await? {
+        let (mut chunks, mut slice_bytes) = (inputs.chunk_blocks(), 0);
+        while let Some(input) = chunks.try_next().await? {
             if slice_bytes >= settings.slice_bytes {
                 rewrite.merge(std::mem::take(&mut runs)).await?;
                 slice_bytes = 0;
             }
-            slice_bytes += piece.size_bytes();
-            runs.push(Run::of([piece]));
+            slice_bytes += input.size_bytes();
+            runs.push(SortedRun::of([input]));
         }
         if !runs.is_empty() {
             rewrite.merge(runs).await?;

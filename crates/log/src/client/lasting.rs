@@ -1,6 +1,6 @@
 //! Snapshots that are pinned in the log, and so outlast the loss of any node's memory.
 //!
-//! Nothing is proposed to end one. Each heartbeat lists those no longer held, and the steward ends them. That one rule
+//! Nothing is proposed to end one. Each heartbeat lists those no longer held, and the scheduler ends them. That one rule
 //! also covers a proposal that lands after its sender gave up, and the pins of an earlier run of the node.
 
 use std::collections::BTreeMap;

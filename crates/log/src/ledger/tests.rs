@@ -100,7 +100,7 @@ impl Script {
     /// Runs a whole job, and returns its first file.
     fn rewrite(&mut self, folds_delta: bool, files: &[FileId]) -> FileId {
         let job = self.begin(folds_delta, files).unwrap();
-        assert!(self.announce(&job, &job.cells, vec![]));
+        assert!(self.announce(&job, &job.split_ranges, vec![]));
         self.propose(Maintenance::Swap { job: job.id }).unwrap();
         FileId { job: job.id, serial: 0 }
     }
@@ -363,10 +363,14 @@ fn no_part_is_rewritten_by_two_jobs_and_a_closed_job_publishes_nothing() {
 #[test]
 fn a_split_finishes_only_when_no_part_straddles_its_cells() {
     let mut script = Script::new();
-    let (old, cells) = (script.rewrite(true, &[]), HashRange::ALL.divide(3));
+    let (old, split_ranges) = (script.rewrite(true, &[]), HashRange::ALL.divide(3));
     let finish = |script: &mut Script| script.propose(Maintenance::FinishSplit { tablet: TABLET }).is_ok();
-    assert!(script.propose(Maintenance::BeginSplit { tablet: TABLET, cells: vec![cells[0], cells[2]] }).is_err());
-    script.propose(Maintenance::BeginSplit { tablet: TABLET, cells }).unwrap();
+    assert!(
+        script
+            .propose(Maintenance::BeginSplit { tablet: TABLET, split_ranges: vec![split_ranges[0], split_ranges[2]] })
+            .is_err()
+    );
+    script.propose(Maintenance::BeginSplit { tablet: TABLET, split_ranges }).unwrap();
 
     let mut unfolded = Script { ledger: script.ledger.clone(), follower: script.follower.clone(), last: vec![] };
     unfolded.rewrite(false, &[old]);

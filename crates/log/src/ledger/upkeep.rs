@@ -53,7 +53,7 @@ impl Ledger {
             folds_delta,
             files,
             schema: self.catalog.tables[&tablet.table].schema.clone(),
-            cells: tablet.cells().to_vec(),
+            split_ranges: tablet.split_ranges().to_vec(),
             runner,
             output: None,
         })
@@ -79,18 +79,21 @@ impl Ledger {
             }
             Maintenance::AbortJob { job } => open_job(catalog, job).map(|_| Some(Edit::AbortJob { job }))?,
 
-            Maintenance::BeginSplit { tablet: id, cells } => {
+            Maintenance::BeginSplit { tablet: id, split_ranges } => {
                 require(tablet(catalog, id)?.split.is_none(), "the tablet is already splitting")?;
-                require(divides(&cells, tablet(catalog, id)?.hashes), "the cells do not divide the tablet")?;
-                Some(Edit::BeginSplit { tablet: id, cells })
+                require(
+                    divides(&split_ranges, tablet(catalog, id)?.hashes),
+                    "the split ranges do not divide the tablet",
+                )?;
+                Some(Edit::BeginSplit { tablet: id, split_ranges })
             }
             Maintenance::FinishSplit { tablet: id } => {
                 let tablet = tablet(catalog, id)?;
                 let folded = tablet.split.as_ref().is_some_and(|split| split.begun < tablet.folded_through);
                 require(folded, "the tablet has not folded since a split began")?;
                 require(
-                    tablet.files.values().all(|file| in_one(tablet.cells(), file.hashes)),
-                    "a file straddles cells",
+                    tablet.files.values().all(|file| in_one(tablet.split_ranges(), file.hashes)),
+                    "a file straddles split ranges",
                 )?;
                 require(catalog.jobs_of(id).next().is_none(), "the tablet has an open job")?;
                 Some(Edit::FinishSplit { tablet: id })
@@ -154,7 +157,7 @@ fn check_output(catalog: &Catalog, job: &Job, output: &JobOutput) -> Result<()> 
     require(distinct(output.files.iter().map(|file| file.id)), "two files share an id")?;
     for file in &output.files {
         require(file.id.job == job.id, "a file has another job's id")?;
-        require(in_one(&job.cells, file.hashes), "a file straddles the job's cells")?;
+        require(in_one(&job.split_ranges, file.hashes), "a file straddles the job's split ranges")?;
         require(file.bitmap.is_none() && (file.rows == 0 || file.footer.is_some()), "a file is malformed")?;
     }
     require(distinct(output.bitmaps.iter().map(|(file, _)| file)), "two bitmaps share a file")?;
@@ -180,15 +183,15 @@ fn is_replica(catalog: &Catalog, name: &NodeName) -> bool {
     catalog.tablets.values().any(|tablet| tablet.replicas.contains(name))
 }
 
-fn in_one(cells: &[HashRange], hashes: HashRange) -> bool {
-    hashes.first <= hashes.last && cells.iter().any(|cell| cell.covers(hashes))
+fn in_one(split_ranges: &[HashRange], hashes: HashRange) -> bool {
+    hashes.first <= hashes.last && split_ranges.iter().any(|range| range.covers(hashes))
 }
 
-fn divides(cells: &[HashRange], whole: HashRange) -> bool {
-    let [first, .., last] = cells else { return false };
+fn divides(split_ranges: &[HashRange], whole: HashRange) -> bool {
+    let [first, .., last] = split_ranges else { return false };
     (first.first, last.last) == (whole.first, whole.last)
-        && cells.iter().all(|cell| cell.first <= cell.last)
-        && cells.windows(2).all(|pair| pair[0].last.0.checked_add(1) == Some(pair[1].first.0))
+        && split_ranges.iter().all(|range| range.first <= range.last)
+        && split_ranges.windows(2).all(|pair| pair[0].last.0.checked_add(1) == Some(pair[1].first.0))
 }
 
 fn distinct(items: impl IntoIterator<Item: Ord>) -> bool {

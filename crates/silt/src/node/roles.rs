@@ -1,7 +1,7 @@
 //! What runs in each role.
 //!
 //! ```text
-//! log     LogNode    + the steward, which plans folds while this node leads
+//! log     LogNode    + the scheduler, which plans folds while this node leads
 //! delta   DeltaNode  + the runner of those folds
 //! query   Reader ─▶ Engine ─▶ the PostgreSQL server
 //! ```
@@ -18,7 +18,7 @@ use anyhow::{Result, bail};
 use silt_core::NodeName;
 use silt_core::catalog::{Catalog, Member, MemberState, Role};
 use silt_delta::{DeltaClient, DeltaNode};
-use silt_fold::Steward;
+use silt_fold::Scheduler;
 use silt_host::{Host, grpc};
 use silt_log::{LogClient, LogNode, Maintenance, Report};
 use silt_query::{Engine, EngineSettings};
@@ -59,18 +59,18 @@ impl Node {
         let (host, store, settings) = (self.host.clone(), self.store.clone(), self.settings.log.clone());
         let (node, running) =
             LogNode::start(host, store, self.member.clone(), self.join.clone(), settings, &mut routes);
-        let steward = Steward::new(node.leading(), &mut routes);
+        let scheduler = Scheduler::new(node.leading(), &mut routes);
         let probe = node.clone();
         self.vitals.follow(move || (probe.state(), *probe.leading().borrow()));
-        // The steward is a client of the log like any other, so it can connect only once the log is being served.
-        let stewarding = async { steward.run(self.fold_context(self.connect().await)).await };
+        // The scheduler is a client of the log like any other, so it can connect only once the log is being served.
+        let scheduling = async { scheduler.run(self.fold_context(self.connect().await)).await };
         let stopping = async {
             self.stop.cancelled().await;
             node.hand_over().await;
         };
         tokio::select! {
             () = stopping => Ok(()),
-            _ = stewarding => bail!("the steward has stopped"),
+            _ = scheduling => bail!("the scheduler has stopped"),
             outcome = running => Ok(outcome?),
             outcome = grpc::serve(rpc, routes, <_>::default()) => Ok(outcome?),
         }

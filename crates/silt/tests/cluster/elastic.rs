@@ -228,5 +228,5 @@ async fn many_busy_tables_share_objects_and_idle_ones_cost_nothing() {
         sleep(Duration::from_secs(3)).await;
         (work().await == before).then_some(())
     };
-    eventually("no entry, question or request for six rounds of the steward", rests).await;
+    eventually("no entry, question or request for six rounds of the scheduler", rests).await;
 }

@@ -221,7 +221,7 @@ async fn a_leader_whose_disk_stalls_gives_way_and_later_rejoins() {
     let [leader, follower, _] = roles(&cluster).await;
     let stalled = BadSyncs::on(&cluster, leader, "stall").await;
     load.goes_on().await;
-    // While it thinks that it leads, its steward aborts the jobs of the new leader's.
+    // While it thinks that it leads, its scheduler aborts the jobs of the new leader's.
     eventually("it to know", async || (!cluster.node(leader).await.leader).then_some(())).await;
     rows_with_retry(&cluster.client(0).await, "CHECKPOINT").await;
     load.tries_for(Duration::from_secs(2)).await;

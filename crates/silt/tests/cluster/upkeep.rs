@@ -25,7 +25,7 @@ async fn an_idle_table_is_not_looked_at_until_something_concerns_it() {
     rows(&client, "CREATE TABLE busy (k INT PRIMARY KEY)").await;
     let idle = (0..IDLE_TABLES).map(|n| format!("CREATE TABLE t{n} (k INT PRIMARY KEY); INSERT INTO t{n} VALUES (1);"));
     rows(&client, &String::from_iter(idle)).await;
-    for (node, prefix) in [(cluster.leader().await.as_str(), "silt_steward"), ("delta-1", "silt_delta_upkeep")] {
+    for (node, prefix) in [(cluster.leader().await.as_str(), "silt_scheduler"), ("delta-1", "silt_delta_upkeep")] {
         eventually(prefix, async || (visits_per_round(&cluster, node, prefix).await < 3.0).then_some(())).await;
     }
     rows(&client, "CHECKPOINT").await;

@@ -168,7 +168,7 @@ impl Lead {
                 applied.untruncated().log_bytes,
             )
         };
-        // A large write can be waiting for a delta that is only half full, and the steward must know to fold.
+        // A large write can be waiting for a delta that is only half full, and the scheduler must know to fold.
         let wanted = self.own.door.wanted_bytes();
         let pressure = self.pressure();
         let delta_pressure = pressure.deltas.iter().map(|delta| delta.share_with(wanted)).fold(0.0, f64::max);

@@ -1,4 +1,4 @@
-//! What the steward has seen of one tablet. Losing it delays a fold, and nothing more.
+//! What the scheduler has seen of one tablet. Losing it delays a fold, and nothing more.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,14 +9,14 @@ use silt_delta::TabletStats;
 use silt_log::Snapshot;
 use tokio::time::Instant;
 
-use super::{backoff, patience};
+use super::{backoff, escalating_timeout};
 use crate::Settings;
-use crate::plan::jobs::{Figures, Order, Reason, Record, ripe_age, since_turn};
+use crate::plan::jobs::{JobOrder, LastOutcome, PlanStats, Reason, max_delta_age, since_phase};
 
 /// Once a table has split, this many rows with new keys count as one change.
 const NEW_KEYS_PER_CHANGE: u64 = 4;
 
-pub(super) struct Watched {
+pub(super) struct TabletMonitor {
     /// The tablet and its figures, both as of `seen`.
     tablet: Arc<Tablet>,
     stats: TabletStats,
@@ -43,7 +43,7 @@ struct Failures {
     last: Option<(Instant, Error)>,
 }
 
-impl Watched {
+impl TabletMonitor {
     pub fn new(tablet: Arc<Tablet>, stats: TabletStats, seen: Lsn) -> Self {
         let (last_fold, rate) = (Instant::now(), Rate { since: Instant::now(), rows: 0, per_second: 0.0 });
         let (folds, compactions) = Default::default();
@@ -99,23 +99,23 @@ impl Watched {
     }
 
     /// When what it holds will have waited long enough to be folded.
-    pub fn ripe_at(&self, settings: &Settings) -> Option<UnixMillis> {
+    pub fn fold_deadline(&self, settings: &Settings) -> Option<UnixMillis> {
         let since = self.stats.unfolded_since.filter(|_| self.has_delta())?;
-        Some(UnixMillis(since.0 + ripe_age(self.tablet.id, settings).as_millis() as u64))
+        Some(UnixMillis(since.0 + max_delta_age(self.tablet.id, settings).as_millis() as u64))
     }
 
     /// Returns how long the job may take.
-    pub fn job_began(&mut self, order: &Order, settings: &Settings) -> Duration {
+    pub fn job_began(&mut self, order: &JobOrder, settings: &Settings) -> Duration {
         if order.plan.folds_delta {
             self.last_fold = Instant::now();
         } else {
             self.last_compaction = Some(Instant::now());
         }
         let failures = if order.plan.folds_delta { &self.folds } else { &self.compactions };
-        patience(settings.job_timeout + Duration::from_secs(order.input_bytes >> 20), failures.count)
+        escalating_timeout(settings.job_timeout + Duration::from_secs(order.input_bytes >> 20), failures.count)
     }
 
-    pub fn job_ended(&mut self, order: &Order, begun: Lsn, outcome: Result<(), Error>) {
+    pub fn job_ended(&mut self, order: &JobOrder, begun: Lsn, outcome: Result<(), Error>) {
         if outcome.is_ok() && order.reason == Reason::Checkpoint {
             self.clean_through = self.clean_through.max(Some(begun));
         }
@@ -127,7 +127,7 @@ impl Watched {
     }
 
     /// Why its last fold failed, if it did.
-    pub fn trouble(&self) -> Option<&Error> {
+    pub fn fold_error(&self) -> Option<&Error> {
         self.folds.last.as_ref().map(|(_, error)| error)
     }
 
@@ -145,21 +145,21 @@ impl Watched {
         in_files.sum::<u64>() + self.stats.chunk_rows - self.stats.chunk_dead
     }
 
-    pub fn figures(&self, now: UnixMillis, wanted: Option<Lsn>, settings: &Settings) -> Figures {
+    pub fn plan_stats(&self, now: UnixMillis, wanted: Option<Lsn>, settings: &Settings) -> PlanStats {
         let stats = &self.stats;
         let live_share = (stats.chunk_rows - stats.chunk_dead) as f64 / stats.chunk_rows.max(1) as f64;
         let record = |failures: &Failures| match &failures.last {
-            None => Record::Good,
-            Some((at, _)) if at.elapsed() < backoff(failures.count, settings) => Record::Resting,
-            Some(_) => Record::Failed,
+            None => LastOutcome::Good,
+            Some((at, _)) if at.elapsed() < backoff(failures.count, settings) => LastOutcome::BackingOff,
+            Some(_) => LastOutcome::Failed,
         };
-        Figures {
+        PlanStats {
             has_delta: self.has_delta(),
             delta_bytes: stats.delta_bytes,
             live_bytes: (stats.chunk_bytes as f64 * live_share) as u64,
             waited: Duration::from_millis(stats.unfolded_since.map_or(0, |since| now.0.saturating_sub(since.0))),
             since_fold: self.last_fold.elapsed(),
-            since_turn: since_turn(self.tablet.id, now, settings),
+            since_phase: since_phase(self.tablet.id, now, settings),
             just_compacted: self.last_compaction.is_some_and(|at| at.elapsed() < settings.fold_interval),
             dead: stats.file_dead.iter().copied().collect(),
             is_awaited: self.clean_through < wanted,

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use super::note_failure;
 use super::traffic::Traffic;
-use crate::plan::placement::{self, Activity, Fleet, REPLICAS};
+use crate::plan::placement::{self, Fleet, REPLICAS, TabletActivity};
 use crate::{Context, Settings};
 
 const PROPOSALS_AT_ONCE: usize = 32;
@@ -31,18 +31,18 @@ struct Balancing<'a> {
 }
 
 impl Balancing<'_> {
-    fn activity(&mut self, catalog: &Catalog, fleet: &Fleet, settings: &Settings) -> Activity {
+    fn activity(&mut self, catalog: &Catalog, fleet: &Fleet, settings: &Settings) -> TabletActivity {
         let nodes = BTreeSet::from_iter(fleet.up.union(&fleet.expected).cloned());
         self.moved.retain(|_, at| nodes == self.nodes && at.elapsed() < settings.rest_after_move);
         self.nodes = nodes;
         self.judged = Instant::now();
-        // A steward that has yet to see which tablets are busy would undo the work of the one before it.
+        // A scheduler that has yet to see which tablets are busy would undo the work of the one before it.
         let resting = if self.started.elapsed() < settings.balance_interval {
             catalog.tablets.keys().copied().collect()
         } else {
             self.moved.keys().copied().collect()
         };
-        Activity { changes_per_second: self.traffic.changes_per_second(), resting }
+        TabletActivity { changes_per_second: self.traffic.changes_per_second(), resting }
     }
 }
 
@@ -79,7 +79,7 @@ async fn place(
         *settled = Some((snapshot, fleet));
         return Ok(());
     }
-    metrics::counter!("silt_steward_visits_total").increment(catalog.tablets.len() as u64);
+    metrics::counter!("silt_scheduler_visits_total").increment(catalog.tablets.len() as u64);
 
     // Only a tablet with a replica to spare can lose one, so only those are asked about.
     let moving = catalog.tablets.values().filter(|tablet| tablet.replicas.len() > REPLICAS).collect_vec();

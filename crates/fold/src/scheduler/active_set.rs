@@ -1,4 +1,4 @@
-//! Which tablets the steward looks at. An idle one *sleeps*, and costs nothing until it changes or its alarm goes.
+//! Which tablets the scheduler looks at. An idle one *sleeps*, and costs nothing until it changes or its alarm goes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -6,7 +6,7 @@ use silt_core::{TabletId, UnixMillis};
 use silt_log::Snapshot;
 
 #[derive(Default)]
-pub(super) struct Agenda {
+pub(super) struct ActiveSet {
     /// That of the last round.
     pub seen: Option<Snapshot>,
     pub awake: BTreeSet<TabletId>,
@@ -15,7 +15,7 @@ pub(super) struct Agenda {
     alarms_in_order: BTreeSet<(UnixMillis, TabletId)>,
 }
 
-impl Agenda {
+impl ActiveSet {
     /// The tablets that were written, or have come, gone or changed, since the last round.
     pub fn changed(&self, snapshot: &Snapshot) -> Vec<TabletId> {
         let catalog = &snapshot.catalog;

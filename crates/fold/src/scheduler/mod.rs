@@ -1,16 +1,16 @@
-//! The steward: five loops, in the process of the log's leader, that act on the [plans](crate::plan).
+//! The scheduler: five loops, in the process of the log's leader, that act on the [plans](crate::plan).
 //!
 //! They do not wait for each other, so a store that is away, or a delta that lags, holds up only what needs it. None
 //! keeps state that the next leader would miss.
 
-mod agenda;
+mod active_set;
+mod checkpoints;
 mod collector;
-mod cuts;
 mod horizon;
+mod monitor;
 mod placement;
 mod rewrites;
 mod traffic;
-mod watched;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -22,39 +22,39 @@ use silt_host::watch;
 use silt_log::{FoldEverything, Maintenance};
 use tokio::sync::watch::Receiver;
 
+pub use self::checkpoints::save_pin;
 pub use self::collector::{collect_retired, sweep};
-pub use self::cuts::save_pin;
 use self::traffic::Traffic;
 use crate::{Context, Settings};
 
 /// Every log node has one. It works only while its node leads.
 #[derive(Clone)]
-pub struct Steward {
+pub struct Scheduler {
     leading: Receiver<bool>,
-    demand: Demand,
+    requests: FoldRequests,
 }
 
-impl Steward {
+impl Scheduler {
     /// Answers `CHECKPOINT` on `routes`.
     pub fn new(leading: Receiver<bool>, routes: &mut Routes) -> Self {
-        let steward = Self { leading, demand: Demand::default() };
-        routes.on(&steward, Self::fold_everything);
-        steward
+        let scheduler = Self { leading, requests: FoldRequests::default() };
+        routes.on(&scheduler, Self::fold_everything);
+        scheduler
     }
 
     /// Returns only when the log node has stopped.
     pub async fn run(mut self, context: Context) {
         let context = Context { store: context.store.background(), ..context };
         while self.leading.wait_for(|&leading| leading).await.is_ok() {
-            tracing::info!(node = %context.name, "the steward starts");
-            let chores = Chores::default();
+            tracing::info!(node = %context.name, "the scheduler starts");
+            let housekeeping = Housekeeping::default();
             let traffic = Traffic::default();
             let work = async {
                 futures::join!(
-                    rewrites::run(&context, &self.demand, &traffic),
-                    cuts::run(&context, &chores),
-                    horizon::run(&context, &chores),
-                    collector::run(&context, &chores),
+                    rewrites::run(&context, &self.requests, &traffic),
+                    checkpoints::run(&context, &housekeeping),
+                    horizon::run(&context, &housekeeping),
+                    collector::run(&context, &housekeeping),
                     placement::run(&context, &traffic),
                 )
             };
@@ -71,9 +71,9 @@ impl Steward {
             return Err(Error::retry("this log node does not lead"));
         }
         let through = Some(request.through);
-        self.demand.wanted.send_if_modified(|wanted| std::mem::replace(wanted, through.max(*wanted)) < through);
-        let mut progress = self.demand.progress.subscribe();
-        let is_done = |progress: &Progress| progress.folded_through >= through;
+        self.requests.wanted.send_if_modified(|wanted| std::mem::replace(wanted, through.max(*wanted)) < through);
+        let mut progress = self.requests.progress.subscribe();
+        let is_done = |progress: &FoldProgress| progress.folded_through >= through;
         let is_done = tokio::time::timeout(FoldEverything::MAX_WAIT, progress.wait_for(is_done)).await.is_ok();
         match &progress.borrow().stuck {
             Some(error) if !is_done => Err(error.clone().context("CHECKPOINT")),
@@ -84,25 +84,25 @@ impl Steward {
 
 /// How far `CHECKPOINT`s want everything folded, and how far it is.
 #[derive(Clone, Default)]
-struct Demand {
+struct FoldRequests {
     wanted: watch::Sender<Option<Lsn>>,
-    progress: watch::Sender<Progress>,
+    progress: watch::Sender<FoldProgress>,
 }
 
 #[derive(Clone, Default, PartialEq)]
-struct Progress {
+struct FoldProgress {
     folded_through: Option<Lsn>,
     /// Why it has long got no further.
     stuck: Option<Error>,
 }
 
-/// The entries that the steward wrote only to tidy up after others.
+/// The entries that the scheduler wrote only to tidy up after others.
 ///
 /// A cut is an entry, and so is the raising of the horizon. If each called for another, the log would never rest.
 #[derive(Default)]
-struct Chores(Mutex<BTreeSet<Lsn>>);
+struct Housekeeping(Mutex<BTreeSet<Lsn>>);
 
-impl Chores {
+impl Housekeeping {
     async fn propose(&self, context: &Context, command: Maintenance) -> Result<Lsn> {
         let lsn = context.log.propose(command).await?.lsn;
         self.0.lock().insert(lsn);
@@ -110,12 +110,12 @@ impl Chores {
     }
 
     /// The last entry, up to `lsn`, that was not a chore.
-    fn last_news(&self, mut lsn: Lsn) -> Lsn {
-        let mut chores = self.0.lock();
-        while chores.contains(&lsn) {
+    fn last_real_entry(&self, mut lsn: Lsn) -> Lsn {
+        let mut housekeeping = self.0.lock();
+        while housekeeping.contains(&lsn) {
             lsn.0 -= 1;
         }
-        *chores = chores.split_off(&lsn);
+        *housekeeping = housekeeping.split_off(&lsn);
         lsn
     }
 }
@@ -127,12 +127,12 @@ fn backoff(failures: u32, settings: &Settings) -> Duration {
 
 /// How long to wait for something that has failed this many times in a row. A request can be lost without a sound, so
 /// the first wait is short. It then doubles, so that work which is merely slow gets done in the end.
-fn patience(at_first: Duration, failures: u32) -> Duration {
+fn escalating_timeout(at_first: Duration, failures: u32) -> Duration {
     at_first * (1 << failures.min(6))
 }
 
 /// Every failure of a loop's round ends here. The next round starts afresh.
 fn note_failure(duty: &'static str, error: &Error) {
-    metrics::counter!("silt_steward_failures_total", "duty" => duty).increment(1);
-    tracing::warn!(duty, %error, "the steward will try again");
+    metrics::counter!("silt_scheduler_failures_total", "duty" => duty).increment(1);
+    tracing::warn!(duty, %error, "the scheduler will try again");
 }

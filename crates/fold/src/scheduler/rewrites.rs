@@ -1,6 +1,6 @@
 //! Beginning jobs and splits, and seeing them through.
 //!
-//! A job lives exactly as long as the steward's call to its runner. An open job with no such call, because it failed,
+//! A job lives exactly as long as the scheduler's call to its runner. An open job with no such call, because it failed,
 //! timed out, lost its runner or belongs to an earlier leader, is aborted in the next round. Nothing else need be told.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,32 +17,32 @@ use silt_log::{Maintenance, Reports, Snapshot};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::agenda::Agenda;
+use super::active_set::ActiveSet;
+use super::monitor::TabletMonitor;
 use super::traffic::Traffic;
-use super::watched::Watched;
-use super::{Demand, Progress, note_failure, patience};
+use super::{FoldProgress, FoldRequests, escalating_timeout, note_failure};
 use crate::Context;
-use crate::plan::jobs::{Order, Situation, can_finish_split};
+use crate::plan::jobs::{JobOrder, JobPlanner, can_finish_split};
 use crate::plan::split;
 use crate::runner::{HasJob, RunJob};
 
-pub(super) async fn run(context: &Context, demand: &Demand, traffic: &Traffic) {
+pub(super) async fn run(context: &Context, requests: &FoldRequests, traffic: &Traffic) {
     let mut rewrites = Rewrites {
         context,
         traffic,
-        watched: BTreeMap::new(),
-        agenda: Agenda::default(),
+        monitors: BTreeMap::new(),
+        active: ActiveSet::default(),
         folded_through: None,
         running: BTreeMap::new(),
         calls: FuturesUnordered::new(),
         silent_rounds: 0,
-        last_hope: Instant::now(),
+        last_unblocked: Instant::now(),
     };
-    let mut wanted = demand.wanted.subscribe();
+    let mut wanted = requests.wanted.subscribe();
     loop {
         let through = *wanted.borrow_and_update();
         match rewrites.round(through).await {
-            Ok(progress) => drop(demand.progress.send_replace(progress)),
+            Ok(progress) => drop(requests.progress.send_replace(progress)),
             Err(error) => note_failure("jobs", &error),
         }
         tokio::select! {
@@ -60,26 +60,26 @@ pub(super) async fn run(context: &Context, demand: &Demand, traffic: &Traffic) {
 struct Rewrites<'a> {
     context: &'a Context,
     traffic: &'a Traffic,
-    watched: BTreeMap<TabletId, Watched>,
-    agenda: Agenda,
+    monitors: BTreeMap<TabletId, TabletMonitor>,
+    active: ActiveSet,
     /// As of the last `CHECKPOINT`.
     folded_through: Option<Lsn>,
-    running: BTreeMap<JobId, Running>,
+    running: BTreeMap<JobId, RunningJob>,
     calls: FuturesUnordered<BoxFuture<'static, (JobId, Result<()>)>>,
     /// How often, of late, the delta has given no figures in time.
     silent_rounds: u32,
     /// When no `CHECKPOINT` was last waiting only for tablets that cannot fold.
-    last_hope: Instant,
+    last_unblocked: Instant,
 }
 
-struct Running {
-    order: Order,
+struct RunningJob {
+    order: JobOrder,
     begun: Lsn,
     since: Instant,
 }
 
 impl Rewrites<'_> {
-    async fn round(&mut self, wanted: Option<Lsn>) -> Result<Progress> {
+    async fn round(&mut self, wanted: Option<Lsn>) -> Result<FoldProgress> {
         let Context { log, host, settings, .. } = self.context;
         let snapshot = log.snapshot().await?;
         let catalog = &*snapshot.catalog;
@@ -98,19 +98,19 @@ impl Rewrites<'_> {
         let (now, wanted) = (host.clock.now(), wanted.filter(|_| self.folded_through < wanted));
         let budgets = reports.members.iter().filter_map(|report| Some(report.delta.as_ref()?.budget_bytes));
         let runners = catalog.members_with(Role::Delta).filter(|member| member.state == MemberState::Up);
-        let situation = Situation {
+        let planner = JobPlanner {
             catalog,
-            figures: &known.iter().map(|&id| (id, self.watched[&id].figures(now, wanted, settings))).collect(),
+            plan_stats: &known.iter().map(|&id| (id, self.monitors[&id].plan_stats(now, wanted, settings))).collect(),
             runners: &runners.map(|member| member.name.clone()).collect_vec(),
             running: &self.running.values().map(|running| &running.order).collect_vec(),
             pressure: reports.delta_pressure,
             budget_bytes: budgets.min().unwrap_or(u64::MAX),
             settings,
         };
-        let orders = situation.orders();
+        let orders = planner.orders();
         if reports.delta_pressure < settings.pressure_share && wanted.is_none() {
-            for id in known.into_iter().filter(|id| self.watched[id].is_still() && situation.is_content(*id)) {
-                self.agenda.put_to_sleep(id, self.watched[&id].ripe_at(settings).filter(|_| catalog.folding));
+            for id in known.into_iter().filter(|id| self.monitors[id].is_still() && planner.is_idle(*id)) {
+                self.active.put_to_sleep(id, self.monitors[&id].fold_deadline(settings).filter(|_| catalog.folding));
             }
         }
         if !orders.is_empty() {
@@ -123,81 +123,87 @@ impl Rewrites<'_> {
     fn wake(&mut self, snapshot: &Snapshot, reports: &Reports, wanted: Option<Lsn>) {
         let (Context { host, settings, .. }, catalog) = (self.context, &snapshot.catalog);
         let is_pressed = reports.delta_pressure >= settings.pressure_share;
-        let mut woken = self.agenda.changed(snapshot);
-        woken.extend(self.agenda.alarms_until(if is_pressed { UnixMillis(u64::MAX) } else { host.clock.now() }));
+        let mut woken = self.active.changed(snapshot);
+        woken.extend(self.active.alarms_until(if is_pressed { UnixMillis(u64::MAX) } else { host.clock.now() }));
         let incoming = reports.members.iter().flat_map(|report| &report.incoming);
         let loaded = incoming.filter_map(|(table, _)| catalog.tables.get(table));
         woken.extend(loaded.flat_map(|table| table.tablets.values()));
-        let seen = self.agenda.seen.replace(snapshot.clone());
+        let seen = self.active.seen.replace(snapshot.clone());
         if self.folded_through < wanted || seen.as_ref().is_some_and(|seen| seen.catalog.folding != catalog.folding) {
             woken.extend(catalog.tablets.keys());
         }
         for id in woken {
-            let was_asleep = self.agenda.wake(id);
+            let was_asleep = self.active.wake(id);
             if !catalog.tablets.contains_key(&id) {
-                self.agenda.put_to_sleep(id, None);
-                self.watched.remove(&id);
-            } else if let (true, Some(watched), Some(seen)) = (was_asleep, self.watched.get_mut(&id), &seen) {
-                watched.wake(seen.lsn, settings);
+                self.active.put_to_sleep(id, None);
+                self.monitors.remove(&id);
+            } else if let (true, Some(monitor), Some(seen)) = (was_asleep, self.monitors.get_mut(&id), &seen) {
+                monitor.wake(seen.lsn, settings);
             }
         }
-        metrics::counter!("silt_steward_rounds_total").increment(1);
-        metrics::counter!("silt_steward_visits_total").increment(self.agenda.awake.len() as u64);
+        metrics::counter!("silt_scheduler_rounds_total").increment(1);
+        metrics::counter!("silt_scheduler_visits_total").increment(self.active.awake.len() as u64);
     }
 
     /// Asks the delta about the tablets that have changed, and returns those whose figures are now the snapshot's.
     async fn observe(&mut self, snapshot: &Snapshot) -> BTreeSet<TabletId> {
         let Snapshot { catalog, lsn, .. } = snapshot;
-        let is_current = |id: &TabletId| self.watched.get(id).is_some_and(|watched| watched.is_current(snapshot));
+        let is_current = |id: &TabletId| self.monitors.get(id).is_some_and(|monitor| monitor.is_current(snapshot));
         let (mut known, changed): (BTreeSet<_>, Vec<_>) = self
-            .agenda
+            .active
             .awake
             .iter()
             .partition_map(|&id| if is_current(&id) { Either::Left(id) } else { Either::Right(id) });
-        let allowed = patience(self.context.settings.reply_timeout, self.silent_rounds);
+        let allowed = escalating_timeout(self.context.settings.reply_timeout, self.silent_rounds);
         let answers = timeout(allowed, self.context.delta.stats_of(catalog, changed, *lsn)).await;
         self.silent_rounds =
             if answers.is_ok() { self.silent_rounds.saturating_sub(1) } else { self.silent_rounds + 1 };
         for (id, stats) in answers.unwrap_or_default() {
             let tablet = catalog.tablets[&id].clone();
-            match self.watched.get_mut(&id) {
-                Some(watched) => {
-                    self.traffic.note(id, watched.changes_until(&stats));
-                    watched.update(tablet, stats, *lsn);
+            match self.monitors.get_mut(&id) {
+                Some(monitor) => {
+                    self.traffic.note(id, monitor.changes_until(&stats));
+                    monitor.update(tablet, stats, *lsn);
                 }
-                None => drop(self.watched.insert(id, Watched::new(tablet, stats, *lsn))),
+                None => drop(self.monitors.insert(id, TabletMonitor::new(tablet, stats, *lsn))),
             }
             known.insert(id);
         }
         for &id in &known {
-            self.watched.entry(id).and_modify(|watched| watched.confirm(*lsn, &self.context.settings));
+            self.monitors.entry(id).and_modify(|monitor| monitor.confirm(*lsn, &self.context.settings));
         }
         known
     }
 
-    fn progress(&mut self, catalog: &Catalog, known: &BTreeSet<TabletId>, wanted: Option<Lsn>, lsn: Lsn) -> Progress {
+    fn progress(
+        &mut self,
+        catalog: &Catalog,
+        known: &BTreeSet<TabletId>,
+        wanted: Option<Lsn>,
+        lsn: Lsn,
+    ) -> FoldProgress {
         if self.folded_through >= wanted {
-            self.last_hope = Instant::now();
-            return Progress { folded_through: self.folded_through, stuck: None };
+            self.last_unblocked = Instant::now();
+            return FoldProgress { folded_through: self.folded_through, stuck: None };
         }
         let clean_through = |id: &TabletId| {
             let tablet = &catalog.tablets[id];
             let born_empty = tablet.parent.is_none().then(|| Lsn(tablet.born.0.saturating_sub(1)));
-            self.watched.get(id).and_then(|watched| watched.clean_through).max(born_empty)
+            self.monitors.get(id).and_then(|monitor| monitor.clean_through).max(born_empty)
         };
-        let troubles =
-            catalog.tablets.keys().filter(|id| clean_through(id) < wanted).map(|id| match self.watched.get(id) {
-                Some(watched) if known.contains(id) => watched.trouble().cloned(),
+        let fold_errors =
+            catalog.tablets.keys().filter(|id| clean_through(id) < wanted).map(|id| match self.monitors.get(id) {
+                Some(monitor) if known.contains(id) => monitor.fold_error().cloned(),
                 _ => Some(Error::retry(format!("no replica of tablet {id} answers"))),
             });
-        let trouble = troubles.collect::<Option<Vec<_>>>().and_then(|mut troubles| troubles.pop());
-        if trouble.is_none() {
-            self.last_hope = Instant::now();
+        let fold_error = fold_errors.collect::<Option<Vec<_>>>().and_then(|mut fold_errors| fold_errors.pop());
+        if fold_error.is_none() {
+            self.last_unblocked = Instant::now();
         }
         self.folded_through = catalog.tablets.keys().map(clean_through).min().unwrap_or(Some(lsn));
-        Progress {
+        FoldProgress {
             folded_through: self.folded_through,
-            stuck: trouble.filter(|_| self.last_hope.elapsed() > self.context.settings.job_timeout),
+            stuck: fold_error.filter(|_| self.last_unblocked.elapsed() > self.context.settings.job_timeout),
         }
     }
 
@@ -210,43 +216,46 @@ impl Rewrites<'_> {
     ) -> Vec<(TabletId, Maintenance)> {
         let settings = &self.context.settings;
         let incoming = reports.members.iter().flat_map(|report| &report.incoming).collect_vec();
-        let strays = catalog.jobs.values().filter(|job| !self.running.contains_key(&job.id));
-        let aborts = strays.map(|job| (job.tablet, Maintenance::AbortJob { job: job.id }));
+        let orphaned = catalog.jobs.values().filter(|job| !self.running.contains_key(&job.id));
+        let aborts = orphaned.map(|job| (job.tablet, Maintenance::AbortJob { job: job.id }));
         let splits = known.iter().filter_map(|&id| {
-            let (tablet, watched) = (&catalog.tablets[&id], &self.watched[&id]);
+            let (tablet, monitor) = (&catalog.tablets[&id], &self.monitors[&id]);
             if tablet.split.is_some() || !catalog.folding {
                 return can_finish_split(catalog, tablet).then_some((id, Maintenance::FinishSplit { tablet: id }));
             }
             let coming = incoming.iter().filter(|(table, _)| *table == tablet.table).map(|(_, changes)| changes);
-            let cells = split::cells_for_load(tablet.hashes, watched.recent_changes() + coming.sum::<u64>(), settings)
-                .or_else(|| split::cells(tablet.hashes, watched.live_rows(), watched.changes_per_second(), settings))?;
-            tracing::info!(tablet = %id, pieces = cells.len(), "splitting");
-            Some((id, Maintenance::BeginSplit { tablet: id, cells }))
+            let split_ranges =
+                split::ranges_for_load(tablet.hashes, monitor.recent_changes() + coming.sum::<u64>(), settings)
+                    .or_else(|| {
+                        split::split_ranges(tablet.hashes, monitor.live_rows(), monitor.changes_per_second(), settings)
+                    })?;
+            tracing::info!(tablet = %id, children = split_ranges.len(), "splitting");
+            Some((id, Maintenance::BeginSplit { tablet: id, split_ranges }))
         });
         aborts.chain(splits).collect()
     }
 
-    async fn begin(&mut self, catalog: &Catalog, orders: Vec<Order>) -> Result<()> {
+    async fn begin(&mut self, catalog: &Catalog, orders: Vec<JobOrder>) -> Result<()> {
         let plans = orders.iter().map(|order| order.plan.clone()).collect();
         let accepted = self.context.log.propose(Maintenance::BeginJobs(plans)).await?;
         for order in orders {
             let is_ours =
                 |job: &&Arc<Job>| (job.tablet, job.folds_delta) == (order.plan.tablet, order.plan.folds_delta);
             let Some(job) = accepted.jobs().find(is_ours).map(|job| job.id) else { continue };
-            let Some(watched) = self.watched.get_mut(&order.plan.tablet) else { continue };
-            let allowed = watched.job_began(&order, &self.context.settings);
+            let Some(monitor) = self.monitors.get_mut(&order.plan.tablet) else { continue };
+            let allowed = monitor.job_began(&order, &self.context.settings);
             let address = catalog.members[&order.plan.runner].rpc.clone();
             let call =
                 AbortOnDropHandle::new(tokio::spawn(call(self.context.clone(), address, job, order.clone(), allowed)));
             self.calls.push(call.map(move |ended| (job, ended.map_err(Error::internal).flatten())).boxed());
-            self.running.insert(job, Running { order, begun: accepted.lsn, since: Instant::now() });
+            self.running.insert(job, RunningJob { order, begun: accepted.lsn, since: Instant::now() });
         }
         Ok(())
     }
 
     fn end(&mut self, job: JobId, outcome: Result<()>) {
-        let Some(Running { order, begun, since }) = self.running.remove(&job) else { return };
-        let Order { plan, reason, input_bytes, .. } = &order;
+        let Some(RunningJob { order, begun, since }) = self.running.remove(&job) else { return };
+        let JobOrder { plan, reason, input_bytes, .. } = &order;
         let (kind, took) = (if plan.folds_delta { "fold" } else { "compaction" }, since.elapsed());
         match &outcome {
             Ok(()) => {
@@ -259,24 +268,24 @@ impl Rewrites<'_> {
         let ending = if outcome.is_ok() { "swapped" } else { "failed" };
         metrics::counter!("silt_jobs_total", "kind" => kind, "outcome" => ending).increment(1);
         metrics::histogram!("silt_job_seconds", "kind" => kind).record(took);
-        self.watched.entry(plan.tablet).and_modify(|watched| watched.job_ended(&order, begun, outcome));
+        self.monitors.entry(plan.tablet).and_modify(|monitor| monitor.job_ended(&order, begun, outcome));
     }
 }
 
 /// Has the runner run the job, for as long as there is hope that it will.
-async fn call(context: Context, address: String, job: JobId, order: Order, allowed: Duration) -> Result<()> {
+async fn call(context: Context, address: String, job: JobId, order: JobOrder, allowed: Duration) -> Result<()> {
     let request = RunJob { job, file_bytes: order.file_bytes, is_thorough: order.is_thorough() };
-    let is_hopeless = |catalog: &Catalog| {
+    let cannot_finish = |catalog: &Catalog| {
         catalog.members.get(&order.plan.runner).is_none_or(|runner| runner.state == MemberState::Down)
             || !catalog.tablets.contains_key(&order.plan.tablet)
     };
-    let despair = async {
-        while !is_hopeless(&context.log.latest().catalog) {
+    let runner_lost = async {
+        while !cannot_finish(&context.log.latest().catalog) {
             sleep(context.settings.tick).await;
         }
     };
     // A job may rightly take minutes, and holds the horizon back all the while. One that never arrived must not.
-    let doubt = async {
+    let request_lost = async {
         let wait = context.settings.reply_timeout;
         sleep(wait).await;
         while context.host.rpc.call(&address, &HasJob(job), wait).await != Ok(false) {
@@ -288,7 +297,7 @@ async fn call(context: Context, address: String, job: JobId, order: Order, allow
     tokio::select! {
         biased;
         reply = context.host.rpc.call(&address, &request, allowed) => Ok(reply?),
-        () = despair => Err(Error::retry("its runner is down, or its tablet is gone")),
-        () = doubt => Err(Error::retry("the request, or its reply, was lost")),
+        () = runner_lost => Err(Error::retry("its runner is down, or its tablet is gone")),
+        () = request_lost => Err(Error::retry("the request, or its reply, was lost")),
     }
 }

@@ -7,15 +7,15 @@ use silt_delta::checkpoint::Manifest;
 use silt_log::Maintenance;
 use tokio::time::{Instant, sleep};
 
-use super::{Chores, note_failure};
+use super::{Housekeeping, note_failure};
 use crate::Context;
 use crate::plan::garbage;
 
-pub(super) async fn run(context: &Context, chores: &Chores) {
+pub(super) async fn run(context: &Context, housekeeping: &Housekeeping) {
     let mut swept = Swept::default();
     loop {
         sleep(context.settings.collect_interval).await;
-        if let Err(error) = collect(context, chores, &mut swept).await {
+        if let Err(error) = collect(context, housekeeping, &mut swept).await {
             note_failure("garbage", &error);
         }
     }
@@ -29,9 +29,9 @@ struct Swept {
     packs: Vec<Lsn>,
 }
 
-async fn collect(context: &Context, chores: &Chores, swept: &mut Swept) -> Result<()> {
+async fn collect(context: &Context, housekeeping: &Housekeeping, swept: &mut Swept) -> Result<()> {
     if let Some(through) = collect_retired(context).await? {
-        chores.propose(context, Maintenance::ForgetRetired { through }).await?;
+        housekeeping.propose(context, Maintenance::ForgetRetired { through }).await?;
     }
     let catalog = context.log.latest().catalog;
     let cuts = Vec::from_iter(catalog.checkpoints().map(|checkpoint| checkpoint.cut));

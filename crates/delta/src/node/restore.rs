@@ -14,30 +14,30 @@ use silt_core::catalog::{self, Catalog, Checkpoint, File};
 use silt_core::{Extent, PartId, Result, TabletId};
 use silt_part::DeleteBitmap;
 
-use super::pieces::Piece;
-use super::{Manifest, pack};
-use crate::node::{Node, Purpose, Slot};
+use super::{DeltaState, Mailbox, Purpose};
+use crate::checkpoint::pieces::PackPiece;
+use crate::checkpoint::{Manifest, pack};
 use crate::tablet::image::Stream;
-use crate::tablet::{Tablet, Tombstones};
+use crate::tablet::{DeltaTablet, Tombstones};
 
 const READS_AT_ONCE: usize = 4;
 const BITMAPS_AT_ONCE: usize = 512;
 
 /// One stream of one tablet.
-struct Wanted {
-    slot: Arc<Slot>,
+struct StreamToLoad {
+    mailbox: Arc<Mailbox>,
     stream: Stream,
     first_item: u64,
-    pieces: Vec<Piece>,
+    pieces: Vec<PackPiece>,
 }
 
 /// The catalog at the cut, and those of its tablets that `holds` picks.
-pub async fn rebuild(
-    node: &Arc<Node>,
+pub async fn restore(
+    node: &Arc<DeltaState>,
     checkpoint: &Checkpoint,
     purpose: Purpose,
     holds: impl Fn(&catalog::Tablet) -> bool,
-) -> Result<(Catalog, BTreeMap<TabletId, Arc<Slot>>)> {
+) -> Result<(Catalog, BTreeMap<TabletId, Arc<Mailbox>>)> {
     let (bytes, of) = (read(node, || node.store.get(&checkpoint.manifest)).await?, checkpoint.clone());
     let Manifest { ledger, mut tablets } = node.host.cores.foreground(move || Manifest::decode(&bytes, &of)).await?;
     let held = ledger.catalog.tablets.values().filter(|tablet| holds(tablet)).collect_vec();
@@ -49,37 +49,37 @@ pub async fn rebuild(
         opened.insert(file.id, (download.finished().await?, published.next().expect("there is one for each")));
     }
 
-    let (mut slots, mut wanted) = (Vec::new(), Vec::new());
+    let (mut mailboxes, mut wanted) = (Vec::new(), Vec::new());
     for entry in held {
         let stored = tablets.remove(&entry.id).expect("a manifest has every tablet of its catalog");
         let file = |id| opened.remove(&id).expect("every file was opened");
-        let tablet = Tablet::restore(&ledger.catalog, ledger.cut, entry, &stored.header, file);
-        let slot = node.new_slot(entry, Some(tablet), purpose);
+        let tablet = DeltaTablet::restore(&ledger.catalog, ledger.cut, entry, &stored.header, file);
+        let mailbox = node.new_mailbox(entry, Some(tablet), purpose);
         for ((stream, items), pieces) in stored.header.streams.iter().zip(stored.pieces) {
-            wanted.push(Wanted { slot: slot.clone(), stream: *stream, first_item: items.start, pieces });
+            wanted.push(StreamToLoad { mailbox: mailbox.clone(), stream: *stream, first_item: items.start, pieces });
         }
-        slots.push((slot, stored.header));
+        mailboxes.push((mailbox, stored.header));
     }
 
     // No stream depends on another, so they may come back in any order.
     let loads = batches(wanted, node.settings.pack_bytes).into_iter().map(|batch| load(node, batch)).collect_vec();
     stream::iter(loads).buffer_unordered(READS_AT_ONCE).try_collect::<()>().await?;
 
-    let rebuilt = slots.iter().map(|(slot, _)| (slot.id, slot.clone())).collect();
-    let slots = Arc::new(parking_lot::Mutex::new(slots));
+    let rebuilt = mailboxes.iter().map(|(mailbox, _)| (mailbox.id, mailbox.clone())).collect();
+    let mailboxes = Arc::new(parking_lot::Mutex::new(mailboxes));
     let finishing = (0..node.host.cores.background_threads()).map(|_| {
-        let slots = slots.clone();
-        let mut next = std::iter::from_fn(move || slots.lock().pop());
-        node.host
-            .cores
-            .foreground(move || next.try_for_each(|(slot, header)| slot.update(|it| it.finish_restoring(&header))))
+        let mailboxes = mailboxes.clone();
+        let mut next = std::iter::from_fn(move || mailboxes.lock().pop());
+        node.host.cores.foreground(move || {
+            next.try_for_each(|(mailbox, header)| mailbox.update(|it| it.finish_restoring(&header)))
+        })
     });
     try_join_all(finishing.collect_vec()).await?;
     Ok((Catalog::clone(&ledger.catalog), rebuilt))
 }
 
 /// The published tombstones of each file. Those that do not fit in memory go straight to local disk.
-async fn published(node: &Arc<Node>, files: &[&Arc<File>]) -> Result<Vec<Tombstones>> {
+async fn published(node: &Arc<DeltaState>, files: &[&Arc<File>]) -> Result<Vec<Tombstones>> {
     let mut all = Vec::<Tombstones>::new();
     for files in files.chunks(BITMAPS_AT_ONCE) {
         let extents = files.iter().filter_map(|file| Some(file.bitmap.as_ref()?.extent.clone())).collect_vec();
@@ -104,7 +104,7 @@ async fn published(node: &Arc<Node>, files: &[&Arc<File>]) -> Result<Vec<Tombsto
     Ok(all)
 }
 
-fn batches(wanted: Vec<Wanted>, batch_bytes: u64) -> Vec<Vec<Wanted>> {
+fn batches(wanted: Vec<StreamToLoad>, batch_bytes: u64) -> Vec<Vec<StreamToLoad>> {
     let (mut batches, mut bytes) = (vec![Vec::new()], 0);
     for next in wanted {
         if bytes > batch_bytes {
@@ -117,25 +117,25 @@ fn batches(wanted: Vec<Wanted>, batch_bytes: u64) -> Vec<Vec<Wanted>> {
     batches
 }
 
-async fn load(node: &Node, batch: Vec<Wanted>) -> Result<()> {
+async fn load(node: &DeltaState, batch: Vec<StreamToLoad>) -> Result<()> {
     let extents: Vec<Extent> =
         batch.iter().flat_map(|wanted| &wanted.pieces).map(|piece| piece.extent.clone()).collect();
     let found: Vec<Bytes> = read(node, || node.store.get_extents(&extents)).await?;
-    node.odometer.count_received(extents.iter().map(Extent::size_bytes).sum());
+    node.read_progress.count_received(extents.iter().map(Extent::size_bytes).sum());
     let restoring = node.host.cores.foreground(move || {
         let mut found = found.iter();
-        batch.into_iter().try_for_each(|Wanted { slot, stream, first_item, pieces }| {
+        batch.into_iter().try_for_each(|StreamToLoad { mailbox, stream, first_item, pieces }| {
             let skip = pieces.first().map_or(0, |piece| first_item.saturating_sub(piece.items.start));
             let items = pieces.iter().zip(&mut found).map(|(piece, bytes)| pack::decode(bytes, stream, piece));
             let items = items.collect::<Result<_>>()?;
-            slot.update(|tablet| tablet.restore_stream(stream, skip as usize, items))
+            mailbox.update(|tablet| tablet.restore_stream(stream, skip as usize, items))
         })
     });
     restoring.await
 }
 
 /// Waits out an outage of the store, so that it does not cost what has been read so far.
-async fn read<T, F: Future<Output = Result<T>>>(node: &Node, attempt: impl Fn() -> F) -> Result<T> {
+async fn read<T, F: Future<Output = Result<T>>>(node: &DeltaState, attempt: impl Fn() -> F) -> Result<T> {
     loop {
         match attempt().await {
             Err(error) if error.is_retry() => node.pause().await,

@@ -8,33 +8,33 @@ use std::cmp::Ordering;
 use silt_core::{Class, Datum, Schema, key};
 use silt_part::Vector;
 
-pub struct Piece {
+pub struct SortedBlock {
     /// In the job's schema. They may still hold dead rows, which no entry names.
     pub(super) vectors: Vec<Vector>,
     /// The live rows, sorted.
-    pub(super) entries: Vec<Entry>,
+    pub(super) entries: Vec<SortEntry>,
     sort_keys: Vec<u8>,
-    rows: Vec<Row>,
+    rows: Vec<RowLayout>,
 }
 
 /// A row on its way to the output. Most comparisons end at the prefix, and never touch the piece.
 #[derive(Clone, Copy)]
-pub(super) struct Entry {
+pub(super) struct SortEntry {
     prefix: [u64; 2],
     /// Which piece, in the numbering of whoever holds the entry.
-    pub piece: u32,
+    pub input: u32,
     pub row: u32,
 }
 
 #[derive(Clone, Copy, Default)]
-struct Row {
+struct RowLayout {
     start: usize,
     order_len: u32,
     key_len: u32,
     plain_bytes: u32,
 }
 
-impl Piece {
+impl SortedBlock {
     /// `live` lists the rows to keep, in rising order.
     pub fn new(schema: &Schema, mut vectors: Vec<Vector>, mut live: Vec<u32>) -> Self {
         // An output block holds on to the pieces that it draws from, so they must not be mostly waste.
@@ -44,11 +44,11 @@ impl Piece {
         }
         let (sort_keys, mut rows) = sort_keys(schema, &vectors, &live);
         measure(&vectors, &live, &mut rows);
-        let mut piece = Self { vectors, entries: Vec::new(), sort_keys, rows };
-        let mut entries: Vec<_> = live.iter().map(|&row| Entry::new(piece.sort_key(row), row)).collect();
-        entries.sort_unstable_by(|a, b| a.compare(b, || (&piece, &piece)));
-        piece.entries = entries;
-        piece
+        let mut input = Self { vectors, entries: Vec::new(), sort_keys, rows };
+        let mut entries: Vec<_> = live.iter().map(|&row| SortEntry::new(input.sort_key(row), row)).collect();
+        entries.sort_unstable_by(|a, b| a.compare(b, || (&input, &input)));
+        input.entries = entries;
+        input
     }
 
     /// The memory that it holds, and that merging it will take.
@@ -72,35 +72,35 @@ impl Piece {
     }
 }
 
-impl Entry {
+impl SortEntry {
     fn new(sort_key: &[u8], row: u32) -> Self {
         let (mut prefix, len) = ([0; 16], sort_key.len().min(16));
         prefix[..len].copy_from_slice(&sort_key[..len]);
         let prefix = u128::from_be_bytes(prefix);
-        Self { prefix: [(prefix >> 64) as u64, prefix as u64], piece: 0, row }
+        Self { prefix: [(prefix >> 64) as u64, prefix as u64], input: 0, row }
     }
 
-    pub fn of_piece(self, piece: u32) -> Self {
-        Self { piece, ..self }
+    pub fn of_input(self, input: u32) -> Self {
+        Self { input, ..self }
     }
 
     #[inline]
-    pub fn compare<'a>(&self, other: &Self, pieces: impl FnOnce() -> (&'a Piece, &'a Piece)) -> Ordering {
+    pub fn compare<'a>(&self, other: &Self, inputs: impl FnOnce() -> (&'a SortedBlock, &'a SortedBlock)) -> Ordering {
         self.prefix.cmp(&other.prefix).then_with(|| {
-            let (ours, theirs) = pieces();
+            let (ours, theirs) = inputs();
             ours.sort_key(self.row).cmp(theirs.sort_key(other.row))
         })
     }
 }
 
-fn sort_keys(schema: &Schema, vectors: &[Vector], live: &[u32]) -> (Vec<u8>, Vec<Row>) {
+fn sort_keys(schema: &Schema, vectors: &[Vector], live: &[u32]) -> (Vec<u8>, Vec<RowLayout>) {
     let key: Vec<_> = schema.key.iter().filter_map(|&id| Some(&vectors[schema.index_of(id)?])).collect();
     // Ties go by key anyway, so an order that only begins the key adds nothing.
     let order_by = if schema.key.starts_with(&schema.order_by) { &[][..] } else { &schema.order_by };
     let order_by = order_by.iter().filter_map(|&id| schema.index_of(id));
     let order_by: Vec<_> = order_by.map(|index| (&vectors[index], schema.columns[index].nullable)).collect();
 
-    let (mut bytes, mut rows) = (Vec::with_capacity(live.len() * 24), vec![Row::default(); vectors[0].len()]);
+    let (mut bytes, mut rows) = (Vec::with_capacity(live.len() * 24), vec![RowLayout::default(); vectors[0].len()]);
     for row in live.iter().map(|&row| row as usize) {
         let start = bytes.len();
         for &(vector, nullable) in &order_by {
@@ -116,12 +116,12 @@ fn sort_keys(schema: &Schema, vectors: &[Vector], live: &[u32]) -> (Vec<u8>, Vec
         let key_start = bytes.len();
         key::encode(key.iter().map(|vector| vector.get(row)), &mut bytes);
         let (order_len, key_len) = ((key_start - start) as u32, (bytes.len() - key_start) as u32);
-        rows[row] = Row { start, order_len, key_len, plain_bytes: 8 * vectors.len() as u32 };
+        rows[row] = RowLayout { start, order_len, key_len, plain_bytes: 8 * vectors.len() as u32 };
     }
     (bytes, rows)
 }
 
-fn measure(vectors: &[Vector], live: &[u32], rows: &mut [Row]) {
+fn measure(vectors: &[Vector], live: &[u32], rows: &mut [RowLayout]) {
     for vector in vectors.iter().filter(|vector| vector.class() == Class::Bytes) {
         for row in live.iter().map(|&row| row as usize) {
             if let Datum::Bytes(bytes) = vector.get(row) {

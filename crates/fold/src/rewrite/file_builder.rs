@@ -13,26 +13,26 @@ use silt_delta::Marker;
 use silt_part::index::{Entry, IndexWriter};
 use silt_part::{BLOCK_ROWS, EncodedBlock, FileWriter};
 
-use super::merge::Block;
+use super::merge::OutputBlock;
 
-pub(super) struct Draft {
+pub(super) struct FileBuilder {
     schema: Arc<Schema>,
     hashes: HashRange,
     parquet: Box<FileWriter>,
     block_bytes: u64,
     rows_are_ended: bool,
     key_bytes: Vec<u8>,
-    keys: Vec<Key>,
+    keys: Vec<IndexKey>,
 }
 
-struct Key {
+struct IndexKey {
     /// Its first bytes, which settle most comparisons.
     prefix: u64,
     bytes: std::ops::Range<usize>,
     entry: Entry,
 }
 
-impl Draft {
+impl FileBuilder {
     pub fn new(schema: Arc<Schema>, hashes: HashRange) -> Result<Self> {
         let parquet = Box::new(FileWriter::new(&schema)?);
         Ok(Self { schema, hashes, parquet, block_bytes: 0, rows_are_ended: false, key_bytes: vec![], keys: vec![] })
@@ -51,16 +51,16 @@ impl Draft {
         self.rows_are_ended = true;
     }
 
-    pub fn append(&mut self, encoded: EncodedBlock, block: &Block, file_bytes: u64) -> Result<()> {
+    pub fn append(&mut self, encoded: EncodedBlock, block: &OutputBlock, file_bytes: u64) -> Result<()> {
         let version_column = self.schema.version_column.and_then(|id| self.schema.index_of(id));
-        for (&(piece, row), position) in block.picks.iter().zip(self.parquet.rows()..) {
-            let piece = &block.pieces[piece as usize];
-            let version = match version_column.map(|index| piece.vectors[index].get(row as usize)) {
+        for (&(input, row), position) in block.picks.iter().zip(self.parquet.rows()..) {
+            let input = &block.inputs[input as usize];
+            let version = match version_column.map(|index| input.vectors[index].get(row as usize)) {
                 None => 0,
                 Some(Datum::Int(version)) => version,
                 Some(other) => return Err(Error::corrupt(format!("a row has the version {other:?}"))),
             };
-            self.push(piece.key(row), Entry::Row { position: Position(position), version });
+            self.push(input.key(row), Entry::Row { position: Position(position), version });
         }
         self.block_bytes = self.block_bytes.max(block.plain_bytes);
         self.rows_are_ended = block.picks.len() < BLOCK_ROWS as usize;
@@ -82,7 +82,7 @@ impl Draft {
         let (mut prefix, start, len) = ([0; 8], self.key_bytes.len(), key.len().min(8));
         prefix[..len].copy_from_slice(&key[..len]);
         self.key_bytes.extend_from_slice(key);
-        self.keys.push(Key { prefix: u64::from_be_bytes(prefix), bytes: start..start + key.len(), entry });
+        self.keys.push(IndexKey { prefix: u64::from_be_bytes(prefix), bytes: start..start + key.len(), entry });
     }
 
     /// What the catalog should say of the file, and the objects to put.
@@ -116,9 +116,9 @@ impl Draft {
     }
 
     fn index(&mut self) -> Result<IndexWriter> {
-        let bytes = |key: &Key| &self.key_bytes[key.bytes.clone()];
+        let bytes = |key: &IndexKey| &self.key_bytes[key.bytes.clone()];
         // A live row came after any deletion of its key, and so has at least its version.
-        let rank = |key: &Key| match key.entry {
+        let rank = |key: &IndexKey| match key.entry {
             Entry::Row { .. } => None,
             Entry::Marker { version, deleted_at } => Some(Reverse((version, deleted_at))),
         };

@@ -284,7 +284,7 @@ fn a_checkpoint_that_has_ended_folds_no_later_table() {
 #[test]
 fn a_slow_checkpoint_finishes_and_writes_its_packs_once() {
     simulate(async {
-        let mut settings = Settings { has_no_steward: true, ..Settings::default() };
+        let mut settings = Settings { has_no_scheduler: true, ..Settings::default() };
         (settings.delta.pack_bytes, settings.log.ledger.rules.chunk_rows) = (0, 1);
         let cluster = Cluster::start(0, settings).await;
         Table::create(&cluster, "t", false).await.write(&cluster, &upserts(0..2000)).await;

@@ -1,7 +1,7 @@
 //! How fast each tablet has been changing over the last minute or so, for balancing the delta nodes.
 //!
 //! The loop that plans jobs notes the changes that it sees, and the one that places tablets reads the rates. A new
-//! steward starts from nothing, so its rates are at first too low, but all by the same factor.
+//! scheduler starts from nothing, so its rates are at first too low, but all by the same factor.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -6,12 +6,12 @@ use silt_core::Lsn;
 
 /// A count that only rises, and what it was at each LSN since the horizon.
 #[derive(Clone, Debug)]
-pub struct Growth {
+pub struct VersionedCount {
     settled: u32,
     steps: VecDeque<(Lsn, u32)>,
 }
 
-impl Growth {
+impl VersionedCount {
     pub fn new(count: u32) -> Self {
         Self { settled: count, steps: VecDeque::new() }
     }
@@ -40,7 +40,7 @@ impl Growth {
     }
 
     /// Forgets what it was before `horizon`, and returns what it was then.
-    pub fn settle(&mut self, horizon: Lsn) -> u32 {
+    pub fn truncate_history(&mut self, horizon: Lsn) -> u32 {
         while let Some((_, count)) = self.steps.pop_front_if(|(lsn, _)| *lsn <= horizon) {
             self.settled = count;
         }

@@ -15,17 +15,17 @@ use silt_delta::checkpoint::write_pin;
 use silt_log::{Maintenance, Reports};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::{Chores, backoff, note_failure, patience};
+use super::{Housekeeping, backoff, escalating_timeout, note_failure};
 use crate::Context;
 
 const SLOWEST_BYTES_PER_SECOND: u64 = 16 << 20;
 
-pub(super) async fn run(context: &Context, chores: &Chores) {
+pub(super) async fn run(context: &Context, housekeeping: &Housekeeping) {
     let (mut last_cut, mut failures, mut timeouts) = (Instant::now(), 0, 0);
     loop {
         sleep(backoff(failures, &context.settings)).await;
         let started = Instant::now();
-        match cut_if_due(context, chores, last_cut, &mut timeouts).await {
+        match cut_if_due(context, housekeeping, last_cut, &mut timeouts).await {
             Ok(true) => (last_cut, failures, timeouts) = (started, 0, 0),
             Ok(false) => (failures, timeouts) = (0, 0),
             Err(error) => {
@@ -37,14 +37,19 @@ pub(super) async fn run(context: &Context, chores: &Chores) {
 }
 
 /// Only running out of time earns the next try more. After refusals, a request that is lost must still be missed soon.
-async fn cut_if_due(context: &Context, chores: &Chores, last_cut: Instant, timeouts: &mut u32) -> Result<bool> {
+async fn cut_if_due(
+    context: &Context,
+    housekeeping: &Housekeeping,
+    last_cut: Instant,
+    timeouts: &mut u32,
+) -> Result<bool> {
     let Context { log, delta, store, settings, .. } = context;
     let (reports, catalog) = (log.reports().await?, log.snapshot().await?.catalog);
     let lacks = |lsn| catalog.checkpoint.as_ref().is_none_or(|checkpoint| checkpoint.cut < lsn);
     let is_due = last_cut.elapsed() >= settings.cut_interval && lacks(reports.last_change);
     let is_pin_costly = reports.delta_pressure >= settings.pressure_share
         && catalog.oldest_unsaved_pin().is_some_and(|at| at <= catalog.horizon);
-    let is_urgent = reports.log_pressure >= settings.cut_share && lacks(chores.last_news(reports.lsn));
+    let is_urgent = reports.log_pressure >= settings.cut_share && lacks(housekeeping.last_real_entry(reports.lsn));
     // An open cut that is not ours will never be finished, and delta nodes keep what it needs until another replaces it.
     if !(is_due || is_urgent || is_pin_costly || catalog.open_cut.is_some()) {
         return Ok(false);
@@ -54,10 +59,10 @@ async fn cut_if_due(context: &Context, chores: &Chores, last_cut: Instant, timeo
         return Ok(false);
     }
     let started = Instant::now();
-    let cut = chores.propose(context, Maintenance::Cut).await?;
+    let cut = housekeeping.propose(context, Maintenance::Cut).await?;
     let write = silt_delta::checkpoint::write(delta, store, log.ledger_at_cut(cut).await?);
     let allowed = settings.reply_timeout + Duration::from_secs(reports.untruncated_bytes / SLOWEST_BYTES_PER_SECOND);
-    let allowed = patience(allowed, *timeouts);
+    let allowed = escalating_timeout(allowed, *timeouts);
     let mut too_slow = |_| {
         *timeouts += 1;
         Error::retry(format!("the checkpoint at {cut} took too long"))
@@ -82,7 +87,7 @@ async fn cut_if_due(context: &Context, chores: &Chores, last_cut: Instant, timeo
         let saving = save_pin(context, at, &checkpoint, last_saved);
         last_saved = Some(timeout(allowed, saving).await.map_err(&mut too_slow)??);
     }
-    chores.propose(context, Maintenance::FinishCheckpoint(checkpoint)).await?;
+    housekeeping.propose(context, Maintenance::FinishCheckpoint(checkpoint)).await?;
     Ok(true)
 }
 

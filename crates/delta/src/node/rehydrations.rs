@@ -1,0 +1,170 @@
+//! Answering for a pinned snapshot that the tablets have left behind.
+//!
+//! Once a pin is saved, the horizon may pass it, and a replica that restarts begins after it. A tablet that is then
+//! asked about it is *rehydrated*: rebuilt from the pin's own checkpoint, beside the live one, and never fed the log. Any
+//! node can do that for any tablet. Before the pin is saved, the last checkpoint and the log serve instead, though that
+//! is needed only if every replica has been lost.
+//!
+//! Rehydrated tablets are a cache. They have a bound of their own, so an old snapshot never slows a writer.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use silt_core::catalog::{self, Catalog, Checkpoint, Pin};
+use silt_core::{Error, Lsn, Result, TabletId};
+use tokio::sync::{Notify, SetOnce};
+use tokio::time::{sleep, timeout};
+
+use super::catch_up::run_to;
+use super::follower::{Follower, FollowerScope};
+use super::restore::restore;
+use super::{DeltaState, LogFeed, Mailbox, Purpose};
+
+#[derive(Default)]
+pub struct Rehydrations {
+    state: Mutex<RehydrationState>,
+    wanted: Notify,
+}
+
+#[derive(Default)]
+struct RehydrationState {
+    /// For each pinned LSN, the checkpoint that is nearest to it: its own once it is saved.
+    pinned: BTreeMap<Lsn, Option<Checkpoint>>,
+    /// The least recently used comes first.
+    all: Vec<Arc<Rehydration>>,
+    unstarted: Vec<Arc<Rehydration>>,
+}
+
+/// The tablets that one request lacked.
+struct Rehydration {
+    at: Lsn,
+    from: Option<Checkpoint>,
+    tablets: BTreeSet<TabletId>,
+    outcome: SetOnce<Result<Rehydrated>>,
+}
+
+struct Rehydrated {
+    mailboxes: BTreeMap<TabletId, Arc<Mailbox>>,
+    size_bytes: u64,
+}
+
+impl DeltaState {
+    /// These tablets as they were at `at`, if that is pinned.
+    pub async fn rehydrate(
+        &self,
+        at: Lsn,
+        may_replay: bool,
+        tablets: &[TabletId],
+    ) -> Option<Vec<Result<Arc<Mailbox>>>> {
+        let rehydrations = self.rehydrations.state.lock().find_or_add(at, may_replay, tablets)?;
+        self.rehydrations.wanted.notify_one();
+        let reaching = async {
+            let mut mailboxes = Vec::new();
+            for id in tablets {
+                let rehydration =
+                    rehydrations.iter().find(|it| it.tablets.contains(id)).expect("the missing ones were added");
+                let absent = || Error::retry(format!("there was no tablet {id} at {at}"));
+                let rehydrated = rehydration.outcome.wait().await.as_ref().map_err(Error::clone);
+                mailboxes
+                    .push(rehydrated.and_then(|rehydrated| rehydrated.mailboxes.get(id).cloned().ok_or_else(absent)));
+            }
+            mailboxes
+        };
+        timeout(Duration::from_millis(self.settings.read_wait_ms), reaching).await.ok()
+    }
+}
+
+impl RehydrationState {
+    fn find_or_add(&mut self, at: Lsn, may_replay: bool, tablets: &[TabletId]) -> Option<Vec<Arc<Rehydration>>> {
+        let from =
+            self.pinned.get(&at).filter(|from| may_replay || from.as_ref().is_some_and(|it| it.cut == at))?.clone();
+        self.all.retain(|rehydration| rehydration.is_sound());
+        let is_wanted = |it: &mut Arc<Rehydration>| it.at == at && tablets.iter().any(|id| it.tablets.contains(id));
+        let mut found = Vec::from_iter(self.all.extract_if(.., is_wanted));
+        let missing = tablets.iter().filter(|id| !found.iter().any(|rehydration| rehydration.tablets.contains(id)));
+        let tablets = BTreeSet::from_iter(missing.copied());
+        if !tablets.is_empty() {
+            found.push(Arc::new(Rehydration { at, from, tablets, outcome: SetOnce::new() }));
+            self.unstarted.extend(found.last().cloned());
+        }
+        self.all.extend(found.iter().cloned());
+        Some(found)
+    }
+
+    /// Drops those whose pins have ended, and then the coldest while there is too much.
+    fn review(&mut self, catalog: &Catalog, most_bytes: u64) {
+        let nearest = |pin: &Pin| pin.saved.clone().or_else(|| catalog.checkpoint.clone());
+        self.pinned = catalog.pins.values().map(|pin| (pin.at, nearest(pin))).collect();
+        self.all.retain(|rehydration| self.pinned.contains_key(&rehydration.at));
+        let size_bytes = |all: &[Arc<Rehydration>]| all.iter().map(|rehydration| rehydration.size_bytes()).sum::<u64>();
+        while self.all.len() > 1 && size_bytes(&self.all) > most_bytes {
+            self.all.remove(0);
+        }
+        metrics::gauge!("silt_delta_rehydrated_bytes").set(size_bytes(&self.all) as f64);
+    }
+}
+
+impl Rehydration {
+    async fn fill(self: Arc<Self>, node: &Arc<DeltaState>, log: &impl LogFeed) {
+        // If its pin has ended meanwhile, the objects are rightly gone.
+        self.outcome.set(self.rehydrate(node, log).await.map_err(Error::retry)).ok();
+    }
+
+    async fn rehydrate(&self, node: &Arc<DeltaState>, log: &impl LogFeed) -> Result<Rehydrated> {
+        let (at, is_wanted) = (self.at, |tablet: &catalog::Tablet| self.tablets.contains(&tablet.id));
+        let mailboxes = match &self.from {
+            Some(saved) if saved.cut == at => restore(node, saved, Purpose::Rehydrated, is_wanted).await?.1,
+            earlier => {
+                let scope =
+                    FollowerScope::around(log.catalog_at(at).await?.tablets.values().filter(|it| is_wanted(it)));
+                run_to(node, log, Follower::start(node, scope, Purpose::Rehydrated, earlier.as_ref()).await?, at)
+                    .await?
+                    .mailboxes
+            }
+        };
+        node.workers.prioritize(mailboxes.values(), at);
+        let mut size_bytes = 0;
+        for mailbox in mailboxes.values() {
+            mailbox.reach(at).await?;
+            size_bytes += mailbox.update(|tablet| Ok((tablet.release(at), tablet.usage())))?.1.delta_bytes;
+        }
+        metrics::counter!("silt_delta_rehydrations_total").increment(mailboxes.len() as u64);
+        Ok(Rehydrated { mailboxes, size_bytes })
+    }
+
+    fn is_sound(&self) -> bool {
+        self.outcome
+            .get()
+            .is_none_or(|it| it.as_ref().is_ok_and(|it| !it.mailboxes.values().any(|mailbox| mailbox.has_failed())))
+    }
+
+    fn size_bytes(&self) -> u64 {
+        self.outcome.get().and_then(|outcome| outcome.as_ref().ok()).map_or(0, |rehydrated| rehydrated.size_bytes)
+    }
+}
+
+/// Rehydrations run here, and not in the requests that want them, which are often hedged and dropped.
+pub async fn run(node: &Arc<DeltaState>, log: &impl LogFeed) -> Infallible {
+    const AT_ONCE: usize = 4;
+    let (Rehydrations { state, wanted }, mut filling) = (&node.rehydrations, FuturesUnordered::new());
+    loop {
+        {
+            // The follower may be far from having read that a pin is saved, so this is the latest catalog.
+            let mut state = state.lock();
+            state.review(&log.catalog(), node.settings.budget_bytes);
+            let count = state.unstarted.len().min(AT_ONCE - filling.len());
+            filling.extend(state.unstarted.drain(..count).map(|rehydration| rehydration.fill(node, log)));
+        }
+        tokio::select! {
+            biased;
+            Some(()) = filling.next() => {}
+            () = wanted.notified() => {}
+            () = sleep(Duration::from_millis(node.settings.upkeep_interval_ms)) => {}
+        }
+    }
+}
