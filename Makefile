@@ -8,7 +8,7 @@ export PATH := $(CURDIR)/.venv/bin:$(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 
 test: tools lint
 	cargo test --workspace --locked --no-fail-fast
-	tests/simulation/storm/planted_bugs.py --check
+	tests/simulation/random_faults/planted_bugs.py --check
 	.venv/bin/python tests/differential/written.py
 	.venv/bin/python tests/differential/edges.py target/debug/silt
 	.venv/bin/python -m unittest discover tools/peers

@@ -3,19 +3,19 @@
 //! - [`stories`] are races, staged one step at a time.
 //! - [`histories`] run one random history under many settings and faults.
 //! - [`scheduling`] is what a cluster does when it is left to itself.
-//! - [`storm`] is everything at once: many clients, and every fault that we know of.
+//! - [`random_faults`] is everything at once: many clients, and every fault that we know of.
 //! - [`slow_links`] are delta nodes that cannot read the log as fast as it is written.
-//! - [`mishaps`] are single faults, staged by hand.
+//! - [`single_faults`] are single faults, staged by hand.
 //! - [`stalls`] are statements that are stuck, and must say why.
 
 mod harness;
 mod histories;
-mod mishaps;
+mod random_faults;
 mod scheduling;
+mod single_faults;
 mod slow_links;
 mod stalls;
 mod stories;
-mod storm;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -38,7 +38,7 @@ pub async fn assert_comes_to_rest(cluster: &Cluster) {
     };
     let snapshot = eventually("the log comes to rest", rest).await;
     let catalog = &snapshot.catalog;
-    assert!(catalog.jobs.is_empty() && catalog.retired.is_empty() && catalog.open_cut.is_none());
+    assert!(catalog.jobs.is_empty() && catalog.retired.is_empty() && catalog.open_checkpoint.is_none());
     assert!(catalog.tablets.values().all(|tablet| tablet.split.is_none()));
 
     let stats = delta.stats(catalog, snapshot.lsn).await;
@@ -167,7 +167,7 @@ fn a_checkpoint_whose_request_vanishes_is_soon_tried_again() {
         cluster.machines.set_store_latency(SECOND / 2);
         let mut table = Table::create(&cluster, "t", false).await;
         table.write(&cluster, &upserts(0..10)).await;
-        cluster.until("a cut opens", |catalog| catalog.open_cut.is_some()).await;
+        cluster.until("a cut opens", |catalog| catalog.open_checkpoint.is_some()).await;
 
         // The replies are lost as the packs land, but each node is heard from again before anyone doubts it.
         let (network, leader, began) = (&cluster.machines.world.network, cluster.leader().await, Instant::now());
@@ -290,7 +290,7 @@ fn a_slow_checkpoint_finishes_and_writes_its_packs_once() {
         Table::create(&cluster, "t", false).await.write(&cluster, &upserts(0..2000)).await;
         cluster.machines.set_store_latency(SECOND);
         let (silt_fold::Context { log, delta, store, .. }, began) = (&cluster.client, Instant::now());
-        let ledger = log.ledger_at_cut(log.propose(Maintenance::Cut).await.unwrap().lsn).await.unwrap();
+        let ledger = log.checkpoint_state(log.propose(Maintenance::BeginCheckpoint).await.unwrap().lsn).await.unwrap();
         silt_delta::checkpoint::write(delta, store, ledger).await.unwrap();
         assert!(began.elapsed() > 120 * SECOND);
         assert_eq!(cluster.objects().await.len(), 2001);
@@ -328,7 +328,7 @@ fn a_slow_checkpoint_gives_way_once_to_a_load_that_has_overtaken_it() {
         }
         let mut table = Table::create(&cluster, "load", false).await;
         cluster.machines.set_store_latency(SECOND);
-        let first = cluster.until("a cut opens", |catalog| catalog.open_cut.is_some()).await.open_cut;
+        let first = cluster.until("a cut opens", |catalog| catalog.open_checkpoint.is_some()).await.open_checkpoint;
         let mut cuts = BTreeSet::new();
         for batch in 0..1000 {
             table.write(&cluster, &upserts(batch * 500..batch * 500 + 500)).await;
@@ -336,9 +336,9 @@ fn a_slow_checkpoint_gives_way_once_to_a_load_that_has_overtaken_it() {
             if catalog.checkpoint.is_some() {
                 break;
             }
-            cuts.extend(catalog.open_cut);
+            cuts.extend(catalog.open_checkpoint);
         }
-        let finished = cluster.snapshot().await.catalog.checkpoint.as_ref().map(|checkpoint| checkpoint.cut);
+        let finished = cluster.snapshot().await.catalog.checkpoint.as_ref().map(|checkpoint| checkpoint.lsn);
         assert!(cuts.len() == 2 && finished > first, "{cuts:?}, {finished:?}");
         table.check(&cluster).await;
     });

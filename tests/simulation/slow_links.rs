@@ -69,7 +69,7 @@ impl Load {
             self.writes += 1;
             self.longest_write = self.longest_write.max(sent.elapsed());
             let catalog = self.cluster.client.log.latest().catalog;
-            self.checkpoints.extend(catalog.checkpoint.as_ref().map(|checkpoint| checkpoint.cut));
+            self.checkpoints.extend(catalog.checkpoint.as_ref().map(|checkpoint| checkpoint.lsn));
             if is_done(&catalog) {
                 return true;
             }

@@ -9,7 +9,7 @@ use futures::TryStreamExt;
 use silt_core::{ColumnId, Result, Value};
 use silt_fold::Context;
 use silt_host::stall::StallWatch;
-use silt_log::{Guard, GuardKind, Pace};
+use silt_log::{CommitDelay, ReadSet, ReadSetKind};
 use silt_query::{Engine, Query};
 use silt_scan::reader::TableReader;
 use silt_txn::Gateway;
@@ -78,11 +78,11 @@ fn an_update_names_the_lock_that_it_waits_for() {
     simulate(async {
         let (cluster, table, engine) = start().await;
         let since = cluster.snapshot().await.lsn;
-        let guard = Guard { table: table.id, since, keys: None, kind: GuardKind::Unchanged };
-        let _lock = cluster.client.log.hold(vec![guard], Duration::from_secs(600)).await.unwrap();
+        let read_set = ReadSet { table: table.id, since, keys: None, kind: ReadSetKind::Unchanged };
+        let _lock = cluster.client.log.lock_tables(vec![read_set], Duration::from_secs(600)).await.unwrap();
         let gateway = Gateway::new(engine, cluster.client.host.clone(), Default::default());
         let settings = Arc::default();
-        let update = gateway.begin(Pace::Hurried).execute_and_commit("UPDATE orders SET a = 1", &[], &settings);
+        let update = gateway.begin(CommitDelay::Off).execute_and_commit("UPDATE orders SET a = 1", &[], &settings);
         assert_waits_for(&["a lock on table orders"], update).await;
     });
 }

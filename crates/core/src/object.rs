@@ -28,7 +28,7 @@ pub struct ObjectName(Arc<str>);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Publisher {
     Job(JobId),
-    Checkpoint { cut: Lsn },
+    Checkpoint { lsn: Lsn },
 }
 
 impl ObjectName {
@@ -49,7 +49,7 @@ impl ObjectName {
     pub fn new(epoch: Epoch, publisher: Publisher, run: u64, serial: u32, extension: &str) -> Self {
         let (folder, number) = match publisher {
             Publisher::Job(job) => ("jobs", job.0),
-            Publisher::Checkpoint { cut } => ("checkpoints", cut.0),
+            Publisher::Checkpoint { lsn } => ("checkpoints", lsn.0),
         };
         Self(format!("{}/{folder}/{number:016}/{run:016x}-{serial}.{extension}", Self::epoch_prefix(epoch)).into())
     }
@@ -58,7 +58,7 @@ impl ObjectName {
         let mut steps = self.0.split('/').skip(1);
         match (steps.next()?, steps.next()?.parse().ok()?) {
             ("jobs", job) => Some(Publisher::Job(JobId(job))),
-            ("checkpoints", cut) => Some(Publisher::Checkpoint { cut: Lsn(cut) }),
+            ("checkpoints", lsn) => Some(Publisher::Checkpoint { lsn: Lsn(lsn) }),
             _ => None,
         }
     }

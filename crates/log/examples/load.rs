@@ -17,7 +17,7 @@ use silt_core::catalog::Checkpoint;
 use silt_core::change::{Action, Batch, BatchBuilder, Change};
 use silt_core::{ColumnType, Schema, SchemaVersion, TableId};
 use silt_host::{Host, Random};
-use silt_log::{Ddl, Feed, LogClient, Maintenance, Op, Pace, Settings, Source, Step, Transaction};
+use silt_log::{CommitDelay, Ddl, Feed, LogClient, Maintenance, Op, Settings, SourcePosition, Step, Transaction};
 use tokio::time::{Instant, sleep, sleep_until};
 
 #[global_allocator]
@@ -37,7 +37,7 @@ struct Measures {
     bytes: usize,
 }
 
-type Tally = Arc<Mutex<Measures>>;
+type InFlightTotal = Arc<Mutex<Measures>>;
 
 impl Measures {
     fn add<'a>(&mut self, began: Instant, batches: impl IntoIterator<Item = &'a Batch>) {
@@ -53,7 +53,7 @@ impl Measures {
 async fn main() {
     let arguments: Vec<String> = std::env::args().collect();
     let (join, seconds) = (Vec::from_iter(arguments[1].split(',').map(String::from)), &arguments[2]);
-    let (count, tally) = (arguments.get(4).map_or(1, |count| count.parse().unwrap()), Tally::default());
+    let (count, tally) = (arguments.get(4).map_or(1, |count| count.parse().unwrap()), InFlightTotal::default());
     // Each has connections of its own, and none uses the disk.
     let connect =
         async || LogClient::connect(&Host::real(&std::env::temp_dir()).unwrap(), &join, Settings::default()).await;
@@ -98,32 +98,38 @@ fn batch(random: &Random, table: u32, rows: usize) -> Batch {
     builder.finish(TableId(table), SchemaVersion::ZERO)
 }
 
-async fn commit(client: &LogClient, tally: &Tally, batches: &[Batch], source: Option<Source>, due: Instant) {
+async fn commit(
+    client: &LogClient,
+    tally: &InFlightTotal,
+    batches: &[Batch],
+    source: Option<SourcePosition>,
+    due: Instant,
+) {
     let ops = batches.iter().cloned().map(Op::Write);
-    client.commit(Transaction { source, pace: Pace::Patient, ..Transaction::of(ops) }).await.unwrap();
+    client.commit(Transaction { source, commit_delay: CommitDelay::On, ..Transaction::of(ops) }).await.unwrap();
     tally.lock().add(due, batches);
 }
 
-async fn stream(client: LogClient, tally: Tally, times: usize, writer: u32, began: Instant) {
+async fn stream(client: LogClient, tally: InFlightTotal, times: usize, writer: u32, began: Instant) {
     let (random, period) = (Random::from_os(), Duration::from_millis(250));
     let small = (0..7).map(|_| batch(&random, 2 + random.next_u64() as u32 % (TABLES - 1), 2 * times));
     let (batches, name) = (Vec::from_iter(small.chain([batch(&random, 1, 111 * times)])), random.next_u64());
     for sequence in 1.. {
         let due = began + period * sequence + period * writer / SOURCES;
         sleep_until(due).await;
-        let source = Source { name: name.to_string(), sequence: sequence.into(), previous: None };
+        let source = SourcePosition { name: name.to_string(), sequence: sequence.into(), previous: None };
         commit(&client, &tally, &batches, Some(source), due).await;
     }
 }
 
-async fn bulk(client: LogClient, tally: Tally) {
+async fn bulk(client: LogClient, tally: InFlightTotal) {
     let batches = vec![batch(&Random::from_os(), 1, 5000); 64];
     loop {
         commit(&client, &tally, &batches, None, Instant::now()).await;
     }
 }
 
-async fn read(client: LogClient, tally: Tally) {
+async fn read(client: LogClient, tally: InFlightTotal) {
     loop {
         let began = Instant::now();
         client.snapshot().await.unwrap();
@@ -132,7 +138,7 @@ async fn read(client: LogClient, tally: Tally) {
     }
 }
 
-async fn follow(client: LogClient, tally: Tally) {
+async fn follow(client: LogClient, tally: InFlightTotal) {
     let (mut after, mut asked) = (client.latest().lsn, Instant::now());
     while let Feed::Records { records, through, .. } = client.follow(after).await.unwrap() {
         let batches = records.iter().flat_map(|record| &record.steps).filter_map(|step| match step {
@@ -153,8 +159,8 @@ async fn keep(client: LogClient) {
     }
     loop {
         sleep(Duration::from_secs(3)).await;
-        let cut = client.propose(Maintenance::Cut).await.unwrap().lsn;
+        let cut = client.propose(Maintenance::BeginCheckpoint).await.unwrap().lsn;
         // The scheduler may have seen the open cut, and replaced it.
-        client.propose(Maintenance::FinishCheckpoint(Checkpoint { cut, manifest: "none".into() })).await.ok();
+        client.propose(Maintenance::FinishCheckpoint(Checkpoint { lsn: cut, manifest: "none".into() })).await.ok();
     }
 }

@@ -5,13 +5,12 @@
 //!                                                                  └─▶ Record, to whoever follows
 //! ```
 //!
-//! Read [`transaction`] and [`maintenance`] for what can be asked, [`Ledger`] for how it is decided, [`record`] for
+//! Read [`transaction`] and [`maintenance`] for what can be asked, [`StateMachine`] for how it is decided, [`record`] for
 //! what followers see, and then [`LogClient`] and [`LogNode`].
 
-mod beat;
 mod client;
+mod commit_delay;
 pub mod ddl;
-mod ledger;
 pub mod maintenance;
 mod messages;
 mod node;
@@ -20,16 +19,19 @@ pub mod record;
 pub mod report;
 mod settings;
 mod snapshot;
+mod state_machine;
 pub mod transaction;
 
-pub use self::beat::Pace;
-pub use self::client::{Hold, Incoming, LastingPin, LogClient, Stager};
+pub use self::client::{DurablePin, Incoming, LogClient, Stager, TableLock};
+pub use self::commit_delay::CommitDelay;
 pub use self::ddl::{Alteration, Ddl};
-pub use self::ledger::{Ledger, LedgerAtCut, Limits};
 pub use self::maintenance::{Accepted, FoldEverything, JobPlan, Maintenance, WarmOutput};
 pub use self::node::LogNode;
 pub use self::record::{Feed, Record, Step};
 pub use self::report::{DeltaReport, Progress, Report, Reports};
 pub use self::settings::Settings;
 pub use self::snapshot::Snapshot;
-pub use self::transaction::{Conflict, Guard, GuardKind, HoldId, Op, Outcome, Source, StagingId, Transaction, put_off};
+pub use self::state_machine::{CheckpointState, Limits, StateMachine};
+pub use self::transaction::{
+    Conflict, LockId, Op, Outcome, ReadSet, ReadSetKind, SourcePosition, StagingId, Transaction, too_busy,
+};

@@ -39,7 +39,7 @@ pub enum Maintenance {
         replicas: Vec<NodeName>,
     },
     /// The cut is the LSN at which this is accepted. The leader first lets open stagings end.
-    Cut,
+    BeginCheckpoint,
     /// Only once the pins before its cut are saved.
     FinishCheckpoint(Checkpoint),
     /// Raises it as far towards `to` as the open jobs and unsaved pins allow.
@@ -54,10 +54,10 @@ pub enum Maintenance {
         at: Lsn,
         holder: NodeName,
     },
-    /// Its objects are named for `open_cut`, and are garbage unless they are published while that is open.
+    /// Its objects are named for `open_checkpoint`, and are garbage unless they are published while that is open.
     SavePin {
         saved: Checkpoint,
-        open_cut: Lsn,
+        open_checkpoint: Lsn,
     },
     /// By the entries that made them.
     Unpin(Vec<Lsn>),
@@ -75,7 +75,12 @@ impl Maintenance {
         use Maintenance::*;
         matches!(
             self,
-            PutMember(_) | RemoveMember { .. } | Cut | FinishCheckpoint(_) | RaiseHorizon { .. } | ForgetRetired { .. }
+            PutMember(_)
+                | RemoveMember { .. }
+                | BeginCheckpoint
+                | FinishCheckpoint(_)
+                | RaiseHorizon { .. }
+                | ForgetRetired { .. }
         ) || matches!(self, Pin { .. } | SavePin { .. } | Unpin(_))
     }
 }

@@ -10,8 +10,8 @@ use silt_core::{Epoch, Lsn, NodeName, TableId, UnixMillis};
 use silt_host::rpc::{Lane, Request};
 
 use crate::proposal::{Decision, Proposal, Reply};
-use crate::snapshot::News;
-use crate::{Conflict, Guard, HoldId, LedgerAtCut, Pace, Report, Reports, Source, StagingId};
+use crate::snapshot::SnapshotUpdate;
+use crate::{CheckpointState, CommitDelay, Conflict, LockId, ReadSet, Report, Reports, SourcePosition, StagingId};
 
 macro_rules! requests {
     ($($request:ty: $method:literal on $lane:ident -> $reply:ty;)*) => {
@@ -30,19 +30,19 @@ macro_rules! requests {
 pub(crate) use requests;
 
 requests! {
-    Watch: "log.watch" on Quick -> View;
-    Follow: "log.follow" on Bulk -> Option<Stretch>;
-    Read: "log.read" on Quick -> News;
+    Watch: "log.watch" on Quick -> ClusterView;
+    Follow: "log.follow" on Bulk -> Option<FeedPage>;
+    GetSnapshot: "log.read" on Quick -> SnapshotUpdate;
     Propose: "log.propose" on Bulk -> Proposed;
-    TakeHold: "log.hold" on Quick -> Option<Granted>;
-    RenewHold: "log.renew" on Quick -> ();
-    ReleaseHold: "log.release" on Quick -> ();
-    TendStagings: "log.tend" on Quick -> ();
+    LockTables: "log.hold" on Quick -> Option<GrantedLock>;
+    RenewLock: "log.renew" on Quick -> ();
+    ReleaseLock: "log.release" on Quick -> ();
+    RenewStagings: "log.tend" on Quick -> ();
     Report: "log.heartbeat" on Quick -> ();
     GetReports: "log.reports" on Quick -> Reports;
     GetSources: "log.sources" on Bulk -> Vec<(String, u64)>;
     IsResend: "log.is_resend" on Quick -> bool;
-    GetCut: "log.cut" on Bulk -> LedgerAtCut;
+    GetCheckpointState: "log.cut" on Bulk -> CheckpointState;
     GetCatalog: "log.catalog" on Bulk -> Arc<Catalog>;
 }
 
@@ -56,12 +56,12 @@ pub(crate) struct Watch {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct View {
+pub(crate) struct ClusterView {
     pub epoch: Epoch,
     pub leader: Option<Leader>,
     /// Of all the log nodes.
     pub addresses: Vec<String>,
-    pub news: News,
+    pub news: SnapshotUpdate,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,7 +78,7 @@ pub(crate) struct Follow {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Stretch {
+pub(crate) struct FeedPage {
     pub entries: Vec<Decided>,
     pub through: Lsn,
     pub committed: Lsn,
@@ -94,27 +94,27 @@ pub(crate) struct Decided {
 
 /// A linearizable read of what has changed since `known`.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Read {
+pub(crate) struct GetSnapshot {
     pub known: Lsn,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Propose {
     pub proposal: Proposal,
-    pub passage: Passage,
+    pub options: AdmissionOptions,
     /// An earlier copy may be in the log, or on its way there. Only the ledger can tell, so this one must reach it.
     pub in_doubt: bool,
 }
 
 /// How a proposal is to get past admission.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Passage {
+pub(crate) struct AdmissionOptions {
     /// It holds the transactions of several writers, so one that has to wait must not hold up the others.
-    pub joined: bool,
-    pub hold: Option<HoldId>,
-    pub pace: Pace,
+    pub grouped: bool,
+    pub lock: Option<LockId>,
+    pub commit_delay: CommitDelay,
     /// For a piece: its transaction's source.
-    pub source: Option<Source>,
+    pub source: Option<SourcePosition>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -128,26 +128,26 @@ pub(crate) enum Proposed {
 
 /// The reply is `None` if others are still ahead.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct TakeHold {
-    pub guards: Vec<Guard>,
+pub(crate) struct LockTables {
+    pub read_sets: Vec<ReadSet>,
     pub duration_ms: u64,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Granted {
-    pub id: HoldId,
+pub(crate) struct GrantedLock {
+    pub id: LockId,
     pub checked: Lsn,
     pub conflicts: Vec<Conflict>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct RenewHold(pub HoldId);
+pub(crate) struct RenewLock(pub LockId);
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct ReleaseHold(pub HoldId);
+pub(crate) struct ReleaseLock(pub LockId);
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct TendStagings {
+pub(crate) struct RenewStagings {
     pub keep: Vec<StagingId>,
     pub abort: Vec<StagingId>,
 }
@@ -159,10 +159,10 @@ pub(crate) struct GetReports;
 pub(crate) struct GetSources;
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct IsResend(pub Source);
+pub(crate) struct IsResend(pub SourcePosition);
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct GetCut(pub Lsn);
+pub(crate) struct GetCheckpointState(pub Lsn);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetCatalog(pub Lsn);

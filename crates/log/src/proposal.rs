@@ -16,7 +16,7 @@ use silt_core::change::{Batch, KeyHashes};
 use silt_core::envelope::{Format, Payload};
 use silt_core::{Error, KeyHash, Lsn, Result, SchemaVersion, TableId, UnixMillis};
 
-use crate::{Accepted, Guard, Maintenance, Op, Outcome, Record, Source, StagingId, Step, Transaction};
+use crate::{Accepted, Maintenance, Op, Outcome, ReadSet, Record, SourcePosition, StagingId, Step, Transaction};
 
 /// A header has a version of its own, because log nodes copy it untouched into entries of whatever version they write.
 ///
@@ -34,7 +34,7 @@ pub(crate) struct Proposal {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Header {
+pub(crate) struct ProposalHeader {
     /// Drawn at random, and the same in every resend.
     pub id: u128,
     /// An LSN that had passed before the proposal was first sent. No copy of it lies at or before this.
@@ -45,20 +45,20 @@ pub(crate) struct Header {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
     Commit(Vec<Commit>),
-    Stage(Piece),
+    Stage(StagingPiece),
     Maintain(Maintenance),
 }
 
 /// A [`Transaction`] without its changes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Commit {
-    pub ops: Vec<Op<Outline>>,
-    pub source: Option<Source>,
-    pub guards: Vec<Guard>,
+    pub ops: Vec<Op<BatchHeader>>,
+    pub source: Option<SourcePosition>,
+    pub read_sets: Vec<ReadSet>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Piece {
+pub(crate) struct StagingPiece {
     pub staging: StagingId,
     /// Piece 0 opens the staging, and the others must follow in order.
     pub number: u32,
@@ -66,12 +66,12 @@ pub(crate) struct Piece {
     pub first: StagingId,
     /// Of all the transaction's stagings. Room is found for them at once, so that none is refused half way.
     pub total_bytes: u64,
-    pub batches: Vec<Outline>,
+    pub batches: Vec<BatchHeader>,
 }
 
 /// A [`Batch`] without its changes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Outline {
+pub(crate) struct BatchHeader {
     pub table: TableId,
     pub schema: SchemaVersion,
     pub hashes: KeyHashes,
@@ -110,23 +110,23 @@ pub(crate) enum Decision {
 
 /// Gathers the changes of the batches that go into one proposal.
 #[derive(Default)]
-pub(crate) struct Packer(Vec<Bytes>);
+pub(crate) struct ProposalBuilder(Vec<Bytes>);
 
-impl Packer {
-    pub fn outline(&mut self, batch: &Batch) -> Outline {
+impl ProposalBuilder {
+    pub fn batch_header(&mut self, batch: &Batch) -> BatchHeader {
         self.0.push(batch.changes.clone());
         let changes_bytes = batch.changes.len() as u32;
-        Outline { table: batch.table, schema: batch.schema, hashes: batch.hashes.clone(), changes_bytes }
+        BatchHeader { table: batch.table, schema: batch.schema, hashes: batch.hashes.clone(), changes_bytes }
     }
 
     pub fn commit(&mut self, transaction: &Transaction) -> Commit {
         let ops = transaction.ops.iter().map(|op| match op {
             Op::Ddl(ddl) => Op::Ddl(ddl.clone()),
             Op::Rekey(table) => Op::Rekey(*table),
-            Op::Write(batch) => Op::Write(self.outline(batch)),
+            Op::Write(batch) => Op::Write(self.batch_header(batch)),
             Op::Staged { id, void } => Op::Staged { id: *id, void: void.clone() },
         });
-        Commit { ops: ops.collect(), source: transaction.source.clone(), guards: transaction.guards.clone() }
+        Commit { ops: ops.collect(), source: transaction.source.clone(), read_sets: transaction.read_sets.clone() }
     }
 
     pub fn size_bytes(&self) -> u64 {
@@ -143,11 +143,11 @@ impl Packer {
 }
 
 impl Proposal {
-    pub fn new(header: &Header, body: Bytes) -> Self {
+    pub fn new(header: &ProposalHeader, body: Bytes) -> Self {
         Self { header: HEADER.encode(header).into(), body }
     }
 
-    pub fn header(&self) -> Result<Header> {
+    pub fn header(&self) -> Result<ProposalHeader> {
         if self.header.starts_with(&HEADER.magic) {
             HEADER.decode(&self.header)
         } else {
@@ -182,7 +182,7 @@ impl Proposal {
 
     fn batches(&self) -> Result<Vec<Batch>> {
         let command = self.header()?.command;
-        let size_bytes: usize = command.outlines().map(|outline| outline.changes_bytes as usize).sum();
+        let size_bytes: usize = command.batch_headers().map(|batch_header| batch_header.changes_bytes as usize).sum();
         let mut changes = Bytes::new();
         if size_bytes > 0 && size_bytes <= self.body.len() * MAX_COMPRESSION {
             changes = lz4_flex::decompress(&self.body, size_bytes).map_err(Error::corrupt)?.into();
@@ -190,31 +190,31 @@ impl Proposal {
         if changes.len() != size_bytes {
             return Err(Error::corrupt("a proposal's body does not match its header"));
         }
-        let batch = |outline: &Outline| Batch {
-            table: outline.table,
-            schema: outline.schema,
-            hashes: outline.hashes.clone(),
-            changes: changes.split_to(outline.changes_bytes as usize),
+        let batch = |batch_header: &BatchHeader| Batch {
+            table: batch_header.table,
+            schema: batch_header.schema,
+            hashes: batch_header.hashes.clone(),
+            changes: changes.split_to(batch_header.changes_bytes as usize),
         };
-        Ok(command.outlines().map(batch).collect())
+        Ok(command.batch_headers().map(batch).collect())
     }
 }
 
 impl Command {
     /// In the order of their numbers.
-    pub fn outlines(&self) -> impl Iterator<Item = &Outline> {
-        let (commits, staged): (&[Commit], &[Outline]) = match self {
+    pub fn batch_headers(&self) -> impl Iterator<Item = &BatchHeader> {
+        let (commits, staged): (&[Commit], &[BatchHeader]) = match self {
             Self::Commit(commits) => (commits, &[]),
             Self::Stage(piece) => (&[], &piece.batches),
             Self::Maintain(_) => (&[], &[]),
         };
-        commits.iter().flat_map(Commit::outlines).chain(staged)
+        commits.iter().flat_map(Commit::batch_headers).chain(staged)
     }
 }
 
 impl Commit {
-    pub fn outlines(&self) -> impl Iterator<Item = &Outline> {
-        self.ops.iter().filter_map(|op| if let Op::Write(outline) = op { Some(outline) } else { None })
+    pub fn batch_headers(&self) -> impl Iterator<Item = &BatchHeader> {
+        self.ops.iter().filter_map(|op| if let Op::Write(batch_header) = op { Some(batch_header) } else { None })
     }
 
     pub fn stagings(&self) -> impl Iterator<Item = StagingId> {
@@ -222,7 +222,7 @@ impl Commit {
     }
 }
 
-impl Outline {
+impl BatchHeader {
     /// As [`Batch::size_bytes`].
     pub fn size_bytes(&self) -> u64 {
         u64::from(self.changes_bytes) + (self.hashes.len() * size_of::<KeyHash>()) as u64

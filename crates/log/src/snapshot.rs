@@ -38,13 +38,13 @@ impl Snapshot {
     }
 
     /// The news must have been asked for at or before this snapshot's LSN.
-    pub(crate) fn advance(&mut self, news: News) {
+    pub(crate) fn advance(&mut self, news: SnapshotUpdate) {
         if news.lsn <= self.lsn {
             return;
         }
         match news.catalog {
-            CatalogNews::Whole(catalog) => *self = Self::new(news.lsn, catalog, news.last_writes),
-            CatalogNews::Edits(edits) => {
+            CatalogUpdate::Whole(catalog) => *self = Self::new(news.lsn, catalog, news.last_writes),
+            CatalogUpdate::Edits(edits) => {
                 for (lsn, edit) in edits.iter().filter(|(lsn, _)| *lsn > self.lsn) {
                     Arc::make_mut(&mut self.catalog).apply(*lsn, edit);
                     if let Edit::DropTable { table } = edit {
@@ -66,14 +66,14 @@ fn changed<'a, K: Ord + Copy, V: PartialEq>(old: &'a OrdMap<K, V>, new: &'a OrdM
 
 /// What has changed between the asker's LSN and `lsn`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct News {
+pub(crate) struct SnapshotUpdate {
     pub lsn: Lsn,
-    pub catalog: CatalogNews,
+    pub catalog: CatalogUpdate,
     pub last_writes: Vec<(TableId, Lsn)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum CatalogNews {
+pub(crate) enum CatalogUpdate {
     Edits(Vec<(Lsn, Edit)>),
     /// For an asker that knows nothing, or too little.
     Whole(Arc<Catalog>),

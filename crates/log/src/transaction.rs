@@ -9,16 +9,16 @@ use serde::{Deserialize, Serialize};
 use silt_core::change::{Batch, KeyHashes};
 use silt_core::{Error, Lsn, TableId};
 
-use crate::{Ddl, Pace};
+use crate::{CommitDelay, Ddl};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Transaction {
     pub ops: Vec<Op>,
-    pub source: Option<Source>,
-    pub guards: Vec<Guard>,
+    pub source: Option<SourcePosition>,
+    pub read_sets: Vec<ReadSet>,
     /// Lets it past this hold, and ends the hold.
-    pub hold: Option<HoldId>,
-    pub pace: Pace,
+    pub lock: Option<LockId>,
+    pub commit_delay: CommitDelay,
 }
 
 impl Transaction {
@@ -49,7 +49,7 @@ impl From<Ddl> for Op {
 
 /// A transaction's place in its source's stream.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Source {
+pub struct SourcePosition {
     pub name: String,
     pub sequence: u64,
     /// For a stream with gaps: the sequence before this one, 0 at first.
@@ -58,16 +58,16 @@ pub struct Source {
 
 /// A condition that makes a read at `since`, followed by a write, atomic. Folds never break one that is `Unchanged`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Guard {
+pub struct ReadSet {
     pub table: TableId,
     pub since: Lsn,
     /// `None` is every key of the table.
     pub keys: Option<KeyHashes>,
-    pub kind: GuardKind,
+    pub kind: ReadSetKind,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum GuardKind {
+pub enum ReadSetKind {
     /// None of the keys has been written since.
     Unchanged,
     /// Either that, or whatever has been written since is still in the delta, where a merge will find it.
@@ -78,10 +78,10 @@ pub enum GuardKind {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Conflict {
     /// Its index among the guards.
-    pub guard: usize,
+    pub read_set: usize,
     pub table: TableId,
     /// Those of its keys that may have been written since. `None` if the log cannot tell which: suspect them all.
-    pub suspects: Option<KeyHashes>,
+    pub conflicting_keys: Option<KeyHashes>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,9 +104,9 @@ pub enum Outcome {
 pub struct StagingId(pub u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HoldId(pub u64);
+pub struct LockId(pub u64);
 
 /// The error of a write that waited too long for its turn, though the log is well.
-pub fn put_off() -> Error {
+pub fn too_busy() -> Error {
     Error::retry("other writers have kept the log or the table busy for too long; nothing was written")
 }

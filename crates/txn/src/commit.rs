@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use silt_core::{Error, Lsn, Result};
-use silt_log::{Ddl, Guard, Hold, Op, Outcome, Pace, Stager, put_off};
+use silt_log::{CommitDelay, Ddl, Op, Outcome, ReadSet, Stager, TableLock, too_busy};
 use tokio::time::Instant;
 
 use super::buffer::Share;
@@ -46,7 +46,7 @@ pub(super) struct Contest {
     last_round: Duration,
     holds: u32,
     fewest_holds: u32,
-    hold: Option<Hold>,
+    hold: Option<TableLock>,
 }
 
 impl Contest {
@@ -90,7 +90,7 @@ impl Transaction {
         if !matches!(ending, Ok(Ending::StartOver))
             && let Some(hold) = contest.hold.take()
         {
-            self.shared.engine.log().release(hold).await;
+            self.shared.engine.log().unlock_tables(hold).await;
         }
         ending
     }
@@ -104,7 +104,7 @@ impl Transaction {
             let (guarded, guards) = self.guards();
             let outcome = match self.propose(&mut stager, guards.clone(), contest).await {
                 // It lines up for a hold instead. That wait is longer, and can be cancelled.
-                Err(error) if self.is_lone && !guards.is_empty() && error == put_off() => None,
+                Err(error) if self.is_lone && !guards.is_empty() && error == too_busy() => None,
                 outcome => Some(outcome?),
             };
             let is_done = matches!(outcome, Some(Outcome::Committed(_) | Outcome::Resent));
@@ -120,12 +120,12 @@ impl Transaction {
                 }
             };
             if let Some(duration) = contest.lose(was_put_off)?.filter(|_| !guards.is_empty()) {
-                let hold = contest.hold.insert(Box::pin(log.hold(guards, duration)).await?);
+                let hold = contest.hold.insert(Box::pin(log.lock_tables(guards, duration)).await?);
                 (checked, conflicts) = (hold.checked, std::mem::take(&mut hold.conflicts));
             }
             contest.round_began = Instant::now();
             let searched = self.whole_reads.len();
-            if (was_altered && searched > 0) || conflicts.iter().any(|conflict| conflict.guard < searched) {
+            if (was_altered && searched > 0) || conflicts.iter().any(|conflict| conflict.read_set < searched) {
                 return self.search_again();
             }
             match self.move_to(log.snapshot().await?).await {
@@ -135,7 +135,7 @@ impl Transaction {
             };
             // From the last, because a repair puts a new step after the one that it repairs.
             for &(step, guard) in guarded.iter().rev() {
-                let conflict = conflicts.iter().find(|conflict| conflict.guard == guard);
+                let conflict = conflicts.iter().find(|conflict| conflict.read_set == guard);
                 match Box::pin(self.repair(step, conflict, checked)).await? {
                     Some(dropped) => rows_dropped += dropped,
                     None => return Ok(Ending::StartOver),
@@ -148,20 +148,20 @@ impl Transaction {
     async fn propose(
         &mut self,
         stager: &mut Option<Stager>,
-        guards: Vec<Guard>,
+        guards: Vec<ReadSet>,
         contest: &mut Contest,
     ) -> Result<Outcome> {
         let mut memory = self.shared.pools.working_memory();
         let ops = self.ops(stager, contest.hold.as_ref(), &mut memory).await?;
         // The leader ends it when the commit comes, and it must be renewed until then.
         let hold = contest.hold.take();
-        let pace = if guards.is_empty() { self.pace } else { Pace::Hurried };
+        let commit_delay = if guards.is_empty() { self.commit_delay } else { CommitDelay::Off };
         let transaction = silt_log::Transaction {
             ops,
             source: self.source.clone(),
-            guards,
-            hold: hold.as_ref().map(|hold| hold.id),
-            pace,
+            read_sets: guards,
+            lock: hold.as_ref().map(|hold| hold.id),
+            commit_delay,
         };
         self.commit_in_flight.store(true, Ordering::Release);
         self.shared.engine.log().commit(transaction).await
@@ -172,7 +172,12 @@ impl Transaction {
     }
 
     /// Stages the large runs that are not staged yet, and loads the others.
-    async fn ops(&mut self, stager: &mut Option<Stager>, hold: Option<&Hold>, memory: &mut Share) -> Result<Vec<Op>> {
+    async fn ops(
+        &mut self,
+        stager: &mut Option<Stager>,
+        hold: Option<&TableLock>,
+        memory: &mut Share,
+    ) -> Result<Vec<Op>> {
         let total_bytes = self.runs_mut().map(|run| run.size_bytes()).sum();
         let Shared { engine, host, settings, .. } = &*self.shared;
         let mut ops = Vec::with_capacity(self.steps.len());
@@ -197,7 +202,7 @@ impl Transaction {
                 Some(id) if run.void_since_staged.len() <= MAX_VOID_KEYS => id,
                 _ => {
                     let stager = stager.get_or_insert_with(|| engine.log().stager(total_bytes, self.source.clone()));
-                    stager.hold = hold.map(|hold| hold.id);
+                    stager.lock = hold.map(|hold| hold.id);
                     let batches = stream::iter(0..run.pieces.len())
                         .then(|index| run.load(&run.pieces[index], &Keys::All, &host.cores))
                         .boxed();
@@ -215,7 +220,7 @@ impl Transaction {
     ///
     /// The ledger searches its recent writes once for each guard. So the statements of a transaction share one for each
     /// table, as of the earliest: a key that it wrongly suspects is only compared.
-    fn guards(&self) -> (Vec<(usize, usize)>, Vec<Guard>) {
+    fn guards(&self) -> (Vec<(usize, usize)>, Vec<ReadSet>) {
         let (mut guarded, mut groups, mut shared) = (Vec::new(), Vec::<Vec<_>>::new(), BTreeMap::new());
         for (index, step) in self.steps.iter().enumerate() {
             // Nobody else can write to a table that does not exist yet.
@@ -237,7 +242,7 @@ impl Transaction {
             let since = group.iter().map(|(_, basis)| basis.since).min().expect("no group is empty");
             let left = room.checked_sub(group.iter().map(|(run, _)| run.len()).sum()).inspect(|&left| room = left);
             let keys = left.map(|_| group.iter().flat_map(|(run, _)| run.live_hashes()).collect());
-            guards.push(Guard { table, since, keys, kind });
+            guards.push(ReadSet { table, since, keys, kind });
         }
         (guarded, guards)
     }

@@ -33,7 +33,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use silt_host::Host;
-use silt_log::Pace;
+use silt_log::CommitDelay;
 use silt_query::Engine;
 
 use self::buffer::Pools;
@@ -96,7 +96,7 @@ impl Gateway {
     }
 
     /// Costs nothing until the first statement. Dropping the transaction rolls it back.
-    pub fn begin(&self, pace: Pace) -> Transaction {
-        Transaction::new(self.0.clone(), pace)
+    pub fn begin(&self, commit_delay: CommitDelay) -> Transaction {
+        Transaction::new(self.0.clone(), commit_delay)
     }
 }

@@ -2,7 +2,7 @@
 
 use silt_core::change::BatchBuilder;
 use silt_core::{Error, Lsn, Result};
-use silt_log::{Conflict, GuardKind};
+use silt_log::{Conflict, ReadSetKind};
 
 use super::Transaction;
 use super::run::{self, Basis, Keys, Repair, Run};
@@ -21,11 +21,11 @@ impl Transaction {
         let basis = run.basis.as_mut().expect("a guard is for a basis");
         let Basis { snapshot: first_read, since, repair } = basis.clone();
         // A guard on hints can pass although its keys were written, which says nothing about a later LSN.
-        if conflict.is_some() || repair.guard_kind() == GuardKind::Unchanged {
+        if conflict.is_some() || repair.guard_kind() == ReadSetKind::Unchanged {
             basis.since = since.max(checked);
         }
         let shared = self.shared.clone();
-        let suspects = match conflict.map(|conflict| &conflict.suspects) {
+        let suspects = match conflict.map(|conflict| &conflict.conflicting_keys) {
             None => return Ok(Some(0)),
             Some(Some(hashes)) => Keys::Only(hashes.iter().collect()),
             Some(None) if len <= shared.settings.guard_keys => Keys::All,

@@ -11,7 +11,7 @@ use silt_core::catalog::Table;
 use silt_core::change::{Action, Batch, BatchBuilder, Change};
 use silt_core::{Column, ColumnId, Datum, Error, KeyHash, Lsn, Result, Schema, row};
 use silt_host::Cores;
-use silt_log::{GuardKind, StagingId};
+use silt_log::{ReadSetKind, StagingId};
 use silt_scan::reader::ReadSnapshot;
 
 use super::buffer::Piece;
@@ -57,8 +57,8 @@ pub(super) enum Repair {
 }
 
 impl Repair {
-    pub fn guard_kind(&self) -> GuardKind {
-        if let Self::Hint { missing: None } = self { GuardKind::HintsFresh } else { GuardKind::Unchanged }
+    pub fn guard_kind(&self) -> ReadSetKind {
+        if let Self::Hint { missing: None } = self { ReadSetKind::HintsFresh } else { ReadSetKind::Unchanged }
     }
 
     pub fn is_bound_to_schema(&self) -> bool {

@@ -12,7 +12,7 @@ use silt_core::catalog::Catalog;
 use silt_core::change::Batch;
 use silt_core::error::SqlState;
 use silt_core::{Column, Error, ErrorKind, Result, TableId, Value};
-use silt_log::{Ddl, Guard, Incoming, Pace, Snapshot, Source};
+use silt_log::{CommitDelay, Ddl, Incoming, ReadSet, Snapshot, SourcePosition};
 use silt_query::{Query, QuerySettings, ResultColumn, Rows, Scope};
 use silt_scan::reader::ReadSnapshot;
 use silt_sql::types::{Parameter, PgType};
@@ -36,10 +36,10 @@ pub struct Transaction {
     pub(super) shared: Arc<Shared>,
     pub(super) steps: Vec<Step>,
     /// Tables that its DDL has searched, and that nobody else may write before it commits.
-    pub(super) whole_reads: Vec<Guard>,
-    pub(super) source: Option<Source>,
+    pub(super) whole_reads: Vec<ReadSet>,
+    pub(super) source: Option<SourcePosition>,
     /// Of its first snapshot, and of its commit if that can meet no conflict.
-    pub(super) pace: Pace,
+    pub(super) commit_delay: CommitDelay,
     pub(super) buffer: Buffer,
     /// Pays for the overlays that its latest query reads.
     pub(super) overlay_memory: Option<Share>,
@@ -95,7 +95,7 @@ impl Done {
 }
 
 impl Transaction {
-    pub(super) fn new(shared: Arc<Shared>, pace: Pace) -> Self {
+    pub(super) fn new(shared: Arc<Shared>, commit_delay: CommitDelay) -> Self {
         let began_micros = shared.host.clock.now_micros();
         let buffer = Buffer::new(&shared.pools, &shared.settings);
         Self {
@@ -104,7 +104,7 @@ impl Transaction {
             steps: vec![],
             whole_reads: vec![],
             source: None,
-            pace,
+            commit_delay,
             buffer,
             overlay_memory: None,
             is_lone: false,
@@ -138,7 +138,7 @@ impl Transaction {
         (self.marked_steps, self.view, self.is_fresh) = (self.steps.len(), None, false);
     }
 
-    pub fn set_source(&mut self, source: Source) {
+    pub fn set_source(&mut self, source: SourcePosition) {
         self.source = Some(source);
     }
 
@@ -302,8 +302,8 @@ impl Transaction {
     }
 
     pub(super) async fn refresh(&mut self) -> Result<Arc<Catalog>> {
-        let pace = if self.view.is_none() { self.pace } else { Pace::Hurried };
-        let snapshot = self.shared.engine.log().paced_snapshot(pace).await?;
+        let commit_delay = if self.view.is_none() { self.commit_delay } else { CommitDelay::Off };
+        let snapshot = self.shared.engine.log().snapshot_with_delay(commit_delay).await?;
         self.move_to(snapshot).await
     }
 

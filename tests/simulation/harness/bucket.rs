@@ -1,4 +1,4 @@
-//! An object store in memory, with [`Weather`].
+//! An object store in memory, with [`FaultModel`].
 //!
 //! A request that has left is out of its sender's hands. It may land after the sender has given up, or died.
 
@@ -20,15 +20,15 @@ use tokio::runtime::Handle;
 use tokio::time::sleep;
 
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Weather {
+pub struct FaultModel {
     /// The share of requests that fail, and the share that take effect but lose their reply.
     pub refused: f64,
     pub unanswered: f64,
-    /// The share that take up to [`Weather::LATEST`] to arrive.
+    /// The share that take up to [`FaultModel::LATEST`] to arrive.
     pub late: f64,
 }
 
-impl Weather {
+impl FaultModel {
     /// Well past the point at which the client sends another.
     pub const LATEST: Duration = Duration::from_secs(12);
 }
@@ -41,7 +41,7 @@ pub struct Bucket {
     objects: Objects,
     /// The test's own, which no crash or pause touches.
     runtime: Handle,
-    weather: Arc<Mutex<(Option<Weather>, StdRng)>>,
+    fault_model: Arc<Mutex<(Option<FaultModel>, StdRng)>>,
 }
 
 impl Bucket {
@@ -49,7 +49,7 @@ impl Bucket {
         Self {
             objects: Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default())),
             runtime: Handle::current(),
-            weather: Arc::new(Mutex::new((None, StdRng::seed_from_u64(seed)))),
+            fault_model: Arc::new(Mutex::new((None, StdRng::seed_from_u64(seed)))),
         }
     }
 
@@ -60,8 +60,8 @@ impl Bucket {
         });
     }
 
-    pub fn set_weather(&self, weather: Option<Weather>) {
-        self.weather.lock().0 = weather;
+    pub fn set_weather(&self, fault_model: Option<FaultModel>) {
+        self.fault_model.lock().0 = fault_model;
     }
 
     async fn send<T: Send + 'static>(&self, request: impl Future<Output = Result<T>> + Send + 'static) -> Result<T> {
@@ -79,9 +79,9 @@ impl Bucket {
     }
 
     fn fate(&self) -> Option<(bool, bool, Duration)> {
-        let (weather, random) = &mut *self.weather.lock();
-        let Weather { refused, unanswered, late } = (*weather)?;
-        let delay = if random.random_bool(late) { Weather::LATEST.mul_f64(random.random()) } else { Duration::ZERO };
+        let (fault_model, random) = &mut *self.fault_model.lock();
+        let FaultModel { refused, unanswered, late } = (*fault_model)?;
+        let delay = if random.random_bool(late) { FaultModel::LATEST.mul_f64(random.random()) } else { Duration::ZERO };
         Some((random.random_bool(refused), random.random_bool(unanswered), delay))
     }
 

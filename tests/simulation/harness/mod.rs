@@ -2,7 +2,7 @@
 
 mod bucket;
 mod cluster;
-mod dice;
+mod generators;
 mod machines;
 mod model;
 mod nodes;
@@ -11,9 +11,9 @@ mod table;
 
 use std::time::Duration;
 
-pub use self::bucket::Weather;
+pub use self::bucket::FaultModel;
 pub use self::cluster::{Cluster, Pins};
-pub use self::dice::{random_alteration, random_write};
+pub use self::generators::{random_alteration, random_write};
 pub use self::machines::Machines;
 pub use self::model::{Model, Row, Rows, Write, encode_key, key_of};
 pub use self::nodes::{Equipment, LOG_NODES, Settings, member};

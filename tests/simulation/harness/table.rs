@@ -8,7 +8,7 @@ use silt_core::catalog::{Catalog, MemberState};
 use silt_core::change::{Action, Batch, BatchBuilder, Change};
 use silt_core::{ColumnId, Lsn, Result, Schema, TableId, row};
 use silt_delta::Location;
-use silt_log::{Alteration, Ddl, Guard, GuardKind, Op, Outcome, Snapshot, Source, Transaction};
+use silt_log::{Alteration, Ddl, Op, Outcome, ReadSet, ReadSetKind, Snapshot, SourcePosition, Transaction};
 
 use super::model::{Model, encode_key, key_of};
 use super::{Cluster, Row, Rows, Write, eventually, read_table};
@@ -62,12 +62,12 @@ impl Table {
     /// Partial updates bring the rows of `read` as their hints. False if the log finds those too old.
     pub async fn write_hinted(&mut self, cluster: &Cluster, writes: &[Write], read: Option<&Moment>) -> bool {
         let batch = batch(self.id, &self.model.schema, writes, read.map(|read| &read.model.rows));
-        let guard = |read: &Moment| {
+        let read_set = |read: &Moment| {
             let keys = Some(batch.hashes.clone());
-            Guard { table: self.id, since: read.snapshot.lsn, keys, kind: GuardKind::HintsFresh }
+            ReadSet { table: self.id, since: read.snapshot.lsn, keys, kind: ReadSetKind::HintsFresh }
         };
-        let guards = read.map(guard).into_iter().collect();
-        let is_committed = self.commit(cluster, Transaction { guards, ..Transaction::of([Op::Write(batch)]) }).await;
+        let read_sets = read.map(read_set).into_iter().collect();
+        let is_committed = self.commit(cluster, Transaction { read_sets, ..Transaction::of([Op::Write(batch)]) }).await;
         writes.iter().filter(|_| is_committed).for_each(|write| self.model.write(write));
         is_committed
     }
@@ -83,7 +83,8 @@ impl Table {
     }
 
     async fn commit(&mut self, cluster: &Cluster, mut transaction: Transaction) -> bool {
-        transaction.source = Some(Source { name: self.name.clone(), sequence: self.sequence + 1, previous: None });
+        transaction.source =
+            Some(SourcePosition { name: self.name.clone(), sequence: self.sequence + 1, previous: None });
         match eventually("a commit", async || cluster.client.log.commit(transaction.clone()).await).await {
             Outcome::Committed(_) | Outcome::Resent => self.sequence += 1,
             Outcome::Conflict { .. } => return false,

@@ -69,7 +69,7 @@ pub enum Edit {
     },
 
     /// Opens a checkpoint of everything as of this LSN. It is alone in its entry.
-    Cut,
+    BeginCheckpoint,
     FinishCheckpoint(Checkpoint),
     RaiseHorizon {
         to: Lsn,
@@ -141,8 +141,10 @@ impl Catalog {
             Edit::FinishSplit { tablet } => self.finish_split(lsn, *tablet),
             Edit::PlaceTablet { tablet, replicas } => self.tablet_mut(*tablet).replicas.clone_from(replicas),
 
-            Edit::Cut => self.open_cut = Some(lsn),
-            Edit::FinishCheckpoint(checkpoint) => (self.checkpoint, self.open_cut) = (Some(checkpoint.clone()), None),
+            Edit::BeginCheckpoint => self.open_checkpoint = Some(lsn),
+            Edit::FinishCheckpoint(checkpoint) => {
+                (self.checkpoint, self.open_checkpoint) = (Some(checkpoint.clone()), None)
+            }
             Edit::RaiseHorizon { to } => self.horizon = *to,
             Edit::ForgetRetired { through } => {
                 while self.retired.front().is_some_and(|retired| retired.at <= *through) {
@@ -154,7 +156,7 @@ impl Catalog {
                 drop(self.pins.insert(lsn, Pin { at: *at, holder: holder.clone(), saved: None }))
             }
             Edit::SavePin(saved) => {
-                for (made, _) in self.pins.clone().iter().filter(|(_, pin)| pin.at == saved.cut) {
+                for (made, _) in self.pins.clone().iter().filter(|(_, pin)| pin.at == saved.lsn) {
                     self.pins[made].saved.get_or_insert_with(|| saved.clone());
                 }
             }

@@ -46,8 +46,8 @@ pub struct Catalog {
     pub pins: OrdMap<Lsn, Pin>,
     /// The last finished checkpoint. Recovery starts from it.
     pub checkpoint: Option<Checkpoint>,
-    /// The cut of the checkpoint that is being written, if any. A newer cut abandons it.
-    pub open_cut: Option<Lsn>,
+    /// The LSN of the checkpoint that is being written, if any. Beginning a newer checkpoint abandons it.
+    pub open_checkpoint: Option<Lsn>,
     /// Objects that the catalog stopped referring to, oldest first. Older snapshots and recovery may still need them.
     pub retired: Vector<Retired>,
     pub folding: bool,
@@ -91,10 +91,10 @@ pub struct View {
     pub depends_on: Vec<String>,
 }
 
-/// The whole database as of `cut`, in the bucket.
+/// The whole database as of `lsn`, in the bucket.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
-    pub cut: Lsn,
+    pub lsn: Lsn,
     pub manifest: ObjectName,
 }
 
@@ -137,7 +137,7 @@ impl Catalog {
             horizon: Lsn::ZERO,
             pins: OrdMap::new(),
             checkpoint: None,
-            open_cut: None,
+            open_checkpoint: None,
             retired: Vector::new(),
             folding: true,
             next: NextIds { table: TableId(1), tablet: TabletId(1), job: JobId(1) },

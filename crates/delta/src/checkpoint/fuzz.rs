@@ -5,7 +5,7 @@ use std::sync::Arc;
 use silt_core::catalog::{Catalog, Checkpoint, Edit, Rules};
 use silt_core::{ChunkId, Class, ColumnType, Datum, Epoch, Extent, Lsn, PartId, Position, Schema, TableId, TabletId};
 use silt_fuzz::{fuzz, reseal};
-use silt_log::LedgerAtCut;
+use silt_log::CheckpointState;
 use silt_part::Vector;
 
 use super::pieces::PackPiece;
@@ -42,8 +42,8 @@ fn fuzz_manifest() {
         DeltaTablet::new(CHUNK.tablet, catalog.tablets[&CHUNK.tablet].hashes, Lsn(1), schema, Rules::default());
     tablet.cut(cut);
     let stored = StoredTablet { header: tablet.header(cut).unwrap().clone(), pieces: vec![vec![piece()]] };
-    let ledger = LedgerAtCut { cut, catalog: Arc::new(catalog), sources: vec![("source".into(), 7)] };
-    let checkpoint = Checkpoint { cut, manifest: "manifest".into() };
+    let ledger = CheckpointState { lsn: cut, catalog: Arc::new(catalog), sources: vec![("source".into(), 7)] };
+    let checkpoint = Checkpoint { lsn: cut, manifest: "manifest".into() };
     fuzz(&[Manifest { ledger, tablets: [(CHUNK.tablet, stored)].into() }.encode()], |input| {
         Manifest::decode(&reseal(input), &checkpoint).map(|manifest| manifest.objects()).ok();
     });

@@ -23,7 +23,7 @@ use silt_core::catalog::{Catalog, Checkpoint};
 use silt_core::envelope::{Format, Payload};
 use silt_core::object::Publisher;
 use silt_core::{Error, Lsn, ObjectName, Result, TabletId};
-use silt_log::LedgerAtCut;
+use silt_log::CheckpointState;
 use silt_store::Store;
 
 use self::pack::Pack;
@@ -34,9 +34,10 @@ use crate::tablet::image::{ImageHeader, Stream};
 pub(crate) const FORMAT: Format = Format { name: "a checkpoint's manifest", magic: *b"SMAN" };
 
 /// Has the replicas write packs for an open cut, and writes the manifest. The caller then proposes `FinishCheckpoint`.
-pub async fn write(delta: &DeltaClient, store: &Store, ledger: LedgerAtCut) -> Result<Checkpoint> {
-    let (catalog, open_cut) = (ledger.catalog.clone(), ledger.cut);
-    save(delta, store, &catalog, ledger, Pack { open_cut, others: Vec::from_iter(catalog.checkpoint.clone()) }).await
+pub async fn write(delta: &DeltaClient, store: &Store, ledger: CheckpointState) -> Result<Checkpoint> {
+    let (catalog, open_checkpoint) = (ledger.catalog.clone(), ledger.lsn);
+    save(delta, store, &catalog, ledger, Pack { open_checkpoint, others: Vec::from_iter(catalog.checkpoint.clone()) })
+        .await
 }
 
 /// The same for a pin, while a later cut is open. The caller then proposes `SavePin`.
@@ -47,10 +48,17 @@ pub async fn write_pin(
     store: &Store,
     latest: &Catalog,
     (at, catalog): (Lsn, Arc<Catalog>),
-    open_cut: Lsn,
+    open_checkpoint: Lsn,
     others: Vec<Checkpoint>,
 ) -> Result<Checkpoint> {
-    save(delta, store, latest, LedgerAtCut { cut: at, catalog, sources: Vec::new() }, Pack { open_cut, others }).await
+    save(
+        delta,
+        store,
+        latest,
+        CheckpointState { lsn: at, catalog, sources: Vec::new() },
+        Pack { open_checkpoint, others },
+    )
+    .await
 }
 
 /// `latest` says whom to ask.
@@ -58,10 +66,10 @@ async fn save(
     delta: &DeltaClient,
     store: &Store,
     latest: &Catalog,
-    ledger: LedgerAtCut,
+    ledger: CheckpointState,
     pack: Pack,
 ) -> Result<Checkpoint> {
-    let (host, catalog, cut) = (&delta.replicas.host, ledger.catalog.clone(), ledger.cut);
+    let (host, catalog, cut) = (&delta.replicas.host, ledger.catalog.clone(), ledger.lsn);
     // A request goes to one replica. Most of the bytes are in tables that have split, so those are shared out.
     let goes_second = |tablet: &TabletId| catalog.tablets[tablet].parent.is_some() && tablet.0 % 2 == 1;
     let (second, first): (Vec<_>, Vec<_>) = catalog.tablets.keys().copied().partition(goes_second);
@@ -72,18 +80,18 @@ async fn save(
     let bytes = host.cores.foreground(move || manifest.encode()).await;
     let name = ObjectName::new(
         catalog.epoch,
-        Publisher::Checkpoint { cut: pack.open_cut },
+        Publisher::Checkpoint { lsn: pack.open_checkpoint },
         host.random.next_u64(),
         0,
         "manifest",
     );
     store.put(&name, bytes.into()).await?;
-    Ok(Checkpoint { cut, manifest: name })
+    Ok(Checkpoint { lsn: cut, manifest: name })
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Manifest {
-    pub ledger: LedgerAtCut,
+    pub ledger: CheckpointState,
     pub(crate) tablets: BTreeMap<TabletId, StoredTablet>,
 }
 
@@ -130,7 +138,7 @@ impl Manifest {
         let plain = lz4_flex::decompress(block, size.min(256 * block.len())).map_err(|error| corrupt(&error))?;
         let manifest: Self = Payload { bytes: &plain, ..compressed }.decode().map_err(|error| corrupt(&error))?;
         let is_whole = manifest.tablets.keys().eq(manifest.ledger.catalog.tablets.keys());
-        if manifest.ledger.cut != checkpoint.cut || !is_whole {
+        if manifest.ledger.lsn != checkpoint.lsn || !is_whole {
             return Err(corrupt(&"it is not the manifest of this cut"));
         }
         Ok(manifest)

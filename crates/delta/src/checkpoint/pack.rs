@@ -23,7 +23,7 @@ pub(crate) type PieceContents = (Stream, Range<u64>, Items);
 /// Asked at a cut, or at a pin before it.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Pack {
-    pub open_cut: Lsn,
+    pub open_checkpoint: Lsn,
     /// Their pieces need not be written again.
     pub others: Vec<Checkpoint>,
 }

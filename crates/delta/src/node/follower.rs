@@ -106,7 +106,7 @@ impl Follower {
             scope,
             purpose,
             catalog,
-            through: checkpoint.map_or(Lsn::ZERO, |checkpoint| checkpoint.cut),
+            through: checkpoint.map_or(Lsn::ZERO, |checkpoint| checkpoint.lsn),
             unpublished: mailboxes.values().cloned().collect(),
             mailboxes,
             placement_changed: false,
@@ -119,7 +119,7 @@ impl Follower {
 
     /// Nothing older is needed, by a snapshot or by the open cut.
     pub fn horizon(&self) -> Lsn {
-        self.catalog.open_cut.map_or(self.catalog.horizon, |cut| cut.min(self.catalog.horizon))
+        self.catalog.open_checkpoint.map_or(self.catalog.horizon, |cut| cut.min(self.catalog.horizon))
     }
 
     /// Those in scope that have no working mailbox.
@@ -221,7 +221,7 @@ impl Follower {
                     self.retire(dispatch, *tablet, Event::Retire);
                 }
             }
-            Edit::Cut => self.mailboxes.values().for_each(|mailbox| dispatch.give(mailbox, Event::Cut)),
+            Edit::BeginCheckpoint => self.mailboxes.values().for_each(|mailbox| dispatch.give(mailbox, Event::Cut)),
             Edit::AnnounceOutput { job, .. } => {
                 self.announced.insert(*job, self.indexes_of(&self.catalog.jobs[job]));
             }

@@ -38,13 +38,13 @@ struct Planned {
 pub async fn write(node: Arc<DeltaState>, ask: Ask<Pack>) -> Result<Vec<Result<StoredTablet>>> {
     let cut = ask.at;
     let tablets = Vec::from_iter(ask.questions.iter().map(|(tablet, _)| *tablet));
-    let is_pin = ask.questions.iter().any(|(_, pack)| pack.open_cut != cut);
+    let is_pin = ask.questions.iter().any(|(_, pack)| pack.open_checkpoint != cut);
     let rehydrated = if is_pin && ask.may_replay { node.rehydrate(cut, true, &tablets).await } else { None };
     let mailboxes = match rehydrated {
         Some(mailboxes) => mailboxes,
         None => node.reach(cut, tablets).await?,
     };
-    let Some((_, Pack { open_cut, others })) = ask.questions.into_iter().next() else { return Ok(Vec::new()) };
+    let Some((_, Pack { open_checkpoint, others })) = ask.questions.into_iter().next() else { return Ok(Vec::new()) };
     let manifests = try_join_all(others.iter().map(|other| node.store.get(&other.manifest))).await?;
     let planning = node.host.cores.foreground(move || {
         let others = manifests.iter().zip(&others).map(|(bytes, other)| Manifest::decode(bytes, other));
@@ -57,7 +57,7 @@ pub async fn write(node: Arc<DeltaState>, ask: Ask<Pack>) -> Result<Vec<Result<S
         if planned.is_empty() {
             return Ok::<_, Error>(None);
         }
-        let name = ObjectName::new(node.epoch, Publisher::Checkpoint { cut: open_cut }, attempt, serial, "pack");
+        let name = ObjectName::new(node.epoch, Publisher::Checkpoint { lsn: open_checkpoint }, attempt, serial, "pack");
         let pack_bytes = node.settings.pack_bytes;
         let (pack, planned) = node.host.cores.foreground(move || (fill(cut, &mut planned, pack_bytes), planned)).await;
         Ok(Some((upload(node.store.clone(), name, pack?).boxed(), (node, serial + 1, planned))))

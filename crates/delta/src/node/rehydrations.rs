@@ -82,7 +82,7 @@ impl DeltaState {
 impl RehydrationState {
     fn find_or_add(&mut self, at: Lsn, may_replay: bool, tablets: &[TabletId]) -> Option<Vec<Arc<Rehydration>>> {
         let from =
-            self.pinned.get(&at).filter(|from| may_replay || from.as_ref().is_some_and(|it| it.cut == at))?.clone();
+            self.pinned.get(&at).filter(|from| may_replay || from.as_ref().is_some_and(|it| it.lsn == at))?.clone();
         self.all.retain(|rehydration| rehydration.is_sound());
         let is_wanted = |it: &mut Arc<Rehydration>| it.at == at && tablets.iter().any(|id| it.tablets.contains(id));
         let mut found = Vec::from_iter(self.all.extract_if(.., is_wanted));
@@ -118,7 +118,7 @@ impl Rehydration {
     async fn rehydrate(&self, node: &Arc<DeltaState>, log: &impl LogFeed) -> Result<Rehydrated> {
         let (at, is_wanted) = (self.at, |tablet: &catalog::Tablet| self.tablets.contains(&tablet.id));
         let mailboxes = match &self.from {
-            Some(saved) if saved.cut == at => restore(node, saved, Purpose::Rehydrated, is_wanted).await?.1,
+            Some(saved) if saved.lsn == at => restore(node, saved, Purpose::Rehydrated, is_wanted).await?.1,
             earlier => {
                 let scope =
                     FollowerScope::around(log.catalog_at(at).await?.tablets.values().filter(|it| is_wanted(it)));

@@ -53,7 +53,7 @@ pub async fn restore(
     for entry in held {
         let stored = tablets.remove(&entry.id).expect("a manifest has every tablet of its catalog");
         let file = |id| opened.remove(&id).expect("every file was opened");
-        let tablet = DeltaTablet::restore(&ledger.catalog, ledger.cut, entry, &stored.header, file);
+        let tablet = DeltaTablet::restore(&ledger.catalog, ledger.lsn, entry, &stored.header, file);
         let mailbox = node.new_mailbox(entry, Some(tablet), purpose);
         for ((stream, items), pieces) in stored.header.streams.iter().zip(stored.pieces) {
             wanted.push(StreamToLoad { mailbox: mailbox.clone(), stream: *stream, first_item: items.start, pieces });

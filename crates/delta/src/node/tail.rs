@@ -23,7 +23,7 @@ const MAX_FEEDS: usize = 2048;
 /// A follower that has been rebuilt from the last checkpoint, and has caught up with what came meanwhile.
 pub async fn rebuild(node: &Arc<DeltaState>, log: &impl LogFeed, scope: FollowerScope) -> Result<Follower> {
     let checkpoint = log.catalog().checkpoint.clone();
-    let cut = checkpoint.as_ref().map_or(Lsn::ZERO, |it| it.cut);
+    let cut = checkpoint.as_ref().map_or(Lsn::ZERO, |it| it.lsn);
     let is_first = matches!(scope, FollowerScope::Placed);
     let note_read = |through| match is_first {
         true => node.read_progress.set_first(through),

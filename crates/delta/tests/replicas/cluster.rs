@@ -13,13 +13,15 @@ use silt_delta::checkpoint::{self, Manifest};
 use silt_delta::{ClientSettings, DeltaClient, DeltaNode, LogFeed, Settings};
 use silt_host::simulated::{MemoryDisk, Serving, World};
 use silt_host::watch;
-use silt_log::{Accepted, Feed, Ledger, LedgerAtCut, Limits, Maintenance, Outcome, Record, Report, Transaction};
+use silt_log::{
+    Accepted, CheckpointState, Feed, Limits, Maintenance, Outcome, Record, Report, StateMachine, Transaction,
+};
 use silt_store::Store;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 pub struct LogState {
-    pub ledger: Ledger,
+    pub ledger: StateMachine,
     records: Vec<Record>,
     truncated_through: Lsn,
     reports: BTreeMap<String, Report>,
@@ -78,7 +80,8 @@ impl Cluster {
         let objects = Arc::new(InMemory::new());
         let store = Store::new(objects.clone(), world.random.clone());
         let client = DeltaClient::new(&world.host("reader", &world.disk()), ClientSettings::default());
-        let (ledger, reports) = (Ledger::with_limits(Epoch(1), Limits { rules, ..Limits::default() }), BTreeMap::new());
+        let (ledger, reports) =
+            (StateMachine::with_limits(Epoch(1), Limits { rules, ..Limits::default() }), BTreeMap::new());
         let log = Log(watch::Sender::new(LogState { ledger, records: vec![], truncated_through: Lsn::ZERO, reports }));
         let mut cluster = Self { world, store, client, nodes: BTreeMap::new(), objects, settings, log };
         for name in names {
@@ -110,7 +113,7 @@ impl Cluster {
         self.nodes.insert(name, Running { disk, node, _serving, _task });
     }
 
-    pub fn append<T>(&self, decide: impl FnOnce(&mut Ledger) -> (T, Record)) -> T {
+    pub fn append<T>(&self, decide: impl FnOnce(&mut StateMachine) -> (T, Record)) -> T {
         let mut outcome = None;
         self.log.0.send_modify(|log| {
             let (decided, record) = decide(&mut log.ledger);
@@ -141,16 +144,16 @@ impl Cluster {
         self.log.0.borrow().reports[name].delta.as_ref().unwrap().used_bytes
     }
 
-    pub fn cut(&self) -> LedgerAtCut {
-        self.propose(Maintenance::Cut).unwrap();
-        self.log.0.borrow().ledger.at_cut()
+    pub fn cut(&self) -> CheckpointState {
+        self.propose(Maintenance::BeginCheckpoint).unwrap();
+        self.log.0.borrow().ledger.checkpoint_state()
     }
 
     /// Finishes the checkpoint, truncates the log, and deletes every pack that is no longer needed.
-    pub async fn checkpoint(&self, ledger: LedgerAtCut) -> Result<()> {
+    pub async fn checkpoint(&self, ledger: CheckpointState) -> Result<()> {
         let checkpoint = checkpoint::write(&self.client, &self.store, ledger).await?;
         self.propose(Maintenance::FinishCheckpoint(checkpoint.clone())).unwrap();
-        self.log.0.send_modify(|log| log.truncated_through = checkpoint.cut);
+        self.log.0.send_modify(|log| log.truncated_through = checkpoint.lsn);
         let needed = Manifest::read(&self.store, &checkpoint).await?.objects();
         self.store.delete(&Vec::from_iter(self.packs().await.into_iter().filter(|pack| !needed.contains(pack)))).await
     }

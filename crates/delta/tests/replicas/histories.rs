@@ -13,7 +13,7 @@ use silt_core::catalog::{Catalog, Job, Rules};
 use silt_core::{Column, ColumnId, ColumnType, Lsn, NodeName, Result, TabletId, Value};
 use silt_delta::{Location, Settings};
 use silt_host::Disk;
-use silt_log::{Alteration, Ddl, JobPlan, LedgerAtCut, Maintenance, Op, StagingId, Transaction};
+use silt_log::{Alteration, CheckpointState, Ddl, JobPlan, Maintenance, Op, StagingId, Transaction};
 
 use crate::cluster::Cluster;
 use crate::table::{Rows, Table, Write, key};
@@ -35,7 +35,7 @@ struct History {
     keys: u32,
     snapshots: Vec<Snapshot>,
     jobs: Vec<(Arc<Catalog>, Arc<Job>)>,
-    cut: Option<LedgerAtCut>,
+    cut: Option<CheckpointState>,
 }
 
 #[test]

@@ -21,7 +21,7 @@ use silt_core::{Lsn, ObjectName};
 
 /// The retired objects to delete, and the LSN through which retirements can then be forgotten.
 pub fn retired(catalog: &Catalog) -> Option<(Vec<ObjectName>, Lsn)> {
-    let passed = catalog.horizon.min(catalog.checkpoint.as_ref()?.cut);
+    let passed = catalog.horizon.min(catalog.checkpoint.as_ref()?.lsn);
     let passed = catalog.pins.values().map(|pin| pin.at).fold(passed, Lsn::min);
     let due = || catalog.retired.iter().take_while(|retired| retired.at <= passed);
     let through = due().last()?.at;
@@ -42,7 +42,7 @@ pub fn orphans(
     needed.extend(checkpoint.iter().chain(catalog.checkpoints().map(|checkpoint| &checkpoint.manifest)));
     let can_never_be_published = |name: &ObjectName| match name.publisher() {
         Some(Publisher::Job(job)) => job < catalog.next.job && !catalog.jobs.contains_key(&job),
-        Some(Publisher::Checkpoint { cut }) => cut <= lsn && catalog.open_cut != Some(cut),
+        Some(Publisher::Checkpoint { lsn: cut }) => cut <= lsn && catalog.open_checkpoint != Some(cut),
         None => false,
     };
     listed.into_iter().filter(|name| can_never_be_published(name) && !needed.contains(name)).collect()
@@ -66,7 +66,7 @@ mod tests {
     }
 
     fn catalog(horizon: u64, cut: u64, retired: &[(u64, &str)]) -> Catalog {
-        let checkpoint = Checkpoint { cut: Lsn(cut), manifest: object(Publisher::Checkpoint { cut: Lsn(cut) }) };
+        let checkpoint = Checkpoint { lsn: Lsn(cut), manifest: object(Publisher::Checkpoint { lsn: Lsn(cut) }) };
         let retired = retired.iter().map(|&(at, name)| Retired { at: Lsn(at), object: name.into() }).collect();
         Catalog { horizon: Lsn(horizon), checkpoint: Some(checkpoint), retired, ..Catalog::new(Epoch(1)) }
     }
@@ -86,9 +86,9 @@ mod tests {
     #[test]
     fn only_a_closed_publisher_leaves_orphans() {
         let mut catalog = catalog(0, 10, &[]);
-        (catalog.next.job, catalog.open_cut) = (JobId(5), Some(Lsn(20)));
+        (catalog.next.job, catalog.open_checkpoint) = (JobId(5), Some(Lsn(20)));
         let [closed, future] = [4, 5].map(|job| object(Publisher::Job(JobId(job))));
-        let cuts = [3, 5, 10, 15, 20, 30].map(|cut| object(Publisher::Checkpoint { cut: Lsn(cut) }));
+        let cuts = [3, 5, 10, 15, 20, 30].map(|cut| object(Publisher::Checkpoint { lsn: Lsn(cut) }));
         let [surviving, superseded, _manifest, abandoned, _open, _future] = cuts.clone();
         let listed = [closed.clone(), future, ObjectName::cluster()].into_iter().chain(cuts).collect();
         assert_eq!(orphans(listed, &catalog, Lsn(25), &[surviving].into()), [closed, superseded, abandoned]);

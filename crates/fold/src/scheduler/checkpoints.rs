@@ -45,22 +45,22 @@ async fn cut_if_due(
 ) -> Result<bool> {
     let Context { log, delta, store, settings, .. } = context;
     let (reports, catalog) = (log.reports().await?, log.snapshot().await?.catalog);
-    let lacks = |lsn| catalog.checkpoint.as_ref().is_none_or(|checkpoint| checkpoint.cut < lsn);
+    let lacks = |lsn| catalog.checkpoint.as_ref().is_none_or(|checkpoint| checkpoint.lsn < lsn);
     let is_due = last_cut.elapsed() >= settings.cut_interval && lacks(reports.last_change);
     let is_pin_costly = reports.delta_pressure >= settings.pressure_share
         && catalog.oldest_unsaved_pin().is_some_and(|at| at <= catalog.horizon);
     let is_urgent = reports.log_pressure >= settings.cut_share && lacks(housekeeping.last_real_entry(reports.lsn));
     // An open cut that is not ours will never be finished, and delta nodes keep what it needs until another replaces it.
-    if !(is_due || is_urgent || is_pin_costly || catalog.open_cut.is_some()) {
+    if !(is_due || is_urgent || is_pin_costly || catalog.open_checkpoint.is_some()) {
         return Ok(false);
     }
     // A rebuild may take minutes, and an open cut that waited for it would fill the delta.
-    if is_being_read(&catalog, &reports) && !is_pin_costly && catalog.open_cut.is_none() {
+    if is_being_read(&catalog, &reports) && !is_pin_costly && catalog.open_checkpoint.is_none() {
         return Ok(false);
     }
     let started = Instant::now();
-    let cut = housekeeping.propose(context, Maintenance::Cut).await?;
-    let write = silt_delta::checkpoint::write(delta, store, log.ledger_at_cut(cut).await?);
+    let cut = housekeeping.propose(context, Maintenance::BeginCheckpoint).await?;
+    let write = silt_delta::checkpoint::write(delta, store, log.checkpoint_state(cut).await?);
     let allowed = settings.reply_timeout + Duration::from_secs(reports.untruncated_bytes / SLOWEST_BYTES_PER_SECOND);
     let allowed = escalating_timeout(allowed, *timeouts);
     let mut too_slow = |_| {
@@ -70,7 +70,7 @@ async fn cut_if_due(
     let checkpoint = tokio::select! {
         biased;
         written = timeout(allowed, write) => written.map_err(&mut too_slow)??,
-        () = until_overtaken(context, cut), if catalog.open_cut.is_none() => {
+        () = until_overtaken(context, cut), if catalog.open_checkpoint.is_none() => {
             tracing::info!(%cut, "folds have overtaken a checkpoint, which gives way to a later one");
             return Ok(false);
         }
@@ -93,7 +93,7 @@ async fn cut_if_due(
 
 /// Whether a delta node is rebuilding from the last checkpoint, and has yet to get past its cut.
 fn is_being_read(catalog: &Catalog, reports: &Reports) -> bool {
-    let last_cut = catalog.checkpoint.as_ref().map(|checkpoint| checkpoint.cut);
+    let last_cut = catalog.checkpoint.as_ref().map(|checkpoint| checkpoint.lsn);
     reports.awaited.zip(last_cut).is_some_and(|(awaited, last_cut)| awaited <= last_cut)
 }
 
@@ -141,8 +141,8 @@ pub async fn save_pin(
     let Context { log, delta, store, .. } = context;
     let latest = log.latest().catalog;
     let others = last_saved.or(latest.checkpoint.clone()).into_iter().chain([open.clone()]).collect();
-    let saved = write_pin(delta, store, &latest, (at, log.catalog_at(at).await?), open.cut, others).await?;
-    log.propose(Maintenance::SavePin { saved: saved.clone(), open_cut: open.cut }).await?;
+    let saved = write_pin(delta, store, &latest, (at, log.catalog_at(at).await?), open.lsn, others).await?;
+    log.propose(Maintenance::SavePin { saved: saved.clone(), open_checkpoint: open.lsn }).await?;
     metrics::counter!("silt_pins_saved_total").increment(1);
     Ok(saved)
 }

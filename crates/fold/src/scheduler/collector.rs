@@ -34,7 +34,7 @@ async fn collect(context: &Context, housekeeping: &Housekeeping, swept: &mut Swe
         housekeeping.propose(context, Maintenance::ForgetRetired { through }).await?;
     }
     let catalog = context.log.latest().catalog;
-    let cuts = Vec::from_iter(catalog.checkpoints().map(|checkpoint| checkpoint.cut));
+    let cuts = Vec::from_iter(catalog.checkpoints().map(|checkpoint| checkpoint.lsn));
     if swept.everything.is_none_or(|at| at.elapsed() >= context.settings.sweep_interval) {
         sweep(context, &ObjectName::epoch_prefix(catalog.epoch)).await?;
         swept.everything = Some(Instant::now());

@@ -16,21 +16,21 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-use super::link::{Link, unexpected};
+use super::link::{LeaderLink, unexpected};
 use super::{LogClient, Stager};
-use crate::messages::Passage;
-use crate::proposal::{Command, Packer, Reply};
+use crate::messages::AdmissionOptions;
+use crate::proposal::{Command, ProposalBuilder, Reply};
 use crate::settings::ms;
-use crate::{Op, Outcome, Pace, Transaction};
+use crate::{CommitDelay, Op, Outcome, Transaction};
 
 const ALONE_AFTER_BLOCKING: Duration = Duration::from_millis(100);
 const OVERLAP_AFTER: Duration = Duration::from_millis(4);
 const MAX_IN_FLIGHT: usize = 4;
 /// Callers past this many wait to join the queue.
 const QUEUE_LENGTH: usize = 4096;
-const MAX_JOINED: usize = 1024;
+const MAX_GROUP_SIZE: usize = 1024;
 
-pub(super) struct Joiner {
+pub(super) struct GroupCommitter {
     queue: mpsc::Sender<Waiting>,
     blocked_until: Mutex<BTreeMap<TableId, Instant>>,
 }
@@ -38,10 +38,10 @@ pub(super) struct Joiner {
 struct Waiting {
     transaction: Transaction,
     since: Instant,
-    reply: oneshot::Sender<Joined>,
+    reply: oneshot::Sender<GroupResult>,
 }
 
-enum Joined {
+enum GroupResult {
     Decided(Result<Outcome>),
     Blocked(Transaction, Arc<[TableId]>),
 }
@@ -53,17 +53,17 @@ impl LogClient {
         let size_bytes = size_bytes(&transaction);
         let describe = || format!("a commit by {}", self.describe_leader());
         let _stager = if size_bytes > proposal_bytes { Some(self.stage_writes(&mut transaction).await?) } else { None };
-        if size_bytes <= proposal_bytes / 4 && self.0.joiner.may_join(&transaction) {
-            match waiting_for(describe, self.0.joiner.join(transaction)).await {
-                Joined::Decided(outcome) => return outcome,
-                Joined::Blocked(returned, tables) => {
-                    self.0.joiner.note_blocked(&tables);
+        if size_bytes <= proposal_bytes / 4 && self.0.group_committer.may_group(&transaction) {
+            match waiting_for(describe, self.0.group_committer.join(transaction)).await {
+                GroupResult::Decided(outcome) => return outcome,
+                GroupResult::Blocked(returned, tables) => {
+                    self.0.group_committer.note_blocked(&tables);
                     transaction = returned;
                 }
             }
         }
-        let passage = Passage { hold: transaction.hold, ..Passage::default() };
-        match waiting_for(describe, send(self.link(), [&transaction], passage)).await? {
+        let options = AdmissionOptions { lock: transaction.lock, ..AdmissionOptions::default() };
+        match waiting_for(describe, send(self.link(), [&transaction], options)).await? {
             Ok(Reply::Commit(mut outcomes)) if outcomes.len() == 1 => outcomes.remove(0),
             other => Err(unexpected(&other)),
         }
@@ -72,7 +72,7 @@ impl LogClient {
     /// Turns writes into stagings until the rest fit in one proposal.
     async fn stage_writes(&self, transaction: &mut Transaction) -> Result<Stager> {
         let mut stager = self.stager(size_bytes(transaction) as u64, transaction.source.clone());
-        stager.hold = transaction.hold;
+        stager.lock = transaction.lock;
         stager.first =
             transaction.ops.iter().find_map(|op| if let Op::Staged { id, .. } = op { Some(*id) } else { None });
         let mut room_bytes = self.link().settings.proposal_bytes;
@@ -98,34 +98,34 @@ impl LogClient {
     }
 }
 
-impl Joiner {
-    pub fn start(link: Arc<Link>) -> (Self, impl Future<Output = ()>) {
+impl GroupCommitter {
+    pub fn start(link: Arc<LeaderLink>) -> (Self, impl Future<Output = ()>) {
         let (queue, mut waiting) = mpsc::channel::<Waiting>(QUEUE_LENGTH);
-        let joining = async move {
+        let committing = async move {
             let mut in_flight = JoinSet::new();
             while let Some(first) = waiting.recv().await {
                 while in_flight.try_join_next().is_some() {}
                 // Every entry costs each log node some calls and a sync, so overlap only with one that is slow.
-                let beat_ms = if first.transaction.pace == Pace::Patient { link.settings.beat_ms } else { 0 };
+                let beat_ms = if first.transaction.commit_delay == CommitDelay::On { link.settings.beat_ms } else { 0 };
                 timeout(OVERLAP_AFTER + ms(beat_ms), in_flight.join_next()).await.ok();
                 while in_flight.len() >= MAX_IN_FLIGHT {
                     in_flight.join_next().await;
                 }
-                let (mut joined_bytes, mut joined) = (size_bytes(&first.transaction), vec![first]);
-                while joined_bytes < link.settings.proposal_bytes
-                    && joined.len() < MAX_JOINED
+                let (mut group_bytes, mut grouped) = (size_bytes(&first.transaction), vec![first]);
+                while group_bytes < link.settings.proposal_bytes
+                    && grouped.len() < MAX_GROUP_SIZE
                     && let Ok(next) = waiting.try_recv()
                 {
-                    joined_bytes += size_bytes(&next.transaction);
-                    joined.push(next);
+                    group_bytes += size_bytes(&next.transaction);
+                    grouped.push(next);
                 }
-                in_flight.spawn(send_joined(link.clone(), joined));
+                in_flight.spawn(send_group(link.clone(), grouped));
             }
         };
-        (Self { queue, blocked_until: Mutex::default() }, joining)
+        (Self { queue, blocked_until: Mutex::default() }, committing)
     }
 
-    fn may_join(&self, transaction: &Transaction) -> bool {
+    fn may_group(&self, transaction: &Transaction) -> bool {
         let mut blocked_until = self.blocked_until.lock();
         blocked_until.retain(|_, until| Instant::now() < *until);
         let may_wait = |op: &Op| match op {
@@ -133,7 +133,7 @@ impl Joiner {
             Op::Staged { .. } => true,
             Op::Ddl(_) | Op::Rekey(_) => false,
         };
-        transaction.hold.is_none() && !transaction.ops.iter().any(may_wait)
+        transaction.lock.is_none() && !transaction.ops.iter().any(may_wait)
     }
 
     fn note_blocked(&self, tables: &[TableId]) {
@@ -141,50 +141,51 @@ impl Joiner {
         self.blocked_until.lock().extend(tables.iter().map(|&table| (table, until)));
     }
 
-    async fn join(&self, transaction: Transaction) -> Joined {
-        let (reply, joined) = oneshot::channel();
+    async fn join(&self, transaction: Transaction) -> GroupResult {
+        let (reply, grouped) = oneshot::channel();
         self.queue.send(Waiting { transaction, since: Instant::now(), reply }).await.ok();
-        joined.await.unwrap_or_else(|_| Joined::Decided(Err(Error::outcome_unknown("the node is stopping"))))
+        grouped.await.unwrap_or_else(|_| GroupResult::Decided(Err(Error::outcome_unknown("the node is stopping"))))
     }
 }
 
-async fn send_joined(link: Arc<Link>, mut joined: Vec<Waiting>) {
+async fn send_group(link: Arc<LeaderLink>, mut grouped: Vec<Waiting>) {
     // With no leader, each proposal ahead takes all of its patience. Those behind must not add theirs up.
-    for late in joined.extract_if(.., |waiting| waiting.since.elapsed() > link.patience()) {
-        late.reply.send(Joined::Decided(Err(Error::retry("the log has no leader")))).ok();
+    for late in grouped.extract_if(.., |waiting| waiting.since.elapsed() > link.patience()) {
+        late.reply.send(GroupResult::Decided(Err(Error::retry("the log has no leader")))).ok();
     }
-    let Some(oldest) = joined.first() else { return };
-    metrics::histogram!("silt_log_joining_seconds").record(oldest.since.elapsed());
-    let pace = joined.iter().map(|waiting| waiting.transaction.pace).fold(Pace::Patient, Pace::with);
-    let passage = Passage { joined: true, pace, ..Passage::default() };
-    let transactions: Vec<_> = joined.iter().map(|waiting| &waiting.transaction).collect();
-    let outcomes = match send(&link, transactions, passage).await {
+    let Some(oldest) = grouped.first() else { return };
+    metrics::histogram!("silt_log_group_commit_wait_seconds").record(oldest.since.elapsed());
+    let commit_delay =
+        grouped.iter().map(|waiting| waiting.transaction.commit_delay).fold(CommitDelay::On, CommitDelay::with);
+    let options = AdmissionOptions { grouped: true, commit_delay, ..AdmissionOptions::default() };
+    let transactions: Vec<_> = grouped.iter().map(|waiting| &waiting.transaction).collect();
+    let outcomes = match send(&link, transactions, options).await {
         Ok(Ok(Reply::Commit(outcomes))) => outcomes,
         Ok(Err(tables)) => {
             let tables = Arc::<[TableId]>::from(tables);
-            for Waiting { transaction, reply, .. } in joined {
-                reply.send(Joined::Blocked(transaction, tables.clone())).ok();
+            for Waiting { transaction, reply, .. } in grouped {
+                reply.send(GroupResult::Blocked(transaction, tables.clone())).ok();
             }
             return;
         }
-        Ok(other) => vec![Err(unexpected(&other)); joined.len()],
-        Err(error) => vec![Err(error); joined.len()],
+        Ok(other) => vec![Err(unexpected(&other)); grouped.len()],
+        Err(error) => vec![Err(error); grouped.len()],
     };
-    for (waiting, outcome) in joined.into_iter().zip(outcomes) {
-        waiting.reply.send(Joined::Decided(outcome)).ok();
+    for (waiting, outcome) in grouped.into_iter().zip(outcomes) {
+        waiting.reply.send(GroupResult::Decided(outcome)).ok();
     }
 }
 
 async fn send(
-    link: &Link,
+    link: &LeaderLink,
     transactions: impl IntoIterator<Item = &Transaction>,
-    passage: Passage,
+    options: AdmissionOptions,
 ) -> Result<Result<Reply, Vec<TableId>>> {
-    let mut packer = Packer::default();
-    let commits = transactions.into_iter().map(|transaction| packer.commit(transaction)).collect();
-    let body = link.compute(packer.size_bytes(), || packer.body()).await;
+    let mut builder = ProposalBuilder::default();
+    let commits = transactions.into_iter().map(|transaction| builder.commit(transaction)).collect();
+    let body = link.compute(builder.size_bytes(), || builder.body()).await;
     let began = Instant::now();
-    let reply = link.propose(Command::Commit(commits), body, passage).await;
+    let reply = link.propose(Command::Commit(commits), body, options).await;
     metrics::histogram!("silt_log_proposal_seconds").record(began.elapsed());
     reply
 }

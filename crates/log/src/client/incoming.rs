@@ -13,9 +13,9 @@ use silt_core::TableId;
 const REPORTED_TABLES: usize = 8;
 
 #[derive(Default)]
-pub(super) struct Totals(Mutex<BTreeMap<TableId, u64>>);
+pub(super) struct IncomingTotals(Mutex<BTreeMap<TableId, u64>>);
 
-impl Totals {
+impl IncomingTotals {
     pub fn largest(&self) -> Vec<(TableId, u64)> {
         let totals = self.0.lock();
         totals.iter().map(|(&table, &sum)| (table, sum)).k_largest_by_key(REPORTED_TABLES, |&(_, sum)| sum).collect()
@@ -24,12 +24,12 @@ impl Totals {
 
 /// One transaction's part of the totals, until it is dropped.
 pub struct Incoming {
-    totals: Arc<Totals>,
+    totals: Arc<IncomingTotals>,
     own: BTreeMap<TableId, u64>,
 }
 
 impl Incoming {
-    pub(super) fn new(totals: Arc<Totals>) -> Self {
+    pub(super) fn new(totals: Arc<IncomingTotals>) -> Self {
         Self { totals, own: BTreeMap::new() }
     }
 
@@ -56,7 +56,7 @@ mod tests {
 
     #[test]
     fn a_transaction_takes_its_changes_with_it() {
-        let totals = Arc::<Totals>::default();
+        let totals = Arc::<IncomingTotals>::default();
         let (mut first, mut second) = (Incoming::new(totals.clone()), Incoming::new(totals.clone()));
         first.add(TableId(1), 5);
         first.add(TableId(2), 6);

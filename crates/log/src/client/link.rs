@@ -17,20 +17,20 @@ use silt_host::{Host, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::INLINE_BYTES;
-use crate::messages::{Follow, Leader, Passage, Propose, Proposed, Read, Stretch, View, Watch};
-use crate::proposal::{Command, Header, Proposal, Reply};
+use crate::messages::{AdmissionOptions, ClusterView, FeedPage, Follow, GetSnapshot, Leader, Propose, Proposed, Watch};
+use crate::proposal::{Command, Proposal, ProposalHeader, Reply};
 use crate::settings::ms;
-use crate::snapshot::{CatalogNews, News};
-use crate::{Accepted, Maintenance, Settings, Snapshot, put_off};
+use crate::snapshot::{CatalogUpdate, SnapshotUpdate};
+use crate::{Accepted, Maintenance, Settings, Snapshot, too_busy};
 
 pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// Time for an answer to arrive, beyond what the node may take on purpose.
 const CALL_MARGIN: Duration = Duration::from_secs(3);
-const LETDOWN_REMEMBERED: Duration = Duration::from_secs(5);
+const FAILURE_REMEMBERED: Duration = Duration::from_secs(5);
 /// A request that the leader keeps putting off is given this many times the usual patience.
 const PATIENCE_WHEN_QUEUED: u32 = 6;
 
-pub(super) struct Link {
+pub(super) struct LeaderLink {
     pub host: Host,
     pub settings: Settings,
     /// The leader of the highest term heard of.
@@ -41,18 +41,18 @@ pub(super) struct Link {
     addresses: Mutex<Vec<String>>,
     /// The nodes whose last poll was answered: when, and how far they had got.
     in_touch: Mutex<BTreeMap<String, (Instant, Lsn)>>,
-    feeding: Mutex<Feeding>,
+    feed_routing: Mutex<FeedRouting>,
 }
 
 #[derive(Clone, Copy, Default)]
-struct Feeding {
+struct FeedRouting {
     /// When a stretch last had an entry as big as a compressed piece of a load. Small entries come between those.
     last_piece: Option<Instant>,
     /// When a follower last failed to give one.
-    last_letdown: Option<Instant>,
+    last_failure: Option<Instant>,
 }
 
-impl Link {
+impl LeaderLink {
     pub async fn connect(host: Host, join: &[String], settings: Settings) -> Self {
         let greet = async |address: &String| loop {
             let view = host
@@ -67,8 +67,8 @@ impl Link {
             sleep(host.random.jitter(5 * RETRY_PAUSE)).await;
         };
         let first = join.iter().map(greet).collect::<FuturesUnordered<_>>().next().await;
-        let View { leader, addresses, news, .. } = first.expect("there is a log node to join");
-        let CatalogNews::Whole(catalog) = news.catalog else { unreachable!("it asked for the whole catalog") };
+        let ClusterView { leader, addresses, news, .. } = first.expect("there is a log node to join");
+        let CatalogUpdate::Whole(catalog) = news.catalog else { unreachable!("it asked for the whole catalog") };
         let known = Snapshot::new(news.lsn, catalog, news.last_writes);
         Self {
             host,
@@ -79,7 +79,7 @@ impl Link {
             known: Mutex::new(known),
             addresses: Mutex::new(addresses),
             in_touch: Mutex::default(),
-            feeding: Mutex::default(),
+            feed_routing: Mutex::default(),
         }
     }
 
@@ -95,7 +95,7 @@ impl Link {
         ms(self.settings.request_timeout_ms)
     }
 
-    pub fn learn(&self, news: News) {
+    pub fn learn(&self, news: SnapshotUpdate) {
         let mut known = self.known.lock();
         known.advance(news);
         self.catalog.send_if_modified(|catalog| {
@@ -179,11 +179,11 @@ impl Link {
         &self,
         command: Command,
         body: bytes::Bytes,
-        passage: Passage,
+        options: AdmissionOptions,
     ) -> Result<Result<Reply, Vec<TableId>>> {
         let id = u128::from(self.host.random.next_u64()) << 64 | u128::from(self.host.random.next_u64());
-        let mut header = Header { id, after: self.known_lsn(), command };
-        let mut request = Propose { proposal: Proposal::new(&header, body), passage, in_doubt: false };
+        let mut header = ProposalHeader { id, after: self.known_lsn(), command };
+        let mut request = Propose { proposal: Proposal::new(&header, body), options, in_doubt: false };
         let (began, mut patience) = (Instant::now(), self.patience());
         loop {
             let error = match self.try_leader(&request).await {
@@ -192,7 +192,7 @@ impl Link {
                 }
                 Ok(Proposed::Decided(Reply::Expired)) => {
                     // No other copy exists, so this one can be made young again.
-                    self.learn(self.ask(&Read { known: self.known_lsn() }).await?);
+                    self.learn(self.ask(&GetSnapshot { known: self.known_lsn() }).await?);
                     header.after = self.known_lsn();
                     request.proposal = Proposal::new(&header, request.proposal.body);
                     Error::retry("this node has fallen behind the log")
@@ -201,7 +201,7 @@ impl Link {
                 Ok(Proposed::Blocked(tables)) if !request.in_doubt => return Ok(Err(tables)),
                 Ok(Proposed::Blocked(_) | Proposed::Later) => {
                     patience = (began.elapsed() + self.patience()).min(PATIENCE_WHEN_QUEUED * self.patience());
-                    put_off()
+                    too_busy()
                 }
                 Err(CallError::Lost(why)) => Error::outcome_unknown(why),
                 Err(error) => error.into(),
@@ -215,7 +215,7 @@ impl Link {
     }
 
     pub async fn maintain(&self, command: Maintenance) -> Result<Accepted> {
-        match self.propose(Command::Maintain(command), bytes::Bytes::new(), Passage::default()).await? {
+        match self.propose(Command::Maintain(command), bytes::Bytes::new(), AdmissionOptions::default()).await? {
             Ok(Reply::Maintain(result)) => result,
             other => Err(unexpected(&other)),
         }
@@ -223,21 +223,22 @@ impl Link {
 
     /// A load goes as fast as the leader can send it, and the leader already sends it twice. So while there is one,
     /// the feed comes from the followers. That is a few milliseconds later, which a stream is spared.
-    pub async fn follow(&self, after: Lsn) -> Result<Option<Stretch>> {
-        let stretch = match self.follow_a_follower(after).await {
-            Some(stretch) => Some(stretch),
+    pub async fn follow(&self, after: Lsn) -> Result<Option<FeedPage>> {
+        let page = match self.follow_a_follower(after).await {
+            Some(page) => Some(page),
             None => self.follow_the_leader(after).await?,
         };
-        let mut sizes = stretch.iter().flat_map(|it| &it.entries).map(|entry| entry.proposal.size_bytes());
+        let mut sizes = page.iter().flat_map(|it| &it.entries).map(|entry| entry.proposal.size_bytes());
         if sizes.any(|bytes| bytes >= self.settings.proposal_bytes as u64 / 4) {
-            self.feeding.lock().last_piece = Some(Instant::now());
+            self.feed_routing.lock().last_piece = Some(Instant::now());
         }
-        Ok(stretch)
+        Ok(page)
     }
 
-    async fn follow_a_follower(&self, after: Lsn) -> Option<Stretch> {
-        let (Feeding { last_piece, last_letdown }, wait) = (*self.feeding.lock(), ms(self.settings.poll_wait_ms));
-        if last_piece?.elapsed() > wait || last_letdown.is_some_and(|at| at.elapsed() < LETDOWN_REMEMBERED) {
+    async fn follow_a_follower(&self, after: Lsn) -> Option<FeedPage> {
+        let (FeedRouting { last_piece, last_failure }, wait) =
+            (*self.feed_routing.lock(), ms(self.settings.poll_wait_ms));
+        if last_piece?.elapsed() > wait || last_failure.is_some_and(|at| at.elapsed() < FAILURE_REMEMBERED) {
             return None;
         }
         let leader = self.leader.borrow().as_ref()?.address.clone();
@@ -245,15 +246,15 @@ impl Link {
         let follower = self.furthest_ahead(Some(&leader))?;
         // It holds a request for this long when it has nothing new, so one that is behind runs out of time too.
         let reply = self.host.rpc.call(&follower, &Follow { after }, wait).await;
-        let stretch = reply.ok().flatten();
-        if stretch.is_none() {
-            self.feeding.lock().last_letdown = Some(Instant::now());
+        let page = reply.ok().flatten();
+        if page.is_none() {
+            self.feed_routing.lock().last_failure = Some(Instant::now());
         }
-        stretch
+        page
     }
 
     /// It learns of commits first. Another stands in if it is out of touch.
-    async fn follow_the_leader(&self, after: Lsn) -> Result<Option<Stretch>> {
+    async fn follow_the_leader(&self, after: Lsn) -> Result<Option<FeedPage>> {
         let (request, began) = (Follow { after }, Instant::now());
         let wait = ms(self.settings.poll_wait_ms) + CALL_MARGIN;
         loop {

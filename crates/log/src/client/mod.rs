@@ -6,17 +6,17 @@
 //! - [`link`]: knowing the leader, and getting one request to it
 //! - [`commit`]: joining transactions
 //! - [`stager`]: transactions too large for one entry
-//! - [`holds`]: parking a table's other writers
-//! - [`lasting`]: snapshots that are pinned in the log
+//! - [`table_locks`]: parking a table's other writers
+//! - [`durable_pins`]: snapshots that are pinned in the log
 //! - [`search`]: the keys that were written, when the ledger has forgotten
 
 mod commit;
-mod holds;
+mod durable_pins;
 mod incoming;
-mod lasting;
 mod link;
 mod search;
 mod stager;
+mod table_locks;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -33,19 +33,21 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use self::commit::Joiner;
-pub use self::holds::Hold;
+use self::commit::GroupCommitter;
+pub use self::durable_pins::DurablePin;
+use self::durable_pins::HeldPins;
 pub use self::incoming::Incoming;
-use self::incoming::Totals;
-use self::lasting::Held;
-pub use self::lasting::LastingPin;
-use self::link::Link;
+use self::incoming::IncomingTotals;
+use self::link::LeaderLink;
 pub use self::stager::Stager;
 use self::stager::Stagings;
-use crate::beat::{Beat, Pace};
-use crate::messages::{GetCatalog, GetCut, GetReports, GetSources, IsResend, Read, Stretch};
+pub use self::table_locks::TableLock;
+use crate::commit_delay::{CommitDelay, GroupQueue};
+use crate::messages::{FeedPage, GetCatalog, GetCheckpointState, GetReports, GetSnapshot, GetSources, IsResend};
 use crate::settings::ms;
-use crate::{Accepted, Feed, FoldEverything, LedgerAtCut, Maintenance, Report, Reports, Settings, Snapshot, Source};
+use crate::{
+    Accepted, CheckpointState, Feed, FoldEverything, Maintenance, Report, Reports, Settings, Snapshot, SourcePosition,
+};
 
 const MAX_FOLD_WAIT: Duration = Duration::from_secs(30 * 60);
 /// Packing or unpacking more than this would stall an async thread.
@@ -53,59 +55,68 @@ const INLINE_BYTES: u64 = 256 << 10;
 
 /// Cheap to clone. Its tasks end with the last clone.
 #[derive(Clone)]
-pub struct LogClient(Arc<Parts>);
+pub struct LogClient(Arc<ClientState>);
 
-type Reader = oneshot::Sender<Result<Snapshot>>;
+type SnapshotWaiter = oneshot::Sender<Result<Snapshot>>;
 
-struct Parts {
-    link: Arc<Link>,
-    readers: mpsc::Sender<(Reader, Pace)>,
-    joiner: Joiner,
+struct ClientState {
+    link: Arc<LeaderLink>,
+    readers: mpsc::Sender<(SnapshotWaiter, CommitDelay)>,
+    group_committer: GroupCommitter,
     stagings: Arc<Stagings>,
-    incoming: Arc<Totals>,
-    lasting: Arc<Held>,
+    incoming: Arc<IncomingTotals>,
+    durable_pins: Arc<HeldPins>,
     read_ahead: Mutex<Option<ReadAhead>>,
     _tasks: JoinSet<()>,
 }
 
 /// The stretch of the feed after an LSN, on its way.
-type ReadAhead = (Lsn, AbortOnDropHandle<Result<Option<Stretch>>>);
+type ReadAhead = (Lsn, AbortOnDropHandle<Result<Option<FeedPage>>>);
 
 impl LogClient {
     /// Waits until one of the log nodes at `join` answers, and enters its epoch.
     pub async fn connect(host: &Host, join: &[String], settings: Settings) -> Self {
-        let link = Arc::new(Link::connect(host.clone(), join, settings).await);
-        let (readers, waiting) = Beat::new(ms(link.settings.beat_ms));
-        let (joiner, joining) = Joiner::start(link.clone());
+        let link = Arc::new(LeaderLink::connect(host.clone(), join, settings).await);
+        let (readers, waiting) = GroupQueue::new(ms(link.settings.beat_ms));
+        let (group_committer, committing) = GroupCommitter::start(link.clone());
         let stagings = Arc::<Stagings>::default();
         let mut tasks = JoinSet::new();
         tasks.spawn(link.clone().watch_all(join.to_vec()));
         tasks.spawn(share_reads(link.clone(), waiting));
-        tasks.spawn(joining);
+        tasks.spawn(committing);
         tasks.spawn(stagings.clone().tend(link.clone()));
-        let (incoming, lasting, read_ahead) = Default::default();
-        Self(Arc::new(Parts { link, readers, joiner, stagings, incoming, lasting, read_ahead, _tasks: tasks }))
+        let (incoming, durable_pins, read_ahead) = Default::default();
+        Self(Arc::new(ClientState {
+            link,
+            readers,
+            group_committer,
+            stagings,
+            incoming,
+            durable_pins,
+            read_ahead,
+            _tasks: tasks,
+        }))
     }
 
-    fn link(&self) -> &Link {
+    fn link(&self) -> &LeaderLink {
         &self.0.link
     }
 
     /// Sees everything that was acknowledged, or seen by anyone, before this call.
     pub async fn snapshot(&self) -> Result<Snapshot> {
-        self.paced_snapshot(Pace::Hurried).await
+        self.snapshot_with_delay(CommitDelay::Off).await
     }
 
-    pub async fn paced_snapshot(&self, pace: Pace) -> Result<Snapshot> {
+    pub async fn snapshot_with_delay(&self, commit_delay: CommitDelay) -> Result<Snapshot> {
         let (reader, read) = oneshot::channel();
         let shared = async {
-            self.0.readers.send((reader, pace)).await.ok()?;
+            self.0.readers.send((reader, commit_delay)).await.ok()?;
             read.await.ok()
         };
         let began = Instant::now();
         let shared = waiting_for(|| format!("a snapshot from {}", self.describe_leader()), shared);
         let result = timeout(self.link().patience(), shared).await.ok().flatten();
-        if pace == Pace::Hurried {
+        if commit_delay == CommitDelay::Off {
             metrics::histogram!("silt_log_snapshot_seconds").record(began.elapsed());
         }
         result.unwrap_or_else(|| Err(Error::retry("the log has no leader")))
@@ -135,11 +146,11 @@ impl LogClient {
     /// What comes after `after`. Waits a little if there is nothing yet.
     pub async fn follow(&self, after: Lsn) -> Result<Feed> {
         let ahead = self.0.read_ahead.lock().take_if(|(from, _)| *from == after);
-        let stretch = match OptionFuture::from(ahead.map(|(_, fetch)| fetch)).await {
-            Some(Ok(Ok(stretch))) => stretch,
+        let page = match OptionFuture::from(ahead.map(|(_, fetch)| fetch)).await {
+            Some(Ok(Ok(page))) => page,
             _ => self.link().follow(after).await?,
         };
-        let Some(Stretch { entries, through, committed }) = stretch else { return Ok(Feed::Truncated) };
+        let Some(FeedPage { entries, through, committed }) = page else { return Ok(Feed::Truncated) };
         if through < committed {
             // The caller is behind, and would otherwise leave the network idle while this is unpacked and dealt out.
             let link = self.0.link.clone();
@@ -163,13 +174,13 @@ impl LogClient {
     }
 
     /// Whether the source had committed this sequence before the call.
-    pub async fn is_resend(&self, source: Source) -> Result<bool> {
+    pub async fn is_resend(&self, source: SourcePosition) -> Result<bool> {
         self.link().ask(&IsResend(source)).await
     }
 
     /// Only for the latest cut.
-    pub async fn ledger_at_cut(&self, cut: Lsn) -> Result<LedgerAtCut> {
-        self.link().ask(&GetCut(cut)).await
+    pub async fn checkpoint_state(&self, lsn: Lsn) -> Result<CheckpointState> {
+        self.link().ask(&GetCheckpointState(lsn)).await
     }
 
     /// For any LSN from the last checkpoint's cut on.
@@ -194,7 +205,7 @@ impl LogClient {
         loop {
             leader.mark_unchanged();
             let mut report = Report { incoming: self.0.incoming.largest(), ..report() };
-            report.ended_pins = self.0.lasting.ended(&report.member.name, &self.latest().catalog);
+            report.ended_pins = self.0.durable_pins.ended(&report.member.name, &self.latest().catalog);
             // No retry, and no long wait: the next one is fresher.
             timeout(ms(settings.down_after_ms) / 2, self.link().try_leader(&report)).await.ok();
             timeout(ms(settings.report_interval_ms), leader.changed()).await.ok();
@@ -219,9 +230,9 @@ impl LogClient {
 }
 
 /// Serves all who are waiting with one read. It starts after they asked, so whoever comes meanwhile waits for the next.
-async fn share_reads(link: Arc<Link>, mut waiting: Beat<Reader>) {
+async fn share_reads(link: Arc<LeaderLink>, mut waiting: GroupQueue<SnapshotWaiter>) {
     while let Some(readers) = waiting.next().await {
-        let snapshot = link.ask(&Read { known: link.known_lsn() }).await.map(|news| {
+        let snapshot = link.ask(&GetSnapshot { known: link.known_lsn() }).await.map(|news| {
             link.learn(news);
             link.latest()
         });

@@ -33,7 +33,7 @@ impl LogClient {
         since: Lsn,
         until: Lsn,
     ) -> Result<Option<HashSet<KeyHash>>> {
-        let cut_of = |catalog: &Catalog| Some(catalog.checkpoint.as_ref()?.cut).filter(|&cut| cut <= since);
+        let cut_of = |catalog: &Catalog| Some(catalog.checkpoint.as_ref()?.lsn).filter(|&cut| cut <= since);
         let cut = cut_of(&self.latest().catalog).or(cut_of(earlier)).unwrap_or(Lsn::ZERO);
         let (mut written, mut stagings) = (HashSet::new(), BTreeMap::<_, Vec<KeyHashes>>::new());
         let (mut after, mut is_from_cut) = (since, false);

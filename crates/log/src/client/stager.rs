@@ -17,11 +17,11 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::timeout;
 
 use super::LogClient;
-use super::link::{Link, unexpected};
-use crate::messages::{Passage, TendStagings};
-use crate::proposal::{Command, Packer, Piece, Reply};
+use super::link::{LeaderLink, unexpected};
+use crate::messages::{AdmissionOptions, RenewStagings};
+use crate::proposal::{Command, ProposalBuilder, Reply, StagingPiece};
 use crate::settings::ms;
-use crate::{HoldId, Source, StagingId};
+use crate::{LockId, SourcePosition, StagingId};
 
 /// A piece this large is one enormous row, and would keep the log nodes from hearing one another.
 const MAX_PIECE_BYTES: u64 = 256 << 20;
@@ -30,11 +30,11 @@ const MAX_PIECE_BYTES: u64 = 256 << 20;
 pub struct Stager {
     client: LogClient,
     total_bytes: u64,
-    source: Option<Source>,
+    source: Option<SourcePosition>,
     /// The hold that its transaction has. Its stagings then do not wait for a cut, which may be waiting for a parked one.
-    pub hold: Option<HoldId>,
+    pub lock: Option<LockId>,
     pub(super) first: Option<StagingId>,
-    own: Vec<StagingId>,
+    opened: Vec<StagingId>,
 }
 
 /// The stagings of one client.
@@ -47,8 +47,8 @@ pub(super) struct Stagings {
 
 impl LogClient {
     /// For a transaction that stages about `total_bytes` in all. With its `source`, a resend is never refused.
-    pub fn stager(&self, total_bytes: u64, source: Option<Source>) -> Stager {
-        Stager { client: self.clone(), total_bytes, source, hold: None, first: None, own: Vec::new() }
+    pub fn stager(&self, total_bytes: u64, source: Option<SourcePosition>) -> Stager {
+        Stager { client: self.clone(), total_bytes, source, lock: None, first: None, opened: Vec::new() }
     }
 }
 
@@ -60,7 +60,7 @@ impl Stager {
         let link = self.client.link();
         let staging = StagingId(link.host.random.next_u64());
         let (first, total_bytes) = (*self.first.get_or_insert(staging), self.total_bytes);
-        self.own.push(staging);
+        self.opened.push(staging);
         self.client.0.stagings.kept.lock().insert(staging);
 
         // The next piece is packed while this one is in flight.
@@ -69,17 +69,20 @@ impl Stager {
             let piece_bytes = link.settings.proposal_bytes;
             let mut batches = pin!(batches.map_ok(|it| stream::iter(split(it, piece_bytes))).try_flatten().peekable());
             for number in 0.. {
-                let (mut packer, mut outlines) = (Packer::default(), Vec::new());
-                while packer.size_bytes() < piece_bytes as u64
+                let (mut builder, mut batch_headers) = (ProposalBuilder::default(), Vec::new());
+                while builder.size_bytes() < piece_bytes as u64
                     && let Some(batch) = batches.next().await
                 {
-                    outlines.push(packer.outline(&batch?));
+                    batch_headers.push(builder.batch_header(&batch?));
                 }
-                if packer.size_bytes() > MAX_PIECE_BYTES {
+                if builder.size_bytes() > MAX_PIECE_BYTES {
                     return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "a row is larger than 256 MiB"));
                 }
-                let body = link.compute(packer.size_bytes(), || packer.body()).await;
-                packed.send((Piece { staging, number, first, total_bytes, batches: outlines }, body)).await.ok();
+                let body = link.compute(builder.size_bytes(), || builder.body()).await;
+                packed
+                    .send((StagingPiece { staging, number, first, total_bytes, batches: batch_headers }, body))
+                    .await
+                    .ok();
                 if batches.as_mut().peek().await.is_none() {
                     break;
                 }
@@ -88,8 +91,9 @@ impl Stager {
         };
         let send = async {
             while let Some((piece, body)) = to_send.recv().await {
-                let passage = Passage { source: self.source.clone(), hold: self.hold, ..Passage::default() };
-                match link.propose(Command::Stage(piece), body, passage).await? {
+                let options =
+                    AdmissionOptions { source: self.source.clone(), lock: self.lock, ..AdmissionOptions::default() };
+                match link.propose(Command::Stage(piece), body, options).await? {
                     Ok(Reply::Stage(result)) => result?,
                     other => return Err(unexpected(&other)),
                 }
@@ -109,22 +113,22 @@ impl Stager {
 impl Drop for Stager {
     fn drop(&mut self) {
         let stagings = &self.client.0.stagings;
-        for id in &self.own {
+        for id in &self.opened {
             stagings.kept.lock().remove(id);
         }
-        stagings.dropped.lock().append(&mut self.own);
+        stagings.dropped.lock().append(&mut self.opened);
         stagings.changed.notify_one();
     }
 }
 
 impl Stagings {
-    pub async fn tend(self: Arc<Self>, link: Arc<Link>) {
+    pub async fn tend(self: Arc<Self>, link: Arc<LeaderLink>) {
         loop {
             timeout(ms(link.settings.staging_idle_ms) / 5, self.changed.notified()).await.ok();
             let keep: Vec<_> = self.kept.lock().iter().copied().collect();
             let abort = std::mem::take(&mut *self.dropped.lock());
             if !keep.is_empty() || !abort.is_empty() {
-                link.try_leader(&TendStagings { keep, abort }).await.ok();
+                link.try_leader(&RenewStagings { keep, abort }).await.ok();
             }
         }
     }

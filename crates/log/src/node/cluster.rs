@@ -17,7 +17,7 @@ use silt_core::{Epoch, Error, NodeName, ObjectName, Result};
 use silt_host::Host;
 use silt_store::{Race, Store};
 
-use super::raft::Seat;
+use super::raft::VoterId;
 use crate::Limits;
 
 pub(super) const CLUSTER: Format = Format { name: "the cluster's record", magic: *b"SCLU" };
@@ -36,12 +36,12 @@ pub(super) struct Cluster {
 pub(super) struct Voter {
     pub name: NodeName,
     first_disk: u64,
-    pub claim: Claim,
+    pub claim: AddressClaim,
 }
 
 /// Of two claims to a seat, the greater holds.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Claim {
+pub(super) struct AddressClaim {
     generation: u64,
     pub address: String,
 }
@@ -54,7 +54,7 @@ pub(super) struct Identity {
 }
 
 impl Cluster {
-    pub fn seat_of(&self, name: &NodeName) -> Option<Seat> {
+    pub fn id_of(&self, name: &NodeName) -> Option<VoterId> {
         self.voters.iter().position(|voter| voter.name == *name)
     }
 
@@ -68,7 +68,7 @@ impl Cluster {
         let voter = |(address, it): (String, Identity)| Voter {
             name: it.name,
             first_disk: it.disk,
-            claim: Claim { generation: 0, address },
+            claim: AddressClaim { generation: 0, address },
         };
         let mut voters: Vec<_> = founders.into_iter().map(voter).collect();
         voters.sort_by(|a, b| a.name.cmp(&b.name));
@@ -93,14 +93,14 @@ impl Cluster {
 
 /// This node's [`Identity`], kept on its disk.
 #[derive(Clone)]
-pub(super) struct Roll {
+pub(super) struct IdentityFile {
     host: Host,
     /// As on disk.
     known: Arc<Mutex<Identity>>,
     writing: Arc<tokio::sync::Mutex<()>>,
 }
 
-impl Roll {
+impl IdentityFile {
     pub async fn open(host: &Host, name: &NodeName) -> Result<Self> {
         let (disk, blank) =
             (host.disk.clone(), Identity { name: name.clone(), disk: host.random.next_u64(), cluster: None });
@@ -128,8 +128,8 @@ impl Roll {
         self.known.lock().cluster.clone()
     }
 
-    pub fn claim(&self, seat: Seat) -> Option<Claim> {
-        Some(self.known.lock().cluster.as_ref()?.voters.get(seat)?.claim.clone())
+    pub fn claim(&self, voter_id: VoterId) -> Option<AddressClaim> {
+        Some(self.known.lock().cluster.as_ref()?.voters.get(voter_id)?.claim.clone())
     }
 
     /// Joins the cluster, or takes its later claims.
@@ -144,11 +144,11 @@ impl Roll {
     }
 
     /// Outbids whoever else has the seat.
-    pub async fn take_seat(&self, seat: Seat, address: &str) -> Result<()> {
+    pub async fn claim_address(&self, voter_id: VoterId, address: &str) -> Result<()> {
         self.update(|known| {
-            let claim = known.as_mut().map(|cluster| &mut cluster.voters[seat].claim);
+            let claim = known.as_mut().map(|cluster| &mut cluster.voters[voter_id].claim);
             if let Some(claim) = claim.filter(|claim| claim.address != address) {
-                *claim = Claim { generation: claim.generation + 1, address: address.to_owned() };
+                *claim = AddressClaim { generation: claim.generation + 1, address: address.to_owned() };
             }
         })
         .await

@@ -2,14 +2,14 @@
 
 use silt_formats::Record;
 
-use super::{cluster, machine, peers, raft, recovery, wal};
+use super::{applier, cluster, peers, raft, recovery, wal};
 use crate::{FoldEverything, WarmOutput, messages, proposal};
 
 #[test]
 fn log_entries() {
     Record::stored("log-entry")
-        .envelope::<raft::Entry>(wal::ENTRY)
-        .envelope::<proposal::Header>(proposal::HEADER)
+        .envelope::<raft::RaftEntry>(wal::ENTRY)
+        .envelope::<proposal::ProposalHeader>(proposal::HEADER)
         .check();
 }
 
@@ -17,10 +17,10 @@ fn log_entries() {
 fn raft_state() {
     Record::stored("raft-state")
         .envelope::<raft::Vote>(wal::VOTE)
-        .envelope::<machine::Image>(machine::IMAGE)
+        .envelope::<applier::StateImage>(applier::IMAGE)
         .envelope::<cluster::Identity>(cluster::IDENTITY)
         .envelope::<cluster::Cluster>(cluster::CLUSTER)
-        .constant("files", [wal::VOTE_FILE, machine::IMAGE_FILE, cluster::IDENTITY_FILE].join("+"))
+        .constant("files", [wal::VOTE_FILE, applier::IMAGE_FILE, cluster::IDENTITY_FILE].join("+"))
         .check();
 }
 

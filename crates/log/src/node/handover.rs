@@ -9,7 +9,7 @@ use silt_core::NodeName;
 use silt_core::catalog::MemberState;
 use tokio::time::timeout;
 
-use super::raft::Seat;
+use super::raft::VoterId;
 use super::{LogNode, Voting};
 use crate::settings::ms;
 
@@ -28,7 +28,7 @@ impl Voting {
         let mut leader = self.leader.subscribe();
         let handing_over = async {
             self.raft.trigger().transfer_leader(heir).await.ok()?;
-            leader.wait_for(|leader| leader.is_some_and(|(_, seat)| seat != self.seat)).await.ok()
+            leader.wait_for(|leader| leader.is_some_and(|(_, voter_id)| voter_id != self.voter_id)).await.ok()
         };
         let is_done = matches!(timeout(ms(self.settings.election_timeout_ms), handing_over).await, Ok(Some(())));
         tracing::info!(heir, is_done, "handed over");
@@ -36,13 +36,14 @@ impl Voting {
 }
 
 /// If this node leads, the fit follower that is up and has the most of its log.
-fn heir(voting: &Voting, is_fit: impl Fn(&NodeName) -> bool) -> Option<Seat> {
-    let (cluster, catalog) = (voting.roll.cluster()?, voting.machine.applied().ledger().catalog().clone());
-    let is_up =
-        |seat: Seat| catalog.members.get(&cluster.voters[seat].name).is_some_and(|it| it.state == MemberState::Up);
+fn heir(voting: &Voting, is_fit: impl Fn(&NodeName) -> bool) -> Option<VoterId> {
+    let (cluster, catalog) = (voting.identity_file.cluster()?, voting.applier.applied().state().catalog().clone());
+    let is_up = |voter_id: VoterId| {
+        catalog.members.get(&cluster.voters[voter_id].name).is_some_and(|it| it.state == MemberState::Up)
+    };
     let matched = voting.raft.metrics().borrow().replication.clone()?;
-    let followers = matched
-        .into_iter()
-        .filter(|&(seat, _)| seat != voting.seat && is_up(seat) && is_fit(&cluster.voters[seat].name));
-    followers.max_by_key(|&(_, last)| last).map(|(seat, _)| seat)
+    let followers = matched.into_iter().filter(|&(voter_id, _)| {
+        voter_id != voting.voter_id && is_up(voter_id) && is_fit(&cluster.voters[voter_id].name)
+    });
+    followers.max_by_key(|&(_, last)| last).map(|(voter_id, _)| voter_id)
 }

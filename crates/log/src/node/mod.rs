@@ -1,16 +1,16 @@
 //! A log node: one voter of the Raft group.
 //!
 //! It starts in three steps: it finds its [`cluster`], reads its [`wal`], and goes through [`recovery`]. Only then does
-//! it run [`raft`] with its [`peers`], apply entries to its [`machine`], and answer clients: the feed and the catalog
+//! it run [`raft`] with its [`peers`], apply entries to its [`applier`], and answer clients: the feed and the catalog
 //! from any node, and the rest from the [`leader`].
 
+mod applier;
 mod cluster;
 #[cfg(test)]
 mod formats;
 mod handover;
 mod history;
 mod leader;
-mod machine;
 mod peers;
 mod raft;
 mod recovery;
@@ -34,31 +34,31 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use self::cluster::Roll;
+use self::applier::{Applier, StateImage};
+use self::cluster::IdentityFile;
 use self::leader::Leadership;
-use self::machine::{Image, Machine};
 use self::peers::Peer;
-use self::raft::{Append, Raft, Seat};
+use self::raft::{Append, Raft, VoterId};
 use self::recovery::Floor;
 use self::runtime::seeded;
 use self::stall::Stall;
 use self::wal::Wal;
-use crate::beat::{Beat, Pace};
-use crate::messages::{Follow, Leader, Stretch, View, Watch};
+use crate::commit_delay::{CommitDelay, GroupQueue};
+use crate::messages::{ClusterView, FeedPage, Follow, Leader, Watch};
 use crate::settings::ms;
 use crate::{LogClient, Report, Settings};
 
 /// A handle on a running log node. Cheap to clone.
 #[derive(Clone)]
-pub struct LogNode(Arc<Node>);
+pub struct LogNode(Arc<LogNodeState>);
 
-struct Node {
+struct LogNodeState {
     host: Host,
     settings: Settings,
     me: Member,
     join: Vec<String>,
     /// These three are set in turn as it starts.
-    roll: OnceLock<Roll>,
+    identity_file: OnceLock<IdentityFile>,
     wal: OnceLock<Wal>,
     voting: RwLock<Option<Arc<Voting>>>,
     state: RwLock<MemberState>,
@@ -70,16 +70,16 @@ struct Node {
 struct Voting {
     host: Host,
     settings: Settings,
-    roll: Roll,
-    seat: Seat,
+    identity_file: IdentityFile,
+    voter_id: VoterId,
     voters: usize,
     peers: Peer,
     raft: Raft,
-    appends: mpsc::Sender<(Append, Pace)>,
-    machine: Machine,
+    appends: mpsc::Sender<(Append, CommitDelay)>,
+    applier: Applier,
     floor: Floor,
     /// The term and seat of the leader, if there is one.
-    leader: watch::Sender<Option<(u64, Seat)>>,
+    leader: watch::Sender<Option<(u64, VoterId)>>,
     /// The latest term in which another node has shown itself as leader.
     heard_term: watch::Sender<u64>,
     leadership: RwLock<Option<Arc<Leadership>>>,
@@ -99,15 +99,16 @@ impl LogNode {
         settings: Settings,
         routes: &mut Routes,
     ) -> (Self, BoxFuture<'static, Result<()>>) {
-        let (roll, wal, voting, leading, stopped) = Default::default();
+        let (identity_file, wal, voting, leading, stopped) = Default::default();
         let state = RwLock::new(MemberState::Starting);
-        let node = Arc::new(Node { host, settings, me, join, roll, wal, voting, state, leading, stopped });
+        let node =
+            Arc::new(LogNodeState { host, settings, me, join, identity_file, wal, voting, state, leading, stopped });
         routes.on(&node, recovery::answer);
         routes.on(&node, |node, watch| async move { node.voting()?.watch(watch).await });
         routes.on(&node, |node, follow| async move { node.voting()?.follow(follow).await });
         peers::serve(&node, routes);
         leader::serve(&node, routes);
-        let running = Running(node.clone());
+        let running = StopOnDrop(node.clone());
         (Self(node), async move { running.0.run(store).await }.boxed())
     }
 
@@ -123,9 +124,9 @@ impl LogNode {
 }
 
 /// Silences the node when it is dropped, whoever still holds its routes.
-struct Running(Arc<Node>);
+struct StopOnDrop(Arc<LogNodeState>);
 
-impl Drop for Running {
+impl Drop for StopOnDrop {
     fn drop(&mut self) {
         self.0.stopped.cancel();
         self.0.voting.write().take();
@@ -134,9 +135,9 @@ impl Drop for Running {
     }
 }
 
-impl Node {
-    fn roll(&self) -> &Roll {
-        self.roll.get().expect("a node opens its roll first of all")
+impl LogNodeState {
+    fn identity_file(&self) -> &IdentityFile {
+        self.identity_file.get().expect("a node opens its roll first of all")
     }
 
     fn voting(&self) -> Result<Arc<Voting>> {
@@ -144,7 +145,7 @@ impl Node {
     }
 
     async fn run(self: &Arc<Self>, store: Store) -> Result<()> {
-        let (appends, beat) = Beat::new(ms(self.settings.beat_ms));
+        let (appends, queue) = GroupQueue::new(ms(self.settings.beat_ms));
         let (voting, wal) = self.start_voting(&store, appends).await?;
         *self.voting.write() = Some(voting.clone());
         let mut tasks = JoinSet::new();
@@ -154,53 +155,57 @@ impl Node {
         tasks.spawn(self.clone().track_leader(voting.clone()));
         tasks.spawn(self.clone().report());
         tasks.spawn(voting.clone().truncate());
-        tasks.spawn(voting.clone().keep_appending(beat));
-        tasks.spawn(voting.keep_house());
+        tasks.spawn(voting.clone().keep_appending(queue));
+        tasks.spawn(voting.run_housekeeping());
         tasks.join_next().await.expect("there are tasks").map_err(Error::internal)?
     }
 
-    async fn start_voting(&self, store: &Store, appends: mpsc::Sender<(Append, Pace)>) -> Result<(Arc<Voting>, Wal)> {
+    async fn start_voting(
+        &self,
+        store: &Store,
+        appends: mpsc::Sender<(Append, CommitDelay)>,
+    ) -> Result<(Arc<Voting>, Wal)> {
         let Self { host, settings, me, .. } = self;
         let config = Arc::new(raft::config(settings)?);
-        let roll = Roll::open(host, &me.name).await?;
-        self.roll.get_or_init(|| roll.clone());
+        let identity_file = IdentityFile::open(host, &me.name).await?;
+        self.identity_file.get_or_init(|| identity_file.clone());
         let cluster = self.find_cluster(store).await?;
-        let seat = cluster.seat_of(&me.name).ok_or_else(|| {
+        let voter_id = cluster.id_of(&me.name).ok_or_else(|| {
             let voters: Vec<_> = cluster.voters.iter().map(|voter| voter.name.as_str()).collect();
             Error::internal(format!("{} must take the name of the node that it replaces: one of {voters:?}", me.name))
         })?;
 
-        let image = Image::load(host, &cluster).await?;
+        let image = StateImage::load(host, &cluster).await?;
         let wal = Wal::open(host, settings, image.last).await?;
         self.wal.get_or_init(|| wal.clone());
-        let floor = self.recover(seat, cluster.voters.len(), &wal).await?;
+        let floor = self.recover(voter_id, cluster.voters.len(), &wal).await?;
 
-        let machine = Machine::new(host, settings, wal.clone(), cluster.voters.len(), image);
-        let claim = roll.claim(seat).filter(|claim| claim.address == me.rpc);
+        let applier = Applier::new(host, settings, wal.clone(), cluster.voters.len(), image);
+        let claim = identity_file.claim(voter_id).filter(|claim| claim.address == me.rpc);
         let peer = Peer {
             rpc: host.rpc.clone(),
-            roll: roll.clone(),
+            identity_file: identity_file.clone(),
             wal: wal.clone(),
-            seat,
+            voter_id,
             claim: claim.ok_or_else(|| Error::internal(format!("another node is also called {}", me.name)))?,
-            target: seat,
+            target: voter_id,
             quick_timeout: ms(settings.election_timeout_ms) / 2,
             stall: Stall::new(cluster.voters.len(), ms(settings.stalled_disk_ms)),
             stopped: self.stopped.clone(),
             announced_commit: Arc::default(),
             purging_through: Arc::default(),
         };
-        let raft = seeded(&host.random, Raft::new(seat, config, peer.clone(), wal.clone(), machine.clone())).await;
+        let raft = seeded(&host.random, Raft::new(voter_id, config, peer.clone(), wal.clone(), applier.clone())).await;
         let voting = Voting {
             host: host.clone(),
             settings: settings.clone(),
-            roll,
-            seat,
+            identity_file,
+            voter_id,
             voters: cluster.voters.len(),
             peers: peer,
             raft: raft.map_err(Error::internal)?,
             appends,
-            machine,
+            applier,
             floor,
             leader: watch::Sender::default(),
             heard_term: watch::Sender::default(),
@@ -211,16 +216,16 @@ impl Node {
     }
 
     async fn catch_up(self: Arc<Self>, voting: Arc<Voting>, wal: Wal) -> Result<()> {
-        let floor = self.reach_floor(voting.seat, &wal, &voting.floor).await?;
+        let floor = self.reach_floor(voting.voter_id, &wal, &voting.floor).await?;
         voting.raft.runtime_config().elect(true);
         let come_up = async {
             voting.leader.subscribe().wait_for(Option::is_some).await.ok();
-            voting.machine.last_applied().wait_for(|applied| *applied >= floor).await.ok();
+            voting.applier.last_applied().wait_for(|applied| *applied >= floor).await.ok();
             *self.state.write() = MemberState::Up;
             tracing::info!("caught up");
             Ok(())
         };
-        futures::future::try_join(come_up, self.gossip(voting.seat)).await.map(drop)
+        futures::future::try_join(come_up, self.gossip(voting.voter_id)).await.map(drop)
     }
 
     /// Ends if Raft does, which is when a disk fails.
@@ -229,14 +234,14 @@ impl Node {
         loop {
             let leader = {
                 let metrics = metrics.borrow();
-                metrics.current_leader.map(|seat| (metrics.vote.leader_id.term, seat))
+                metrics.current_leader.map(|voter_id| (metrics.vote.leader_id.term, voter_id))
             };
             // Raft waits for the disk, so if that has stalled it would never tell that another node leads.
             let latest_term = *heard_term.borrow_and_update();
             let leader = leader.filter(|&(term, _)| term >= latest_term);
             if leader != *voting.leader.borrow() {
                 tracing::info!(?leader, "the leader changed");
-                let own_term = leader.filter(|(_, seat)| *seat == voting.seat).map(|(term, _)| term);
+                let own_term = leader.filter(|(_, voter_id)| *voter_id == voting.voter_id).map(|(term, _)| term);
                 *voting.leadership.write() = own_term.map(|term| Arc::new(Leadership::new(term)));
                 voting.leader.send_replace(leader);
                 self.leading.send_if_modified(|it| std::mem::replace(it, own_term.is_some()) != own_term.is_some());
@@ -269,12 +274,12 @@ impl Node {
 }
 
 impl Voting {
-    async fn watch(&self, Watch { term, known, is_stranded }: Watch) -> Result<View> {
+    async fn watch(&self, Watch { term, known, is_stranded }: Watch) -> Result<ClusterView> {
         if is_stranded {
             *self.heard_stranded.write() = Some(Instant::now());
         }
         if let Some(known) = known {
-            let (mut leader, mut last_edit) = (self.leader.subscribe(), self.machine.last_edit());
+            let (mut leader, mut last_edit) = (self.leader.subscribe(), self.applier.last_edit());
             tokio::select! {
                 biased;
                 _ = leader.wait_for(|leader| leader.is_some_and(|(latest, _)| latest > term)) => {}
@@ -282,19 +287,19 @@ impl Voting {
                 () = sleep(ms(self.settings.poll_wait_ms)) => {}
             }
         }
-        let cluster = self.roll.cluster().ok_or_else(not_ready)?;
-        let leader = self.leader.borrow().map(|(term, seat)| {
-            let voter = &cluster.voters[seat];
+        let cluster = self.identity_file.cluster().ok_or_else(not_ready)?;
+        let leader = self.leader.borrow().map(|(term, voter_id)| {
+            let voter = &cluster.voters[voter_id];
             Leader { term, name: voter.name.clone(), address: voter.claim.address.clone() }
         });
         let addresses = cluster.voters.into_iter().map(|voter| voter.claim.address).collect();
-        Ok(View { epoch: cluster.epoch, leader, addresses, news: self.machine.applied().news(known) })
+        Ok(ClusterView { epoch: cluster.epoch, leader, addresses, news: self.applier.applied().news(known) })
     }
 
-    async fn follow(&self, Follow { after }: Follow) -> Result<Option<Stretch>> {
-        let mut applied = self.machine.last_applied();
+    async fn follow(&self, Follow { after }: Follow) -> Result<Option<FeedPage>> {
+        let mut applied = self.applier.last_applied();
         timeout(ms(self.settings.poll_wait_ms), applied.wait_for(|applied| applied.index > after.0)).await.ok();
-        self.machine.stretch(after).await
+        self.applier.page(after).await
     }
 
     /// After each checkpoint, saves the ledger at its cut and drops the entries before it.
@@ -307,10 +312,10 @@ impl Voting {
                 [metrics.snapshot, metrics.purged].map(|last| Lsn(last.map_or(0, |last| last.index)))
             };
             let (unsaved, through) = {
-                let mut applied = self.machine.applied();
+                let mut applied = self.applier.applied();
                 metrics::gauge!("silt_log_untruncated_bytes").set(applied.untruncated().log_bytes as f64);
-                metrics::gauge!("silt_log_lsn").set(applied.ledger().lsn().0 as f64);
-                let unsaved = applied.ledger().catalog().checkpoint.as_ref().is_some_and(|it| it.cut > saved);
+                metrics::gauge!("silt_log_lsn").set(applied.state().lsn().0 as f64);
+                let unsaved = applied.state().catalog().checkpoint.as_ref().is_some_and(|it| it.lsn > saved);
                 (unsaved, applied.history.trim(saved, self.settings.slack_bytes, self.settings.log_budget_entries / 8))
             };
             if unsaved {

@@ -23,12 +23,12 @@ use silt_host::rpc::{Lane, Request, Routes};
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
-use super::cluster::{Claim, Roll};
-use super::raft::{LogId, Seat, Types, Vote};
+use super::cluster::{AddressClaim, IdentityFile};
+use super::raft::{LogId, Types, Vote, VoterId};
 use super::runtime::seeded;
 use super::stall::Stall;
 use super::wal::{self, Wal};
-use super::{Node, Voting};
+use super::{LogNodeState, Voting};
 use crate::messages::requests;
 
 const ANNOUNCE_AFTER: Duration = Duration::from_millis(10);
@@ -38,7 +38,7 @@ const SLOWEST_BYTES_PER_SECOND: u64 = 4 << 20;
 
 requests! {
     Signed<Entries>: "log.raft.append" on Bulk -> Appended;
-    Signed<Pulse>: "log.raft.pulse" on Quick -> Appended;
+    Signed<RaftHeartbeat>: "log.raft.pulse" on Quick -> Appended;
     Signed<Ballot>: "log.raft.vote" on Quick -> VoteResponse<Types>;
     Signed<TransferLeaderRequest<Types>>: "log.raft.hand_over" on Quick -> TransferLeaderResponse<Types>;
     Signed<AskTerm>: "log.raft.term" on Quick -> u64;
@@ -47,8 +47,8 @@ requests! {
 
 #[derive(Serialize, Deserialize)]
 struct Signed<M> {
-    seat: Seat,
-    claim: Claim,
+    voter_id: VoterId,
+    claim: AddressClaim,
     message: M,
 }
 
@@ -57,7 +57,7 @@ struct Entries(AppendEntriesRequest<Types>);
 
 /// An append with no entries, which must not queue behind those with some.
 #[derive(Serialize, Deserialize)]
-struct Pulse(AppendEntriesRequest<Types>);
+struct RaftHeartbeat(AppendEntriesRequest<Types>);
 
 #[derive(Serialize, Deserialize)]
 enum Appended {
@@ -86,11 +86,11 @@ struct AskTerm;
 #[derive(Clone)]
 pub(super) struct Peer {
     pub rpc: Rpc,
-    pub roll: Roll,
+    pub identity_file: IdentityFile,
     pub wal: Wal,
-    pub seat: Seat,
-    pub claim: Claim,
-    pub target: Seat,
+    pub voter_id: VoterId,
+    pub claim: AddressClaim,
+    pub target: VoterId,
     pub quick_timeout: Duration,
     pub stall: Stall,
     /// openraft's tasks outlive a crash by a moment. This keeps them quiet.
@@ -101,7 +101,7 @@ pub(super) struct Peer {
 }
 
 impl Peer {
-    pub fn to(&self, target: Seat) -> Self {
+    pub fn to(&self, target: VoterId) -> Self {
         Self { target, ..self.clone() }
     }
 
@@ -119,10 +119,11 @@ impl Peer {
         Signed<M>: Request,
     {
         let call = async {
-            let theirs = self.roll.claim(self.target).ok_or_else(|| Error::internal("there is no such voter"))?;
-            let signed = Signed { seat: self.seat, claim: self.claim.clone(), message };
+            let theirs =
+                self.identity_file.claim(self.target).ok_or_else(|| Error::internal("there is no such voter"))?;
+            let signed = Signed { voter_id: self.voter_id, claim: self.claim.clone(), message };
             let reply = self.rpc.call(&theirs.address, &signed, wait).await?;
-            if self.roll.claim(self.target) == Some(theirs) { Ok(reply) } else { Err(replaced()) }
+            if self.identity_file.claim(self.target) == Some(theirs) { Ok(reply) } else { Err(replaced()) }
         };
         let result = self.stopped.run_until_cancelled(call).await;
         result.unwrap_or_else(|| Err(Error::retry("this node has stopped"))).map_err(|error| Unreachable::new(&error))
@@ -132,7 +133,7 @@ impl Peer {
 impl RaftNetworkFactory<Types> for Peer {
     type Network = Self;
 
-    async fn new_client(&mut self, target: Seat, _: &EmptyNode) -> Self {
+    async fn new_client(&mut self, target: VoterId, _: &EmptyNode) -> Self {
         self.to(target)
     }
 }
@@ -157,7 +158,7 @@ impl RaftNetworkV2<Types> for Peer {
         self.announced_commit.fetch_max(request.leader_commit.map_or(0, |last| last.index), Ordering::SeqCst);
         let wait = bulk_timeout(request.entries.iter().map(wal::size_bytes).sum());
         let appended = match request.entries.is_empty() {
-            true => self.call(Pulse(request), self.quick_timeout).await?,
+            true => self.call(RaftHeartbeat(request), self.quick_timeout).await?,
             false => self.call(Entries(request), wait).await?,
         };
         Ok(match appended {
@@ -239,13 +240,13 @@ impl RaftNetworkV2<Types> for Peer {
     }
 }
 
-pub(super) fn serve(node: &Arc<Node>, routes: &mut Routes) {
+pub(super) fn serve(node: &Arc<LogNodeState>, routes: &mut Routes) {
     routes.on(node, |node, signed: Signed<Entries>| async move {
         let (voting, Entries(request)) = open(&node, signed)?;
         append(&voting, request).await
     });
-    routes.on(node, |node, signed: Signed<Pulse>| async move {
-        let (voting, Pulse(request)) = open(&node, signed)?;
+    routes.on(node, |node, signed: Signed<RaftHeartbeat>| async move {
+        let (voting, RaftHeartbeat(request)) = open(&node, signed)?;
         append(&voting, request).await
     });
     routes.on(node, |node, signed: Signed<Ballot>| async move {
@@ -274,9 +275,9 @@ pub(super) fn serve(node: &Arc<Node>, routes: &mut Routes) {
 }
 
 /// Clause 1: until it has recovered, a node is not [`Voting`].
-fn open<M>(node: &Node, signed: Signed<M>) -> Result<(Arc<Voting>, M)> {
+fn open<M>(node: &LogNodeState, signed: Signed<M>) -> Result<(Arc<Voting>, M)> {
     let voting = node.voting()?;
-    let current = node.roll().claim(signed.seat) == Some(signed.claim);
+    let current = node.identity_file().claim(signed.voter_id) == Some(signed.claim);
     if current { Ok((voting, signed.message)) } else { Err(replaced()) }
 }
 
@@ -314,7 +315,7 @@ mod tests {
     use super::*;
     use crate::Settings;
     use crate::node::cluster::{Cluster, Identity};
-    use crate::node::raft::{Entry, genesis, log_id};
+    use crate::node::raft::{RaftEntry, genesis, log_id};
 
     #[tokio::test(start_paused = true)]
     async fn a_followers_acknowledgment_counts_only_after_the_leaders_own_sync() {
@@ -322,22 +323,25 @@ mod tests {
         let host = world.host("a", &world.disk());
         let founders = ["a", "b"].map(|it| (it.to_owned(), Identity { name: it.into(), disk: 0, cluster: None }));
         let store = Store::new(Arc::new(InMemory::new()), world.random.clone());
-        let roll = Roll::open(&host, &"a".into()).await.unwrap();
-        roll.learn(&Cluster::bootstrap(&host, &store, founders.into(), settings.ledger).await.unwrap()).await.unwrap();
+        let identity_file = IdentityFile::open(&host, &"a".into()).await.unwrap();
+        identity_file
+            .learn(&Cluster::bootstrap(&host, &store, founders.into(), settings.ledger).await.unwrap())
+            .await
+            .unwrap();
         let mut routes = host.rpc.routes();
         routes.on(&(), |(), _: Signed<Entries>| async { Ok(Appended::Through(Some(log_id(1, 1)))) });
         let _follower = world.network.serve("b", routes);
 
         let mut wal = Wal::open(&host, &settings, genesis()).await.unwrap();
-        let entries = vec![Entry { log_id: log_id(1, 1), payload: EntryPayload::Blank }];
+        let entries = vec![RaftEntry { log_id: log_id(1, 1), payload: EntryPayload::Blank }];
         wal.append(entries.clone(), IOFlushed::noop()).await.unwrap();
         let (claim, quick_timeout, (stopped, announced_commit, purging_through)) =
-            (roll.claim(0).unwrap(), BULK_TIMEOUT, Default::default());
+            (identity_file.claim(0).unwrap(), BULK_TIMEOUT, Default::default());
         let mut peer = Peer {
             rpc: host.rpc,
-            roll,
+            identity_file,
             wal: wal.clone(),
-            seat: 0,
+            voter_id: 0,
             claim,
             target: 1,
             quick_timeout,

@@ -9,7 +9,7 @@ use openraft::{EmptyNode, Membership, SnapshotPolicy, StoredMembership};
 use serde::{Deserialize, Serialize};
 use silt_core::{Error, Result, UnixMillis};
 
-use super::machine::Machine;
+use super::applier::Applier;
 use super::runtime::Runtime;
 use crate::Settings;
 use crate::proposal::{Proposal, Reply};
@@ -18,16 +18,16 @@ openraft::declare_raft_types!(
     pub(super) Types:
         D = Stamped,
         R = Option<Reply>,
-        NodeId = Seat,
+        NodeId = VoterId,
         Node = EmptyNode,
-        LeaderId = LeaderId<u64, Seat>,
+        LeaderId = LeaderId<u64, VoterId>,
         AsyncRuntime = Runtime,
 );
 
 /// A voter's index in the cluster's record. To Raft the voters never change: a replacement takes over a seat.
-pub(super) type Seat = usize;
-pub(super) type Raft = openraft::Raft<Types, Machine>;
-pub(super) type Entry = EntryOf<Types>;
+pub(super) type VoterId = usize;
+pub(super) type Raft = openraft::Raft<Types, Applier>;
+pub(super) type RaftEntry = EntryOf<Types>;
 pub(super) type LogId = LogIdOf<Types>;
 pub(super) type Vote = VoteOf<Types>;
 /// An entry to be, and where its outcome goes.

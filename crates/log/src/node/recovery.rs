@@ -26,9 +26,9 @@ use silt_store::Store;
 use tokio::time::{Instant, sleep};
 
 use super::cluster::{Cluster, Identity};
-use super::raft::{LogId, Seat, Vote, genesis};
+use super::raft::{LogId, Vote, VoterId, genesis};
 use super::wal::Wal;
-use super::{Node, not_ready};
+use super::{LogNodeState, not_ready};
 use crate::messages::requests;
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(1);
@@ -38,17 +38,17 @@ const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
 const GOSSIP_PAUSE: Duration = Duration::from_secs(1);
 
 requests! {
-    Question: "log.recover" on Quick -> Answer;
+    RecoveryQuestion: "log.recover" on Quick -> RecoveryAnswer;
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Question {
+pub(super) struct RecoveryQuestion {
     nonce: u64,
     cluster: Option<Cluster>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Answer {
+pub(super) struct RecoveryAnswer {
     nonce: u64,
     identity: Identity,
     address: String,
@@ -58,7 +58,7 @@ pub(super) struct Answer {
 
 /// What the other voters last said that their logs end with. Only in memory, and empty once it has been reached.
 #[derive(Clone, Default)]
-pub(super) struct Floor(Arc<Mutex<BTreeMap<Seat, LogId>>>);
+pub(super) struct Floor(Arc<Mutex<BTreeMap<VoterId, LogId>>>);
 
 impl Floor {
     pub fn height(&self) -> LogId {
@@ -66,18 +66,23 @@ impl Floor {
     }
 }
 
-pub(super) async fn answer(node: Arc<Node>, question: Question) -> Result<Answer> {
-    let roll = node.roll.get().ok_or_else(not_ready)?;
-    if let Some(cluster) = question.cluster.filter(|cluster| cluster.seat_of(&node.me.name).is_some()) {
-        roll.learn(&cluster).await?;
+pub(super) async fn answer(node: Arc<LogNodeState>, question: RecoveryQuestion) -> Result<RecoveryAnswer> {
+    let identity_file = node.identity_file.get().ok_or_else(not_ready)?;
+    if let Some(cluster) = question.cluster.filter(|cluster| cluster.id_of(&node.me.name).is_some()) {
+        identity_file.learn(&cluster).await?;
     }
     let standing = node.wal.get().map(Wal::standing);
-    Ok(Answer { nonce: question.nonce, identity: roll.identity(), address: node.me.rpc.clone(), standing })
+    Ok(RecoveryAnswer {
+        nonce: question.nonce,
+        identity: identity_file.identity(),
+        address: node.me.rpc.clone(),
+        standing,
+    })
 }
 
-impl Node {
-    async fn ask(&self, address: &str) -> Option<Answer> {
-        let question = Question { nonce: self.host.random.next_u64(), cluster: self.roll().cluster() };
+impl LogNodeState {
+    async fn ask(&self, address: &str) -> Option<RecoveryAnswer> {
+        let question = RecoveryQuestion { nonce: self.host.random.next_u64(), cluster: self.identity_file().cluster() };
         let answer = self.host.rpc.call(address, &question, ASK_TIMEOUT).await;
         let answer = answer.inspect_err(|error| tracing::debug!(address, ?error, "no answer")).ok();
         answer.filter(|answer| answer.nonce == question.nonce)
@@ -85,24 +90,24 @@ impl Node {
 
     /// Learns the cluster from this disk or a peer, or else founds it.
     pub(super) async fn find_cluster(&self, store: &Store) -> Result<Cluster> {
-        let roll = self.roll();
+        let identity_file = self.identity_file();
         loop {
-            if let Some(cluster) = roll.cluster() {
+            if let Some(cluster) = identity_file.cluster() {
                 return Ok(cluster);
             }
             let others = self.join.iter().filter(|address| **address != self.me.rpc);
             let answers = join_all(others.map(|address| self.ask(address))).await;
             if let Some(cluster) = answers.iter().flatten().find_map(|answer| answer.identity.cluster.as_ref()) {
-                roll.learn(cluster).await?;
+                identity_file.learn(cluster).await?;
             } else if let Some(answers) = answers.into_iter().collect::<Option<Vec<_>>>() {
                 // By disk, because two addresses may lead to one node.
                 let all = answers.into_iter().map(|it| (it.address, it.identity));
-                let all = all.chain([(self.me.rpc.clone(), roll.identity())]);
+                let all = all.chain([(self.me.rpc.clone(), identity_file.identity())]);
                 let founders: BTreeMap<_, _> = all.map(|founder| (founder.1.disk, founder)).collect();
                 match Cluster::bootstrap(&self.host, store, founders.into_values().collect(), self.settings.ledger)
                     .await
                 {
-                    Ok(cluster) => roll.learn(&cluster).await?,
+                    Ok(cluster) => identity_file.learn(&cluster).await?,
                     Err(error) if error.is_retry() => tracing::warn!(%error, "cannot bootstrap yet"),
                     Err(error) => {
                         // The others need this node's answer to come to the same end.
@@ -111,36 +116,40 @@ impl Node {
                     }
                 }
             }
-            if roll.cluster().is_none() {
+            if identity_file.cluster().is_none() {
                 sleep(self.host.random.jitter(ASK_PAUSE)).await;
             }
         }
     }
 
     /// Asks everyone once, and yields the standing of each other voter that knows this node to hold its seat.
-    fn canvass(&self, seat: Seat) -> impl futures::Stream<Item = Result<Option<(Seat, u64, LogId)>>> {
-        let voters = self.roll().cluster().into_iter().flat_map(|cluster| cluster.voters);
+    fn canvass(&self, voter_id: VoterId) -> impl futures::Stream<Item = Result<Option<(VoterId, u64, LogId)>>> {
+        let voters = self.identity_file().cluster().into_iter().flat_map(|cluster| cluster.voters);
         let addresses: BTreeSet<_> = voters.map(|voter| voter.claim.address).chain(self.join.iter().cloned()).collect();
         let ask = move |address: String| async move {
-            let Some(Answer { identity, address, standing, .. }) = self.ask(&address).await else { return Ok(None) };
+            let Some(RecoveryAnswer { identity, address, standing, .. }) = self.ask(&address).await else {
+                return Ok(None);
+            };
             let Some(theirs) = identity.cluster else { return Ok(None) };
-            self.roll().learn(&theirs).await?;
-            let holds = |seat: Seat, address: &str| self.roll().claim(seat).is_some_and(|it| it.address == address);
-            let peer = theirs.seat_of(&identity.name).filter(|&peer| peer != seat && holds(peer, &address));
-            let fenced = theirs.voters[seat].claim.address == self.me.rpc;
+            self.identity_file().learn(&theirs).await?;
+            let locks = |voter_id: VoterId, address: &str| {
+                self.identity_file().claim(voter_id).is_some_and(|it| it.address == address)
+            };
+            let peer = theirs.id_of(&identity.name).filter(|&peer| peer != voter_id && locks(peer, &address));
+            let fenced = theirs.voters[voter_id].claim.address == self.me.rpc;
             Ok(peer.filter(|_| fenced).zip(standing).map(|(peer, (term, last))| (peer, term, last)))
         };
         addresses.into_iter().filter(|address| *address != self.me.rpc).map(ask).collect::<FuturesUnordered<_>>()
     }
 
     /// Clauses 1 and 2.
-    pub(super) async fn recover(&self, seat: Seat, voters: usize, wal: &Wal) -> Result<Floor> {
+    pub(super) async fn recover(&self, voter_id: VoterId, voters: usize, wal: &Wal) -> Result<Floor> {
         let (floor, mut term) = (Floor::default(), wal.standing().0);
         let mut complained = Instant::now();
         let heard_all = || floor.0.lock().len() == voters - 1;
         loop {
-            self.roll().take_seat(seat, &self.me.rpc).await?;
-            let mut answers = self.canvass(seat);
+            self.identity_file().claim_address(voter_id, &self.me.rpc).await?;
+            let mut answers = self.canvass(voter_id);
             while !heard_all()
                 && let Some(answer) = answers.next().await
             {
@@ -159,18 +168,18 @@ impl Node {
             sleep(self.host.random.jitter(ASK_PAUSE)).await;
         }
         // A vote for itself keeps it from voting again in that term, yet lets it follow that term's leader.
-        wal.clone().save_vote(&Vote::new(term, seat)).await?;
+        wal.clone().save_vote(&Vote::new(term, voter_id)).await?;
         tracing::info!(term, floor = %floor.height(), own = %wal.standing().1, "heard from every voter");
         Ok(floor)
     }
 
     /// Clause 3. A peer's newer answer replaces its older one, whose entry may since have been overwritten.
-    pub(super) async fn reach_floor(&self, seat: Seat, wal: &Wal, floor: &Floor) -> Result<LogId> {
+    pub(super) async fn reach_floor(&self, voter_id: VoterId, wal: &Wal, floor: &Floor) -> Result<LogId> {
         let mut synced = wal.synced();
         while *synced.borrow_and_update() < floor.height() {
             let ask_again = async {
                 sleep(self.host.random.jitter(ASK_PAUSE)).await;
-                let mut answers = self.canvass(seat);
+                let mut answers = self.canvass(voter_id);
                 while let Some(answer) = answers.next().await {
                     floor.0.lock().extend(answer?.map(|(peer, _, last)| (peer, last)));
                 }
@@ -188,11 +197,11 @@ impl Node {
     }
 
     /// Ends only if another node takes this one's seat.
-    pub(super) async fn gossip(&self, seat: Seat) -> Result<()> {
+    pub(super) async fn gossip(&self, voter_id: VoterId) -> Result<()> {
         loop {
             sleep(self.host.random.jitter(GOSSIP_PAUSE)).await;
-            self.canvass(seat).collect::<Vec<_>>().await.into_iter().try_for_each(|answer| answer.map(drop))?;
-            if let Some(claim) = self.roll().claim(seat).filter(|claim| claim.address != self.me.rpc) {
+            self.canvass(voter_id).collect::<Vec<_>>().await.into_iter().try_for_each(|answer| answer.map(drop))?;
+            if let Some(claim) = self.identity_file().claim(voter_id).filter(|claim| claim.address != self.me.rpc) {
                 return Err(Error::internal(format!("{} has been replaced, at {}", self.me.name, claim.address)));
             }
         }

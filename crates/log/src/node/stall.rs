@@ -13,7 +13,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::raft::{LogId, Seat};
+use super::raft::{LogId, VoterId};
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -21,7 +21,7 @@ pub(super) struct Stall {
     patience: Duration,
     majority: usize,
     /// For each follower, an entry that it has synced, and since when. It is kept until the leader has that entry too.
-    ahead: Arc<Mutex<BTreeMap<Seat, (LogId, Instant)>>>,
+    ahead: Arc<Mutex<BTreeMap<VoterId, (LogId, Instant)>>>,
 }
 
 impl Stall {
@@ -29,7 +29,7 @@ impl Stall {
         Self { patience, majority: voters / 2 + 1, ahead: Arc::default() }
     }
 
-    pub fn note(&self, follower: Seat, theirs: LogId, ours: LogId) {
+    pub fn note(&self, follower: VoterId, theirs: LogId, ours: LogId) {
         let mut ahead = self.ahead.lock();
         if ahead.get(&follower).is_none_or(|&(entry, _)| entry <= ours) {
             ahead.insert(follower, (theirs, Instant::now()));

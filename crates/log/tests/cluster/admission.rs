@@ -3,7 +3,7 @@
 use silt_core::catalog::Role;
 use silt_core::error::SqlState;
 use silt_core::{ErrorKind, Lsn};
-use silt_log::{DeltaReport, LogClient, Outcome, Report, Settings, Source, Transaction};
+use silt_log::{DeltaReport, LogClient, Outcome, Report, Settings, SourcePosition, Transaction};
 
 use crate::harness::*;
 
@@ -20,7 +20,7 @@ async fn report_delta(client: &LogClient, used_bytes: u64) {
 async fn a_full_delta_refuses_the_runaway_table_but_not_its_neighbour_or_a_resend() {
     let (_cluster, client) = Cluster::start(1, tiny()).await;
     let sequenced = |sequence, rows| Transaction {
-        source: Some(Source { name: "feed".into(), sequence, previous: None }),
+        source: Some(SourcePosition { name: "feed".into(), sequence, previous: None }),
         ..upsert(TABLE, 0..rows)
     };
     client.commit(sequenced(1, 1)).await.unwrap();

@@ -165,8 +165,8 @@ pub async fn write(client: &LogClient, key: u64) -> Lsn {
 }
 
 pub async fn checkpoint(client: &LogClient) -> Result<Lsn> {
-    let cut = client.propose(Maintenance::Cut).await?.lsn;
-    client.propose(Maintenance::FinishCheckpoint(Checkpoint { cut, manifest: ObjectName::from("m") })).await?;
+    let cut = client.propose(Maintenance::BeginCheckpoint).await?.lsn;
+    client.propose(Maintenance::FinishCheckpoint(Checkpoint { lsn: cut, manifest: ObjectName::from("m") })).await?;
     Ok(cut)
 }
 

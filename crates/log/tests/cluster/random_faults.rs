@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use silt_core::catalog::Checkpoint;
 use silt_core::{ErrorKind, Lsn};
-use silt_log::{Feed, LogClient, Maintenance, Outcome, Pace, Record, Transaction};
+use silt_log::{CommitDelay, Feed, LogClient, Maintenance, Outcome, Record, Transaction};
 use tokio::time::sleep;
 
 use crate::harness::*;
@@ -18,7 +18,7 @@ type Told = Result<Outcome, ErrorKind>;
 
 #[derive(Default)]
 struct Observed {
-    pace: Pace,
+    commit_delay: CommitDelay,
     stop: Cell<bool>,
     /// The latest LSN that anyone has been acknowledged at, or has read at.
     latest: Cell<u64>,
@@ -31,7 +31,7 @@ struct Observed {
 async fn write_on(client: &LogClient, seen: &Observed, writer: u64) {
     for round in (0..).take_while(|_| !seen.stop.get()) {
         let (first, count) = ((writer << 40) + round * 1000, if round % 16 == 0 { 500 } else { 1 });
-        let transaction = Transaction { pace: seen.pace, ..upsert(TABLE, first..first + count) };
+        let transaction = Transaction { commit_delay: seen.commit_delay, ..upsert(TABLE, first..first + count) };
         let outcome = client.commit(transaction).await.map_err(|error| error.kind);
         if let Ok(Outcome::Committed(lsn)) = outcome {
             seen.latest.set(seen.latest.get().max(lsn.0));
@@ -44,7 +44,7 @@ async fn write_on(client: &LogClient, seen: &Observed, writer: u64) {
 async fn read_on(client: &LogClient, seen: &Observed) {
     while !seen.stop.get() {
         let before = seen.latest.get();
-        if let Ok(snapshot) = client.paced_snapshot(seen.pace).await {
+        if let Ok(snapshot) = client.snapshot_with_delay(seen.commit_delay).await {
             assert!(snapshot.lsn.0 >= before, "a snapshot at {} missed {before}", snapshot.lsn);
             seen.latest.set(seen.latest.get().max(snapshot.lsn.0));
         }
@@ -55,7 +55,7 @@ async fn read_on(client: &LogClient, seen: &Observed) {
 /// Like a delta node, it finishes a checkpoint only once it has followed past the cut.
 async fn follow_on(client: &LogClient, seen: &Observed) {
     while !seen.stop.get() {
-        let cut = client.propose(Maintenance::Cut).await.map_or(Lsn::ZERO, |accepted| accepted.lsn);
+        let cut = client.propose(Maintenance::BeginCheckpoint).await.map_or(Lsn::ZERO, |accepted| accepted.lsn);
         while seen.followed.get() < cut.0 && !seen.stop.get() {
             match client.follow(Lsn(seen.followed.get())).await {
                 Ok(Feed::Records { records, through, .. }) => {
@@ -67,7 +67,7 @@ async fn follow_on(client: &LogClient, seen: &Observed) {
             }
         }
         if seen.followed.get() >= cut.0 {
-            client.propose(Maintenance::FinishCheckpoint(Checkpoint { cut, manifest: "m".into() })).await.ok();
+            client.propose(Maintenance::FinishCheckpoint(Checkpoint { lsn: cut, manifest: "m".into() })).await.ok();
         }
         sleep(secs(2)).await;
     }
@@ -131,9 +131,9 @@ async fn revive(cluster: &mut Cluster, index: usize) {
     }
 }
 
-async fn run(seed: u64, hands_over: bool, pace: Pace) -> Vec<Record> {
+async fn run(seed: u64, hands_over: bool, commit_delay: CommitDelay) -> Vec<Record> {
     let (mut cluster, client) = Cluster::start(seed, tiny()).await;
-    let (other, seen) = (cluster.client("other").await, Observed { pace, ..Observed::default() });
+    let (other, seen) = (cluster.client("other").await, Observed { commit_delay, ..Observed::default() });
     let faults = async {
         break_things(&mut cluster, hands_over).await;
         cluster.all_up().await;
@@ -163,14 +163,13 @@ async fn run(seed: u64, hands_over: bool, pace: Pace) -> Vec<Record> {
     feed
 }
 
-fn simulate(seed: u64, hands_over: bool, pace: Pace) -> Vec<Record> {
+fn simulate(seed: u64, hands_over: bool, commit_delay: CommitDelay) -> Vec<Record> {
     eprintln!("seed {seed}");
-    tokio::runtime::Builder::new_current_thread()
-        .enable_time()
-        .start_paused(true)
-        .build()
-        .unwrap()
-        .block_on(run(seed, hands_over, pace))
+    tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap().block_on(run(
+        seed,
+        hands_over,
+        commit_delay,
+    ))
 }
 
 fn seeds() -> std::ops::Range<u64> {
@@ -181,21 +180,21 @@ fn seeds() -> std::ops::Range<u64> {
 
 #[test]
 fn no_acknowledged_write_is_lost_and_no_snapshot_is_stale() {
-    seeds().for_each(|seed| drop(simulate(seed, false, Pace::Hurried)));
+    seeds().for_each(|seed| drop(simulate(seed, false, CommitDelay::Off)));
 }
 
 #[test]
 fn nor_when_leaders_hand_over_among_the_faults() {
-    seeds().for_each(|seed| drop(simulate(seed, true, Pace::Hurried)));
+    seeds().for_each(|seed| drop(simulate(seed, true, CommitDelay::Off)));
 }
 
 #[test]
 fn nor_when_requests_wait_for_the_beat() {
-    seeds().for_each(|seed| drop(simulate(seed, true, Pace::Patient)));
-    assert!(simulate(0, true, Pace::Patient) == simulate(0, true, Pace::Patient));
+    seeds().for_each(|seed| drop(simulate(seed, true, CommitDelay::On)));
+    assert!(simulate(0, true, CommitDelay::On) == simulate(0, true, CommitDelay::On));
 }
 
 #[test]
 fn a_seed_replays_exactly() {
-    assert!(simulate(0, false, Pace::Hurried) == simulate(0, false, Pace::Hurried));
+    assert!(simulate(0, false, CommitDelay::Off) == simulate(0, false, CommitDelay::Off));
 }

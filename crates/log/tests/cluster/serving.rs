@@ -7,7 +7,7 @@ use futures::stream;
 use silt_core::catalog::{MemberState, Role};
 use silt_core::{ErrorKind, Lsn};
 use silt_host::Disk;
-use silt_log::{Ddl, Guard, GuardKind, Maintenance, Op, Outcome, Report, Step, Transaction, put_off};
+use silt_log::{Ddl, Maintenance, Op, Outcome, ReadSet, ReadSetKind, Report, Step, Transaction, too_busy};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::harness::*;
@@ -45,7 +45,7 @@ async fn a_checkpoint_frees_the_disk() {
         |index: usize| cluster.disks[index].list().unwrap().iter().filter(|it| it.starts_with("wal")).count();
     assert!(segments(0) > 10);
     let cut = checkpoint(&client).await.unwrap();
-    assert_eq!(client.ledger_at_cut(cut).await.unwrap().catalog.open_cut, Some(cut));
+    assert_eq!(client.checkpoint_state(cut).await.unwrap().catalog.open_checkpoint, Some(cut));
     eventually("the log to shrink", || (0..3).all(|index| segments(index) <= 2)).await;
 }
 
@@ -85,7 +85,7 @@ async fn cuts_find_their_way_between_large_transactions_that_always_overlap() {
         for _ in 0..5 {
             sleep(Duration::from_millis(100)).await;
             let began = Instant::now();
-            client.propose(Maintenance::Cut).await.unwrap();
+            client.propose(Maintenance::BeginCheckpoint).await.unwrap();
             assert!(began.elapsed() < secs(1));
         }
     };
@@ -115,7 +115,7 @@ async fn a_staging_lasts_as_long_as_its_stager_can_be_heard() {
     let (_unheard, _) = stage(3).await;
     cluster.world.network.isolate("client");
     let other = cluster.client("other").await;
-    let end = other.propose(Maintenance::Cut).await.unwrap().lsn;
+    let end = other.propose(Maintenance::BeginCheckpoint).await.unwrap().lsn;
     let records = records(&other, Lsn::ZERO, end).await;
     assert_eq!(keys(&records), [1]);
     assert_eq!(records.iter().flat_map(|it| &it.steps).filter(|it| matches!(it, Step::AbortStaged { .. })).count(), 2);
@@ -124,21 +124,22 @@ async fn a_staging_lasts_as_long_as_its_stager_can_be_heard() {
 #[tokio::test(start_paused = true)]
 async fn a_hold_parks_only_its_tables_and_only_until_it_is_presented_or_runs_out() {
     let (_cluster, client) = Cluster::start(6, tiny()).await;
-    let guard = |since| Guard { table: TABLE, since, keys: None, kind: GuardKind::Unchanged };
+    let read_set = |since| ReadSet { table: TABLE, since, keys: None, kind: ReadSetKind::Unchanged };
     let since = client.snapshot().await.unwrap().lsn;
     write(&client, 1).await;
-    let hold = client.hold(vec![guard(since)], secs(4)).await.unwrap();
-    assert_eq!(hold.conflicts[0].suspects, Some(batch(TABLE, [1]).hashes));
+    let lock = client.lock_tables(vec![read_set(since)], secs(4)).await.unwrap();
+    assert_eq!(lock.conflicts[0].conflicting_keys, Some(batch(TABLE, [1]).hashes));
 
     let holder = async {
         timeout(secs(1), client.commit(upsert(OTHER_TABLE, [2]))).await.unwrap().unwrap();
         sleep(secs(2)).await;
-        let guarded = Transaction { guards: vec![guard(hold.checked)], hold: Some(hold.id), ..upsert(TABLE, [3]) };
-        assert!(matches!(client.commit(guarded).await, Ok(Outcome::Committed(_))));
+        let tables_read =
+            Transaction { read_sets: vec![read_set(lock.checked)], lock: Some(lock.id), ..upsert(TABLE, [3]) };
+        assert!(matches!(client.commit(tables_read).await, Ok(Outcome::Committed(_))));
     };
     timeout(secs(3), async { tokio::join!(write(&client, 4), holder) }).await.unwrap();
 
-    client.hold(vec![guard(since)], secs(1)).await.unwrap();
+    client.lock_tables(vec![read_set(since)], secs(1)).await.unwrap();
     timeout(secs(2), write(&client, 5)).await.unwrap();
     assert_eq!(keys_after(&client, Lsn::ZERO).await, [1, 2, 3, 4, 5]);
 }
@@ -295,24 +296,24 @@ async fn a_search_finds_the_keys_of_a_staging_that_began_before_it() {
 #[tokio::test(start_paused = true)]
 async fn a_hold_lasts_as_long_as_was_asked_but_only_while_its_holder_lives() {
     let (_cluster, client) = Cluster::start(11, tiny()).await;
-    let guard = Guard { table: TABLE, since: Lsn::ZERO, keys: None, kind: GuardKind::Unchanged };
+    let read_set = ReadSet { table: TABLE, since: Lsn::ZERO, keys: None, kind: ReadSetKind::Unchanged };
     let began = Instant::now();
-    client.hold(vec![guard.clone()], secs(3600)).await.unwrap();
+    client.lock_tables(vec![read_set.clone()], secs(3600)).await.unwrap();
     write(&client, 1).await;
     assert!((secs(2)..secs(3)).contains(&began.elapsed()), "{:?}", began.elapsed());
 
     let began = Instant::now();
-    let _hold = client.hold(vec![guard.clone()], secs(30)).await.unwrap();
+    let _hold = client.lock_tables(vec![read_set.clone()], secs(30)).await.unwrap();
     write(&client, 3).await;
     assert!((secs(30)..secs(33)).contains(&began.elapsed()), "{:?}", began.elapsed());
 
     let began = Instant::now();
-    let _hold = client.hold(vec![guard.clone()], secs(200)).await.unwrap();
+    let _hold = client.lock_tables(vec![read_set.clone()], secs(200)).await.unwrap();
     let truncate =
         Transaction::of([Ddl::Truncate { name: client.latest().catalog.tables[&TABLE].name.clone() }.into()]);
     let (upsert, truncate) = tokio::join!(client.commit(upsert(TABLE, [2])), client.commit(truncate));
-    assert_eq!([upsert, truncate], [Err(put_off()), Err(put_off())]);
-    client.hold(vec![guard], secs(1)).await.unwrap();
+    assert_eq!([upsert, truncate], [Err(too_busy()), Err(too_busy())]);
+    client.lock_tables(vec![read_set], secs(1)).await.unwrap();
     assert!((secs(200)..secs(204)).contains(&began.elapsed()), "{:?}", began.elapsed());
     write(&client, 4).await;
     assert_eq!(keys_after(&client, Lsn::ZERO).await, [1, 3, 4]);

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
-use silt_log::{Pace, Source};
+use silt_log::{CommitDelay, SourcePosition};
 use silt_query::Scope;
 use silt_scan::reader::DeferredPin;
 use silt_txn::Transaction;
@@ -51,7 +51,7 @@ pub(super) struct Block {
     sequence: Option<u64>,
     previous_sequence: Option<u64>,
     /// Its writes are being skipped, because it was found to be a [resend](super::resend) of this.
-    pub resent: Option<Source>,
+    pub resent: Option<SourcePosition>,
     /// The session's variables, if it has set any.
     restore: Option<Restore>,
     pub savepoints: Vec<Savepoint>,
@@ -140,7 +140,7 @@ impl Session {
     /// A client that writes back to back is held up by every millisecond. One that pauses in between is not.
     fn begin_writes(&mut self) -> Transaction {
         let pause = std::mem::replace(&mut self.last_began_writing, Instant::now()).elapsed();
-        self.server.gateway.begin(if pause > PATIENT_AFTER { Pace::Patient } else { Pace::Hurried })
+        self.server.gateway.begin(if pause > PATIENT_AFTER { CommitDelay::On } else { CommitDelay::Off })
     }
 
     fn mixed(&self) -> Error {
@@ -164,7 +164,7 @@ impl Session {
     }
 
     /// The block's place in its source's stream, if it has one.
-    pub(super) fn source(&self) -> Result<Option<Source>> {
+    pub(super) fn source(&self) -> Result<Option<SourcePosition>> {
         let (local, sequence, previous) =
             (self.block.source.clone(), self.block.sequence, self.block.previous_sequence);
         if (&local, sequence, previous) == (&None, None, None) {
@@ -173,7 +173,7 @@ impl Session {
         let name =
             local.or_else(|| self.values.get("silt.source").ok().map(str::to_owned)).filter(|name| !name.is_empty());
         match name.zip(sequence) {
-            Some((name, sequence)) => Ok(Some(Source { name, sequence, previous })),
+            Some((name, sequence)) => Ok(Some(SourcePosition { name, sequence, previous })),
             None => {
                 Err(Error::invalid(SqlState::INVALID_PARAMETER, "silt.source and silt.sequence must be set together"))
             }

@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
-use silt_log::Pace;
+use silt_log::CommitDelay;
 use silt_query::ResultColumn;
 use silt_sql::{Parameter, PgType};
 
@@ -219,7 +219,7 @@ impl Session {
                 (description.parameters.into_iter().map(Some).collect(), columns)
             }
             Statement::Write(sql) => {
-                let mut fresh = self.server.gateway.begin(Pace::Hurried);
+                let mut fresh = self.server.gateway.begin(CommitDelay::Off);
                 let writes = self.block.writes.as_mut().unwrap_or(&mut fresh);
                 match self.client.watch(writes.describe(sql, &self.values.query)).await {
                     Ok(description) => description,

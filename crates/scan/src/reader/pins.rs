@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use silt_core::catalog::{Catalog, Table};
 use silt_core::error::SqlState;
 use silt_core::{Error, Lsn, Result, TableId};
-use silt_log::{LastingPin, LogClient, Snapshot};
+use silt_log::{DurablePin, LogClient, Snapshot};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -46,7 +46,7 @@ impl Pins {
 struct Pinned {
     snapshot: Snapshot,
     pins: Pins,
-    logged: OnceLock<(LastingPin, LogClient)>,
+    logged: OnceLock<(DurablePin, LogClient)>,
 }
 
 impl Drop for Pinned {

@@ -6,7 +6,7 @@
 use futures::TryStreamExt;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
-use silt_log::{Alteration, Ddl, Guard, GuardKind};
+use silt_log::{Alteration, Ddl, ReadSet, ReadSetKind};
 
 use crate::Transaction;
 use crate::literal::Bindings;
@@ -27,7 +27,7 @@ impl Transaction {
         }
         if !Ddl::is_alias(table.id) {
             let since = self.snapshot().await?.lsn();
-            self.whole_reads.push(Guard { table: table.id, since, keys: None, kind: GuardKind::Unchanged });
+            self.whole_reads.push(ReadSet { table: table.id, since, keys: None, kind: ReadSetKind::Unchanged });
         }
         let alterations = vec![Alteration::SetNotNull { table: table.id, column: column.id, name: name.to_owned() }];
         self.push_ddl(Ddl::AlterTable { name: table.name.clone(), if_exists: false, alterations }).await.map(drop)

@@ -38,7 +38,7 @@ pub(super) struct FlowControl {
 
 /// Where the log stands when a heartbeat comes.
 #[derive(Clone, Copy)]
-pub(super) struct Position {
+pub(super) struct ReplicaLag {
     pub end: Lsn,
     /// What the entries that the node has yet to read will cost it.
     pub lag_bytes: u64,
@@ -47,7 +47,7 @@ pub(super) struct Position {
 struct Replica {
     heard_at: Instant,
     progress: Progress,
-    window: Window,
+    window: SpeedWindow,
     is_hopeless: bool,
     /// How often it has been given up since it last kept up, and when it may next be given another chance.
     times_given_up: u32,
@@ -59,7 +59,7 @@ struct Replica {
 }
 
 /// How things stood when the present measurement began.
-struct Window {
+struct SpeedWindow {
     began: Instant,
     log_end: Lsn,
     received_bytes: u64,
@@ -68,7 +68,7 @@ struct Window {
 }
 
 impl FlowControl {
-    pub fn hear(&mut self, name: &NodeName, progress: Progress, position: Position, settings: &Settings) {
+    pub fn hear(&mut self, name: &NodeName, progress: Progress, position: ReplicaLag, settings: &Settings) {
         let replica = self.nodes.entry(name.clone()).or_insert_with(|| Replica::new(progress, position));
         let has_restarted = progress.received_bytes < replica.progress.received_bytes;
         if has_restarted {
@@ -104,11 +104,11 @@ impl FlowControl {
 }
 
 impl Replica {
-    fn new(progress: Progress, position: Position) -> Self {
+    fn new(progress: Progress, position: ReplicaLag) -> Self {
         Self {
             heard_at: Instant::now(),
             progress,
-            window: Window::new(progress, position),
+            window: SpeedWindow::new(progress, position),
             is_hopeless: false,
             times_given_up: 0,
             next_chance: Instant::now(),
@@ -122,13 +122,13 @@ impl Replica {
     }
 
     /// At the end of each window, decides whether it is worth waiting for.
-    fn judge(&mut self, name: &NodeName, progress: Progress, position: Position, settings: &Settings) {
+    fn judge(&mut self, name: &NodeName, progress: Progress, position: ReplicaLag, settings: &Settings) {
         self.window.has_rebuilt |= progress.needs_after < self.progress.needs_after;
         let length = ms(settings.replica_window_ms);
         if self.window.began.elapsed() < length {
             return;
         }
-        let window = std::mem::replace(&mut self.window, Window::new(progress, position));
+        let window = std::mem::replace(&mut self.window, SpeedWindow::new(progress, position));
         let received_bytes = progress.received_bytes - window.received_bytes;
         if progress.needs_after >= window.log_end {
             // A rebuild skips ahead to the last cut, which says nothing of the node's speed.
@@ -148,7 +148,7 @@ impl Replica {
     }
 
     /// Starts or ends the throttling, and gives writers their share of what has arrived since the last heartbeat.
-    fn throttle(&mut self, name: &NodeName, progress: Progress, position: Position, settings: &Settings) {
+    fn throttle(&mut self, name: &NodeName, progress: Progress, position: ReplicaLag, settings: &Settings) {
         let budget_bytes = progress.budget_bytes.min(settings.log_budget_bytes);
         let far_bytes = (budget_bytes as f64 * settings.throttle_lag_share) as u64;
         let near_bytes = far_bytes / NEAR_DIVISOR;
@@ -174,8 +174,8 @@ impl Replica {
     }
 }
 
-impl Window {
-    fn new(progress: Progress, position: Position) -> Self {
+impl SpeedWindow {
+    fn new(progress: Progress, position: ReplicaLag) -> Self {
         Self {
             began: Instant::now(),
             log_end: position.end,
@@ -216,7 +216,7 @@ mod tests {
                     received_bytes: self.received_bytes,
                     budget_bytes: 8 << 30,
                 };
-                let position = Position { end: Lsn(100), lag_bytes: lag_mib * MIB };
+                let position = ReplicaLag { end: Lsn(100), lag_bytes: lag_mib * MIB };
                 self.flow.hear(&"a".into(), progress, position, &self.settings);
             }
         }

@@ -3,15 +3,15 @@
 //! Nothing here is replicated, and nothing here decides an outcome. It only chooses *when* a proposal reaches the
 //! ledger, so a leader that is stale or has lost all of this state can delay a writer, but never wrong one.
 //!
-//! Proposals come in by the [`door`], snapshots are confirmed in [`reads`], and heartbeats are kept in [`members`].
+//! Proposals come in by the [`intake`], snapshots are confirmed in [`reads`], and heartbeats are kept in [`members`].
 //! [`flow_control`] keeps writers from outrunning a delta node.
 
 mod admission;
-mod door;
 mod flow_control;
+mod intake;
+mod lock_queue;
 mod members;
 mod reads;
-mod turns;
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -27,17 +27,18 @@ use silt_host::rpc::Routes;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::admission::SLOW_HEAVY_FROM;
-use self::door::Door;
-use self::flow_control::{FlowControl, Position};
+use self::flow_control::{FlowControl, ReplicaLag};
+use self::intake::Intake;
 use self::members::Members;
 use self::reads::Rounds;
 use super::raft::{Append, Stamped};
-use super::{Node, Voting};
-use crate::beat::{Beat, Pace};
+use super::{LogNodeState, Voting};
+use crate::commit_delay::{CommitDelay, GroupQueue};
 use crate::messages::{
-    GetCatalog, GetCut, GetReports, GetSources, IsResend, Propose, Read, ReleaseHold, RenewHold, TakeHold, TendStagings,
+    GetCatalog, GetCheckpointState, GetReports, GetSnapshot, GetSources, IsResend, LockTables, Propose, ReleaseLock,
+    RenewLock, RenewStagings,
 };
-use crate::proposal::{Command, Header, Proposal, Reply};
+use crate::proposal::{Command, Proposal, ProposalHeader, Reply};
 use crate::settings::ms;
 use crate::{Maintenance, Report, Reports, StagingId};
 
@@ -47,8 +48,8 @@ pub(super) struct Leadership {
     reads: Rounds,
     members: Mutex<Members>,
     flow: Mutex<FlowControl>,
-    vouched: Mutex<BTreeMap<StagingId, Instant>>,
-    door: Door,
+    staging_leases: Mutex<BTreeMap<StagingId, Instant>>,
+    intake: Intake,
 }
 
 impl Leadership {
@@ -58,71 +59,75 @@ impl Leadership {
             reads: Rounds::default(),
             members: Mutex::new(Members::new()),
             flow: Mutex::default(),
-            vouched: Mutex::default(),
-            door: Door::new(),
+            staging_leases: Mutex::default(),
+            intake: Intake::new(),
         }
     }
 }
 
 /// The node, for one request, while it leads.
-struct Lead {
+struct LeaderContext {
     node: Arc<Voting>,
-    own: Arc<Leadership>,
+    leadership: Arc<Leadership>,
 }
 
-pub(super) fn serve(node: &Arc<Node>, routes: &mut Routes) {
+pub(super) fn serve(node: &Arc<LogNodeState>, routes: &mut Routes) {
     routes.on(node, |node, request: Propose| async move { node.voting()?.lead()?.propose(request).await });
-    routes.on(node, |node, request: TakeHold| async move { node.voting()?.lead()?.hold(request).await });
-    routes.on(node, |node, request: TendStagings| async move { node.voting()?.lead()?.tend(request).await });
+    routes.on(node, |node, request: LockTables| async move { node.voting()?.lead()?.lock(request).await });
+    routes.on(node, |node, request: RenewStagings| async move { node.voting()?.lead()?.tend(request).await });
     routes.on(node, |node, report: Report| async move { node.voting()?.lead()?.hear(report).await });
     routes.on(node, |node, _: GetReports| async move { Ok(node.voting()?.lead()?.reports()) });
-    routes.on(node, |node, ReleaseHold(hold)| async move {
-        node.voting()?.lead()?.own.door.release(hold);
+    routes.on(node, |node, ReleaseLock(lock)| async move {
+        node.voting()?.lead()?.leadership.intake.release(lock);
         Ok(())
     });
-    routes.on(node, |node, RenewHold(hold)| async move {
-        let Lead { node: voting, own } = node.voting()?.lead()?;
-        own.door.renew(hold, ms(voting.settings.max_hold_ms));
+    routes.on(node, |node, RenewLock(lock)| async move {
+        let LeaderContext { node: voting, leadership } = node.voting()?.lead()?;
+        leadership.intake.renew(lock, ms(voting.settings.max_hold_ms));
         Ok(())
     });
-    routes.on(node, |node, Read { known }| async move {
-        let Lead { node: voting, own } = node.voting()?.lead()?;
-        voting.confirm(own.term, &own.reads).await?;
-        Ok(voting.machine.applied().news(Some(known)))
+    routes.on(node, |node, GetSnapshot { known }| async move {
+        let LeaderContext { node: voting, leadership } = node.voting()?.lead()?;
+        voting.confirm(leadership.term, &leadership.reads).await?;
+        Ok(voting.applier.applied().news(Some(known)))
     });
     routes.on(node, |node, _: GetSources| async move {
-        let Lead { node: voting, own } = node.voting()?.lead()?;
-        voting.confirm(own.term, &own.reads).await?;
-        let ledger = voting.machine.applied().ledger().clone();
-        Ok(ledger.sources())
+        let LeaderContext { node: voting, leadership } = node.voting()?.lead()?;
+        voting.confirm(leadership.term, &leadership.reads).await?;
+        let state = voting.applier.applied().state().clone();
+        Ok(state.sources())
     });
     routes.on(node, |node, IsResend(source)| async move {
-        let Lead { node: voting, own } = node.voting()?.lead()?;
-        voting.confirm(own.term, &own.reads).await?;
-        Ok(voting.machine.applied().ledger().is_resend(&source))
+        let LeaderContext { node: voting, leadership } = node.voting()?.lead()?;
+        voting.confirm(leadership.term, &leadership.reads).await?;
+        Ok(voting.applier.applied().state().is_resend(&source))
     });
-    routes.on(node, |node, GetCatalog(at)| async move { node.voting()?.lead()?.node.machine.applied().catalog_at(at) });
-    routes.on(node, |node, GetCut(cut)| async move {
-        let ledger = node.voting()?.lead()?.node.machine.applied().cut.ledger.clone();
-        match ledger.lsn().cmp(&cut) {
-            Ordering::Equal => Ok(ledger.at_cut()),
-            Ordering::Less => Err(Error::retry(format!("this node has not reached the cut at {cut}"))),
-            Ordering::Greater => Err(Error::invalid(SqlState::OUT_OF_SEQUENCE, format!("{cut} is not the latest cut"))),
+    routes.on(node, |node, GetCatalog(at)| async move { node.voting()?.lead()?.node.applier.applied().catalog_at(at) });
+    routes.on(node, |node, GetCheckpointState(lsn)| async move {
+        let state = node.voting()?.lead()?.node.applier.applied().at_checkpoint.state.clone();
+        match state.lsn().cmp(&lsn) {
+            Ordering::Equal => Ok(state.checkpoint_state()),
+            Ordering::Less => Err(Error::retry(format!("this node has not reached the cut at {lsn}"))),
+            Ordering::Greater => Err(Error::invalid(SqlState::OUT_OF_SEQUENCE, format!("{lsn} is not the latest cut"))),
         }
     });
 }
 
 impl Voting {
     /// Only once the ledger has caught up with every earlier term.
-    fn lead(self: Arc<Self>) -> Result<Lead> {
-        let own = self.leadership.read().clone();
-        let own = own.filter(|own| own.term == self.machine.applied().now.last.leader_id.term);
-        Ok(Lead { node: self, own: own.ok_or_else(|| Error::retry("the log has no leader yet"))? })
+    fn lead(self: Arc<Self>) -> Result<LeaderContext> {
+        let leadership = self.leadership.read().clone();
+        let leadership =
+            leadership.filter(|leadership| leadership.term == self.applier.applied().now.last.leader_id.term);
+        Ok(LeaderContext {
+            node: self,
+            leadership: leadership.ok_or_else(|| Error::retry("the log has no leader yet"))?,
+        })
     }
 
     /// Hands proposals to Raft a round at a time, so that they share its messages and syncs.
-    pub(super) async fn keep_appending(self: Arc<Self>, mut beat: Beat<Append>) -> Result<()> {
-        while let Some(round) = beat.next().await {
+    pub(super) async fn keep_appending(self: Arc<Self>, mut queue: GroupQueue<Append>) -> Result<()> {
+        while let Some(round) = queue.next().await {
             // This fails only if Raft has stopped, which the node is about to learn with its reason.
             self.raft.write_many(round).await.ok();
         }
@@ -130,26 +135,27 @@ impl Voting {
     }
 
     /// Marks silent members down, aborts the stagings that nobody vouches for, and gives way if it is out of reach.
-    pub(super) async fn keep_house(self: Arc<Self>) -> Result<()> {
+    pub(super) async fn run_housekeeping(self: Arc<Self>) -> Result<()> {
         loop {
             sleep(ms(self.settings.report_interval_ms) / 2).await;
             let Ok(lead) = self.clone().lead() else { continue };
             let (catalog, open): (_, Vec<_>) = {
-                let applied = self.machine.applied();
-                (applied.ledger().catalog().clone(), applied.ledger().stagings().keys().copied().collect())
+                let applied = self.applier.applied();
+                (applied.state().catalog().clone(), applied.state().stagings().keys().copied().collect())
             };
-            let mut chores = lead.own.members.lock().review(&catalog, ms(self.settings.down_after_ms));
+            let mut chores = lead.leadership.members.lock().review(&catalog, ms(self.settings.down_after_ms));
             {
-                let mut vouched = lead.own.vouched.lock();
-                *vouched = open.iter().map(|id| (*id, vouched.get(id).copied().unwrap_or_else(Instant::now))).collect();
-                let idle = vouched.iter().filter(|(_, at)| at.elapsed() > ms(self.settings.staging_idle_ms));
+                let mut staging_leases = lead.leadership.staging_leases.lock();
+                *staging_leases =
+                    open.iter().map(|id| (*id, staging_leases.get(id).copied().unwrap_or_else(Instant::now))).collect();
+                let idle = staging_leases.iter().filter(|(_, at)| at.elapsed() > ms(self.settings.staging_idle_ms));
                 chores.extend(idle.map(|(id, _)| Maintenance::AbortStaging(*id)));
             }
             // Whatever fails is found again next time.
             let chores = join_all(chores.into_iter().map(|chore| lead.maintain(chore)));
             timeout(ms(self.settings.down_after_ms) / 4, chores).await.ok();
 
-            let better_placed = lead.own.members.lock().better_placed(&catalog, ms(self.settings.down_after_ms));
+            let better_placed = lead.leadership.members.lock().better_placed(&catalog, ms(self.settings.down_after_ms));
             if !better_placed.is_empty() {
                 self.hand_over(|name| better_placed.contains(name)).await;
             }
@@ -157,26 +163,27 @@ impl Voting {
     }
 }
 
-impl Lead {
+impl LeaderContext {
     fn reports(&self) -> Reports {
         let (catalog, lsn, last_change, untruncated_bytes) = {
-            let applied = self.node.machine.applied();
+            let applied = self.node.applier.applied();
             (
-                applied.ledger().catalog().clone(),
-                applied.ledger().lsn(),
+                applied.state().catalog().clone(),
+                applied.state().lsn(),
                 applied.history.last_change,
                 applied.untruncated().log_bytes,
             )
         };
         // A large write can be waiting for a delta that is only half full, and the scheduler must know to fold.
-        let wanted = self.own.door.wanted_bytes();
+        let wanted = self.leadership.intake.wanted_bytes();
         let pressure = self.pressure();
         let delta_pressure = pressure.deltas.iter().map(|delta| delta.share_with(wanted)).fold(0.0, f64::max);
         let log_pressure = pressure.log_bytes.share_with(wanted).max(pressure.log_entries.share_with(0));
-        let (members, complete) = self.own.members.lock().reports(&catalog);
+        let (members, complete) = self.leadership.members.lock().reports(&catalog);
         let oldest_pin = members.iter().filter_map(|report| report.oldest_pinned).min();
         // No delta node is worth filling the log for.
-        let awaited = self.own.flow.lock().awaited(&self.node.settings).filter(|_| log_pressure < SLOW_HEAVY_FROM);
+        let awaited =
+            self.leadership.flow.lock().awaited(&self.node.settings).filter(|_| log_pressure < SLOW_HEAVY_FROM);
         Reports {
             members,
             oldest_pin,
@@ -190,44 +197,47 @@ impl Lead {
         }
     }
 
-    async fn tend(&self, TendStagings { keep, mut abort }: TendStagings) -> Result<()> {
-        self.own.vouched.lock().extend(keep.into_iter().map(|id| (id, Instant::now())));
-        abort.retain(|id| self.node.machine.applied().ledger().stagings().contains_key(id));
+    async fn tend(&self, RenewStagings { keep, mut abort }: RenewStagings) -> Result<()> {
+        self.leadership.staging_leases.lock().extend(keep.into_iter().map(|id| (id, Instant::now())));
+        abort.retain(|id| self.node.applier.applied().state().stagings().contains_key(id));
         join_all(abort.into_iter().map(|id| self.maintain(Maintenance::AbortStaging(id)))).await;
         Ok(())
     }
 
     async fn hear(&self, report: Report) -> Result<()> {
         let member = report.member.clone();
-        let seat = self.node.roll.cluster().and_then(|cluster| cluster.seat_of(&member.name));
-        if seat.and_then(|seat| self.node.roll.claim(seat)).is_some_and(|claim| claim.address != member.rpc) {
+        let voter_id = self.node.identity_file.cluster().and_then(|cluster| cluster.id_of(&member.name));
+        if voter_id
+            .and_then(|voter_id| self.node.identity_file.claim(voter_id))
+            .is_some_and(|claim| claim.address != member.rpc)
+        {
             return Err(Error::retry(format!("another node is {}", member.name)));
         }
         if let Some(progress) = report.progress {
             let position = {
-                let applied = self.node.machine.applied();
+                let applied = self.node.applier.applied();
                 let lag_bytes = applied.history.totals_after(progress.read_through).cost_bytes;
-                Position { end: applied.ledger().lsn(), lag_bytes }
+                ReplicaLag { end: applied.state().lsn(), lag_bytes }
             };
-            self.own.flow.lock().hear(&member.name, progress, position, &self.node.settings);
+            self.leadership.flow.lock().hear(&member.name, progress, position, &self.node.settings);
         }
-        self.own.members.lock().hear(report);
-        let known = self.node.machine.applied().ledger().catalog().members.get(&member.name).cloned();
+        self.leadership.members.lock().hear(report);
+        let known = self.node.applier.applied().state().catalog().members.get(&member.name).cloned();
         if known.as_deref() == Some(&member) { Ok(()) } else { self.maintain(Maintenance::PutMember(member)).await }
     }
 
     fn note(&self, command: &Maintenance) {
         if let Maintenance::RemoveMember { name } = command {
-            self.own.members.lock().forget(name);
-            self.own.flow.lock().forget(name);
+            self.leadership.members.lock().forget(name);
+            self.leadership.flow.lock().forget(name);
         }
     }
 
     /// For the leader's own commands, which are all safe to repeat.
     async fn maintain(&self, command: Maintenance) -> Result<()> {
         self.note(&command);
-        let (id, after) = (self.node.host.random.next_u64().into(), self.node.machine.applied().ledger().lsn());
-        let proposal = Proposal::new(&Header { id, after, command: Command::Maintain(command) }, Bytes::new());
+        let (id, after) = (self.node.host.random.next_u64().into(), self.node.applier.applied().state().lsn());
+        let proposal = Proposal::new(&ProposalHeader { id, after, command: Command::Maintain(command) }, Bytes::new());
         match self.append(proposal).await.map_err(Error::retry)? {
             Reply::Maintain(result) => result.map(drop),
             _ => Err(Error::retry("the command was too late")),
@@ -235,10 +245,10 @@ impl Lead {
     }
 
     async fn append(&self, proposal: Proposal) -> Result<Reply> {
-        self.paced_append(proposal, Pace::Hurried).await
+        self.append_with_delay(proposal, CommitDelay::Off).await
     }
 
-    async fn paced_append(&self, proposal: Proposal, pace: Pace) -> Result<Reply> {
+    async fn append_with_delay(&self, proposal: Proposal, commit_delay: CommitDelay) -> Result<Reply> {
         let Voting { raft, host, settings, appends, .. } = &*self.node;
         // openraft would refuse it too, but in words that leave open whether it was appended.
         let quorum_heard = raft.metrics().borrow().last_quorum_acked;
@@ -248,7 +258,7 @@ impl Lead {
             return Err(Error::retry("the log has no quorum"));
         }
         let (began, (responder, written)) = (Instant::now(), ProgressResponder::complete_only());
-        appends.send(((Stamped { at: host.clock.now(), proposal }, Some(responder)), pace)).await.ok();
+        appends.send(((Stamped { at: host.clock.now(), proposal }, Some(responder)), commit_delay)).await.ok();
         let written = written.await.map_err(Error::outcome_unknown)?;
         metrics::histogram!("silt_log_consensus_seconds").record(began.elapsed());
         written.map_err(Error::outcome_unknown)?.data.ok_or_else(|| Error::outcome_unknown("the ledger gave no reply"))

@@ -14,7 +14,7 @@ use silt_core::{Error, Result};
 use tokio::time::sleep;
 
 use crate::node::Voting;
-use crate::node::raft::Seat;
+use crate::node::raft::VoterId;
 
 /// The voters who answered last time are asked first, and the rest only after this.
 const HEDGE_AFTER: Duration = Duration::from_millis(2);
@@ -30,7 +30,7 @@ pub(super) struct Rounds {
 struct Round {
     number: u64,
     confirmed: bool,
-    answered: Vec<Seat>,
+    answered: Vec<VoterId>,
 }
 
 impl Voting {
@@ -41,26 +41,27 @@ impl Voting {
         let mut last = rounds.last.lock().await;
         if last.number <= too_early {
             let number = rounds.started.fetch_add(1, Ordering::SeqCst) + 1;
-            let answered = self.canvass_terms(term, &last.answered).await;
+            let answered = self.poll_terms(term, &last.answered).await;
             *last = Round { number, confirmed: answered.is_some(), answered: answered.unwrap_or_default() };
         }
         if !last.confirmed {
             return Err(Error::retry("the log's leader cannot reach a quorum"));
         }
         drop(last);
-        self.machine.last_applied().wait_for(|applied| applied.index >= announced).await.ok();
+        self.applier.last_applied().wait_for(|applied| applied.index >= announced).await.ok();
         Ok(())
     }
 
     /// Those who make a majority with this node, if any do.
-    async fn canvass_terms(&self, term: u64, first: &[Seat]) -> Option<Vec<Seat>> {
-        let ask = |seat| async move {
-            if !first.is_empty() && !first.contains(&seat) {
+    async fn poll_terms(&self, term: u64, first: &[VoterId]) -> Option<Vec<VoterId>> {
+        let ask = |voter_id| async move {
+            if !first.is_empty() && !first.contains(&voter_id) {
                 sleep(HEDGE_AFTER).await;
             }
-            self.peers.to(seat).term().await.is_some_and(|theirs| theirs <= term).then_some(seat)
+            self.peers.to(voter_id).term().await.is_some_and(|theirs| theirs <= term).then_some(voter_id)
         };
-        let mut answers: FuturesUnordered<_> = (0..self.voters).filter(|&seat| seat != self.seat).map(ask).collect();
+        let mut answers: FuturesUnordered<_> =
+            (0..self.voters).filter(|&voter_id| voter_id != self.voter_id).map(ask).collect();
         let mut answered = Vec::new();
         while answered.len() < self.voters / 2 {
             answered.extend(answers.next().await?);

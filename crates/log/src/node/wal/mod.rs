@@ -29,9 +29,9 @@ use tokio::sync::Notify;
 
 #[cfg(test)]
 pub(super) use self::segments::ENTRY;
-use self::segments::{Place, Segments};
+use self::segments::{EntryLocation, Segments};
 use self::spares::Spares;
-use super::raft::{Entry, LogId, Types, Vote};
+use super::raft::{LogId, RaftEntry, Types, Vote};
 use crate::Settings;
 
 pub(super) const VOTE: Format = Format { name: "the vote", magic: *b"SVOT" };
@@ -41,12 +41,12 @@ const ENTRY_BYTES: u64 = 128;
 
 /// Cheap to clone.
 #[derive(Clone)]
-pub(super) struct Wal(Arc<Shared>);
+pub(super) struct Wal(Arc<WalShared>);
 
-struct Shared {
+struct WalShared {
     host: Host,
     settings: Settings,
-    state: Mutex<State>,
+    state: Mutex<WalState>,
     /// Held for each write, so that they reach the disk in order. `None` after one has failed.
     segments: tokio::sync::Mutex<Option<Segments>>,
     appended: Notify,
@@ -54,20 +54,20 @@ struct Shared {
     synced: watch::Sender<LogId>,
 }
 
-struct State {
+struct WalState {
     vote: Option<Vote>,
     purged: LogId,
     /// One for each entry after `purged`.
     ids: VecDeque<LogId>,
     /// For the first of them, which are synced.
-    places: VecDeque<Place>,
+    places: VecDeque<EntryLocation>,
     /// The last of them, including all that are not.
-    tail: VecDeque<Entry>,
+    tail: VecDeque<RaftEntry>,
     tail_bytes: u64,
     awaiting_sync: Vec<IOFlushed<Types>>,
 }
 
-pub(super) fn size_bytes(entry: &Entry) -> u64 {
+pub(super) fn size_bytes(entry: &RaftEntry) -> u64 {
     ENTRY_BYTES + if let EntryPayload::Normal(stamped) = &entry.payload { stamped.proposal.size_bytes() } else { 0 }
 }
 
@@ -75,7 +75,7 @@ fn disk_failed() -> Error {
     Error::internal("the log's disk has failed")
 }
 
-impl State {
+impl WalState {
     fn last(&self) -> LogId {
         self.ids.back().copied().unwrap_or(self.purged)
     }
@@ -121,8 +121,8 @@ impl Wal {
         let (vote, (segments, found)) = host.cores.foreground(open).await?;
         let (ids, places) = found.into_iter().unzip();
         let (tail, awaiting_sync) = Default::default();
-        let state = State { vote, purged: snapshot, ids, places, tail, tail_bytes: 0, awaiting_sync };
-        Ok(Self(Arc::new(Shared {
+        let state = WalState { vote, purged: snapshot, ids, places, tail, tail_bytes: 0, awaiting_sync };
+        Ok(Self(Arc::new(WalShared {
             host: host.clone(),
             settings: settings.clone(),
             synced: watch::Sender::new(state.last()),
@@ -157,7 +157,7 @@ impl Wal {
     }
 
     /// The first of these entries that come to about `max_bytes`, and at least one. None if the first is not here.
-    pub async fn read(&self, indexes: Range<u64>, max_bytes: u64) -> Result<Vec<Entry>> {
+    pub async fn read(&self, indexes: Range<u64>, max_bytes: u64) -> Result<Vec<RaftEntry>> {
         let mut taken_bytes = 0;
         let mut fits = |size_bytes: u64| {
             taken_bytes += size_bytes;
@@ -179,7 +179,7 @@ impl Wal {
     }
 
     /// As [`Self::read`], for a range that may be truncated meanwhile. That is not damage.
-    async fn read_uncommitted(&self, indexes: Range<u64>, max_bytes: u64) -> io::Result<Vec<Entry>> {
+    async fn read_uncommitted(&self, indexes: Range<u64>, max_bytes: u64) -> io::Result<Vec<RaftEntry>> {
         if let Ok(entries) = self.read(indexes.clone(), max_bytes).await {
             return Ok(entries);
         }
@@ -229,7 +229,7 @@ impl Wal {
 }
 
 impl RaftLogReader<Types> for Wal {
-    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<RaftEntry>>
     where
         R: RangeBounds<u64> + Clone + Debug + Send,
     {
@@ -249,18 +249,18 @@ impl RaftLogReader<Types> for Wal {
         }
     }
 
-    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<RaftEntry>> {
         self.read_uncommitted(start..end, self.0.settings.message_bytes).await
     }
 
     /// Only their ids. openraft gathers all that it is about to apply in memory, which after a restart is the whole log.
-    /// So the [`Machine`](super::machine::Machine) reads the proposals for itself, a few at a time.
-    async fn entries_stream<R>(&mut self, range: R) -> impl Stream<Item = io::Result<Entry>> + Send
+    /// So the [`Applier`](super::applier::Applier) reads the proposals for itself, a few at a time.
+    async fn entries_stream<R>(&mut self, range: R) -> impl Stream<Item = io::Result<RaftEntry>> + Send
     where
         R: RangeBounds<u64> + Clone + Debug + Send,
     {
         let state = self.0.state.lock();
-        let hollow = |&log_id| Ok(Entry { log_id, payload: EntryPayload::Blank });
+        let hollow = |&log_id| Ok(RaftEntry { log_id, payload: EntryPayload::Blank });
         stream::iter(state.ids.range(state.positions(range)).map(hollow).collect::<Vec<_>>())
     }
 
@@ -290,7 +290,7 @@ impl RaftLogStorage<Types> for Wal {
 
     async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>
     where
-        I: IntoIterator<Item = Entry> + Send,
+        I: IntoIterator<Item = RaftEntry> + Send,
     {
         let mut state = self.0.state.lock();
         for entry in entries {

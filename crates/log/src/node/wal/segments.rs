@@ -21,7 +21,7 @@ use silt_host::disk::File;
 use silt_host::{Disk, Host, Random};
 
 use super::spares::{self, Spares};
-use crate::node::raft::{Entry, LogId};
+use crate::node::raft::{LogId, RaftEntry};
 
 pub(in crate::node) const ENTRY: Format = Format { name: "a log entry", magic: *b"SLOG" };
 const PREFIX: &str = "wal-";
@@ -51,7 +51,7 @@ pub(super) struct Segment {
 
 /// Where an entry lies, its length included.
 #[derive(Clone)]
-pub(super) struct Place {
+pub(super) struct EntryLocation {
     segment: Arc<Segment>,
     offset: u64,
     pub size_bytes: u32,
@@ -62,8 +62,8 @@ impl Segment {
         name(self.first, self.mask)
     }
 
-    fn place(self: &Arc<Self>, offset: u64, size_bytes: usize) -> Place {
-        Place { segment: self.clone(), offset, size_bytes: size_bytes as u32 }
+    fn place(self: &Arc<Self>, offset: u64, size_bytes: usize) -> EntryLocation {
+        EntryLocation { segment: self.clone(), offset, size_bytes: size_bytes as u32 }
     }
 }
 
@@ -78,7 +78,7 @@ fn first_and_mask(name: &str) -> Option<(u64, u32)> {
 }
 
 /// The entry at the start of `bytes` and its size, or `None` if it is cut short or damaged.
-fn decode(bytes: &[u8], mask: u32) -> Result<Option<(Entry, usize)>> {
+fn decode(bytes: &[u8], mask: u32) -> Result<Option<(RaftEntry, usize)>> {
     let Some((length, rest)) = bytes.split_first_chunk() else { return Ok(None) };
     let Some(envelope) = rest.get(..(u32::from_le_bytes(*length) ^ mask) as usize) else { return Ok(None) };
     Ok(ENTRY.decode_unless_damaged(envelope)?.map(|entry| (entry, LENGTH_BYTES + envelope.len())))
@@ -91,7 +91,7 @@ impl Segments {
         spares: Arc<Spares>,
         segment_bytes: u64,
         snapshot: LogId,
-    ) -> Result<(Self, Vec<(LogId, Place)>)> {
+    ) -> Result<(Self, Vec<(LogId, EntryLocation)>)> {
         let (Host { disk, random, .. }, mut files, mut found) = (host, VecDeque::new(), Vec::new());
         let (names, mut size_bytes) = (disk.list()?, 0);
         let masks: BTreeMap<_, _> = names.iter().filter_map(|name| first_and_mask(name)).collect();
@@ -136,7 +136,7 @@ impl Segments {
     }
 
     /// Writes them all, with one sync.
-    pub fn append(&mut self, entries: &[Entry]) -> Result<Vec<Place>> {
+    pub fn append(&mut self, entries: &[RaftEntry]) -> Result<Vec<EntryLocation>> {
         let Some(first) = entries.first().map(|entry| entry.log_id.index) else { return Ok(Vec::new()) };
         if self.files.is_empty() || self.size_bytes >= self.segment_bytes {
             self.start_segment(first)?;
@@ -182,7 +182,7 @@ impl Segments {
     }
 
     /// Removes the entry `index`, which lies at `place`, and all after it.
-    pub fn truncate(&mut self, index: u64, place: &Place) -> Result<()> {
+    pub fn truncate(&mut self, index: u64, place: &EntryLocation) -> Result<()> {
         while let Some(segment) = self.files.pop_back_if(|segment| segment.first > index) {
             self.disk.remove(&segment.name())?;
         }
@@ -205,7 +205,7 @@ impl Segments {
 }
 
 /// Reads neighbours with one call.
-pub(super) fn read(places: &[Place]) -> Result<Vec<Entry>> {
+pub(super) fn read(places: &[EntryLocation]) -> Result<Vec<RaftEntry>> {
     let mut entries = Vec::with_capacity(places.len());
     for run in places.chunk_by(|a, b| Arc::ptr_eq(&a.segment, &b.segment)) {
         let bytes =
@@ -229,26 +229,26 @@ mod tests {
 
     use super::*;
     use crate::node::raft::{Stamped, log_id};
-    use crate::proposal::{Command, Header, Packer, Proposal};
-    use crate::{Ddl, Ledger, Op, Step, Transaction};
+    use crate::proposal::{Command, Proposal, ProposalBuilder, ProposalHeader};
+    use crate::{Ddl, Op, StateMachine, Step, Transaction};
 
     /// Takes an entry all the way from the disk to its rows, as a log node and then a delta node do.
     #[test]
     fn fuzz_log_entry() {
         let schema = Schema::new(&[("k", ColumnType::BigInt), ("v", ColumnType::Text)], 1);
-        let mut ledger = Ledger::new(Epoch(1));
-        ledger.commit(Transaction::of([Ddl::create_table("t", schema.clone(), 1).into()])).0.unwrap();
+        let mut state = StateMachine::new(Epoch(1));
+        state.commit(Transaction::of([Ddl::create_table("t", schema.clone(), 1).into()])).0.unwrap();
 
-        let (mut row, mut batch, mut packer) = (Vec::new(), BatchBuilder::default(), Packer::default());
+        let (mut row, mut batch, mut builder) = (Vec::new(), BatchBuilder::default(), ProposalBuilder::default());
         row::encode([Datum::Int(1), Datum::Bytes(b"one")].into_iter(), &mut row);
         batch.push(Change { key: b"k", version: None, action: Action::Upsert { row: &row } });
         batch.push(Change { key: b"k", version: Some(2), action: Action::Delete });
         let write = Op::Write(batch.finish(TableId(1), SchemaVersion::ZERO));
-        let command = Command::Commit(vec![packer.commit(&Transaction::of([write]))]);
-        let proposal = Proposal::new(&Header { id: 99, after: ledger.lsn(), command }, packer.body());
+        let command = Command::Commit(vec![builder.commit(&Transaction::of([write]))]);
+        let proposal = Proposal::new(&ProposalHeader { id: 99, after: state.lsn(), command }, builder.body());
         let payload = EntryPayload::Normal(Stamped { at: UnixMillis(5), proposal });
 
-        silt_fuzz::fuzz(&[ENTRY.encode(&Entry { log_id: log_id(1, 2), payload })], |input| {
+        silt_fuzz::fuzz(&[ENTRY.encode(&RaftEntry { log_id: log_id(1, 2), payload })], |input| {
             decode(input, 0).ok();
             let envelope = silt_fuzz::reseal(input);
             let Ok(Some((entry, _))) = decode(&[&(envelope.len() as u32).to_le_bytes()[..], &envelope].concat(), 0)
@@ -258,7 +258,7 @@ mod tests {
             let EntryPayload::Normal(Stamped { at, proposal }) = entry.payload else { return };
             let proposal = Proposal { header: silt_fuzz::reseal(&proposal.header).into(), ..proposal };
             let Ok(header) = proposal.header() else { return };
-            let Ok(record) = proposal.record(ledger.lsn(), at, &ledger.clone().decide(header).1) else { return };
+            let Ok(record) = proposal.record(state.lsn(), at, &state.clone().decide(header).1) else { return };
             for step in &record.steps {
                 let Step::Write(batch) = step else { continue };
                 for (_, change) in batch.iter().map_while(Result::ok) {

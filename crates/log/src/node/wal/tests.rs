@@ -9,12 +9,12 @@ use tokio::time::timeout;
 
 use super::Wal;
 use crate::Settings;
-use crate::node::raft::{Entry, LogId, Stamped, genesis, log_id};
+use crate::node::raft::{LogId, RaftEntry, Stamped, genesis, log_id};
 use crate::proposal::Proposal;
 
-fn entry(log_id: LogId) -> Entry {
+fn entry(log_id: LogId) -> RaftEntry {
     let proposal = Proposal { header: log_id.to_string().into(), body: vec![7; 200].into() };
-    Entry { log_id, payload: EntryPayload::Normal(Stamped { at: UnixMillis::ZERO, proposal }) }
+    RaftEntry { log_id, payload: EntryPayload::Normal(Stamped { at: UnixMillis::ZERO, proposal }) }
 }
 
 async fn open(world: &World, disk: &MemoryDisk, snapshot: LogId) -> Wal {

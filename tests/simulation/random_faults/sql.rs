@@ -25,7 +25,7 @@ use silt_core::catalog::Table;
 use silt_core::{ColumnId, Error, ErrorKind, Lsn, Result, Value};
 use silt_fold::Context;
 use silt_host::rpc::Routes;
-use silt_log::{Pace, Source};
+use silt_log::{CommitDelay, SourcePosition};
 use silt_query::{Engine, EngineSettings, Query, Scope};
 use silt_scan::reader::{ReadSnapshot, TableReader};
 use silt_store::CacheSettings;
@@ -153,7 +153,7 @@ impl Client {
 
     /// Runs a few statements in one transaction. Later ones see the rows of earlier ones.
     async fn transact(&mut self) -> Result<()> {
-        let (mut transaction, mut intent) = (self.gateway.begin(Pace::Hurried), Intent::default());
+        let (mut transaction, mut intent) = (self.gateway.begin(CommitDelay::Off), Intent::default());
         for _ in 0..self.random.random_range(1..4) {
             let (Statement { sql, rows, effect }, settings) = (self.statement(), Arc::default());
             let done = timeout(self.patience(), transaction.execute(&sql, &[], &settings)).await;
@@ -167,7 +167,7 @@ impl Client {
         }
         if self.index == 0 {
             let sequence = self.oracle().sequence_of(&self.name) + 1;
-            intent.source = Some(Source { name: self.name.clone(), sequence, previous: None });
+            intent.source = Some(SourcePosition { name: self.name.clone(), sequence, previous: None });
             transaction.set_source(intent.source.clone().unwrap());
         }
         let (number, key) = (self.oracle().next_number(), 10 + self.index as i64);
@@ -195,7 +195,7 @@ impl Client {
             model.write(&Write::Upsert(counted));
         });
         self.oracle().intend(Intent { effects: vec![("receipts", effect)], ..Intent::default() });
-        self.commit(self.gateway.begin(Pace::Hurried), number, &sql).await
+        self.commit(self.gateway.begin(CommitDelay::Off), number, &sql).await
     }
 
     /// Runs the statement that writes the receipt, commits, and tells the oracle what the client may conclude.

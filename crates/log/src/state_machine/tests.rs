@@ -10,10 +10,11 @@ use silt_core::{
     TableId, TabletId, UnixMillis, Value,
 };
 
-use super::{Ledger, Limits};
-use crate::proposal::{Command, Header, Packer, Proposal, Reply};
+use super::{Limits, StateMachine};
+use crate::proposal::{Command, Proposal, ProposalBuilder, ProposalHeader, Reply};
 use crate::{
-    Alteration, Ddl, Guard, GuardKind, JobPlan, Maintenance, Op, Outcome, Record, Source, StagingId, Step, Transaction,
+    Alteration, Ddl, JobPlan, Maintenance, Op, Outcome, ReadSet, ReadSetKind, Record, SourcePosition, StagingId, Step,
+    Transaction,
 };
 
 const T: TableId = TableId(1);
@@ -21,15 +22,15 @@ const TABLET: TabletId = TabletId(1);
 
 /// A ledger with the table `t`, and a follower that must stay equal to it.
 struct Script {
-    ledger: Ledger,
+    state: StateMachine,
     follower: Catalog,
     last: Vec<Step>,
 }
 
 impl Script {
     fn new() -> Self {
-        let ledger = Ledger::with_limits(Epoch(1), Limits { recent_bytes: 1024, replies: 4, ..Limits::default() });
-        let mut script = Self { follower: Catalog::clone(ledger.catalog()), ledger, last: Vec::new() };
+        let state = StateMachine::with_limits(Epoch(1), Limits { recent_bytes: 1024, replies: 4, ..Limits::default() });
+        let mut script = Self { follower: Catalog::clone(state.catalog()), state, last: Vec::new() };
         assert_eq!(script.ddl(create("t")), "ok");
         script
     }
@@ -42,19 +43,19 @@ impl Script {
                 _ => {}
             }
         }
-        assert_eq!(self.follower, **self.ledger.catalog());
+        assert_eq!(self.follower, **self.state.catalog());
         self.last = record.steps;
         result
     }
 
     fn commit(&mut self, transaction: Transaction) -> String {
-        let done = self.ledger.commit(transaction);
+        let done = self.state.commit(transaction);
         match self.follow(done) {
             Ok(Outcome::Committed(_)) => "ok".into(),
             Ok(Outcome::Resent) => "resent".into(),
             Ok(Outcome::SchemaChanged(_)) => "schema changed".into(),
-            Ok(Outcome::Conflict { conflicts, .. }) => match &conflicts[0].suspects {
-                Some(suspects) => format!("{} suspect", suspects.len()),
+            Ok(Outcome::Conflict { conflicts, .. }) => match &conflicts[0].conflicting_keys {
+                Some(conflicting_keys) => format!("{} suspect", conflicting_keys.len()),
                 None => "all suspect".into(),
             },
             Err(error) => error.sql_state().as_str().into(),
@@ -69,19 +70,19 @@ impl Script {
         assert_eq!(self.commit(Transaction::of([Op::Write(batch(T, 0, keys))])), "ok");
     }
 
-    fn guard(&mut self, kind: GuardKind, since: Lsn, keys: Option<&str>) -> String {
-        let guard = Guard { table: T, since, keys: keys.map(|keys| batch(T, 0, keys).hashes), kind };
-        self.commit(Transaction { guards: vec![guard], ..Transaction::default() })
+    fn read_set(&mut self, kind: ReadSetKind, since: Lsn, keys: Option<&str>) -> String {
+        let read_set = ReadSet { table: T, since, keys: keys.map(|keys| batch(T, 0, keys).hashes), kind };
+        self.commit(Transaction { read_sets: vec![read_set], ..Transaction::default() })
     }
 
     fn stage(&mut self, id: u64, batch: Batch) -> Op {
-        let done = self.ledger.stage(StagingId(id), batch);
+        let done = self.state.stage(StagingId(id), batch);
         self.follow(done).unwrap();
         Op::Staged { id: StagingId(id), void: vec![] }
     }
 
     fn propose(&mut self, command: Maintenance) -> Result<Vec<Edit>> {
-        let done = self.ledger.propose(command);
+        let done = self.state.propose(command);
         self.follow(done).map(|accepted| accepted.edits)
     }
 
@@ -140,7 +141,7 @@ fn file(id: FileId, hashes: HashRange) -> Arc<File> {
 fn sequences_count_up_and_a_refusal_uses_none() {
     let mut script = Script::new();
     let mut send = |sequence, previous, schema| {
-        let source = Some(Source { name: "db".into(), sequence, previous });
+        let source = Some(SourcePosition { name: "db".into(), sequence, previous });
         let outcome = script.commit(Transaction { source, ..Transaction::of([Op::Write(batch(T, schema, "a"))]) });
         assert_eq!(script.last.is_empty(), outcome != "ok");
         outcome
@@ -162,7 +163,7 @@ fn a_transaction_writes_to_the_table_that_it_creates_or_leaves_no_trace() {
     assert_eq!(script.commit(Transaction::of([create("u").into(), Op::Write(batch(new, 0, "a")), staged])), "ok");
     let committed = Step::CommitStaged { id: StagingId(1), table: TableId(2), void: vec![] };
     assert_eq!(script.last[1..], [Step::Write(batch(TableId(2), 0, "a")), committed]);
-    assert_eq!(script.ledger.snapshot().last_write(TableId(2)), script.ledger.lsn());
+    assert_eq!(script.state.snapshot().last_write(TableId(2)), script.state.lsn());
 }
 
 #[test]
@@ -258,15 +259,15 @@ fn new_tablets_go_to_the_two_least_loaded_delta_nodes_that_are_running() {
 fn a_guard_fails_for_its_own_keys_and_never_for_a_fold() {
     let mut script = Script::new();
     script.write("ab");
-    let since = script.ledger.lsn();
+    let since = script.state.lsn();
     script.rewrite(true, &[]);
-    assert_eq!(script.guard(GuardKind::Unchanged, since, None), "ok");
+    assert_eq!(script.read_set(ReadSetKind::Unchanged, since, None), "ok");
     script.write("bc");
     let staged = script.stage(1, batch(T, 0, "d"));
-    assert_eq!(script.guard(GuardKind::Unchanged, since, Some("ad")), "ok");
+    assert_eq!(script.read_set(ReadSetKind::Unchanged, since, Some("ad")), "ok");
     script.commit(Transaction::of([staged]));
     let verdicts =
-        [Some("a"), Some("ab"), Some("ad"), None].map(|keys| script.guard(GuardKind::Unchanged, since, keys));
+        [Some("a"), Some("ab"), Some("ad"), None].map(|keys| script.read_set(ReadSetKind::Unchanged, since, keys));
     assert_eq!(verdicts, ["ok", "1 suspect", "1 suspect", "3 suspect"]);
 }
 
@@ -275,7 +276,7 @@ fn a_guard_suspects_every_key_when_the_ledger_cannot_tell() {
     let causes: [fn(&mut Script); 4] = [
         |script| {
             script.write("z");
-            [10, 20].into_iter().for_each(|minutes| script.ledger.set_clock(UnixMillis(minutes * 60_000)));
+            [10, 20].into_iter().for_each(|minutes| script.state.set_clock(UnixMillis(minutes * 60_000)));
         },
         |script| (0..20).for_each(|_| script.write("z")),
         |script| drop(script.ddl(Ddl::Truncate { name: "t".into() })),
@@ -286,52 +287,52 @@ fn a_guard_suspects_every_key_when_the_ledger_cannot_tell() {
     ];
     for cause in causes {
         let mut script = Script::new();
-        let before = script.ledger.lsn();
+        let before = script.state.lsn();
         cause(&mut script);
-        assert_eq!(script.guard(GuardKind::Unchanged, before, Some("a")), "all suspect");
-        assert_eq!(script.guard(GuardKind::Unchanged, script.ledger.lsn(), Some("a")), "ok");
+        assert_eq!(script.read_set(ReadSetKind::Unchanged, before, Some("a")), "all suspect");
+        assert_eq!(script.read_set(ReadSetKind::Unchanged, script.state.lsn(), Some("a")), "ok");
     }
 }
 
 #[test]
 fn a_hint_goes_stale_only_when_a_newer_version_has_been_folded() {
     let mut script = Script::new();
-    let since = script.ledger.lsn();
+    let since = script.state.lsn();
     script.write("a");
     let job = script.begin(true, &[]).unwrap();
-    assert_eq!(script.guard(GuardKind::HintsFresh, since, Some("a")), "ok");
+    assert_eq!(script.read_set(ReadSetKind::HintsFresh, since, Some("a")), "ok");
     script.announce(&job, &[], vec![]);
     script.propose(Maintenance::Swap { job: job.id }).unwrap();
     assert_eq!(
-        [Some("a"), Some("b")].map(|keys| script.guard(GuardKind::HintsFresh, since, keys)),
+        [Some("a"), Some("b")].map(|keys| script.read_set(ReadSetKind::HintsFresh, since, keys)),
         ["1 suspect", "ok"]
     );
 }
 
 #[test]
 fn transactions_in_one_entry_see_those_before_them() {
-    let mut ledger = Script::new().ledger;
-    let (since, mut packer) = (ledger.lsn(), Packer::default());
+    let mut state = Script::new().state;
+    let (since, mut builder) = (state.lsn(), ProposalBuilder::default());
     let commits = ["a", "ab", "c"].map(|keys| {
-        let guard = Guard { table: T, since, keys: Some(batch(T, 0, keys).hashes), kind: GuardKind::Unchanged };
-        packer.commit(&Transaction { guards: vec![guard], ..Transaction::of([Op::Write(batch(T, 0, keys))]) })
+        let read_set = ReadSet { table: T, since, keys: Some(batch(T, 0, keys).hashes), kind: ReadSetKind::Unchanged };
+        builder.commit(&Transaction { read_sets: vec![read_set], ..Transaction::of([Op::Write(batch(T, 0, keys))]) })
     });
-    let header = Header { id: 99, after: since, command: Command::Commit(commits.into()) };
-    let proposal = Proposal::new(&header, packer.body());
-    let (Reply::Commit(outcomes), decisions) = ledger.decide(header) else { panic!() };
+    let header = ProposalHeader { id: 99, after: since, command: Command::Commit(commits.into()) };
+    let proposal = Proposal::new(&header, builder.body());
+    let (Reply::Commit(outcomes), decisions) = state.decide(header) else { panic!() };
     assert!(matches!(outcomes[1], Ok(Outcome::Conflict { checked, .. }) if checked == since));
-    let record = proposal.record(ledger.lsn(), ledger.now(), &decisions).unwrap();
+    let record = proposal.record(state.lsn(), state.now(), &decisions).unwrap();
     assert_eq!(record.steps, ["a", "c"].map(|keys| Step::Write(batch(T, 0, keys))));
 }
 
 #[test]
 fn a_copy_of_a_proposal_does_nothing_however_late_it_comes() {
     let mut script = Script::new();
-    let commit = Packer::default().commit(&Transaction::of([Op::Write(batch(T, 0, "a"))]));
-    let header = Header { id: 99, after: script.ledger.lsn(), command: Command::Commit(vec![commit]) };
-    let (first, _) = script.ledger.decide(header.clone());
+    let commit = ProposalBuilder::default().commit(&Transaction::of([Op::Write(batch(T, 0, "a"))]));
+    let header = ProposalHeader { id: 99, after: script.state.lsn(), command: Command::Commit(vec![commit]) };
+    let (first, _) = script.state.decide(header.clone());
     for later in 0..8 {
-        let (reply, decisions) = script.ledger.decide(header.clone());
+        let (reply, decisions) = script.state.decide(header.clone());
         assert_eq!((reply, decisions.len()), (if later < 4 { first.clone() } else { Reply::Expired }, 0));
         script.write("b");
     }
@@ -372,7 +373,7 @@ fn a_split_finishes_only_when_no_part_straddles_its_cells() {
     );
     script.propose(Maintenance::BeginSplit { tablet: TABLET, split_ranges }).unwrap();
 
-    let mut unfolded = Script { ledger: script.ledger.clone(), follower: script.follower.clone(), last: vec![] };
+    let mut unfolded = Script { state: script.state.clone(), follower: script.follower.clone(), last: vec![] };
     unfolded.rewrite(false, &[old]);
     assert!(!finish(&mut unfolded), "chunks from before the split remain");
 
@@ -390,12 +391,13 @@ fn a_split_finishes_only_when_no_part_straddles_its_cells() {
 fn no_staging_spans_a_cut_and_only_the_open_cut_is_finished() {
     let mut script = Script::new();
     let staged = script.stage(1, batch(T, 0, "a"));
-    assert!(script.propose(Maintenance::Cut).unwrap_err().is_retry());
+    assert!(script.propose(Maintenance::BeginCheckpoint).unwrap_err().is_retry());
     script.propose(Maintenance::AbortStaging(StagingId(1))).unwrap();
     assert_eq!(script.commit(Transaction::of([staged])), "40001");
 
-    let [abandoned, open] = [(); 2].map(|()| script.propose(Maintenance::Cut).map(|_| script.ledger.lsn()).unwrap());
+    let [abandoned, open] =
+        [(); 2].map(|()| script.propose(Maintenance::BeginCheckpoint).map(|_| script.state.lsn()).unwrap());
     let mut finish =
-        |cut| script.propose(Maintenance::FinishCheckpoint(Checkpoint { cut, manifest: "m".into() })).is_ok();
+        |cut| script.propose(Maintenance::FinishCheckpoint(Checkpoint { lsn: cut, manifest: "m".into() })).is_ok();
     assert_eq!([finish(abandoned), finish(open), finish(open)], [false, true, false]);
 }

@@ -3,14 +3,14 @@
 use silt_core::Result;
 use silt_core::change::Batch;
 
-use super::Ledger;
-use crate::proposal::{Command, Header, Packer, Piece, Proposal, Reply};
+use super::StateMachine;
+use crate::proposal::{Command, Proposal, ProposalBuilder, ProposalHeader, Reply, StagingPiece};
 use crate::{Accepted, Maintenance, Outcome, Record, StagingId, Transaction};
 
-impl Ledger {
+impl StateMachine {
     pub fn commit(&mut self, transaction: Transaction) -> (Result<Outcome>, Record) {
-        let mut packer = Packer::default();
-        match self.run(Command::Commit(vec![packer.commit(&transaction)]), packer) {
+        let mut builder = ProposalBuilder::default();
+        match self.run(Command::Commit(vec![builder.commit(&transaction)]), builder) {
             (Reply::Commit(mut outcomes), record) => (outcomes.remove(0), record),
             (other, _) => unreachable!("a commit got {other:?}"),
         }
@@ -18,25 +18,31 @@ impl Ledger {
 
     /// Opens the staging, or adds to it.
     pub fn stage(&mut self, id: StagingId, batch: Batch) -> (Result<()>, Record) {
-        let mut packer = Packer::default();
+        let mut builder = ProposalBuilder::default();
         let number = self.stagings.get(&id).map_or(0, |staging| staging.pieces);
-        let piece = Piece { staging: id, number, first: id, total_bytes: 0, batches: vec![packer.outline(&batch)] };
-        match self.run(Command::Stage(piece), packer) {
+        let piece = StagingPiece {
+            staging: id,
+            number,
+            first: id,
+            total_bytes: 0,
+            batches: vec![builder.batch_header(&batch)],
+        };
+        match self.run(Command::Stage(piece), builder) {
             (Reply::Stage(result), record) => (result, record),
             (other, _) => unreachable!("a piece got {other:?}"),
         }
     }
 
     pub fn propose(&mut self, command: Maintenance) -> (Result<Accepted>, Record) {
-        match self.run(Command::Maintain(command), Packer::default()) {
+        match self.run(Command::Maintain(command), ProposalBuilder::default()) {
             (Reply::Maintain(result), record) => (result, record),
             (other, _) => unreachable!("a command got {other:?}"),
         }
     }
 
-    fn run(&mut self, command: Command, packer: Packer) -> (Reply, Record) {
-        let header = Header { id: self.lsn.0.into(), after: self.lsn, command };
-        let proposal = Proposal::new(&header, packer.body());
+    fn run(&mut self, command: Command, builder: ProposalBuilder) -> (Reply, Record) {
+        let header = ProposalHeader { id: self.lsn.0.into(), after: self.lsn, command };
+        let proposal = Proposal::new(&header, builder.body());
         let (reply, decisions) = self.decide(header);
         (reply, proposal.record(self.lsn, self.now, &decisions).expect("it was packed a moment ago"))
     }

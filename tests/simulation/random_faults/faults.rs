@@ -15,7 +15,7 @@ use silt_host::simulated::MemoryDisk;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::clients::{QUERY_NODES, Workload, query_node};
-use crate::harness::{LOG_NODES, Machines, Weather};
+use crate::harness::{FaultModel, LOG_NODES, Machines};
 
 const FAULTS: usize = 20;
 const MOST_DELTA_NODES: usize = 4;
@@ -63,7 +63,7 @@ const KINDS: [Fault; 21] = {
 };
 
 #[derive(Debug)]
-enum Mend {
+enum Repair {
     Start(String),
     Stop(String),
     Restart(String),
@@ -82,12 +82,12 @@ pub struct Calm {
     pub slowness: Duration,
 }
 
-pub struct Storm<'a> {
+pub struct FaultInjector<'a> {
     machines: &'a mut Machines,
     workload: Workload,
     calm: Calm,
     random: StdRng,
-    mends: Vec<(Instant, Mend)>,
+    repairs: Vec<(Instant, Repair)>,
     delta_nodes: Vec<String>,
     delta_nodes_ever: usize,
     /// Copies, to roll back to.
@@ -96,20 +96,20 @@ pub struct Storm<'a> {
     recovering: Option<String>,
 }
 
-impl<'a> Storm<'a> {
+impl<'a> FaultInjector<'a> {
     pub fn new(machines: &'a mut Machines, workload: Workload, calm: Calm, random: StdRng) -> Self {
-        let (delta_nodes, (mends, old_disks, recovering)) = (machines.running("delta"), Default::default());
+        let (delta_nodes, (repairs, old_disks, recovering)) = (machines.running("delta"), Default::default());
         let delta_nodes_ever = delta_nodes.len();
-        Self { machines, workload, calm, random, mends, delta_nodes, delta_nodes_ever, old_disks, recovering }
+        Self { machines, workload, calm, random, repairs, delta_nodes, delta_nodes_ever, old_disks, recovering }
     }
 
     /// Starts the clients, and returns once the last fault is mended.
     pub async fn blow(mut self) {
         QUERY_NODES.into_iter().for_each(|name| self.start(name));
         for name in self.nodes() {
-            self.mend(Mend::Speed(name)).await;
+            self.repair(Repair::Speed(name)).await;
         }
-        self.mend(Mend::Network).await;
+        self.repair(Repair::Network).await;
         let count = self.random.random_range(2..=KINDS.len());
         let kinds = Vec::from_iter(KINDS.choose_multiple(&mut self.random, count).copied());
         for _ in 0..FAULTS {
@@ -118,13 +118,13 @@ impl<'a> Storm<'a> {
             // A few outlast every timeout.
             let longest_ms = if self.random.random_bool(0.02) { 45_000 } else { 6000 };
             let (fault, lasts) = (*kinds.choose(&mut self.random).unwrap(), self.up_to(longest_ms));
-            let mends = self.strike(fault).await;
-            tracing::info!(?fault, ?lasts, ?mends);
-            self.mends.extend(mends.into_iter().map(|mend| (Instant::now() + lasts, mend)));
-            self.mends.sort_by_key(|(due, _)| *due);
+            let repairs = self.strike(fault).await;
+            tracing::info!(?fault, ?lasts, ?repairs);
+            self.repairs.extend(repairs.into_iter().map(|repair| (Instant::now() + lasts, repair)));
+            self.repairs.sort_by_key(|(due, _)| *due);
             self.workload.oracle.lock().note("faults", fault as u8);
         }
-        self.mend_until(self.mends.last().map_or_else(Instant::now, |(due, _)| *due)).await;
+        self.mend_until(self.repairs.last().map_or_else(Instant::now, |(due, _)| *due)).await;
     }
 
     /// Short times are likelier than long ones.
@@ -146,11 +146,11 @@ impl<'a> Storm<'a> {
         self.leader().filter(|_| self.random.random_bool(0.25)).unwrap_or(anyone)
     }
 
-    async fn strike(&mut self, fault: Fault) -> Vec<Mend> {
+    async fn strike(&mut self, fault: Fault) -> Vec<Repair> {
         self.take_stock();
         let (victim, other, nodes) = (self.victim(), self.victim(), self.nodes());
         let network = self.machines.world.network.clone();
-        let mend = match fault {
+        let repair = match fault {
             Fault::Crash => return self.crash([victim]).await,
             Fault::PowerCut => {
                 let prefix = *["log", "delta", ""].choose(&mut self.random).unwrap();
@@ -160,7 +160,7 @@ impl<'a> Storm<'a> {
                 LOG_NODES.iter().for_each(|name| self.machines.machine(name).quirks.lock().slowness = STALL);
                 sleep(self.up_to(1000)).await;
                 for name in LOG_NODES {
-                    self.mend(Mend::Speed(name.into())).await;
+                    self.repair(Repair::Speed(name.into())).await;
                 }
                 return self.crash(LOG_NODES.map(String::from)).await;
             }
@@ -169,14 +169,14 @@ impl<'a> Storm<'a> {
                 log.shuffle(&mut self.random);
                 let cut = self.partition(&log[..1], &log);
                 sleep(self.up_to(3000)).await;
-                let mends = self.crash(log.clone()).await;
+                let repairs = self.crash(log.clone()).await;
                 self.lose_disk(log[1].clone());
-                self.mend(cut).await;
-                return mends;
+                self.repair(cut).await;
+                return repairs;
             }
             Fault::Pause => {
                 self.machines.process(&victim).inspect(|process| process.set_paused(true));
-                Mend::Resume(victim)
+                Repair::Resume(victim)
             }
             Fault::OneWayCut => {
                 let others = nodes.into_iter().filter(|name| *name == other || self.random.random_bool(0.3));
@@ -194,11 +194,11 @@ impl<'a> Storm<'a> {
             }
             Fault::LostMessages => {
                 network.set_loss(self.random.random_range(0.01..0.3));
-                Mend::Network
+                Repair::Network
             }
             Fault::SlowNetwork => {
                 network.set_max_delay(self.up_to(800));
-                Mend::Network
+                Repair::Network
             }
             Fault::ClockJump => {
                 // Markers expire by the clock, after eight days. The model keeps them for ever.
@@ -207,17 +207,17 @@ impl<'a> Storm<'a> {
             }
             Fault::StoreOutage => {
                 let late = *[0.0, 1.0].choose(&mut self.random).unwrap();
-                self.machines.bucket.set_weather(Some(Weather { refused: 1.0, late, ..Weather::default() }));
-                Mend::Store
+                self.machines.bucket.set_weather(Some(FaultModel { refused: 1.0, late, ..FaultModel::default() }));
+                Repair::Store
             }
             Fault::FlakyStore => {
                 let [refused, unanswered, late] = [(); 3].map(|()| self.random.random_range(0.0..0.4));
-                self.machines.bucket.set_weather(Some(Weather { refused, unanswered, late }));
-                Mend::Store
+                self.machines.bucket.set_weather(Some(FaultModel { refused, unanswered, late }));
+                Repair::Store
             }
             Fault::SlowDisk => {
                 self.machines.machine(&victim).quirks.lock().slowness = self.up_to(3000);
-                Mend::Speed(victim)
+                Repair::Speed(victim)
             }
             Fault::FailingDisk if self.machines.process(&victim).is_some() => {
                 let disk = &self.machines.machine(&victim).disk;
@@ -226,12 +226,12 @@ impl<'a> Storm<'a> {
                 } else {
                     disk.fail_syncs(true)
                 }
-                Mend::Restart(victim)
+                Repair::Restart(victim)
             }
             Fault::LostDisk if self.recovering.is_none() || !victim.starts_with("log") => {
-                let mends = self.crash([victim.clone()]).await;
+                let repairs = self.crash([victim.clone()]).await;
                 self.lose_disk(victim);
-                return mends;
+                return repairs;
             }
             Fault::DeltaJoins if self.delta_nodes.len() < MOST_DELTA_NODES => self.new_delta_node(),
             Fault::DeltaLost | Fault::DeltaRetires => {
@@ -241,17 +241,17 @@ impl<'a> Storm<'a> {
                     None => drop(self.crash([leaver.clone()]).await),
                 }
                 let heir = (self.delta_nodes.len() < 2).then(|| self.new_delta_node());
-                return heir.into_iter().chain([Mend::Stop(leaver)]).collect();
+                return heir.into_iter().chain([Repair::Stop(leaver)]).collect();
             }
             Fault::Handover => {
                 let Some(leader) = self.leader() else { return Vec::new() };
                 let node = self.machines.log_node(&leader).unwrap().clone();
                 self.machines.process(&leader).unwrap().runtime.spawn(async move { node.hand_over().await });
-                Mend::Restart(leader)
+                Repair::Restart(leader)
             }
             Fault::Amnesia | Fault::FailingDisk | Fault::LostDisk | Fault::DeltaJoins => return Vec::new(),
         };
-        vec![mend]
+        vec![repair]
     }
 
     fn take_stock(&mut self) {
@@ -264,15 +264,15 @@ impl<'a> Storm<'a> {
         }
     }
 
-    async fn crash(&mut self, names: impl IntoIterator<Item = String>) -> Vec<Mend> {
-        let mut mends = Vec::new();
+    async fn crash(&mut self, names: impl IntoIterator<Item = String>) -> Vec<Repair> {
+        let mut repairs = Vec::new();
         for name in names {
             if self.machines.process(&name).is_some() {
                 self.machines.kill(&name).await;
-                mends.push(Mend::Start(name));
+                repairs.push(Repair::Start(name));
             }
         }
-        mends
+        repairs
     }
 
     fn lose_disk(&mut self, name: String) {
@@ -288,58 +288,58 @@ impl<'a> Storm<'a> {
         }
     }
 
-    fn new_delta_node(&mut self) -> Mend {
+    fn new_delta_node(&mut self) -> Repair {
         self.delta_nodes_ever += 1;
         let name = format!("delta-{}", self.delta_nodes_ever);
         self.machines.machine(&name).quirks.lock().slowness = self.calm.slowness;
         self.delta_nodes.push(name.clone());
-        Mend::Start(name)
+        Repair::Start(name)
     }
 
-    fn partition(&self, one: &[String], other: &[String]) -> Mend {
+    fn partition(&self, one: &[String], other: &[String]) -> Repair {
         let pairs = itertools::iproduct!(one, other).flat_map(|(a, b)| [(a, b), (b, a)]);
         self.cut(pairs.map(|(from, to)| (from.clone(), to.clone())).collect())
     }
 
-    fn cut(&self, mut pairs: Vec<(String, String)>) -> Mend {
+    fn cut(&self, mut pairs: Vec<(String, String)>) -> Repair {
         pairs.retain(|(from, to)| from != to);
         pairs.iter().for_each(|(from, to)| self.machines.world.network.cut_one_way(from, to));
-        Mend::Cuts(pairs)
+        Repair::Cuts(pairs)
     }
 
     async fn mend_until(&mut self, end: Instant) {
-        while let Some(&(due, _)) = self.mends.first().filter(|(due, _)| *due <= end) {
+        while let Some(&(due, _)) = self.repairs.first().filter(|(due, _)| *due <= end) {
             sleep_until(due).await;
-            let (_, mend) = self.mends.remove(0);
-            tracing::info!(?mend);
-            self.mend(mend).await;
+            let (_, repair) = self.repairs.remove(0);
+            tracing::info!(?repair);
+            self.repair(repair).await;
         }
         sleep_until(end).await;
     }
 
-    async fn mend(&mut self, mend: Mend) {
+    async fn repair(&mut self, repair: Repair) {
         let network = self.machines.world.network.clone();
-        match mend {
-            Mend::Start(name) => self.start(&name),
-            Mend::Stop(name) => drop(self.crash([name]).await),
-            Mend::Restart(name) => {
+        match repair {
+            Repair::Start(name) => self.start(&name),
+            Repair::Stop(name) => drop(self.crash([name]).await),
+            Repair::Restart(name) => {
                 self.crash([name.clone()]).await;
                 self.start(&name);
             }
-            Mend::Resume(name) => _ = self.machines.process(&name).inspect(|process| process.set_paused(false)),
-            Mend::Cuts(_) => {
+            Repair::Resume(name) => _ = self.machines.process(&name).inspect(|process| process.set_paused(false)),
+            Repair::Cuts(_) => {
                 network.heal();
-                for (_, mend) in &self.mends {
-                    let Mend::Cuts(pairs) = mend else { continue };
+                for (_, repair) in &self.repairs {
+                    let Repair::Cuts(pairs) = repair else { continue };
                     pairs.iter().for_each(|(from, to)| network.cut_one_way(from, to));
                 }
             }
-            Mend::Network => {
+            Repair::Network => {
                 network.set_loss(0.0);
                 network.set_max_delay(self.calm.network_delay);
             }
-            Mend::Store => self.machines.bucket.set_weather(None),
-            Mend::Speed(name) => self.machines.machine(&name).quirks.lock().slowness = self.calm.slowness,
+            Repair::Store => self.machines.bucket.set_weather(None),
+            Repair::Speed(name) => self.machines.machine(&name).quirks.lock().slowness = self.calm.slowness,
         }
     }
 

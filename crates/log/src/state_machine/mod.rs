@@ -5,16 +5,16 @@
 //!
 //! - [`commit`]: transactions and their stagings
 //! - [`recent`]: which keys were written lately, for guards
-//! - [`upkeep`]: jobs, splits, checkpoints and members
+//! - [`maintenance`]: jobs, splits, checkpoints and members
 //! - [`replies`]: what makes a proposal safe to resend
 
 mod commit;
+mod maintenance;
 mod recent;
 mod replies;
 mod scripted;
 #[cfg(test)]
 mod tests;
-mod upkeep;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -27,7 +27,7 @@ use silt_core::{Epoch, Lsn, TableId, UnixMillis};
 pub(crate) use self::commit::Staging;
 use self::recent::RecentWrites;
 use self::replies::Replies;
-use crate::proposal::{Command, Decision, Header, Reply};
+use crate::proposal::{Command, Decision, ProposalHeader, Reply};
 use crate::{Snapshot, StagingId};
 
 /// Replies and written keys are remembered for between one and two of these, room permitting.
@@ -35,7 +35,7 @@ const MEMORY_MS: u64 = 5 * 60 * 1000;
 
 /// Cheap to clone.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Ledger {
+pub struct StateMachine {
     lsn: Lsn,
     now: UnixMillis,
     catalog: Arc<Catalog>,
@@ -68,13 +68,13 @@ impl Default for Limits {
 
 /// What a checkpoint's manifest needs of the log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct LedgerAtCut {
-    pub cut: Lsn,
+pub struct CheckpointState {
+    pub lsn: Lsn,
     pub catalog: Arc<Catalog>,
     pub sources: Vec<(String, u64)>,
 }
 
-impl Ledger {
+impl StateMachine {
     pub fn new(epoch: Epoch) -> Self {
         Self::with_limits(epoch, Limits::default())
     }
@@ -110,8 +110,8 @@ impl Ledger {
     }
 
     /// Call it when the last entry was a cut.
-    pub fn at_cut(&self) -> LedgerAtCut {
-        LedgerAtCut { cut: self.lsn, catalog: self.catalog.clone(), sources: self.sources() }
+    pub fn checkpoint_state(&self) -> CheckpointState {
+        CheckpointState { lsn: self.lsn, catalog: self.catalog.clone(), sources: self.sources() }
     }
 
     /// Its time never goes back.
@@ -144,7 +144,7 @@ impl Ledger {
     }
 
     /// Decides the next entry.
-    pub(crate) fn decide(&mut self, header: Header) -> (Reply, Vec<Decision>) {
+    pub(crate) fn decide(&mut self, header: ProposalHeader) -> (Reply, Vec<Decision>) {
         self.lsn = self.lsn.next();
         let mut decisions = Vec::new();
         if let Some(reply) = self.replies.recall(&header) {

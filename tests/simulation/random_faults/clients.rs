@@ -13,7 +13,7 @@ use rand::{Rng, SeedableRng};
 use silt_core::catalog::{Catalog, Table};
 use silt_core::{ColumnId, Error, ErrorKind, KeyHash, Result, Schema, TableId, Value};
 use silt_fold::Context;
-use silt_log::{Ddl, Guard, GuardKind, HoldId, Op, Outcome, Snapshot, Source, Transaction};
+use silt_log::{Ddl, LockId, Op, Outcome, ReadSet, ReadSetKind, Snapshot, SourcePosition, Transaction};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -151,11 +151,11 @@ impl Client {
     }
 
     /// Now and then, a sequence that has already been acknowledged.
-    fn source(&mut self, writer: usize) -> Option<Source> {
+    fn source(&mut self, writer: usize) -> Option<SourcePosition> {
         let name = source_of(self.node.name.as_str());
         let last = self.workload.oracle.lock().sequence_of(&name);
         let sequence = if last > 0 && self.random.random_bool(0.1) { last } else { last + 1 };
-        (writer == 0).then_some(Source { name, sequence, previous: None })
+        (writer == 0).then_some(SourcePosition { name, sequence, previous: None })
     }
 
     async fn commit(&mut self, writer: usize, Draft { mut transaction, mut intent }: Draft) -> Result<Outcome> {
@@ -202,7 +202,7 @@ impl Client {
         let (mut draft, snapshot) = (Draft::default(), self.snapshot().await?);
         let table = self.table(&snapshot.catalog);
         let (rows, writes) = (self.read(&snapshot, table.id).await?, self.writes(&table.schema, 1..12));
-        draft.transaction.guards.push(guard(&table, &snapshot, Some(&writes), GuardKind::HintsFresh));
+        draft.transaction.read_sets.push(read_set(&table, &snapshot, Some(&writes), ReadSetKind::HintsFresh));
         draft.write(&table, writes, Some(&rows));
         self.rest().await;
         Ok(draft)
@@ -210,23 +210,23 @@ impl Client {
 
     /// After a conflict it holds the table, as the gateway does, and tries once more.
     async fn read_modify_write(&mut self, writer: usize) -> Result<()> {
-        let mut hold: Option<HoldId> = None;
+        let mut lock: Option<LockId> = None;
         let name = TABLES.choose(&mut self.random).unwrap().0;
         loop {
             let (mut draft, snapshot) = (Draft::default(), self.snapshot().await?);
             let table = snapshot.catalog.table_named(name).unwrap();
             let (rows, writes) = (self.read(&snapshot, table.id).await?, self.writes(&table.schema, 1..6));
             let is_whole = self.random.random_bool(0.2);
-            let guards = vec![guard(table, &snapshot, (!is_whole).then_some(&writes), GuardKind::Unchanged)];
+            let read_sets = vec![read_set(table, &snapshot, (!is_whole).then_some(&writes), ReadSetKind::Unchanged)];
             let premise = |write: &Write| Premise::Row(table.id, write.key(), rows.get(&write.key()).cloned());
             draft.intent.premises = writes.iter().map(premise).collect();
             draft.write(table, writes, Some(&rows));
             draft.intent.premises.extend(is_whole.then_some(Premise::Table(table.id, rows)));
-            (draft.transaction.guards, draft.transaction.hold) = (guards.clone(), hold);
-            if !matches!(self.commit(writer, draft).await?, Outcome::Conflict { .. }) || hold.is_some() {
+            (draft.transaction.read_sets, draft.transaction.lock) = (read_sets.clone(), lock);
+            if !matches!(self.commit(writer, draft).await?, Outcome::Conflict { .. }) || lock.is_some() {
                 return Ok(());
             }
-            hold = Some(self.node.log.hold(guards, Duration::from_millis(500)).await?.id);
+            lock = Some(self.node.log.lock_tables(read_sets, Duration::from_millis(500)).await?.id);
         }
     }
 
@@ -283,9 +283,9 @@ impl Draft {
 }
 
 /// Of the keys of `writes`, or else of the whole table.
-fn guard(table: &Table, read: &Snapshot, writes: Option<&[Write]>, kind: GuardKind) -> Guard {
+fn read_set(table: &Table, read: &Snapshot, writes: Option<&[Write]>, kind: ReadSetKind) -> ReadSet {
     let keys = writes.map(|writes| writes.iter().map(|write| KeyHash::of(&encode_key(write.key()))).collect());
-    Guard { table: table.id, since: read.lsn, keys, kind }
+    ReadSet { table: table.id, since: read.lsn, keys, kind }
 }
 
 fn assert_passing(error: &Error) {

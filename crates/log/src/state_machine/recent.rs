@@ -80,7 +80,7 @@ impl RecentWrites {
     }
 
     /// Those of `keys` (or of all keys) that may have been written after `since`, sorted. `None` if it cannot tell.
-    pub fn suspects(&self, table: TableId, since: Lsn, keys: Option<&KeyHashes>) -> Option<KeyHashes> {
+    pub fn conflicting_keys(&self, table: TableId, since: Lsn, keys: Option<&KeyHashes>) -> Option<KeyHashes> {
         let marks = self.tables.get(&table).filter(|marks| marks.last_write > since);
         let Some(marks) = marks.filter(|_| !keys.is_some_and(KeyHashes::is_empty)) else {
             return Some(KeyHashes::default());
@@ -90,15 +90,15 @@ impl RecentWrites {
         }
         let batches = self.ring.iter().rev().take_while(|(lsn, ..)| *lsn > since);
         let written = batches.filter(|(_, written, _)| *written == table).flat_map(|(.., hashes)| hashes.iter());
-        let mut suspects: Vec<_> = match keys {
+        let mut conflicting_keys: Vec<_> = match keys {
             Some(keys) => {
                 let keys: hashbrown::HashSet<_> = keys.iter().collect();
                 written.filter(|hash| keys.contains(hash)).collect()
             }
             None => written.collect(),
         };
-        suspects.sort_unstable();
-        suspects.dedup();
-        Some(suspects.into_iter().collect())
+        conflicting_keys.sort_unstable();
+        conflicting_keys.dedup();
+        Some(conflicting_keys.into_iter().collect())
     }
 }

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Shows that the storm can fail: plants each bug in turn, expects some seed to catch it, and takes it out again.
+"""Shows that the simulation can fail: plants each bug in turn, expects some seed to catch it, and takes it out again.
 
     planted_bugs.py [NAME...]   all of them, or these. It edits the working tree, and each takes a minute or so.
     planted_bugs.py --check     only that each can still be planted
@@ -48,8 +48,8 @@ BUGS = {
     # Retired files are deleted without waiting for the horizon.
     "early-collection": (
         "fold/src/plan/garbage.rs",
-        "catalog.horizon.min(catalog.checkpoint.as_ref()?.cut)",
-        "catalog.checkpoint.as_ref()?.cut",
+        "catalog.horizon.min(catalog.checkpoint.as_ref()?.lsn)",
+        "catalog.checkpoint.as_ref()?.lsn",
     ),
     # A file that is uploaded, but not yet published, is taken for an orphan.
     "collected-before-published": (
@@ -65,21 +65,21 @@ BUGS = {
     ),
     # A proposal that is sent again, after a lost reply, is carried out again.
     "resend-applied-twice": (
-        "log/src/ledger/replies.rs",
+        "log/src/state_machine/replies.rs",
         "self.by_id.insert(id, reply.into());",
         "",
     ),
-    # A guard does not see what a staged transaction wrote.
-    "guard-misses-stagings": (
-        "log/src/ledger/commit.rs",
+    # Validating a read set does not see what a staged transaction wrote.
+    "read-set-misses-stagings": (
+        "log/src/state_machine/commit.rs",
         "hashes.extend(piece.batches.into_iter().map(|batch| batch.hashes));",
         "let _ = hashes;",
     ),
     # A partial update is filled in from a hint that a fold has overtaken.
     "stale-hint": (
-        "log/src/ledger/commit.rs",
-        "tablet.folded_through <= guard.since",
-        "tablet.folded_through <= guard.since.max(self.lsn)",
+        "log/src/state_machine/commit.rs",
+        "tablet.folded_through <= read_set.since",
+        "tablet.folded_through <= read_set.since.max(self.lsn)",
     ),
     # A compaction drops the markers of deleted keys, so a late change revives the row.
     "markers-dropped": (

@@ -2,7 +2,7 @@
 //!
 //! A round of replication, or a confirmed read, costs about the same for one request as for a hundred. Left to
 //! themselves, rounds follow one another as fast as the machines allow, so the log takes whatever cores are idle. But to
-//! delay a writer whose next transaction waits for this one would cut its throughput. So each request has a [`Pace`]:
+//! delay a writer whose next transaction waits for this one would cut its throughput. So each request has a [`CommitDelay`]:
 //!
 //! ```text
 //! arrivals   p    p  p p      p h        p         p is patient, and h is hurried
@@ -19,47 +19,47 @@ use tokio::time::{Instant, timeout_at};
 const QUEUE_LENGTH: usize = 4096;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Pace {
+pub enum CommitDelay {
     #[default]
-    Hurried,
+    Off,
     /// It may wait a few milliseconds for company.
-    Patient,
+    On,
 }
 
-pub(crate) struct Beat<T> {
-    queue: mpsc::Receiver<(T, Pace)>,
+pub(crate) struct GroupQueue<T> {
+    queue: mpsc::Receiver<(T, CommitDelay)>,
     interval: Duration,
     due: Instant,
 }
 
-impl<T> Beat<T> {
-    pub fn new(interval: Duration) -> (mpsc::Sender<(T, Pace)>, Self) {
+impl<T> GroupQueue<T> {
+    pub fn new(interval: Duration) -> (mpsc::Sender<(T, CommitDelay)>, Self) {
         let (sender, queue) = mpsc::channel(QUEUE_LENGTH);
         (sender, Self { queue, interval, due: Instant::now() })
     }
 
     /// The requests of the next round, in order. `None` once there are no senders.
     pub async fn next(&mut self) -> Option<Vec<T>> {
-        let (first, mut pace) = self.queue.recv().await?;
+        let (first, mut commit_delay) = self.queue.recv().await?;
         let mut round = vec![first];
         while round.len() < QUEUE_LENGTH {
-            let another = match pace == Pace::Patient && Instant::now() < self.due {
+            let another = match commit_delay == CommitDelay::On && Instant::now() < self.due {
                 true => timeout_at(self.due, self.queue.recv()).await.ok().flatten(),
                 false => self.queue.try_recv().ok(),
             };
-            let Some((request, its_pace)) = another else { break };
+            let Some((request, its_delay)) = another else { break };
             round.push(request);
-            pace = pace.with(its_pace);
+            commit_delay = commit_delay.with(its_delay);
         }
         self.due = Instant::now() + self.interval;
         Some(round)
     }
 }
 
-impl Pace {
+impl CommitDelay {
     /// Of two that go together.
     pub(crate) fn with(self, other: Self) -> Self {
-        if self == other { self } else { Self::Hurried }
+        if self == other { self } else { Self::Off }
     }
 }
 
@@ -67,21 +67,21 @@ impl Pace {
 mod tests {
     use tokio::time::sleep_until;
 
-    use super::Pace::{Hurried, Patient};
+    use super::CommitDelay::{Off, On};
     use super::*;
     use crate::settings::ms;
 
     #[tokio::test(start_paused = true)]
     async fn only_the_patient_wait_and_only_for_the_rest_of_a_beat() {
-        let ((sender, mut beat), began) = (Beat::new(ms(10)), Instant::now());
+        let ((sender, mut queue), began) = (GroupQueue::new(ms(10)), Instant::now());
         tokio::spawn(async move {
-            for (at, pace) in [(0, Patient), (2, Patient), (7, Patient), (12, Patient), (14, Hurried), (30, Patient)] {
+            for (at, commit_delay) in [(0, On), (2, On), (7, On), (12, On), (14, Off), (30, On)] {
                 sleep_until(began + ms(at)).await;
-                sender.send((at, pace)).await.unwrap();
+                sender.send((at, commit_delay)).await.unwrap();
             }
         });
         for expected in [(0, vec![0]), (10, vec![2, 7]), (14, vec![12, 14]), (30, vec![30])] {
-            let round = beat.next().await.unwrap();
+            let round = queue.next().await.unwrap();
             assert_eq!((began.elapsed().as_millis(), round), expected);
         }
     }

@@ -14,13 +14,13 @@ use super::LogClient;
 use crate::Maintenance;
 
 #[derive(Default)]
-pub(super) struct Held {
+pub(super) struct HeldPins {
     /// The name that this client's heartbeats go by.
     holder: OnceLock<NodeName>,
     counts: Mutex<BTreeMap<Lsn, usize>>,
 }
 
-impl Held {
+impl HeldPins {
     /// A pin is counted before it is proposed, so one that is in the catalog and not counted is over.
     pub fn ended(&self, holder: &NodeName, catalog: &Catalog) -> Vec<Lsn> {
         self.holder.get_or_init(|| holder.clone());
@@ -31,9 +31,9 @@ impl Held {
 }
 
 /// Its snapshot stays readable until it is dropped, or for five minutes at the least.
-pub struct LastingPin(Arc<Held>, Lsn);
+pub struct DurablePin(Arc<HeldPins>, Lsn);
 
-impl Drop for LastingPin {
+impl Drop for DurablePin {
     fn drop(&mut self) {
         let mut counts = self.0.counts.lock();
         let count = counts.get_mut(&self.1).expect("a pin is counted until it is dropped");
@@ -46,12 +46,12 @@ impl Drop for LastingPin {
 
 impl LogClient {
     /// For a snapshot that was taken in the last second or so, by a client that [keeps reporting](Self::keep_reporting).
-    pub async fn pin(&self, at: Lsn) -> Result<LastingPin> {
-        let held = &self.0.lasting;
+    pub async fn pin(&self, at: Lsn) -> Result<DurablePin> {
+        let held = &self.0.durable_pins;
         let holder =
             held.holder.get().cloned().ok_or_else(|| Error::retry("this node has yet to report to the log"))?;
         *held.counts.lock().entry(at).or_default() += 1;
-        let pin = LastingPin(held.clone(), at);
+        let pin = DurablePin(held.clone(), at);
         self.propose(Maintenance::Pin { at, holder }).await.map(|_| pin)
     }
 }

@@ -1,7 +1,7 @@
 //! When each proposal is let into the log.
 //!
 //! A heavy write may first be throttled ([`flow_control`](super::flow_control)).
-//! A write must find room ([`admission`](super::admission)) and then wait for its turn ([`turns`](super::turns)). A cut
+//! A write must find room ([`admission`](super::admission)) and then wait for its turn ([`lock_queue`](super::lock_queue)). A cut
 //! waits for the open stagings to end, and keeps new ones out meanwhile. Other maintenance never waits, and nor does a
 //! proposal that is in doubt. No wait is longer than the admission delay: after that the sender is told to come again.
 
@@ -14,13 +14,13 @@ use parking_lot::Mutex;
 use silt_core::{ErrorKind, Result, TableId};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Lead;
+use super::LeaderContext;
 use super::admission::{Admission, Budget, HEAVY_TABLE_SHARE, Pressure};
-use super::turns::{Turn, Turns};
-use crate::messages::{Granted, Passage, Propose, Proposed, TakeHold};
-use crate::proposal::{Command, Commit, Outline, Piece, Proposal, Reply};
+use super::lock_queue::{LockQueue, LockTicket};
+use crate::messages::{AdmissionOptions, GrantedLock, LockTables, Propose, Proposed};
+use crate::proposal::{BatchHeader, Command, Commit, Proposal, Reply, StagingPiece};
 use crate::settings::ms;
-use crate::{HoldId, Maintenance, Op, Outcome};
+use crate::{LockId, Maintenance, Op, Outcome};
 
 /// Of all the proposals that the leader has in hand, parked or in flight.
 const MAX_HELD_BYTES: u64 = 512 << 20;
@@ -28,30 +28,30 @@ const RECHECK: Duration = Duration::from_millis(10);
 /// How long the leader remembers that a cut, or a write, was waiting: long enough for its sender to try again.
 const LINGER: Duration = Duration::from_secs(1);
 
-pub(super) struct Door {
-    turns: Turns,
-    holds: Mutex<BTreeMap<u64, (Turn, Instant)>>,
+pub(super) struct Intake {
+    lock_queue: LockQueue,
+    locks: Mutex<BTreeMap<u64, (LockTicket, Instant)>>,
     /// No new transaction may begin staging before this.
-    cut_wanted_until: Mutex<Instant>,
+    checkpoint_wanted_until: Mutex<Instant>,
     /// The cost of the largest write that is waiting for room.
     wanted: Mutex<(u64, Instant)>,
-    held_bytes: Tally,
+    held_bytes: InFlightTotal,
     /// The cost of writes that have been admitted but not yet applied.
-    admitted_bytes: Tally,
+    admitted_bytes: InFlightTotal,
     /// Transactions whose first piece has been let in but not yet applied.
-    opening: Tally,
+    opening: InFlightTotal,
 }
 
 /// A sum whose parts leave it when they are dropped.
 #[derive(Default)]
-struct Tally(Arc<AtomicU64>);
+struct InFlightTotal(Arc<AtomicU64>);
 
-struct Counted(Arc<AtomicU64>, u64);
+struct InFlight(Arc<AtomicU64>, u64);
 
-impl Tally {
-    fn add(&self, amount: u64) -> Counted {
+impl InFlightTotal {
+    fn add(&self, amount: u64) -> InFlight {
         self.0.fetch_add(amount, Ordering::Relaxed);
-        Counted(self.0.clone(), amount)
+        InFlight(self.0.clone(), amount)
     }
 
     fn get(&self) -> u64 {
@@ -59,26 +59,26 @@ impl Tally {
     }
 }
 
-impl Drop for Counted {
+impl Drop for InFlight {
     fn drop(&mut self) {
         self.0.fetch_sub(self.1, Ordering::Relaxed);
     }
 }
 
-impl Door {
+impl Intake {
     pub fn new() -> Self {
-        let (turns, holds, held_bytes, admitted_bytes, opening) = Default::default();
-        let (cut_wanted_until, wanted) = (Mutex::new(Instant::now()), Mutex::new((0, Instant::now())));
-        Self { turns, holds, cut_wanted_until, wanted, held_bytes, admitted_bytes, opening }
+        let (lock_queue, locks, held_bytes, admitted_bytes, opening) = Default::default();
+        let (checkpoint_wanted_until, wanted) = (Mutex::new(Instant::now()), Mutex::new((0, Instant::now())));
+        Self { lock_queue, locks, checkpoint_wanted_until, wanted, held_bytes, admitted_bytes, opening }
     }
 
     /// The hold ends when what this returns is dropped.
-    pub fn release(&self, hold: HoldId) -> Option<Turn> {
-        self.holds.lock().remove(&hold.0).map(|(turn, _)| turn)
+    pub fn release(&self, lock: LockId) -> Option<LockTicket> {
+        self.locks.lock().remove(&lock.0).map(|(ticket, _)| ticket)
     }
 
-    pub fn renew(&self, hold: HoldId, lease: Duration) {
-        self.holds.lock().entry(hold.0).and_modify(|(_, until)| *until = Instant::now() + lease);
+    pub fn renew(&self, lock: LockId, lease: Duration) {
+        self.locks.lock().entry(lock.0).and_modify(|(_, until)| *until = Instant::now() + lease);
     }
 
     pub fn wanted_bytes(&self) -> u64 {
@@ -87,19 +87,21 @@ impl Door {
     }
 }
 
-impl Lead {
-    pub(super) async fn propose(&self, Propose { proposal, passage, in_doubt }: Propose) -> Result<Proposed> {
+impl LeaderContext {
+    pub(super) async fn propose(&self, Propose { proposal, options, in_doubt }: Propose) -> Result<Proposed> {
         let command = proposal.header()?.command;
-        let _held = self.own.door.held_bytes.add(proposal.size_bytes());
+        let _held = self.leadership.intake.held_bytes.add(proposal.size_bytes());
         match command {
-            Command::Maintain(Maintenance::Cut) => self.cut(proposal).await,
+            Command::Maintain(Maintenance::BeginCheckpoint) => self.begin_checkpoint(proposal).await,
             Command::Maintain(command) => {
                 self.note(&command);
                 self.append(proposal).await.map(Proposed::Decided)
             }
-            _ if self.own.door.held_bytes.get() > MAX_HELD_BYTES.max(proposal.size_bytes()) => Ok(Proposed::Later),
-            Command::Commit(commits) => self.commit(proposal, &commits, passage, in_doubt).await,
-            Command::Stage(piece) => self.stage(proposal, &piece, passage, in_doubt).await,
+            _ if self.leadership.intake.held_bytes.get() > MAX_HELD_BYTES.max(proposal.size_bytes()) => {
+                Ok(Proposed::Later)
+            }
+            Command::Commit(commits) => self.commit(proposal, &commits, options, in_doubt).await,
+            Command::Stage(piece) => self.stage(proposal, &piece, options, in_doubt).await,
         }
     }
 
@@ -107,36 +109,37 @@ impl Lead {
         &self,
         proposal: Proposal,
         commits: &[Commit],
-        passage: Passage,
+        options: AdmissionOptions,
         in_doubt: bool,
     ) -> Result<Proposed> {
         // The hold ends with this commit, whatever comes of it.
-        let hold = passage.hold.and_then(|hold| self.own.door.release(hold));
-        let mut tables: Vec<_> = commits.iter().flat_map(Commit::outlines).map(|outline| outline.table).collect();
+        let lock = options.lock.and_then(|lock| self.leadership.intake.release(lock));
+        let mut tables: Vec<_> =
+            commits.iter().flat_map(Commit::batch_headers).map(|batch_header| batch_header.table).collect();
         // A commit of stagings found its room when they began, and one with no rows needs none.
         let (all_resent, has_room) = {
-            let applied = self.node.machine.applied();
-            let ledger = applied.ledger();
-            let staged = commits.iter().flat_map(Commit::stagings).filter_map(|id| ledger.stagings().get(&id));
+            let applied = self.node.applier.applied();
+            let state = applied.state();
+            let staged = commits.iter().flat_map(Commit::stagings).filter_map(|id| state.stagings().get(&id));
             let written = tables.len();
             tables.extend(staged.map(|staging| staging.table));
-            let resent = |commit: &Commit| commit.source.as_ref().is_some_and(|source| ledger.is_resend(source));
+            let resent = |commit: &Commit| commit.source.as_ref().is_some_and(|source| state.is_resend(source));
             (commits.iter().all(resent), written == 0 || tables.len() > written)
         };
         if all_resent && !in_doubt && !has_room {
             return Ok(Proposed::Decided(Reply::Commit(vec![Ok(Outcome::Resent); commits.len()])));
         }
-        let outlines = || commits.iter().flat_map(Commit::outlines);
+        let batch_headers = || commits.iter().flat_map(Commit::batch_headers);
         let (size_bytes, cost_bytes) =
-            (outlines().map(Outline::size_bytes).sum(), outlines().map(Outline::cost_bytes).sum());
+            (batch_headers().map(BatchHeader::size_bytes).sum(), batch_headers().map(BatchHeader::cost_bytes).sum());
         let _admitted = if in_doubt || has_room {
-            self.own.door.admitted_bytes.add(cost_bytes)
-        } else if passage.joined || hold.is_some() {
+            self.leadership.intake.admitted_bytes.add(cost_bytes)
+        } else if options.grouped || lock.is_some() {
             // Neither may be kept waiting, because others wait behind it.
             let pressure = self.pressure();
             match pressure.admit(&tables, size_bytes, cost_bytes) {
-                Admission::Pass if !passage.joined || self.passes_throttle(&pressure, &tables, size_bytes) => {}
-                _ if passage.joined => {
+                Admission::Pass if !options.grouped || self.passes_throttle(&pressure, &tables, size_bytes) => {}
+                _ if options.grouped => {
                     let heavy = tables.iter().any(|table| pressure.heavy_tables.contains(table));
                     tables.retain(|table| !heavy || pressure.heavy_tables.contains(table));
                     return Ok(Proposed::Blocked(tables));
@@ -144,7 +147,7 @@ impl Lead {
                 Admission::Pass | Admission::Slow(_) => {}
                 Admission::Refuse(error) => return Err(error),
             }
-            self.own.door.admitted_bytes.add(cost_bytes)
+            self.leadership.intake.admitted_bytes.add(cost_bytes)
         } else if self.wait_for_throttle(|| self.passes_throttle(&self.pressure(), &tables, size_bytes)).await {
             self.find_room(&tables, size_bytes, cost_bytes).await?
         } else {
@@ -152,56 +155,63 @@ impl Lead {
         };
 
         // DDL waits its turn too, or a stream of it could undo every round of the holder.
-        let catalog = self.node.machine.applied().ledger().catalog().clone();
+        let catalog = self.node.applier.applied().state().catalog().clone();
         let ddl = commits
             .iter()
             .flat_map(|commit| &commit.ops)
             .filter_map(|op| if let Op::Ddl(ddl) = op { ddl.target() } else { None });
         tables.extend(ddl.filter_map(|name| Some(catalog.table_named(name)?.id)));
-        let turn = self.own.door.turns.write(tables);
-        if hold.is_none() && !in_doubt {
-            let blocked = turn.blocked_at();
-            if passage.joined && !blocked.is_empty() {
+        let ticket = self.leadership.intake.lock_queue.write(tables);
+        if lock.is_none() && !in_doubt {
+            let blocked = ticket.blocked_at();
+            if options.grouped && !blocked.is_empty() {
                 return Ok(Proposed::Blocked(blocked));
-            } else if !self.wait_for(&turn).await {
+            } else if !self.wait_for(&ticket).await {
                 return Ok(Proposed::Later);
             }
         }
-        self.paced_append(proposal, passage.pace).await.map(Proposed::Decided)
+        self.append_with_delay(proposal, options.commit_delay).await.map(Proposed::Decided)
     }
 
-    async fn stage(&self, proposal: Proposal, piece: &Piece, passage: Passage, in_doubt: bool) -> Result<Proposed> {
+    async fn stage(
+        &self,
+        proposal: Proposal,
+        piece: &StagingPiece,
+        options: AdmissionOptions,
+        in_doubt: bool,
+    ) -> Result<Proposed> {
         if piece.number > 0 || piece.staging != piece.first || in_doubt {
             return self.append(proposal).await.map(Proposed::Decided);
         }
-        let resent = passage.source.is_some_and(|source| self.node.machine.applied().ledger().is_resend(&source));
+        let resent = options.source.is_some_and(|source| self.node.applier.applied().state().is_resend(&source));
         let tables: Vec<_> = piece.batches.iter().map(|batch| batch.table).collect();
-        let cut_wanted = || passage.hold.is_none() && Instant::now() < *self.own.door.cut_wanted_until.lock();
+        let checkpoint_wanted =
+            || options.lock.is_none() && Instant::now() < *self.leadership.intake.checkpoint_wanted_until.lock();
         // Before finding room and after, so that none is taken up while it waits.
-        if !self.wait_until(|| !cut_wanted()).await {
+        if !self.wait_until(|| !checkpoint_wanted()).await {
             return Ok(Proposed::Later);
         }
         let total_bytes = piece.total_bytes;
         // A transaction that needs staging is heavy, whatever its table.
-        let has_credit = || self.own.flow.lock().try_spend(total_bytes, &self.node.settings);
-        if !resent && passage.hold.is_none() && !self.wait_for_throttle(has_credit).await {
+        let has_credit = || self.leadership.flow.lock().try_spend(total_bytes, &self.node.settings);
+        if !resent && options.lock.is_none() && !self.wait_for_throttle(has_credit).await {
             return Ok(Proposed::Later);
         }
         let _admitted = if resent { None } else { Some(self.find_room(&tables, total_bytes, total_bytes).await?) };
-        let _opening = self.own.door.opening.add(1);
-        if cut_wanted() { Ok(Proposed::Later) } else { self.append(proposal).await.map(Proposed::Decided) }
+        let _opening = self.leadership.intake.opening.add(1);
+        if checkpoint_wanted() { Ok(Proposed::Later) } else { self.append(proposal).await.map(Proposed::Decided) }
     }
 
-    async fn cut(&self, proposal: Proposal) -> Result<Proposed> {
+    async fn begin_checkpoint(&self, proposal: Proposal) -> Result<Proposed> {
         let none_open = || {
-            *self.own.door.cut_wanted_until.lock() = Instant::now() + LINGER;
-            self.own.door.opening.get() == 0 && self.node.machine.applied().ledger().stagings().is_empty()
+            *self.leadership.intake.checkpoint_wanted_until.lock() = Instant::now() + LINGER;
+            self.leadership.intake.opening.get() == 0 && self.node.applier.applied().state().stagings().is_empty()
         };
         if !self.wait_until(none_open).await {
             return Ok(Proposed::Later);
         }
         let reply = self.append(proposal).await;
-        *self.own.door.cut_wanted_until.lock() = Instant::now();
+        *self.leadership.intake.checkpoint_wanted_until.lock() = Instant::now();
         reply.map(Proposed::Decided)
     }
 
@@ -223,7 +233,7 @@ impl Lead {
     /// Only writes to heavy tables are throttled. One that passes is charged for.
     fn passes_throttle(&self, pressure: &Pressure, tables: &[TableId], size_bytes: u64) -> bool {
         let is_heavy = tables.iter().any(|table| pressure.heavy_tables.contains(table));
-        !is_heavy || self.own.flow.lock().try_spend(size_bytes, &self.node.settings)
+        !is_heavy || self.leadership.flow.lock().try_spend(size_bytes, &self.node.settings)
     }
 
     async fn wait_for_throttle(&self, mut passes: impl FnMut() -> bool) -> bool {
@@ -235,10 +245,10 @@ impl Lead {
     }
 
     /// Those who wait are the ones who end holds that have run out.
-    async fn wait_for(&self, turn: &Turn) -> bool {
+    async fn wait_for(&self, ticket: &LockTicket) -> bool {
         let began = Instant::now();
-        while timeout(RECHECK, turn.comes()).await.is_err() {
-            self.end_spent_holds();
+        while timeout(RECHECK, ticket.granted()).await.is_err() {
+            self.end_expired_locks();
             if began.elapsed() >= self.max_delay() {
                 return false;
             }
@@ -246,21 +256,21 @@ impl Lead {
         true
     }
 
-    fn end_spent_holds(&self) {
-        self.own.door.holds.lock().retain(|_, (_, until)| Instant::now() < *until);
+    fn end_expired_locks(&self) {
+        self.leadership.intake.locks.lock().retain(|_, (_, until)| Instant::now() < *until);
     }
 
-    async fn find_room(&self, tables: &[TableId], size_bytes: u64, cost_bytes: u64) -> Result<Counted> {
+    async fn find_room(&self, tables: &[TableId], size_bytes: u64, cost_bytes: u64) -> Result<InFlight> {
         let began = Instant::now();
         loop {
             let left = self.max_delay().saturating_sub(began.elapsed());
             let delay = match self.pressure().admit(tables, size_bytes, cost_bytes) {
-                Admission::Pass => return Ok(self.own.door.admitted_bytes.add(cost_bytes)),
+                Admission::Pass => return Ok(self.leadership.intake.admitted_bytes.add(cost_bytes)),
                 Admission::Slow(delay) => delay,
                 Admission::Refuse(error) if error.kind != ErrorKind::OverBudget => return Err(error),
                 Admission::Refuse(error) => {
                     {
-                        let mut wanted = self.own.door.wanted.lock();
+                        let mut wanted = self.leadership.intake.wanted.lock();
                         if cost_bytes >= wanted.0 || wanted.1.elapsed() > LINGER {
                             *wanted = (cost_bytes, Instant::now());
                         }
@@ -274,17 +284,17 @@ impl Lead {
                 }
             };
             metrics::counter!("silt_log_writes_slowed_total").increment(1);
-            let admitted = self.own.door.admitted_bytes.add(cost_bytes);
+            let admitted = self.leadership.intake.admitted_bytes.add(cost_bytes);
             sleep(delay.min(left)).await;
             return Ok(admitted);
         }
     }
 
     pub(super) fn pressure(&self) -> Pressure {
-        let (settings, members) = (&self.node.settings, self.own.members.lock());
-        let applied = self.node.machine.applied();
-        let staged_bytes: u64 = applied.ledger().stagings().values().map(|staging| staging.awaited_bytes).sum();
-        let (coming_bytes, log) = (staged_bytes + self.own.door.admitted_bytes.get(), applied.untruncated());
+        let (settings, members) = (&self.node.settings, self.leadership.members.lock());
+        let applied = self.node.applier.applied();
+        let staged_bytes: u64 = applied.state().stagings().values().map(|staging| staging.awaited_bytes).sum();
+        let (coming_bytes, log) = (staged_bytes + self.leadership.intake.admitted_bytes.get(), applied.untruncated());
         let (mut deltas, mut heavy_tables) = (Vec::new(), Vec::new());
         for delta in members.deltas(ms(settings.down_after_ms)) {
             let unapplied_bytes = applied.history.totals_after(delta.applied).cost_bytes;
@@ -300,20 +310,20 @@ impl Lead {
         }
     }
 
-    pub(super) async fn hold(&self, TakeHold { guards, duration_ms }: TakeHold) -> Result<Option<Granted>> {
-        let turn = self.own.door.turns.hold(guards.iter().map(|guard| guard.table).collect());
-        if !self.wait_for(&turn).await {
+    pub(super) async fn lock(&self, LockTables { read_sets, duration_ms }: LockTables) -> Result<Option<GrantedLock>> {
+        let ticket = self.leadership.intake.lock_queue.lock(read_sets.iter().map(|read_set| read_set.table).collect());
+        if !self.wait_for(&ticket).await {
             return Ok(None);
         }
-        let ledger = self.node.machine.applied().ledger().clone();
-        let hold = Granted {
-            id: HoldId(self.node.host.random.next_u64()),
-            checked: ledger.lsn(),
-            conflicts: ledger.conflicts(&guards),
+        let state = self.node.applier.applied().state().clone();
+        let lock = GrantedLock {
+            id: LockId(self.node.host.random.next_u64()),
+            checked: state.lsn(),
+            conflicts: state.conflicts(&read_sets),
         };
         let until = Instant::now() + ms(duration_ms.min(self.node.settings.max_hold_ms));
-        self.own.door.holds.lock().insert(hold.id.0, (turn, until));
-        metrics::counter!("silt_log_holds_total").increment(1);
-        Ok(Some(hold))
+        self.leadership.intake.locks.lock().insert(lock.id.0, (ticket, until));
+        metrics::counter!("silt_log_table_locks_total").increment(1);
+        Ok(Some(lock))
     }
 }

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use silt_core::Error;
 use silt_core::catalog::{Catalog, Role};
 use silt_fold::Context;
-use silt_log::{LastingPin, Snapshot};
+use silt_log::{DurablePin, Snapshot};
 use tokio::time::sleep;
 
 use super::oracle::Oracle;
@@ -18,9 +18,9 @@ const EVERY: Duration = Duration::from_secs(7);
 const MOST: usize = 3;
 
 #[derive(Default)]
-pub struct Lasting(Vec<(Snapshot, LastingPin)>);
+pub struct DurablePins(Vec<(Snapshot, DurablePin)>);
 
-impl Lasting {
+impl DurablePins {
     /// It keeps the first, and ends the others in turn.
     pub async fn keep_pinning(&mut self, client: &Context) -> Infallible {
         loop {

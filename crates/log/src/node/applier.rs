@@ -1,4 +1,4 @@
-//! The [`Ledger`] as openraft's state machine.
+//! The [`StateMachine`] as openraft's state machine.
 //!
 //! Raft's snapshot is always the ledger at the cut of a finished checkpoint. So a node that restarts from it, or is sent
 //! it, decides every later entry again, and can serve the feed from exactly where the bucket leaves off.
@@ -21,12 +21,12 @@ use silt_host::{Host, watch};
 
 use super::cluster::Cluster;
 use super::history::{History, Totals};
-use super::raft::{Entry, LogId, Types, genesis, snapshot_meta};
+use super::raft::{LogId, RaftEntry, Types, genesis, snapshot_meta};
 use super::wal::Wal;
-use crate::messages::{Decided, Stretch};
-use crate::proposal::{Command, Outline, Reply};
-use crate::snapshot::{CatalogNews, News};
-use crate::{Ledger, Settings};
+use crate::messages::{Decided, FeedPage};
+use crate::proposal::{BatchHeader, Command, Reply};
+use crate::snapshot::{CatalogUpdate, SnapshotUpdate};
+use crate::{Settings, StateMachine};
 
 pub(super) const IMAGE: Format = Format { name: "the ledger's snapshot", magic: *b"SLDG" };
 pub(super) const IMAGE_FILE: &str = "snapshot";
@@ -34,16 +34,16 @@ const MAX_FEED_ENTRIES: usize = 4096;
 
 /// The ledger after one entry.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Image {
+pub(super) struct StateImage {
     pub last: LogId,
-    pub ledger: Ledger,
+    pub state: StateMachine,
 }
 
 /// Cheap to clone.
 #[derive(Clone)]
-pub(super) struct Machine(Arc<Shared>);
+pub(super) struct Applier(Arc<ApplierState>);
 
-struct Shared {
+struct ApplierState {
     host: Host,
     wal: Wal,
     voters: usize,
@@ -56,27 +56,27 @@ struct Shared {
 }
 
 pub(super) struct Applied {
-    pub now: Image,
+    pub now: StateImage,
     pub history: History,
     /// At the latest cut.
-    pub cut: Image,
+    pub at_checkpoint: StateImage,
     /// At the cut of the latest finished checkpoint, until it has been saved.
-    checkpointed: Option<Image>,
+    checkpointed: Option<StateImage>,
     /// That cut, and its catalog.
     origin: (Lsn, Arc<Catalog>),
 }
 
-impl Image {
+impl StateImage {
     /// What is on disk, or else the beginning of time.
     pub async fn load(host: &Host, cluster: &Cluster) -> Result<Self> {
-        let (disk, ledger) = (host.disk.clone(), Ledger::with_limits(cluster.epoch, cluster.limits));
+        let (disk, state) = (host.disk.clone(), StateMachine::with_limits(cluster.epoch, cluster.limits));
         let load = move || {
             match disk.read(IMAGE_FILE)?.map(|bytes| IMAGE.decode_unless_damaged(&bytes)).transpose()? {
                 Some(Some(image)) => return Ok(image),
                 Some(None) => tracing::warn!("the snapshot is damaged: starting from nothing"),
                 None => {}
             }
-            let image = Self { last: genesis(), ledger };
+            let image = Self { last: genesis(), state };
             disk.replace(IMAGE_FILE, &IMAGE.encode(&image))?;
             Ok(image)
         };
@@ -85,80 +85,82 @@ impl Image {
 }
 
 impl Applied {
-    fn at(image: Image) -> Self {
-        let origin = (image.ledger.lsn(), image.ledger.catalog().clone());
-        Self { history: History::after(origin.0), cut: image.clone(), now: image, checkpointed: None, origin }
+    fn at(image: StateImage) -> Self {
+        let origin = (image.state.lsn(), image.state.catalog().clone());
+        Self { history: History::after(origin.0), at_checkpoint: image.clone(), now: image, checkpointed: None, origin }
     }
 
-    pub fn ledger(&self) -> &Ledger {
-        &self.now.ledger
+    pub fn state(&self) -> &StateMachine {
+        &self.now.state
     }
 
     /// What only a checkpoint can free.
     pub fn untruncated(&self) -> Totals {
-        self.history.totals_after(self.ledger().catalog().checkpoint.as_ref().map_or(Lsn::ZERO, |it| it.cut))
+        self.history.totals_after(self.state().catalog().checkpoint.as_ref().map_or(Lsn::ZERO, |it| it.lsn))
     }
 
     /// It takes a look at every entry since the last checkpoint, so ask seldom.
     pub fn catalog_at(&self, at: Lsn) -> Result<Arc<Catalog>> {
-        let (cut, mut catalog) = self.origin.clone();
-        if at > self.ledger().lsn() {
+        let (checkpoint_lsn, mut catalog) = self.origin.clone();
+        if at > self.state().lsn() {
             return Err(Error::retry(format!("this node has not reached {at}")));
-        } else if at < cut {
+        } else if at < checkpoint_lsn {
             return Err(Error::invalid(SqlState::OUT_OF_SEQUENCE, format!("a checkpoint has passed {at}")));
         }
-        self.history.edits_between(cut, at).for_each(|(lsn, edit)| Arc::make_mut(&mut catalog).apply(lsn, edit));
+        self.history
+            .edits_between(checkpoint_lsn, at)
+            .for_each(|(lsn, edit)| Arc::make_mut(&mut catalog).apply(lsn, edit));
         Ok(catalog)
     }
 
-    pub fn news(&self, known: Option<Lsn>) -> News {
-        let ledger = self.ledger();
+    pub fn news(&self, known: Option<Lsn>) -> SnapshotUpdate {
+        let state = self.state();
         let (catalog, since) = match known.and_then(|known| Some((self.history.edits_after(known)?, known))) {
-            Some((edits, known)) => (CatalogNews::Edits(edits), known),
-            None => (CatalogNews::Whole(ledger.catalog().clone()), Lsn::ZERO),
+            Some((edits, known)) => (CatalogUpdate::Edits(edits), known),
+            None => (CatalogUpdate::Whole(state.catalog().clone()), Lsn::ZERO),
         };
-        News { lsn: ledger.lsn(), catalog, last_writes: ledger.written_since(since) }
+        SnapshotUpdate { lsn: state.lsn(), catalog, last_writes: state.written_since(since) }
     }
 
-    fn apply(&mut self, entry: Entry) -> Result<Option<Reply>> {
-        let ledger = &mut self.now.ledger;
-        assert_eq!(entry.log_id.index, ledger.lsn().next().0, "an LSN is a Raft index");
+    fn apply(&mut self, entry: RaftEntry) -> Result<Option<Reply>> {
+        let state = &mut self.now.state;
+        assert_eq!(entry.log_id.index, state.lsn().next().0, "an LSN is a Raft index");
         self.now.last = entry.log_id;
         let EntryPayload::Normal(stamped) = entry.payload else {
-            ledger.skip();
-            self.history.push(ledger.now(), Vec::new(), 0, 0);
+            state.skip();
+            self.history.push(state.now(), Vec::new(), 0, 0);
             return Ok(None);
         };
-        let (header, open_cut) = (stamped.proposal.header()?, ledger.catalog().open_cut);
-        let cost_bytes = header.command.outlines().map(Outline::cost_bytes).sum();
+        let (header, open_checkpoint) = (stamped.proposal.header()?, state.catalog().open_checkpoint);
+        let cost_bytes = header.command.batch_headers().map(BatchHeader::cost_bytes).sum();
         let is_routine = matches!(&header.command, Command::Maintain(command) if command.is_routine());
-        ledger.set_clock(stamped.at);
-        let (reply, decisions) = ledger.decide(header);
-        self.history.push(ledger.now(), decisions, stamped.proposal.size_bytes(), cost_bytes);
+        state.set_clock(stamped.at);
+        let (reply, decisions) = state.decide(header);
+        self.history.push(state.now(), decisions, stamped.proposal.size_bytes(), cost_bytes);
         if !is_routine {
-            self.history.last_change = ledger.lsn();
+            self.history.last_change = state.lsn();
         }
-        match ledger.catalog().open_cut {
-            same if same == open_cut => {}
-            Some(_) => self.cut = self.now.clone(),
+        match state.catalog().open_checkpoint {
+            same if same == open_checkpoint => {}
+            Some(_) => self.at_checkpoint = self.now.clone(),
             None => {
-                self.origin = (self.cut.ledger.lsn(), self.cut.ledger.catalog().clone());
-                self.checkpointed = Some(self.cut.clone());
+                self.origin = (self.at_checkpoint.state.lsn(), self.at_checkpoint.state.catalog().clone());
+                self.checkpointed = Some(self.at_checkpoint.clone());
             }
         }
         Ok(Some(reply))
     }
 }
 
-impl Machine {
-    pub fn new(host: &Host, settings: &Settings, wal: Wal, voters: usize, image: Image) -> Self {
-        Self(Arc::new(Shared {
+impl Applier {
+    pub fn new(host: &Host, settings: &Settings, wal: Wal, voters: usize, image: StateImage) -> Self {
+        Self(Arc::new(ApplierState {
             host: host.clone(),
             wal,
             voters,
             message_bytes: settings.message_bytes,
             last_applied: watch::Sender::new(image.last),
-            last_edit: watch::Sender::new(image.ledger.lsn()),
+            last_edit: watch::Sender::new(image.state.lsn()),
             saved: tokio::sync::Mutex::new(image.last),
             applied: Mutex::new(Applied::at(image)),
         }))
@@ -177,14 +179,14 @@ impl Machine {
     }
 
     /// The next entries of the feed, or `None` if they are gone.
-    pub async fn stretch(&self, after: Lsn) -> Result<Option<Stretch>> {
+    pub async fn page(&self, after: Lsn) -> Result<Option<FeedPage>> {
         let (verdicts, committed) = {
             let applied = self.applied();
-            (applied.history.verdicts_after(after, MAX_FEED_ENTRIES, self.0.message_bytes), applied.ledger().lsn())
+            (applied.history.verdicts_after(after, MAX_FEED_ENTRIES, self.0.message_bytes), applied.state().lsn())
         };
         let Some(verdicts) = verdicts else { return Ok(None) };
         if verdicts.is_empty() {
-            return Ok(Some(Stretch { entries: Vec::new(), through: after, committed }));
+            return Ok(Some(FeedPage { entries: Vec::new(), through: after, committed }));
         }
         let entries = self.0.wal.read(after.0 + 1..after.0 + 1 + verdicts.len() as u64, u64::MAX).await?;
         let Some(through) = entries.last().map(|entry| Lsn(entry.log_id.index)) else { return Ok(None) };
@@ -195,7 +197,7 @@ impl Machine {
             }
             _ => None,
         });
-        Ok(Some(Stretch { entries: entries.collect(), through, committed }))
+        Ok(Some(FeedPage { entries: entries.collect(), through, committed }))
     }
 
     fn announce(&self, applied: &Applied) {
@@ -215,9 +217,9 @@ impl Machine {
     }
 }
 
-impl RaftStateMachine<Types> for Machine {
+impl RaftStateMachine<Types> for Applier {
     type SnapshotData = Bytes;
-    type SnapshotBuilder = Saver;
+    type SnapshotBuilder = SnapshotSaver;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
         let meta = snapshot_meta(self.applied().now.last, self.0.voters);
@@ -246,18 +248,19 @@ impl RaftStateMachine<Types> for Machine {
         Ok(())
     }
 
-    async fn try_create_snapshot_builder(&mut self, _force: bool) -> Option<Saver> {
+    async fn try_create_snapshot_builder(&mut self, _force: bool) -> Option<SnapshotSaver> {
         let image = self.applied().checkpointed.take()?;
-        Some(Saver { machine: self.clone(), image })
+        Some(SnapshotSaver { applier: self.clone(), image })
     }
 
-    async fn get_snapshot_builder(&mut self) -> Saver {
+    async fn get_snapshot_builder(&mut self) -> SnapshotSaver {
         unreachable!("openraft only calls try_create_snapshot_builder")
     }
 
     async fn install_snapshot(&mut self, _: &SnapshotMetaOf<Types>, bytes: Bytes) -> io::Result<()> {
         let sent = bytes.clone();
-        let image: Image = self.0.host.cores.foreground(move || IMAGE.decode(&sent)).await.map_err(io::Error::other)?;
+        let image: StateImage =
+            self.0.host.cores.foreground(move || IMAGE.decode(&sent)).await.map_err(io::Error::other)?;
         self.save(image.last, bytes).await?;
         let mut applied = self.applied();
         *applied = Applied::at(image);
@@ -277,18 +280,18 @@ impl RaftStateMachine<Types> for Machine {
     }
 }
 
-pub(super) struct Saver {
-    machine: Machine,
-    image: Image,
+pub(super) struct SnapshotSaver {
+    applier: Applier,
+    image: StateImage,
 }
 
-impl RaftSnapshotBuilder<Types> for Saver {
+impl RaftSnapshotBuilder<Types> for SnapshotSaver {
     type SnapshotData = Bytes;
 
     async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Bytes>> {
-        let (shared, image) = (&self.machine.0, self.image.clone());
+        let (shared, image) = (&self.applier.0, self.image.clone());
         let snapshot = Bytes::from(shared.host.cores.background(move || IMAGE.encode(&image)).await);
-        self.machine.save(self.image.last, snapshot.clone()).await?;
+        self.applier.save(self.image.last, snapshot.clone()).await?;
         Ok(openraft::Snapshot { meta: snapshot_meta(self.image.last, shared.voters), snapshot })
     }
 }

@@ -11,9 +11,9 @@ use silt_core::change::KeyHashes;
 use silt_core::error::SqlState;
 use silt_core::{Error, Lsn, Result, SchemaVersion, TableId};
 
-use super::Ledger;
-use crate::proposal::{Commit, Decision, Outline, Piece};
-use crate::{Conflict, Ddl, Guard, GuardKind, Op, Outcome, Source, StagingId};
+use super::StateMachine;
+use crate::proposal::{BatchHeader, Commit, Decision, StagingPiece};
+use crate::{Conflict, Ddl, Op, Outcome, ReadSet, ReadSetKind, SourcePosition, StagingId};
 
 const MAX_SOURCES: usize = 1 << 20;
 const MAX_SOURCE_NAME_BYTES: usize = 1024;
@@ -30,7 +30,7 @@ pub(crate) struct Staging {
     hashes: Option<Vec<KeyHashes>>,
 }
 
-struct Plan {
+struct CommitPlan {
     catalog: Arc<Catalog>,
     decisions: Vec<Decision>,
 }
@@ -38,7 +38,7 @@ struct Plan {
 /// Why a transaction is not carried out.
 type Refusal = Result<Outcome>;
 
-impl Ledger {
+impl StateMachine {
     pub(super) fn decide_commits(&mut self, commits: &[Commit], decisions: &mut Vec<Decision>) -> Vec<Result<Outcome>> {
         let mut first_batch = 0;
         let decide = |commit: &Commit| {
@@ -49,22 +49,22 @@ impl Ledger {
             if !matches!(outcome, Ok(Outcome::Conflict { .. })) {
                 commit.stagings().for_each(|id| self.abort_staging(id, decisions));
             }
-            first_batch += commit.outlines().count() as u32;
+            first_batch += commit.batch_headers().count() as u32;
             outcome
         };
         commits.iter().map(decide).collect()
     }
 
-    pub(crate) fn is_resend(&self, source: &Source) -> bool {
+    pub(crate) fn is_resend(&self, source: &SourcePosition) -> bool {
         (1..=self.last_sequence(source)).contains(&source.sequence)
     }
 
-    fn last_sequence(&self, source: &Source) -> u64 {
+    fn last_sequence(&self, source: &SourcePosition) -> u64 {
         self.sources.get(&source.name).copied().unwrap_or(0)
     }
 
-    fn check_sequence(&self, source: &Source) -> Result<()> {
-        let (Source { name, sequence, previous }, last) = (source, self.last_sequence(source));
+    fn check_sequence(&self, source: &SourcePosition) -> Result<()> {
+        let (SourcePosition { name, sequence, previous }, last) = (source, self.last_sequence(source));
         if *sequence == 0 {
             return Err(Error::invalid(SqlState::INVALID_PARAMETER, "sequences count up from 1"));
         }
@@ -81,38 +81,39 @@ impl Ledger {
     }
 
     /// The guards that fail now.
-    pub(crate) fn conflicts(&self, guards: &[Guard]) -> Vec<Conflict> {
-        let check = |(index, guard): (usize, &Guard)| {
-            let table = self.catalog.tables.get(&guard.table)?;
-            let unfolded = || self.catalog.tablets_of(table).all(|tablet| tablet.folded_through <= guard.since);
-            if guard.kind == GuardKind::HintsFresh && unfolded() {
+    pub(crate) fn conflicts(&self, read_sets: &[ReadSet]) -> Vec<Conflict> {
+        let check = |(index, read_set): (usize, &ReadSet)| {
+            let table = self.catalog.tables.get(&read_set.table)?;
+            let unfolded = || self.catalog.tablets_of(table).all(|tablet| tablet.folded_through <= read_set.since);
+            if read_set.kind == ReadSetKind::HintsFresh && unfolded() {
                 return None;
             }
-            let suspects = self.recent.suspects(guard.table, guard.since, guard.keys.as_ref());
-            let failed = !suspects.as_ref().is_some_and(KeyHashes::is_empty);
-            failed.then_some(Conflict { guard: index, table: guard.table, suspects })
+            let conflicting_keys = self.recent.conflicting_keys(read_set.table, read_set.since, read_set.keys.as_ref());
+            let failed = !conflicting_keys.as_ref().is_some_and(KeyHashes::is_empty);
+            failed.then_some(Conflict { read_set: index, table: read_set.table, conflicting_keys })
         };
-        guards.iter().enumerate().filter_map(check).collect()
+        read_sets.iter().enumerate().filter_map(check).collect()
     }
 
-    fn plan(&self, commit: &Commit, mut batch: u32) -> Result<Plan, Refusal> {
+    fn plan(&self, commit: &Commit, mut batch: u32) -> Result<CommitPlan, Refusal> {
         if let Some(source) = &commit.source {
             if self.is_resend(source) {
                 return Err(Ok(Outcome::Resent));
             }
             self.check_sequence(source).map_err(Err)?;
         }
-        let mut guarded = commit.guards.iter().map(|guard| guard.table).filter(|&table| !Ddl::is_alias(table));
-        if let Some(dropped) = guarded.find(|table| !self.catalog.tables.contains_key(table)) {
+        let mut tables_read =
+            commit.read_sets.iter().map(|read_set| read_set.table).filter(|&table| !Ddl::is_alias(table));
+        if let Some(dropped) = tables_read.find(|table| !self.catalog.tables.contains_key(table)) {
             return Err(Ok(Outcome::SchemaChanged(dropped)));
         }
-        let conflicts = self.conflicts(&commit.guards);
+        let conflicts = self.conflicts(&commit.read_sets);
         if !conflicts.is_empty() {
             // Later transactions of this very entry have not been checked against.
             return Err(Ok(Outcome::Conflict { checked: Lsn(self.lsn.0 - 1), conflicts }));
         }
 
-        let mut plan = Plan { catalog: self.catalog.clone(), decisions: Vec::new() };
+        let mut plan = CommitPlan { catalog: self.catalog.clone(), decisions: Vec::new() };
         let mut aliases: Vec<(TableId, TableId)> = Vec::new();
         for op in &commit.ops {
             let resolve = |named: TableId, schema| {
@@ -130,9 +131,9 @@ impl Ledger {
                         plan.decisions.push(Decision::Edit(edit));
                     }
                 }
-                Op::Write(outline) => {
-                    plan.decisions.push(match resolve(outline.table, outline.schema)? {
-                        table if table == outline.table => Decision::Write(batch..batch + 1),
+                Op::Write(batch_header) => {
+                    plan.decisions.push(match resolve(batch_header.table, batch_header.schema)? {
+                        table if table == batch_header.table => Decision::Write(batch..batch + 1),
                         table => Decision::WriteTo { batch, table },
                     });
                     batch += 1;
@@ -156,19 +157,19 @@ impl Ledger {
         Ok(plan)
     }
 
-    fn carry_out(&mut self, commit: &Commit, plan: Plan, decisions: &mut Vec<Decision>) -> Outcome {
+    fn carry_out(&mut self, commit: &Commit, plan: CommitPlan, decisions: &mut Vec<Decision>) -> Outcome {
         let lsn = self.lsn;
         self.catalog = plan.catalog;
         if let Some(source) = &commit.source {
             self.sources.insert(source.name.clone(), source.sequence);
         }
-        let mut outlines = commit.outlines();
+        let mut batch_headers = commit.batch_headers();
         for decision in plan.decisions {
             match &decision {
                 Decision::Write(_) | Decision::WriteTo { .. } => {
-                    let outline = outlines.next().expect("each write was planned from one outline");
-                    let table = if let Decision::WriteTo { table, .. } = decision { table } else { outline.table };
-                    self.recent.note_keys(lsn, table, outline.hashes.clone());
+                    let batch_header = batch_headers.next().expect("each write was planned from one outline");
+                    let table = if let Decision::WriteTo { table, .. } = decision { table } else { batch_header.table };
+                    self.recent.note_keys(lsn, table, batch_header.hashes.clone());
                 }
                 Decision::CommitStaged { id, table, .. } => match self.stagings.remove(id).and_then(|it| it.hashes) {
                     Some(hashes) => hashes.into_iter().for_each(|hashes| self.recent.note_keys(lsn, *table, hashes)),
@@ -187,7 +188,7 @@ impl Ledger {
         Outcome::Committed(lsn)
     }
 
-    pub(super) fn decide_piece(&mut self, piece: Piece, decisions: &mut Vec<Decision>) -> Result<()> {
+    pub(super) fn decide_piece(&mut self, piece: StagingPiece, decisions: &mut Vec<Decision>) -> Result<()> {
         let first = piece.batches.first().ok_or_else(|| Error::internal("a staged piece is empty"))?;
         let (table, schema) =
             self.stagings.get(&piece.staging).map_or((first.table, first.schema), |open| (open.table, open.schema));
@@ -200,7 +201,7 @@ impl Ledger {
         let awaited_bytes = if piece.first == piece.staging { piece.total_bytes } else { 0 };
         let empty = Staging { table, schema, pieces: 0, awaited_bytes, rows: 0, hashes: Some(Vec::new()) };
         let staging = self.stagings.entry(piece.staging).or_insert(empty);
-        let size_bytes = piece.batches.iter().map(Outline::size_bytes).sum();
+        let size_bytes = piece.batches.iter().map(BatchHeader::size_bytes).sum();
         staging.pieces += 1;
         staging.rows += piece.batches.iter().map(|batch| batch.hashes.len()).sum::<usize>();
         match &mut staging.hashes {

@@ -12,16 +12,16 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::LogClient;
-use crate::messages::{Granted, ReleaseHold, RenewHold, TakeHold};
+use crate::messages::{GrantedLock, LockTables, ReleaseLock, RenewLock};
 use crate::settings::ms;
-use crate::{Conflict, Guard, HoldId, put_off};
+use crate::{Conflict, LockId, ReadSet, too_busy};
 
 /// No statement's snapshot lasts longer.
 const LONGEST_WAIT: Duration = Duration::from_secs(3600);
 
 /// Once it is dropped, it runs out within one lease.
-pub struct Hold {
-    pub id: HoldId,
+pub struct TableLock {
+    pub id: LockId,
     /// Nothing that was in flight can land after this. The conflicts are those of the guards as of then.
     pub checked: Lsn,
     pub conflicts: Vec<Conflict>,
@@ -30,36 +30,36 @@ pub struct Hold {
 
 impl LogClient {
     /// Parks other writes to the guards' tables for up to `duration`, once those in flight have landed.
-    pub async fn hold(&self, guards: Vec<Guard>, duration: Duration) -> Result<Hold> {
-        let (request, began) = (TakeHold { guards, duration_ms: duration.as_millis() as u64 }, Instant::now());
+    pub async fn lock_tables(&self, read_sets: Vec<ReadSet>, duration: Duration) -> Result<TableLock> {
+        let (request, began) = (LockTables { read_sets, duration_ms: duration.as_millis() as u64 }, Instant::now());
         while began.elapsed() < LONGEST_WAIT {
-            let asked = waiting_for(|| self.describe_lock(&request.guards), self.link().ask(&request));
-            if let Some(Granted { id, checked, conflicts }) = asked.await? {
+            let asked = waiting_for(|| self.describe_lock(&request.read_sets), self.link().ask(&request));
+            if let Some(GrantedLock { id, checked, conflicts }) = asked.await? {
                 let renew = || AbortOnDropHandle::new(tokio::spawn(self.clone().keep_renewing(id, duration)));
                 let _renewal = (request.duration_ms > self.link().settings.max_hold_ms).then(renew);
-                return Ok(Hold { id, checked, conflicts, _renewal });
+                return Ok(TableLock { id, checked, conflicts, _renewal });
             }
         }
-        Err(put_off())
+        Err(too_busy())
     }
 
-    fn describe_lock(&self, guards: &[Guard]) -> String {
+    fn describe_lock(&self, read_sets: &[ReadSet]) -> String {
         let catalog = self.latest().catalog;
-        let names = guards.iter().filter_map(|guard| Some(catalog.tables.get(&guard.table)?.name.as_str()));
+        let names = read_sets.iter().filter_map(|read_set| Some(catalog.tables.get(&read_set.table)?.name.as_str()));
         format!("a lock on table {}", Vec::from_iter(BTreeSet::from_iter(names)).join(", "))
     }
 
-    async fn keep_renewing(self, hold: HoldId, duration: Duration) {
+    async fn keep_renewing(self, lock: LockId, duration: Duration) {
         let (lease, began) = (ms(self.link().settings.max_hold_ms), Instant::now());
         while began.elapsed() < duration {
             sleep(lease / 4).await;
-            timeout(lease / 4, self.link().try_leader(&RenewHold(hold))).await.ok();
+            timeout(lease / 4, self.link().try_leader(&RenewLock(lock))).await.ok();
         }
     }
 
     /// Ends a hold that no commit will present.
-    pub async fn release(&self, hold: Hold) {
+    pub async fn unlock_tables(&self, lock: TableLock) {
         // If this is lost, the hold runs out by itself.
-        self.link().try_leader(&ReleaseHold(hold.id)).await.ok();
+        self.link().try_leader(&ReleaseLock(lock.id)).await.ok();
     }
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use silt_core::Lsn;
 
 use crate::Outcome;
-use crate::proposal::{Header, Reply};
+use crate::proposal::{ProposalHeader, Reply};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Replies {
@@ -27,7 +27,7 @@ impl Replies {
     }
 
     /// `None` if the proposal is certainly new.
-    pub fn recall(&self, header: &Header) -> Option<Reply> {
+    pub fn recall(&self, header: &ProposalHeader) -> Option<Reply> {
         let remembered = self.by_id.get(&header.id).map(|reply| Reply::clone(reply));
         remembered.or((header.after < self.forgotten_through).then_some(Reply::Expired))
     }
@@ -38,7 +38,7 @@ impl Replies {
             for outcome in outcomes {
                 // Suspects can run to megabytes, and "all of them" is always true.
                 if let Ok(Outcome::Conflict { conflicts, .. }) = outcome {
-                    conflicts.iter_mut().for_each(|conflict| conflict.suspects = None);
+                    conflicts.iter_mut().for_each(|conflict| conflict.conflicting_keys = None);
                 }
             }
         }

@@ -6,7 +6,7 @@
 //! 2. the faults end, and writes and queries must resume;
 //! 3. the clients end, and in some seeds the cluster must come to rest, with an empty delta and no garbage;
 //! 4. every node loses power, and both replicas of every tablet must come back with the right rows,
-//!    for the [`lasting`] snapshots too.
+//!    for the [`durable_pins`] snapshots too.
 //!
 //! With `SILT_SQL=1`, each query node also has a real reader, engine and gateway, and [`sql`] clients for them.
 //!
@@ -17,8 +17,8 @@
 //! ```
 
 mod clients;
+mod durable_pins;
 mod faults;
-mod lasting;
 mod oracle;
 mod seeds;
 mod sql;
@@ -37,11 +37,11 @@ use silt_host::simulated::Lockstep;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::clients::{QUERY_NODES, TABLES, Workload, source_of};
-use self::faults::{Calm, Storm};
-use self::lasting::Lasting;
+use self::durable_pins::DurablePins;
+use self::faults::{Calm, FaultInjector};
 use self::oracle::Oracle;
 use self::seeds::{exit_on_trouble, on_a_large_stack, run_all};
-use crate::harness::{Cluster, Machines, Moment, Settings, Table, Weather, eventually};
+use crate::harness::{Cluster, FaultModel, Machines, Moment, Settings, Table, eventually};
 use crate::histories::{hasty_folds, seeds, tiny_delta, tiny_files};
 use crate::scheduling::assert_comes_to_rest;
 
@@ -139,11 +139,11 @@ async fn live(seed: u64, has_sql: bool, mut random: StdRng, lockstep: Lockstep) 
     cluster.machines.set_store_latency(ms(&mut random, &[0, 10, 60]));
     let rests = random.random_bool(0.25);
     // A pin stops the collector, so every other seed has none.
-    let (mut lasting, pins) = (Lasting::default(), seed % 2 == 1);
+    let (mut durable_pins, pins) = (DurablePins::default(), seed % 2 == 1);
     tokio::select! {
         biased;
-        () = Storm::new(&mut cluster.machines, workload, calm, random).blow() => {}
-        never = lasting.keep_pinning(&cluster.client), if pins => match never {},
+        () = FaultInjector::new(&mut cluster.machines, workload, calm, random).blow() => {}
+        never = durable_pins.keep_pinning(&cluster.client), if pins => match never {},
     }
     let calmed = Instant::now();
 
@@ -162,9 +162,9 @@ async fn live(seed: u64, has_sql: bool, mut random: StdRng, lockstep: Lockstep) 
         cluster.machines.kill(name).await;
     }
     if rests {
-        lasting.check_and_end(&cluster.client, &oracle, is_budget_small).await;
+        durable_pins.check_and_end(&cluster.client, &oracle, is_budget_small).await;
         // A commit that is still on its way would land after the `CHECKPOINT`, and rightly stay in the delta.
-        sleep_until((calmed + Weather::LATEST).max(Instant::now() + Duration::from_secs(1))).await;
+        sleep_until((calmed + FaultModel::LATEST).max(Instant::now() + Duration::from_secs(1))).await;
         if has_sql {
             await_end_of_pins(&cluster, &oracle).await;
         }
@@ -173,7 +173,7 @@ async fn live(seed: u64, has_sql: bool, mut random: StdRng, lockstep: Lockstep) 
 
     cluster.machines.restart("").await;
     cluster.await_up().await;
-    lasting.check_and_end(&cluster.client, &oracle, is_budget_small).await;
+    durable_pins.check_and_end(&cluster.client, &oracle, is_budget_small).await;
     let known = oracle.lock().known.clone();
     let last = cluster.snapshot().await;
     oracle.lock().took(&last, known);

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use silt_core::catalog::{Catalog, Edit};
 use silt_core::change::{Action, Batch};
 use silt_core::{Datum, ErrorKind, Lsn, Result, TableId, row};
-use silt_log::{Feed, Outcome, Record, Snapshot, Source, Step};
+use silt_log::{Feed, Outcome, Record, Snapshot, SourcePosition, Step};
 
 use super::Tally;
 use crate::harness::{Model, Row, Rows, Write, is_passing};
@@ -29,7 +29,7 @@ pub const RECEIPTS: TableId = TableId(1);
 /// What one transaction is to do.
 #[derive(Default)]
 pub struct Intent {
-    pub source: Option<Source>,
+    pub source: Option<SourcePosition>,
     /// What it read, and guarded. It must all still be so when it commits.
     pub premises: Vec<Premise>,
     /// By the table's name.
@@ -274,7 +274,7 @@ impl Oracle {
         let Attempt { intent, landed, is_refused } = &mut self.attempts[number];
         assert!(!*is_refused, "transaction {number} was refused, but landed at {lsn}");
         assert_eq!(landed.replace(lsn), None, "transaction {number} landed again at {lsn}");
-        if let Some(Source { name, sequence, .. }) = &intent.source {
+        if let Some(SourcePosition { name, sequence, .. }) = &intent.source {
             let last = state.sequences.insert(name.clone(), *sequence).unwrap_or(0);
             assert_eq!(*sequence, last + 1, "{name} is out of sequence at {lsn}");
         }

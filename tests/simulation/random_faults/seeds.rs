@@ -48,7 +48,7 @@ pub fn run_all(seeds: Range<u64>, has_sql: bool) -> BTreeMap<u64, Result<String,
 
 fn run(seed: u64, has_sql: bool) -> Result<String, String> {
     let mut command = Command::new(std::env::current_exe().unwrap());
-    command.args(["--exact", "storm::one_seed", "--ignored", "--nocapture"]).env("SILT_SEED", seed.to_string());
+    command.args(["--exact", "random_faults::one_seed", "--ignored", "--nocapture"]).env("SILT_SEED", seed.to_string());
     command.env("SILT_SQL", u8::from(has_sql).to_string());
     let output = command.output().unwrap();
     let text = |bytes| String::from_utf8_lossy(bytes).into_owned();

@@ -7,21 +7,21 @@ use silt_core::catalog::{Catalog, Edit, Job, JobOutput, MemberState, Role, Table
 use silt_core::error::SqlState;
 use silt_core::{Error, HashRange, JobId, Lsn, NodeName, Result, TabletId};
 
-use super::Ledger;
+use super::StateMachine;
 use crate::proposal::Decision;
 use crate::{Accepted, JobPlan, Maintenance};
 
 const MAX_PINS: usize = 16_384;
 
-impl Ledger {
+impl StateMachine {
     pub(super) fn decide_maintenance(
         &mut self,
         command: Maintenance,
         decisions: &mut Vec<Decision>,
     ) -> Result<Accepted> {
         let mut edits = Vec::new();
-        let mut apply = |ledger: &mut Self, edit: Edit| {
-            Arc::make_mut(&mut ledger.catalog).apply(ledger.lsn, &edit);
+        let mut apply = |state: &mut Self, edit: Edit| {
+            Arc::make_mut(&mut state.catalog).apply(state.lsn, &edit);
             edits.push(edit);
         };
         match command {
@@ -105,11 +105,13 @@ impl Ledger {
                 (tablet(catalog, id)?.replicas != replicas).then_some(Edit::PlaceTablet { tablet: id, replicas })
             }
 
-            Maintenance::Cut if !self.stagings.is_empty() => return Err(Error::retry("a staging is still open")),
-            Maintenance::Cut => Some(Edit::Cut),
+            Maintenance::BeginCheckpoint if !self.stagings.is_empty() => {
+                return Err(Error::retry("a staging is still open"));
+            }
+            Maintenance::BeginCheckpoint => Some(Edit::BeginCheckpoint),
             Maintenance::FinishCheckpoint(checkpoint) => {
-                require(catalog.open_cut == Some(checkpoint.cut), "that cut is not the open one")?;
-                require(catalog.oldest_unsaved_pin().is_none_or(|at| at >= checkpoint.cut), "a pin is not saved")?;
+                require(catalog.open_checkpoint == Some(checkpoint.lsn), "that cut is not the open one")?;
+                require(catalog.oldest_unsaved_pin().is_none_or(|at| at >= checkpoint.lsn), "a pin is not saved")?;
                 Some(Edit::FinishCheckpoint(checkpoint))
             }
             Maintenance::RaiseHorizon { to } => {
@@ -124,13 +126,16 @@ impl Ledger {
             }
 
             Maintenance::Pin { at, holder } => {
-                let last_cut = catalog.checkpoint.as_ref().map_or(Lsn::ZERO, |checkpoint| checkpoint.cut);
-                require((catalog.horizon.max(last_cut)..self.lsn).contains(&at), "the snapshot is too old to pin")?;
+                let last_checkpoint = catalog.checkpoint.as_ref().map_or(Lsn::ZERO, |checkpoint| checkpoint.lsn);
+                require(
+                    (catalog.horizon.max(last_checkpoint)..self.lsn).contains(&at),
+                    "the snapshot is too old to pin",
+                )?;
                 require(catalog.pins.len() < MAX_PINS, "too many snapshots are pinned")?;
                 Some(Edit::Pin { at, holder })
             }
-            Maintenance::SavePin { saved, open_cut } => {
-                require(catalog.open_cut == Some(open_cut), "that cut is not the open one")?;
+            Maintenance::SavePin { saved, open_checkpoint } => {
+                require(catalog.open_checkpoint == Some(open_checkpoint), "that cut is not the open one")?;
                 Some(Edit::SavePin(saved))
             }
             Maintenance::Unpin(pins) => {
