@@ -1,19 +1,33 @@
-//! Queries on DataFusion: catalog, scan leaf, routing and retry.
+//! Plans and runs queries, on one node or on many, with DataFusion.
 //!
-//! Start at [`Engine`], which runs SQL at one snapshot. It plans with `planner`, and reads tables through a
-//! [`silt_scan::reader::TableReader`].
+//! Start at [`Engine`], which runs SQL at one snapshot. Each module uses only those below it in this table.
+//!
+//! | module | what it holds |
+//! |---|---|
+//! | `engine` | Takes one query from its text to its rows. |
+//! | `distributed` | Runs a plan on several nodes, and runs it again if one of them is lost. |
+//! | `runtime` | The node's threads, memory budget and DataFusion sessions. |
+//! | `planner` | Gives a query PostgreSQL's meaning. The workarounds for DataFusion's bugs are here. |
+//! | `system`, `joins`, `windows` | The system tables, key filters and build sides for joins, and windows that count their memory. |
+//! | `activity` | The list of running queries. |
+//! | `request`, `settings` | What a caller hands to the engine. |
 
+mod activity;
 mod distributed;
 mod engine;
 mod joins;
 mod planner;
+mod request;
+mod runtime;
+mod settings;
 mod system;
 mod windows;
 
-pub use self::distributed::{Distribute, Distribution};
-pub use self::engine::{Description, Engine, EngineSettings, Query, QuerySettings, Rows, Scope, Sql, arrow_schema};
-pub use self::planner::generic::PlanCacheMode;
-pub use self::planner::{ResultColumn, TypedRows, parse};
+pub use self::distributed::Distribution;
+pub use self::engine::{Engine, RowStream};
+pub use self::planner::{TypedRows, parse};
+pub use self::request::{Query, QueryDescription, QueryScope, ResultColumn, Sql, arrow_schema};
+pub use self::settings::{Distribute, EngineSettings, PlanCacheMode, QuerySettings};
 
 /// The name of the one database.
 pub const DATABASE: &str = "silt";

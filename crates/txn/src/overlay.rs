@@ -20,7 +20,7 @@ use silt_core::catalog::{Catalog, Relation, Table};
 use silt_core::change::{Action, Change};
 use silt_core::{Column, Datum, Error, KeyHash, Result, Schema, TableId, Value, key, row};
 use silt_part::{Vector, VectorBuilder, arrow_type};
-use silt_query::{Scope, TypedRows};
+use silt_query::{QueryScope, TypedRows};
 use silt_scan::leaf::SiltTable;
 use silt_scan::reader::ReadSnapshot;
 use silt_sql::error::from_datafusion;
@@ -62,7 +62,7 @@ impl Own<'_> {
 
 impl Transaction {
     /// What a query in this transaction reads.
-    pub async fn scope(&mut self, statement: &Statement) -> Result<Scope> {
+    pub async fn scope(&mut self, statement: &Statement) -> Result<QueryScope> {
         self.forget_freshness();
         let catalog = self.fresh_catalog().await?;
         for table in tables_behind(statement, &catalog) {
@@ -77,12 +77,12 @@ impl Transaction {
         self.scope_of(statement).await
     }
 
-    pub(super) async fn scope_of(&mut self, query: &(impl ast::Visit + Sync)) -> Result<Scope> {
+    pub(super) async fn scope_of(&mut self, query: &(impl ast::Visit + Sync)) -> Result<QueryScope> {
         self.scope_for(query, &Keys::All).await
     }
 
     /// For a query that wants only the rows of these keys. It may see others without the transaction's changes.
-    pub(super) async fn scope_for(&mut self, query: &(impl ast::Visit + Sync), keys: &Keys) -> Result<Scope> {
+    pub(super) async fn scope_for(&mut self, query: &(impl ast::Visit + Sync), keys: &Keys) -> Result<QueryScope> {
         let (catalog, snapshot) = (self.fresh_catalog().await?, self.snapshot().await?);
         self.overlay_memory = None;
         let (mut substitutes, mut memory) = (Vec::new(), self.shared.pools.working_memory());
@@ -93,7 +93,7 @@ impl Transaction {
             }
         }
         self.overlay_memory = Some(memory);
-        Ok(Scope { snapshot, catalog, substitutes })
+        Ok(QueryScope { snapshot, catalog, substitutes })
     }
 
     /// The rows of these keys after the first `steps`, in the schema of `table`.

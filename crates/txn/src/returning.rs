@@ -13,7 +13,7 @@ use futures::TryStreamExt;
 use silt_core::catalog::{Catalog, Table};
 use silt_core::change::Action;
 use silt_core::{Error, Result};
-use silt_query::{ResultColumn, Scope};
+use silt_query::{QueryScope, ResultColumn};
 
 use super::buffer::Share;
 use super::literal::Bindings;
@@ -93,7 +93,7 @@ impl Transaction {
         &mut self,
         returning: &Returning,
         first: usize,
-        scope: &Scope,
+        scope: &QueryScope,
         bindings: &Bindings,
     ) -> Result<Returned> {
         let (mut runs, repair) = (Vec::new(), if self.is_lone { Repair::StartOver } else { Repair::Verify });
@@ -136,7 +136,7 @@ impl Transaction {
         returned: &mut Returned,
         returning: &Returning,
         rows: &[Bytes],
-        scope: &Scope,
+        scope: &QueryScope,
         bindings: &Bindings,
     ) -> Result<()> {
         let mut scope = scope.clone();

@@ -18,7 +18,7 @@ use futures::TryStreamExt;
 use silt_core::catalog::{Catalog, Table};
 use silt_core::error::SqlState;
 use silt_core::{Datum, Error, Result, Value, key};
-use silt_query::Scope;
+use silt_query::QueryScope;
 use silt_scan::reader::DeferredPin;
 
 use super::buffer::KeySet;
@@ -148,7 +148,7 @@ pub(super) struct Rewrite {
     moves_keys: bool,
     /// A join can give a target row more than once. As in PostgreSQL, only one of them counts.
     joins: bool,
-    scope: Scope,
+    scope: QueryScope,
     bindings: Bindings,
     /// Other writers can fill the delta, and so end an ordinary snapshot. They must not fail a lone statement.
     _lasting: Option<DeferredPin>,
@@ -263,7 +263,7 @@ impl Transaction {
         &mut self,
         rewrite: &Rewrite,
         query: ast::Query,
-        scope: &Scope,
+        scope: &QueryScope,
         run: &mut Run,
         departures: &mut Run,
     ) -> Result<KeySet> {

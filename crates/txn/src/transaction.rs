@@ -13,7 +13,7 @@ use silt_core::change::Batch;
 use silt_core::error::SqlState;
 use silt_core::{Column, Error, ErrorKind, Result, TableId, Value};
 use silt_log::{CommitDelay, Ddl, Incoming, ReadSet, Snapshot, SourcePosition};
-use silt_query::{Query, QuerySettings, ResultColumn, Rows, Scope};
+use silt_query::{Query, QueryScope, QuerySettings, ResultColumn, RowStream};
 use silt_scan::reader::ReadSnapshot;
 use silt_sql::types::{Parameter, PgType};
 
@@ -428,14 +428,14 @@ impl Transaction {
     }
 
     /// Runs a query that sees the steps so far.
-    pub(super) async fn query(&mut self, query: ast::Query, bindings: &Bindings) -> Result<Rows> {
+    pub(super) async fn query(&mut self, query: ast::Query, bindings: &Bindings) -> Result<RowStream> {
         let scope = self.scope_of(&query).await?;
         self.shared.engine.run(bindings.query(query, &scope)).await
     }
 }
 
 impl Bindings {
-    pub fn query(&self, query: ast::Query, scope: &Scope) -> Query {
+    pub fn query(&self, query: ast::Query, scope: &QueryScope) -> Query {
         let (parameters, settings) = (self.parameters.clone(), self.settings.clone());
         Query { sql: Statement::Query(Box::new(query)).into(), parameters, settings, scope: Some(scope.clone()) }
     }

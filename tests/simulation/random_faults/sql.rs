@@ -26,7 +26,7 @@ use silt_core::{ColumnId, Error, ErrorKind, Lsn, Result, Value};
 use silt_fold::Context;
 use silt_host::rpc::Routes;
 use silt_log::{CommitDelay, SourcePosition};
-use silt_query::{Engine, EngineSettings, Query, Scope};
+use silt_query::{Engine, EngineSettings, Query, QueryScope};
 use silt_scan::reader::{ReadSnapshot, TableReader};
 use silt_store::CacheSettings;
 use silt_txn::{Gateway, Transaction};
@@ -337,7 +337,7 @@ impl Client {
     }
 
     async fn query(&self, snapshot: &ReadSnapshot, sql: &str) -> Result<Vec<Vec<Value>>> {
-        let scope = Some(Scope::at(snapshot.clone()));
+        let scope = Some(QueryScope::at(snapshot.clone()));
         let query = Query { sql: sql.into(), parameters: Vec::new(), settings: Arc::default(), scope };
         let batches: Vec<RecordBatch> = self.engine.run(query).await?.try_collect().await?;
         Ok(batches.iter().flat_map(|batch| (0..batch.num_rows()).map(|row| values_at(batch, row))).collect())

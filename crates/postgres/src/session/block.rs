@@ -16,7 +16,7 @@ use std::time::Duration;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_log::{CommitDelay, SourcePosition};
-use silt_query::Scope;
+use silt_query::QueryScope;
 use silt_scan::reader::DeferredPin;
 use silt_txn::Transaction;
 use tokio::time::Instant;
@@ -44,7 +44,7 @@ pub(super) struct Block {
     modes: Modes,
     pub writes: Option<Transaction>,
     /// What every query of a `REPEATABLE READ` block reads. The first one pins it.
-    pinned: Option<Scope>,
+    pinned: Option<QueryScope>,
     pub lasting: Option<DeferredPin>,
     // These three are set in every transaction of a feed, so they bypass the session's variables.
     source: Option<String>,
@@ -149,14 +149,14 @@ impl Session {
     }
 
     /// What a query in this block reads, or `None` for a fresh snapshot.
-    pub(super) async fn scope(&mut self, sql: &str) -> Result<Option<Scope>> {
+    pub(super) async fn scope(&mut self, sql: &str) -> Result<Option<QueryScope>> {
         let repeats = self.isolation() != Isolation::ReadCommitted;
         match self.block.writes.as_mut().filter(|writes| !writes.is_empty()) {
             Some(_) if repeats => Err(self.mixed()),
             Some(writes) => self.client.watch(writes.scope(&silt_query::parse(sql)?)).await.map(Some),
             None if repeats && self.block.pinned.is_none() => {
                 let (snapshot, lasting) = self.client.watch(self.server.engine.reader().durable_snapshot()).await?;
-                (self.block.pinned, self.block.lasting) = (Some(Scope::at(snapshot)), Some(lasting));
+                (self.block.pinned, self.block.lasting) = (Some(QueryScope::at(snapshot)), Some(lasting));
                 Ok(self.block.pinned.clone())
             }
             None => Ok(self.block.pinned.clone()),

@@ -7,7 +7,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
-use silt_query::{ResultColumn, Rows};
+use silt_query::{ResultColumn, RowStream};
 use silt_sql::types::output::Printer;
 use silt_sql::{PgType, TimeZone};
 use silt_txn::Returned;
@@ -27,7 +27,7 @@ pub(super) struct Cursor {
 }
 
 impl Cursor {
-    pub fn new(rows: Rows, zone: &TimeZone) -> Result<Self> {
+    pub fn new(rows: RowStream, zone: &TimeZone) -> Result<Self> {
         check_width(rows.columns())?;
         Ok(Self {
             columns: rows.columns().to_vec(),

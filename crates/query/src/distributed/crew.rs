@@ -4,16 +4,13 @@
 //! of a big table's files are read by the nodes that have them, unless they are very few. Other nodes are taken only as
 //! the rows scanned call for them. A small table is read wherever it is needed.
 
-use std::str::FromStr;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use silt_core::catalog::Member;
-use silt_core::error::SqlState;
-use silt_core::{Error, Result};
 use silt_scan::leaf::{Estimate, PartSlice, ScanSpec};
 
 use super::routing::Fleet;
+use crate::settings::Distribute;
 
 const WORKER_ROWS: u64 = 1 << 19;
 /// Caching this many rows twice costs less than a trip to the node that has them.
@@ -22,35 +19,6 @@ const LOCAL_ROWS: u64 = 1 << 16;
 const MERGER_ROWS: u64 = 1 << 22;
 /// Every merger has a stream from every scanner, which should carry this many to be worth opening.
 const STREAM_ROWS: u64 = 1 << 16;
-
-/// The setting `silt.distribute`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Distribute {
-    #[default]
-    Auto,
-    /// Cuts every part among all the nodes. It is for testing with tiny tables.
-    Always,
-    /// The same, and every plan is cut into stages that shuffle among all of them.
-    Shuffle,
-    Never,
-}
-
-impl FromStr for Distribute {
-    type Err = Error;
-
-    fn from_str(text: &str) -> Result<Self> {
-        match text.to_ascii_lowercase().as_str() {
-            "auto" => Ok(Self::Auto),
-            "always" => Ok(Self::Always),
-            "shuffle" => Ok(Self::Shuffle),
-            "never" => Ok(Self::Never),
-            _ => Err(Error::invalid(
-                SqlState::INVALID_PARAMETER,
-                "silt.distribute must be auto, always, shuffle or never",
-            )),
-        }
-    }
-}
 
 pub struct Crew {
     /// Two or more.

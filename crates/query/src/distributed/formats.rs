@@ -4,7 +4,7 @@ use silt_core::Error;
 use silt_formats::Record;
 
 use super::{codec, lease, share, warming, worker};
-use crate::engine::ListQueries;
+use crate::activity::ListQueries;
 
 /// These libraries encode plans and rows, and may do so differently in each major version.
 const ENCODERS: [&str; 3] = ["arrow-ipc", "datafusion-distributed", "datafusion-proto"];

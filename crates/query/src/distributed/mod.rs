@@ -52,16 +52,16 @@ pub(crate) use self::attempt::{Attempt, Failure};
 use self::channels::Channels;
 use self::codec::{Codec, Divided};
 pub(crate) use self::crew::Crew;
-pub use self::crew::Distribute;
 use self::gather::GatherExec;
 use self::lease::{AttemptId, Keep, Leases};
 use self::routing::Fleet;
 use self::share::{Dispatch, Parked};
 use self::stages::{Stager, url_of};
 use self::warming::ScannedLately;
-pub(crate) use self::worker::TaskThreads;
 use self::worker::{Briefing, TaskSessions};
-use crate::engine::{ListQueries, QueryId, QuerySettings, Running, Sessions};
+use crate::activity::{ListQueries, RunningQuery};
+use crate::runtime::{QueryId, Sessions, TaskThreads};
+use crate::settings::{Distribute, QuerySettings};
 
 /// By then the log has marked a silent worker `Down`, unless it is only this node that cannot reach it.
 const AVOID_FOR: Duration = Duration::from_secs(3);
@@ -135,7 +135,7 @@ impl Distribution {
     }
 
     /// This node's queries, and those of every peer that answers soon.
-    pub(crate) async fn running(&self, own: Vec<Running>) -> Vec<(NodeName, Vec<Running>)> {
+    pub(crate) async fn running(&self, own: Vec<RunningQuery>) -> Vec<(NodeName, Vec<RunningQuery>)> {
         let (Node { host, me, reader, .. }, wait) = (&*self.0, Duration::from_secs(1));
         let catalog = reader.latest_catalog();
         let peers = catalog.members_with(Role::Query).filter(|it| it.name != me.name && it.state != MemberState::Down);

@@ -33,7 +33,8 @@ use super::codec::Divided;
 use super::guard::{GuardExec, unseal};
 use super::lease::{AttemptId, Lease};
 use super::pages::{self, Page};
-use crate::engine::{QueryId, QuerySettings};
+use crate::runtime::QueryId;
+use crate::settings::QuerySettings;
 
 type Plan = Arc<dyn ExecutionPlan>;
 

@@ -15,13 +15,13 @@ use silt_core::{Epoch, Error, Result};
 use silt_host::rpc;
 use silt_scan::reader::TableReader;
 use silt_sql::error::to_datafusion;
-use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::channels::Channels;
 use super::codec::{Codec, Divided};
 use super::lease::{AttemptId, Leases};
-use crate::engine::{QueryId, QuerySettings, Sessions};
+use crate::runtime::{QueryId, Sessions, TaskThreads};
+use crate::settings::QuerySettings;
 
 const HEADER: &str = "silt-attempt";
 /// Tasks do not travel as [`rpc`] calls, so they carry the versions of their formats in a header.
@@ -79,13 +79,6 @@ impl WorkerSessionBuilder for TaskSessions {
         config.set_distributed_channel_resolver(self.channels.clone());
         Ok(self.sessions.for_task(briefing.query, config, &briefing.settings))
     }
-}
-
-/// The threads that tasks run on. Those that serve the network must stay free to answer heartbeats.
-#[derive(Clone)]
-pub struct TaskThreads {
-    pub planning: Handle,
-    pub running: Handle,
 }
 
 pub fn service(worker: Worker, threads: TaskThreads) -> tonic::service::Routes {

@@ -17,11 +17,13 @@ use silt_sql::error::from_datafusion;
 use silt_sql::scratch;
 use tokio::sync::mpsc;
 
-use super::{Engine, QueryId, QuerySettings, session, subqueries};
-use crate::distributed::{self, Attempt, Distribute, Distribution, Failure};
+use super::{Engine, subqueries};
+use crate::distributed::{self, Attempt, Distribution, Failure};
 use crate::joins::{self, Runner};
-use crate::planner::Wanted;
-use crate::planner::generic::Bound;
+use crate::planner::WantedResult;
+use crate::planner::plan_cache::BoundPlan;
+use crate::runtime::{QueryId, sessions};
+use crate::settings::{Distribute, QuerySettings};
 use crate::windows;
 
 /// Each attempt but the last has lost a different worker.
@@ -43,7 +45,7 @@ pub(super) struct Execution {
 
 impl Execution {
     pub(super) fn new(engine: Engine, state: SessionState) -> Self {
-        let context = session::context(state.config().clone(), engine.0.memory.for_query());
+        let context = sessions::context(state.config().clone(), engine.0.memory.for_query());
         Self { engine, state, context, id: OnceLock::new() }
     }
 
@@ -51,7 +53,7 @@ impl Execution {
         self.stream(&self.optimise(plan).await?, None, batches, false).await.map(drop)
     }
 
-    pub(super) async fn send_bound_rows(&self, bound: Bound, batches: mpsc::Sender<RecordBatch>) -> Result<()> {
+    pub(super) async fn send_bound_rows(&self, bound: BoundPlan, batches: mpsc::Sender<RecordBatch>) -> Result<()> {
         metrics::counter!("silt_query_generic_plans_total").increment(1);
         self.stream(&self.with_key_filters(bound.plan.clone()).await?, Some(&bound), batches, false).await.map(drop)
     }
@@ -59,11 +61,11 @@ impl Execution {
     pub(super) async fn send_plan(
         &self,
         plan: LogicalPlan,
-        wanted: Wanted,
+        wanted: WantedResult,
         to: mpsc::Sender<RecordBatch>,
     ) -> Result<()> {
         let plan = self.optimise(plan).await?;
-        let has_run = wanted == Wanted::PlanWithMetrics;
+        let has_run = wanted == WantedResult::PlanWithMetrics;
         let physical = if has_run {
             let (batches, mut unwanted) = mpsc::channel(1);
             tokio::join!(self.stream(&plan, None, batches, true), async { while unwanted.recv().await.is_some() {} })
@@ -110,7 +112,7 @@ impl Execution {
     async fn physical(
         &self,
         plan: &LogicalPlan,
-        bound: Option<&Bound>,
+        bound: Option<&BoundPlan>,
         mode: Distribute,
         with_metrics: bool,
     ) -> Result<Physical> {
@@ -144,7 +146,7 @@ impl Execution {
     async fn stream(
         &self,
         plan: &LogicalPlan,
-        bound: Option<&Bound>,
+        bound: Option<&BoundPlan>,
         batches: mpsc::Sender<RecordBatch>,
         with_metrics: bool,
     ) -> Result<Arc<dyn ExecutionPlan>> {
@@ -191,6 +193,12 @@ impl Execution {
             self.engine.0.threads.run_large(pump).await?;
         }
         Ok(physical)
+    }
+}
+
+impl subqueries::SubqueryRunner for Execution {
+    async fn run_subquery(&self, plan: LogicalPlan, batches: mpsc::Sender<RecordBatch>) -> Result<()> {
+        self.send_rows(plan, batches).await
     }
 }
 

@@ -16,17 +16,25 @@ use silt_sql::error::from_datafusion;
 use silt_sql::functions::guards::more_than_one_row;
 use tokio::sync::mpsc;
 
-use super::execution::Execution;
 use crate::planner::rewrite::each_expr;
 
 const MAX_AT_ONCE: usize = 8;
+
+/// Optimises and runs a subquery with the snapshot, settings and memory of the query that contains it.
+pub(super) trait SubqueryRunner: Sync {
+    fn run_subquery(
+        &self,
+        plan: LogicalPlan,
+        batches: mpsc::Sender<RecordBatch>,
+    ) -> impl Future<Output = Result<()>> + Send;
+}
 
 /// Subqueries are told apart by address: two with the same text may differ, as `(SELECT random())` does.
 fn address(query: &Subquery) -> usize {
     std::sync::Arc::as_ptr(&query.subquery).addr()
 }
 
-pub(super) fn evaluate(plan: LogicalPlan, execution: &Execution) -> BoxFuture<'_, Result<LogicalPlan>> {
+pub(super) fn evaluate(plan: LogicalPlan, runner: &impl SubqueryRunner) -> BoxFuture<'_, Result<LogicalPlan>> {
     async move {
         let queries = independent(&plan).map_err(from_datafusion)?;
         if queries.is_empty() {
@@ -34,7 +42,7 @@ pub(super) fn evaluate(plan: LogicalPlan, execution: &Execution) -> BoxFuture<'_
         }
         let runs: Vec<_> = queries
             .iter()
-            .map(|(&address, query)| value_of(query, execution).map(move |value| Ok((address, value?))))
+            .map(|(&address, query)| value_of(query, runner).map(move |value| Ok((address, value?))))
             .collect();
         let values: Result<HashMap<_, _>> = stream::iter(runs).buffer_unordered(MAX_AT_ONCE).try_collect().await;
         substitute(plan, &values?).map_err(from_datafusion)
@@ -63,7 +71,7 @@ fn independent(plan: &LogicalPlan) -> datafusion::common::Result<HashMap<usize, 
     Ok(queries)
 }
 
-fn value_of<'a>(query: &Subquery, execution: &'a Execution) -> BoxFuture<'a, Result<ScalarValue>> {
+fn value_of<'a>(query: &Subquery, runner: &'a impl SubqueryRunner) -> BoxFuture<'a, Result<ScalarValue>> {
     let plan = LogicalPlan::clone(&query.subquery);
     async move {
         let null = ScalarValue::try_new_null(plan.schema().field(0).data_type()).map_err(from_datafusion)?;
@@ -77,7 +85,7 @@ fn value_of<'a>(query: &Subquery, execution: &'a Execution) -> BoxFuture<'a, Res
             }
             ScalarValue::try_from_array(batch.column(0), 0).map_err(from_datafusion)
         };
-        Ok(tokio::try_join!(execution.send_rows(plan, sender), only_row)?.1)
+        Ok(tokio::try_join!(runner.run_subquery(plan, sender), only_row)?.1)
     }
     .boxed()
 }

@@ -12,7 +12,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, Join, LogicalPlan};
 use itertools::Itertools;
 
 /// A plan that can be run for its keys: a scan, or groups with a `HAVING`.
-pub struct Input<'a> {
+pub struct JoinInput<'a> {
     pub plan: &'a LogicalPlan,
     /// Its scans, as numbers of inputs.
     pub scans: Vec<usize>,
@@ -20,29 +20,29 @@ pub struct Input<'a> {
 
 /// A column of an input.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct Place {
+pub struct ScanColumn {
     pub input: usize,
     pub column: usize,
 }
 
 /// The rows of `to` whose values `from` lacks can be dropped.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct Link {
-    pub from: Place,
-    pub to: Place,
+pub struct PartnerLink {
+    pub from: ScanColumn,
+    pub to: ScanColumn,
 }
 
 #[derive(Default)]
 pub struct Partners<'a> {
     /// The scans among them are in the order that a walk of the plan meets them.
-    pub inputs: Vec<Input<'a>>,
-    pub links: Vec<Link>,
+    pub inputs: Vec<JoinInput<'a>>,
+    pub links: Vec<PartnerLink>,
 }
 
 #[derive(Clone, Default)]
 struct Lineage {
-    sources: Vec<Place>,
-    dependants: Vec<Place>,
+    sources: Vec<ScanColumn>,
+    dependants: Vec<ScanColumn>,
 }
 
 impl<'a> Partners<'a> {
@@ -81,10 +81,10 @@ impl<'a> Partners<'a> {
 
     fn scan(&mut self, plan: &'a LogicalPlan) -> Vec<Lineage> {
         let input = self.inputs.len();
-        self.inputs.push(Input { plan, scans: vec![input] });
+        self.inputs.push(JoinInput { plan, scans: vec![input] });
         let lineage = |(column, ty): (usize, &DataType)| {
             let is_key = (ty.is_signed_integer() || *ty == DataType::Date32) && is_steady(plan);
-            let itself = Vec::from_iter(is_key.then_some(Place { input, column }));
+            let itself = Vec::from_iter(is_key.then_some(ScanColumn { input, column }));
             Lineage { sources: itself.clone(), dependants: itself }
         };
         plan.schema().fields().iter().map(|field| field.data_type()).enumerate().map(lineage).collect()
@@ -94,9 +94,9 @@ impl<'a> Partners<'a> {
     fn having(&mut self, plan: &'a LogicalPlan, first: usize, mut columns: Vec<Lineage>) -> Vec<Lineage> {
         let input = self.inputs.len();
         let scans = (first..input).filter(|&below| matches!(self.inputs[below].plan, LogicalPlan::TableScan(_)));
-        self.inputs.push(Input { plan, scans: scans.collect() });
+        self.inputs.push(JoinInput { plan, scans: scans.collect() });
         for (column, lineage) in columns.iter_mut().enumerate().filter(|(_, it)| !it.sources.is_empty()) {
-            let itself = Lineage { sources: vec![Place { input, column }], dependants: Vec::new() };
+            let itself = Lineage { sources: vec![ScanColumn { input, column }], dependants: Vec::new() };
             self.link(&itself, lineage);
             lineage.absorb(&itself);
         }
@@ -141,7 +141,8 @@ impl<'a> Partners<'a> {
     }
 
     fn link(&mut self, from: &Lineage, to: &Lineage) {
-        self.links.extend(from.sources.iter().cartesian_product(&to.dependants).map(|(&from, &to)| Link { from, to }));
+        self.links
+            .extend(from.sources.iter().cartesian_product(&to.dependants).map(|(&from, &to)| PartnerLink { from, to }));
     }
 }
 

@@ -22,7 +22,7 @@ use silt_scan::leaf::{KeyFilter, ScanSpec, SiltTable};
 use silt_sql::error::from_datafusion;
 use tokio::sync::mpsc;
 
-use super::partners::{Input, Link, Partners};
+use super::partners::{JoinInput, PartnerLink, Partners};
 
 const MOST_INPUTS: usize = 32;
 /// An input that gives more rows than this is given up. So is one whose keys do not fit in the query's memory.
@@ -68,8 +68,8 @@ pub async fn transfer(plan: LogicalPlan, is_forced: bool, runner: &impl Runner) 
 }
 
 struct Transfer<'a> {
-    inputs: Vec<Input<'a>>,
-    links: Vec<Link>,
+    inputs: Vec<JoinInput<'a>>,
+    links: Vec<PartnerLink>,
     /// Those of the inputs that scan a table of ours.
     scans: HashMap<usize, Scan<'a>>,
     was_run: HashSet<usize>,
@@ -78,14 +78,15 @@ struct Transfer<'a> {
 
 impl Transfer<'_> {
     /// The smallest input that is worth running, and its links to the scans that have not been run.
-    fn next_step(&self) -> Option<(usize, Vec<Link>)> {
-        let is_open = |link: &Link| !self.was_run.contains(&link.from.input) && !self.was_run.contains(&link.to.input);
+    fn next_step(&self) -> Option<(usize, Vec<PartnerLink>)> {
+        let is_open =
+            |link: &PartnerLink| !self.was_run.contains(&link.from.input) && !self.was_run.contains(&link.to.input);
         let steps = self.links.iter().copied().filter(is_open).into_group_map_by(|link| link.from.input);
         let worth_it = steps.into_iter().filter(|(source, links)| self.is_forced || self.is_worth_it(*source, links));
         worth_it.min_by_key(|&(source, _)| (self.sum(&self.inputs[source].scans, Scan::expected_rows), source))
     }
 
-    fn is_worth_it(&self, source: usize, links: &[Link]) -> bool {
+    fn is_worth_it(&self, source: usize, links: &[PartnerLink]) -> bool {
         let own = &self.inputs[source].scans;
         let helped = links.iter().map(|link| link.to.input).filter(|scan| !own.contains(scan)).unique().collect_vec();
         match self.scans.get(&source) {
@@ -101,7 +102,7 @@ impl Transfer<'_> {
         scans.iter().map(|scan| rows(&self.scans[scan])).sum()
     }
 
-    async fn step(&mut self, source: usize, links: Vec<Link>, runner: &impl Runner) -> Option<()> {
+    async fn step(&mut self, source: usize, links: Vec<PartnerLink>, runner: &impl Runner) -> Option<()> {
         self.was_run.insert(source);
         let columns = links.iter().map(|link| link.from.column).unique().collect_vec();
         let plan = self.keys_of(source, &columns).ok()?;
@@ -117,7 +118,7 @@ impl Transfer<'_> {
         }
 
         let found = found?;
-        for Link { from, to } in links {
+        for PartnerLink { from, to } in links {
             let (keys, values) = (&found[&from.column], self.scans[&to.input].most_values(to.column));
             let values = self.scans.get(&source).map_or(values, |scan| scan.most_values(from.column).min(values));
             let share = (keys.keys() as f64 / values.max(1) as f64).min(1.0);
@@ -132,7 +133,7 @@ impl Transfer<'_> {
 
     /// The query for some columns of an input.
     fn keys_of(&self, source: usize, columns: &[usize]) -> DataFusionResult<LogicalPlan> {
-        let Input { plan, scans } = &self.inputs[source];
+        let JoinInput { plan, scans } = &self.inputs[source];
         let mut plan = LogicalPlanBuilder::from(self.narrowed(plan, scans)?);
         if let Some(filters) = self.scans.get(&source).and_then(|scan| conjunction(scan.node.filters.clone())) {
             plan = plan.filter(filters)?;

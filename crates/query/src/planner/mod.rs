@@ -1,74 +1,32 @@
-//! From SQL text to a logical plan that means what PostgreSQL would mean.
+//! Turns SQL text into a logical plan that means what PostgreSQL would mean.
 //!
-//! DataFusion does the planning. The passes around it close the gaps, in this order:
+//! DataFusion does the planning. The passes around it close the gaps, and are kept in folders by kind:
 //!
-//! | on the syntax tree | |
+//! | folder | what it holds |
 //! |---|---|
-//! | [`parse`](mod@parse) | bounds how deep the tree can be, and [`grammar`] how long parsing takes |
-//! | [`parameters`] | puts values in place of `$n` |
-//! | [`listed`] | refuses the functions and types that are on no list; later it checks operators and casts, and chooses overloads |
-//! | [`dialect`], [`collectors`], [`times`] and [`names`] | respell what DataFusion reads differently, and name the columns |
-//! | [`ignored`] | refuses the clauses that DataFusion would ignore |
-//! | [`containers`] | respells patterns, subscripts and set-returning functions |
-//! | [`using`] | turns `USING` into `ON` |
-//! | [`whole_rows`] | makes a column of each `t.*` that is used as a value |
-//! | [`grouping`] | expands `ROLLUP` and `CUBE`, and resolves the positions in them |
-//! | [`rows`] | compares rows field by field, and makes values of the others |
+//! | [`tree`] | The parser, and tools for reading and building syntax trees. |
+//! | [`checks`] | The lists of what a query may use. |
+//! | [`workarounds`] | Repairs and refusals for DataFusion's bugs. |
+//! | [`dialect`] | Rewrites of the syntax that DataFusion lacks, or reads with another meaning. |
+//! | [`typing`] | PostgreSQL's rules for types, arithmetic and casts. |
+//! | [`plan_cache`] | Plans that are made once for all the queries of one shape, which then skip the passes. |
 //!
-//! | on the plan | |
-//! |---|---|
-//! | [`relations`] | finds the tables and views that it names, and no others |
-//! | [`typed`] | gives a `CASE` the type of all its branches, while the plan is built |
-//! | [`allow`] | refuses all but reading |
-//! | [`structure`] and [`pull_up`] | settle the counts of `LIMIT`, and refuse what would come out wrong |
-//! | [`text_types`] | tells JSON from text, which are one type to Arrow |
-//! | [`operands`] | gives literals the types of their neighbours, before DataFusion's coercion |
-//! | [`quotients`] and [`calls`] | adapt divisions and function calls, in the same pass |
-//! | [`correlated`] | recasts the subqueries that DataFusion cannot run as written |
-//! | [`frames`] | reads the offsets of window frames, and widens their keys |
-//! | [`strict`] | swaps in checked arithmetic and PostgreSQL's casts, after it |
-//! | [`ordering`] | says what to sort by, where DataFusion would choose badly |
-//! | [`optimiser`] and [`physical`] | keep its rules from what they get wrong |
-//!
-//! A query whose shape has been seen before skips all of it, and takes a [`generic`] plan.
+//! Three functions give the order of the passes. [`plan`] puts values in place of `$n`. [`Relations::plan`] runs the
+//! passes over the syntax tree, and has DataFusion build a plan from it; it does the same for each view that it meets.
+//! [`analyse`] then runs the passes over that plan.
 
-mod allow;
-mod calls;
-mod collectors;
-mod columns;
-mod constants;
-mod containers;
-mod correlated;
+mod checks;
 mod dialect;
 mod distinct;
-mod frames;
-pub(crate) mod generic;
-mod grammar;
-mod grouping;
-mod ignored;
-mod listed;
-pub(crate) mod names;
-mod operands;
-pub(crate) mod optimiser;
-mod ordering;
 mod parameters;
-mod parse;
-pub(crate) mod physical;
-mod pull_up;
-mod quotients;
+pub(crate) mod plan_cache;
 mod relations;
 pub(crate) mod rewrite;
-mod row_in;
-mod rows;
-mod strict;
-mod structure;
-pub(crate) mod syntax;
-mod text_types;
-mod times;
-mod typed;
-mod using;
-mod whole_rows;
+mod tree;
+mod typing;
+pub(crate) mod workarounds;
 
+use datafusion::common::tree_node::Transformed;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast;
@@ -76,22 +34,21 @@ use silt_core::{Error, Result};
 use silt_sql::error::from_datafusion;
 use silt_sql::types::{BaseType, Parameter, PgType};
 
-pub(crate) use self::listed::Listed;
-pub(crate) use self::operands::{Operators, TypeNames};
+use self::checks::allow;
+pub(crate) use self::checks::listed::ListedOperators;
 pub(crate) use self::parameters::describe as describe_parameters;
-pub use self::parse::parse;
-pub(crate) use self::relations::{Relations, names_a_relation};
-pub use self::text_types::TypedRows;
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ResultColumn {
-    pub name: String,
-    pub ty: PgType,
-}
+pub(crate) use self::relations::{Relations, Sources, names_a_relation};
+use self::tree::names;
+pub use self::tree::parse::parse;
+pub(crate) use self::typing::operands::Operators;
+pub use self::typing::text_types::TypedRows;
+use self::typing::{limits, operands, strict, text_types};
+use self::workarounds::{correlated, frames, ordering, structure};
+use crate::request::ResultColumn;
 
 /// What a statement wants of its query.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Wanted {
+pub(crate) enum WantedResult {
     Rows,
     Plan,
     /// The plan, after running it.
@@ -99,9 +56,9 @@ pub(crate) enum Wanted {
 }
 
 /// The only statements that reach DataFusion: a query, alone or after `EXPLAIN`.
-pub(crate) fn query_of(statement: ast::Statement) -> Result<(Box<ast::Query>, Wanted)> {
+pub(crate) fn query_of(statement: ast::Statement) -> Result<(Box<ast::Query>, WantedResult)> {
     match statement {
-        ast::Statement::Query(query) => Ok((query, Wanted::Rows)),
+        ast::Statement::Query(query) => Ok((query, WantedResult::Rows)),
         ast::Statement::Explain { statement, analyze, options, .. } => {
             let ast::Statement::Query(query) = *statement else {
                 return Err(Error::unsupported("only a query can be explained"));
@@ -111,7 +68,7 @@ pub(crate) fn query_of(statement: ast::Statement) -> Result<(Box<ast::Query>, Wa
                 option.name.value.eq_ignore_ascii_case("analyze") && !option.arg.as_ref().is_some_and(is_off)
             };
             let analyze = analyze || options.iter().flatten().any(analyzes);
-            Ok((query, if analyze { Wanted::PlanWithMetrics } else { Wanted::Plan }))
+            Ok((query, if analyze { WantedResult::PlanWithMetrics } else { WantedResult::Plan }))
         }
         _ => Err(Error::unsupported("this statement is not supported")),
     }
@@ -127,13 +84,14 @@ pub(crate) fn plan(
     analyse(relations.plan(query)?, relations)
 }
 
+/// Runs the passes over the plan, and works out the result's columns.
 fn analyse(plan: LogicalPlan, relations: &Relations<'_>) -> Result<(LogicalPlan, Vec<ResultColumn>)> {
     let state: &SessionState = relations.state;
     allow::check(&plan)?;
-    let plan = structure::settle(plan).map_err(from_datafusion)?;
+    let plan = prepare_nodes(plan).map_err(from_datafusion)?;
     let (plan, text_types) = text_types::resolve(plan, relations.catalog()).map_err(from_datafusion)?;
     let plan = operands::align_all(plan).map_err(from_datafusion)?;
-    let plan = frames::settle(plan, &relations.settings.time_zone).map_err(from_datafusion)?;
+    let plan = frames::resolve_offsets(plan, &relations.settings.time_zone).map_err(from_datafusion)?;
     let plan = state.analyzer().execute_and_check(plan, state.config_options(), |_, _| {}).map_err(from_datafusion)?;
     correlated::check_outer_types(&plan).map_err(from_datafusion)?;
     let columns = plan.schema().fields().iter().zip(text_types).map(|(field, text_type)| {
@@ -145,4 +103,13 @@ fn analyse(plan: LogicalPlan, relations: &Relations<'_>) -> Result<(LogicalPlan,
     });
     let columns = columns.collect();
     Ok((strict::apply(plan, &relations.settings.time_zone).map_err(from_datafusion)?, columns))
+}
+
+/// Runs the passes that look at one whole node at a time, in a single walk from the root down.
+fn prepare_nodes(plan: LogicalPlan) -> datafusion::common::Result<LogicalPlan> {
+    let prepared = plan.transform_down_with_subqueries(|node| {
+        structure::check(&node)?;
+        ordering::inherit(limits::resolve_counts(node)?).map(Transformed::yes)
+    })?;
+    Ok(prepared.data)
 }

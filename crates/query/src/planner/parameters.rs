@@ -13,8 +13,9 @@ use silt_core::{ColumnType, Error, Result};
 use silt_sql::error::from_datafusion;
 use silt_sql::types::{Parameter, PgType, TimeZone};
 
-use super::syntax::{cast, data_type, flow, literal, null, outcome, string, take};
-use super::{Relations, ResultColumn};
+use super::relations::Relations;
+use super::tree::syntax::{cast, data_type, flow, literal, null, outcome, string, take};
+use crate::request::ResultColumn;
 
 /// The protocol counts parameters in 16 bits.
 const MAX_PARAMETERS: usize = u16::MAX as usize;
@@ -80,7 +81,7 @@ fn infer(mut query: Box<ast::Query>, types: &mut Vec<Option<PgType>>, relations:
         Ok(())
     })?;
     let plan = relations.plan(query)?;
-    super::allow::check(&plan)?;
+    super::checks::allow::check(&plan)?;
     let mut note = |node: &LogicalPlan, expr: &logical::Expr| {
         let logical::Expr::Placeholder(placeholder) = expr else { return };
         let Some(index) = index_in(&placeholder.id).filter(|&index| index < types.len()) else { return };

@@ -29,15 +29,22 @@ use silt_core::catalog::{Catalog, Relation};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_scan::leaf::SiltTable;
+use silt_scan::reader::TableReader;
 use silt_sql::TimeZone;
 use silt_sql::error::{from_datafusion, to_datafusion};
 use silt_sql::functions::lists::{Kind, LISTS};
 
-use super::dialect::Moment;
-use super::{
-    TypeNames, allow, dialect, frames, grouping, ignored, listed, parse, query_of, rows, times, using, whole_rows,
-};
-use crate::{Engine, QuerySettings, Scope, system};
+use super::checks::{allow, listed};
+use super::dialect::spellings::SessionInputs;
+use super::dialect::{rows, spellings, times, whole_rows};
+use super::query_of;
+use super::tree::columns::NameLookup;
+use super::tree::parse::parse;
+use super::typing::operands::TypeNames;
+use super::workarounds::{frames, grouping, ignored, using};
+use crate::request::QueryScope;
+use crate::settings::QuerySettings;
+use crate::system::{self, Introspection};
 
 const MAX_VIEW_DEPTH: usize = 64;
 
@@ -50,13 +57,24 @@ pub struct Named {
     pub all: BTreeSet<String>,
 }
 
+/// Where the planner finds the things that names refer to. This is all that it knows of the node.
+pub(crate) struct Sources<'a> {
+    /// Opens the user's tables.
+    pub reader: &'a TableReader,
+    /// The registry of all functions.
+    pub functions: &'a SessionState,
+    /// What the system tables are filled from.
+    pub system: Arc<dyn Introspection>,
+}
+
+/// Resolves the names of one query, and remembers what it has found.
 pub(crate) struct Relations<'a> {
-    engine: &'a Engine,
+    sources: Sources<'a>,
     pub(super) state: &'a SessionState,
     pub(super) settings: &'a Arc<QuerySettings>,
     /// Absent if the query names no relation.
-    scope: Option<&'a Scope>,
-    moment: Moment<'a>,
+    scope: Option<&'a QueryScope>,
+    session: SessionInputs<'a>,
     found: RefCell<HashMap<String, Arc<dyn TableProvider>>>,
     /// The views that are being planned, outermost first.
     open_views: RefCell<Vec<String>>,
@@ -65,13 +83,21 @@ pub(crate) struct Relations<'a> {
 
 impl<'a> Relations<'a> {
     pub(crate) fn new(
-        engine: &'a Engine,
+        sources: Sources<'a>,
         state: &'a SessionState,
         settings: &'a Arc<QuerySettings>,
-        scope: Option<&'a Scope>,
+        scope: Option<&'a QueryScope>,
     ) -> Self {
-        let (found, open_views, named) = Default::default();
-        Self { engine, state, settings, scope, moment: Moment::new(settings), found, open_views, named }
+        Self {
+            sources,
+            state,
+            settings,
+            scope,
+            session: SessionInputs::new(settings),
+            found: RefCell::default(),
+            open_views: RefCell::default(),
+            named: RefCell::default(),
+        }
     }
 
     pub(crate) fn named(&self) -> Named {
@@ -79,8 +105,8 @@ impl<'a> Relations<'a> {
     }
 
     /// Whether what was planned depends on more than the user's tables and views.
-    pub(super) fn is_fleeting(&self) -> bool {
-        self.moment.was_asked.get()
+    pub(super) fn depends_on_session(&self) -> bool {
+        self.session.was_asked.get()
     }
 
     pub(super) fn catalog(&self) -> Option<&'a Catalog> {
@@ -91,7 +117,7 @@ impl<'a> Relations<'a> {
     pub(super) fn plan(&self, mut query: Box<ast::Query>) -> Result<LogicalPlan> {
         allow::check_size(&query)?;
         listed::check_names(&mut query)?;
-        frames::with_plain_offsets(&mut query, |query| dialect::respell(query, &self.moment))?;
+        frames::with_plain_offsets(&mut query, |query| spellings::respell(query, &self.session))?;
         ignored::check(&query, self)?;
         using::spell_out(&mut query, self)?;
         whole_rows::spell_out(&mut query, self)?;
@@ -100,17 +126,12 @@ impl<'a> Relations<'a> {
         SqlToRel::new(self).sql_statement_to_plan(ast::Statement::Query(query)).map_err(from_datafusion)
     }
 
-    pub(super) fn column_names(&self, name: &ast::ObjectName) -> Option<Vec<String>> {
-        let table = self.find(&object_name_to_table_reference(name.clone(), true).ok()?).ok()?;
-        Some(table.schema().fields().iter().map(|field| field.name().clone()).collect())
-    }
-
     fn find(&self, name: &TableReference) -> Result<Arc<dyn TableProvider>> {
         let missing = || Error::invalid(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"));
         let scope =
             self.scope.filter(|_| name.catalog().is_none_or(|name| name == crate::DATABASE)).ok_or_else(missing)?;
         let system_view = |schema| {
-            self.moment.was_asked.set(true);
+            self.session.was_asked.set(true);
             system::view(schema, name.table()).map(|sql| self.view(&format!("{schema}.{}", name.table()), sql))
         };
         match name.schema() {
@@ -118,18 +139,18 @@ impl<'a> Relations<'a> {
                 self.user_relation(name.table(), scope).transpose().or_else(|| system_view("pg_catalog")).transpose()?
             }
             Some("public") => self.user_relation(name.table(), scope)?,
-            Some("silt") => system::table(name.table(), self.engine, scope, self.settings),
+            Some("silt") => system::table(name.table(), &self.sources.system, scope, self.settings),
             Some(schema) => system_view(schema).transpose()?,
         }
         .ok_or_else(missing)
     }
 
-    fn user_relation(&self, name: &str, scope: &Scope) -> Result<Option<Arc<dyn TableProvider>>> {
+    fn user_relation(&self, name: &str, scope: &QueryScope) -> Result<Option<Arc<dyn TableProvider>>> {
         let substitute = scope.substitutes.iter().find(|(substituted, _)| substituted == name);
         let known = substitute.map(|(_, table)| Arc::clone(table)).or_else(|| self.found.borrow().get(name).cloned());
         let relation = match (known, scope.catalog.names.get(name)) {
             (Some(relation), _) => relation,
-            (None, Some(Relation::Table(id))) => SiltTable::provider(self.engine.reader(), &scope.snapshot, *id)?,
+            (None, Some(Relation::Table(id))) => SiltTable::provider(self.sources.reader, &scope.snapshot, *id)?,
             (None, Some(Relation::View(view))) => self.view(name, &view.query)?,
             (None, None) => return Ok(None),
         };
@@ -166,8 +187,11 @@ impl<'a> Relations<'a> {
             ty if ty.is_integer() => cast(argument, DataType::Int64),
             _ => argument,
         };
-        let argument =
-            super::strict::apply_to(simplifier.coerce(argument, &nothing)?, &nothing, &self.settings.time_zone)?;
+        let argument = super::typing::strict::apply_to(
+            simplifier.coerce(argument, &nothing)?,
+            &nothing,
+            &self.settings.time_zone,
+        )?;
         // DataFusion's table functions know only the null that has no type.
         let argument = simplifier.simplify(argument)?;
         Ok(if argument.as_literal().is_some_and(ScalarValue::is_null) { lit(ScalarValue::Null) } else { argument })
@@ -205,6 +229,17 @@ impl times::SeriesPlanner for Relations<'_> {
     }
 }
 
+impl NameLookup for Relations<'_> {
+    fn column_names(&self, name: &ast::ObjectName) -> Option<Vec<String>> {
+        let table = self.find(&object_name_to_table_reference(name.clone(), true).ok()?).ok()?;
+        Some(table.schema().fields().iter().map(|field| field.name().clone()).collect())
+    }
+
+    fn is_scalar_function(&self, name: &str) -> bool {
+        self.get_function_meta(name).is_some()
+    }
+}
+
 impl ContextProvider for Relations<'_> {
     fn get_table_source(&self, name: TableReference) -> DataFusionResult<Arc<dyn TableSource>> {
         self.find(&name).map(provider_as_source).map_err(to_datafusion)
@@ -212,7 +247,7 @@ impl ContextProvider for Relations<'_> {
 
     fn get_table_function_source(&self, name: &str, arguments: Vec<Expr>) -> DataFusionResult<Arc<dyn TableSource>> {
         let name = name.to_lowercase();
-        let function = self.engine.functions().table_functions().get(&name).filter(|_| LISTS.function(&name).is_some());
+        let function = self.sources.functions.table_functions().get(&name).filter(|_| LISTS.function(&name).is_some());
         let function = function.ok_or_else(|| to_datafusion(listed::no_such_function(&name)))?;
         if name == "generate_series"
             && let Some(times) = times::series(&arguments, self)?
@@ -241,10 +276,12 @@ impl ContextProvider for Relations<'_> {
             return LISTS.overloaded(Kind::Operator, operator);
         }
         let Some(name) = LISTS.registered_name(name) else { return LISTS.overloaded(Kind::Function, name) };
-        self.engine.functions().scalar_functions().get(name).cloned().or_else(|| {
-            let latest = || self.engine.log().latest().catalog;
-            system::function(name, self.scope.map_or_else(latest, |scope| Arc::clone(&scope.catalog)))
-                .inspect(|_| self.moment.was_asked.set(true))
+        self.sources.functions.scalar_functions().get(name).cloned().or_else(|| {
+            let latest = || self.sources.system.log().latest().catalog;
+            let catalog = self.scope.map_or_else(latest, |scope| Arc::clone(&scope.catalog));
+            let function = system::function(name, catalog)?;
+            self.session.was_asked.set(true);
+            Some(function)
         })
     }
 
@@ -253,11 +290,11 @@ impl ContextProvider for Relations<'_> {
     }
 
     fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
-        self.engine.functions().aggregate_functions().get(LISTS.registered_name(name)?).cloned()
+        self.sources.functions.aggregate_functions().get(LISTS.registered_name(name)?).cloned()
     }
 
     fn get_window_meta(&self, name: &str) -> Option<Arc<WindowUDF>> {
-        self.engine.functions().window_functions().get(LISTS.registered_name(name)?).cloned()
+        self.sources.functions.window_functions().get(LISTS.registered_name(name)?).cloned()
     }
 
     fn get_variable_type(&self, _: &[String]) -> Option<DataType> {

@@ -22,19 +22,21 @@ use silt_sql::functions::signature::Type;
 use silt_sql::types::convert::{cast, plain};
 use silt_sql::types::{PgType, TimeZone};
 
+use super::Introspection;
 use super::functions::{key_oid, table_oid, view_oid};
-use crate::{Engine, Query, QuerySettings, Scope};
+use crate::request::{Query, QueryScope};
+use crate::settings::QuerySettings;
 
-type Row = Vec<ScalarValue>;
-type Columns = &'static [(&'static str, ColumnType)];
-type Fill = for<'a> fn(&'a Source) -> BoxFuture<'a, Result<Vec<Row>>>;
+type SystemRow = Vec<ScalarValue>;
+type ColumnList = &'static [(&'static str, ColumnType)];
+type Fill = for<'a> fn(&'a RowSource) -> BoxFuture<'a, Result<Vec<SystemRow>>>;
 
 macro_rules! row {
     ($($value:expr),* $(,)?) => { vec![$(ScalarValue::from($value)),*] };
 }
 
 #[rustfmt::skip]
-const TABLES: [(&str, Columns, Fill); 12] = [
+const TABLES: [(&str, ColumnList, Fill); 12] = [
     ("nodes", &[("name", Text), ("role", Text), ("state", Text), ("leader", Boolean), ("rpc", Text), ("http", Text),
         ("sql", Text)], |source| source.nodes().boxed()),
     ("tables", &[("name", Text), ("live_rows", BigInt), ("dead_rows", BigInt), ("delta_bytes", BigInt),
@@ -63,18 +65,18 @@ const TABLES: [(&str, Columns, Fill); 12] = [
 
 pub(crate) fn table(
     name: &str,
-    engine: &Engine,
-    scope: &Scope,
+    node: &Arc<dyn Introspection>,
+    scope: &QueryScope,
     settings: &Arc<QuerySettings>,
 ) -> Option<Arc<dyn TableProvider>> {
     let &(_, columns, fill) = TABLES.iter().find(|(known, ..)| *known == name)?;
     let fields = columns.iter().map(|&(name, ty)| Field::new(name, arrow_type(ty), true)).collect_vec();
-    let source = Source { engine: engine.clone(), scope: scope.clone(), settings: Arc::clone(settings) };
+    let source = RowSource { node: Arc::clone(node), scope: scope.clone(), settings: Arc::clone(settings) };
     Some(Arc::new(SystemTable { schema: Arc::new(ArrowSchema::new(fields)), fill, source }))
 }
 
 /// A row for each overload, cast and name of a type that a query may use.
-fn functions() -> Vec<Row> {
+fn functions() -> Vec<SystemRow> {
     const NONE: Option<&str> = None;
     let mut rows = Vec::new();
     for list in &LISTS.families {
@@ -107,7 +109,7 @@ fn functions() -> Vec<Row> {
 struct SystemTable {
     schema: SchemaRef,
     fill: Fill,
-    source: Source,
+    source: RowSource,
 }
 
 #[async_trait]
@@ -146,13 +148,13 @@ impl std::fmt::Debug for SystemTable {
     }
 }
 
-struct Source {
-    engine: Engine,
-    scope: Scope,
+struct RowSource {
+    node: Arc<dyn Introspection>,
+    scope: QueryScope,
     settings: Arc<QuerySettings>,
 }
 
-impl Source {
+impl RowSource {
     /// What is stored. Names come from the scope's catalog instead, which has a transaction's own DDL.
     fn stored(&self) -> &Catalog {
         self.scope.snapshot.catalog()
@@ -162,8 +164,8 @@ impl Source {
         self.stored().tables.get(&table).map(|table| &*table.name)
     }
 
-    async fn nodes(&self) -> Result<Vec<Row>> {
-        let leader = self.engine.log().leader();
+    async fn nodes(&self) -> Result<Vec<SystemRow>> {
+        let leader = self.node.log().leader();
         let rows = self.stored().members.values().map(|node| {
             let (name, leads) = (node.name.as_str(), leader.as_ref() == Some(&node.name));
             row![name, node.role.as_str(), node.state.as_str(), leads, &*node.rpc, &*node.http, node.sql.as_deref()]
@@ -172,9 +174,9 @@ impl Source {
     }
 
     /// A figure that depends on a tablet whose replicas are all away is null, not too low.
-    async fn tables(&self) -> Result<Vec<Row>> {
+    async fn tables(&self) -> Result<Vec<SystemRow>> {
         let catalog = self.stored();
-        let stats = self.engine.delta().stats(catalog, self.scope.snapshot.lsn()).await;
+        let stats = self.node.delta().stats(catalog, self.scope.snapshot.lsn()).await;
         let counts = |tablet: &Tablet| {
             let stats = stats.get(&tablet.id)?;
             let (mut rows, mut dead) = (stats.chunk_rows, stats.chunk_dead);
@@ -197,7 +199,7 @@ impl Source {
         Ok(rows.collect())
     }
 
-    async fn tablets(&self) -> Result<Vec<Row>> {
+    async fn tablets(&self) -> Result<Vec<SystemRow>> {
         let rows = self.stored().tablets.values().flat_map(|tablet| {
             let (table, files, splitting) =
                 (self.name_of(tablet.table), tablet.files.len() as u64, tablet.split.is_some());
@@ -209,7 +211,7 @@ impl Source {
         Ok(rows.collect())
     }
 
-    async fn files(&self) -> Result<Vec<Row>> {
+    async fn files(&self) -> Result<Vec<SystemRow>> {
         let files =
             self.stored().tablets.values().flat_map(|tablet| tablet.files.values().map(move |file| (tablet, file)));
         let rows = files.filter_map(|(tablet, file)| {
@@ -229,11 +231,11 @@ impl Source {
         Ok(rows.collect())
     }
 
-    async fn sources(&self) -> Result<Vec<Row>> {
-        Ok(self.engine.log().sources().await?.into_iter().map(|(name, sequence)| row![name, sequence]).collect())
+    async fn sources(&self) -> Result<Vec<SystemRow>> {
+        Ok(self.node.log().sources().await?.into_iter().map(|(name, sequence)| row![name, sequence]).collect())
     }
 
-    async fn jobs(&self) -> Result<Vec<Row>> {
+    async fn jobs(&self) -> Result<Vec<SystemRow>> {
         let rows = self.stored().jobs.values().map(|job| {
             let table = self.stored().tablets.get(&job.tablet).and_then(|tablet| self.name_of(tablet.table));
             let kind = if job.folds_delta { "fold" } else { "compaction" };
@@ -243,8 +245,8 @@ impl Source {
         Ok(rows.collect())
     }
 
-    async fn queries(&self) -> Result<Vec<Row>> {
-        let nodes = self.engine.running().await;
+    async fn queries(&self) -> Result<Vec<SystemRow>> {
+        let nodes = self.node.running_queries().await;
         let rows = nodes.iter().flat_map(|(node, queries)| queries.iter().map(move |query| (node, query))).map(
             |(node, query)| {
                 row![
@@ -259,11 +261,11 @@ impl Source {
         Ok(rows.collect())
     }
 
-    async fn settings(&self) -> Result<Vec<Row>> {
+    async fn settings(&self) -> Result<Vec<SystemRow>> {
         Ok(self.settings.variables.iter().map(|(name, value)| row![&**name, &**value]).collect())
     }
 
-    async fn types(&self) -> Result<Vec<Row>> {
+    async fn types(&self) -> Result<Vec<SystemRow>> {
         let rows = PgType::bases().flat_map(|ty| {
             let array = PgType { is_array: true, ..ty };
             [
@@ -275,7 +277,7 @@ impl Source {
     }
 
     /// Tables, views, and each table's key, which PostgreSQL lists as an index.
-    async fn relations(&self) -> Result<Vec<Row>> {
+    async fn relations(&self) -> Result<Vec<SystemRow>> {
         let (catalog, none) = (&self.scope.catalog, None::<&str>);
         let mut rows = Vec::new();
         for table in catalog.tables.values() {
@@ -293,7 +295,7 @@ impl Source {
         Ok(rows)
     }
 
-    async fn columns(&self) -> Result<Vec<Row>> {
+    async fn columns(&self) -> Result<Vec<SystemRow>> {
         let mut rows = Vec::new();
         let mut add =
             |oid: i64, table: &str, at: usize, name: &str, ty: PgType, column: Option<(&Column, Option<usize>)>| {
@@ -323,7 +325,7 @@ impl Source {
             let (settings, scope) = (Arc::clone(&self.settings), Some(self.scope.clone()));
             // A view that no longer plans has no columns to show.
             let described =
-                self.engine.describe(Query { sql: (*view.query).into(), parameters: vec![], settings, scope }).await;
+                self.node.describe(Query { sql: (*view.query).into(), parameters: vec![], settings, scope }).await;
             for (at, column) in described.iter().flat_map(|view| &view.columns).enumerate() {
                 add(view_oid(name), name, at, &column.name, column.ty, None);
             }

@@ -61,7 +61,7 @@ impl CountedWindowExec {
 }
 
 /// One partition of a window operator, and the memory that it holds.
-struct Window {
+struct WindowRunner {
     calls: Vec<Arc<dyn WindowExpr>>,
     /// The keys of `PARTITION BY` that the input is sorted by.
     sorted_keys: Vec<PhysicalSortExpr>,
@@ -72,7 +72,7 @@ struct Window {
     result_memory: Arc<MemoryReservation>,
 }
 
-impl Window {
+impl WindowRunner {
     fn new(
         calls: &[Arc<dyn WindowExpr>],
         order: &InputOrderMode,
@@ -150,7 +150,7 @@ impl Window {
     }
 
     fn run_in_chunks(self, input: SendableRecordBatchStream) -> Batches {
-        let chunks = Chunks { input: input.fuse().boxed(), carried: None };
+        let chunks = PartitionBatches { input: input.fuse().boxed(), carried: None };
         let outputs = stream::try_unfold((self, chunks), async |(window, mut chunks)| {
             window.input_memory.free();
             window.string_memory.free();
@@ -192,15 +192,15 @@ impl Unreturned {
 }
 
 /// Cuts sorted rows between two window partitions.
-struct Chunks {
+struct PartitionBatches {
     input: Batches,
     /// The rows after the last cut.
     carried: Option<RecordBatch>,
 }
 
-impl Chunks {
+impl PartitionBatches {
     /// The next few whole partitions, which are counted in the window's memory. It is empty at the end of the input.
-    async fn next(&mut self, window: &Window) -> Result<Vec<RecordBatch>> {
+    async fn next(&mut self, window: &WindowRunner) -> Result<Vec<RecordBatch>> {
         let mut chunk = Vec::new();
         if let Some(carried) = self.carried.take() {
             window.admit(&carried)?;
@@ -248,10 +248,11 @@ impl ExecutionPlan for CountedWindowExec {
         let output = if let Some(bounded) = self.window.downcast_ref::<BoundedWindowAggExec>() {
             let input = bounded.input().execute(partition, context.clone())?;
             let order = bounded.input_order_mode.clone();
-            Window::new(bounded.window_expr(), &order, input.schema(), context)?.run_bounded(input, order)?
+            WindowRunner::new(bounded.window_expr(), &order, input.schema(), context)?.run_bounded(input, order)?
         } else if let Some(whole) = self.window.downcast_ref::<WindowAggExec>() {
             let input = whole.input().execute(partition, context.clone())?;
-            Window::new(whole.window_expr(), &InputOrderMode::Sorted, input.schema(), context)?.run_in_chunks(input)
+            WindowRunner::new(whole.window_expr(), &InputOrderMode::Sorted, input.schema(), context)?
+                .run_in_chunks(input)
         } else {
             return internal_err!("{} is not a window", self.window.name());
         };

@@ -16,7 +16,7 @@ use silt_core::catalog::{Catalog, Relation, Table, View};
 use silt_core::error::SqlState;
 use silt_core::{Error, ErrorKind, Result};
 use silt_log::{Alteration, Ddl};
-use silt_query::{Description, ResultColumn};
+use silt_query::{QueryDescription, ResultColumn};
 
 use crate::Transaction;
 use crate::literal::{self, Bindings};
@@ -75,7 +75,7 @@ impl Transaction {
         })
     }
 
-    async fn describe_view(&mut self, query: &str, bindings: &Bindings) -> Result<Description> {
+    async fn describe_view(&mut self, query: &str, bindings: &Bindings) -> Result<QueryDescription> {
         let query = syntax::query(query)?;
         let scope = self.scope_of(&query).await?;
         self.shared.engine.describe(bindings.query(query, &scope)).await

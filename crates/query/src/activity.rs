@@ -1,0 +1,74 @@
+//! The queries that this node is running, for `silt.queries` and the metrics.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use silt_host::rpc::Request;
+
+use crate::request::{Query, Sql};
+
+#[derive(Default)]
+pub(crate) struct Activity(Mutex<ActivityState>);
+
+#[derive(Default)]
+struct ActivityState {
+    last_id: u64,
+    running: BTreeMap<u64, (Instant, RunningQuery)>,
+}
+
+/// Asks a node what it is running.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListQueries;
+
+impl Request for ListQueries {
+    const METHOD: &'static str = "query.list";
+    type Reply = Vec<RunningQuery>;
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct RunningQuery {
+    pub id: u64,
+    pub connection: i32,
+    /// As of when it was listed.
+    pub elapsed: Duration,
+    /// Absent for the reading half of a write.
+    pub text: Option<Arc<str>>,
+}
+
+/// The query is listed until this is dropped.
+pub(crate) struct Registration<'a> {
+    activity: &'a Activity,
+    id: u64,
+}
+
+impl Activity {
+    pub(crate) fn register(&self, query: &Query) -> Registration<'_> {
+        let text = if let Sql::Text(text) = &query.sql { Some(Arc::clone(text)) } else { None };
+        let mut state = self.0.lock();
+        state.last_id += 1;
+        let id = state.last_id;
+        let running = RunningQuery { id, connection: query.settings.connection, elapsed: Duration::ZERO, text };
+        state.running.insert(id, (Instant::now(), running));
+        metrics::gauge!("silt_queries_running").set(state.running.len() as f64);
+        Registration { activity: self, id }
+    }
+
+    pub(crate) fn running(&self) -> Vec<RunningQuery> {
+        let listed =
+            |(started, query): &(Instant, RunningQuery)| RunningQuery { elapsed: started.elapsed(), ..query.clone() };
+        self.0.lock().running.values().map(listed).collect()
+    }
+}
+
+impl Drop for Registration<'_> {
+    fn drop(&mut self) {
+        let mut state = self.activity.0.lock();
+        if let Some((started, _)) = state.running.remove(&self.id) {
+            metrics::histogram!("silt_query_seconds").record(started.elapsed());
+        }
+        metrics::gauge!("silt_queries_running").set(state.running.len() as f64);
+    }
+}

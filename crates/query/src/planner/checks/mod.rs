@@ -1,0 +1,6 @@
+//! What a query may use. Each check names what is allowed, and refuses everything else.
+
+pub(crate) mod allow;
+pub(crate) mod constants;
+pub(crate) mod empty_catalogs;
+pub(crate) mod listed;

@@ -1,0 +1,87 @@
+//! Aggregates that need all their values, respelled as `array_agg` and then a function of each array.
+//!
+//! In PostgreSQL `array_agg(DISTINCT x)` is sorted, asked or not. DataFusion's is not, and when asked it may sort the
+//! wrong way, to share a sort with another aggregate.
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{DFSchema, Result, plan_err};
+use datafusion::functions_aggregate::array_agg::array_agg_udaf;
+use datafusion::logical_expr::{self as logical, ExprSchemable};
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, DuplicateTreatment, Expr, Function, FunctionArgumentClause, FunctionArguments, OrderByExpr,
+};
+use silt_sql::functions::aggregates::collected::JOINED;
+use silt_sql::functions::records::RECORD;
+
+use crate::planner::tree::syntax::{arguments, binary, call, last_name, string};
+
+pub(crate) fn respell(function: &mut Function) -> Option<Expr> {
+    let FunctionArguments::List(list) = &function.args else { return None };
+    let is_distinct = list.duplicate_treatment == Some(DuplicateTreatment::Distinct);
+    let order = match (&list.clauses[..], &function.within_group[..]) {
+        _ if function.over.is_some() => return None,
+        ([], []) => None,
+        ([], [key]) => Some(key.clone()),
+        ([FunctionArgumentClause::OrderBy(keys)], []) if keys.len() == 1 => Some(keys[0].clone()),
+        _ => return None,
+    };
+    let (name, filter) = (last_name(&function.name), function.filter.clone().map(|filter| *filter));
+    let sorted = |value: &Expr, filter| sorted_array(value, is_distinct, filter, order.as_ref());
+    let without_nulls = |value: &Expr, filter: Option<Expr>| {
+        let is_there = Expr::IsNotNull(Box::new(value.clone()));
+        sorted(value, Some(filter.into_iter().fold(is_there, |a, b| binary(a, BinaryOperator::And, b))))
+    };
+    let is_by = |value: &Expr| is_distinct && order.as_ref().is_none_or(|key| key.expr == *value);
+    Some(match (&*name, &arguments(function).collect::<Vec<_>>()[..]) {
+        ("array_agg", [value]) if is_by(value) => sorted(value, filter),
+        ("string_agg", [value, separator]) if is_by(value) => {
+            call("joined", [sorted(value, filter), (*separator).clone()])
+        }
+        ("percentile_disc", [fraction]) => {
+            call("discrete_percentile_of", [without_nulls(&order.as_ref()?.expr, filter), (*fraction).clone()])
+        }
+        ("mode", []) => call("mode_of", [without_nulls(&order.as_ref()?.expr, filter)]),
+        ("percentile_cont", [fraction]) => {
+            call("percentile_of", [sorted(&order.as_ref()?.expr, filter), (*fraction).clone()])
+        }
+        _ => return None,
+    })
+}
+
+fn sorted_array(value: &Expr, is_distinct: bool, filter: Option<Expr>, order: Option<&OrderByExpr>) -> Expr {
+    let mut array = call("array_agg", [value.clone()]);
+    if let Expr::Function(Function { args: FunctionArguments::List(list), filter: its_filter, .. }) = &mut array {
+        list.duplicate_treatment = is_distinct.then_some(DuplicateTreatment::Distinct);
+        *its_filter = filter.map(Box::new);
+    }
+    let descends = order.is_some_and(|key| key.options.asc == Some(false));
+    let nulls_first = order.and_then(|key| key.options.nulls_first).unwrap_or(descends);
+    let words = [if descends { "DESC" } else { "ASC" }, if nulls_first { "NULLS FIRST" } else { "NULLS LAST" }];
+    call("array_sort", [array].into_iter().chain(words.map(string)))
+}
+
+/// DataFusion's `string_agg` takes only text and a constant separator, and cannot follow a moving frame. Other calls
+/// collect each value with its separator, and join them afterwards.
+pub(crate) fn adjust_string_agg(mut call: logical::Expr, schema: &DFSchema) -> Result<logical::Expr> {
+    let (arguments, frame_moves) = match &call {
+        logical::Expr::AggregateFunction(call) if !call.params.distinct => (&call.params.args, false),
+        logical::Expr::WindowFunction(call) => (&call.params.args, !call.params.window_frame.is_ever_expanding()),
+        _ => return Ok(call),
+    };
+    let [value, separator] = &arguments[..] else { return Ok(call) };
+    let is_bytes = match value.get_type(schema) {
+        Ok(DataType::Binary) => true,
+        Ok(ty) if !ty.is_string() && !ty.is_null() => return plan_err!("No function matches string_agg({ty}, …)"),
+        _ => false,
+    };
+    if !is_bytes && !frame_moves && matches!(separator, logical::Expr::Literal(..)) {
+        return Ok(call);
+    }
+    let pairs = vec![RECORD.call(arguments.clone())];
+    match &mut call {
+        logical::Expr::AggregateFunction(call) => (call.func, call.params.args) = (array_agg_udaf(), pairs),
+        logical::Expr::WindowFunction(call) => (call.fun, call.params.args) = (array_agg_udaf().into(), pairs),
+        _ => unreachable!("it was matched above"),
+    }
+    Ok(JOINED.call(vec![call]))
+}

@@ -1,0 +1,10 @@
+//! Passes over the syntax tree that rewrite PostgreSQL's syntax as something that DataFusion reads with the same
+//! meaning. They run before anything has a type. [`spellings`] walks the tree, and calls most of the others.
+
+pub(crate) mod collectors;
+pub(crate) mod containers;
+pub(crate) mod row_in;
+pub(crate) mod rows;
+pub(crate) mod spellings;
+pub(crate) mod times;
+pub(crate) mod whole_rows;

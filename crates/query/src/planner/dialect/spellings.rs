@@ -1,0 +1,422 @@
+//! PostgreSQL's spellings that DataFusion lacks, or reads with another meaning, respelled in the syntax tree.
+
+use std::cell::{Cell, OnceCell};
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    self, BinaryOperator, CharacterLength, DataType, ExactNumberInfo, Expr, LimitClause, NamedWindowDefinition,
+    NamedWindowExpr, Select, SelectItem, SetExpr, SetOperator, SetQuantifier, TableAlias, TableAliasColumnDef,
+    TableFactor, UnaryOperator, Value, VisitMut, VisitorMut, WindowSpec, WindowType,
+};
+use itertools::Itertools;
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+use silt_sql::types::convert::array_items;
+use silt_sql::types::input::Decimal;
+
+use super::{collectors, containers, rows, times};
+use crate::planner::checks::empty_catalogs;
+use crate::planner::checks::listed;
+use crate::planner::tree::names;
+use crate::planner::tree::parse::too_complex;
+use crate::planner::tree::syntax::{
+    MAX_COPIED_BYTES, arguments, binary, call, cast, data_type, flow, last_name, literal, mark, name_of, narrow, null,
+    number, outcome, quoted, string, string_in, take,
+};
+use crate::settings::QuerySettings;
+
+pub(crate) fn respell(query: &mut ast::Query, session: &SessionInputs<'_>) -> Result<()> {
+    outcome(query.visit(&mut Dialect { session, windows: Vec::new() }))
+}
+
+/// What a query may ask of its session and the clock. Having been asked, its plan is of no use to another.
+pub(crate) struct SessionInputs<'a> {
+    settings: &'a QuerySettings,
+    /// The text of a `TIMESTAMPTZ`.
+    now: OnceCell<String>,
+    pub was_asked: Cell<bool>,
+}
+
+impl<'a> SessionInputs<'a> {
+    pub fn new(settings: &'a QuerySettings) -> Self {
+        Self { settings, now: OnceCell::new(), was_asked: Cell::new(false) }
+    }
+
+    fn settings(&self) -> &QuerySettings {
+        self.was_asked.set(true);
+        self.settings
+    }
+
+    fn now(&self) -> &str {
+        self.was_asked.set(true);
+        self.now.get_or_init(|| chrono::Utc::now().format("%F %T%.6f+00").to_string())
+    }
+}
+
+struct Dialect<'a> {
+    session: &'a SessionInputs<'a>,
+    /// The `WINDOW` clause of each enclosing `SELECT`, innermost last.
+    windows: Vec<Vec<NamedWindowDefinition>>,
+}
+
+impl VisitorMut for Dialect<'_> {
+    type Break = Error;
+
+    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
+        flow(respell_query(query))
+    }
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
+        if select.into.is_some() {
+            return ControlFlow::Break(Error::unsupported(
+                "SELECT INTO is not supported; create the table, then INSERT … SELECT",
+            ));
+        }
+        flow(select.selection.as_mut().map_or(Ok(()), super::row_in::respell))?;
+        names::name_columns(select);
+        for item in &mut select.projection {
+            if let SelectItem::ExprWithAlias { expr, .. } = item {
+                narrow(expr);
+            }
+        }
+        let mut windows = Vec::new();
+        for window in &mut select.named_window {
+            if let NamedWindowExpr::WindowSpec(spec) = &mut window.1 {
+                flow(inherit(spec, &windows))?;
+            }
+            windows.push(window.clone());
+        }
+        self.windows.push(windows);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_select(&mut self, _: &mut Select) -> ControlFlow<Error> {
+        self.windows.pop();
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        // `-2 ^ 2` is 4.
+        if let Expr::UnaryOp { op: UnaryOperator::Minus, expr: power } = expr
+            && let Expr::BinaryOp { left, op: BinaryOperator::PGExp, .. } = &mut **power
+        {
+            **left = Expr::UnaryOp { op: UnaryOperator::Minus, expr: take(left).into() };
+            *expr = take(power);
+        }
+        // Without its minus, the least BIGINT is not one.
+        if let Expr::UnaryOp { op: UnaryOperator::Minus, expr: digits } = expr
+            && matches!(literal(digits), Some(Value::Number(digits, _)) if digits.parse() == Ok(i64::MIN.unsigned_abs()))
+        {
+            *expr = cast(string(i64::MIN.to_string()), DataType::BigInt(None));
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        // DataFusion would ignore them.
+        if let TableFactor::Table { sample: Some(_), .. }
+        | TableFactor::Table { with_ordinality: true, .. }
+        | TableFactor::Derived { sample: Some(_), .. } = factor
+        {
+            return ControlFlow::Break(Error::unsupported("TABLESAMPLE and WITH ORDINALITY are not supported"));
+        }
+        // The one column of `generate_series(1, 9) g` is called `g`.
+        let (function, alias) = match factor {
+            TableFactor::Table { name, args: Some(_), alias, .. } => {
+                name.0.drain(..name.0.len() - 1);
+                (last_name(name), alias)
+            }
+            TableFactor::UNNEST { array_exprs, alias, .. } if array_exprs.len() == 1 => ("unnest".to_owned(), alias),
+            _ => return ControlFlow::Continue(()),
+        };
+        let alias =
+            alias.get_or_insert(TableAlias { explicit: true, name: quoted(function), columns: vec![], at: None });
+        if alias.columns.is_empty() {
+            alias.columns.push(TableAliasColumnDef { name: alias.name.clone(), data_type: None });
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        containers::respell_factor(factor);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        flow(self.respell(expr).map(|respelled| {
+            if let Some(respelled) = respelled {
+                *expr = respelled;
+            }
+        }))
+    }
+}
+
+impl Dialect<'_> {
+    /// Changes `expr` in place, or returns what to put there.
+    fn respell(&self, expr: &mut Expr) -> Result<Option<Expr>> {
+        use BinaryOperator::*;
+        Ok(match expr {
+            Expr::Value(value) => respell_literal(&mut value.value)?,
+            Expr::BinaryOp { left, op: Plus | Minus | Multiply | Divide | Modulo, right } => {
+                [left, right].into_iter().for_each(|operand| narrow(operand));
+                None
+            }
+            Expr::BinaryOp { op, .. } if let PGCustomBinaryOperator(name) = &*op => {
+                // psql writes `OPERATOR(pg_catalog.~)`.
+                *op = match name.last().map(String::as_str) {
+                    Some("~") => PGRegexMatch,
+                    Some("!~") => PGRegexNotMatch,
+                    Some("=") => Eq,
+                    _ => return Ok(None),
+                };
+                None
+            }
+            // The parser takes this keyword for a column.
+            Expr::Identifier(word) if word.quote_style.is_none() && name_of(word) == "current_role" => {
+                self.session.settings().variables.get("session_authorization").map(string)
+            }
+            // DataFusion would negate only the first of a literal interval's parts.
+            Expr::UnaryOp { expr, .. } if matches!(**expr, Expr::Interval(_)) => {
+                **expr = Expr::Nested(take(expr).into());
+                None
+            }
+            Expr::UnaryOp { op, expr } => listed::respell_prefix(op, expr),
+            Expr::Case { conditions, else_result, .. } => {
+                conditions.iter_mut().map(|when| &mut when.result).chain(else_result.as_deref_mut()).for_each(narrow);
+                Some(mark(expr))
+            }
+            Expr::Array(array) => {
+                array.elem.iter_mut().for_each(narrow);
+                None
+            }
+            Expr::Cast { expr: value, data_type, .. } => match respell_cast(value, data_type)? {
+                None if literal(value).is_none() => {
+                    let name = string(data_type.to_string());
+                    Some(call("named_cast", [take(expr), name]))
+                }
+                respelled => respelled,
+            },
+            Expr::TypedString(typed) => {
+                let mut text = Expr::Value(typed.value.clone());
+                respell_cast(&mut text, &mut typed.data_type)?
+            }
+            Expr::Interval(interval) => Some(times::respell_interval(interval)?),
+            Expr::Extract { field, expr, .. } => Some(times::respell_field("extract", &field.to_string(), take(expr))),
+            Expr::AtTimeZone { timestamp, time_zone } => Some(call("timezone", [take(time_zone), take(timestamp)])),
+            Expr::AnyOp { left, compare_op, right, .. } => quantified(left, compare_op, right, false)?,
+            Expr::AllOp { left, compare_op, right } => quantified(left, compare_op, right, true)?,
+            // Text always compares by its bytes.
+            Expr::Collate { expr, collation } if ["C", "POSIX", "default"].contains(&&*last_name(collation)) => {
+                Some(take(expr))
+            }
+            Expr::Function(function) => self.respell_call(function)?,
+            _ => containers::respell(expr)?,
+        })
+    }
+
+    fn respell_call(&self, function: &mut ast::Function) -> Result<Option<Expr>> {
+        function.name.0.drain(..function.name.0.len() - 1);
+        if let Some(WindowType::WindowSpec(spec)) = &mut function.over {
+            inherit(spec, self.windows.last().map_or(&[], Vec::as_slice))?;
+        }
+        if let Some(time) = times::respell_call(&last_name(&function.name), function, || string(self.session.now()))? {
+            return Ok(Some(time));
+        }
+        let variable = |name: &str| self.session.settings().variables.get(&name.to_lowercase()).map(string);
+        Ok(match &*last_name(&function.name) {
+            "current_user" | "session_user" | "user" | "current_role" => variable("session_authorization"),
+            "current_database" | "current_catalog" => Some(string(crate::DATABASE)),
+            "current_schema" => Some(string("public")),
+            "pg_backend_pid" => Some(cast(number(self.session.settings().connection), DataType::Int(None))),
+            "version" => {
+                let (postgres, silt) = (crate::POSTGRES_VERSION, env!("CARGO_PKG_VERSION"));
+                Some(string(format!("PostgreSQL {postgres} (Silt {silt})")))
+            }
+            "current_setting" => match &arguments(function).map(|name| string_in(name)).collect::<Vec<_>>()[..] {
+                [Some(name)] => Some(variable(name).ok_or_else(|| {
+                    Error::invalid(
+                        SqlState::UNDEFINED_OBJECT,
+                        format!("unrecognized configuration parameter \"{name}\""),
+                    )
+                })?),
+                [Some(name), _] => Some(variable(name).unwrap_or_else(null)),
+                _ => None,
+            },
+            "percentile_cont" | "percentile_disc" | "mode" => collectors::respell(function),
+            "string_agg" => collectors::respell(function).or(Some(mark(&mut Expr::Function(function.clone())))),
+            "lag" | "lead" => {
+                arguments(function).step_by(2).for_each(narrow);
+                None
+            }
+            "array" => match &function.args {
+                ast::FunctionArguments::Subquery(query)
+                    if query.body.as_select().is_some_and(empty_catalogs::was_skipped) =>
+                {
+                    Some(cast(string("{}"), data_type("text[]")?))
+                }
+                _ => return Err(Error::unsupported("ARRAY(SELECT …) is not supported; use array_agg")),
+            },
+            // DataFusion's are unsigned, and would make decimals of the integers beside them.
+            "row_number" | "rank" | "dense_rank" => {
+                Some(cast(Expr::Function(function.clone()), DataType::BigInt(None)))
+            }
+            "gen_random_uuid" => Some(cast(call("uuid", []), DataType::Uuid)),
+            // DataFusion's returns an array.
+            "generate_series" => Some(call("unnest", [Expr::Function(function.clone())])),
+            "mod" => match &mut arguments(function).collect::<Vec<_>>()[..] {
+                [left, right] => Some(binary(take(left), BinaryOperator::Modulo, take(right))),
+                _ => None,
+            },
+            "coalesce" | "nullif" | "greatest" | "least" => {
+                arguments(function).for_each(narrow);
+                Some(mark(&mut Expr::Function(function.clone())))
+            }
+            "pg_typeof" => {
+                arguments(function).for_each(narrow);
+                None
+            }
+            _ => containers::respell_call(function),
+        })
+    }
+}
+
+/// DataFusion ignores the `w` of `OVER (w ROWS 1 PRECEDING)`.
+fn inherit(spec: &mut WindowSpec, windows: &[NamedWindowDefinition]) -> Result<()> {
+    let Some(name) = spec.window_name.take() else { return Ok(()) };
+    let Some(NamedWindowDefinition(_, NamedWindowExpr::WindowSpec(base))) =
+        windows.iter().find(|window| name_of(&window.0) == name_of(&name))
+    else {
+        return Err(Error::invalid(SqlState::UNDEFINED_OBJECT, format!("window \"{}\" does not exist", name.value)));
+    };
+    spec.partition_by.clone_from(&base.partition_by);
+    if spec.order_by.is_empty() {
+        spec.order_by.clone_from(&base.order_by);
+    }
+    spec.window_frame = spec.window_frame.take().or_else(|| base.window_frame.clone());
+    Ok(())
+}
+
+fn respell_query(query: &mut ast::Query) -> Result<()> {
+    if !query.locks.is_empty() {
+        return Err(Error::unsupported("rows cannot be locked: FOR UPDATE and FOR SHARE are not supported"));
+    }
+    if let Some(fetch) = query.fetch.take_if(|fetch| !fetch.with_ties && !fetch.percent) {
+        let offset = match query.limit_clause.take() {
+            Some(LimitClause::LimitOffset { offset, .. }) => offset,
+            _ => None,
+        };
+        let limit = Some(fetch.quantity.unwrap_or_else(|| number(1)));
+        query.limit_clause = Some(LimitClause::LimitOffset { limit, offset, limit_by: vec![] });
+    }
+    names::reveal_sort_keys(query);
+    let mut bodies = vec![&mut *query.body];
+    while let Some(body) = bodies.pop() {
+        match body {
+            // DataFusion plans these as semi and anti joins, which do not count copies.
+            SetExpr::SetOperation {
+                op: op @ (SetOperator::Intersect | SetOperator::Except),
+                set_quantifier: SetQuantifier::All,
+                ..
+            } => return Err(Error::unsupported(format!("{op} ALL is not supported"))),
+            SetExpr::SetOperation { left, right, .. } => bodies.extend([&mut **left, &mut **right]),
+            SetExpr::Values(values) => values.rows.iter_mut().flat_map(|row| row.iter_mut()).for_each(narrow),
+            SetExpr::Select(_) | SetExpr::Query(_) | SetExpr::Table(_) => {}
+            _ => return Err(Error::unsupported("a query cannot contain a write")),
+        }
+    }
+    Ok(())
+}
+
+fn respell_literal(value: &mut Value) -> Result<Option<Expr>> {
+    Ok(match value {
+        Value::EscapedStringLiteral(text) | Value::UnicodeStringLiteral(text) => Some(string(std::mem::take(text))),
+        Value::DollarQuotedString(dollars) => Some(string(std::mem::take(&mut dollars.value))),
+        Value::Number(digits, _) if digits.parse::<i64>().is_err() => {
+            let digits = digits.replace('_', "");
+            let is_extreme = digits.parse::<f64>().is_ok_and(|value| value != 0.0 && !(1e-20..1e38).contains(&value));
+            Some(if is_extreme { cast(string(digits), DataType::DoublePrecision) } else { numeric(&digits)? })
+        }
+        _ => None,
+    })
+}
+
+/// A `NUMERIC` of just the precision and scale that this number has.
+fn numeric(text: &str) -> Result<Expr> {
+    let Decimal { unscaled, scale } = Decimal::from_text(text.as_bytes())?;
+    let precision = (unscaled.unsigned_abs().checked_ilog10().unwrap_or(0) + 1).max(scale.into());
+    if scale > 0 {
+        // DataFusion reads this spelling as a literal of that type, whose value a function's type can depend on.
+        let digits = format!("{:01$}", unscaled.unsigned_abs(), usize::from(scale) + 1);
+        let (whole, fraction) = digits.split_at(digits.len() - usize::from(scale));
+        return Ok(number(format!("{}{whole}.{fraction}", if unscaled < 0 { "-" } else { "" })));
+    }
+    Ok(cast(string(text), DataType::Numeric(ExactNumberInfo::PrecisionAndScale(precision.into(), scale.into()))))
+}
+
+/// Casts to types that Arrow cannot tell from others become calls.
+fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<Expr>> {
+    if let DataType::Custom(name, _) = ty
+        && name.0.len() > 1
+    {
+        *ty = data_type(&last_name(name))?;
+    }
+    Ok(match ty {
+        // The number of dimensions is no part of an array's type.
+        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(element, _))
+            if matches!(**element, DataType::Array(_)) =>
+        {
+            *ty = (**element).clone();
+            respell_cast(expr, ty)?
+        }
+        DataType::Regclass => Some(call("regclass", [take(expr)])),
+        DataType::Custom(name, _) if last_name(name) == "regtype" => Some(call("regtype", [take(expr)])),
+        DataType::Custom(name, _) if last_name(name) == "oid" => Some(call("as_oid", [take(expr)])),
+        DataType::Timestamp(..) | DataType::Time(..) | DataType::Interval { .. } => times::respell_cast(expr, ty)?,
+        DataType::JSON => Some(call("json", [take(expr)])),
+        DataType::JSONB => Some(call("jsonb", [take(expr)])),
+        DataType::Numeric(ExactNumberInfo::None) | DataType::Decimal(ExactNumberInfo::None) => {
+            Some(string_in(expr).map(numeric).transpose()?.unwrap_or_else(|| call("numeric", [take(expr)])))
+        }
+        DataType::Varchar(Some(CharacterLength::IntegerLength { length, .. }))
+        | DataType::Char(Some(CharacterLength::IntegerLength { length, .. }))
+        | DataType::CharacterVarying(Some(CharacterLength::IntegerLength { length, .. })) => {
+            Some(call("left", [cast(take(expr), DataType::Text), number(length)]))
+        }
+        _ => None,
+    })
+}
+
+/// `x = ANY('{1,2}')` is `x IN ('1', '2')`, whose items take the type of `x`, and by which scans can prune.
+/// With other operators it is a chain of comparisons, since DataFusion's own way takes null for false.
+fn quantified(left: &mut Expr, op: &BinaryOperator, array: &Expr, is_all: bool) -> Result<Option<Expr>> {
+    let is_in = *op == if is_all { BinaryOperator::NotEq } else { BinaryOperator::Eq };
+    let list = match array {
+        Expr::Array(array) if !array.elem.iter().any(|element| matches!(element, Expr::Array(_))) => array.elem.clone(),
+        Expr::Cast { expr, data_type: DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item_type, _)), .. }
+            if let Some(text) = string_in(expr) =>
+        {
+            let typed = |item: Option<String>| {
+                let (mut item, mut ty) = (item.map_or_else(null, string), (**item_type).clone());
+                Ok(respell_cast(&mut item, &mut ty)?.unwrap_or_else(|| cast(item, ty)))
+            };
+            array_items(text)?.into_iter().map(typed).collect::<Result<_>>()?
+        }
+        _ if let Some(text) = string_in(array) => {
+            array_items(text)?.into_iter().map(|item| item.map_or_else(null, string)).collect()
+        }
+        _ if literal(array) == Some(&Value::Null) => vec![null()],
+        Expr::Subquery(_) => return Ok(None),
+        _ => return containers::quantified(left, op, array, is_all).map(Some),
+    };
+    // The items of an array are values, so a row is compared with them as one.
+    rows::make_value(left);
+    if is_in && !list.is_empty() {
+        return Ok(Some(Expr::InList { expr: take(left).into(), list, negated: is_all }));
+    }
+    if left.to_string().len().saturating_mul(list.len()) > MAX_COPIED_BYTES {
+        return Err(too_complex());
+    }
+    let join = if is_all { BinaryOperator::And } else { BinaryOperator::Or };
+    let tests = list.into_iter().map(|item| binary(left.clone(), op.clone(), item));
+    Ok(Some(tests.tree_reduce(|a, b| binary(a, join.clone(), b)).unwrap_or(Expr::value(Value::Boolean(is_all)))))
+}

@@ -1,0 +1,294 @@
+//! A table's whole row as a value: `t.*` inside an expression, or a bare `t` where no column has that name.
+//!
+//! The row that an outer join makes up for a missing partner is null, which differs from a row whose fields are all
+//! null. So the value is made below the joins, as one more column of the table:
+//!
+//! ```text
+//! SELECT max(b::text)        FROM a LEFT JOIN b ON …
+//! SELECT max(b."row"::text)  FROM a LEFT JOIN (SELECT *, ROW(b.id, b.v) AS "row" FROM b) AS b ON …
+//! ```
+//!
+//! `count(b.*)` only asks whether the row is there, so it reads a constant instead. Inside a row, `ROW(b.*, 1)`
+//! stands for the list of `b`'s columns.
+
+use std::collections::HashSet;
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
+use datafusion::sql::sqlparser::ast::{
+    Distinct, DuplicateTreatment, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr, OrderByKind,
+    Query, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, TableAlias, TableFactor, TableWithJoins,
+    Value, Visit, VisitMut, Visitor, VisitorMut,
+};
+use itertools::Itertools;
+use silt_core::{Error, Result};
+
+use super::rows;
+use crate::planner::tree::columns::{NameLookup, Visible, VisibleColumns, label};
+use crate::planner::tree::names;
+use crate::planner::tree::syntax::{arguments, flow, last_name, name_of, outcome, quoted, select_from, take};
+
+const ROW_COLUMN: &str = "whole row";
+const PRESENCE_COLUMN: &str = "row is present";
+
+pub(crate) fn spell_out(query: &mut Query, relations: &dyn NameLookup) -> Result<()> {
+    let mut survey = Survey::default();
+    let _ = Visit::visit(query, &mut survey);
+    if !survey.has_wildcard && survey.tables.is_disjoint(&survey.bare_names) {
+        return Ok(());
+    }
+    outcome(VisitMut::visit(
+        query,
+        &mut WholeRowRewriter {
+            columns: VisibleColumns::new(relations),
+            scopes: Vec::new(),
+            hidden_scopes: Vec::new(),
+        },
+    ))
+}
+
+/// What shows that a query may use a whole row. Most do not, and are spared the listing of their columns.
+#[derive(Default)]
+struct Survey {
+    has_wildcard: bool,
+    tables: HashSet<String>,
+    bare_names: HashSet<String>,
+}
+
+impl Visitor for Survey {
+    type Break = ();
+
+    fn pre_visit_table_factor(&mut self, factor: &TableFactor) -> ControlFlow<()> {
+        self.tables.extend(label(factor));
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+        match expr {
+            Expr::Identifier(ident) => self.bare_names.extend([name_of(ident)]),
+            other => self.has_wildcard |= rows::has_table_wildcard(other),
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+struct WholeRowRewriter<'a> {
+    columns: VisibleColumns<'a>,
+    /// The columns of each enclosing `SELECT`, innermost last, or `None` where they cannot be listed.
+    scopes: Vec<Option<Vec<Visible>>>,
+    hidden_scopes: Vec<Option<Vec<Visible>>>,
+}
+
+impl VisitorMut for WholeRowRewriter<'_> {
+    type Break = Error;
+
+    /// `ORDER BY` lies outside its `SELECT` in the tree, so the two are spelled out together here.
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
+        // A query has no columns of its own. If those of its `WITH` cannot be listed, no name in it is certain.
+        self.scopes.push(self.columns.enter(query).ok().map(|()| Vec::new()));
+        if let (SetExpr::Select(select), Some(order)) = (&mut *query.body, &mut query.order_by)
+            && let OrderByKind::Expressions(keys) = &mut order.kind
+        {
+            flow(self.enter(select, keys.iter_mut().map(|key| &mut key.expr).collect()))?;
+            self.scopes.pop();
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Error> {
+        self.columns.leave();
+        self.scopes.pop();
+        ControlFlow::Continue(())
+    }
+
+    /// A subquery in `FROM` does not see the columns of that same clause, among which are its own.
+    fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        if matches!(factor, TableFactor::Derived { lateral: false, .. }) {
+            self.hidden_scopes.extend(self.scopes.pop());
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        if matches!(factor, TableFactor::Derived { lateral: false, .. }) {
+            self.scopes.extend(self.hidden_scopes.pop());
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
+        flow(self.enter(select, Vec::new()))
+    }
+
+    fn post_visit_select(&mut self, _: &mut Select) -> ControlFlow<Error> {
+        self.scopes.pop();
+        ControlFlow::Continue(())
+    }
+}
+
+impl WholeRowRewriter<'_> {
+    /// Opens the scope of a `SELECT`, and spells out the whole rows of its own tables.
+    fn enter(&mut self, select: &mut Select, order: Vec<&mut Expr>) -> Result<()> {
+        self.scopes.push(self.columns.of_from(&mut select.from).ok());
+        let Some(scopes) = self.scopes.iter().map(Option::as_deref).collect::<Option<Vec<_>>>() else { return Ok(()) };
+        let own = scopes[scopes.len() - 1];
+        let mut references = References { own, scopes: &scopes, subquery_depth: 0, used: HashSet::new() };
+
+        // As a key, a bare name means a result column before it means a table.
+        let results: HashSet<_> = select.projection.iter().filter_map(names::of_item).collect();
+        let mut keys = order;
+        if let GroupByExpr::Expressions(groups, _) = &mut select.group_by {
+            keys.extend(groups);
+        }
+        if let Some(Distinct::On(distinct)) = &mut select.distinct {
+            keys.extend(distinct);
+        }
+        keys.retain(|key| !matches!(key, Expr::Identifier(ident) if results.contains(&name_of(ident))));
+        for expr in keys.into_iter().chain(&mut select.selection).chain(&mut select.having) {
+            outcome(VisitMut::visit(expr, &mut references))?;
+        }
+        for item in &mut select.projection {
+            if let SelectItem::UnnamedExpr(expr) = item
+                && let Some(table) = references.table_named_by(expr)
+            {
+                *item = SelectItem::ExprWithAlias { expr: take(expr), alias: quoted(table) };
+            }
+            outcome(VisitMut::visit(item, &mut references))?;
+        }
+        outcome(VisitMut::visit(&mut select.from, &mut references))?;
+
+        if !references.used.is_empty() {
+            list_wildcards(&mut select.projection, own);
+            select.from.iter_mut().try_for_each(|joins| add_rows(joins, &references))?;
+        }
+        Ok(())
+    }
+}
+
+/// Replaces the whole rows that one `SELECT` mentions outside its subqueries.
+struct References<'a> {
+    own: &'a [Visible],
+    scopes: &'a [&'a [Visible]],
+    subquery_depth: usize,
+    /// The tables that need the extra columns.
+    used: HashSet<String>,
+}
+
+impl References<'_> {
+    fn table_named_by(&self, expr: &Expr) -> Option<String> {
+        let is_column = |name: &str| self.scopes.iter().copied().flatten().any(|column| column.name == name);
+        let table = match expr {
+            Expr::QualifiedWildcard(table, _) => last_name(table),
+            Expr::Identifier(ident) if !is_column(&name_of(ident)) => name_of(ident),
+            _ => return None,
+        };
+        self.own.iter().any(|column| column.table.as_ref() == Some(&table)).then_some(table)
+    }
+
+    fn columns_of(&self, table: &str) -> Result<Vec<Expr>> {
+        let columns = self.own.iter().filter(|column| column.table.as_deref() == Some(table));
+        if !columns.clone().map(|column| &column.name).all_unique() {
+            return Err(Error::unsupported(format!(
+                "the row of \"{table}\" is no value, as its columns' names repeat"
+            )));
+        }
+        Ok(columns.map(|column| column.expr.clone()).collect())
+    }
+
+    fn replace(&mut self, expr: &mut Expr, column: &str) {
+        if let Some(table) = self.table_named_by(expr) {
+            *expr = Expr::CompoundIdentifier(vec![quoted(&table), quoted(column)]);
+            self.used.insert(table);
+        }
+    }
+
+    fn spell(&mut self, expr: &mut Expr) -> Result<()> {
+        if let Expr::Function(function) = expr
+            && let FunctionArguments::List(list) = &mut function.args
+        {
+            // The parser has another form for `t.*` as an argument.
+            for argument in &mut list.args {
+                if let FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(table)) = argument {
+                    let wildcard = Expr::QualifiedWildcard(table.clone(), AttachedToken::empty());
+                    *argument = FunctionArg::Unnamed(FunctionArgExpr::Expr(wildcard));
+                }
+            }
+            let is_distinct = list.duplicate_treatment == Some(DuplicateTreatment::Distinct);
+            if last_name(&function.name) == "count" && !is_distinct {
+                arguments(function).for_each(|counted| self.replace(counted, PRESENCE_COLUMN));
+            }
+        }
+        if let Some(fields) = rows::fields_of(expr)
+            && fields.iter().any(|field| matches!(field, Expr::QualifiedWildcard(..)))
+        {
+            let listed = fields.into_iter().map(|field| match self.table_named_by(field) {
+                Some(table) if matches!(field, Expr::QualifiedWildcard(..)) => self.columns_of(&table),
+                _ => Ok(vec![take(field)]),
+            });
+            *expr = Expr::Tuple(listed.flatten_ok().try_collect()?);
+        }
+        self.replace(expr, ROW_COLUMN);
+        Ok(())
+    }
+}
+
+impl VisitorMut for References<'_> {
+    type Break = Error;
+
+    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<Error> {
+        self.subquery_depth += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Error> {
+        self.subquery_depth -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        if self.subquery_depth == 0 { flow(self.spell(expr)) } else { ControlFlow::Continue(()) }
+    }
+}
+
+/// Replaces `*` and `t.*` in a select list by the columns that they meant before any were added.
+fn list_wildcards(items: &mut Vec<SelectItem>, columns: &[Visible]) {
+    for item in std::mem::take(items) {
+        let table = match &item {
+            SelectItem::Wildcard(_) => None,
+            SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), _)
+                if columns.iter().any(|column| column.table == Some(last_name(table))) =>
+            {
+                Some(last_name(table))
+            }
+            _ => {
+                items.push(item);
+                continue;
+            }
+        };
+        let listed = columns.iter().filter(|column| table.is_none() || column.table == table);
+        items.extend(listed.map(|column| SelectItem::UnnamedExpr(column.expr.clone())));
+    }
+}
+
+/// Wraps each table whose whole row is used in a subquery that adds the two columns.
+fn add_rows(joins: &mut TableWithJoins, references: &References<'_>) -> Result<()> {
+    for factor in std::iter::once(&mut joins.relation).chain(joins.joins.iter_mut().map(|join| &mut join.relation)) {
+        if let TableFactor::NestedJoin { table_with_joins, .. } = factor {
+            add_rows(table_with_joins, references)?;
+        }
+        let Some(table) = label(factor).filter(|table| references.used.contains(table)) else { continue };
+        let columns = references.columns_of(&table)?;
+        let added = [(Expr::Tuple(columns.clone()), ROW_COLUMN), (Expr::value(Value::Boolean(true)), PRESENCE_COLUMN)];
+        let added = added.map(|(expr, name)| SelectItem::ExprWithAlias { expr, alias: quoted(name) });
+        let mut inner = factor.clone();
+        let lateral =
+            if let TableFactor::Derived { lateral, .. } = &mut inner { std::mem::take(lateral) } else { false };
+        *factor = TableFactor::Derived {
+            lateral,
+            subquery: select_from(columns.into_iter().map(SelectItem::UnnamedExpr).chain(added).collect(), inner)?,
+            alias: Some(TableAlias { explicit: true, name: quoted(table), columns: Vec::new(), at: None }),
+            sample: None,
+        };
+    }
+    Ok(())
+}

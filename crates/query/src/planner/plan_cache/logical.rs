@@ -1,0 +1,158 @@
+//! An optimised plan with placeholders for its values, and stand-ins for its tables.
+
+use std::any::Any;
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::catalog::TableProvider;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
+use datafusion::datasource::{provider_as_source, source_as_provider};
+use datafusion::logical_expr::{Between, BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, Volatility, lit};
+use silt_core::catalog::{Catalog, Relation};
+use silt_core::{Schema, TableId};
+use silt_scan::leaf::SiltTable;
+use silt_scan::reader::{ReadSnapshot, TableReader};
+use silt_sql::types::TimeZone;
+
+use super::physical::{Layouts, StandIn};
+use super::shape::{QueryShape, ValueSpelling};
+use crate::planner::parameters::index_in;
+use crate::planner::{Relations, analyse};
+use crate::request::ResultColumn;
+
+pub(crate) struct GenericPlan {
+    pub(super) plan: LogicalPlan,
+    pub columns: Vec<ResultColumn>,
+    /// Of the placeholders.
+    pub(super) types: Vec<DataType>,
+    /// What each name in it meant, and each table's schema. It holds for as long as they do.
+    names: Vec<(String, Relation)>,
+    schemas: Vec<(TableId, Arc<Schema>)>,
+    pub(super) layouts: Layouts,
+}
+
+/// A generic plan, with one query's values and tables.
+pub(crate) struct BoundPlan {
+    pub generic: Arc<GenericPlan>,
+    pub(super) values: Vec<ScalarValue>,
+    pub plan: LogicalPlan,
+}
+
+impl GenericPlan {
+    /// `None` unless the plan depends on nothing but the shape and the catalog.
+    pub fn make(shape: &QueryShape, relations: Relations<'_>) -> Option<Self> {
+        let (plan, columns) = analyse(relations.plan(shape.query()?).ok()?, &relations).ok()?;
+        let (catalog, state) = (relations.catalog()?, relations.state);
+        let types = types_of_placeholders(&plan, &shape.key.spellings)?;
+        if relations.depends_on_session() || !is_lasting(&plan).ok()? {
+            return None;
+        }
+        let plan = state.optimizer().optimize(plan, state, |_, _| {}).ok()?;
+        let plan = rewrite(plan, |table| SiltTable::from_provider(table).map(StandIn::for_table), |_| None).ok()?;
+
+        let meaning = |name: &String| Some((name.clone(), catalog.names.get(name)?.clone()));
+        let names: Vec<_> = relations.named().all.iter().map(meaning).collect::<Option<_>>()?;
+        let schemas = names.iter().filter_map(|(name, _)| catalog.table_named(name));
+        let schemas = schemas.map(|table| (table.id, table.schema.clone())).collect();
+        Some(Self { plan, columns, types, names, schemas, layouts: Layouts::default() })
+    }
+
+    pub fn holds_in(&self, catalog: &Catalog) -> bool {
+        self.names.iter().all(|(name, relation)| catalog.names.get(name) == Some(relation))
+            && self.schemas.iter().all(|(id, schema)| catalog.tables.get(id).is_some_and(|it| it.schema == *schema))
+    }
+
+    /// It must [hold](Self::holds_in) in the snapshot's catalog.
+    pub fn bind(
+        self: Arc<Self>,
+        shape: &QueryShape,
+        zone: &TimeZone,
+        reader: &TableReader,
+        snapshot: &ReadSnapshot,
+    ) -> Option<BoundPlan> {
+        let values = shape.values(&self.types, zone)?;
+        let table = |stand_in: Arc<dyn TableProvider>| {
+            SiltTable::provider(reader, snapshot, (&*stand_in as &dyn Any).downcast_ref::<StandIn>()?.table).ok()
+        };
+        let plan = rewrite(self.plan.clone(), table, |index| Some(lit(values[index].clone()))).ok()?;
+        Some(BoundPlan { generic: self, values, plan })
+    }
+}
+
+/// The same plan over other tables, and with other expressions for its placeholders. No column changes its type or name.
+pub(super) fn rewrite(
+    plan: LogicalPlan,
+    mut table: impl FnMut(Arc<dyn TableProvider>) -> Option<Arc<dyn TableProvider>>,
+    operand: impl Fn(usize) -> Option<Expr>,
+) -> Result<LogicalPlan> {
+    let replace = |expr: Expr| {
+        Ok(match placeholder(&expr).and_then(&operand) {
+            Some(operand) => Transformed::yes(operand),
+            None => Transformed::no(expr),
+        })
+    };
+    let rewritten = plan.transform_up(|mut node| {
+        if let LogicalPlan::TableScan(scan) = &mut node {
+            let other = table(source_as_provider(&scan.source)?);
+            scan.source = provider_as_source(other.ok_or_else(|| internal_datafusion_err!("a strange table"))?);
+        }
+        Ok(Transformed::yes(node.map_expressions(|root| root.transform_up(replace))?.data))
+    });
+    rewritten.data()
+}
+
+fn placeholder(expr: &Expr) -> Option<usize> {
+    if let Expr::Placeholder(placeholder) = expr { index_in(&placeholder.id) } else { None }
+}
+
+/// `None` unless each placeholder is only ever compared, in a filter, with a column whose type suits it.
+fn types_of_placeholders(plan: &LogicalPlan, spellings: &[ValueSpelling]) -> Option<Vec<DataType>> {
+    use Operator::*;
+    let (mut types, mut unexplained) = (vec![None; spellings.len()], 0);
+    let mut visit = |node: &LogicalPlan, expr: &Expr| {
+        unexplained += i32::from(placeholder(expr).is_some());
+        let LogicalPlan::Filter(filter) = node else { return None };
+        let (subject, operands) = match expr {
+            Expr::BinaryExpr(BinaryExpr { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right }) => {
+                (left, vec![&**right])
+            }
+            Expr::Between(Between { expr, low, high, .. }) => (expr, vec![&**low, &**high]),
+            Expr::InList(within) => (&within.expr, within.list.iter().collect()),
+            _ => return None,
+        };
+        let schema = filter.input.schema();
+        subject.try_as_col()?;
+        let ty = subject.get_type(schema).ok()?;
+        for (index, operand) in operands.into_iter().filter_map(|operand| Some((placeholder(operand)?, operand))) {
+            let is_fit = spellings[index].suits(&ty) && operand.get_type(schema).is_ok_and(|own| own == ty);
+            unexplained -= i32::from(is_fit && *types[index].get_or_insert_with(|| ty.clone()) == ty);
+        }
+        Some(())
+    };
+    let visited = plan.apply(|node| {
+        node.apply_expressions(|root| {
+            root.apply(|expr| {
+                visit(node, expr);
+                Ok(TreeNodeRecursion::Continue)
+            })
+        })
+    });
+    types.into_iter().collect::<Option<_>>().filter(|_| visited.is_ok() && unexplained == 0)
+}
+
+/// Whether the optimiser would make the same of it at any time. Subqueries are run, or recast, with an eye to values.
+fn is_lasting(plan: &LogicalPlan) -> Result<bool> {
+    let depends_on_session = |expr: &Expr| {
+        Ok(match expr {
+            Expr::ScalarSubquery(_) | Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_) => true,
+            Expr::ScalarFunction(call) => call.func.signature().volatility == Volatility::Stable,
+            _ => false,
+        })
+    };
+    let found = plan.exists(|node| {
+        let is_plain = !matches!(node, LogicalPlan::Subquery(_) | LogicalPlan::RecursiveQuery(_));
+        Ok(!is_plain || node.expressions().iter().any(|root| root.exists(depends_on_session).unwrap_or(true)))
+    });
+    found.map(|found| !found)
+}

@@ -1,0 +1,80 @@
+//! Plans that are made once for all the queries of one shape.
+//!
+//! Planning a dashboard's tile costs more than running it, and no two tiles have the same text:
+//!
+//! ```text
+//! SELECT sum(cents) FROM orders WHERE at >= TIMESTAMP '2027-01-04 09:30:00.5' AND game IN (3, 7)
+//! SELECT sum(cents) FROM orders WHERE at >= $1                                AND game IN ($2, $3)
+//! ```
+//!
+//! A literal can change a query's types, what folds away and which rules apply. So no plan that has seen a value is
+//! ever used for another. The second time that a [`shape`] comes, it is planned with placeholders, of which the
+//! optimisers can assume nothing. That [`logical`] plan, and the [`physical`] ones made from it, are right for any
+//! values. Each query puts in its own, and its own snapshot's tables, and then prunes and routes by them as usual.
+//!
+//! Whatever does not fit is planned the ordinary way, which also reports every error. `SET plan_cache_mode` to
+//! `force_custom_plan` gives the plans that these are tested against.
+
+mod logical;
+mod physical;
+mod shape;
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quick_cache::sync::Cache;
+use tokio::time::Instant;
+
+pub(crate) use self::logical::{BoundPlan, GenericPlan};
+pub(crate) use self::shape::QueryShape;
+use self::shape::ShapeKey;
+use crate::settings::PlanCacheMode;
+
+const MOST_PLANS: usize = 512;
+const MOST_SHAPES_SEEN: usize = 4096;
+/// A shape that could not be planned may fit once its tables have changed.
+const UNFIT_FOR: Duration = Duration::from_secs(60);
+
+/// A node's generic plans. They hold no snapshot and no rows.
+pub(crate) struct PlanCache {
+    plans: Cache<Arc<ShapeKey>, CacheEntry>,
+    seen: Cache<u64, ()>,
+    hasher: std::hash::RandomState,
+}
+
+#[derive(Clone)]
+enum CacheEntry {
+    Made(Arc<GenericPlan>),
+    UnfitSince(Instant),
+}
+
+/// What is known of a shape that is worth a generic plan.
+pub(crate) enum CacheLookup {
+    Made(Arc<GenericPlan>),
+    NotYet,
+}
+
+impl PlanCache {
+    pub fn new() -> Self {
+        Self { plans: Cache::new(MOST_PLANS), seen: Cache::new(MOST_SHAPES_SEEN), hasher: Default::default() }
+    }
+
+    pub fn find(&self, shape: &QueryShape, mode: PlanCacheMode) -> Option<CacheLookup> {
+        match self.plans.get(&shape.key) {
+            Some(CacheEntry::Made(plan)) => return Some(CacheLookup::Made(plan)),
+            Some(CacheEntry::UnfitSince(since)) if since.elapsed() < UNFIT_FOR => return None,
+            _ => {}
+        }
+        let hash = self.hasher.hash_one(&shape.key);
+        let is_wanted = mode == PlanCacheMode::ForceGeneric || self.seen.get(&hash).is_some();
+        self.seen.insert(hash, ());
+        is_wanted.then_some(CacheLookup::NotYet)
+    }
+
+    /// `None` says that the shape cannot have one.
+    pub fn keep(&self, shape: &QueryShape, plan: Option<Arc<GenericPlan>>) {
+        self.plans
+            .insert(shape.key.clone(), plan.map_or_else(|| CacheEntry::UnfitSince(Instant::now()), CacheEntry::Made));
+    }
+}

@@ -1,0 +1,247 @@
+//! The operators of a generic plan, chosen once for each size of its scans.
+//!
+//! They are planned with a volatile function in place of each value, and over scans that promise no exact count. So
+//! they too are right for any values and any rows: the sizes only decide which are quickest.
+
+use std::any::Any;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use datafusion::arrow::datatypes::{DataType, SchemaRef};
+use datafusion::catalog::{Session, TableProvider};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Result, ScalarValue, internal_datafusion_err, internal_err};
+use datafusion::datasource::source_as_provider;
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, LogicalPlan, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TableType, Volatility,
+};
+use datafusion::physical_expr::expressions::{InListExpr, in_list, lit};
+use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
+use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
+use datafusion::physical_plan::filter::{FilterExec, FilterExecBuilder};
+use datafusion::physical_plan::joins::HashJoinExec;
+use datafusion::physical_plan::limit::{GlobalLimitExec, LocalLimitExec};
+use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::repartition::RepartitionExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::sorts::sort_preserving_merge::SortPreservingMergeExec;
+use datafusion::physical_plan::{ChildrenPropertiesMode, ExecutionPlan, ReplaceChildrenOptions};
+use itertools::Itertools;
+use parking_lot::Mutex;
+use silt_core::TableId;
+use silt_scan::leaf::{ScanExec, SiltTable};
+
+use super::logical::{BoundPlan, rewrite};
+
+type Plan = Arc<dyn ExecutionPlan>;
+
+/// The order of more joins than this is worth choosing afresh.
+const MOST_SCANS: usize = 3;
+const MOST_LAYOUTS: usize = 16;
+
+/// The oldest first. `None` where the operators are of kinds that cannot be copied.
+#[derive(Default)]
+pub(super) struct Layouts(Mutex<Vec<(Sizes, Option<Plan>)>>);
+
+/// All that the choice of operators depends on.
+#[derive(PartialEq)]
+struct Sizes {
+    partitions: usize,
+    repartitions_groups: bool,
+    repartitions_rows: bool,
+    /// Each one's partitions and, if there is a join, the logarithm of its rows.
+    scans: Vec<(usize, Option<u32>)>,
+}
+
+impl BoundPlan {
+    /// What DataFusion's physical planner would make of `plan`, if that can be had without asking it. `plan` is this
+    /// one's own, though its tables may know more by now.
+    pub async fn operators(&self, plan: &LogicalPlan, state: &SessionState) -> Result<Option<Plan>> {
+        let Some(scans) = scans_of(plan, state).await? else { return Ok(None) };
+        let size = |scan: &Plan| {
+            let spec = as_scan(scan).spec();
+            (
+                spec.partitions,
+                spec.expected_rows.unwrap_or(spec.rows_visited()).checked_ilog(4).filter(|_| scans.len() > 1),
+            )
+        };
+        let (options, layouts) = (state.config_options(), &self.generic.layouts.0);
+        let sizes = Sizes {
+            partitions: options.execution.target_partitions,
+            repartitions_groups: options.optimizer.repartition_aggregations,
+            repartitions_rows: options.optimizer.enable_round_robin_repartition,
+            scans: scans.iter().map(size).collect(),
+        };
+        let known = layouts.lock().iter().find(|(known, _)| *known == sizes).map(|(_, layout)| layout.clone());
+        let layout = match known {
+            Some(layout) => layout,
+            None => {
+                let layout = self.lay_out(&scans, state).await.ok();
+                let mut layouts = layouts.lock();
+                let excess = (layouts.len() + 1).saturating_sub(MOST_LAYOUTS);
+                layouts.drain(..excess);
+                layouts.push((sizes, layout.clone()));
+                layout
+            }
+        };
+        layout.map(|layout| copy(&layout, &scans, Some(&self.values))).transpose()
+    }
+
+    async fn lay_out(&self, scans: &[Plan], state: &SessionState) -> Result<Plan> {
+        let table = |stand_in: Arc<dyn TableProvider>| {
+            let StandIn { table, schema, .. } = (&*stand_in as &dyn Any).downcast_ref::<StandIn>()?;
+            let scan = Some(as_scan(scan_of(scans, *table)?).without_exact_count());
+            Some(Arc::new(StandIn { table: *table, schema: schema.clone(), scan }) as _)
+        };
+        let unknown = |index: usize| {
+            let (ty, signature) = (self.generic.types[index].clone(), Signature::nullary(Volatility::Volatile));
+            Some(ScalarUDF::from(Unknown { index, name: format!("${}", index + 1), ty, signature }).call(Vec::new()))
+        };
+        let plan = rewrite(self.generic.plan.clone(), table, unknown)?;
+        let layout = state.query_planner().create_physical_plan(&plan, state).await?;
+        copy(&layout, &scans.iter().map(|scan| as_scan(scan).without_rows()).collect_vec(), None)
+    }
+}
+
+/// The plan's scans, unless they are many, or two are of one table, or one might be answered by its count alone.
+async fn scans_of(plan: &LogicalPlan, state: &SessionState) -> Result<Option<Vec<Plan>>> {
+    let mut wanted = Vec::new();
+    plan.apply(|node| {
+        wanted.extend(if let LogicalPlan::TableScan(scan) = node { Some(scan) } else { None });
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    if wanted.len() > MOST_SCANS || wanted.iter().any(|scan| scan.projected_schema.fields().is_empty()) {
+        return Ok(None);
+    }
+    let mut scans = Vec::new();
+    for scan in wanted {
+        scans.push(source_as_provider(&scan.source)?.scan(state, scan.projection.as_ref(), &scan.filters, None).await?);
+    }
+    Ok(scans.iter().map(|scan| as_scan(scan).spec().table).all_unique().then_some(scans))
+}
+
+fn as_scan(scan: &Plan) -> &ScanExec {
+    scan.downcast_ref().expect("a generic plan reads only tables of ours")
+}
+
+fn scan_of(scans: &[Plan], table: TableId) -> Option<&Plan> {
+    scans.iter().find(|scan| as_scan(scan).spec().table == table)
+}
+
+/// The same operators over these scans, sharing no state with the original. It fails on a kind that might, or that
+/// might hold a value which only a filter is given.
+fn copy(plan: &Plan, scans: &[Plan], values: Option<&[ScalarValue]>) -> Result<Plan> {
+    if let Some(scan) = plan.downcast_ref::<ScanExec>() {
+        return scan_of(scans, scan.spec().table).cloned().ok_or_else(|| internal_datafusion_err!("a strange scan"));
+    }
+    let mut inputs: Vec<_> = plan.children().into_iter().map(|input| copy(input, scans, values)).try_collect()?;
+    match (plan.downcast_ref::<FilterExec>(), values) {
+        (Some(filter), Some(values)) => {
+            let predicate = with_values(filter.predicate().clone(), values, &inputs[0].schema())?;
+            let filter = FilterExecBuilder::from(filter).with_predicate(predicate).with_input(inputs.remove(0));
+            return Ok(Arc::new(filter.build()?));
+        }
+        (None, None) if !can_be_copied(plan)? => return internal_err!("{} cannot be copied", plan.name()),
+        _ => {}
+    }
+    plan.clone().replace_children(inputs, ReplaceChildrenOptions::new(ChildrenPropertiesMode::Keep))?.reset_state()
+}
+
+fn can_be_copied(plan: &Plan) -> Result<bool> {
+    let mut has_unknown = false;
+    plan.apply_expressions(&mut |root| {
+        has_unknown |= root.exists(|expr| Ok(unknown(expr).is_some()))?;
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    let is_known_kind = plan.is::<ProjectionExec>()
+        || plan.is::<AggregateExec>()
+        || plan.is::<HashJoinExec>()
+        || plan.is::<SortExec>()
+        || plan.is::<SortPreservingMergeExec>()
+        || plan.is::<CoalescePartitionsExec>()
+        || plan.is::<RepartitionExec>()
+        || plan.is::<GlobalLimitExec>()
+        || plan.is::<LocalLimitExec>();
+    Ok(is_known_kind && !has_unknown)
+}
+
+fn with_values(
+    root: Arc<dyn PhysicalExpr>,
+    values: &[ScalarValue],
+    schema: &SchemaRef,
+) -> Result<Arc<dyn PhysicalExpr>> {
+    let replaced = root.transform_up(|expr| {
+        Ok(match (unknown(&expr), expr.downcast_ref::<InListExpr>()) {
+            (Some(unknown), _) => Transformed::yes(lit(values[unknown.index].clone())),
+            // Only a list that is made from literals is looked up as a set.
+            (_, Some(within)) => {
+                Transformed::yes(in_list(within.expr().clone(), within.list().to_vec(), &within.negated(), schema)?)
+            }
+            _ => Transformed::no(expr),
+        })
+    });
+    replaced.data()
+}
+
+fn unknown(expr: &Arc<dyn PhysicalExpr>) -> Option<&Unknown> {
+    (&**expr.downcast_ref::<ScalarFunctionExpr>()?.fun().inner() as &dyn Any).downcast_ref()
+}
+
+/// A placeholder, in a form that the physical planner takes.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Unknown {
+    index: usize,
+    name: String,
+    ty: DataType,
+    signature: Signature,
+}
+
+impl ScalarUDFImpl for Unknown {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(self.ty.clone())
+    }
+
+    fn invoke_with_args(&self, _: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        internal_err!("{} was given no value", self.name)
+    }
+}
+
+/// A table at no snapshot.
+#[derive(Debug)]
+pub(super) struct StandIn {
+    pub table: TableId,
+    schema: SchemaRef,
+    /// While operators are being chosen.
+    scan: Option<Plan>,
+}
+
+impl StandIn {
+    pub fn for_table(table: Arc<SiltTable>) -> Arc<dyn TableProvider> {
+        Arc::new(Self { table: table.id(), schema: table.schema(), scan: None })
+    }
+}
+
+#[async_trait]
+impl TableProvider for StandIn {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    fn table_type(&self) -> TableType {
+        TableType::Base
+    }
+
+    async fn scan(&self, _: &dyn Session, _: Option<&Vec<usize>>, _: &[Expr], _: Option<usize>) -> Result<Plan> {
+        self.scan.clone().ok_or_else(|| internal_datafusion_err!("a generic plan was given no table"))
+    }
+}

@@ -1,0 +1,207 @@
+//! A query's tokens, less the literals and parameters that its `WHERE` clauses seem to compare columns with.
+//!
+//! This only guesses, from the tokens on either side. Whether they are such literals is decided on the plan.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{ArrayRef, StringArray};
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
+use datafusion::sql::sqlparser::ast;
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Whitespace};
+use silt_core::ColumnType;
+use silt_part::arrow_type;
+use silt_sql::types::input::Decimal;
+use silt_sql::types::{Parameter, PgType, TimeZone, convert};
+
+use crate::planner::parameters::{index_in, is_text};
+use crate::planner::tree::parse::{parse_tokens, tokens};
+use crate::planner::{WantedResult, query_of};
+
+const MOST_TEXT_BYTES: usize = 8 << 10;
+
+pub(crate) struct QueryShape {
+    pub(super) key: Arc<ShapeKey>,
+    /// The text of `$1`, `$2` and so on.
+    literals: Vec<String>,
+}
+
+/// All that a generic plan depends on, but for the catalog.
+#[derive(PartialEq, Eq, Hash)]
+pub(super) struct ShapeKey {
+    tokens: Vec<Token>,
+    pub(super) spellings: Vec<ValueSpelling>,
+    zone: String,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum ValueSpelling {
+    Number,
+    Quoted,
+    /// Quoted, after the name of its type.
+    Typed(ColumnType),
+}
+
+impl QueryShape {
+    pub fn of(sql: &str, parameters: &[Parameter], zone: &TimeZone) -> Option<Self> {
+        let all = tokens(Some(sql).filter(|sql| sql.len() <= MOST_TEXT_BYTES)?).ok()?;
+        let (mut tokens, mut spellings, mut literals) = (Vec::with_capacity(all.len()), Vec::new(), Vec::new());
+        // The last tokens that were not blank, and where the last of them is.
+        let (mut before, mut last_place) = ([Cue::Other; 2], 0);
+        let (mut is_in_where, mut is_in_list) = (false, false);
+        for TokenWithSpan { token, .. } in all {
+            let cue = match &token {
+                // Comments often differ from one query to the next.
+                Token::Whitespace(Whitespace::MultiLineComment(_)) => {
+                    tokens.push(Token::Whitespace(Whitespace::Space));
+                    continue;
+                }
+                Token::Whitespace(_) => {
+                    tokens.push(token);
+                    continue;
+                }
+                Token::Word(word) => match word.keyword {
+                    // The one in `FILTER (WHERE …)` is part of a column's name.
+                    Keyword::WHERE => {
+                        is_in_where = before[0] != Cue::Open;
+                        Cue::Other
+                    }
+                    Keyword::SELECT | Keyword::GROUP | Keyword::HAVING | Keyword::ORDER | Keyword::JOIN => {
+                        is_in_where = false;
+                        Cue::Other
+                    }
+                    Keyword::BETWEEN => Cue::Between,
+                    Keyword::AND if before == [Cue::Literal, Cue::Between] => Cue::Comparison,
+                    Keyword::IN => Cue::In,
+                    Keyword::TIMESTAMP => Cue::Type(ColumnType::Timestamp),
+                    Keyword::TIMESTAMPTZ => Cue::Type(ColumnType::TimestampTz),
+                    Keyword::DATE => Cue::Type(ColumnType::Date),
+                    _ => Cue::Other,
+                },
+                Token::Eq | Token::Neq | Token::Lt | Token::LtEq | Token::Gt | Token::GtEq => Cue::Comparison,
+                Token::LParen if before[0] == Cue::In => Cue::Item,
+                Token::LParen => Cue::Open,
+                Token::Comma if is_in_list => Cue::Item,
+                _ => Cue::Other,
+            };
+            let leads_to_operand = |cue| is_in_where && matches!(cue, Cue::Comparison | Cue::Between | Cue::Item);
+            let (spelling, text, lead) = match (token, before) {
+                (Token::Number(text, false), [lead, _]) if leads_to_operand(lead) => {
+                    (ValueSpelling::Number, text, lead)
+                }
+                (Token::SingleQuotedString(text), [lead, _]) if leads_to_operand(lead) => {
+                    (ValueSpelling::Quoted, text, lead)
+                }
+                (Token::SingleQuotedString(text), [Cue::Type(ty), lead]) if leads_to_operand(lead) => {
+                    tokens.truncate(last_place);
+                    (ValueSpelling::Typed(ty), text, lead)
+                }
+                (Token::Placeholder(name), [lead, _]) => {
+                    let parameter = parameters.get(index_in(&name)?).filter(|_| leads_to_operand(lead))?;
+                    let text = parameter.text(zone).ok()??.into_owned();
+                    (ValueSpelling::of_parameter(parameter.ty, &text)?, text, lead)
+                }
+                (token, _) => {
+                    (before, last_place, is_in_list) = ([cue, before[0]], tokens.len(), false);
+                    tokens.push(token);
+                    continue;
+                }
+            };
+            (before, is_in_list) = ([Cue::Literal, lead], lead == Cue::Item);
+            spellings.push(spelling);
+            literals.push(text);
+            tokens.push(Token::Placeholder(format!("${}", literals.len())));
+        }
+        Some(Self { key: Arc::new(ShapeKey { tokens, spellings, zone: zone.name().to_owned() }), literals })
+    }
+
+    /// With its placeholders.
+    pub fn query(&self) -> Option<Box<ast::Query>> {
+        let statement = parse_tokens(self.key.tokens.iter().cloned().map(TokenWithSpan::wrap).collect());
+        let (query, wanted) = statement.and_then(query_of).ok()?;
+        (wanted == WantedResult::Rows).then_some(query)
+    }
+
+    /// Its literals in the types of their columns, unless one does not have exactly the same value there.
+    pub(super) fn values(&self, types: &[DataType], zone: &TimeZone) -> Option<Vec<ScalarValue>> {
+        let value = |(text, ty): (&String, &DataType)| match ty {
+            DataType::Utf8View => Some(ScalarValue::Utf8View(Some(text.clone()))),
+            DataType::Decimal128(_, scale)
+                if i64::from(Decimal::from_text(text.as_bytes()).ok()?.scale) > i64::from(*scale) =>
+            {
+                None
+            }
+            _ if ty.is_integer() && !text.bytes().all(|digit| digit.is_ascii_digit()) => None,
+            _ => {
+                let text: ArrayRef = Arc::new(StringArray::from_iter_values([text]));
+                ScalarValue::try_from_array(&convert::cast(&text, ty, zone).ok()?, 0).ok()
+            }
+        };
+        self.literals.iter().zip(types).map(value).collect()
+    }
+}
+
+/// What a token says of the next.
+#[derive(Clone, Copy, PartialEq)]
+enum Cue {
+    Comparison,
+    Between,
+    In,
+    /// An item of a list after `IN` comes next.
+    Item,
+    Open,
+    Type(ColumnType),
+    Literal,
+    Other,
+}
+
+impl ValueSpelling {
+    fn of_parameter(ty: Option<PgType>, text: &str) -> Option<Self> {
+        let Some(ty) = ty.filter(|&ty| !is_text(ty)) else { return Some(Self::Quoted) };
+        match ty.as_column()? {
+            ColumnType::SmallInt | ColumnType::Int => text.parse::<i32>().ok().map(|_| Self::Number),
+            ColumnType::BigInt => text.parse::<i64>().ok().map(|_| Self::Number),
+            ty @ (ColumnType::Date | ColumnType::Timestamp | ColumnType::TimestampTz | ColumnType::Uuid) => {
+                Some(Self::Typed(ty))
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether comparing a column of this type with such a literal means comparing it with a value of its own type.
+    pub(super) fn suits(self, column: &DataType) -> bool {
+        use ColumnType::*;
+        let is_one_of = |types: &[ColumnType]| types.iter().any(|&ty| arrow_type(ty) == *column);
+        match self {
+            Self::Number => is_one_of(&[SmallInt, Int, BigInt]) || matches!(column, DataType::Decimal128(..)),
+            Self::Quoted => is_one_of(&[SmallInt, Int, BigInt, Text, Uuid, Date, Timestamp, TimestampTz]),
+            Self::Typed(ty) => is_one_of(&[ty]),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+
+    use super::*;
+
+    fn shown(sql: &str) -> String {
+        let shape = QueryShape::of(sql, &[], &TimeZone::utc()).unwrap();
+        format!("{} with {}", shape.key.tokens.iter().join(""), shape.literals.join(" "))
+    }
+
+    #[test]
+    fn only_the_operands_of_a_where_clause_are_taken_out() {
+        assert_eq!(
+            shown("SELECT a = 1, sum(b) FILTER (WHERE c = 2) FROM t WHERE d >= DATE '3' AND e IN (4, '5') LIMIT 6"),
+            "SELECT a = 1, sum(b) FILTER (WHERE c = 2) FROM t WHERE d >= $1 AND e IN ($2, $3) LIMIT 6 with 3 4 5"
+        );
+        assert_eq!(
+            shown("SELECT /* 1 */ f(2, 3) FROM t WHERE a BETWEEN 4 AND 5 AND 6 < g(b, 7) GROUP BY 1 HAVING c > 8"),
+            "SELECT   f(2, 3) FROM t WHERE a BETWEEN $1 AND $2 AND 6 < g(b, 7) GROUP BY 1 HAVING c > 8 with 4 5"
+        );
+        assert!(QueryShape::of("SELECT a FROM t WHERE b = $1", &[], &TimeZone::utc()).is_none());
+    }
+}

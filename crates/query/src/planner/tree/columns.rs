@@ -1,0 +1,208 @@
+//! The columns that a `FROM` clause makes visible, worked out from the syntax tree.
+//!
+//! The passes that spell out `USING` and whole rows need these before DataFusion has made a plan. Listing the columns
+//! of a join that has `USING` also rewrites its condition as `ON`, since both need the same pairs of columns.
+
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, Expr, Ident, JoinConstraint, JoinOperator, ObjectName, Query, Select, SelectItem,
+    SelectItemQualifiedWildcardKind, SetExpr, TableFactor, TableWithJoins, Value,
+};
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+
+use super::names;
+use super::syntax::{binary, call, last_name, name_of, quoted};
+
+/// Each `*` in a nest of subqueries may double the work.
+const MAX_COLUMNS_LISTED: usize = 200_000;
+
+/// A column of a `FROM` clause.
+#[derive(Clone)]
+pub(crate) struct Visible {
+    /// The name or alias of its table. A merged column has none.
+    pub table: Option<String>,
+    pub name: String,
+    pub expr: Expr,
+    /// Whether `USING` made it of a column from each side.
+    pub is_merged: bool,
+}
+
+pub(crate) struct VisibleColumns<'a> {
+    relations: &'a dyn NameLookup,
+    /// The names and columns of each enclosing `WITH`, innermost last.
+    common_tables: Vec<Vec<(String, Vec<String>)>>,
+    columns_listed: usize,
+}
+
+impl<'a> VisibleColumns<'a> {
+    pub fn new(relations: &'a dyn NameLookup) -> Self {
+        Self { relations, common_tables: Vec::new(), columns_listed: 0 }
+    }
+
+    /// Brings the `WITH` queries of this query into scope, until [`Self::leave`].
+    pub fn enter(&mut self, query: &Query) -> Result<()> {
+        let level = self.common_tables.len();
+        self.common_tables.push(Vec::new());
+        for table in query.with.iter().flat_map(|with| &with.cte_tables) {
+            let names = renamed(self.of_query(&table.query)?, table.alias.columns.iter().map(|column| &column.name));
+            self.common_tables[level].push((name_of(&table.alias.name), names));
+        }
+        Ok(())
+    }
+
+    pub fn leave(&mut self) {
+        self.common_tables.pop();
+    }
+
+    fn of_query(&mut self, query: &Query) -> Result<Vec<String>> {
+        let level = self.common_tables.len();
+        let entered = self.enter(query);
+        let mut body = &*query.body;
+        while let SetExpr::SetOperation { left, .. } = body {
+            body = left;
+        }
+        let names = entered.and_then(|()| match body {
+            SetExpr::Select(select) => self.of_select(select),
+            SetExpr::Query(query) => self.of_query(query),
+            SetExpr::Values(values) => {
+                Ok((1..=values.rows.first().map_or(0, |row| row.len())).map(|n| format!("column{n}")).collect())
+            }
+            _ => Ok(Vec::new()),
+        });
+        self.common_tables.truncate(level);
+        names
+    }
+
+    pub fn of_select(&mut self, select: &Select) -> Result<Vec<String>> {
+        let mut names = Vec::new();
+        for item in &select.projection {
+            match item {
+                SelectItem::Wildcard(_) => {
+                    names.extend(self.of_from(&mut select.from.clone())?.into_iter().map(|column| column.name));
+                }
+                SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), _) => {
+                    let mut from = select.from.clone();
+                    let joined = from.iter_mut().flat_map(|from| {
+                        std::iter::once(&mut from.relation).chain(from.joins.iter_mut().map(|join| &mut join.relation))
+                    });
+                    for factor in joined.filter(|factor| label(factor) == Some(last_name(table))) {
+                        names.extend(self.of_factor(factor)?.into_iter().map(|column| column.name));
+                    }
+                }
+                _ => names.extend(names::of_item(item)),
+            }
+        }
+        Ok(names)
+    }
+
+    pub fn of_from(&mut self, from: &mut [TableWithJoins]) -> Result<Vec<Visible>> {
+        Ok(from.iter_mut().map(|joins| self.of_joins(joins)).collect::<Result<Vec<_>>>()?.concat())
+    }
+
+    /// Rewrites the joins on the way.
+    fn of_joins(&mut self, from: &mut TableWithJoins) -> Result<Vec<Visible>> {
+        let mut left = self.of_factor(&mut from.relation)?;
+        for join in &mut from.joins {
+            let mut right = self.of_factor(&mut join.relation)?;
+            let mut merged = Vec::new();
+            if let Some((constraint, merge)) = merging(&mut join.join_operator) {
+                let shared =
+                    left.iter().map(|column| &column.name).filter(|&name| right.iter().any(|c| c.name == *name));
+                let names: Vec<_> = match constraint {
+                    JoinConstraint::Using(names) => names.iter().map(last_name).collect(),
+                    _ => shared.cloned().collect(),
+                };
+                let mut conditions = Vec::new();
+                for name in names {
+                    let (ours, theirs) = (take_named(&mut left, &name)?, take_named(&mut right, &name)?);
+                    conditions.push(binary(ours.clone(), BinaryOperator::Eq, theirs.clone()));
+                    merged.push(Visible { table: None, name, expr: merge(ours, theirs), is_merged: true });
+                }
+                let all = conditions.into_iter().reduce(|all, next| binary(all, BinaryOperator::And, next));
+                *constraint = JoinConstraint::On(all.unwrap_or(Expr::value(Value::Boolean(true))));
+            }
+            left = [merged, left, right].concat();
+        }
+        Ok(left)
+    }
+
+    fn of_factor(&mut self, factor: &mut TableFactor) -> Result<Vec<Visible>> {
+        let label = label(factor);
+        let (names, alias) = match factor {
+            TableFactor::NestedJoin { table_with_joins, alias: None } => return self.of_joins(table_with_joins),
+            TableFactor::Table { name, args: None, alias, .. } => {
+                let mut common = self.common_tables.iter().flatten().rev().filter(|_| name.0.len() == 1);
+                let common = common.find(|(table, _)| *table == last_name(name)).map(|(_, names)| names.clone());
+                // A table that does not exist is reported when it is planned.
+                (common.or_else(|| self.relations.column_names(name)).unwrap_or_default(), alias)
+            }
+            TableFactor::Derived { subquery, alias, .. } => (self.of_query(subquery)?, alias),
+            TableFactor::Table { alias, .. } | TableFactor::UNNEST { alias, .. } => (Vec::new(), alias),
+            _ => return Err(Error::unsupported("this kind of FROM item cannot be in a query that has USING")),
+        };
+        let names = renamed(names, alias.iter().flat_map(|alias| &alias.columns).map(|column| &column.name));
+        self.columns_listed += names.len() + 1;
+        if self.columns_listed > MAX_COLUMNS_LISTED {
+            return Err(super::parse::too_complex());
+        }
+        let visible = |name: String| {
+            let expr = match &label {
+                Some(label) => Expr::CompoundIdentifier(vec![quoted(label), quoted(&name)]),
+                None => Expr::Identifier(quoted(&name)),
+            };
+            Visible { table: label.clone(), name, expr, is_merged: false }
+        };
+        Ok(names.into_iter().map(visible).collect())
+    }
+}
+
+type MergeKeys = fn(Expr, Expr) -> Expr;
+
+/// The constraint of a join that merges columns, and how it merges a pair.
+pub(crate) fn merging(operator: &mut JoinOperator) -> Option<(&mut JoinConstraint, MergeKeys)> {
+    use JoinOperator::*;
+    let (constraint, merge): (_, MergeKeys) = match operator {
+        Join(constraint) | Inner(constraint) | Left(constraint) | LeftOuter(constraint) => (constraint, |left, _| left),
+        Right(constraint) | RightOuter(constraint) => (constraint, |_, right| right),
+        FullOuter(constraint) => (constraint, |left, right| call("coalesce", [left, right])),
+        _ => return None,
+    };
+    matches!(constraint, JoinConstraint::Using(_) | JoinConstraint::Natural).then_some((constraint, merge))
+}
+
+fn take_named(columns: &mut Vec<Visible>, name: &str) -> Result<Expr> {
+    let mut named = columns.extract_if(.., |column| column.name == name);
+    match (named.next(), named.next()) {
+        (Some(column), None) => Ok(column.expr),
+        (None, _) => {
+            Err(Error::invalid(SqlState::UNDEFINED_COLUMN, format!("column \"{name}\" of USING does not exist")))
+        }
+        _ => Err(Error::invalid(SqlState::AMBIGUOUS_COLUMN, format!("column \"{name}\" of USING is ambiguous"))),
+    }
+}
+
+/// What qualifies its columns.
+pub(crate) fn label(factor: &TableFactor) -> Option<String> {
+    match factor {
+        TableFactor::Table { name, alias: None, .. } => Some(last_name(name)),
+        TableFactor::Table { alias, .. } | TableFactor::Derived { alias, .. } | TableFactor::UNNEST { alias, .. } => {
+            alias.as_ref().map(|alias| name_of(&alias.name))
+        }
+        _ => None,
+    }
+}
+
+/// An alias may rename the first few columns.
+fn renamed<'a>(names: Vec<String>, aliases: impl Iterator<Item = &'a Ident>) -> Vec<String> {
+    let mut renamed: Vec<_> = aliases.map(name_of).collect();
+    renamed.extend(names.into_iter().skip(renamed.len()));
+    renamed
+}
+
+/// What the passes over the syntax tree may ask about the names in a query.
+pub(crate) trait NameLookup {
+    /// The columns of the table or view of this name, if there is one.
+    fn column_names(&self, name: &ObjectName) -> Option<Vec<String>>;
+
+    fn is_scalar_function(&self, name: &str) -> bool;
+}

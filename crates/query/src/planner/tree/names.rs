@@ -1,0 +1,149 @@
+//! The names of result columns.
+//!
+//! PostgreSQL calls `count(*)` `count` and `a + 1` `?column?`, and lets names repeat. DataFusion names a column after
+//! its whole expression, and refuses repeats. So every item gets PostgreSQL's name as an alias, and a repeated one
+//! also gets a suffix that the client never sees.
+
+use std::collections::HashSet;
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    DataType, Expr, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, TrimWhereField, visit_expressions,
+};
+
+use super::syntax::{last_name, name_of, quoted, take};
+
+const SUFFIX_MARK: char = '\u{1f}';
+const NAMELESS: &str = "?column?";
+
+/// A column's name without its suffix.
+pub(crate) fn shown(name: &str) -> &str {
+    name.split(SUFFIX_MARK).next().unwrap_or(name)
+}
+
+pub(crate) fn name_columns(select: &mut Select) {
+    let has_wildcard = select.projection.iter().any(|item| of_item(item).is_none());
+    let mut taken = HashSet::new();
+    // A plain column keeps its name in preference to an expression, because the name may be needed to find it.
+    let mut items: Vec<_> = select.projection.iter_mut().enumerate().collect();
+    items.sort_by_key(|(_, item)| !matches!(item, SelectItem::UnnamedExpr(expr) if is_column(expr)));
+    for (index, item) in items {
+        let Some(name) = of_item(item) else { continue };
+        let (expr, is_unnamed) = match item {
+            SelectItem::UnnamedExpr(expr) => (expr, true),
+            SelectItem::ExprWithAlias { expr, .. } => (expr, false),
+            _ => continue,
+        };
+        let may_be_in_wildcard = has_wildcard && is_unnamed && is_column(without_casts(expr));
+        let repeats = !taken.insert(name.clone()) || may_be_in_wildcard;
+        if repeats || (is_unnamed && !is_column(expr)) {
+            let alias = quoted(if repeats { format!("{name}{SUFFIX_MARK}{index}") } else { name });
+            *item = SelectItem::ExprWithAlias { expr: take(expr), alias };
+        }
+    }
+}
+
+/// In `ORDER BY`, only a bare name means a result column: `t.a` and `a + 1` mean the table's. DataFusion lets a
+/// computed column called `a` hide it, so that one gets a suffix.
+pub(crate) fn reveal_sort_keys(query: &mut Query) {
+    let (SetExpr::Select(select), Some(OrderBy { kind: OrderByKind::Expressions(keys), .. })) =
+        (&mut *query.body, &mut query.order_by)
+    else {
+        return;
+    };
+    let mentions = |expr: &Expr, name: &str, is_wanted: fn(&Expr) -> bool| {
+        let is_it = |expr: &Expr| is_wanted(expr) && of_expr(expr).as_deref() == Some(name);
+        visit_expressions(expr, |expr| if is_it(expr) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+            .is_break()
+    };
+    for (index, item) in select.projection.iter_mut().enumerate() {
+        let Some(name) = of_item(item) else { continue };
+        let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = item else { continue };
+        let is_bare = |key: &Expr| matches!(key, Expr::Identifier(ident) if name_of(ident) == name);
+        // An alias inside a key is no column of the table, and is allowed, unless the item shows that there is one.
+        let in_table: fn(&Expr) -> bool = match mentions(expr, &name, is_column) {
+            true => is_column,
+            false => |expr| matches!(expr, Expr::CompoundIdentifier(_)),
+        };
+        let is_computed = !is_column(expr) || of_expr(expr).as_ref() != Some(&name);
+        if is_computed && keys.iter().any(|key| !is_bare(&key.expr) && mentions(&key.expr, &name, in_table)) {
+            let alias = quoted(format!("{name}{SUFFIX_MARK}{index}"));
+            keys.iter_mut().filter(|key| is_bare(&key.expr)).for_each(|key| key.expr = Expr::Identifier(alias.clone()));
+            *item = SelectItem::ExprWithAlias { expr: take(expr), alias };
+        }
+    }
+}
+
+/// `None` for a wildcard.
+pub(crate) fn of_item(item: &SelectItem) -> Option<String> {
+    match item {
+        SelectItem::UnnamedExpr(expr) => Some(of_expr(expr).unwrap_or_else(|| NAMELESS.to_owned())),
+        SelectItem::ExprWithAlias { alias, .. } => Some(name_of(alias)),
+        _ => None,
+    }
+}
+
+fn is_column(expr: &Expr) -> bool {
+    matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_))
+}
+
+fn without_casts(expr: &Expr) -> &Expr {
+    match expr {
+        Expr::Nested(inner) | Expr::Cast { expr: inner, .. } => without_casts(inner),
+        _ => expr,
+    }
+}
+
+fn of_expr(expr: &Expr) -> Option<String> {
+    let word = match expr {
+        Expr::Identifier(ident) => return Some(name_of(ident)),
+        Expr::CompoundIdentifier(idents) => return idents.last().map(name_of),
+        Expr::Function(function) => return Some(last_name(&function.name)),
+        Expr::Nested(inner) | Expr::Collate { expr: inner, .. } | Expr::CompoundFieldAccess { root: inner, .. } => {
+            return of_expr(inner);
+        }
+        Expr::Cast { expr, data_type, .. } => return of_expr(without_casts(expr)).or(Some(of_type(data_type))),
+        Expr::TypedString(typed) => return Some(of_type(&typed.data_type)),
+        Expr::Subquery(query) => match &*query.body {
+            SetExpr::Select(select) => return of_item(select.projection.first()?),
+            _ => return None,
+        },
+        Expr::Case { else_result: Some(otherwise), .. } if is_column(otherwise) => return of_expr(otherwise),
+        Expr::Case { .. } => "case",
+        Expr::Exists { negated: false, .. } => "exists",
+        Expr::Array(_) => "array",
+        Expr::Tuple(_) => "row",
+        Expr::Interval(_) => "interval",
+        Expr::Extract { .. } => "extract",
+        Expr::Substring { shorthand: true, .. } => "substr",
+        Expr::Substring { .. } => "substring",
+        Expr::Position { .. } => "position",
+        Expr::Overlay { .. } => "overlay",
+        Expr::Ceil { .. } => "ceil",
+        Expr::Floor { .. } => "floor",
+        Expr::AtTimeZone { .. } => "timezone",
+        Expr::Trim { trim_where: Some(TrimWhereField::Leading), .. } => "ltrim",
+        Expr::Trim { trim_where: Some(TrimWhereField::Trailing), .. } => "rtrim",
+        Expr::Trim { .. } => "btrim",
+        _ => return None,
+    };
+    Some(word.to_owned())
+}
+
+fn of_type(ty: &DataType) -> String {
+    let spelled = ty.to_string().to_lowercase();
+    let short = match spelled.split(['(', '[']).next().unwrap_or_default() {
+        "boolean" => "bool",
+        "smallint" => "int2",
+        "int" | "integer" => "int4",
+        "bigint" => "int8",
+        "real" => "float4",
+        "double precision" | "float" => "float8",
+        "decimal" => "numeric",
+        "character varying" => "varchar",
+        "timestamp with time zone" => "timestamptz",
+        "timestamp without time zone" => "timestamp",
+        other => other,
+    };
+    short.to_owned()
+}

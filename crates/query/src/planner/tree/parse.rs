@@ -1,0 +1,134 @@
+//! Parsing, with a bound on the depth of the tree.
+//!
+//! The parser limits its own recursion, but builds `1 + 1 + 1 + …` in a loop. Copying or dropping such a tree
+//! recurses, and a stack overflow would end the process. So the depth is bounded first, from the tokens.
+
+use datafusion::sql::sqlparser::ast::Statement;
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Whitespace};
+use itertools::Itertools;
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+
+use super::grammar::Grammar;
+
+/// Operators on any path from the root.
+const MAX_DEPTH: usize = 2_000;
+/// Parentheses and subqueries inside each other.
+const MAX_NESTING: usize = 200;
+/// A tree takes about a hundred times the memory of its text.
+const MAX_TEXT_BYTES: usize = 16 << 20;
+
+/// Parses one statement.
+pub fn parse(sql: &str) -> Result<Statement> {
+    parse_tokens(tokens(sql)?)
+}
+
+/// They must have come from [`tokens`], which bounds their depth.
+pub(crate) fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Statement> {
+    let tokens = without_casts_of_offsets(tokens);
+    let grammar = Grammar::for_tokens(tokens.len());
+    let mut parser = Parser::new(&grammar).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);
+    match parser.parse_statements().map(<[_; 1]>::try_from) {
+        _ if grammar.is_exhausted() => Err(too_complex()),
+        Ok(Ok([statement])) => Ok(statement),
+        Ok(Err(_)) => Err(syntax_error("expected one statement")),
+        Err(ParserError::RecursionLimitExceeded) => Err(too_complex()),
+        Err(ParserError::ParserError(message) | ParserError::TokenizerError(message)) => Err(syntax_error(message)),
+    }
+}
+
+/// The parser reads a quoted offset of a window frame as an interval, and then stumbles over the cast in
+/// `'1 day'::interval PRECEDING`. So the cast is dropped.
+fn without_casts_of_offsets(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let solid = tokens.iter().enumerate().filter(|(_, token)| !matches!(token.token, Token::Whitespace(_)));
+    let casts = solid.tuple_windows().filter_map(|((_, text), (at, cast), (name_at, name), (_, side))| {
+        match [text, cast, name, side].map(|token| &token.token) {
+            [Token::SingleQuotedString(_), Token::DoubleColon, Token::Word(name), Token::Word(side)]
+                if name.keyword == Keyword::INTERVAL
+                    && matches!(side.keyword, Keyword::PRECEDING | Keyword::FOLLOWING) =>
+            {
+                Some([at, name_at])
+            }
+            _ => None,
+        }
+    });
+    for at in casts.flatten().collect_vec() {
+        tokens[at].token = Token::Whitespace(Whitespace::Space);
+    }
+    tokens
+}
+
+pub(crate) fn tokens(sql: &str) -> Result<Vec<TokenWithSpan>> {
+    if sql.len() > MAX_TEXT_BYTES {
+        return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "the statement is longer than 16 MiB"));
+    }
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location().map_err(syntax_error)?;
+    let mut open = vec![Group::default()];
+    let mut nots = 0;
+    for token in tokens.iter().filter(|token| !matches!(token.token, Token::Whitespace(_))) {
+        // The parser would call these a syntax error.
+        nots = if matches!(&token.token, Token::Word(word) if word.keyword == Keyword::NOT) { nots + 1 } else { 0 };
+        let nesting = open.len();
+        let group = &mut open[nesting - 1];
+        match &token.token {
+            Token::LParen | Token::LBracket | Token::LBrace if nesting > MAX_NESTING => return Err(too_complex()),
+            Token::LParen | Token::LBracket | Token::LBrace => {
+                group.operators += 1;
+                open.push(Group::default());
+                continue;
+            }
+            Token::RParen | Token::RBracket | Token::RBrace if nesting > 1 => {
+                let depth = group.depth();
+                open.pop();
+                open[nesting - 2].inner = open[nesting - 2].inner.max(depth);
+            }
+            Token::Word(word) if is_chained(word.keyword) => group.chained += 1,
+            Token::Word(word) if matches!(word.keyword, Keyword::WHEN) => group.next_item(),
+            Token::Comma => group.next_item(),
+            Token::Word(word) if word.keyword == Keyword::NoKeyword => {}
+            Token::Number(..) | Token::SingleQuotedString(_) | Token::Period => {}
+            _ => group.operators += 1,
+        }
+        if nots > MAX_NESTING || open.last().is_some_and(|group| group.depth() > MAX_DEPTH) {
+            return Err(too_complex());
+        }
+    }
+    Ok(tokens)
+}
+
+/// What is between a pair of brackets. Its items lie side by side in the tree, so only the deepest counts.
+#[derive(Default)]
+struct Group {
+    /// In the present item.
+    operators: usize,
+    /// The deepest group in the present item.
+    inner: usize,
+    deepest_item: usize,
+    /// Words that deepen the tree even across items.
+    chained: usize,
+}
+
+impl Group {
+    fn depth(&self) -> usize {
+        self.chained + self.deepest_item.max(self.operators + self.inner)
+    }
+
+    fn next_item(&mut self) {
+        *self = Self { deepest_item: self.depth() - self.chained, chained: self.chained, ..Self::default() };
+    }
+}
+
+fn is_chained(keyword: Keyword) -> bool {
+    matches!(keyword, Keyword::UNION | Keyword::INTERSECT | Keyword::EXCEPT | Keyword::JOIN | Keyword::CASE)
+}
+
+fn syntax_error(message: impl std::fmt::Display) -> Error {
+    Error::invalid(SqlState::SYNTAX_ERROR, format!("syntax error: {message}"))
+}
+
+pub(crate) fn too_complex() -> Error {
+    Error::invalid(SqlState::TOO_COMPLEX, "the statement is too complex")
+}

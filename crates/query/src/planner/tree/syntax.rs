@@ -1,0 +1,142 @@
+//! Building and reading small pieces of syntax tree.
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    self, BinaryOperator, CastKind, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName,
+    UnaryOperator, Value,
+};
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+use silt_core::{Error, Result};
+
+/// An operand that is written more than once doubles with each level of nesting.
+pub(crate) const MAX_COPIED_BYTES: usize = 16 << 10;
+
+pub(crate) fn null() -> Expr {
+    Expr::value(Value::Null)
+}
+
+pub(crate) fn string(text: impl Into<String>) -> Expr {
+    Expr::value(Value::SingleQuotedString(text.into()))
+}
+
+pub(crate) fn number(number: impl ToString) -> Expr {
+    Expr::value(Value::Number(number.to_string(), false))
+}
+
+pub(crate) fn cast(expr: Expr, data_type: DataType) -> Expr {
+    Expr::Cast { kind: CastKind::Cast, expr: Box::new(expr), data_type, array: false, format: None }
+}
+
+pub(crate) fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
+    Expr::BinaryOp { left: left.into(), op, right: right.into() }
+}
+
+pub(crate) fn call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Expr {
+    let args = arguments.into_iter().map(|argument| FunctionArg::Unnamed(FunctionArgExpr::Expr(argument))).collect();
+    Expr::Function(ast::Function {
+        name: Ident::new(name).into(),
+        uses_odbc_syntax: false,
+        parameters: FunctionArguments::None,
+        args: FunctionArguments::List(ast::FunctionArgumentList { duplicate_treatment: None, args, clauses: vec![] }),
+        filter: None,
+        null_treatment: None,
+        over: None,
+        within_group: vec![],
+    })
+}
+
+/// `SELECT items FROM table`.
+pub(crate) fn select_from(items: Vec<ast::SelectItem>, table: ast::TableFactor) -> Result<Box<ast::Query>> {
+    let template = Parser::new(&PostgreSqlDialect {}).try_with_sql("SELECT 1").and_then(|mut sql| sql.parse_query());
+    let mut query = template.map_err(Error::internal)?;
+    let ast::SetExpr::Select(select) = &mut *query.body else { unreachable!("the template is a SELECT") };
+    select.projection = items;
+    select.from = vec![ast::TableWithJoins { relation: table, joins: Vec::new() }];
+    Ok(query)
+}
+
+pub(crate) fn data_type(name: &str) -> Result<DataType> {
+    let parsed = Parser::new(&PostgreSqlDialect {}).try_with_sql(name).and_then(|mut parser| parser.parse_data_type());
+    parsed.map_err(|_| Error::unsupported(format!("type {name} is not supported")))
+}
+
+/// A name that is taken exactly as it is written.
+pub(crate) fn quoted(name: impl Into<String>) -> Ident {
+    Ident::with_quote('"', name)
+}
+
+pub(crate) fn take(expr: &mut Expr) -> Expr {
+    std::mem::replace(expr, null())
+}
+
+/// Lower case, unless it was quoted.
+pub(crate) fn name_of(ident: &Ident) -> String {
+    if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
+}
+
+/// Without its schema.
+pub(crate) fn last_name(name: &ObjectName) -> String {
+    name.0.last().and_then(|part| part.as_ident()).map(name_of).unwrap_or_default()
+}
+
+pub(crate) fn literal(expr: &Expr) -> Option<&Value> {
+    match expr {
+        Expr::Value(value) => Some(&value.value),
+        Expr::Nested(inner) => literal(inner),
+        _ => None,
+    }
+}
+
+pub(crate) fn string_in(expr: &Expr) -> Option<&str> {
+    match literal(expr)? {
+        Value::SingleQuotedString(text) => Some(text),
+        _ => None,
+    }
+}
+
+pub(crate) fn arguments(function: &mut ast::Function) -> impl Iterator<Item = &mut Expr> {
+    let list = if let FunctionArguments::List(list) = &mut function.args { &mut list.args[..] } else { &mut [] };
+    list.iter_mut().filter_map(|argument| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
+        _ => None,
+    })
+}
+
+/// Visitors stop with `Break` where other code returns an error.
+pub(crate) fn flow(result: Result<()>) -> ControlFlow<Error> {
+    result.map_or_else(ControlFlow::Break, ControlFlow::Continue)
+}
+
+pub(crate) fn outcome(flow: ControlFlow<Error>) -> Result<()> {
+    flow.break_value().map_or(Ok(()), Err)
+}
+
+/// A small integer is an `INT` in PostgreSQL, and a `BIGINT` in DataFusion. This is applied only where the type
+/// shows, because elsewhere (`ORDER BY 1`, `lag(x, 2)`) DataFusion wants a bare number.
+pub(crate) fn narrow(expr: &mut Expr) {
+    let (sign, digits) = match &*expr {
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr } => (-1, literal(expr)),
+        expr => (1, literal(expr)),
+    };
+    if let Some(Value::Number(digits, _)) = digits
+        && digits.parse::<i64>().is_ok_and(|value| i32::try_from(sign * value).is_ok())
+    {
+        *expr = cast(take(expr), DataType::Int(None));
+    }
+}
+
+const MARK: &str = "once typed";
+
+/// Wraps an expression that must be adjusted as soon as its operands have types, before anything is built on it.
+///
+/// DataFusion lets a planner step in at a binary operator, with the schema at hand, but not at a `CASE` or a call. So
+/// the expression becomes the operand of an operator that nobody can write, and `typing::operands` unwraps it.
+pub(crate) fn mark(expr: &mut Expr) -> Expr {
+    Expr::Nested(binary(take(expr), BinaryOperator::Custom(MARK.to_owned()), null()).into())
+}
+
+pub(crate) fn is_mark(op: &BinaryOperator) -> bool {
+    matches!(op, BinaryOperator::Custom(name) if name == MARK)
+}

@@ -1,0 +1,8 @@
+//! Passes over the logical plan that give expressions PostgreSQL's types, and its checked arithmetic and casts.
+
+pub(crate) mod calls;
+pub(crate) mod limits;
+pub(crate) mod operands;
+pub(crate) mod quotients;
+pub(crate) mod strict;
+pub(crate) mod text_types;

@@ -1,0 +1,162 @@
+//! The last pass before the optimiser, once every operand has its type. It replaces what would wrap, ignore the
+//! session's time zone, cast as PostgreSQL does not, or build a value too large for memory.
+//!
+//! No expression changes its type here, so the plan's schemas stay true.
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err};
+use datafusion::functions::expr_fn::{abs, octet_length, random};
+use datafusion::logical_expr::expr::ScalarFunction;
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, cast, lit, when};
+use itertools::Itertools;
+use silt_sql::error::to_datafusion;
+use silt_sql::functions::arithmetic::{
+    CHECKED_ADD, CHECKED_MUL, CHECKED_SUB, FLOAT_DIV, FLOAT_NULLIF, FLOAT_REM, ONE_NAN,
+};
+use silt_sql::functions::casts::{NAMED_CAST, PG_CAST, TYPED_CASE};
+use silt_sql::functions::guards::WITHIN_MEMORY;
+use silt_sql::types::{TimeZone, convert};
+
+use crate::planner::rewrite;
+use crate::planner::workarounds::ordering;
+
+pub(crate) fn apply(plan: LogicalPlan, zone: &TimeZone) -> Result<LogicalPlan> {
+    let strict = plan.transform_up_with_subqueries(|node| {
+        let node = ordering::keep_sort_below_offset(node)?;
+        let schema = merge_schema(&node.inputs());
+        let mut strict =
+            rewrite::each_expr(node, |expr| replace(ordering::compare_by_keys(expr, &schema)?, &schema, zone))?;
+        if let LogicalPlan::Sort(sort) = &mut strict.data {
+            ordering::by_keys(sort.expr.iter_mut().map(|key| &mut key.expr), &schema)?;
+        }
+        if let LogicalPlan::Aggregate(totals) = &mut strict.data
+            && let [sets @ Expr::GroupingSet(_)] = &mut totals.group_expr[..]
+        {
+            *sets = std::mem::take(sets).map_children(|key| Ok(Transformed::yes(unpredictable(key))))?.data;
+        }
+        Ok(strict)
+    })?;
+    Ok(strict.data)
+}
+
+pub(crate) fn apply_to(root: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
+    Ok(root.transform_up(|expr| replace(expr, schema, zone).map(Transformed::yes))?.data)
+}
+
+fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
+    use Operator::*;
+    Ok(match expr {
+        Expr::BinaryExpr(BinaryExpr { left, op: op @ (Plus | Minus | Multiply | Divide | Modulo), right }) => {
+            let (a, b) = (type_of(&left, schema)?, type_of(&right, schema)?);
+            match op {
+                Plus if a.is_integer() && a == b => CHECKED_ADD.call(vec![*left, *right]),
+                Minus if a.is_integer() && a == b => CHECKED_SUB.call(vec![*left, *right]),
+                Multiply if a.is_integer() && a == b => CHECKED_MUL.call(vec![*left, *right]),
+                Divide if a.is_floating() && a == b => {
+                    ONE_NAN.call(vec![FLOAT_DIV.call(vec![any_nan(*left), any_nan(*right)])])
+                }
+                Modulo if a.is_floating() && a == b => ONE_NAN.call(vec![FLOAT_REM.call(vec![*left, *right])]),
+                _ if a.is_floating() && a == b => ONE_NAN.call(vec![binary_expr(any_nan(*left), op, any_nan(*right))]),
+                _ => Expr::BinaryExpr(BinaryExpr { left, op, right }),
+            }
+        }
+        Expr::Case(case) => {
+            crate::planner::checks::constants::check_constant_results(&case).map(|()| Expr::Case(case))?
+        }
+        Expr::Negative(operand) => match operand.get_type(schema)? {
+            ty if ty.is_integer() => CHECKED_SUB.call(vec![lit(ScalarValue::new_zero(&ty)?), *operand]),
+            // Unlike negation, this leaves a NaN as it is.
+            ty if ty.is_floating() => *operand * lit(ScalarValue::new_negative_one(&ty)?),
+            _ => Expr::Negative(operand),
+        },
+        Expr::Cast(cast) => {
+            let to = cast.field.data_type();
+            match *cast.expr {
+                _ if !convert::differs_from_arrow(&cast.expr.get_type(schema)?, to, zone) => Expr::Cast(cast),
+                // At once, so that a bad literal is an error even if no row reaches it.
+                Expr::Literal(value, _) => {
+                    let converted = convert::cast(&value.to_array()?, to, zone).map_err(to_datafusion)?;
+                    lit(ScalarValue::try_from_array(&converted, 0)?)
+                }
+                value => PG_CAST.call(vec![value, lit(ScalarValue::try_new_null(to)?)]),
+            }
+        }
+        Expr::ScalarFunction(mut call) if call.func == *NAMED_CAST || call.func == *TYPED_CASE => {
+            call.args.swap_remove(0)
+        }
+        Expr::ScalarFunction(call) if call.name() == "nullif" && call.args[0].get_type(schema)?.is_floating() => {
+            FLOAT_NULLIF.call(call.args)
+        }
+        Expr::ScalarFunction(call) => Expr::ScalarFunction(bounded(call, schema)?),
+        Expr::AggregateFunction(mut call) if ["sum", "avg"].contains(&call.func.name()) && !call.params.distinct => {
+            call.params.args = call.params.args.into_iter().map(any_nan).collect();
+            Expr::AggregateFunction(call)
+        }
+        // DataFusion takes an item for a constant if it is one when there are no rows, as a CASE may be.
+        Expr::InList(mut within) => {
+            for item in within.list.iter_mut().filter(|item| item.try_as_col().is_none()) {
+                // Some of its columns may yet turn out to be constants.
+                let columns = item.column_refs().into_iter().sorted().cloned().map(Expr::Column).collect_vec();
+                if !columns.is_empty() {
+                    *item = NAMED_CAST.call([vec![std::mem::take(item)], columns].concat());
+                }
+            }
+            Expr::InList(within)
+        }
+        // A window's filter is lost on its way to a worker. These aggregates skip nulls.
+        Expr::WindowFunction(mut call) => {
+            if let Some(filter) = call.params.filter.take() {
+                let skips_nulls = !["array_agg", "first_value", "last_value", "nth_value"].contains(&call.fun.name());
+                let Some(value) = call.params.args.first_mut().filter(|_| skips_nulls) else {
+                    return not_impl_err!("FILTER is not supported for {} in a window", call.fun.name());
+                };
+                *value = when(*filter, std::mem::take(value)).end()?;
+            }
+            Expr::WindowFunction(call)
+        }
+        other => other,
+    })
+}
+
+/// If a key of `ROLLUP` is constant or sorted, DataFusion believes that it stays so, though some rows make it null.
+fn unpredictable(key: Expr) -> Expr {
+    let (table, name) = key.qualified_name();
+    NAMED_CAST.call(vec![key.unalias(), random()]).alias_qualified(table, name)
+}
+
+/// The sign of a NaN matters only once the arithmetic is done.
+fn any_nan(operand: Expr) -> Expr {
+    match operand {
+        Expr::ScalarFunction(mut call) if call.func == *ONE_NAN => call.args.swap_remove(0),
+        other => other,
+    }
+}
+
+/// DataFusion finds a call's type by naming all that is below it, which makes a long sum take cubic time.
+fn type_of(expr: &Expr, schema: &DFSchema) -> Result<DataType> {
+    match expr {
+        Expr::ScalarFunction(call) if call.name().starts_with("checked_") => type_of(&call.args[1], schema),
+        _ => expr.get_type(schema),
+    }
+}
+
+/// Guards the functions that allocate as much as an argument tells them to.
+fn bounded(mut call: ScalarFunction, schema: &DFSchema) -> Result<ScalarFunction> {
+    const ITEM_BYTES: f64 = 16.0;
+    let float = |expr: &Expr| cast(expr.clone(), DataType::Float64);
+    let is_integer = |expr: &Expr| expr.get_type(schema).is_ok_and(|ty| ty.is_integer());
+    let (guarded, bytes) = match (call.name(), &call.args[..]) {
+        ("repeat", [text, times]) => (1, float(&octet_length(text.clone())) * float(times)),
+        ("array_repeat" | "array_resize", [_, length, ..]) => (1, float(length) * lit(ITEM_BYTES)),
+        ("range", [stop]) if is_integer(stop) => (0, float(stop) * lit(ITEM_BYTES)),
+        ("range", [start, stop, step @ ..]) if is_integer(stop) => {
+            let step = step.first().map_or(lit(1.0), float);
+            (1, abs((float(stop) - float(start)) / step) * lit(ITEM_BYTES))
+        }
+        _ => return Ok(call),
+    };
+    call.args[guarded] = WITHIN_MEMORY.call(vec![call.args[guarded].clone(), bytes]);
+    Ok(call)
+}

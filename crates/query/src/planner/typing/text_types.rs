@@ -1,0 +1,394 @@
+//! Which of `TEXT`, `VARCHAR`, `JSON` and `JSONB` each string in a plan is.
+//!
+//! To Arrow they are all strings. Yet clients decode them differently, `||` merges two `JSONB` values where it joins
+//! two texts, and `upper` of JSON is an error. So this pass works out the type of every column and expression, from the
+//! tables upwards. For an array, it is the type of the elements.
+//!
+//! The invariant is that JSON never turns into text unnoticed. An expression may take JSON only if there is a rule for
+//! it here, or a signature in the lists, that also gives the type of its result. Anything else is refused. In the other
+//! direction, a quoted literal that meets JSON is checked and, for `JSONB`, put into normal form.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::{DataType, SchemaRef};
+use datafusion::catalog::{Session, TableProvider};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Column, DFSchema, DFSchemaRef, DataFusionError, Result, ScalarValue};
+use datafusion::datasource::cte_worktable::CteWorkTable;
+use datafusion::datasource::{MemTable, TableType, source_as_provider};
+use datafusion::logical_expr::expr::ScalarFunction;
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{
+    BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Subquery, TableScan, cast, lit,
+};
+use datafusion::physical_plan::ExecutionPlan;
+use silt_core::catalog::Catalog;
+use silt_core::error::SqlState;
+use silt_core::{ColumnType, Error};
+
+use silt_sql::error::to_datafusion;
+use silt_sql::functions::casts::{TO_JSON, TO_JSONB};
+use silt_sql::functions::json::build::EMBEDDED;
+use silt_sql::functions::lists::{Kind, LISTS};
+use silt_sql::functions::overloads::Overloads;
+use silt_sql::functions::signature::Type;
+use silt_sql::types::{TimeZone, convert};
+
+/// Rows in memory that have the columns of a table, such as those that a statement has just written.
+#[derive(Debug)]
+pub struct TypedRows {
+    pub rows: MemTable,
+    pub types: Vec<ColumnType>,
+}
+
+#[async_trait::async_trait]
+impl TableProvider for TypedRows {
+    fn schema(&self) -> SchemaRef {
+        self.rows.schema()
+    }
+
+    fn table_type(&self) -> TableType {
+        self.rows.table_type()
+    }
+
+    async fn scan(
+        &self,
+        session: &dyn Session,
+        projection: Option<&Vec<usize>>,
+        filters: &[Expr],
+        limit: Option<usize>,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        self.rows.scan(session, projection, filters, limit).await
+    }
+}
+
+/// `None` for plain text, and for what is not a string.
+pub(crate) type TextType = Option<ColumnType>;
+
+/// Returns the plan with its JSON operations settled, and the types of its columns.
+pub(crate) fn resolve(plan: LogicalPlan, catalog: Option<&Catalog>) -> Result<(LogicalPlan, Vec<TextType>)> {
+    Resolver { catalog, scopes: Vec::new(), work_tables: HashMap::new() }.plan(plan)
+}
+
+struct Resolver<'a> {
+    catalog: Option<&'a Catalog>,
+    /// The inputs of the node that is being resolved, after those of the nodes whose subquery it is in.
+    scopes: Vec<(DFSchemaRef, Vec<TextType>)>,
+    /// Of each recursive query, by its name.
+    work_tables: HashMap<String, Vec<TextType>>,
+}
+
+impl Resolver<'_> {
+    fn plan(&mut self, node: LogicalPlan) -> Result<(LogicalPlan, Vec<TextType>)> {
+        let outer_scopes = self.scopes.len();
+        let recursive_name =
+            if let LogicalPlan::RecursiveQuery(query) = &node { Some(query.name.clone()) } else { None };
+        let is_join = matches!(node, LogicalPlan::Join(_));
+        let mut inputs = Vec::new();
+        let node = node.map_children(|input| {
+            let (input, types) = self.plan(input)?;
+            if let Some(name) = &recursive_name {
+                self.work_tables.insert(name.clone(), types.clone());
+            }
+            // A lateral subquery sees the other side of its join.
+            if is_join { &mut self.scopes } else { &mut inputs }.push((Arc::clone(input.schema()), types));
+            Ok(Transformed::yes(input))
+        })?;
+        self.scopes.extend(inputs);
+
+        let schema = merge_schema(&node.data.inputs());
+        let names = NamePreserver::new(&node.data);
+        let mut computed = Vec::new();
+        let mut resolve_root = |root: Expr| {
+            let name = names.save(&root);
+            let (root, ty) = self.expr(root, &schema)?;
+            let root = name.restore(root);
+            computed.push(ty.map(|ty| (ty, root.qualified_name())));
+            Ok(Transformed::yes(root))
+        };
+        let node = node.data.map_expressions(|root| match root {
+            Expr::GroupingSet(_) => root.map_children(&mut resolve_root),
+            _ => resolve_root(root),
+        })?;
+        let mut node = node.data;
+        let in_order = |skipped: usize| computed.iter().skip(skipped).map(|it| it.as_ref().map(|(ty, _)| *ty));
+
+        let inputs = &self.scopes[outer_scopes..];
+        let width = node.schema().fields().len();
+        let types = match &mut node {
+            LogicalPlan::TableScan(scan) => self.of_table(scan),
+            LogicalPlan::Projection(_) => in_order(0).collect(),
+            LogicalPlan::Distinct(Distinct::On(on)) => in_order(on.on_expr.len()).take(width).collect(),
+            LogicalPlan::SubqueryAlias(_) | LogicalPlan::Subquery(_) => inputs[0].1.clone(),
+            LogicalPlan::Unnest(unnest) => unnest.dependency_indices.iter().map(|&index| inputs[0].1[index]).collect(),
+            LogicalPlan::Values(values) => {
+                let types: Vec<_> = in_order(0).collect();
+                let column = |index: usize| {
+                    let cells = values.values.iter_mut().map(|row| &mut row[index]);
+                    unify(cells.zip(types.iter().copied().skip(index).step_by(width)))
+                };
+                (0..width).map(column).collect::<Result<_>>()?
+            }
+            // Only a transaction's view of a table has a bare scan for a side: its own rows, after the stored ones.
+            LogicalPlan::Union(union)
+                if matches!(union.inputs.last().map(|side| &**side), Some(LogicalPlan::TableScan(_))) =>
+            {
+                inputs[inputs.len() - 1].1.clone()
+            }
+            LogicalPlan::Union(_) | LogicalPlan::RecursiveQuery(_) => {
+                (0..width).map(|index| common_column_type(&node, inputs, index)).collect::<Result<_>>()?
+            }
+            _ => {
+                let of_column = |column: Column| {
+                    let is_it = |(table, name): &(_, String)| *table == column.relation && *name == column.name;
+                    let own = computed.iter().flatten().find(|(_, name)| is_it(name));
+                    own.map(|(ty, _)| *ty).or_else(|| find(inputs, &column))
+                };
+                node.schema().columns().into_iter().map(of_column).collect()
+            }
+        };
+        self.scopes.truncate(outer_scopes);
+        Ok((node, types))
+    }
+
+    fn of_table(&self, scan: &TableScan) -> Vec<TextType> {
+        let is_special =
+            |ty: &ColumnType| matches!(ty, ColumnType::Varchar { .. } | ColumnType::Json | ColumnType::Jsonb);
+        let name = scan.table_name.table();
+        let provider = source_as_provider(&scan.source).ok();
+        if let Some(rows) = provider.as_ref().and_then(|provider| provider.downcast_ref::<TypedRows>()) {
+            return rows.types.iter().map(|&ty| Some(ty).filter(is_special)).collect();
+        }
+        if provider.is_some_and(|provider| provider.is::<CteWorkTable>()) {
+            return self
+                .work_tables
+                .get(name)
+                .cloned()
+                .unwrap_or_else(|| vec![None; scan.projected_schema.fields().len()]);
+        }
+        let is_users = scan.table_name.schema().is_none_or(|schema| schema == "public");
+        let table = self.catalog.and_then(|catalog| catalog.table_named(name)).filter(|_| is_users);
+        let of_column = |name: &str| Some(table?.schema.column_named(name)?.ty);
+        scan.projected_schema.fields().iter().map(|field| of_column(field.name()).filter(is_special)).collect()
+    }
+
+    /// Returns the type of its first column.
+    fn subquery(&mut self, query: &mut Subquery) -> Result<TextType> {
+        let (plan, types) = self.plan(Arc::unwrap_or_clone(std::mem::take(&mut query.subquery)))?;
+        query.subquery = Arc::new(plan);
+        Ok(types.first().copied().flatten())
+    }
+
+    fn expr(&mut self, expr: Expr, schema: &DFSchema) -> Result<(Expr, TextType)> {
+        let mut types = Vec::new();
+        let resolved = expr.map_children(|operand| {
+            let (operand, ty) = self.expr(operand, schema)?;
+            types.push(ty);
+            Ok(Transformed::yes(operand))
+        });
+        let mut expr = resolved?.data;
+        let ty = match &mut expr {
+            Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => find(&self.scopes, column),
+            Expr::Alias(_) => types[0],
+            Expr::ScalarSubquery(query) => self.subquery(query)?,
+            Expr::Exists(exists) => self.subquery(&mut exists.subquery).map(|_| None)?,
+            Expr::InSubquery(within) => self.compare_with_rows(&mut within.expr, types[0], &mut within.subquery)?,
+            Expr::SetComparison(set) => self.compare_with_rows(&mut set.expr, types[0], &mut set.subquery)?,
+            Expr::ScalarFunction(call) if call.func == *TO_JSON => Some(ColumnType::Json),
+            Expr::ScalarFunction(call) if call.func == *TO_JSONB => Some(ColumnType::Jsonb),
+            Expr::ScalarFunction(call) if Overloads::of(&call.func).is_some() => by_signature(call, &types, schema)?,
+            _ if types.iter().any(|&ty| is_json(ty)) => over_json(&mut expr, &types, schema)?,
+            _ => None,
+        };
+        Ok((expr, ty))
+    }
+
+    fn compare_with_rows(&mut self, value: &mut Expr, ty: TextType, rows: &mut Subquery) -> Result<TextType> {
+        match self.subquery(rows)? {
+            Some(ColumnType::Jsonb) => require(value, ty, ColumnType::Jsonb).map(|()| None),
+            other if is_json(other) || is_json(ty) => Err(refusal("this comparison")),
+            _ => Ok(None),
+        }
+    }
+}
+
+/// The innermost scope that has the column decides.
+fn find(scopes: &[(DFSchemaRef, Vec<TextType>)], column: &Column) -> TextType {
+    scopes.iter().rev().find_map(|(schema, types)| Some(types[schema.maybe_index_of_column(column)?]))?
+}
+
+fn is_json(ty: TextType) -> bool {
+    matches!(ty, Some(ColumnType::Json | ColumnType::Jsonb))
+}
+
+fn refusal(what: impl std::fmt::Display) -> DataFusionError {
+    let message = format!("{what} does not exist for these types: JSON, JSONB and text need casts between them");
+    to_datafusion(Error::invalid(SqlState::UNDEFINED_FUNCTION, message))
+}
+
+fn is_untyped(expr: &Expr) -> bool {
+    match expr {
+        Expr::Literal(value, _) => matches!(value, ScalarValue::Utf8(_) | ScalarValue::Null),
+        _ => matches!(expr, Expr::Placeholder(_)),
+    }
+}
+
+/// Checks that an expression is of the wanted type, or reads it as that type if it has none yet.
+fn require(expr: &mut Expr, ty: TextType, wanted: ColumnType) -> Result<()> {
+    match expr {
+        _ if ty == Some(wanted) => {}
+        Expr::Literal(value, _) if value.is_null() => {}
+        Expr::Literal(text @ ScalarValue::Utf8(_), _) => {
+            let json = convert(&text.to_array()?, wanted.into(), &TimeZone::utc()).map_err(to_datafusion)?;
+            *text = ScalarValue::try_from_array(&json, 0)?.cast_to(&DataType::Utf8)?;
+        }
+        Expr::Placeholder(_) => *expr = cast_to_json(std::mem::take(expr), wanted),
+        // DataFusion casts the literals of `VALUES` to the type of their column.
+        Expr::Cast(implicit) if is_untyped(&implicit.expr) && implicit.field.data_type().is_string() => {
+            require(&mut implicit.expr, None, wanted)?;
+        }
+        _ => return Err(refusal("this function or operator")),
+    }
+    Ok(())
+}
+
+fn cast_to_json(expr: Expr, ty: ColumnType) -> Expr {
+    if ty == ColumnType::Json { &TO_JSON } else { &TO_JSONB }.call(vec![expr])
+}
+
+/// The common type of values of which any may be the result.
+fn unify<'a>(values: impl Iterator<Item = (&'a mut Expr, TextType)>) -> Result<TextType> {
+    let values: Vec<_> = values.collect();
+    let Some(json) = values.iter().find_map(|&(_, ty)| ty.filter(|_| is_json(ty))) else { return Ok(None) };
+    values.into_iter().try_for_each(|(value, ty)| require(value, ty, json))?;
+    Ok(Some(json))
+}
+
+fn compare<'a>(values: impl Iterator<Item = (&'a mut Expr, TextType)>) -> Result<TextType> {
+    if unify(values)? == Some(ColumnType::Json) { Err(refusal("this comparison")) } else { Ok(None) }
+}
+
+fn common_column_type(union: &LogicalPlan, sides: &[(DFSchemaRef, Vec<TextType>)], index: usize) -> Result<TextType> {
+    let typed = sides.iter().filter(|(schema, _)| !schema.field(index).data_type().is_null());
+    let types: Vec<_> = typed.map(|(_, types)| types[index]).collect();
+    match types[..] {
+        [first, ..] if types.iter().all(|&ty| ty == first) => Ok(first),
+        _ if types.iter().any(|&ty| is_json(ty)) => Err(refusal(union.display())),
+        _ => Ok(None),
+    }
+}
+
+/// For a function or an operator that has PostgreSQL's signatures.
+fn by_signature(call: &mut ScalarFunction, types: &[TextType], schema: &DFSchema) -> Result<TextType> {
+    let overloads = Overloads::of(&call.func).expect("it was checked");
+    if !overloads.mentions_json() && !types.iter().any(|&ty| is_json(ty)) {
+        return Ok(None);
+    }
+    let (parameters, returns) = overloads.signature_for(&call.args, schema)?;
+    let as_json = |ty: Type| ty.concrete().and_then(|ty| ty.as_column()).filter(|&ty| is_json(Some(ty)));
+    // These four are listed for JSONB, and do the same for JSON.
+    let reads_json = ["->", "->>", "#>", "#>>"].contains(&call.func.name()) && types[0] == Some(ColumnType::Json);
+    let as_json = |ty: Type| as_json(if reads_json && ty == Type::Jsonb { Type::Json } else { ty });
+    let mut elements = Vec::new();
+    for ((argument, &ty), parameter) in call.args.iter_mut().zip(types).zip(parameters) {
+        match (parameter, as_json(parameter)) {
+            (_, Some(wanted)) => require(argument, ty, wanted)?,
+            (Type::Array | Type::Element, _) => elements.push((argument, ty)),
+            _ if !is_json(ty) => {}
+            (Type::Any, _) if as_json(returns).is_some() => {
+                let embedded = match argument.get_type(schema)? {
+                    DataType::List(_) => DataType::new_list(EMBEDDED, true),
+                    _ => EMBEDDED,
+                };
+                *argument = cast(std::mem::take(argument), embedded);
+            }
+            (Type::Any, _) => {}
+            _ => return Err(refusal(call.func.name())),
+        }
+    }
+    let element = unify(elements.into_iter())?;
+    Ok(match returns {
+        Type::Array | Type::Element => element,
+        _ => as_json(returns),
+    })
+}
+
+/// For any other expression that has a JSON operand. `types` are those of its children, in order.
+fn over_json(expr: &mut Expr, types: &[TextType], schema: &DFSchema) -> Result<TextType> {
+    use Operator::*;
+    let each = types.iter().copied();
+    let by_name = |name: &str| match name {
+        "array_agg" | "any_value" | "first_value" | "last_value" | "nth_value" => Ok(types[0]),
+        "count" | "grouping" => Ok(None),
+        // The JSON is only a key to sort or partition by.
+        _ if !is_json(types[0]) => Ok(None),
+        _ => Err(refusal(name)),
+    };
+    match expr {
+        Expr::IsNull(_) | Expr::IsNotNull(_) => Ok(None),
+        Expr::BinaryExpr(BinaryExpr { left, op: StringConcat, right }) => {
+            // Beside text, JSON is joined as text.
+            let is_jsonb = |operand: &Expr, ty| ty == Some(ColumnType::Jsonb) || is_untyped(operand);
+            if !is_jsonb(left, types[0]) || !is_jsonb(right, types[1]) {
+                return Ok(None);
+            }
+            let ty = unify([&mut **left, &mut **right].into_iter().zip(each))?;
+            *expr = listed_call("jsonb_concat", vec![std::mem::take(left), std::mem::take(right)]);
+            Ok(ty)
+        }
+        Expr::BinaryExpr(BinaryExpr { left, right, .. }) => compare([&mut **left, &mut **right].into_iter().zip(each)),
+        Expr::InList(within) => compare([&mut *within.expr].into_iter().chain(&mut within.list).zip(each)),
+        Expr::Between(range) => compare([&mut *range.expr, &mut *range.low, &mut *range.high].into_iter().zip(each)),
+        Expr::Case(case) => {
+            let mut each = each;
+            let mut typed = |operand| (operand, each.next().flatten());
+            let mut tests: Vec<(&mut Expr, _)> = case.expr.as_deref_mut().map(&mut typed).into_iter().collect();
+            let mut results = Vec::new();
+            for (when, then) in &mut case.when_then_expr {
+                tests.push(typed(when));
+                results.push(typed(then));
+            }
+            results.extend(case.else_expr.as_deref_mut().map(typed));
+            compare(tests.into_iter())?;
+            unify(results.into_iter())
+        }
+        Expr::Cast(explicit) => {
+            let to = explicit.field.data_type();
+            let wanted = match to {
+                _ if to.is_string() || to.is_nested() => return Ok(None),
+                DataType::Boolean if types[0] == Some(ColumnType::Jsonb) => "boolean",
+                _ if to.is_numeric() && types[0] == Some(ColumnType::Jsonb) => "number",
+                _ => return Err(refusal("this cast")),
+            };
+            let scalar = listed_call("jsonb_of_type", vec![std::mem::take(&mut explicit.expr), lit(wanted)]);
+            *explicit.expr = if to.is_integer() { cast(scalar, DataType::Decimal128(38, 0)) } else { scalar };
+            Ok(None)
+        }
+        Expr::ScalarFunction(call) => match call.func.name() {
+            "coalesce" | "nullif" | "make_array" => unify(call.args.iter_mut().zip(each)),
+            "pg_typeof" => {
+                let is_array = call.args[0].get_type(schema)?.is_nested();
+                let name = if types[0] == Some(ColumnType::Json) { "json" } else { "jsonb" };
+                *expr = lit(ScalarValue::Utf8View(Some(format!("{name}{}", if is_array { "[]" } else { "" }))));
+                Ok(None)
+            }
+            "numeric" if types[0] == Some(ColumnType::Jsonb) => Ok(None),
+            "named_cast" | "typed_case" | "rectangular" | "array_sort" => Ok(types[0]),
+            "record" => Ok(None),
+            name => Err(refusal(name)),
+        },
+        Expr::AggregateFunction(call) => by_name(call.func.name()),
+        Expr::WindowFunction(call) => match call.fun.name() {
+            "lag" | "lead" => unify(call.params.args.iter_mut().zip(each).step_by(2)),
+            _ if call.params.args.is_empty() => Ok(None),
+            name => by_name(name),
+        },
+        other => Err(refusal(other.variant_name())),
+    }
+}
+
+fn listed_call(name: &str, arguments: Vec<Expr>) -> Expr {
+    LISTS.overloaded(Kind::Function, name).expect("it is listed").call(arguments)
+}

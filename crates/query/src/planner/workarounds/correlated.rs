@@ -1,0 +1,311 @@
+//! Subqueries in shapes that DataFusion cannot run, recast as the one that it runs best: an aggregate, matched to the
+//! outer row by equalities on plain columns.
+//!
+//! | written | becomes |
+//! |---|---|
+//! | `(SELECT v …)` | `only_row((SELECT max(v) …), (SELECT count(*) …))` |
+//! | `(SELECT v … ORDER BY t LIMIT 1)` | `(SELECT first_value(v ORDER BY t) …)` |
+//! | `EXISTS (…)`, outside `WHERE` | `(SELECT count(*) …) > 0` |
+//! | `x IN (SELECT v …)`, where null is not as good as false | counts of the rows that match, and of those that might |
+//!
+//! The tests in `subqueries.slt` show when this can go.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::{DataType, TimeUnit};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue, not_impl_err, plan_err};
+use datafusion::functions_aggregate::expr_fn::{count, first_value, max};
+use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
+use datafusion::logical_expr::utils::{conjunction, merge_schema, split_conjunction, split_conjunction_owned};
+use datafusion::logical_expr::{
+    BinaryExpr, Expr, ExprSchemable, FetchType, Filter, LogicalPlan, LogicalPlanBuilder, Operator, SkipType, Subquery,
+    binary_expr, cast, lit, not, when,
+};
+
+use silt_sql::functions::guards::ONLY_ROW;
+
+const ITEM: &str = "__item";
+
+/// `schema` is what `expr` reads. In a filter, DataFusion has better plans for `EXISTS` and `IN` than these.
+pub(crate) fn recast(expr: Expr, schema: &DFSchema, is_in_filter: bool) -> Result<Expr> {
+    let negate = |negated, expr| if negated { not(expr) } else { expr };
+    match by_length(expr, schema)? {
+        Expr::ScalarSubquery(query) if !query.outer_ref_columns.is_empty() => scalar(query),
+        Expr::SetComparison(comparison) if is_total(&comparison.subquery)? => {
+            Ok(binary_expr(*comparison.expr, comparison.op, scalar(comparison.subquery)?))
+        }
+        Expr::SetComparison(mut comparison) => {
+            comparison.subquery.subquery = Arc::new(renamed(&comparison.subquery)?.build()?);
+            Ok(Expr::SetComparison(comparison))
+        }
+        // DataFusion would ignore it.
+        Expr::Exists(Exists { subquery, .. })
+            if !subquery.outer_ref_columns.is_empty()
+                && matches!(&*subquery.subquery, LogicalPlan::Limit(limit) if limit.skip.is_some()) =>
+        {
+            not_impl_err!("OFFSET is not supported in a correlated EXISTS")
+        }
+        Expr::Exists(Exists { subquery, negated }) if is_total(&subquery)? => Ok(lit(!negated)),
+        Expr::InSubquery(InSubquery { expr, subquery, negated }) if is_total(&subquery)? => {
+            Ok(negate(negated, (*expr).eq(scalar(subquery)?)))
+        }
+        Expr::Exists(Exists { subquery, negated }) if !is_in_filter => {
+            let rows = match &*subquery.subquery {
+                LogicalPlan::Projection(projection) => &projection.input,
+                other => other,
+            };
+            Ok(negate(negated, aggregate(rows.clone(), count(lit(1)), &subquery)?.gt(lit(0_i64))))
+        }
+        Expr::InSubquery(within) if !is_in_filter => by_counts(within, schema),
+        other => Ok(other),
+    }
+}
+
+/// Intervals compare by their whole lengths.
+fn by_length(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    if let Expr::InSubquery(InSubquery { expr: needle, subquery, .. })
+    | Expr::SetComparison(SetComparison { expr: needle, subquery, .. }) = &mut expr
+        && matches!(needle.get_type(schema), Ok(DataType::Interval(_) | DataType::Duration(_)))
+        && let [item] = &subquery.subquery.schema().columns()[..]
+    {
+        let length = |interval| cast(interval, DataType::Duration(TimeUnit::Microsecond));
+        let (rows, item) = match &*subquery.subquery {
+            LogicalPlan::Projection(projection) => (&projection.input, projection.expr[0].clone().unalias()),
+            _ => (&subquery.subquery, Expr::Column(item.clone())),
+        };
+        subquery.subquery =
+            Arc::new(LogicalPlanBuilder::from(Arc::clone(rows)).project([length(item).alias("__length")])?.build()?);
+        **needle = length(std::mem::take(needle));
+    }
+    Ok(expr)
+}
+
+/// Whether it is a correlated aggregate with no groups. That has a row even if nothing matches, which a join forgets.
+fn is_total(query: &Subquery) -> Result<bool> {
+    let is_total = |plan: &LogicalPlan| matches!(plan, LogicalPlan::Aggregate(totals) if totals.group_expr.is_empty());
+    match &*query.subquery {
+        LogicalPlan::Projection(projection) if !query.outer_ref_columns.is_empty() => match &*projection.input {
+            LogicalPlan::Filter(having) if is_total(&having.input) => {
+                not_impl_err!("HAVING without GROUP BY is not supported in a correlated EXISTS or IN")
+            }
+            input => Ok(is_total(input)),
+        },
+        _ => Ok(false),
+    }
+}
+
+/// In a filter DataFusion takes an `IN` that is null for one that is false. That is harmless under `AND` and `OR`,
+/// and it does have a right plan for a column that is `NOT IN` an uncorrelated subquery, if that stands alone. This
+/// recasts the others.
+pub(crate) fn mind_nulls(condition: Expr, schema: &DFSchema, stands_alone: bool) -> Result<Expr> {
+    match condition {
+        Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::And | Operator::Or), right }) => {
+            let side = |side: Box<Expr>| mind_nulls(*side, schema, stands_alone && op == Operator::And);
+            Ok(binary_expr(side(left)?, op, side(right)?))
+        }
+        Expr::Not(ref test) if let Expr::InSubquery(within) = &**test => mind_nulls(
+            Expr::InSubquery(InSubquery { negated: !within.negated, ..within.clone() }),
+            schema,
+            stands_alone,
+        ),
+        Expr::InSubquery(within) => {
+            let is_correlated = !within.subquery.outer_ref_columns.is_empty();
+            let has_right_plan = stands_alone && matches!(*within.expr, Expr::Column(_));
+            if !within.negated || (!is_correlated && (has_right_plan || !may_be_null(&within, schema)?)) {
+                return Ok(Expr::InSubquery(within));
+            }
+            if !is_correlated {
+                return by_counts(within, schema);
+            }
+            let (items, item, needle) = sides(&within, schema)?;
+            let rows =
+                items.filter(item.clone().eq(needle.clone()).or(item.is_null()).or(needle.is_null()))?.build()?;
+            let outer_ref_columns = rows.all_out_ref_exprs();
+            let subquery = Subquery { subquery: Arc::new(rows), outer_ref_columns, ..within.subquery };
+            Ok(Expr::Exists(Exists { subquery, negated: true }))
+        }
+        other => Ok(other
+            .transform_up(|expr| match expr {
+                Expr::InSubquery(within)
+                    if !within.subquery.outer_ref_columns.is_empty() || may_be_null(&within, schema)? =>
+                {
+                    by_counts(within, schema).map(Transformed::yes)
+                }
+                other => Ok(Transformed::no(other)),
+            })?
+            .data),
+    }
+}
+
+fn may_be_null(within: &InSubquery, schema: &DFSchema) -> Result<bool> {
+    let has_null_items = within.subquery.subquery.schema().fields().iter().any(|field| field.is_nullable());
+    Ok(has_null_items || within.expr.nullable(schema)?)
+}
+
+fn scalar(query: Subquery) -> Result<Expr> {
+    let first_column = |plan: &LogicalPlan| Expr::Column(plan.schema().qualified_field(0).into());
+    match &*query.subquery {
+        plan if plan.schema().fields().len() != 1 => {}
+        LogicalPlan::Limit(limit)
+            if matches!(
+                (limit.get_skip_type()?, limit.get_fetch_type()?),
+                (SkipType::Literal(0), FetchType::Literal(Some(1)))
+            ) =>
+        {
+            // A projection above the sort drops the keys that were not asked for.
+            let sorted = match &*limit.input {
+                LogicalPlan::Projection(projection) if matches!(*projection.input, LogicalPlan::Sort(_)) => {
+                    &projection.input
+                }
+                other => other,
+            };
+            let (rows, order) = match sorted {
+                LogicalPlan::Sort(sort) => (&*sort.input, sort.expr.clone()),
+                unsorted => (unsorted, Vec::new()),
+            };
+            return aggregate(rows.clone(), first_value(first_column(&limit.input), order), &query);
+        }
+        LogicalPlan::Projection(projection) => match &*projection.input {
+            LogicalPlan::Aggregate(totals) if totals.group_expr.is_empty() => {
+                let rows = LogicalPlanBuilder::from(on_columns((*totals.input).clone())?);
+                let totals = rows.aggregate(Vec::<Expr>::new(), totals.aggr_expr.clone())?;
+                let subquery = Arc::new(totals.project(projection.expr.clone())?.build()?);
+                return Ok(Expr::ScalarSubquery(Subquery { subquery, ..query }));
+            }
+            // DataFusion would lose the row that it has when nothing matches.
+            LogicalPlan::Filter(having)
+                if matches!(&*having.input, LogicalPlan::Aggregate(totals) if totals.group_expr.is_empty())
+                    && !projection.expr[0].any_column_refs() =>
+            {
+                return not_impl_err!("a correlated subquery with HAVING but no GROUP BY must return an aggregate");
+            }
+            rows if rows.max_rows().is_none_or(|rows| rows > 1) => {
+                let value = aggregate(rows.clone(), max(projection.expr[0].clone().unalias()), &query)?;
+                return Ok(ONLY_ROW.call(vec![value, aggregate(rows.clone(), count(lit(1)), &query)?]));
+            }
+            _ => {}
+        },
+        _ => {}
+    }
+    Ok(Expr::ScalarSubquery(query))
+}
+
+/// DataFusion moves the columns that are matched with the outer row up beside the subquery's own, and there goes by
+/// their bare names. So in `SELECT a.id FROM a, b WHERE b.id = outer.n`, `b.id` gets a name that nothing else has.
+pub(crate) fn tell_apart(filter: &Filter) -> Result<Option<LogicalPlan>> {
+    let schema = filter.input.schema();
+    let matched = split_conjunction(&filter.predicate).into_iter().filter(|condition| condition.contains_outer());
+    let has_namesake = |column: &&Column| schema.fields_with_unqualified_name(&column.name).len() > 1;
+    let columns: BTreeSet<_> = matched.flat_map(Expr::column_refs).filter(has_namesake).collect();
+    if columns.is_empty() {
+        return Ok(None);
+    }
+    let name = |column: &Column| format!("__matched {}", column.flat_name());
+    let renamed = columns.iter().map(|&column| Expr::Column(column.clone()).alias(name(column)));
+    let all = schema.columns().into_iter().map(Expr::Column).chain(renamed);
+    let predicate = filter.predicate.clone().transform(|expr| match &expr {
+        Expr::Column(column) if columns.contains(column) => {
+            Ok(Transformed::yes(Column::new_unqualified(name(column)).into()))
+        }
+        _ => Ok(Transformed::no(expr)),
+    })?;
+    LogicalPlanBuilder::from(Arc::clone(&filter.input)).project(all)?.filter(predicate.data)?.build().map(Some)
+}
+
+/// A subquery knows an outer column by the type that it had when the subquery was planned. A union or a quotient may
+/// have changed it since, and a join would then compare decimals of different scales by their digits.
+pub(crate) fn check_outer_types(plan: &LogicalPlan) -> Result<()> {
+    let check = |subquery: &LogicalPlan, outer: &DFSchema| {
+        for reference in subquery.all_out_ref_exprs() {
+            if let Expr::OuterReferenceColumn(known, column) = reference
+                && let Ok((_, actual)) = outer.qualified_field_from_column(&column)
+                && let (was, is) = (known.data_type(), actual.data_type())
+                && was != is
+                && (is.is_decimal() || is.is_floating() || is.is_temporal())
+            {
+                return not_impl_err!("a subquery cannot refer to {column} here: cast it where it is made");
+            }
+        }
+        Ok(TreeNodeRecursion::Continue)
+    };
+    let checked = plan.apply_with_subqueries(|node| {
+        if let LogicalPlan::Join(lateral) = node {
+            check(&lateral.right, lateral.left.schema())?;
+        }
+        node.apply_subqueries(|subquery| check(subquery, &merge_schema(&node.inputs())))
+    });
+    checked.map(drop)
+}
+
+/// With its one column under a name of its own. It may be the very column of the very table that it is compared
+/// with, and once they are joined, DataFusion could not tell them apart.
+fn renamed(query: &Subquery) -> Result<LogicalPlanBuilder> {
+    let [item] = &query.subquery.schema().columns()[..] else { return plan_err!("the subquery must have one column") };
+    LogicalPlanBuilder::from(Arc::clone(&query.subquery)).project([Expr::Column(item.clone()).alias(ITEM)])
+}
+
+/// The subquery, its one column, and what is looked for as the subquery would refer to it.
+fn sides(within: &InSubquery, schema: &DFSchema) -> Result<(LogicalPlanBuilder, Expr, Expr)> {
+    let needle = (*within.expr).clone().transform(|expr| match &expr {
+        Expr::Column(column) => {
+            Ok(Transformed::yes(Expr::OuterReferenceColumn(expr.to_field(schema)?.1, column.clone())))
+        }
+        _ => Ok(Transformed::no(expr)),
+    })?;
+    Ok((renamed(&within.subquery)?, Expr::Column(Column::new_unqualified(ITEM)), needle.data))
+}
+
+/// `IN` is true if a row matches. Otherwise it is null if one might have, because either side is null.
+fn by_counts(within: InSubquery, schema: &DFSchema) -> Result<Expr> {
+    let (items, item, needle) = sides(&within, schema)?;
+    let any = |condition: Expr| {
+        let rows = items.clone().filter(condition)?.build()?;
+        aggregate(rows, count(lit(1)), &within.subquery).map(|rows| rows.gt(lit(0_i64)))
+    };
+    let might = any(item.clone().is_null())?.or((*within.expr).clone().is_null().and(any(lit(true))?));
+    let mut cases = when(any(item.eq(needle))?, lit(!within.negated));
+    cases.when(might, lit(ScalarValue::Boolean(None))).otherwise(lit(within.negated))
+}
+
+fn aggregate(rows: LogicalPlan, function: Expr, like: &Subquery) -> Result<Expr> {
+    let plan = LogicalPlanBuilder::from(on_columns(rows)?).aggregate(Vec::<Expr>::new(), [function])?.build()?;
+    let outer_ref_columns = plan.all_out_ref_exprs();
+    Ok(Expr::ScalarSubquery(Subquery { subquery: Arc::new(plan), outer_ref_columns, spans: like.spans.clone() }))
+}
+
+/// In `WHERE k % 7 = outer.n AND outer.flag`, computes `k % 7` and `true` below the filter, so that each condition
+/// equates a column with something of the outer row.
+fn on_columns(rows: LogicalPlan) -> Result<LogicalPlan> {
+    let LogicalPlan::Filter(filter) = &rows else { return Ok(rows) };
+    let is_outer = |expr: &Expr| expr.contains_outer() && !expr.any_column_refs();
+    let needs_column = |expr: &Expr| !expr.contains_outer() && !matches!(expr, Expr::Column(_));
+    let mut computed = Vec::new();
+    let conditions = split_conjunction_owned(filter.predicate.clone()).into_iter().map(|condition| {
+        let (inner, outer) = match condition {
+            _ if is_outer(&condition) => (lit(true), condition),
+            Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right })
+                if needs_column(&left) && is_outer(&right) =>
+            {
+                (*left, *right)
+            }
+            Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right })
+                if needs_column(&right) && is_outer(&left) =>
+            {
+                (*right, *left)
+            }
+            other => return other,
+        };
+        let name = format!("__matched_{}", computed.len());
+        computed.push(inner.alias(&name));
+        Expr::Column(Column::new_unqualified(name)).eq(outer)
+    });
+    match conjunction(conditions.collect::<Vec<_>>()) {
+        Some(predicate) if !computed.is_empty() => {
+            let columns = filter.input.schema().columns().into_iter().map(Expr::Column).chain(computed);
+            LogicalPlanBuilder::from(Arc::clone(&filter.input)).project(columns)?.filter(predicate)?.build()
+        }
+        _ => Ok(rows),
+    }
+}

@@ -1,0 +1,244 @@
+//! `GROUP BY`, reduced to the two forms that DataFusion gets right: a list of keys, or one `GROUPING SETS` of lists.
+//!
+//! ```text
+//! GROUP BY a, ROLLUP ((b, c), 2)      GROUP BY GROUPING SETS ((a, b, c, x), (a, b, c), (a))     if x is the second item
+//! GROUP BY (a, b), ()                 GROUP BY a, b
+//! ```
+//!
+//! DataFusion takes a number inside a set for a constant, and has no nested sets or parenthesised lists of keys. The
+//! tests in `grouping.slt` show when this can go.
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, Distinct, Expr, GroupByExpr, OrderBy, OrderByKind, Query, Select, SelectItem, Value, VisitMut,
+    VisitorMut, visit_expressions,
+};
+use itertools::Itertools;
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+
+use crate::planner::tree::names;
+use crate::planner::tree::parse::too_complex;
+use crate::planner::tree::syntax::{
+    arguments, binary, call, flow, last_name, literal, name_of, number, outcome, quoted, take,
+};
+
+/// PostgreSQL's limit.
+const MAX_SETS: usize = 4096;
+/// Each set has its own copy of its keys.
+const MAX_COPIED_BYTES: usize = 1 << 20;
+
+/// A grouping set, as positions in the list of all keys.
+type Set = Vec<usize>;
+
+pub(crate) fn spell_out(query: &mut Query) -> Result<()> {
+    struct GroupingRewriter;
+    impl VisitorMut for GroupingRewriter {
+        type Break = Error;
+
+        fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
+            flow(respell(select).and_then(|()| resolve_distinct_on(select)))
+        }
+
+        /// `ORDER BY (1)` is a position too.
+        fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
+            if let Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) = &mut query.order_by {
+                for key in keys {
+                    if let Some(Value::Number(digits, _)) = literal(&key.expr) {
+                        key.expr = number(digits);
+                    }
+                }
+            }
+            ControlFlow::Continue(())
+        }
+    }
+    outcome(query.visit(&mut GroupingRewriter))
+}
+
+fn respell(select: &mut Select) -> Result<()> {
+    let GroupByExpr::Expressions(elements, _) = &mut select.group_by else { return Ok(()) };
+    let is_grouped = !elements.is_empty() || select.having.is_some();
+    if elements
+        .iter()
+        .any(|key| matches!(key, Expr::Tuple(_) | Expr::Rollup(_) | Expr::Cube(_) | Expr::GroupingSets(_)))
+    {
+        let mut keys = GroupingKeys { items: &select.projection, keys: Vec::new() };
+        let sets = keys.product(std::mem::take(elements))?;
+        let keys = resolve(keys.keys, &mut select.projection);
+        let sizes = keys.iter().map(|key| key.to_string().len()).collect_vec();
+        if sets.iter().flatten().map(|&key| sizes[key]).sum::<usize>() > MAX_COPIED_BYTES {
+            return Err(too_complex());
+        }
+        let listed = |set: Set| set.into_iter().map(|key| keys[key].clone()).unique().collect_vec();
+        *elements = match <[_; 1]>::try_from(sets.into_iter().map(listed).collect_vec()) {
+            Ok([only]) => only,
+            Err(mut sets) => {
+                // Sets without any key are lost on the way to a worker. So one with a key is added, and filtered out.
+                if keys.is_empty() {
+                    let key = call("named_cast", [number(0)]);
+                    sets.push(vec![key.clone()]);
+                    add_condition(&mut select.having, binary(call("grouping", [key]), BinaryOperator::Eq, number(1)));
+                }
+                vec![Expr::GroupingSets(sets)]
+            }
+        };
+    }
+    // `GROUP BY ()` and a lone `HAVING` make one group of all rows, which DataFusion does only for an aggregate.
+    if is_grouped && elements.is_empty() {
+        add_condition(&mut select.having, binary(call("count", [number(1)]), BinaryOperator::GtEq, number(0)));
+    }
+    Ok(())
+}
+
+fn add_condition(having: &mut Option<Expr>, condition: Expr) {
+    *having = Some(having.take().into_iter().fold(condition, |a, b| binary(a, BinaryOperator::And, b)));
+}
+
+#[derive(PartialEq)]
+enum GroupingKey {
+    /// An item of the select list, by its position.
+    Item(usize),
+    Written(Box<Expr>),
+}
+
+struct GroupingKeys<'a> {
+    items: &'a [SelectItem],
+    keys: Vec<GroupingKey>,
+}
+
+impl GroupingKeys<'_> {
+    /// Elements side by side: every way to take one set from each.
+    fn product(&mut self, elements: Vec<Expr>) -> Result<Vec<Set>> {
+        elements.into_iter().try_fold(vec![Set::new()], |sets, element| {
+            let others = self.sets_of(element)?;
+            check_count(sets.len() * others.len())?;
+            Ok(sets.iter().cartesian_product(&others).map(|(a, b)| [&a[..], b].concat()).collect())
+        })
+    }
+
+    fn sets_of(&mut self, element: Expr) -> Result<Vec<Set>> {
+        match element {
+            Expr::Nested(inner) => self.sets_of(*inner),
+            Expr::Tuple(keys) => self.product(keys),
+            Expr::GroupingSets(lists) => lists.into_iter().try_fold(Vec::new(), |mut sets, list| {
+                sets.extend(self.product(list)?);
+                check_count(sets.len()).map(|()| sets)
+            }),
+            Expr::Rollup(units) => {
+                check_count(units.len())?;
+                let units = self.units(units)?;
+                Ok((0..=units.len()).rev().map(|length| units[..length].concat()).collect())
+            }
+            Expr::Cube(units) => {
+                check_count(2_usize.saturating_pow(units.len() as u32))?;
+                Ok(self.units(units)?.into_iter().powerset().map(|chosen| chosen.concat()).collect())
+            }
+            // Inside `GROUPING SETS` the parser takes these for calls.
+            Expr::Function(mut function) if ["rollup", "cube"].contains(&&*last_name(&function.name)) => {
+                let units = arguments(&mut function).map(|unit| vec![take(unit)]).collect();
+                self.sets_of(if last_name(&function.name) == "cube" { Expr::Cube(units) } else { Expr::Rollup(units) })
+            }
+            key => Ok(vec![vec![self.position_of(key)?]]),
+        }
+    }
+
+    /// The members of a `ROLLUP` or a `CUBE`, each of which is one key or a list of them.
+    fn units(&mut self, units: Vec<Vec<Expr>>) -> Result<Vec<Set>> {
+        let one_set = |unit| {
+            let only = self.product(unit)?.into_iter().exactly_one();
+            only.map_err(|_| Error::invalid(SqlState::SYNTAX_ERROR, "ROLLUP and CUBE cannot hold other grouping sets"))
+        };
+        units.into_iter().map(one_set).collect()
+    }
+
+    fn position_of(&mut self, key: Expr) -> Result<usize> {
+        let key = item_at(&key, self.items)?.map_or_else(|| GroupingKey::Written(key.into()), GroupingKey::Item);
+        Ok(self.keys.iter().position(|known| *known == key).unwrap_or_else(|| {
+            self.keys.push(key);
+            self.keys.len() - 1
+        }))
+    }
+}
+
+/// The index of an item of the select list, if `key` is a number.
+fn item_at(key: &Expr, items: &[SelectItem]) -> Result<Option<usize>> {
+    let Some(Value::Number(digits, _)) = literal(key) else { return Ok(None) };
+    let position = digits.parse().unwrap_or(0);
+    if items.iter().take(position).any(|item| names::of_item(item).is_none()) {
+        return Err(Error::unsupported("a position cannot count the columns of * here: name the column"));
+    }
+    if !(1..=items.len()).contains(&position) {
+        let message = format!("position {digits} is not in select list");
+        return Err(Error::invalid(SqlState::INVALID_COLUMN_REFERENCE, message));
+    }
+    Ok(Some(position - 1))
+}
+
+/// DataFusion takes a position in `DISTINCT ON` for a constant too.
+fn resolve_distinct_on(select: &mut Select) -> Result<()> {
+    let Some(Distinct::On(keys)) = &mut select.distinct else { return Ok(()) };
+    for key in keys {
+        match item_at(key, &select.projection)?.map(|index| &select.projection[index]) {
+            Some(SelectItem::ExprWithAlias { alias, .. }) => *key = Expr::Identifier(alias.clone()),
+            Some(SelectItem::UnnamedExpr(column)) => *key = column.clone(),
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+fn check_count(sets: usize) -> Result<()> {
+    if sets > MAX_SETS {
+        return Err(Error::invalid(
+            SqlState::TOO_COMPLEX,
+            format!("too many grouping sets present (maximum {MAX_SETS})"),
+        ));
+    }
+    Ok(())
+}
+
+/// The expression of each key.
+///
+/// A key that names an item of the select list is a key of its own, even if another has the same expression: in
+/// `SELECT x AS p, x AS q … GROUP BY p, ROLLUP (q)`, only `q` is ever null. DataFusion knows keys by their expressions,
+/// so such an item is marked to make it differ. So is a constant, which other items may happen to contain.
+fn resolve(keys: Vec<GroupingKey>, items: &mut [SelectItem]) -> Vec<Expr> {
+    let mut grouped: Vec<Expr> = Vec::new();
+    for (index, item) in items.iter_mut().enumerate() {
+        let Some(name) = names::of_item(item) else { continue };
+        let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = item else { continue };
+        let names_it = |key: &GroupingKey| match key {
+            GroupingKey::Item(position) => *position == index,
+            GroupingKey::Written(key) => {
+                **key != *expr && matches!(&**key, Expr::Identifier(ident) if name_of(ident) == name)
+            }
+        };
+        if !keys.iter().any(names_it) {
+            if keys.iter().any(|key| matches!(key, GroupingKey::Written(key) if **key == *expr)) {
+                grouped.push(expr.clone());
+            }
+        } else if grouped.contains(expr) || is_constant(expr) {
+            let marked = call("named_cast", [take(expr), number(index)]);
+            *item = SelectItem::ExprWithAlias { expr: marked, alias: quoted(name) };
+        } else {
+            grouped.push(expr.clone());
+        }
+    }
+    let expr_of = |key| match key {
+        GroupingKey::Written(expr) => *expr,
+        GroupingKey::Item(position) => match &items[position] {
+            SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => expr.clone(),
+            _ => unreachable!("the position of a wildcard has been refused"),
+        },
+    };
+    keys.into_iter().map(expr_of).collect()
+}
+
+fn is_constant(expr: &Expr) -> bool {
+    let stop_at_column = |expr: &Expr| match expr {
+        Expr::Identifier(_) | Expr::CompoundIdentifier(_) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
+    visit_expressions(expr, stop_at_column).is_continue()
+}

@@ -1,0 +1,81 @@
+//! Refuses the clauses that DataFusion would accept and then ignore. `structure.slt` has a test of each.
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    Expr, Function, FunctionArguments, Query, SetExpr, Visit, Visitor, visit_expressions, visit_relations,
+};
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+
+use crate::planner::tree::columns::NameLookup;
+use crate::planner::tree::syntax::{flow, last_name, name_of, outcome};
+
+pub(crate) fn check(query: &Query, relations: &dyn NameLookup) -> Result<()> {
+    struct Checker<'a>(&'a dyn NameLookup);
+    impl Visitor for Checker<'_> {
+        type Break = Error;
+
+        fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<Error> {
+            flow(check_common_tables(query))
+        }
+
+        fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Error> {
+            flow(if let Expr::Function(call) = expr { check_call(call, self.0) } else { Ok(()) })
+        }
+    }
+    outcome(query.visit(&mut Checker(relations)))
+}
+
+fn check_call(call: &Function, relations: &dyn NameLookup) -> Result<()> {
+    let FunctionArguments::List(list) = &call.args else { return Ok(()) };
+    let name = last_name(&call.name);
+    if name == "count" && list.args.len() != 1 {
+        return Err(Error::invalid(SqlState::UNDEFINED_FUNCTION, "count takes one argument, or *"));
+    }
+    let has_clauses = list.duplicate_treatment.is_some()
+        || !list.clauses.is_empty()
+        || !call.within_group.is_empty()
+        || call.filter.is_some()
+        || call.over.is_some();
+    if has_clauses && relations.is_scalar_function(&name) {
+        let message = format!("{name} is not an aggregate or window function, so it takes no such clause");
+        return Err(Error::invalid(SqlState::WRONG_OBJECT_TYPE, message));
+    }
+    Ok(())
+}
+
+fn check_common_tables(query: &Query) -> Result<()> {
+    let Some(with) = &query.with else { return Ok(()) };
+    for table in &with.cte_tables {
+        let (name, inner) = (name_of(&table.alias.name), &table.query);
+        let is_cut = inner.order_by.is_some() || inner.limit_clause.is_some() || inner.fetch.is_some();
+        if with.recursive && is_cut && matches!(*inner.body, SetExpr::SetOperation { .. }) {
+            return Err(Error::unsupported("ORDER BY, LIMIT and OFFSET are not supported in a recursive query"));
+        }
+        // DataFusion runs a `WITH` query once for each mention, and PostgreSQL only once.
+        if is_random(inner) && mentions(query, &name) - mentions(inner, &name) > 1 {
+            return Err(Error::unsupported(format!("\"{name}\" has random values, so it can be read only once")));
+        }
+    }
+    Ok(())
+}
+
+fn is_random(query: &Query) -> bool {
+    let stop_at_random = |expr: &Expr| match expr {
+        Expr::Function(call) if ["random", "gen_random_uuid", "uuid"].contains(&&*last_name(&call.name)) => {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    };
+    visit_expressions(query, stop_at_random).is_break()
+}
+
+fn mentions(query: &Query, table: &str) -> usize {
+    let mut count = 0;
+    let _ = visit_relations(query, |name| {
+        count += usize::from(name.0.len() == 1 && last_name(name) == table);
+        ControlFlow::<()>::Continue(())
+    });
+    count
+}

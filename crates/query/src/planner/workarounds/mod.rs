@@ -1,0 +1,28 @@
+//! Workarounds for DataFusion's bugs: queries that it accepts and then answers wrongly, or cannot run.
+//!
+//! Each file names the tests, in `crates/silt/tests/sql/`, that cover it. After an upgrade of DataFusion, take a
+//! workaround out and run its tests. If they give PostgreSQL's answers without it, it can go.
+//!
+//! | workaround | tests |
+//! |---|---|
+//! | [`case_types`], [`ignored`] | `structure.slt` |
+//! | [`correlated`], [`pull_up`] | `subqueries.slt` |
+//! | [`frames`] | `windows.slt` |
+//! | [`grouping`] | `grouping.slt` |
+//! | [`optimiser`], [`ordering`], [`physical`] | `random_finds.slt` |
+//! | [`options`] | `traps.slt`, `random_finds.slt` |
+//! | [`structure`] | `structure.slt`, `rows.slt` |
+//! | [`using`] | `joins.slt` |
+
+pub(crate) mod case_types;
+pub(crate) mod correlated;
+pub(crate) mod frames;
+pub(crate) mod grouping;
+pub(crate) mod ignored;
+pub(crate) mod optimiser;
+pub(crate) mod options;
+pub(crate) mod ordering;
+pub(crate) mod physical;
+pub(crate) mod pull_up;
+pub(crate) mod structure;
+pub(crate) mod using;

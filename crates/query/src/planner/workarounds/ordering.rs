@@ -1,0 +1,194 @@
+//! Orders that DataFusion would forget, or take from how a value is stored.
+//!
+//! `array_agg(a) FROM (SELECT a … ORDER BY b)` becomes `array_agg(a ORDER BY b)`, and likewise `row_number() OVER ()`.
+//! Intervals are ordered by their whole
+//! length, not field by field, and -0 is the same as 0.
+//!
+//! The tests of sorts in subqueries, of intervals and of the two zeros in `random_finds.slt` show when this can go.
+
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::{DataType, TimeUnit};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue, not_impl_err};
+use datafusion::functions_aggregate::first_last::first_value_udaf;
+use datafusion::logical_expr::expr::ScalarFunction;
+use datafusion::logical_expr::{
+    Case, Expr, ExprSchemable, FetchType, LogicalPlan, LogicalPlanBuilder, SortExpr, SubqueryAlias, WindowFrameUnits,
+    lit, when,
+};
+use silt_sql::functions::casts::PG_CAST;
+use silt_sql::functions::extremes::{FLOAT_MAX, FLOAT_MIN};
+
+use crate::planner::rewrite::each_expr;
+use crate::planner::tree::syntax::MAX_COPIED_BYTES;
+
+/// More rows than any sort could hold.
+const ALL_ROWS: i64 = 1 << 48;
+
+/// The sort below an `OFFSET` with no `LIMIT` is dropped, unless the two are the top of the plan.
+pub(crate) fn keep_sort_below_offset(node: LogicalPlan) -> Result<LogicalPlan> {
+    let kept = node.map_children(|input| match input {
+        LogicalPlan::Limit(mut limit) if matches!(limit.get_fetch_type()?, FetchType::Literal(None)) => {
+            limit.fetch = Some(lit(ALL_ROWS).into());
+            Ok(Transformed::yes(LogicalPlan::Limit(limit)))
+        }
+        other => Ok(Transformed::no(other)),
+    })?;
+    Ok(kept.data)
+}
+
+/// The order of a call, if it has none and its result depends on the order of its input.
+fn missing_order(expr: &mut Expr) -> Option<&mut Vec<SortExpr>> {
+    const BY_POSITION: [&str; 7] = ["row_number", "ntile", "lag", "lead", "first_value", "last_value", "nth_value"];
+    let collects = |name| ["array_agg", "string_agg"].contains(&name);
+    let (minds, order) = match expr {
+        Expr::AggregateFunction(call) => {
+            (collects(call.func.name()) && !call.params.distinct, &mut call.params.order_by)
+        }
+        Expr::WindowFunction(call) => {
+            let (name, frame) = (call.fun.name(), &call.params.window_frame);
+            let is_whole = frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded();
+            let minds =
+                frame.units == WindowFrameUnits::Rows && (collects(name) || BY_POSITION.contains(&name) || !is_whole);
+            (minds, &mut call.params.order_by)
+        }
+        _ => return None,
+    };
+    (minds && order.is_empty()).then_some(order)
+}
+
+/// Gives such calls the order of the subquery that they read.
+pub(crate) fn inherit(node: LogicalPlan) -> Result<LogicalPlan> {
+    if matches!(node, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_))
+        && node.expressions().iter_mut().any(|call| missing_order(call).is_some())
+        && let Some((input, order)) = with_sort_keys(node.inputs()[0])?
+    {
+        return ordered(&node, input, &order);
+    }
+    Ok(node)
+}
+
+fn ordered(node: &LogicalPlan, input: LogicalPlan, order: &[SortExpr]) -> Result<LogicalPlan> {
+    let column = |index| input.schema().qualified_field_with_unqualified_name(&key_name(index)).map(Expr::from);
+    let keys = order.iter().enumerate().map(|(index, key)| Ok(key.with_expr(column(index)?)));
+    let keys = keys.collect::<Result<Vec<_>>>()?;
+    let ordered = each_expr(node.clone(), |mut expr| {
+        missing_order(&mut expr).into_iter().for_each(|order| order.clone_from(&keys));
+        Ok(expr)
+    })?;
+    node.with_new_exprs(ordered.data.expressions(), vec![input])
+}
+
+fn key_name(index: usize) -> String {
+    format!("__sort_key_{index}")
+}
+
+/// If its rows are sorted: the plan with one more column for each key, and the keys.
+fn with_sort_keys(plan: &LogicalPlan) -> Result<Option<(LogicalPlan, Vec<SortExpr>)>> {
+    let input = match plan {
+        LogicalPlan::Sort(sort) => {
+            let keys = sort.expr.iter().enumerate().map(|(index, key)| key.expr.clone().alias(key_name(index)));
+            let columns = plan.schema().columns().into_iter().map(Expr::Column).chain(keys);
+            return Ok(Some((LogicalPlanBuilder::from(plan.clone()).project(columns)?.build()?, sort.expr.clone())));
+        }
+        LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Filter(_) | LogicalPlan::Limit(_) => {
+            plan.inputs()[0]
+        }
+        LogicalPlan::Window(window) => &window.input,
+        _ => return Ok(None),
+    };
+    let Some((input, order)) = with_sort_keys(input)? else { return Ok(None) };
+    let plan = match plan {
+        LogicalPlan::Projection(projection) => {
+            let keys = (0..order.len()).map(|index| Column::new_unqualified(key_name(index)).into());
+            LogicalPlanBuilder::from(input).project(projection.expr.iter().cloned().chain(keys))?.build()?
+        }
+        LogicalPlan::SubqueryAlias(alias) => {
+            LogicalPlan::SubqueryAlias(SubqueryAlias::try_new(input.into(), alias.alias.clone())?)
+        }
+        LogicalPlan::Window(_) => ordered(plan, input, &order)?,
+        _ => plan.with_new_exprs(plan.expressions(), vec![input])?,
+    };
+    Ok(Some((plan, order)))
+}
+
+/// What to compare in place of `value`.
+fn key(value: Expr, schema: &DFSchema) -> Result<Expr> {
+    Ok(match value.get_type(schema)? {
+        DataType::Interval(_) => {
+            PG_CAST.call(vec![value, lit(ScalarValue::try_new_null(&DataType::Duration(TimeUnit::Microsecond))?)])
+        }
+        // -0 + 0 is 0.
+        ty if ty.is_floating() => value + lit(ScalarValue::new_zero(&ty)?),
+        _ => value,
+    })
+}
+
+pub(crate) fn by_keys<'a>(values: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) -> Result<()> {
+    values.into_iter().try_for_each(|value| key(std::mem::take(value), schema).map(|key| *value = key))
+}
+
+/// Changes the expressions that compare values without using an operator.
+pub(crate) fn compare_by_keys(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    let first_type = |arguments: &[Expr]| arguments.first().and_then(|first| first.get_type(schema).ok());
+    let of_intervals = |arguments: &[Expr]| matches!(first_type(arguments), Some(DataType::Interval(_)));
+    match &mut expr {
+        Expr::InList(within) => by_keys([&mut *within.expr].into_iter().chain(&mut within.list), schema)?,
+        Expr::Case(Case { expr: Some(subject), when_then_expr, .. }) => {
+            by_keys(
+                [&mut **subject].into_iter().chain(when_then_expr.iter_mut().map(|(when, _)| &mut **when)),
+                schema,
+            )?;
+        }
+        Expr::ScalarFunction(call)
+            if ["nullif", "greatest", "least"].contains(&call.name()) && of_intervals(&call.args) =>
+        {
+            return choose_interval(call, schema);
+        }
+        Expr::AggregateFunction(call) => {
+            let params = &mut call.params;
+            if ["min", "max"].contains(&call.func.name()) && of_intervals(&params.args) {
+                params.order_by = vec![params.args[0].clone().sort(call.func.name() == "min", false)];
+                (call.func, params.distinct) = (first_value_udaf(), false);
+            }
+            if first_type(&params.args).is_some_and(|ty| ty.is_floating()) {
+                match call.func.name() {
+                    "min" => (call.func, params.distinct) = (Arc::clone(&FLOAT_MIN), false),
+                    "max" => (call.func, params.distinct) = (Arc::clone(&FLOAT_MAX), false),
+                    _ => {}
+                }
+            }
+            if params.distinct && call.func.name() == "count" {
+                by_keys(&mut params.args, schema)?;
+            }
+            if !params.distinct && call.func.name() != "percentile_cont" {
+                by_keys(params.order_by.iter_mut().map(|key| &mut key.expr), schema)?;
+            }
+        }
+        Expr::WindowFunction(call) => {
+            if ["min", "max"].contains(&call.fun.name()) && of_intervals(&call.params.args) {
+                return not_impl_err!("min and max of intervals are not supported in a window");
+            }
+            let params = &mut call.params;
+            by_keys(params.order_by.iter_mut().map(|key| &mut key.expr).chain(&mut params.partition_by), schema)?;
+        }
+        _ => {}
+    }
+    Ok(expr)
+}
+
+/// `nullif`, `greatest` or `least`.
+fn choose_interval(call: &ScalarFunction, schema: &DFSchema) -> Result<Expr> {
+    let (a, b) = match &call.args[..] {
+        [a, b] if a.to_string().len() + b.to_string().len() < MAX_COPIED_BYTES => (a.clone(), b.clone()),
+        _ => return not_impl_err!("{} takes only two simple intervals", call.name()),
+    };
+    let (first, second) = (key(a.clone(), schema)?, key(b.clone(), schema)?);
+    match call.name() {
+        "nullif" => when(first.eq(second), lit(ScalarValue::IntervalMonthDayNano(None))),
+        "least" => when(second.lt(first).or(a.clone().is_null()), b),
+        _ => when(second.gt(first).or(a.clone().is_null()), b),
+    }
+    .otherwise(a)
+}

@@ -1,0 +1,159 @@
+//! Repairs and refusals for the nodes of a plan that DataFusion would get wrong. `structure.slt` and `rows.slt` have a
+//! test of each, which shows when it can go.
+
+use datafusion::arrow::datatypes::{DataType, FieldRef};
+use datafusion::common::{DFSchema, NullEquality, Result, TableReference, not_impl_err};
+use datafusion::logical_expr::expr::ScalarFunction;
+use datafusion::logical_expr::type_coercion::binary::type_union_coercion;
+use datafusion::logical_expr::{
+    Between, BinaryExpr, Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Operator, SortExpr, Values,
+    binary_expr, cast, lit,
+};
+use itertools::Itertools;
+use silt_sql::functions::arithmetic::{QUOTIENT_SCALE, exact_scale};
+use silt_sql::functions::records::{RECORD_IS_NOT_NULL, RECORD_IS_NULL};
+
+use super::pull_up;
+
+/// Refuses a node that DataFusion would answer wrongly.
+pub(crate) fn check(node: &LogicalPlan) -> Result<()> {
+    match node {
+        LogicalPlan::RecursiveQuery(query) => check_recursive_types(&query.recursive_term),
+        LogicalPlan::Sort(sort) => check_row_keys(&sort.expr, sort.input.schema()),
+        other => pull_up::check(other),
+    }
+}
+
+/// DataFusion casts the recursive term to the types of the first term, even if that loses digits or the time of day.
+/// A cast that the query itself wrote is inside a `named_cast`, so a bare one here is DataFusion's.
+fn check_recursive_types(term: &LogicalPlan) -> Result<()> {
+    let LogicalPlan::Projection(projection) = term else { return Ok(()) };
+    for (number, column) in (1..).zip(&projection.expr) {
+        let Expr::Cast(cast) = column.clone().unalias() else { continue };
+        let (from, to) = (cast.expr.get_type(projection.input.schema())?, cast.field.data_type());
+        let is_lossy = match (&from, to) {
+            _ if matches!(*cast.expr, Expr::Literal(..)) => false,
+            (DataType::Decimal128(_, from), DataType::Decimal128(_, to)) => from > to && *to < QUOTIENT_SCALE,
+            (DataType::Decimal128(..), to) => to.is_integer(),
+            (DataType::Float32 | DataType::Float64, to) => to.is_integer() || to.is_decimal(),
+            (DataType::Timestamp(..), DataType::Date32) => true,
+            _ => false,
+        };
+        if is_lossy {
+            return not_impl_err!(
+                "column {number} of a recursive query does not fit the type that its first term gives it: \
+                 cast it there to a wider type, such as NUMERIC(38, 16)"
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Arrow puts null fields where it puts null rows. PostgreSQL always takes them for the greatest values.
+fn check_row_keys(keys: &[SortExpr], schema: &DFSchema) -> Result<()> {
+    if keys.iter().any(|key| key.asc == key.nulls_first && is_row(&key.expr, schema)) {
+        return not_impl_err!("NULLS FIRST and NULLS LAST are not supported for sorting by a row");
+    }
+    Ok(())
+}
+
+fn is_row(value: &Expr, schema: &DFSchema) -> bool {
+    matches!(value.get_type(schema), Ok(DataType::Struct(_)))
+}
+
+/// The same node with wider columns, if DataFusion has given it narrower ones than PostgreSQL would.
+pub(crate) fn widened(node: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+    match node {
+        LogicalPlan::Values(values) => values_as_floats(values),
+        LogicalPlan::Join(join) if join.null_equality == NullEquality::NullEqualsNull => with_common_types(join),
+        _ => Ok(None),
+    }
+}
+
+/// `INTERSECT` and `EXCEPT` are planned as joins in which nulls match, and those return the types of their left side.
+fn with_common_types(join: &Join) -> Result<Option<LogicalPlan>> {
+    let widen = |((table, left), right): ((Option<&TableReference>, &FieldRef), &FieldRef)| {
+        let column = Expr::from((table, left));
+        let (narrow, other) = (left.data_type(), right.data_type());
+        let common = match (narrow, other) {
+            (_, DataType::Decimal128(..)) if narrow.is_integer() => type_union_coercion(narrow, other),
+            (_, DataType::Float32 | DataType::Float64) if exact_scale(narrow).is_some() => Some(other.clone()),
+            (DataType::Date32, DataType::Timestamp(..)) => Some(other.clone()),
+            _ => None,
+        };
+        common.map_or(column.clone(), |ty| cast(column, ty).alias_qualified(table.cloned(), left.name()))
+    };
+    let columns = join.left.schema().iter().zip(join.right.schema().fields()).map(widen).collect_vec();
+    if columns.iter().all(|column| matches!(column, Expr::Column(_))) {
+        return Ok(None);
+    }
+    let left = LogicalPlanBuilder::from(join.left.clone()).project(columns)?.build()?;
+    LogicalPlan::Join(Join { left: left.into(), ..join.clone() }).recompute_schema().map(Some)
+}
+
+/// DataFusion makes a column of `VALUES` a decimal if it has both decimals and floats. It should be a float.
+fn values_as_floats(values: &Values) -> Result<Option<LogicalPlan>> {
+    let was_float = |value: &Expr| matches!(value, Expr::Cast(cast) if cast.expr.get_type(&DFSchema::empty()).is_ok_and(|ty| ty.is_floating()));
+    let decimals = values.schema.fields().iter().positions(|field| field.data_type().is_decimal());
+    let mixed = decimals.filter(|&column| values.values.iter().any(|row| was_float(&row[column]))).collect_vec();
+    if mixed.is_empty() {
+        return Ok(None);
+    }
+    let mut rows = values.values.clone();
+    for row in &mut rows {
+        for &column in &mixed {
+            let written = match std::mem::take(&mut row[column]) {
+                Expr::Cast(cast) if cast.field.data_type() == values.schema.field(column).data_type() => *cast.expr,
+                other => other,
+            };
+            row[column] = cast(written, DataType::Float64);
+        }
+    }
+    LogicalPlanBuilder::values(rows)?.build().map(Some)
+}
+
+/// Respells the tests for null and for truth, and refuses the operators and calls that DataFusion would misread.
+pub(crate) fn repair(expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    use Operator::{Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq};
+    let is_flag = |operand: &Expr| matches!(operand.get_type(schema), Ok(DataType::Boolean));
+    let is_row = |operand: &Expr| is_row(operand, schema);
+    let picks_by_order = |name: &str| ["min", "max", "least", "greatest"].contains(&name);
+    match expr {
+        Expr::IsNull(row) if is_row(&row) => Ok(RECORD_IS_NULL.call(vec![*row])),
+        Expr::IsNotNull(row) if is_row(&row) => Ok(RECORD_IS_NOT_NULL.call(vec![*row])),
+        // DataFusion runs these as the comparisons below, and then finds that their nullability is not what it planned.
+        Expr::IsTrue(flag) if is_flag(&flag) => Ok(binary_expr(*flag, IsNotDistinctFrom, lit(true))),
+        Expr::IsFalse(flag) if is_flag(&flag) => Ok(binary_expr(*flag, IsNotDistinctFrom, lit(false))),
+        Expr::IsNotTrue(flag) if is_flag(&flag) => Ok(binary_expr(*flag, IsDistinctFrom, lit(true))),
+        Expr::IsNotFalse(flag) if is_flag(&flag) => Ok(binary_expr(*flag, IsDistinctFrom, lit(false))),
+        Expr::IsUnknown(flag) if is_flag(&flag) => Ok(flag.is_null()),
+        Expr::IsNotUnknown(flag) if is_flag(&flag) => Ok(flag.is_not_null()),
+        // Arrow would take a null field for the least value, and PostgreSQL takes it for the greatest.
+        Expr::BinaryExpr(BinaryExpr { left: row, op: Lt | LtEq | Gt | GtEq, .. })
+        | Expr::Between(Between { expr: row, .. })
+            if is_row(&row) =>
+        {
+            not_impl_err!("rows can be compared by order only if both are written out, as in (a, b) < (1, 2)")
+        }
+        Expr::ScalarFunction(ScalarFunction { func, args })
+            if picks_by_order(func.name()) && args.iter().any(is_row) =>
+        {
+            not_impl_err!("{} does not take rows", func.name())
+        }
+        Expr::AggregateFunction(call) if picks_by_order(call.func.name()) && call.params.args.iter().any(is_row) => {
+            not_impl_err!("{} does not take rows", call.func.name())
+        }
+        // With `GROUP BY`, DataFusion would ignore the word.
+        Expr::AggregateFunction(call) if call.params.distinct && call.func.name() == "bit_xor" => {
+            not_impl_err!("DISTINCT is not supported for bit_xor")
+        }
+        // Such an aggregate belongs to the outer query, and DataFusion would compute it in the inner one.
+        Expr::AggregateFunction(_) if expr.contains_outer() && !expr.any_column_refs() => {
+            not_impl_err!("an aggregate in a subquery cannot take only columns of the outer query")
+        }
+        Expr::WindowFunction(call) if call.params.distinct && !["count", "sum", "avg"].contains(&call.fun.name()) => {
+            not_impl_err!("DISTINCT is not supported for {} in a window", call.fun.name())
+        }
+        other => Ok(other),
+    }
+}

@@ -1,0 +1,81 @@
+//! A query as its caller hands it to the engine, and what the engine can say about it without running it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::{Field, Schema as ArrowSchema, SchemaRef};
+use datafusion::catalog::TableProvider;
+use datafusion::sql::sqlparser::ast;
+use silt_core::Schema;
+use silt_core::catalog::Catalog;
+use silt_scan::reader::ReadSnapshot;
+use silt_sql::types::{Parameter, PgType};
+
+use crate::settings::QuerySettings;
+
+#[derive(Clone)]
+pub struct Query {
+    pub sql: Sql,
+    pub parameters: Vec<Parameter>,
+    pub settings: Arc<QuerySettings>,
+    /// Without one, the query takes a fresh snapshot.
+    pub scope: Option<QueryScope>,
+}
+
+#[derive(Clone)]
+pub enum Sql {
+    Text(Arc<str>),
+    /// From [`crate::parse`], which bounds its depth.
+    Parsed(Box<ast::Statement>),
+}
+
+impl From<&str> for Sql {
+    fn from(text: &str) -> Self {
+        Self::Text(text.into())
+    }
+}
+
+impl From<ast::Statement> for Sql {
+    fn from(statement: ast::Statement) -> Self {
+        Self::Parsed(Box::new(statement))
+    }
+}
+
+/// What a query reads.
+#[derive(Clone)]
+pub struct QueryScope {
+    pub snapshot: ReadSnapshot,
+    /// Where names are looked up: the snapshot's own, or a transaction's after its DDL.
+    pub catalog: Arc<Catalog>,
+    /// Read in place of the tables of these names, inside views too.
+    pub substitutes: Vec<(String, Arc<dyn TableProvider>)>,
+}
+
+impl QueryScope {
+    pub fn at(snapshot: ReadSnapshot) -> Self {
+        Self { catalog: Arc::clone(snapshot.catalog()), snapshot, substitutes: Vec::new() }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct QueryDescription {
+    pub parameters: Vec<PgType>,
+    pub columns: Vec<ResultColumn>,
+    /// The tables and views in its own text.
+    pub relations: BTreeSet<String>,
+    /// Those, and the ones behind its views.
+    pub tables: BTreeSet<String>,
+}
+
+/// The Arrow form of a table's rows.
+pub fn arrow_schema(schema: &Schema) -> SchemaRef {
+    let fields =
+        schema.columns.iter().map(|column| Field::new(&column.name, silt_part::arrow_type(column.ty), column.nullable));
+    Arc::new(ArrowSchema::new(fields.collect::<Vec<_>>()))
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ResultColumn {
+    pub name: String,
+    pub ty: PgType,
+}

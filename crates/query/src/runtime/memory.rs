@@ -1,0 +1,213 @@
+//! The memory that queries hold in their operators.
+//!
+//! Of the node's budget, one query may take half, and all large queries together seven eighths. The rest is kept for
+//! queries that hold little, so no number of large ones can fail a small one. An operator that is refused spills if
+//! it can, and otherwise fails its query with `53200`.
+//!
+//! A query has one pool on each node. All of its tasks there draw on it, whichever stage, subquery or attempt they
+//! belong to, and on its coordinator so do the operators that run in place.
+
+use std::collections::HashMap;
+use std::fmt;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+
+use datafusion::common::{Result as DataFusionResult, resources_datafusion_err};
+use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryLimit, MemoryPool, MemoryReservation};
+use datafusion::execution::object_store::{DefaultObjectStoreRegistry, ObjectStoreRegistry};
+use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use silt_core::Result;
+use silt_scan::fused::SummaryCache;
+use silt_sql::error::from_datafusion;
+
+use crate::settings::EngineSettings;
+
+/// Unbounded, the first partition to merge its spilled files takes all the memory that the others need for theirs.
+const MAX_FILES_MERGED: usize = 8;
+
+/// The operators that may take as much again as they have reserved, by the start of their consumers' names. A join
+/// copies its build side into one batch. A recursion doubles its hash table, and its batches can be so small that
+/// their bookkeeping outweighs their rows.
+const UNDERSTATED: [&str; 4] = ["HashJoinInput", "CrossJoinExec", "NestedLoopJoinLoad", "RecursiveQuery"];
+
+/// Names a query that runs on several nodes. Its coordinator draws it at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct QueryId(pub u64);
+
+#[derive(Clone)]
+pub(crate) struct QueryMemory {
+    node: Arc<NodeBudget>,
+    /// The pools of the spread queries that have work on this node.
+    pools: Arc<Mutex<HashMap<QueryId, Weak<dyn MemoryPool>>>>,
+    /// What the queries' environments share: the spill folder.
+    shared: RuntimeEnv,
+    /// What outlives them. It has a bound of its own.
+    pub(crate) shelf: Arc<SummaryCache>,
+}
+
+#[derive(Debug)]
+struct NodeBudget {
+    limit_bytes: usize,
+    used_bytes: AtomicUsize,
+}
+
+impl QueryMemory {
+    pub(crate) fn new(settings: &EngineSettings) -> Result<Self> {
+        let mut disk = DiskManagerBuilder::default()
+            .with_max_temp_directory_size(settings.spill_bytes)
+            .with_max_spill_merge_fan_in(MAX_FILES_MERGED);
+        if let Some(folder) = &settings.spill_folder {
+            // A crash leaves its files behind.
+            std::fs::remove_dir_all(folder).ok();
+            std::fs::create_dir_all(folder)?;
+            disk.set_mode(DiskManagerMode::Directories(vec![folder.clone()]));
+        }
+        // The default registry can read any local file.
+        let stores = DefaultObjectStoreRegistry::new();
+        stores.deregister_store(&"file://".parse().map_err(silt_core::Error::internal)?).map_err(from_datafusion)?;
+        let shared =
+            RuntimeEnvBuilder::new().with_disk_manager_builder(disk).with_object_store_registry(Arc::new(stores));
+        let node = Arc::new(NodeBudget { limit_bytes: settings.memory_bytes, used_bytes: AtomicUsize::new(0) });
+        let shelf = Arc::new(SummaryCache::new(settings.reuse_bytes));
+        Ok(Self { node, pools: Arc::default(), shared: shared.build().map_err(from_datafusion)?, shelf })
+    }
+
+    pub(crate) fn for_query(&self) -> Arc<RuntimeEnv> {
+        self.environment(self.new_pool())
+    }
+
+    /// Makes a query's pool, on its coordinator, the one that its tasks on this node will be given.
+    pub(crate) fn register(&self, query: QueryId, pool: &Arc<dyn MemoryPool>) {
+        self.pool_of(query, || Arc::clone(pool));
+    }
+
+    /// For one task of a spread query.
+    pub(crate) fn for_task(&self, query: QueryId) -> Arc<RuntimeEnv> {
+        self.environment(self.pool_of(query, || self.new_pool()))
+    }
+
+    fn pool_of(&self, query: QueryId, first: impl FnOnce() -> Arc<dyn MemoryPool>) -> Arc<dyn MemoryPool> {
+        let mut pools = self.pools.lock();
+        if let Some(pool) = pools.get(&query).and_then(Weak::upgrade) {
+            return pool;
+        }
+        if pools.len() == pools.capacity() {
+            pools.retain(|_, pool| pool.strong_count() > 0);
+        }
+        let pool = first();
+        pools.insert(query, Arc::downgrade(&pool));
+        pool
+    }
+
+    fn new_pool(&self) -> Arc<dyn MemoryPool> {
+        let node = Arc::clone(&self.node);
+        Arc::new(QueryPool { node, used_bytes: 0.into(), understated_bytes: 0.into(), spillers: 0.into() })
+    }
+
+    fn environment(&self, memory_pool: Arc<dyn MemoryPool>) -> Arc<RuntimeEnv> {
+        Arc::new(RuntimeEnv { memory_pool, ..self.shared.clone() })
+    }
+}
+
+/// One query's part of the budget.
+#[derive(Debug)]
+struct QueryPool {
+    node: Arc<NodeBudget>,
+    used_bytes: AtomicUsize,
+    /// How much of that is held by the [`UNDERSTATED`] operators.
+    understated_bytes: AtomicUsize,
+    /// How many of its operators can spill.
+    spillers: AtomicUsize,
+}
+
+impl QueryPool {
+    fn limit_bytes(&self) -> usize {
+        self.node.limit_bytes / 2
+    }
+
+    /// Whether the totals, which already include what is asked for, are within bounds.
+    fn allows(&self, reservation: &MemoryReservation, additional: usize) -> bool {
+        let (query, node) = (self.used_bytes.load(Relaxed), self.node.used_bytes.load(Relaxed));
+        let is_small = query <= self.node.limit_bytes / 128;
+        let node_limit = if is_small { self.node.limit_bytes } else { self.node.limit_bytes / 8 * 7 };
+        // Operators that can spill do so early, largest first. That leaves room for those that cannot, and for
+        // merging what was spilled.
+        // Before a sort can spill it must merge in memory, which takes as much again and more.
+        let is_sort = reservation.consumer().name().starts_with("ExternalSorter");
+        let easy_bytes = self.limit_bytes() / if is_sort { 4 } else { 2 };
+        let is_tight = query > easy_bytes || node > node_limit / 4 * 3;
+        let fair_bytes = query.min(easy_bytes) / self.spillers.load(Relaxed).max(1);
+        let should_spill = reservation.consumer().can_spill()
+            && !is_small
+            && is_tight
+            && reservation.size() > 0
+            && reservation.size() + additional > fair_bytes;
+        // An understated operator may grow only while there is room for what it and its like take without asking.
+        let unasked_bytes =
+            if is_understated(reservation) { self.understated_bytes.load(Relaxed) - additional } else { 0 };
+        query + unasked_bytes <= self.limit_bytes() && node <= node_limit && !should_spill
+    }
+}
+
+fn is_understated(reservation: &MemoryReservation) -> bool {
+    UNDERSTATED.iter().any(|name| reservation.consumer().name().starts_with(name))
+}
+
+impl MemoryPool for QueryPool {
+    fn name(&self) -> &str {
+        "query"
+    }
+
+    fn register(&self, consumer: &MemoryConsumer) {
+        self.spillers.fetch_add(consumer.can_spill().into(), Relaxed);
+    }
+
+    fn unregister(&self, consumer: &MemoryConsumer) {
+        self.spillers.fetch_sub(consumer.can_spill().into(), Relaxed);
+    }
+
+    fn grow(&self, reservation: &MemoryReservation, additional: usize) {
+        if is_understated(reservation) {
+            self.understated_bytes.fetch_add(additional, Relaxed);
+        }
+        self.used_bytes.fetch_add(additional, Relaxed);
+        self.node.used_bytes.fetch_add(additional, Relaxed);
+    }
+
+    fn shrink(&self, reservation: &MemoryReservation, freed: usize) {
+        if is_understated(reservation) {
+            self.understated_bytes.fetch_sub(freed, Relaxed);
+        }
+        self.used_bytes.fetch_sub(freed, Relaxed);
+        self.node.used_bytes.fetch_sub(freed, Relaxed);
+    }
+
+    fn try_grow(&self, reservation: &MemoryReservation, additional: usize) -> DataFusionResult<()> {
+        self.grow(reservation, additional);
+        if self.allows(reservation, additional) {
+            return Ok(());
+        }
+        self.shrink(reservation, additional);
+        Err(resources_datafusion_err!("out of memory in {}: {self}", reservation.consumer().name()))
+    }
+
+    fn reserved(&self) -> usize {
+        self.used_bytes.load(Relaxed)
+    }
+
+    fn memory_limit(&self) -> MemoryLimit {
+        MemoryLimit::Finite(self.limit_bytes())
+    }
+}
+
+impl fmt::Display for QueryPool {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [query, limit, node, budget] =
+            [self.reserved(), self.limit_bytes(), self.node.used_bytes.load(Relaxed), self.node.limit_bytes]
+                .map(|bytes| bytes >> 20);
+        write!(f, "the query holds {query} of its {limit} MiB, and all queries {node} of the node's {budget} MiB")
+    }
+}

@@ -1,0 +1,13 @@
+//! What queries run on: this node's threads, its memory budget and DataFusion's sessions.
+//!
+//! The queries that this node coordinates and the tasks that it runs for other nodes draw on the same ones.
+
+mod collecting;
+mod memory;
+mod queue_length;
+pub(crate) mod sessions;
+mod threads;
+
+pub(crate) use self::memory::{QueryId, QueryMemory};
+pub(crate) use self::sessions::Sessions;
+pub(crate) use self::threads::{TaskThreads, Threads};

@@ -1,0 +1,58 @@
+//! How many queries are waiting for a core: the one signal that the query tier is scaled by.
+//!
+//! A query waits in two ways. Before it starts, for a turn or a thread: each reports how long that took. And after,
+//! when every thread is busy and it shares them with others: that is sampled. Both are seconds of waiting, and seconds
+//! of waiting per second are the mean length of the queue (Little's law).
+//!
+//! Unlike a mean delay, a length is not diluted by a stream of tiny queries, and it adds up over nodes.
+
+use std::f64::consts::LN_2;
+use std::time::{Duration, Instant};
+
+/// How quickly it forgets.
+const HALF_LIFE: Duration = Duration::from_secs(1);
+/// A sample says nothing about the time before this.
+const LONGEST_SAMPLE: Duration = Duration::from_millis(500);
+
+pub(super) struct QueueLength {
+    /// Older seconds count for less.
+    waited_seconds: f64,
+    as_of: Instant,
+    sampled: Instant,
+}
+
+impl QueueLength {
+    pub fn new(now: Instant) -> Self {
+        Self { waited_seconds: 0.0, as_of: now, sampled: now }
+    }
+
+    pub fn add_wait(&mut self, now: Instant, wait: Duration) {
+        let kept = 0.5_f64.powf(now.duration_since(self.as_of).div_duration_f64(HALF_LIFE));
+        (self.waited_seconds, self.as_of) = (self.waited_seconds * kept + wait.as_secs_f64(), now);
+    }
+
+    /// The recent mean, given how many queries that have started are waiting at this moment.
+    pub fn length(&mut self, now: Instant, crowded_out: u32) -> f64 {
+        let interval = now.duration_since(std::mem::replace(&mut self.sampled, now)).min(LONGEST_SAMPLE);
+        self.add_wait(now, interval * crowded_out);
+        self.waited_seconds * LN_2 / HALF_LIFE.as_secs_f64()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn both_kinds_of_waiting_add_up_and_are_forgotten() {
+        let (start, step) = (Instant::now(), Duration::from_millis(50));
+        let (mut queue, mut length) = (QueueLength::new(start), 0.0);
+        for now in (1..=200).map(|steps| start + step * steps) {
+            queue.add_wait(now, 3 * step);
+            (0..100).for_each(|_| queue.add_wait(now, Duration::ZERO));
+            length = queue.length(now, 2);
+        }
+        assert!((4.9..5.2).contains(&length), "{length}");
+        assert!(queue.length(start + step * 400, 0) < 0.01);
+    }
+}

@@ -1,0 +1,160 @@
+//! How DataFusion is set up.
+
+use std::sync::Arc;
+
+use datafusion::config::ConfigOptions;
+use datafusion::execution::runtime_env::RuntimeEnv;
+use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder, SessionStateDefaults, TaskContext};
+use datafusion::logical_expr::planner::ExprPlanner;
+use datafusion::prelude::SessionConfig;
+use silt_sql::functions::lists::{LISTS, Registered};
+
+use super::collecting;
+use super::memory::{QueryId, QueryMemory};
+use crate::joins::JoinOptions;
+use crate::planner::workarounds::{self, optimiser, physical};
+use crate::planner::{ListedOperators, Operators};
+use crate::settings::QuerySettings;
+
+/// It has no catalog, file formats, table factories or functions.
+fn builder(threads: usize, runtime: Arc<RuntimeEnv>) -> SessionStateBuilder {
+    let mut config = SessionConfig::new().with_target_partitions(threads).with_create_default_catalog_and_schema(false);
+    let options = config.options_mut();
+    workarounds::options::turn_off_faulty_rules(options);
+    // Each partition of a sort sets this much aside before it reads a row, however few there are.
+    options.execution.sort_spill_reservation_bytes = 1 << 20;
+    options.sql_parser.parse_float_as_decimal = true;
+
+    let mut planners: Vec<Arc<dyn ExprPlanner>> = vec![Arc::new(ListedOperators), Arc::new(Operators)];
+    planners.extend(SessionStateDefaults::default_expr_planners());
+    SessionStateBuilder::new()
+        .with_config(config)
+        .with_runtime_env(runtime)
+        .with_expr_planners(planners)
+        .with_optimizer_rules(optimiser::rules())
+        .with_physical_optimizer_rules(physical::rules())
+}
+
+/// It has the registry of functions, which workers use. A query finds them only through the lists.
+fn build(threads: usize, runtime: Arc<RuntimeEnv>) -> SessionState {
+    let builder = builder(threads, runtime)
+        .with_scalar_functions(SessionStateDefaults::default_scalar_functions())
+        .with_window_functions(SessionStateDefaults::default_window_functions())
+        .with_table_function_list(SessionStateDefaults::default_table_functions());
+    let mut state = with_aggregates(builder);
+    for function in LISTS.registered() {
+        match function {
+            Registered::Scalar(function) => drop(state.register_udf(Arc::clone(function))),
+            Registered::Window(function) => drop(state.register_udwf(Arc::clone(function))),
+            Registered::Aggregate(_) => {}
+        }
+    }
+    state
+}
+
+fn with_aggregates(builder: SessionStateBuilder) -> SessionState {
+    let mut state = builder.with_aggregate_functions(SessionStateDefaults::default_aggregate_functions()).build();
+    for function in LISTS.registered() {
+        if let Registered::Aggregate(function) = function {
+            drop(state.register_udaf(Arc::clone(function)));
+        }
+    }
+    for name in collecting::NAMES {
+        let function = state.udaf(name).expect("it is registered above");
+        drop(state.register_udaf(collecting::counted(function)));
+    }
+    state
+}
+
+/// Scans and optimiser rules find the settings among the configuration's extensions.
+fn apply(mut state: SessionState, settings: &Arc<QuerySettings>) -> SessionState {
+    configure(state.config_mut(), settings);
+    state.mark_start_execution();
+    state
+}
+
+fn configure(config: &mut SessionConfig, settings: &Arc<QuerySettings>) {
+    config.set_extension(Arc::clone(settings));
+    config.set_extension(Arc::new(settings.reuse_aggregates));
+    if settings.worst_join_sides {
+        config.options_mut().extensions.insert(JoinOptions { worst_sides: true });
+    }
+    if !settings.time_zone.is_utc() {
+        config.options_mut().execution.time_zone = Some(settings.time_zone.name().to_owned());
+    }
+}
+
+/// A plan holds its own functions, so this has none: copying their hundreds of names would cost more than a small scan.
+pub(crate) fn context(config: SessionConfig, memory: Arc<RuntimeEnv>) -> Arc<TaskContext> {
+    let (scalar, higher_order, aggregate, window) = Default::default();
+    Arc::new(TaskContext::new(None, String::new(), config, scalar, higher_order, aggregate, window, memory))
+}
+
+/// Makes the sessions of queries, and of the tasks that run their parts. Cheap to clone.
+#[derive(Clone)]
+pub(crate) struct Sessions {
+    threads: usize,
+    functions: Arc<SessionState>,
+    /// Each query takes a copy, so it has only the functions that optimiser rules look up: aggregates.
+    base: Arc<SessionState>,
+    memory: QueryMemory,
+}
+
+impl Sessions {
+    pub(crate) fn new(threads: usize, memory: QueryMemory) -> Self {
+        let functions = Arc::new(build(threads, memory.for_query()));
+        let mut base = with_aggregates(builder(threads, memory.for_query()));
+        base.config_mut().set_extension(memory.shelf.clone());
+        Self { threads, functions, base: Arc::new(base), memory }
+    }
+
+    pub(crate) fn for_query(&self, settings: &Arc<QuerySettings>) -> SessionState {
+        apply(SessionState::clone(&self.base), settings)
+    }
+
+    pub(crate) fn functions(&self) -> &Arc<SessionState> {
+        &self.functions
+    }
+
+    /// All that it takes to run a plan that is already made.
+    pub(crate) fn context<T: Send + Sync + 'static>(
+        &self,
+        query: QueryId,
+        settings: &Arc<QuerySettings>,
+        extension: Arc<T>,
+    ) -> Arc<TaskContext> {
+        let mut config = self.base.config().clone().with_extension(extension);
+        configure(&mut config, settings);
+        context(config, self.memory.for_task(query))
+    }
+
+    /// Of `config`, only the extensions are kept.
+    pub(crate) fn for_task(
+        &self,
+        query: QueryId,
+        mut config: SessionConfig,
+        settings: &Arc<QuerySettings>,
+    ) -> SessionState {
+        // A state's memory cannot be swapped, and rebuilding a copy registers its functions in a random order.
+        let mut state = build(self.threads, self.memory.for_task(query));
+        let extensions = std::mem::take(&mut config.options_mut().extensions);
+        *config.options_mut() = ConfigOptions::clone(state.config_options());
+        config.options_mut().extensions = extensions;
+        *state.config_mut() = config.with_extension(self.memory.shelf.clone());
+        apply(state, settings)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The rows that they lose depend on the plan and on timing, so `traps.slt` alone might miss their return.
+    #[test]
+    fn every_kind_of_dynamic_filter_is_off() {
+        let entries = build(1, Arc::default()).config_options().entries();
+        let switches: Vec<_> = entries.iter().filter(|entry| entry.key.ends_with("dynamic_filter_pushdown")).collect();
+        assert!(!switches.is_empty());
+        switches.iter().for_each(|entry| assert_eq!(entry.value.as_deref(), Some("false"), "{}", entry.key));
+    }
+}

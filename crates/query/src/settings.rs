@@ -1,0 +1,131 @@
+//! The settings of the engine, which a node is started with, and those of a query, which come from its session.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+use silt_scan::fused::Reuse;
+use silt_sql::types::TimeZone;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct EngineSettings {
+    /// What all queries together may hold in sorts, joins and aggregates. One query may take half.
+    pub memory_bytes: usize,
+    /// Where they go past that. Without it, the system's temporary folder.
+    pub spill_folder: Option<PathBuf>,
+    pub spill_bytes: u64,
+    /// What the partial aggregates that are kept between queries may take, besides.
+    pub reuse_bytes: u64,
+    /// How many cores queries use. Zero means all that the process may.
+    pub threads: usize,
+    /// A query that reads more rows than this runs on threads apart from the small ones.
+    pub small_query_rows: usize,
+}
+
+impl Default for EngineSettings {
+    fn default() -> Self {
+        Self {
+            memory_bytes: 4 << 30,
+            spill_folder: None,
+            spill_bytes: 32 << 30,
+            reuse_bytes: 256 << 20,
+            threads: 0,
+            small_query_rows: 1 << 20,
+        }
+    }
+}
+
+/// The part of a session that its queries can see.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct QuerySettings {
+    pub time_zone: TimeZone,
+    pub reuse_aggregates: Reuse,
+    pub distribute: Distribute,
+    /// Whether filters, joins and aggregates may run inside the scan.
+    pub fuse: bool,
+    /// Whether hash joins build on their larger sides, without key filters. It is for testing, and only planning reads it.
+    #[serde(skip)]
+    pub worst_join_sides: bool,
+    #[serde(skip)]
+    pub plan_cache_mode: PlanCacheMode,
+    /// The number that the client knows its connection by.
+    pub connection: i32,
+    /// Every setting as `SHOW` shows it, by its name in lower case. Only planning reads them, so workers get none.
+    #[serde(skip)]
+    pub variables: Arc<BTreeMap<String, String>>,
+}
+
+impl Default for QuerySettings {
+    fn default() -> Self {
+        Self {
+            time_zone: TimeZone::utc(),
+            reuse_aggregates: Reuse::On,
+            distribute: Distribute::Auto,
+            fuse: true,
+            worst_join_sides: false,
+            plan_cache_mode: PlanCacheMode::Auto,
+            connection: 0,
+            variables: Arc::default(),
+        }
+    }
+}
+
+/// The setting `silt.distribute`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Distribute {
+    #[default]
+    Auto,
+    /// Cuts every part among all the nodes. It is for testing with tiny tables.
+    Always,
+    /// The same, and every plan is cut into stages that shuffle among all of them.
+    Shuffle,
+    Never,
+}
+
+impl FromStr for Distribute {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        match text.to_ascii_lowercase().as_str() {
+            "auto" => Ok(Self::Auto),
+            "always" => Ok(Self::Always),
+            "shuffle" => Ok(Self::Shuffle),
+            "never" => Ok(Self::Never),
+            _ => Err(Error::invalid(
+                SqlState::INVALID_PARAMETER,
+                "silt.distribute must be auto, always, shuffle or never",
+            )),
+        }
+    }
+}
+
+/// The setting `plan_cache_mode`, with PostgreSQL's values.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum PlanCacheMode {
+    #[default]
+    Auto,
+    /// Even the first query of a shape gets a generic plan, if it can have one.
+    ForceGeneric,
+    ForceCustom,
+}
+
+impl FromStr for PlanCacheMode {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        match text.to_ascii_lowercase().as_str() {
+            "auto" => Ok(Self::Auto),
+            "force_generic_plan" => Ok(Self::ForceGeneric),
+            "force_custom_plan" => Ok(Self::ForceCustom),
+            _ => Err(Error::invalid(
+                SqlState::INVALID_PARAMETER,
+                "plan_cache_mode must be auto, force_generic_plan or force_custom_plan",
+            )),
+        }
+    }
+}
