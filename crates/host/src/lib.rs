@@ -4,6 +4,7 @@
 //! the same code runs as a process on real sockets and disks, or as one of many nodes on a single thread, with
 //! simulated ones and a seed.
 
+mod budget;
 mod clock;
 mod cores;
 pub mod disk;
@@ -19,6 +20,7 @@ pub mod watch;
 use std::path::Path;
 use std::sync::Arc;
 
+pub use self::budget::{Budget, Reservation};
 pub use self::clock::Clock;
 pub use self::cores::Cores;
 pub use self::disk::Disk;
