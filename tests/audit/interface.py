@@ -308,7 +308,7 @@ def restart_deltas(cluster, wipe):
     cluster.silt("up")
 
 
-@probe("--set", "fold.cut_interval_ms=2000")
+@probe("--set", "fold.checkpoint_interval=2s")
 def a_snapshot_outlasts_both_delta_nodes(cluster):
     other, check = open_snapshot(cluster)
     for wipe in (False, True):
@@ -318,7 +318,7 @@ def a_snapshot_outlasts_both_delta_nodes(cluster):
         check()
 
 
-@probe("--set", "fold.cut_interval_ms=2000,fold.collect_interval_ms=1000,fold.sweep_interval_ms=3000")
+@probe("--set", "fold.checkpoint_interval=2s,fold.gc_interval=1s,fold.sweep_interval=3s")
 def a_snapshot_outlasts_five_minutes_of_everything(cluster):
     """Its node is paused throughout, and has read next to nothing, so it has nothing cached."""
     (other, check), deadline = open_snapshot(cluster), time.monotonic() + 300
@@ -340,7 +340,7 @@ def a_snapshot_outlasts_five_minutes_of_everything(cluster):
     check()
 
 
-@probe("--set", "fold.cut_interval_ms=2000")
+@probe("--set", "fold.checkpoint_interval=2s")
 def a_snapshot_is_paused_in_its_first_query(cluster):
     """That query may fail. If it is answered, the snapshot must last."""
     db, other, pid = cluster.connect(0), cluster.connect(1), cluster.nodes("query")[0]["pid"]
@@ -442,7 +442,7 @@ def a_key_is_taken_once(cluster):
             assert got[0] == "UPDATE 1" or got[0].startswith("!23505"), got
 
 
-@probe("--set", "fold.least_dead_bytes=5000")
+@probe("--set", "fold.min_dead_bytes=5000")
 def files_hold_what_was_written(cluster):
     """Each type in each distribution that a file might encode or prune differently, read from a cold cache."""
     rng, rows, day = random.Random(3), 150_000, datetime.timedelta(1)
@@ -539,7 +539,7 @@ def a_commit_in_doubt_is_not_called_refused(cluster):
         until(lambda: answer(cluster.connect(), "INSERT INTO t VALUES (1)") == "INSERT 0 1")
 
 
-@probe("--set", "fold.fold_interval_ms=100", "--set", "fold.fair_fold_bytes=1000")
+@probe("--set", "fold.fold_interval=100ms", "--set", "fold.min_fold_bytes=1000")
 def a_checkpoint_returns_while_writes_go_on(cluster):
     db, writer, done = cluster.connect(0), cluster.connect(1), threading.Event()
     db.execute("CREATE TABLE t (k BIGINT PRIMARY KEY, x TEXT) WITH (tablets = 32)")

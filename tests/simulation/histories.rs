@@ -62,27 +62,28 @@ fn a_seed_replays_exactly() {
 }
 
 pub fn tiny_delta(mut settings: Settings) -> Settings {
-    let (delta, rules) = (&mut settings.delta, &mut settings.log.ledger.rules);
+    let (delta, rules) = (&mut settings.delta, &mut settings.log.bootstrap.rules);
     (rules.chunk_rows, rules.compact_dead_rows, delta.pack_bytes) = (7, 3, 2000);
     (delta.chunk_memory_bytes, delta.index_cache_bytes, delta.spill_cache_bytes) = (0, 0, 0);
     delta.dead_set_bytes = 0;
-    (settings.log.segment_bytes, settings.log.tail_bytes, settings.log.slack_bytes) = (4096, 0, 0);
+    (settings.log.segment_bytes, settings.log.tail_bytes, settings.log.retention_bytes) = (4096, 0, 0);
     settings
 }
 
 pub fn hasty_folds(mut settings: Settings) -> Settings {
     let (fold, ms) = (&mut settings.fold, Duration::from_millis);
-    (fold.fair_fold_bytes, fold.least_dead_bytes, fold.small_tablet_bytes) = (1, 1, 0);
-    (fold.fair_bitmap_tombstones, fold.fan_in) = (3, 3);
-    (fold.tick, fold.fold_interval, fold.warm_time, fold.horizon_lag) = (ms(100), ms(0), ms(200), ms(1000));
-    (fold.cut_interval, fold.collect_interval, fold.sweep_interval) = (ms(1500), ms(300), ms(1000));
+    (fold.min_fold_bytes, fold.min_dead_bytes, fold.small_tablet_bytes) = (1, 1, 0);
+    (fold.min_bitmap_tombstones, fold.fan_in) = (3, 3);
+    (fold.scheduler_interval, fold.fold_interval, fold.warm_timeout, fold.horizon_lag) =
+        (ms(100), ms(0), ms(200), ms(1000));
+    (fold.checkpoint_interval, fold.gc_interval, fold.sweep_interval) = (ms(1500), ms(300), ms(1000));
     settings
 }
 
 pub fn tiny_files(mut settings: Settings) -> Settings {
     let fold = &mut settings.fold;
-    (fold.block_bytes, fold.slice_bytes, fold.file_keys) = (400, 6000, 12);
-    (fold.big_tablet_rows, fold.most_tablets) = (1, 8);
+    (fold.max_block_bytes, fold.sort_buffer_bytes, fold.max_file_keys) = (400, 6000, 12);
+    (fold.split_rows, fold.max_tablets) = (1, 8);
     settings
 }
 

@@ -32,7 +32,7 @@ pub async fn assert_comes_to_rest(cluster: &Cluster) {
     cluster.fold_everything().await;
     let rest = async || {
         let before = log.snapshot().await?;
-        sleep(settings.cut_interval * 2 + 10 * SECOND).await;
+        sleep(settings.checkpoint_interval * 2 + 10 * SECOND).await;
         let is_quiet = log.snapshot().await?.lsn == before.lsn;
         if is_quiet { Ok(before) } else { Err(Error::retry("entries are still being written")) }
     };
@@ -61,8 +61,8 @@ pub async fn assert_comes_to_rest(cluster: &Cluster) {
 fn files_of_many_blocks_merge_into_sorted_ones() {
     simulate(async {
         let mut settings = Settings::default();
-        (settings.fold.small_tablet_bytes, settings.fold.slice_bytes) = (0, 20 << 20);
-        settings.fold.busy_changes_per_second = f64::MAX;
+        (settings.fold.small_tablet_bytes, settings.fold.sort_buffer_bytes) = (0, 20 << 20);
+        settings.fold.split_changes_per_second = f64::MAX;
         let cluster = Cluster::start(0, settings).await;
         let mut table = Table::create(&cluster, "t", false).await;
         cluster.client.log.propose(Maintenance::SetFolding(false)).await.unwrap();
@@ -136,7 +136,7 @@ fn a_job_is_given_to_another_as_soon_as_its_runner_is_lost() {
     for is_killed in [true, false] {
         simulate(async {
             let mut settings = Settings::default();
-            (settings.fold.full_fold_bytes, settings.fold.sweep_interval) = (1, 20 * SECOND);
+            (settings.fold.immediate_fold_bytes, settings.fold.sweep_interval) = (1, 20 * SECOND);
             let mut cluster = Cluster::start(0, settings).await;
             cluster.machines.set_store_latency(SECOND);
             let mut table = Table::create(&cluster, "t", false).await;
@@ -162,7 +162,7 @@ fn a_job_is_given_to_another_as_soon_as_its_runner_is_lost() {
 fn a_checkpoint_whose_request_vanishes_is_soon_tried_again() {
     simulate(async {
         let mut settings = Settings::default();
-        settings.fold.cut_interval = 5 * SECOND;
+        settings.fold.checkpoint_interval = 5 * SECOND;
         let cluster = Cluster::start(0, settings).await;
         cluster.machines.set_store_latency(SECOND / 2);
         let mut table = Table::create(&cluster, "t", false).await;
@@ -285,7 +285,7 @@ fn a_checkpoint_that_has_ended_folds_no_later_table() {
 fn a_slow_checkpoint_finishes_and_writes_its_packs_once() {
     simulate(async {
         let mut settings = Settings { has_no_scheduler: true, ..Settings::default() };
-        (settings.delta.pack_bytes, settings.log.ledger.rules.chunk_rows) = (0, 1);
+        (settings.delta.pack_bytes, settings.log.bootstrap.rules.chunk_rows) = (0, 1);
         let cluster = Cluster::start(0, settings).await;
         Table::create(&cluster, "t", false).await.write(&cluster, &upserts(0..2000)).await;
         cluster.machines.set_store_latency(SECOND);
@@ -320,7 +320,7 @@ fn a_slow_checkpoint_gives_way_once_to_a_load_that_has_overtaken_it() {
     simulate(async {
         let mut settings = Settings::default();
         (settings.delta.budget_bytes, settings.delta.pack_bytes) = (1 << 20, 1);
-        (settings.fold.cut_interval, settings.fold.reply_timeout) = (10 * SECOND, 600 * SECOND);
+        (settings.fold.checkpoint_interval, settings.fold.reply_timeout) = (10 * SECOND, 600 * SECOND);
         let cluster = Cluster::start(0, settings).await;
         // A pack for each, so a checkpoint takes a minute.
         for number in 0..240 {
@@ -348,7 +348,7 @@ fn a_slow_checkpoint_gives_way_once_to_a_load_that_has_overtaken_it() {
 fn a_file_that_is_dying_fast_is_not_rewritten_at_every_turn() {
     simulate(async {
         let mut settings = Settings::default();
-        settings.fold.least_dead_bytes = 1;
+        settings.fold.min_dead_bytes = 1;
         let cluster = Cluster::start(0, settings).await;
         let mut table = Table::create(&cluster, "t", false).await;
         table.write(&cluster, &upserts(0..256)).await;
@@ -372,7 +372,7 @@ fn a_file_that_is_dying_fast_is_not_rewritten_at_every_turn() {
 fn a_busy_tablet_splits() {
     simulate(async {
         let mut settings = Settings::default();
-        settings.fold.busy_changes_per_second = 500.0;
+        settings.fold.split_changes_per_second = 500.0;
         let cluster = Cluster::start(0, settings).await;
         let mut table = Table::create(&cluster, "t", false).await;
         for (rows, tablets) in [(30, 1), (80, 4)] {
@@ -390,7 +390,7 @@ fn a_busy_tablet_splits() {
 fn a_load_splits_its_table_before_it_commits_and_only_once() {
     simulate(async {
         let mut settings = Settings::default();
-        settings.fold.busy_changes_per_second = 50.0;
+        settings.fold.split_changes_per_second = 50.0;
         let cluster = Cluster::start(0, settings).await;
         let mut table = Table::create(&cluster, "t", false).await;
         let id = table.now(&cluster).await.table;

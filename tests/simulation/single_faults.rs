@@ -70,7 +70,7 @@ fn a_read_does_not_wait_for_a_silent_replica_once_the_other_is_back() {
 #[test]
 fn a_job_whose_request_vanishes_is_soon_begun_again() {
     let mut settings = Settings::default();
-    (settings.fold.fair_fold_bytes, settings.fold.fold_interval) = (1, 5 * SECOND);
+    (settings.fold.min_fold_bytes, settings.fold.fold_interval) = (1, 5 * SECOND);
     stage(settings, async |cluster, _| {
         let (leader, network) = (cluster.leader().await, &cluster.machines.world.network);
         network.cut_one_way(&leader, "delta-1");
@@ -86,7 +86,7 @@ fn a_job_whose_request_vanishes_is_soon_begun_again() {
 #[test]
 fn refusals_do_not_lengthen_the_wait_for_a_checkpoint_request_that_vanishes() {
     let mut settings = Settings::default();
-    (settings.fold.tick, settings.fold.cut_interval) = (SECOND / 10, 2 * SECOND);
+    (settings.fold.scheduler_interval, settings.fold.checkpoint_interval) = (SECOND / 10, 2 * SECOND);
     stage(settings, async |mut cluster, _| {
         let (leader, network) = (cluster.leader().await, cluster.machines.world.network.clone());
         for name in ["delta-1", "delta-2"] {

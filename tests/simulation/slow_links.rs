@@ -44,12 +44,12 @@ impl Load {
             count.fetch_add(u64::from(matches!(feed, Feed::Truncated)), Relaxed);
         }));
         settings.delta.budget_bytes = 16 << 20;
-        settings.log.log_budget_bytes = 8 << 20;
-        settings.log.slack_bytes = 16 << 10;
+        settings.log.budget_bytes = 8 << 20;
+        settings.log.retention_bytes = 16 << 10;
         settings.log.message_bytes = 16 << 10;
-        settings.log.slowest_replica_bytes_per_second = SLOW_BYTES_PER_SECOND / 2;
-        settings.fold.cut_interval = 5 * SECOND;
-        settings.fold.fair_fold_bytes = 16 << 10;
+        settings.log.min_replica_bytes_per_second = SLOW_BYTES_PER_SECOND / 2;
+        settings.fold.checkpoint_interval = 5 * SECOND;
+        settings.fold.min_fold_bytes = 16 << 10;
         let cluster = Cluster::start(0, settings).await;
         cluster.machines.set_store_latency(SECOND / 20);
         let table = Table::create(&cluster, "t", false).await;

@@ -25,7 +25,7 @@ async fn start() -> (Cluster, Table, Engine) {
     cluster.fold_everything().await;
     let Context { host, store, log, delta, .. } = cluster.client.clone();
     let reader = TableReader::open(&host, store, log.clone(), delta.clone(), Path::new(""), Default::default()).await;
-    let engine = Engine::new(reader, log, delta, Default::default()).unwrap();
+    let engine = Engine::new(reader, log, delta, Default::default(), None).unwrap();
     (cluster, table, engine)
 }
 

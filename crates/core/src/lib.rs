@@ -12,6 +12,7 @@ pub mod key;
 pub mod object;
 pub mod row;
 pub mod schema;
+pub mod settings;
 pub mod value;
 pub mod varint;
 pub mod version;

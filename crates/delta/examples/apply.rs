@@ -22,7 +22,7 @@ use silt_core::change::{Action, BatchBuilder, Change};
 use silt_core::{
     Datum, Epoch, FileId, KeyHash, Lsn, Position, Result, Schema, SchemaVersion, TableId, UnixMillis, row,
 };
-use silt_delta::{DeltaNode, LogFeed, Settings};
+use silt_delta::{DeltaNode, DeltaSettings, LogFeed};
 use silt_host::Host;
 use silt_log::{Feed, Record, Report, Step};
 use silt_part::index::{Entry, IndexWriter};
@@ -52,7 +52,7 @@ async fn main() -> Result<()> {
     let (role, state) = (Role::Delta, MemberState::Up);
     let member = Member { name: "delta".into(), role, state, rpc: String::new(), http: String::new(), sql: None };
     let log = Paced { records, rate, began: Instant::now() };
-    let (node, running) = DeltaNode::start(&host, store, log, member, Settings::default(), &mut host.rpc.routes());
+    let (node, running) = DeltaNode::start(&host, store, log, member, DeltaSettings::default(), &mut host.rpc.routes());
     tokio::spawn(running);
     let reach = async |lsn| {
         while node.applied() < lsn {

@@ -13,7 +13,7 @@ mod node;
 mod settings;
 mod tablet;
 
-pub use self::client::{ClientSettings, DeltaClient};
+pub use self::client::{DeltaClient, DeltaClientSettings};
 pub use self::messages::{ChunkView, Fetched, JobInput, Location, Marker, TabletStats, TabletView, Want};
 pub use self::node::{DeltaNode, FOREGROUND_THREADS, LogFeed};
-pub use self::settings::Settings;
+pub use self::settings::DeltaSettings;

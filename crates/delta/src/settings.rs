@@ -1,51 +1,38 @@
 //! Every size and interval of a delta node.
 
-use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Settings {
-    /// What the delta may hold, in memory and on disk together. The log's leader enforces it.
-    pub budget_bytes: u64,
-    /// Past this, sealed chunks go to local disk.
-    pub chunk_memory_bytes: u64,
-    /// Past this, the pieces of staged transactions do.
-    pub staged_memory_bytes: u64,
-    /// The hot pages of key indexes, filters included.
-    pub index_cache_bytes: u64,
-    /// How many key indexes are kept open. Any other is opened again when one of its pages is needed.
-    pub open_indexes: usize,
-    /// The hot pages of the sets of files' dead rows, at a bit a row.
-    pub dead_set_bytes: u64,
-    /// Columns read back from spilled chunks.
-    pub spill_cache_bytes: u64,
-    /// With this much waiting to be applied, the node stops reading the log.
-    pub queue_bytes: u64,
-    /// A pack is closed once it is this big.
-    pub pack_bytes: u64,
-    /// How often the node counts its bytes, spills, and frees what the horizon has passed.
-    pub upkeep_interval_ms: u64,
-    /// The longest that a read waits for its tablet to reach its LSN.
-    pub read_wait_ms: u64,
-    /// The pause before trying the log or the store again.
-    pub retry_interval_ms: u64,
-}
+use silt_core::settings::{GIB, MIB};
 
-impl Default for Settings {
-    fn default() -> Self {
-        Self {
-            budget_bytes: 8 << 30,
-            chunk_memory_bytes: 2 << 30,
-            staged_memory_bytes: 512 << 20,
-            index_cache_bytes: 1 << 30,
-            open_indexes: 256,
-            dead_set_bytes: 256 << 20,
-            spill_cache_bytes: 256 << 20,
-            queue_bytes: 512 << 20,
-            pack_bytes: 32 << 20,
-            upkeep_interval_ms: 100,
-            read_wait_ms: 60_000,
-            retry_interval_ms: 200,
-        }
+/// How often the node counts its bytes, spills, and frees what the horizon has passed.
+pub(crate) const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
+/// The pause before the log or the object store is tried again.
+pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+silt_core::settings! {
+    pub struct DeltaSettings {
+        /// How much the delta may hold, in memory and on disk together. Writers are slowed as it fills, and then
+        /// refused. `--delta-budget` sets it too.
+        pub budget_bytes: u64 = 8 * GIB,
+        /// Memory for sealed chunks. Beyond it, they spill to local disk.
+        pub chunk_memory_bytes: u64 = 2 * GIB,
+        /// Memory for the changes of large transactions that are staged but not yet committed. Beyond it, they spill to
+        /// local disk.
+        pub staged_memory_bytes: u64 = 512 * MIB,
+        /// Memory for the pages of key indexes, their filters included.
+        pub index_cache_bytes: u64 = GIB,
+        /// How many key indexes are kept open. Any other is opened again when one of its pages is needed.
+        pub max_open_indexes: usize = 256,
+        /// Memory for the bitmaps that say which rows of base files are dead. Beyond it, their cold pages go to local
+        /// disk.
+        pub dead_set_bytes: u64 = 256 * MIB,
+        /// Memory for columns that were read back from spilled chunks.
+        pub spill_cache_bytes: u64 = 256 * MIB,
+        /// Memory for log entries that wait to be applied. When it is full, the node stops reading the log.
+        pub queue_bytes: u64 = 512 * MIB,
+        /// The size at which a checkpoint closes one pack and starts another.
+        pub pack_bytes: u64 = 32 * MIB,
+        /// How long a read waits for its tablet to apply the log up to the read's LSN.
+        pub read_timeout: Duration = Duration::from_secs(60),
     }
 }

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use silt_core::{Datum, FileId, JobId};
-use silt_fold::Settings;
+use silt_fold::FoldSettings;
 use silt_fold::plan::compaction::{self, Candidate};
 
 const SCALE: u64 = 128;
@@ -23,10 +23,11 @@ const END: usize = HISTORY + 1800 * SECOND;
 
 fn main() {
     println!("dead share  fan-in  file MiB | written/folded  rows read/live: day  week   all | files  jobs/min");
-    let defaults = Settings::default;
-    let by_dead_share = [2.0, 0.5, 0.4, 0.3, 0.2, 0.1].map(|dead_share| Settings { dead_share, ..defaults() });
-    let by_fan_in = [3, 4, 8].map(|fan_in| Settings { fan_in, ..defaults() });
-    let by_size = [32, 128, 256].map(|mib| Settings { least_file_bytes: mib << 20, ..defaults() });
+    let defaults = FoldSettings::default;
+    let by_dead_share =
+        [2.0, 0.5, 0.4, 0.3, 0.2, 0.1].map(|max_dead_ratio| FoldSettings { max_dead_ratio, ..defaults() });
+    let by_fan_in = [3, 4, 8].map(|fan_in| FoldSettings { fan_in, ..defaults() });
+    let by_size = [32, 128, 256].map(|mib| FoldSettings { min_file_bytes: mib << 20, ..defaults() });
     by_dead_share.iter().chain(&by_fan_in).chain(&by_size).for_each(play);
 }
 
@@ -61,7 +62,7 @@ impl Tablet {
         orders.len()
     }
 
-    fn compact(&mut self, settings: &Settings) {
+    fn compact(&mut self, settings: &FoldSettings) {
         let candidates = self.files.iter().map(|(&id, (orders, dead))| Candidate {
             id,
             size_bytes: orders.len() as u64 * ROW_BYTES,
@@ -73,13 +74,13 @@ impl Tablet {
             max: Datum::Int(orders[orders.len() - 1] as i64),
         });
         let mut live = Vec::new();
-        let inputs = compaction::choose(&candidates.collect_vec(), settings.least_file_bytes, settings);
+        let inputs = compaction::choose(&candidates.collect_vec(), settings.min_file_bytes, settings);
         for id in &inputs {
             let (orders, _) = self.files.remove(id).expect("the planner chose it");
             live.extend(orders.into_iter().filter(|&order| self.homes[order] == Some(*id)));
         }
         if !inputs.is_empty() {
-            self.write(live, settings.least_file_bytes);
+            self.write(live, settings.min_file_bytes);
         }
     }
 
@@ -90,10 +91,10 @@ impl Tablet {
     }
 }
 
-fn play(settings: &Settings) {
+fn play(settings: &FoldSettings) {
     let mut random = StdRng::seed_from_u64(1);
     let mut tablet = Tablet { homes: vec![None; END], ..Tablet::default() };
-    tablet.write((0..HISTORY).collect(), settings.least_file_bytes);
+    tablet.write((0..HISTORY).collect(), settings.min_file_bytes);
     let (mut due, mut folded, mut samples) = (BinaryHeap::new(), 0, Vec::new());
     for now in 0..END {
         // Paid and shipped within the day, delivered and closed within the week. 2% of updates fall anywhere.
@@ -108,7 +109,7 @@ fn play(settings: &Settings) {
         }
         if now > HISTORY && now % (15 * SECOND) == 0 {
             let delta = std::mem::take(&mut tablet.delta);
-            folded += tablet.write(delta, settings.least_file_bytes);
+            folded += tablet.write(delta, settings.min_file_bytes);
         }
         if now > HISTORY && now % SECOND == 0 {
             tablet.compact(settings);
@@ -117,10 +118,10 @@ fn play(settings: &Settings) {
         }
     }
     let [day, week, all] = [0, 1, 2].map(|at| samples.iter().map(|read| read[at]).sum::<f64>() / samples.len() as f64);
-    let Settings { dead_share, fan_in, least_file_bytes, .. } = settings;
-    let (mib, amplification) = (least_file_bytes >> 20, (tablet.written - HISTORY) as f64 / folded as f64);
+    let FoldSettings { max_dead_ratio, fan_in, min_file_bytes, .. } = settings;
+    let (mib, amplification) = (min_file_bytes >> 20, (tablet.written - HISTORY) as f64 / folded as f64);
     let (files, jobs) = (tablet.files.len(), tablet.jobs as f64 / 30.0);
     println!(
-        "{dead_share:10} {fan_in:7} {mib:9} | {amplification:14.2} {day:20.2} {week:5.2} {all:5.2} | {files:5} {jobs:9.1}"
+        "{max_dead_ratio:10} {fan_in:7} {mib:9} | {amplification:14.2} {day:20.2} {week:5.2} {all:5.2} | {files:5} {jobs:9.1}"
     );
 }

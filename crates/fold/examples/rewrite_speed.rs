@@ -13,7 +13,7 @@ use rand::{Rng, SeedableRng};
 use silt_core::ColumnType::{BigInt, Int, Text, Timestamp};
 use silt_core::catalog::{File, Job};
 use silt_core::{ColumnId, Datum, Epoch, Extent, HashRange, JobId, Lsn, Result, Schema, TabletId, UnixMillis};
-use silt_fold::Settings;
+use silt_fold::FoldSettings;
 use silt_fold::rewrite::{Rewrite, SortedBlock, SortedRun};
 use silt_host::simulated::World;
 use silt_part::{BLOCK_ROWS, FileLayout, Vector, VectorBuilder};
@@ -44,7 +44,7 @@ async fn main() -> Result<()> {
         runner: "node".into(),
         output: None,
     });
-    let settings = Arc::new(Settings::default());
+    let settings = Arc::new(FoldSettings::default());
     let rewrite = async |runs| {
         let mut rewrite = Rewrite::new(job.clone(), Epoch(1), 64 << 20, &host, store.clone(), settings.clone());
         rewrite.merge(runs).await?;

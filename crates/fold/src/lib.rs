@@ -28,7 +28,7 @@ use silt_store::Store;
 
 pub use self::runner::serve_jobs;
 pub use self::scheduler::Scheduler;
-pub use self::settings::Settings;
+pub use self::settings::FoldSettings;
 
 /// All that a scheduler or a runner can reach. Cheap to clone.
 #[derive(Clone)]
@@ -40,5 +40,5 @@ pub struct Context {
     /// The delta node in this process, if any.
     pub local: Option<DeltaNode>,
     pub store: Store,
-    pub settings: Arc<Settings>,
+    pub settings: Arc<FoldSettings>,
 }

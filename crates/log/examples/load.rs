@@ -7,7 +7,7 @@
 //! load ADDRESS,… SECONDS follow NODES     takes the feed, as so many delta nodes would
 //! ```
 //!
-//! Each prints a line every few seconds. The nodes need `--set fold.cut_interval_ms=3600000`, to leave the cuts to it.
+//! Each prints a line every few seconds. The nodes need `--set fold.checkpoint_interval=1h`, to leave the cuts to it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +17,7 @@ use silt_core::catalog::Checkpoint;
 use silt_core::change::{Action, Batch, BatchBuilder, Change};
 use silt_core::{ColumnType, Schema, SchemaVersion, TableId};
 use silt_host::{Host, Random};
-use silt_log::{CommitDelay, Ddl, Feed, LogClient, Maintenance, Op, Settings, SourcePosition, Step, Transaction};
+use silt_log::{CommitDelay, Ddl, Feed, LogClient, LogSettings, Maintenance, Op, SourcePosition, Step, Transaction};
 use tokio::time::{Instant, sleep, sleep_until};
 
 #[global_allocator]
@@ -56,7 +56,7 @@ async fn main() {
     let (count, tally) = (arguments.get(4).map_or(1, |count| count.parse().unwrap()), InFlightTotal::default());
     // Each has connections of its own, and none uses the disk.
     let connect =
-        async || LogClient::connect(&Host::real(&std::env::temp_dir()).unwrap(), &join, Settings::default()).await;
+        async || LogClient::connect(&Host::real(&std::env::temp_dir()).unwrap(), &join, LogSettings::default()).await;
     match arguments[3].as_str() {
         "keep" => {
             tokio::spawn(keep(connect().await));

@@ -69,14 +69,13 @@ mod tests {
 
     use super::CommitDelay::{Off, On};
     use super::*;
-    use crate::settings::ms;
 
     #[tokio::test(start_paused = true)]
     async fn only_the_patient_wait_and_only_for_the_rest_of_a_beat() {
-        let ((sender, mut queue), began) = (GroupQueue::new(ms(10)), Instant::now());
+        let ((sender, mut queue), began) = (GroupQueue::new(Duration::from_millis(10)), Instant::now());
         tokio::spawn(async move {
             for (at, commit_delay) in [(0, On), (2, On), (7, On), (12, On), (14, Off), (30, On)] {
-                sleep_until(began + ms(at)).await;
+                sleep_until(began + Duration::from_millis(at)).await;
                 sender.send((at, commit_delay)).await.unwrap();
             }
         });

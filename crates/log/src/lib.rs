@@ -29,7 +29,7 @@ pub use self::maintenance::{Accepted, FoldEverything, JobPlan, Maintenance, Warm
 pub use self::node::LogNode;
 pub use self::record::{Feed, Record, Step};
 pub use self::report::{DeltaReport, Progress, Report, Reports};
-pub use self::settings::Settings;
+pub use self::settings::LogSettings;
 pub use self::snapshot::Snapshot;
 pub use self::state_machine::{CheckpointState, Limits, StateMachine};
 pub use self::transaction::{

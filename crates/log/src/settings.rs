@@ -2,91 +2,59 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use silt_core::settings::{GIB, MIB};
 
 use crate::Limits;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Settings {
-    /// How often the leader shows itself to the other log nodes.
-    pub raft_heartbeat_ms: u64,
-    /// They elect another after a little under two of these without it.
-    pub election_timeout_ms: u64,
-    /// A leader gives way when its disk is this far behind those of a majority.
-    pub stalled_disk_ms: u64,
-    /// How often members report to the leader.
-    pub report_interval_ms: u64,
-    /// A member that is silent for this long is down.
-    pub down_after_ms: u64,
-    /// How long a client keeps trying while there is no leader.
-    pub request_timeout_ms: u64,
-    /// How long a long poll waits for something to say.
-    pub poll_wait_ms: u64,
+/// How long a long poll waits for something to report.
+pub(crate) const POLL_WAIT: Duration = Duration::from_millis(500);
+/// A staged transaction whose query node has been silent for this long is aborted.
+pub(crate) const STAGING_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Writers are refused when this many entries are not yet covered by a checkpoint, because each costs a little memory.
+pub(crate) const BUDGET_ENTRIES: u64 = 2_000_000;
 
-    /// How long patient requests may wait for others to share their round.
-    pub beat_ms: u64,
-    /// Transactions are joined into proposals of about this size, and larger ones are staged in pieces of it.
-    pub proposal_bytes: usize,
-    /// A staging whose gateway is silent for this long is aborted.
-    pub staging_idle_ms: u64,
-    /// The longest that a hold parks other writers without word from its holder.
-    pub max_hold_ms: u64,
+silt_core::settings! {
+    pub struct LogSettings {
+        /// How often the leader sends a heartbeat to the other log nodes.
+        pub raft_heartbeat_interval: Duration = Duration::from_millis(100),
+        /// The log nodes elect a new leader after a little under twice this long without a heartbeat.
+        pub election_timeout: Duration = Duration::from_millis(800),
+        /// A leader steps down when its disk is this far behind the disks of a majority.
+        pub max_disk_lag: Duration = Duration::from_secs(1),
+        /// How often every node reports its state to the leader.
+        pub report_interval: Duration = Duration::from_millis(200),
+        /// A node that has not reported for this long is marked as down.
+        pub down_after: Duration = Duration::from_millis(1500),
+        /// How long a request to the log is retried while there is no leader.
+        pub request_timeout: Duration = Duration::from_secs(10),
 
-    /// Writers are refused when this much of the log is not yet checkpointed.
-    pub log_budget_bytes: u64,
-    /// The same, in entries, because each costs a little memory.
-    pub log_budget_entries: u64,
-    /// The longest that a write is slowed before it is refused.
-    pub max_admission_delay_ms: u64,
-    /// Heavy writes are throttled for a delta node that loses ground by this share of its own budget, or of the log's.
-    pub throttle_lag_share: f64,
-    /// A delta node that is behind, and receives less than this, is not waited for.
-    pub slowest_replica_bytes_per_second: u64,
-    /// How long its speed is measured for.
-    pub replica_window_ms: u64,
+        /// How long a commit or a request for a snapshot may wait for others to share its round trip (group commit). A
+        /// connection that sends statements back to back does not wait.
+        pub commit_delay: Duration = Duration::from_millis(4),
+        /// Small transactions are grouped into Raft proposals of about this size, and larger ones are staged in batches
+        /// of this size.
+        pub proposal_bytes: usize = 2 << 20,
+        /// How long a table lock blocks other writers if its holder does not renew it.
+        pub lock_lease: Duration = Duration::from_secs(2),
 
-    pub segment_bytes: u64,
-    /// The newest entries are also kept in memory.
-    pub tail_bytes: u64,
-    /// How much is kept from before the checkpoint's cut, so that a follower a little behind need not start again.
-    pub slack_bytes: u64,
-    /// About the most that one reply of the feed, or one message to another log node, carries.
-    pub message_bytes: u64,
+        /// Writers are refused when this much of the log is not yet covered by a checkpoint.
+        pub budget_bytes: u64 = 8 * GIB,
+        /// How long admission control may delay a write before it refuses it.
+        pub max_admission_delay: Duration = Duration::from_secs(1),
+        /// Writers are not slowed for the sake of a lagging delta node that receives the log more slowly than this.
+        pub min_replica_bytes_per_second: u64 = 8 * MIB,
 
-    /// Fixed when the cluster is bootstrapped.
-    pub ledger: Limits,
-}
+        /// The size of one file of the write-ahead log.
+        pub segment_bytes: u64 = 32 * MIB,
+        /// How much of the newest part of the log is also kept in memory.
+        pub tail_bytes: u64 = 64 * MIB,
+        /// How much of the log is kept from before the last checkpoint, so that a node that is a little behind need not
+        /// start again from the checkpoint.
+        pub retention_bytes: u64 = 128 * MIB,
+        /// About how much of the log is sent in one message, to a delta node or to another log node.
+        pub message_bytes: u64 = 4 * MIB,
 
-impl Default for Settings {
-    fn default() -> Self {
-        Self {
-            raft_heartbeat_ms: 100,
-            election_timeout_ms: 800,
-            stalled_disk_ms: 1000,
-            report_interval_ms: 200,
-            down_after_ms: 1500,
-            request_timeout_ms: 10_000,
-            poll_wait_ms: 500,
-            beat_ms: 4,
-            proposal_bytes: 2 << 20,
-            staging_idle_ms: 5_000,
-            max_hold_ms: 2_000,
-            log_budget_bytes: 8 << 30,
-            log_budget_entries: 2_000_000,
-            max_admission_delay_ms: 1_000,
-            throttle_lag_share: 0.125,
-            slowest_replica_bytes_per_second: 8 << 20,
-            replica_window_ms: 10_000,
-            segment_bytes: 32 << 20,
-            tail_bytes: 64 << 20,
-            slack_bytes: 128 << 20,
-            message_bytes: 4 << 20,
-            ledger: Limits::default(),
-        }
+        /// These are read only when the cluster is created, and never change afterwards.
+        pub bootstrap: Limits = Limits::default(),
     }
-}
-
-pub(crate) fn ms(millis: u64) -> Duration {
-    Duration::from_millis(millis)
 }

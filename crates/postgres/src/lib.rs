@@ -7,4 +7,4 @@ mod listener;
 mod session;
 mod wire;
 
-pub use self::listener::{Settings, serve};
+pub use self::listener::{PostgresSettings, serve};

@@ -3,41 +3,26 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use silt_host::Host;
 use silt_query::Engine;
 use silt_txn::Gateway;
+use silt_txn::TxnSettings;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use crate::session::{self, Cancels};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Settings {
-    pub max_connections: usize,
-    /// The longest statement or set of parameters. `COPY` data is streamed, and has no such limit.
-    pub max_message_bytes: usize,
-    /// How long a new connection has to introduce itself.
-    pub startup_ms: u64,
-    /// A client that reads none of its results for this long is disconnected, which frees its query.
-    pub stalled_ms: u64,
-    /// How long open transactions get to finish when the node is leaving.
-    pub drain_ms: u64,
-    pub gateway: silt_txn::Settings,
-}
-
-impl Default for Settings {
-    fn default() -> Self {
-        Self {
-            max_connections: 10_000,
-            max_message_bytes: 64 << 20,
-            startup_ms: 30_000,
-            stalled_ms: 600_000,
-            drain_ms: 20_000,
-            gateway: silt_txn::Settings::default(),
-        }
+silt_core::settings! {
+    pub struct PostgresSettings {
+        /// How many clients may be connected to one query node.
+        pub max_connections: usize = 10_000,
+        /// The size of the longest statement or set of parameters. `COPY` data is streamed, and has no such limit.
+        pub max_message_bytes: usize = 64 << 20,
+        /// A client that reads none of its results for this long is disconnected, which frees its query.
+        pub send_timeout: Duration = Duration::from_secs(600),
+        /// How long open transactions have to finish when the node is shutting down.
+        pub drain_timeout: Duration = Duration::from_secs(20),
     }
 }
 
@@ -45,15 +30,22 @@ impl Default for Settings {
 pub(crate) struct Server {
     pub engine: Engine,
     pub gateway: Gateway,
-    pub settings: Settings,
+    pub settings: PostgresSettings,
     pub cancels: Cancels,
     pub drain: CancellationToken,
 }
 
 /// Serves SQL until `drain` is cancelled. Then each session is closed as soon as it is between transactions, and this
 /// returns when none is left or their time is up.
-pub async fn serve(listener: TcpListener, engine: Engine, host: Host, settings: Settings, drain: CancellationToken) {
-    let gateway = Gateway::new(engine.clone(), host, settings.gateway.clone());
+pub async fn serve(
+    listener: TcpListener,
+    engine: Engine,
+    host: Host,
+    settings: PostgresSettings,
+    txn_settings: TxnSettings,
+    drain: CancellationToken,
+) {
+    let gateway = Gateway::new(engine.clone(), host, txn_settings);
     let server = Arc::new(Server { engine, gateway, settings, cancels: Cancels::default(), drain });
     let mut sessions = JoinSet::new();
     loop {
@@ -76,5 +68,5 @@ pub async fn serve(listener: TcpListener, engine: Engine, host: Host, settings: 
     }
     drop(listener);
     let all_ended = async { while sessions.join_next().await.is_some() {} };
-    tokio::time::timeout(Duration::from_millis(server.settings.drain_ms), all_ended).await.ok();
+    tokio::time::timeout(server.settings.drain_timeout, all_ended).await.ok();
 }

@@ -1,7 +1,6 @@
 //! The settings of the engine, which a node is started with, and those of a query, which come from its session.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 use std::str::FromStr;
 use std::sync::Arc;
 
@@ -11,32 +10,19 @@ use silt_core::{Error, Result};
 use silt_scan::fused::Reuse;
 use silt_sql::types::TimeZone;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct EngineSettings {
-    /// What all queries together may hold in sorts, joins and aggregates. One query may take half.
-    pub memory_bytes: usize,
-    /// Where they go past that. Without it, the system's temporary folder.
-    pub spill_folder: Option<PathBuf>,
-    pub spill_bytes: u64,
-    /// What the partial aggregates that are kept between queries may take, besides.
-    pub reuse_bytes: u64,
-    /// How many cores queries use. Zero means all that the process may.
-    pub threads: usize,
-    /// A query that reads more rows than this runs on threads apart from the small ones.
-    pub small_query_rows: usize,
-}
-
-impl Default for EngineSettings {
-    fn default() -> Self {
-        Self {
-            memory_bytes: 4 << 30,
-            spill_folder: None,
-            spill_bytes: 32 << 30,
-            reuse_bytes: 256 << 20,
-            threads: 0,
-            small_query_rows: 1 << 20,
-        }
+silt_core::settings! {
+    pub struct EngineSettings {
+        /// Memory for the sorts, joins and aggregates of all queries together, of which one query may take half. A node
+        /// lowers the default to a quarter of its machine's memory.
+        pub memory_bytes: usize = 4 << 30,
+        /// Local disk for queries that spill because they have run out of memory.
+        pub spill_bytes: u64 = 32 << 30,
+        /// Memory for the partial aggregates that are kept between queries. It is not part of `memory_bytes`.
+        pub reuse_bytes: u64 = 256 << 20,
+        /// How many cores queries use. Zero means all that the process may use.
+        pub threads: usize = 0,
+        /// A query that reads more rows than this runs on separate threads, so that it does not delay small queries.
+        pub small_query_rows: usize = 1 << 20,
     }
 }
 

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use object_store::aws::AmazonS3Builder;
 use silt_core::{Extent, Result};
 use silt_emulator::{BUCKET, Climate, Emulator, KEY};
-use silt_store::{Cache, Cached, Settings, Store};
+use silt_store::{Cache, Cached, Store, StoreSettings};
 use tokio::time::Instant;
 
 const OBJECT_BYTES: u64 = 256 << 20;
@@ -25,21 +25,21 @@ async fn main() -> Result<()> {
     let start = Instant::now();
     store.put(&"x".into(), Bytes::from(vec![7; OBJECT_BYTES as usize])).await?;
     println!("one put: {:.0} MB/s", megabytes_per_second(start));
-    for read_piece_bytes in [OBJECT_BYTES, 16 << 20, 4 << 20, 1 << 20] {
+    for max_read_bytes in [OBJECT_BYTES, 16 << 20, 4 << 20, 1 << 20] {
         let (store, start) =
-            (store.clone().with_settings(Settings { read_piece_bytes, ..<_>::default() }), Instant::now());
+            (store.clone().with_settings(StoreSettings { max_read_bytes, ..<_>::default() }), Instant::now());
         store.get_extent(&Extent { object: "x".into(), bytes: 0..OBJECT_BYTES }).await?;
-        println!("one get in pieces of {} MiB: {:.0} MB/s", read_piece_bytes >> 20, megabytes_per_second(start));
+        println!("one get in pieces of {} MiB: {:.0} MB/s", max_read_bytes >> 20, megabytes_per_second(start));
     }
 
     // A cold query waits for the slowest of its reads.
-    for hedge_percent in [0, 10] {
-        let store = store.clone().with_settings(Settings { hedge_percent, ..<_>::default() });
+    for max_hedge_percent in [0, 10] {
+        let store = store.clone().with_settings(StoreSettings { max_hedge_percent, ..<_>::default() });
         let analysts = (0..4).map(|_| tokio::spawn(time_queries(store.clone())));
         let mut ms = Vec::from_iter(join_all(analysts).await.into_iter().flat_map(Result::unwrap));
         ms.sort();
         let [p50, p90, p99] = [50, 90, 99].map(|percent| ms[ms.len() * percent / 100]);
-        println!("20 reads at once, hedging {hedge_percent}%: p50 {p50}, p90 {p90}, p99 {p99} ms");
+        println!("20 reads at once, hedging {max_hedge_percent}%: p50 {p50}, p90 {p90}, p99 {p99} ms");
     }
 
     let cache = Cache::in_memory(4 << 30);

@@ -15,7 +15,8 @@ use futures::future::{join_all, try_join_all};
 use metrics::{counter, gauge};
 use parking_lot::Mutex;
 use quick_cache::{DefaultHashBuilder, Lifecycle, OptionsBuilder, Weighter};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
+use silt_core::settings::GIB;
 use silt_core::{Error, Result};
 use silt_host::{Flight, WeakFlight};
 
@@ -40,17 +41,14 @@ pub trait Cached: Clone + Send + Sync + 'static {
     fn decode(bytes: &[u8]) -> Result<Self>;
 }
 
-/// Either size may be zero.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct CacheSettings {
-    pub memory_bytes: u64,
-    pub disk_bytes: u64,
-}
-
-impl Default for CacheSettings {
-    fn default() -> Self {
-        Self { memory_bytes: 1 << 30, disk_bytes: 0 }
+silt_core::settings! {
+    #[derive(Copy)]
+    pub struct CacheSettings {
+        /// Memory for the cache, which may be zero. A node derives it from `--cache-memory` and `--cache-size`.
+        pub memory_bytes: u64 = GIB,
+        /// Local disk for the cache, which may be zero. A node gives it what `--cache-size` has beyond `--cache-
+        /// memory`.
+        pub disk_bytes: u64 = 0,
     }
 }
 

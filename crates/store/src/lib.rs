@@ -14,6 +14,6 @@ mod store;
 mod upload;
 
 pub use self::cache::{Cache, CacheKey, CacheSettings, Cached};
-pub use self::settings::Settings;
+pub use self::settings::StoreSettings;
 pub use self::store::{Listed, Store};
 pub use self::upload::Race;

@@ -18,7 +18,7 @@ use silt_core::{Error, Result};
 use silt_host::Random;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Settings;
+use crate::StoreSettings;
 use crate::pace::{Class, Hedging, Window};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
@@ -66,7 +66,7 @@ impl From<object_store::Error> for Failure {
 
 /// What all of a process's requests share.
 pub(crate) struct Sender {
-    pub settings: Settings,
+    pub settings: StoreSettings,
     all: Window,
     /// Background work passes through this first, so it can never fill `all`, nor queue far ahead of a query.
     background: Window,
@@ -75,11 +75,11 @@ pub(crate) struct Sender {
 }
 
 impl Sender {
-    pub fn new(settings: Settings, random: Random) -> Self {
+    pub fn new(settings: StoreSettings, random: Random) -> Self {
         Self {
             all: Window::new(settings.max_requests),
             background: Window::new(settings.max_background_requests),
-            hedging: Mutex::new(Hedging::new(settings.hedge_percent)),
+            hedging: Mutex::new(Hedging::new(settings.max_hedge_percent)),
             settings,
             random,
         }
@@ -103,7 +103,7 @@ impl Sender {
                 backoff = LONGEST_BACKOFF.min(backoff * 2);
             }
         };
-        let outcome = timeout(self.time_allowed(self.settings.request_timeout_ms, request), keep_trying).await;
+        let outcome = timeout(self.time_allowed(self.settings.request_timeout, request), keep_trying).await;
         outcome.unwrap_or_else(|_| {
             counter!("silt_store_timeouts_total", "kind" => request.kind).increment(1);
             Err(Error::retry(format!("the object store is away: {last_failure}")))
@@ -165,7 +165,7 @@ impl Sender {
         F: Future<Output = Result<T, Failure>>,
     {
         counter!("silt_store_requests_total", "kind" => request.kind).increment(1);
-        let allowed = self.time_allowed(self.settings.attempt_timeout_ms, request);
+        let allowed = self.time_allowed(self.settings.attempt_timeout, request);
         let outcome = timeout(allowed, Box::pin(attempt())).await;
         let outcome = outcome.unwrap_or_else(|_| Err(Failure::Passing(format!("no reply within {allowed:?}"))));
         if let Err(Failure::Throttled(_)) = outcome {
@@ -177,7 +177,7 @@ impl Sender {
         outcome
     }
 
-    fn time_allowed(&self, base_ms: u64, request: Request) -> Duration {
-        Duration::from_millis(base_ms + request.size_bytes * 1000 / self.settings.slowest_bytes_per_second.max(1))
+    fn time_allowed(&self, base: Duration, request: Request) -> Duration {
+        base + Duration::from_millis(request.size_bytes * 1000 / self.settings.min_bytes_per_second.max(1))
     }
 }

@@ -18,10 +18,13 @@ use silt_core::{Error, Extent, ObjectName, Result, UnixMillis};
 use silt_host::Random;
 use silt_host::stall::waiting_for;
 
-use crate::Settings;
+use crate::StoreSettings;
 use crate::folder::Folder;
 use crate::request::{Failure, Priority, Request, Sender};
+use crate::settings::MAX_REQUESTS_PER_CALL;
 
+/// Extents this close together are read as one, because the gap costs less than another request.
+const COALESCE_GAP_BYTES: u64 = 256 << 10;
 /// S3's limit.
 const DELETES_PER_REQUEST: usize = 1000;
 
@@ -53,7 +56,7 @@ struct Piece {
 impl Store {
     /// Any store, such as one in memory or a simulated one.
     pub fn new(objects: Arc<dyn ObjectStore>, random: Random) -> Self {
-        let sender = Arc::new(Sender::new(Settings::default(), random.clone()));
+        let sender = Arc::new(Sender::new(StoreSettings::default(), random.clone()));
         Self { objects, s3: None, prefix: Path::default(), sender, random, priority: Priority::Query }
     }
 
@@ -82,7 +85,7 @@ impl Store {
     }
 
     #[must_use]
-    pub fn with_settings(self, settings: Settings) -> Self {
+    pub fn with_settings(self, settings: StoreSettings) -> Self {
         Self { sender: Arc::new(Sender::new(settings, self.random.clone())), ..self }
     }
 
@@ -110,7 +113,7 @@ impl Store {
 
     /// The bytes of each extent, in the order given. Neighbours are read together, and then share a buffer.
     pub async fn get_extents(&self, extents: &[Extent]) -> Result<Vec<Bytes>> {
-        let spans = coalesce(extents, self.sender.settings.coalesce_gap_bytes);
+        let spans = coalesce(extents, COALESCE_GAP_BYTES);
         let reads = Vec::from_iter(spans.iter().map(|span| self.get_extent(&span.extent)));
         let reads = gather(reads, self.sender.settings.max_requests / 4).await?;
         let mut found = vec![Bytes::new(); extents.len()];
@@ -169,7 +172,7 @@ impl Store {
     }
 
     fn piece_bytes(&self) -> u64 {
-        self.sender.settings.read_piece_bytes.max(1)
+        self.sender.settings.max_read_bytes.max(1)
     }
 
     async fn read_pieces(&self, name: &ObjectName, range: Range<u64>) -> Result<Vec<Bytes>> {
@@ -181,7 +184,7 @@ impl Store {
                 piece => Err(Error::corrupt(format!("{name} has {} bytes, not {end}", piece.object_bytes))),
             }
         });
-        gather(reads, self.sender.settings.pieces_at_once).await
+        gather(reads, MAX_REQUESTS_PER_CALL).await
     }
 
     /// As much of `range` as the object has.

@@ -20,6 +20,7 @@ use silt_core::{Error, ObjectName, Result};
 
 use crate::Store;
 use crate::request::Failure;
+use crate::settings::MAX_REQUESTS_PER_CALL;
 use crate::store::{gather, if_present};
 
 /// S3's limit.
@@ -87,7 +88,7 @@ impl Store {
             // Not hedged: the loser could land last and, in an encrypted bucket, change the part's tag.
             self.sender.send(self.request("put_part", part.len() as u64, false), put).await
         });
-        let parts = gather(parts, self.sender.settings.pieces_at_once).await?;
+        let parts = gather(parts, MAX_REQUESTS_PER_CALL).await?;
 
         let size_bytes = bytes.len() as u64;
         let complete = || async {

@@ -13,7 +13,7 @@ use silt_core::{Error, Result};
 use silt_host::disk::File;
 use silt_host::{Cores, Host};
 
-use super::Settings;
+use super::TxnSettings;
 
 /// What things cost besides their own bytes, roughly.
 const PIECE_OVERHEAD_BYTES: u64 = 256;
@@ -31,7 +31,7 @@ struct Pool {
 }
 
 impl Pools {
-    pub fn new(settings: &Settings) -> Self {
+    pub fn new(settings: &TxnSettings) -> Self {
         let pool = |limit_bytes| Arc::new(Pool { used_bytes: AtomicU64::new(0), limit_bytes });
         Self {
             memory: pool(settings.buffer_bytes),
@@ -116,7 +116,7 @@ pub(super) struct Buffer {
 }
 
 impl Buffer {
-    pub fn new(pools: &Pools, settings: &Settings) -> Self {
+    pub fn new(pools: &Pools, settings: &TxnSettings) -> Self {
         let (memory, disk, hashes) = (Share::of(&pools.memory), Share::of(&pools.disk), pools.working_memory());
         Self { memory, disk, hashes, file: None, max_bytes: settings.max_transaction_bytes }
     }

@@ -51,7 +51,7 @@ pub(super) struct Contest {
 
 impl Contest {
     pub fn new(shared: &Shared, is_lone: bool) -> Self {
-        let limit = Duration::from_millis(shared.settings.contest_ms);
+        let limit = shared.settings.retry_timeout;
         Self {
             losses: 0,
             first_loss: None,
@@ -190,7 +190,7 @@ impl Transaction {
                 }
             };
             ops.extend(run.rekeys.then_some(Op::Rekey(run.table.id)));
-            if run.size_bytes() <= settings.stage_bytes {
+            if run.size_bytes() <= settings.min_staged_bytes {
                 memory.grow(run.size_bytes())?;
                 for piece in &run.pieces {
                     let batch = run.load(piece, &Keys::All, &host.cores).await?;
@@ -236,7 +236,7 @@ impl Transaction {
                 guarded.push((index, self.whole_reads.len() + group));
             }
         }
-        let (mut guards, mut room) = (self.whole_reads.clone(), self.shared.settings.guard_keys);
+        let (mut guards, mut room) = (self.whole_reads.clone(), self.shared.settings.max_read_set_keys);
         for group in groups {
             let (table, kind) = (group[0].0.table.id, group[0].1.repair.guard_kind());
             let since = group.iter().map(|(_, basis)| basis.since).min().expect("no group is empty");

@@ -30,8 +30,8 @@ mod syntax;
 mod transaction;
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use silt_host::Host;
 use silt_log::CommitDelay;
 use silt_query::Engine;
@@ -42,39 +42,28 @@ pub use self::returning::Returned;
 use self::syntax::Parsed;
 pub use self::transaction::{Done, Mark, Transaction};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Settings {
-    /// Changes are cut into batches of about this size, and other connections get a turn after each.
-    pub batch_bytes: usize,
-    pub max_row_bytes: usize,
-    pub max_transaction_bytes: u64,
-    /// Memory for the changes of all this node's open transactions. One may take an eighth; the rest goes to disk.
-    pub buffer_bytes: u64,
-    pub spill_bytes: u64,
-    /// Memory for what cannot spill: key hashes, and a transaction's own rows while it reads them.
-    pub working_bytes: u64,
-    /// A run of changes larger than this is staged, and so need not be sent again after a conflict.
-    pub stage_bytes: u64,
-    /// A commit names at most this many keys in its guards. Beyond that, it guards whole tables.
-    pub guard_keys: usize,
-    /// How long a commit keeps repairing conflicts, unless it is of a lone statement.
-    pub contest_ms: u64,
-}
-
-impl Default for Settings {
-    fn default() -> Self {
-        Self {
-            batch_bytes: 500_000,
-            max_row_bytes: 16 << 20,
-            max_transaction_bytes: 8 << 30,
-            buffer_bytes: 512 << 20,
-            spill_bytes: 32 << 30,
-            working_bytes: 2 << 30,
-            stage_bytes: 1 << 20,
-            guard_keys: 32_768,
-            contest_ms: 120_000,
-        }
+silt_core::settings! {
+    pub struct TxnSettings {
+        /// Changes are encoded in batches of about this size. Other connections may run between batches.
+        pub batch_bytes: usize = 500_000,
+        /// The size of the largest row that may be written.
+        pub max_row_bytes: usize = 16 << 20,
+        /// How much one transaction may write.
+        pub max_transaction_bytes: u64 = 8 << 30,
+        /// Memory for the write sets of all of a node's open transactions. One may take an eighth, and spills the rest
+        /// to disk.
+        pub buffer_bytes: u64 = 512 << 20,
+        /// Local disk for the write sets that spill.
+        pub spill_bytes: u64 = 32 << 30,
+        /// Memory for what cannot spill: the hashes of keys, and a transaction's own rows while it reads them.
+        pub working_bytes: u64 = 2 << 30,
+        /// A write set larger than this is staged in the log before its commit, so it need not be sent again after a
+        /// conflict.
+        pub min_staged_bytes: u64 = 1 << 20,
+        /// How many keys a commit's read set may name. Beyond that, it names whole tables.
+        pub max_read_set_keys: usize = 32_768,
+        /// How long a commit is retried after conflicts. A statement outside a transaction block is not bound by this.
+        pub retry_timeout: Duration = Duration::from_secs(120),
     }
 }
 
@@ -85,13 +74,13 @@ pub struct Gateway(Arc<Shared>);
 struct Shared {
     engine: Engine,
     host: Host,
-    settings: Settings,
+    settings: TxnSettings,
     pools: Pools,
     parsed: Parsed,
 }
 
 impl Gateway {
-    pub fn new(engine: Engine, host: Host, settings: Settings) -> Self {
+    pub fn new(engine: Engine, host: Host, settings: TxnSettings) -> Self {
         Self(Arc::new(Shared { engine, host, pools: Pools::new(&settings), parsed: Parsed::new(), settings }))
     }
 

@@ -28,7 +28,7 @@ impl Transaction {
         let suspects = match conflict.map(|conflict| &conflict.conflicting_keys) {
             None => return Ok(Some(0)),
             Some(Some(hashes)) => Keys::Only(hashes.iter().collect()),
-            Some(None) if len <= shared.settings.guard_keys => Keys::All,
+            Some(None) if len <= shared.settings.max_read_set_keys => Keys::All,
             // Reading all its keys again would take so long that the ledger would have forgotten again.
             Some(None) => {
                 metrics::counter!("silt_gateway_log_searches_total").increment(1);
@@ -56,7 +56,7 @@ impl Transaction {
                 let mut rows = Vec::new();
                 for (index, piece) in doubted.pieces.iter().enumerate() {
                     rows.extend(self.rows_after(0, &table, &now, &keys_in(piece).await?).await?.into_iter().flatten());
-                    if rows.len() >= shared.settings.guard_keys || index + 1 == doubted.pieces.len() {
+                    if rows.len() >= shared.settings.max_read_set_keys || index + 1 == doubted.pieces.len() {
                         self.rewrite_rows(rewrite, &std::mem::take(&mut rows), None, &mut redone).await?;
                     }
                 }

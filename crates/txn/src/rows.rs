@@ -10,7 +10,7 @@ use silt_core::error::SqlState;
 use silt_core::{ColumnDefault, ColumnType, Datum, Error, Result, Value, key, row};
 use silt_sql::types::{TimeZone, input};
 
-use super::{Settings, assign};
+use super::{TxnSettings, assign};
 
 pub(super) struct RowWriter {
     pub table: Arc<Table>,
@@ -74,7 +74,7 @@ impl Cells {
 
 impl RowWriter {
     /// `given` are the columns that every row will set. The others take their defaults.
-    pub fn new(table: &Arc<Table>, given: &[usize], zone: &TimeZone, settings: &Settings) -> Self {
+    pub fn new(table: &Arc<Table>, given: &[usize], zone: &TimeZone, settings: &TxnSettings) -> Self {
         let schema = &table.schema;
         let count = schema.columns.len();
         let mut cells = Cells { cells: vec![Cell::Scalar(Datum::Null); count], bytes: Vec::new() };

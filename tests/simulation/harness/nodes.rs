@@ -20,9 +20,9 @@ pub type Tap = Arc<dyn Fn(Lsn, &Feed) + Send + Sync>;
 
 #[derive(Clone, Default)]
 pub struct Settings {
-    pub log: silt_log::Settings,
-    pub delta: silt_delta::Settings,
-    pub fold: silt_fold::Settings,
+    pub log: silt_log::LogSettings,
+    pub delta: silt_delta::DeltaSettings,
+    pub fold: silt_fold::FoldSettings,
     /// Leaves every job, cut and collection to the test.
     pub has_no_scheduler: bool,
     pub tap: Option<Tap>,

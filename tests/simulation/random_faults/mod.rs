@@ -122,7 +122,7 @@ async fn live(seed: u64, has_sql: bool, mut random: StdRng, lockstep: Lockstep) 
     let (oracle, stopwatch) = (Arc::new(Mutex::new(Oracle::new())), lockstep.stopwatch());
     let listener = oracle.clone();
     let mut settings = settings(&mut random);
-    let is_budget_small = settings.delta.budget_bytes.min(settings.log.log_budget_bytes) < 1 << 20;
+    let is_budget_small = settings.delta.budget_bytes.min(settings.log.budget_bytes) < 1 << 20;
     settings.tap = Some(Arc::new(move |after, feed| listener.lock().overhear(after, feed)));
     let mut cluster = Cluster::on(Machines::new(seed, settings, Some(lockstep))).await;
     for (name, is_versioned) in
@@ -220,7 +220,7 @@ async fn assert_no_sql_client_hangs(oracle: &Mutex<Oracle>, deadline: Instant) {
 /// A query node may be killed while a lone `UPDATE` has its snapshot pinned in the log. That pin rightly keeps retired
 /// files for the time that it was promised, and must then end.
 async fn await_end_of_pins(cluster: &Cluster, oracle: &Mutex<Oracle>) {
-    let deadline = Instant::now() + cluster.client.settings.promised_pin + RESUMES_WITHIN;
+    let deadline = Instant::now() + cluster.client.settings.max_pin_age_under_pressure + RESUMES_WITHIN;
     while !cluster.snapshot().await.catalog.pins.is_empty() {
         assert!(Instant::now() < deadline, "the pin of a dead query node never ended");
         oracle.lock().note("seconds spent waiting for pins", ());
@@ -235,19 +235,19 @@ fn settings(random: &mut StdRng) -> Settings {
         settings = if random.random() { shrink(settings) } else { settings };
     }
     let Settings { log, delta, fold, .. } = &mut settings;
-    (fold.tick, fold.fold_interval) = (ms(random, &[200, 500]), ms(random, &[0, 1500, 5000]));
-    (fold.cut_interval, fold.horizon_lag) = (ms(random, &[700, 2000, 5000]), ms(random, &[100, 1000, 3000]));
+    (fold.scheduler_interval, fold.fold_interval) = (ms(random, &[200, 500]), ms(random, &[0, 1500, 5000]));
+    (fold.checkpoint_interval, fold.horizon_lag) = (ms(random, &[700, 2000, 5000]), ms(random, &[100, 1000, 3000]));
     (fold.lost_after, fold.job_timeout) = (ms(random, &[1000, 4000]), ms(random, &[3000, 30_000]));
-    (fold.collect_interval, fold.sweep_interval) = (ms(random, &[300, 1000]), ms(random, &[1000, 4000]));
-    (fold.most_tablets, log.proposal_bytes) = (4, 1500);
+    (fold.gc_interval, fold.sweep_interval) = (ms(random, &[300, 1000]), ms(random, &[1000, 4000]));
+    (fold.max_tablets, log.proposal_bytes) = (4, 1500);
 
     let mut sometimes = |tiny: u64, usual: u64| if random.random_bool(0.25) { tiny } else { usual };
     fold.small_tablet_bytes = sometimes(1 << 20, fold.small_tablet_bytes);
     log.message_bytes = sometimes(2000, log.message_bytes);
-    log.log_budget_bytes = sometimes(30_000, log.log_budget_bytes);
-    log.request_timeout_ms = sometimes(2000, log.request_timeout_ms);
-    log.ledger.recent_bytes = sometimes(2000, log.ledger.recent_bytes as u64) as usize;
-    log.ledger.replies = sometimes(32, log.ledger.replies as u64) as usize;
+    log.budget_bytes = sometimes(30_000, log.budget_bytes);
+    log.request_timeout = Duration::from_millis(sometimes(2000, log.request_timeout.as_millis() as u64));
+    log.bootstrap.recent_bytes = sometimes(2000, log.bootstrap.recent_bytes as u64) as usize;
+    log.bootstrap.replies = sometimes(32, log.bootstrap.replies as u64) as usize;
     delta.budget_bytes = sometimes(40_000, delta.budget_bytes);
     delta.queue_bytes = sometimes(4000, delta.queue_bytes);
     delta.staged_memory_bytes = sometimes(0, delta.staged_memory_bytes);

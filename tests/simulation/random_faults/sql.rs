@@ -59,14 +59,14 @@ pub async fn start(node: &Context, workload: &Workload, routes: &mut Routes, tas
     let small_query_rows = *[10, 1 << 20].choose(&mut random).unwrap();
     // With more threads DataFusion repartitions, and then wakes its outputs in the order of a randomly seeded hash map.
     let settings = EngineSettings { threads: 1, small_query_rows, ..Default::default() };
-    let engine = Engine::new(reader.clone(), log, delta, settings).unwrap();
+    let engine = Engine::new(reader.clone(), log, delta, settings, None).unwrap();
 
-    let usual = silt_txn::Settings::default();
-    let settings = silt_txn::Settings {
+    let usual = silt_txn::TxnSettings::default();
+    let settings = silt_txn::TxnSettings {
         batch_bytes: *[200, usual.batch_bytes].choose(&mut random).unwrap(),
         buffer_bytes: *[2000, usual.buffer_bytes].choose(&mut random).unwrap(),
-        stage_bytes: *[400, usual.stage_bytes].choose(&mut random).unwrap(),
-        guard_keys: *[2, usual.guard_keys].choose(&mut random).unwrap(),
+        min_staged_bytes: *[400, usual.min_staged_bytes].choose(&mut random).unwrap(),
+        max_read_set_keys: *[2, usual.max_read_set_keys].choose(&mut random).unwrap(),
         ..usual
     };
     let gateway = Gateway::new(engine.clone(), host, settings);

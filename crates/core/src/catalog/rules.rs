@@ -6,22 +6,19 @@
 
 use serde::{Deserialize, Serialize};
 
-/// Only tests choose other than the default.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Rules {
-    /// A chunk is sealed at this many rows, which is at most a block,
-    pub chunk_rows: u32,
-    /// or when the rows have this many bytes.
-    pub chunk_bytes: u64,
-    /// A chunk with at least this many dead rows is compacted once they are three quarters of it,
-    pub compact_dead_rows: u32,
-    /// if its tablet has no more live rows than this in the delta. Bigger deltas are left to folds.
-    pub compact_live_rows: u64,
-}
-
-impl Default for Rules {
-    fn default() -> Self {
-        Self { chunk_rows: 1 << 16, chunk_bytes: 32 << 20, compact_dead_rows: 1024, compact_live_rows: 1 << 17 }
+crate::settings! {
+    /// Only tests choose other than the default.
+    #[derive(Copy, PartialEq, Eq, Serialize, Deserialize)]
+    #[serde(default, deny_unknown_fields)]
+    pub struct Rules {
+        /// A chunk is sealed when it has this many rows, which must fit in one block.
+        pub chunk_rows: u32 = 1 << 16,
+        /// A chunk is also sealed when its rows have this many bytes.
+        pub chunk_bytes: u64 = 32 << 20,
+        /// A chunk is compacted in memory once three quarters of its rows are dead, if that is at least this many.
+        pub compact_dead_rows: u32 = 1024,
+        /// Chunks are compacted only in a tablet whose delta has at most this many live rows. Larger deltas are left to
+        /// folds.
+        pub compact_live_rows: u64 = 1 << 17,
     }
 }

@@ -12,7 +12,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Catalog, Job, JobOutput, Member, MemberState, Table};
 use silt_core::{ColumnId, Error, KeyHash, Lsn, Result, TableId, TabletId};
 use silt_host::Host;
@@ -25,33 +24,15 @@ use crate::{Fetched, JobInput, Location, TabletStats, TabletView, Want};
 
 const MARKERS_PER_REQUEST: u64 = 1 << 16;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct ClientSettings {
-    /// How long a replica has to itself before the next is asked too.
-    pub hedge_after_ms: u64,
-    /// A replica that is slow to send something big is asked whether it is still there, and must say so within this.
-    pub check_timeout_ms: u64,
-    /// How long a replica that failed to answer is asked last.
-    pub avoid_for_ms: u64,
-    /// How long to wait, at first, before asking every replica again when some have said nothing.
-    pub ask_again_ms: u64,
-    /// How long to go on asking when every replica refuses.
-    pub retry_for_ms: u64,
-    /// It covers the wait for a replica to apply a very large transaction.
-    pub timeout_ms: u64,
-}
-
-impl Default for ClientSettings {
-    fn default() -> Self {
-        Self {
-            hedge_after_ms: 25,
-            check_timeout_ms: 300,
-            avoid_for_ms: 2_000,
-            ask_again_ms: 1_000,
-            retry_for_ms: 3_000,
-            timeout_ms: 120_000,
-        }
+silt_core::settings! {
+    pub struct DeltaClientSettings {
+        /// How long one replica has to answer before the next is asked too.
+        pub hedge_after: Duration = Duration::from_millis(25),
+        /// How long a request is retried while every replica refuses it.
+        pub retry_timeout: Duration = Duration::from_secs(3),
+        /// How long a replica has to answer. It must cover the time that a replica needs to apply a very large
+        /// transaction.
+        pub request_timeout: Duration = Duration::from_secs(120),
     }
 }
 
@@ -62,7 +43,7 @@ pub struct DeltaClient {
 }
 
 impl DeltaClient {
-    pub fn new(host: &Host, settings: ClientSettings) -> Self {
+    pub fn new(host: &Host, settings: DeltaClientSettings) -> Self {
         Self { replicas: Arc::new(Replicas::new(host.clone(), settings)) }
     }
 
@@ -194,15 +175,14 @@ impl DeltaClient {
         questions: Vec<(TabletId, Q)>,
     ) -> Result<Vec<Q::Answer>> {
         let settings = &self.replicas.settings;
-        let deadline = tokio::time::Instant::now() + Duration::from_millis(settings.retry_for_ms);
+        let deadline = tokio::time::Instant::now() + settings.retry_timeout;
         let mut answers = self.replicas.ask(catalog, at, false, &questions).await;
         loop {
             let refused = answers.iter().positions(|answer| answer.as_ref().is_err_and(Error::is_retry)).collect_vec();
             if refused.is_empty() || tokio::time::Instant::now() >= deadline {
                 return answers.into_iter().collect();
             }
-            tokio::time::sleep(self.replicas.host.random.jitter(Duration::from_millis(settings.hedge_after_ms) * 4))
-                .await;
+            tokio::time::sleep(self.replicas.host.random.jitter(settings.hedge_after * 4)).await;
             let again = refused.iter().map(|&index| questions[index].clone()).collect_vec();
             for (index, answer) in refused.into_iter().zip(self.replicas.ask(catalog, at, true, &again).await) {
                 answers[index] = answer;

@@ -20,22 +20,28 @@ use silt_host::Host;
 use silt_host::rpc::{CallError, Lane};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::ClientSettings;
+use super::DeltaClientSettings;
 use crate::messages::{Ask, HasApplied, TabletRequest};
 
+/// How long to wait, at first, before asking every replica again when some have said nothing.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// How long a replica that failed to answer is asked last.
+const AVOID_FOR: Duration = Duration::from_secs(2);
+/// A replica that is slow to send something big is asked whether it is still there, and must say so within this time.
+const CHECK_TIMEOUT: Duration = Duration::from_millis(300);
 /// A big question is given this many times as long before it is asked again.
 const BULK_RETRY_FACTOR: u32 = 8;
 const LONG_RUNNING_TIMEOUT: Duration = Duration::from_secs(3600);
 
 pub(crate) struct Replicas {
     pub host: Host,
-    pub settings: ClientSettings,
+    pub settings: DeltaClientSettings,
     round_robin: AtomicUsize,
     avoided_until: Mutex<BTreeMap<NodeName, Instant>>,
 }
 
 impl Replicas {
-    pub fn new(host: Host, settings: ClientSettings) -> Self {
+    pub fn new(host: Host, settings: DeltaClientSettings) -> Self {
         let round_robin = AtomicUsize::new(host.random.next_u64() as u16 as usize);
         Self { host, settings, round_robin, avoided_until: Mutex::default() }
     }
@@ -80,8 +86,7 @@ impl Replicas {
             return self.ask_with_hedging(members, request).await;
         }
         let times = if Q::LANE == Lane::Bulk { BULK_RETRY_FACTOR } else { 1 };
-        let (mut rounds, mut wait) =
-            (FuturesUnordered::new(), Duration::from_millis(self.settings.ask_again_ms) * times);
+        let (mut rounds, mut wait) = (FuturesUnordered::new(), ASK_AGAIN_AFTER * times);
         loop {
             rounds.push(self.ask_with_hedging(members, request));
             if let Ok(Some(answers)) = timeout(wait, rounds.next()).await {
@@ -99,8 +104,7 @@ impl Replicas {
         let unknown = |(tablet, _): &(TabletId, Q)| Err(Error::retry(format!("tablet {tablet} has no replica")));
         let mut answers = request.questions.iter().map(unknown).collect_vec();
         let mut calls = FuturesUnordered::new();
-        let allowed =
-            if Q::IS_LONG_RUNNING { LONG_RUNNING_TIMEOUT } else { Duration::from_millis(self.settings.timeout_ms) };
+        let allowed = if Q::IS_LONG_RUNNING { LONG_RUNNING_TIMEOUT } else { self.settings.request_timeout };
         let mut members = members.iter().peekable();
         while let Some(&member) = members.next() {
             // Only what is still unanswered.
@@ -158,10 +162,10 @@ impl Replicas {
 
     /// Resolves when it is time to ask someone else as well.
     pub async fn until_hedge(&self, member: &Member, at: Lsn, tablet: TabletId, lane: Lane) {
-        sleep(Duration::from_millis(self.settings.hedge_after_ms)).await;
+        sleep(self.settings.hedge_after).await;
         if lane == Lane::Bulk {
             let check = Ask { at, may_replay: false, questions: vec![(tablet, HasApplied)] };
-            let timeout = Duration::from_millis(self.settings.check_timeout_ms);
+            let timeout = CHECK_TIMEOUT;
             while self.host.rpc.call(&member.rpc, &check, timeout).await.is_ok_and(|all| all.iter().all(Result::is_ok))
             {
                 sleep(timeout).await;
@@ -172,9 +176,7 @@ impl Replicas {
     }
 
     fn avoid(&self, member: &Member) {
-        self.avoided_until
-            .lock()
-            .insert(member.name.clone(), Instant::now() + Duration::from_millis(self.settings.avoid_for_ms));
+        self.avoided_until.lock().insert(member.name.clone(), Instant::now() + AVOID_FOR);
     }
 }
 

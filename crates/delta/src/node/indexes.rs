@@ -23,7 +23,8 @@ use silt_store::Store;
 use tokio::sync::{Semaphore, SetOnce};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::Settings;
+use crate::DeltaSettings;
+use crate::settings::RETRY_INTERVAL;
 
 const PREFIX: &str = "index-";
 const DOWNLOADS_AT_ONCE: usize = 32;
@@ -90,14 +91,14 @@ impl Download {
 }
 
 impl Indexes {
-    pub fn new(host: &Host, store: Store, settings: &Settings) -> Self {
+    pub fn new(host: &Host, store: Store, settings: &DeltaSettings) -> Self {
         let shared = IndexContext {
             host: host.clone(),
             store,
-            retry_interval: Duration::from_millis(settings.retry_interval_ms),
+            retry_interval: RETRY_INTERVAL,
             download_permits: Semaphore::new(DOWNLOADS_AT_ONCE),
             room: Room::new(settings.index_cache_bytes),
-            open_files: Cache::new(settings.open_indexes),
+            open_files: Cache::new(settings.max_open_indexes),
             next_serial: AtomicU64::new(0),
             received_bytes: AtomicU64::new(0),
         };

@@ -29,7 +29,6 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use silt_core::catalog::{self, Catalog, Member, MemberState};
@@ -48,8 +47,9 @@ use self::spill::Scratch;
 use self::staged::StagedBatches;
 pub use self::workers::FOREGROUND_THREADS;
 use self::workers::Workers;
+use crate::settings::RETRY_INTERVAL;
 use crate::tablet::{DeltaTablet, Found, Slice};
-use crate::{Settings, Want};
+use crate::{DeltaSettings, Want};
 
 /// What a delta node needs of the log. A test can stand in for it.
 pub trait LogFeed: Send + Sync + 'static {
@@ -101,7 +101,7 @@ impl DeltaNode {
         store: Store,
         log: L,
         member: Member,
-        settings: Settings,
+        settings: DeltaSettings,
         routes: &mut Routes,
     ) -> (Self, impl Future<Output = Infallible> + Send + use<L>) {
         let node = Arc::new(DeltaState::new(host, store, member.name.clone(), &log.catalog(), settings));
@@ -167,7 +167,7 @@ pub(crate) struct DeltaState {
     pub host: Host,
     pub store: Store,
     pub epoch: Epoch,
-    pub settings: Settings,
+    pub settings: DeltaSettings,
     pub indexes: Indexes,
     /// The catalog before the log's first entry.
     genesis: Catalog,
@@ -216,7 +216,7 @@ struct DeltaStatus {
 }
 
 impl DeltaState {
-    fn new(host: &Host, store: Store, name: NodeName, catalog: &Catalog, settings: Settings) -> Self {
+    fn new(host: &Host, store: Store, name: NodeName, catalog: &Catalog, settings: DeltaSettings) -> Self {
         let scratch = Arc::new(Scratch::new(host, settings.spill_cache_bytes));
         let report = DeltaReport {
             applied: Lsn::ZERO,
@@ -278,7 +278,7 @@ impl DeltaState {
             }
             mailboxes
         };
-        let reached = tokio::time::timeout(Duration::from_millis(self.settings.read_wait_ms), reaching).await;
+        let reached = tokio::time::timeout(self.settings.read_timeout, reaching).await;
         reached.map_err(|_| Error::retry(format!("{} has yet to apply LSN {at}", self.name)))
     }
 
@@ -296,6 +296,6 @@ impl DeltaState {
 
     /// Before trying the log or the store again.
     pub async fn pause(&self) {
-        tokio::time::sleep(self.host.random.jitter(Duration::from_millis(self.settings.retry_interval_ms))).await;
+        tokio::time::sleep(self.host.random.jitter(RETRY_INTERVAL)).await;
     }
 }

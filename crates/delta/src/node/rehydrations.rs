@@ -10,7 +10,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -24,6 +23,7 @@ use super::catch_up::run_to;
 use super::follower::{Follower, FollowerScope};
 use super::restore::restore;
 use super::{DeltaState, LogFeed, Mailbox, Purpose};
+use crate::settings::UPKEEP_INTERVAL;
 
 #[derive(Default)]
 pub struct Rehydrations {
@@ -75,7 +75,7 @@ impl DeltaState {
             }
             mailboxes
         };
-        timeout(Duration::from_millis(self.settings.read_wait_ms), reaching).await.ok()
+        timeout(self.settings.read_timeout, reaching).await.ok()
     }
 }
 
@@ -164,7 +164,7 @@ pub async fn run(node: &Arc<DeltaState>, log: &impl LogFeed) -> Infallible {
             biased;
             Some(()) = filling.next() => {}
             () = wanted.notified() => {}
-            () = sleep(Duration::from_millis(node.settings.upkeep_interval_ms)) => {}
+            () = sleep(UPKEEP_INTERVAL) => {}
         }
     }
 }

@@ -5,7 +5,6 @@
 use std::convert::Infallible;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use itertools::Itertools;
 use metrics::{counter, gauge};
@@ -14,6 +13,7 @@ use silt_log::DeltaReport;
 
 use super::accounts::Accounts;
 use super::{DeltaState, DeltaStatus, Mailbox, Purpose};
+use crate::settings::UPKEEP_INTERVAL;
 use crate::tablet::{Spillable, TabletUsage};
 
 const HEAVIEST_TABLES: usize = 8;
@@ -25,7 +25,7 @@ pub async fn run(node: &Arc<DeltaState>) -> Infallible {
     loop {
         let shared = node.clone();
         accounts = node.host.cores.foreground(move || round(&shared, accounts)).await;
-        tokio::time::sleep(Duration::from_millis(node.settings.upkeep_interval_ms)).await;
+        tokio::time::sleep(UPKEEP_INTERVAL).await;
     }
 }
 

@@ -10,7 +10,7 @@ use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use silt_core::catalog::{Catalog, Member, MemberState, Role, Rules};
 use silt_core::{Epoch, Lsn, ObjectName, Result};
 use silt_delta::checkpoint::{self, Manifest};
-use silt_delta::{ClientSettings, DeltaClient, DeltaNode, LogFeed, Settings};
+use silt_delta::{DeltaClient, DeltaClientSettings, DeltaNode, DeltaSettings, LogFeed};
 use silt_host::simulated::{MemoryDisk, Serving, World};
 use silt_host::watch;
 use silt_log::{
@@ -70,16 +70,16 @@ pub struct Cluster {
     pub client: DeltaClient,
     pub nodes: BTreeMap<&'static str, Running>,
     objects: Arc<InMemory>,
-    settings: Settings,
+    settings: DeltaSettings,
     log: Log,
 }
 
 impl Cluster {
-    pub fn start(seed: u64, names: &[&'static str], settings: Settings, rules: Rules) -> Self {
+    pub fn start(seed: u64, names: &[&'static str], settings: DeltaSettings, rules: Rules) -> Self {
         let world = World::new(seed);
         let objects = Arc::new(InMemory::new());
         let store = Store::new(objects.clone(), world.random.clone());
-        let client = DeltaClient::new(&world.host("reader", &world.disk()), ClientSettings::default());
+        let client = DeltaClient::new(&world.host("reader", &world.disk()), DeltaClientSettings::default());
         let (ledger, reports) =
             (StateMachine::with_limits(Epoch(1), Limits { rules, ..Limits::default() }), BTreeMap::new());
         let log = Log(watch::Sender::new(LogState { ledger, records: vec![], truncated_through: Lsn::ZERO, reports }));

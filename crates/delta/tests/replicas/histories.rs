@@ -11,7 +11,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use silt_core::catalog::{Catalog, Job, Rules};
 use silt_core::{Column, ColumnId, ColumnType, Lsn, NodeName, Result, TabletId, Value};
-use silt_delta::{Location, Settings};
+use silt_delta::{DeltaSettings, Location};
 use silt_host::Disk;
 use silt_log::{Alteration, CheckpointState, Ddl, JobPlan, Maintenance, Op, StagingId, Transaction};
 
@@ -64,14 +64,14 @@ impl History {
             compact_dead_rows: either(2, 1000) as u32,
             compact_live_rows: either(15, 1000),
         };
-        let settings = Settings {
+        let settings = DeltaSettings {
             chunk_memory_bytes: either(0, 1 << 30),
             staged_memory_bytes: either(0, 1 << 30),
             index_cache_bytes: either(0, 1 << 20),
             spill_cache_bytes: either(0, 1 << 20),
             queue_bytes: either(1, 1 << 20),
             pack_bytes: either(200, 1 << 20),
-            ..Settings::default()
+            ..DeltaSettings::default()
         };
         let (tablets, keys) = (either(1, 2) as u32, either(12, 80) as u32);
         let cluster = Cluster::start(seed, &NODES, settings, rules);

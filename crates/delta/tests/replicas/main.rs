@@ -12,7 +12,7 @@ use object_store::throttle::ThrottleConfig;
 use silt_core::catalog::{JobOutput, KeyIndex};
 use silt_core::{JobId, TabletId};
 use silt_delta::checkpoint::{self, Manifest};
-use silt_delta::{Fetched, Settings, TabletStats, Want};
+use silt_delta::{DeltaSettings, Fetched, TabletStats, Want};
 use silt_host::Disk;
 use silt_log::{JobPlan, Maintenance, Op, Transaction};
 use tokio::time::{Instant, timeout};
@@ -21,7 +21,7 @@ use self::cluster::Cluster;
 use self::table::{Table, Write, key};
 
 fn two_nodes() -> Cluster {
-    Cluster::start(1, &["delta-1", "delta-2"], Settings::default(), <_>::default())
+    Cluster::start(1, &["delta-1", "delta-2"], DeltaSettings::default(), <_>::default())
 }
 
 fn write(cluster: &Cluster, table: &mut Table, keys: Range<u32>, write: Write) {
@@ -109,7 +109,7 @@ async fn a_swap_that_loses_a_row_stops_only_its_tablet() {
 
 #[tokio::test(start_paused = true)]
 async fn an_index_that_is_late_holds_up_only_its_tablet() {
-    let cluster = Cluster::start(1, &["delta-1"], Settings::default(), <_>::default());
+    let cluster = Cluster::start(1, &["delta-1"], DeltaSettings::default(), <_>::default());
     let (mut table, mut other) = (Table::create(&cluster, "t", 1, false), Table::create(&cluster, "other", 1, false));
     write(&cluster, &mut table, 0..10, Write::Upsert);
     cluster.nodes["delta-1"].disk.fail_writes(true);
@@ -126,7 +126,7 @@ async fn an_index_that_is_late_holds_up_only_its_tablet() {
 
 #[tokio::test(start_paused = true)]
 async fn an_intact_index_outlives_a_restart_and_an_unused_one_does_not() {
-    let mut cluster = Cluster::start(1, &["delta-1"], Settings::default(), <_>::default());
+    let mut cluster = Cluster::start(1, &["delta-1"], DeltaSettings::default(), <_>::default());
     let mut table = Table::create(&cluster, "t", 1, false);
     write(&cluster, &mut table, 0..10, Write::Upsert);
     let index = fold(&cluster, &mut table).await;
@@ -177,7 +177,7 @@ async fn many_quiet_tables_share_few_packs() {
 #[tokio::test(start_paused = true)]
 async fn a_long_checkpoint_writes_each_pack_once() {
     let mut cluster =
-        Cluster::start(1, &["delta-1"], Settings { pack_bytes: 1, ..Settings::default() }, <_>::default());
+        Cluster::start(1, &["delta-1"], DeltaSettings { pack_bytes: 1, ..DeltaSettings::default() }, <_>::default());
     let slowness = ThrottleConfig { wait_put_per_call: Duration::from_secs(1), ..ThrottleConfig::default() };
     cluster.run_throttled("delta-1", cluster.world.disk(), slowness);
     (0..80)

@@ -12,7 +12,7 @@ use std::ops::{AddAssign, SubAssign};
 
 use silt_core::catalog::Tablet;
 
-use crate::Settings;
+use crate::FoldSettings;
 
 /// After a move, the giver must still be heavier than the taker was before it, by this share of the average node.
 const MARGIN: f64 = 0.1;
@@ -61,7 +61,7 @@ pub(super) struct Scale {
 
 impl Scale {
     /// For tablets of these weights, each of which is on this share of the nodes.
-    pub fn new(tablets: impl Iterator<Item = Weight>, share_of_nodes: f64, settings: &Settings) -> Self {
+    pub fn new(tablets: impl Iterator<Item = Weight>, share_of_nodes: f64, settings: &FoldSettings) -> Self {
         let mut average = Weight::default();
         tablets.for_each(|tablet| average.add_times(tablet, share_of_nodes));
         let unit = Weight {

@@ -2,7 +2,7 @@
 //!
 //! There are three reasons, tried in this order:
 //!
-//! - **Dead rows.** A scan pays for them as for live ones. Files that are past `dead_share` are rewritten, neighbours
+//! - **Dead rows.** A scan pays for them as for live ones. Files that are past `max_dead_ratio` are rewritten, neighbours
 //!   in the sort order together.
 //! - **Small files.** `fan_in` small files of like size become one.
 //! - **Overlap.** `fan_in` big files of like width that share a point of the sort order become as many narrow ones.
@@ -17,7 +17,7 @@ use itertools::Itertools;
 use silt_core::catalog::File;
 use silt_core::{ColumnId, Datum, FileId, Schema};
 
-use crate::Settings;
+use crate::FoldSettings;
 
 const MOST_INPUTS: usize = 24;
 /// A job reads at most this many files' worth of live bytes, so that it ends soon.
@@ -61,9 +61,12 @@ impl<'a> Candidate<'a> {
     }
 
     /// Whether two such files would fit in one. Wide rows and narrow ones each end a file short of its bytes.
-    pub fn is_small(&self, file_bytes: u64, settings: &Settings) -> bool {
-        let limits =
-            [(self.size_bytes, file_bytes), (self.block_bytes, settings.block_bytes), (self.keys, settings.file_keys)];
+    pub fn is_small(&self, file_bytes: u64, settings: &FoldSettings) -> bool {
+        let limits = [
+            (self.size_bytes, file_bytes),
+            (self.block_bytes, settings.max_block_bytes),
+            (self.keys, settings.max_file_keys),
+        ];
         limits.iter().all(|&(has, limit)| has as f64 * (1.0 - self.dead_share) < limit as f64 / 2.0)
     }
 
@@ -78,12 +81,12 @@ impl<'a> Candidate<'a> {
 }
 
 /// The size at which a tablet's jobs cut their output. Small files let old rows part from those that still change.
-pub fn file_bytes(tablet_bytes: u64, settings: &Settings) -> u64 {
-    (tablet_bytes / 64).clamp(settings.least_file_bytes, settings.most_file_bytes)
+pub fn file_bytes(tablet_bytes: u64, settings: &FoldSettings) -> u64 {
+    (tablet_bytes / 64).clamp(settings.min_file_bytes, settings.max_file_bytes)
 }
 
 /// The inputs of the most useful compaction among `files`, which no open job has taken. Empty if none is worth it.
-pub fn choose(files: &[Candidate<'_>], file_bytes: u64, settings: &Settings) -> Vec<FileId> {
+pub fn choose(files: &[Candidate<'_>], file_bytes: u64, settings: &FoldSettings) -> Vec<FileId> {
     let mut files = files.to_vec();
     files.sort_by(Candidate::by_range);
     let (small, big): (Vec<_>, Vec<_>) = files.iter().partition(|file| file.is_small(file_bytes, settings));
@@ -97,35 +100,41 @@ pub fn choose(files: &[Candidate<'_>], file_bytes: u64, settings: &Settings) -> 
 pub fn one_job<'a>(
     files: impl IntoIterator<Item = Candidate<'a>>,
     file_bytes: u64,
-    settings: &Settings,
+    settings: &FoldSettings,
 ) -> Vec<FileId> {
     let (mut count, mut bytes, mut memory) = (0, 0, 0);
     let fits = |file: &Candidate<'_>| {
         (count, bytes) = (count + 1, bytes + file.live_bytes());
         memory += file.block_bytes + file.markers * MARKER_BYTES;
         // Fewer than two would merge nothing, and be chosen again for ever.
-        count <= 2 || (count <= MOST_INPUTS && bytes <= file_bytes * MOST_OUTPUTS && memory <= settings.slice_bytes)
+        count <= 2
+            || (count <= MOST_INPUTS && bytes <= file_bytes * MOST_OUTPUTS && memory <= settings.sort_buffer_bytes)
     };
     files.into_iter().take_while(fits).map(|file| file.id).collect()
 }
 
 /// Files that are nearly due come along, which makes for fewer jobs and fewer, narrower files.
-fn mostly_dead<'a>(files: &[Candidate<'a>], settings: &Settings) -> Option<Vec<Candidate<'a>>> {
-    let is_worth_it = |file: &&Candidate<'_>| file.size_bytes - file.live_bytes() >= settings.least_dead_bytes;
-    let due = files.iter().filter(|file| file.dead_share >= settings.dead_share).filter(is_worth_it);
+fn mostly_dead<'a>(files: &[Candidate<'a>], settings: &FoldSettings) -> Option<Vec<Candidate<'a>>> {
+    let is_worth_it = |file: &&Candidate<'_>| file.size_bytes - file.live_bytes() >= settings.min_dead_bytes;
+    let due = files.iter().filter(|file| file.dead_share >= settings.max_dead_ratio).filter(is_worth_it);
     let worst = due.max_by(|a, b| a.dead_share.total_cmp(&b.dead_share))?;
-    let nearly_due = |file: &&Candidate<'_>| file.id != worst.id && file.dead_share >= settings.dead_share * 2.0 / 3.0;
+    let nearly_due =
+        |file: &&Candidate<'_>| file.id != worst.id && file.dead_share >= settings.max_dead_ratio * 2.0 / 3.0;
     let company = files.iter().filter(nearly_due).filter(|file| file.overlaps(worst));
     Some(std::iter::once(worst).chain(company).copied().collect())
 }
 
-fn small_and_alike<'a>(small: &[Candidate<'a>], file_bytes: u64, settings: &Settings) -> Option<Vec<Candidate<'a>>> {
+fn small_and_alike<'a>(
+    small: &[Candidate<'a>],
+    file_bytes: u64,
+    settings: &FoldSettings,
+) -> Option<Vec<Candidate<'a>>> {
     let tier = |file: &Candidate<'_>| (file_bytes / 2 / file.live_bytes().max(1)).max(1).ilog(settings.fan_in as u64);
     let members = |of: u32| small.iter().filter(|file| tier(file) == of).copied().collect_vec();
     small.iter().map(tier).sorted().rev().dedup().map(members).find(|members| members.len() >= settings.fan_in)
 }
 
-fn overlapping_and_alike<'a>(big: &[Candidate<'a>], settings: &Settings) -> Option<Vec<Candidate<'a>>> {
+fn overlapping_and_alike<'a>(big: &[Candidate<'a>], settings: &FoldSettings) -> Option<Vec<Candidate<'a>>> {
     // A file's width is how many files end within it, which needs no notion of distance between values.
     let ending_by = |value: Datum<'_>| big.partition_point(|file| file.max.total_cmp(value).is_le());
     let tier =
@@ -165,7 +174,7 @@ mod tests {
             }
         };
         let files = files.into_iter().zip(0..).map(candidate).collect_vec();
-        choose(&files, FULL, &Settings::default()).iter().map(|id| id.serial).sorted().collect()
+        choose(&files, FULL, &FoldSettings::default()).iter().map(|id| id.serial).sorted().collect()
     }
 
     fn history() -> impl Iterator<Item = (u64, f64, i64, i64)> {

@@ -13,44 +13,44 @@ use silt_core::Lsn;
 use silt_core::catalog::{Catalog, Pin};
 use silt_log::Reports;
 
-use crate::Settings;
+use crate::FoldSettings;
 
 /// Where the log was, and when. Times count from the scheduler's start, so a change of leader renews every pin.
 #[derive(Debug, Default)]
 pub struct LsnTimeline(VecDeque<(Duration, Lsn)>);
 
 impl LsnTimeline {
-    pub fn note(&mut self, now: Duration, lsn: Lsn, settings: &Settings) {
+    pub fn note(&mut self, now: Duration, lsn: Lsn, settings: &FoldSettings) {
         if self.0.back().is_none_or(|&(_, last)| last < lsn) {
             self.0.push_back((now, lsn));
         }
-        while self.0.get(1).is_some_and(|&(at, _)| at + settings.longest_pin < now) {
+        while self.0.get(1).is_some_and(|&(at, _)| at + settings.max_pin_age < now) {
             self.0.pop_front();
         }
     }
 
     /// `pressure` is the share of its budget that the fullest delta node has used.
-    pub fn horizon(&self, now: Duration, oldest_pin: Option<Lsn>, pressure: f64, settings: &Settings) -> Lsn {
+    pub fn horizon(&self, now: Duration, oldest_pin: Option<Lsn>, pressure: f64, settings: &FoldSettings) -> Lsn {
         let (lag, max_age) = match pressure {
-            _ if pressure >= settings.unpin_share => (settings.horizon_lag / 3, settings.horizon_lag),
-            _ if pressure >= settings.pressure_share => (settings.horizon_lag / 3, settings.promised_pin),
-            _ => (settings.horizon_lag, settings.longest_pin),
+            _ if pressure >= settings.unpin_ratio => (settings.horizon_lag / 3, settings.horizon_lag),
+            _ if pressure >= settings.pressure_ratio => (settings.horizon_lag / 3, settings.max_pin_age_under_pressure),
+            _ => (settings.horizon_lag, settings.max_pin_age),
         };
         let unpinned = self.lsn_before(now, lag);
         oldest_pin.map_or(unpinned, |pin| pin.max(self.lsn_before(now, max_age)).min(unpinned))
     }
 
     /// The pins in the log that are over, by the entries that made them.
-    pub fn ended_pins(&self, now: Duration, catalog: &Catalog, reports: &Reports, settings: &Settings) -> Vec<Lsn> {
+    pub fn ended_pins(&self, now: Duration, catalog: &Catalog, reports: &Reports, settings: &FoldSettings) -> Vec<Lsn> {
         let is_full = reports.delta_pressure.max(reports.log_pressure) >= Reports::AT_BUDGET;
         let has_ended = |&(&made, pin): &(&Lsn, &Pin)| {
             let report = reports.members.iter().find(|report| report.member.name == pin.holder);
             let max_age = match report {
                 Some(report) if report.ended_pins.binary_search(&made).is_ok() => return true,
                 _ if is_full && pin.saved.is_none() => settings.horizon_lag,
-                Some(_) => settings.longest_pin,
+                Some(_) => settings.max_pin_age,
                 // Its holder may only be paused.
-                None => settings.promised_pin,
+                None => settings.max_pin_age_under_pressure,
             };
             made <= self.lsn_before(now, max_age)
         };
@@ -64,8 +64,8 @@ impl LsnTimeline {
 }
 
 /// The oldest LSN that open jobs and the pins in the log keep in the delta.
-pub fn oldest_in_use(catalog: &Catalog, pressure: f64, settings: &Settings) -> Option<Lsn> {
-    let is_kept = |pin: &&Pin| pin.saved.is_none() || (pin.at >= catalog.horizon && pressure < settings.pressure_share);
+pub fn oldest_in_use(catalog: &Catalog, pressure: f64, settings: &FoldSettings) -> Option<Lsn> {
+    let is_kept = |pin: &&Pin| pin.saved.is_none() || (pin.at >= catalog.horizon && pressure < settings.pressure_ratio);
     catalog.pins.values().filter(is_kept).map(|pin| pin.at).chain(catalog.jobs.values().map(|job| job.begun)).min()
 }
 
@@ -75,7 +75,7 @@ mod tests {
 
     /// The horizon of a log that has gained one entry a second for `seconds`.
     fn horizon(seconds: u64, pin: Option<u64>, pressure: f64) -> u64 {
-        let (mut timeline, settings) = (LsnTimeline::default(), Settings::default());
+        let (mut timeline, settings) = (LsnTimeline::default(), FoldSettings::default());
         (0..=seconds).for_each(|second| timeline.note(Duration::from_secs(second), Lsn(second), &settings));
         timeline.horizon(Duration::from_secs(seconds), pin.map(Lsn), pressure, &settings).0
     }

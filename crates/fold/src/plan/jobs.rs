@@ -20,7 +20,7 @@ use silt_core::{FileId, NodeName, TabletId, UnixMillis};
 use silt_log::JobPlan;
 
 use super::compaction::{self, Candidate};
-use crate::Settings;
+use crate::FoldSettings;
 
 /// What the scheduler knows of a tablet, beyond the catalog.
 #[derive(Clone, Debug, Default)]
@@ -92,7 +92,7 @@ pub struct JobPlanner<'a> {
     /// The share of its budget that the fullest delta node has used, and the smallest budget.
     pub pressure: f64,
     pub budget_bytes: u64,
-    pub settings: &'a Settings,
+    pub settings: &'a FoldSettings,
 }
 
 impl JobPlanner<'_> {
@@ -103,7 +103,7 @@ impl JobPlanner<'_> {
         let wanted = tablets.flat_map(|(tablet, plan_stats)| self.wanted(tablet, plan_stats, heavy_bytes));
         let mut granted: Vec<JobOrder> = Vec::new();
         for mut order in wanted.sorted_by_key(|order| (order.reason, Reverse(order.input_bytes))) {
-            if granted.len() + self.running.len() >= self.runners.len() * self.settings.jobs_per_runner {
+            if granted.len() + self.running.len() >= self.runners.len() * self.settings.max_jobs_per_runner {
                 break;
             }
             if let Some(runner) = self.runner_for(&order, &granted) {
@@ -119,7 +119,7 @@ impl JobPlanner<'_> {
         let (tablet, plan_stats) = (&self.catalog.tablets[&id], &self.plan_stats[&id]);
         let may_come_to_want = plan_stats.just_compacted
             || [plan_stats.folds, plan_stats.compactions].contains(&LastOutcome::BackingOff)
-            || (self.catalog.folding && plan_stats.live_bytes >= self.settings.fair_fold_bytes);
+            || (self.catalog.folding && plan_stats.live_bytes >= self.settings.min_fold_bytes);
         let is_busy = tablet.split.is_some() || self.running.iter().any(|order| order.plan.tablet == id);
         !(may_come_to_want || is_busy || self.runners.is_empty()) && self.wanted(tablet, plan_stats, None).is_empty()
     }
@@ -130,7 +130,7 @@ impl JobPlanner<'_> {
             self.plan_stats.values().filter(|plan_stats| plan_stats.has_delta).map(|plan_stats| plan_stats.delta_bytes);
         let (count, total) = sizes.fold((0, 0), |(count, total), bytes| (count + 1, total + bytes));
         // If little can be folded, the budget is held by pins or by lag, and more folds would only make crumbs.
-        (self.pressure >= self.settings.pressure_share && total > self.budget_bytes / 16).then(|| total / count)
+        (self.pressure >= self.settings.pressure_ratio && total > self.budget_bytes / 16).then(|| total / count)
     }
 
     fn wanted(&self, tablet: &Tablet, plan_stats: &PlanStats, heavy_bytes: Option<u64>) -> Vec<JobOrder> {
@@ -200,7 +200,7 @@ impl JobPlanner<'_> {
         let settings = self.settings;
         let is_due =
             plan_stats.since_fold >= plan_stats.since_phase + settings.fold_interval / 2 || plan_stats.is_awaited;
-        let is_fair = plan_stats.live_bytes >= settings.fair_fold_bytes && is_due;
+        let is_fair = plan_stats.live_bytes >= settings.min_fold_bytes && is_due;
         match () {
             // A fold publishes no bitmap for another job's inputs, so it can vouch for the tablet only when alone.
             () if plan_stats.is_awaited && is_alone => Some(Reason::Checkpoint),
@@ -208,7 +208,7 @@ impl JobPlanner<'_> {
             () if plan_stats.has_delta && heavy.is_some_and(|heavy| plan_stats.delta_bytes >= heavy) => {
                 Some(Reason::Pressure)
             }
-            () if plan_stats.has_delta && (is_fair || plan_stats.live_bytes >= settings.full_fold_bytes) => {
+            () if plan_stats.has_delta && (is_fair || plan_stats.live_bytes >= settings.immediate_fold_bytes) => {
                 Some(Reason::Size)
             }
             () if tablet.split.as_ref().is_some_and(|split| tablet.folded_through < split.begun) => Some(Reason::Split),
@@ -220,16 +220,16 @@ impl JobPlanner<'_> {
     /// The least busy runner that has room. Big folds and big compactions have room of their own, so that neither
     /// starves the other.
     fn runner_for(&self, order: &JobOrder, granted: &[JobOrder]) -> Option<&NodeName> {
-        let is_big = |order: &JobOrder| order.input_bytes > self.settings.fair_fold_bytes;
-        let Settings { fold_interval, tick, big_jobs_per_runner, .. } = *self.settings;
-        let half_way = fold_interval / 2..fold_interval / 2 + 2 * tick;
+        let is_big = |order: &JobOrder| order.input_bytes > self.settings.min_fold_bytes;
+        let FoldSettings { fold_interval, scheduler_interval, max_big_jobs_per_runner, .. } = *self.settings;
+        let half_way = fold_interval / 2..fold_interval / 2 + 2 * scheduler_interval;
         let can_wait =
             order.reason == Reason::Upkeep && !half_way.contains(&self.plan_stats[&order.plan.tablet].since_phase);
-        let most_rivals = if can_wait { 1 } else { big_jobs_per_runner };
+        let most_rivals = if can_wait { 1 } else { max_big_jobs_per_runner };
         let load_if_it_fits = |runner: &NodeName| {
             let jobs = self.running.iter().copied().chain(granted).filter(|other| other.plan.runner == *runner);
             let rivals = jobs.clone().filter(|other| is_big(other) && other.plan.folds_delta == order.plan.folds_delta);
-            let fits = jobs.clone().count() < self.settings.jobs_per_runner
+            let fits = jobs.clone().count() < self.settings.max_jobs_per_runner
                 && (!is_big(order) || rivals.count() < most_rivals);
             fits.then(|| jobs.map(|other| other.input_bytes + 1).sum::<u64>())
         };
@@ -240,12 +240,12 @@ impl JobPlanner<'_> {
 
 /// When a tablet's delta is folded for its age alone. Tablets that were first written together should not all come of
 /// age together.
-pub fn max_delta_age(tablet: TabletId, settings: &Settings) -> Duration {
-    settings.oldest_delta.mul_f64(1.0 - f64::from(tablet.0 % 256) / 1024.0)
+pub fn max_delta_age(tablet: TabletId, settings: &FoldSettings) -> Duration {
+    settings.max_delta_age.mul_f64(1.0 - f64::from(tablet.0 % 256) / 1024.0)
 }
 
 /// Steps of the golden ratio spread any run of ids evenly, and the tablets of one split are such a run.
-pub fn since_phase(tablet: TabletId, now: UnixMillis, settings: &Settings) -> Duration {
+pub fn since_phase(tablet: TabletId, now: UnixMillis, settings: &FoldSettings) -> Duration {
     let interval_ms = (settings.fold_interval.as_millis() as u64).max(1);
     let offset_ms = (u128::from(tablet.0.wrapping_mul(0x9e37_79b9)) * u128::from(interval_ms)) >> 32;
     Duration::from_millis((now.0 + offset_ms as u64) % interval_ms)
@@ -291,7 +291,7 @@ mod tests {
         let (schema, replicas) = (Arc::new(Schema::new(&[("k", ColumnType::Int)], 1)), vec![vec![]; plan_stats.len()]);
         catalog.apply(Lsn(1), &Edit::CreateTable { table: TableId(1), name: "t".into(), schema, replicas });
         let plan_stats = &(1..).map(TabletId).zip(plan_stats).collect();
-        let (runners, settings) = (&["a".into(), "b".into()], &Settings::default());
+        let (runners, settings) = (&["a".into(), "b".into()], &FoldSettings::default());
         JobPlanner { catalog: &catalog, plan_stats, runners, running, pressure, budget_bytes: 100 * MIB, settings }
             .orders()
     }
@@ -318,7 +318,7 @@ mod tests {
         for now in (0..60_000).step_by(500) {
             let plan_stats = (1..).zip(last_folds).map(|(id, last)| PlanStats {
                 since_fold: Duration::from_millis(now - last),
-                since_phase: since_phase(TabletId(id), UnixMillis(now), &Settings::default()),
+                since_phase: since_phase(TabletId(id), UnixMillis(now), &FoldSettings::default()),
                 ..holding(100 * MIB, 1)
             });
             for order in orders(plan_stats.collect(), &[], 0.1) {
@@ -351,7 +351,7 @@ mod tests {
         let has_runner = |since_phase_ms, running: &[&JobOrder]| {
             let plan_stats = PlanStats { since_phase: Duration::from_millis(since_phase_ms), ..PlanStats::default() };
             let (catalog, plan_stats) = (&Catalog::new(Epoch(1)), &BTreeMap::from([(order.plan.tablet, plan_stats)]));
-            let (runners, settings) = (&["a".into()], &Settings::default());
+            let (runners, settings) = (&["a".into()], &FoldSettings::default());
             let planner =
                 JobPlanner { catalog, plan_stats, runners, running, pressure: 0.0, budget_bytes: 0, settings };
             planner.runner_for(&order, &[]).is_some()

@@ -16,7 +16,7 @@ use silt_core::catalog::{Catalog, Tablet};
 use silt_core::{NodeName, TabletId};
 
 use super::balance::{Scale, Weight};
-use crate::Settings;
+use crate::FoldSettings;
 
 pub const REPLICAS: usize = 2;
 
@@ -43,7 +43,7 @@ pub fn moves(
     fleet: &Fleet,
     activity: &TabletActivity,
     has_caught_up: impl Fn(TabletId, &NodeName) -> bool,
-    settings: &Settings,
+    settings: &FoldSettings,
 ) -> Vec<(TabletId, Vec<NodeName>)> {
     let weigh = |tablet: &Tablet| Weight::of(tablet, activity.changes_per_second.get(&tablet.id).map_or(0.0, |it| *it));
     let mut tablets = catalog.tablets.values().map(|tablet| (&**tablet, weigh(tablet))).collect_vec();
@@ -118,9 +118,9 @@ impl<'a> Loads<'a> {
         self.nodes.keys().copied().sorted_by(|a, b| overlap(a).total_cmp(&overlap(b)))
     }
 
-    fn lightest_without(&self, tablet: &Tablet, weight: Weight, settings: &Settings) -> Option<&'a NodeName> {
+    fn lightest_without(&self, tablet: &Tablet, weight: Weight, settings: &FoldSettings) -> Option<&'a NodeName> {
         let lightest = self.ranked_for(weight).find(|node| !tablet.replicas.contains(node))?;
-        (self.nodes[lightest].catching_up < settings.moves_per_node).then_some(lightest)
+        (self.nodes[lightest].catching_up < settings.max_moves_per_node).then_some(lightest)
     }
 
     /// If the tablet is worth moving, counts it as moved, and says from which node to which.
@@ -128,7 +128,7 @@ impl<'a> Loads<'a> {
         &mut self,
         tablet: &Tablet,
         weight: Weight,
-        settings: &Settings,
+        settings: &FoldSettings,
     ) -> Option<(&'a NodeName, &'a NodeName)> {
         let from = self.ranked_for(weight).rfind(|node| tablet.replicas.contains(node))?;
         let to = self.lightest_without(tablet, weight, settings)?;
@@ -171,7 +171,7 @@ mod tests {
     fn settle(catalog: &mut Catalog, fleet: &Fleet, caught_up: &str) -> Vec<(String, usize)> {
         let has_caught_up = |_, node: &NodeName| caught_up.contains(node.as_str());
         for _ in 0..20 {
-            let moves = moves(catalog, fleet, &TabletActivity::default(), has_caught_up, &Settings::default());
+            let moves = moves(catalog, fleet, &TabletActivity::default(), has_caught_up, &FoldSettings::default());
             if moves.is_empty() {
                 let replicas = catalog.tablets.values().flat_map(|tablet| &tablet.replicas);
                 return replicas.map(NodeName::to_string).counts().into_iter().sorted().collect();
@@ -230,7 +230,7 @@ mod tests {
         fn settle(&mut self) -> usize {
             let mut copies = 0;
             for _ in 0..40 {
-                let moves = moves(&self.catalog, &self.fleet, &self.activity, |_, _| true, &Settings::default());
+                let moves = moves(&self.catalog, &self.fleet, &self.activity, |_, _| true, &FoldSettings::default());
                 if moves.is_empty() {
                     return copies;
                 }

@@ -14,7 +14,7 @@
 
 use silt_core::HashRange;
 
-use crate::Settings;
+use crate::FoldSettings;
 
 const MOST_CHILDREN: u32 = 8;
 /// The first split makes at least this many.
@@ -25,16 +25,16 @@ pub fn split_ranges(
     hashes: HashRange,
     live_rows: u64,
     changes_per_second: f64,
-    settings: &Settings,
+    settings: &FoldSettings,
 ) -> Option<Vec<HashRange>> {
     // How many tablets the table would have if all were as wide as this one.
     let tablets = (u64::MAX as f64 / (hashes.last.0 - hashes.first.0) as f64).round() as u32;
     let is_enough = |children: u32| {
         let (tablets, children) = (f64::from(tablets) * f64::from(children), f64::from(children));
-        changes_per_second / children <= settings.busy_changes_per_second * tablets.sqrt().max(tablets / 2.0)
-            && live_rows as f64 / children <= settings.big_tablet_rows as f64 * tablets * tablets
+        changes_per_second / children <= settings.split_changes_per_second * tablets.sqrt().max(tablets / 2.0)
+            && live_rows as f64 / children <= settings.split_rows as f64 * tablets * tablets
     };
-    let most = MOST_CHILDREN.min(settings.most_tablets / tablets);
+    let most = MOST_CHILDREN.min(settings.max_tablets / tablets);
     if most < 2 || is_enough(1) {
         return None;
     }
@@ -44,7 +44,7 @@ pub fn split_ranges(
 
 /// The split ranges for a table's only tablet, if the changes of one `rate_window` already call for the boldest split. Short
 /// of that there is no hurry, and to choose too few would mean rewriting the load.
-pub fn ranges_for_load(hashes: HashRange, changes: u64, settings: &Settings) -> Option<Vec<HashRange>> {
+pub fn ranges_for_load(hashes: HashRange, changes: u64, settings: &FoldSettings) -> Option<Vec<HashRange>> {
     let split_ranges = split_ranges(hashes, 0, changes as f64 / settings.rate_window.as_secs_f64(), settings)?;
     (hashes == HashRange::ALL && split_ranges.len() == MOST_CHILDREN as usize).then_some(split_ranges)
 }
@@ -58,7 +58,7 @@ mod tests {
         let mut tablets = 1;
         loop {
             let first = HashRange::ALL.divide(tablets as u32)[0];
-            match split_ranges(first, rows / tablets as u64, rate / tablets as f64, &Settings::default()) {
+            match split_ranges(first, rows / tablets as u64, rate / tablets as f64, &FoldSettings::default()) {
                 Some(split_ranges) => tablets *= split_ranges.len(),
                 None => return tablets,
             }
@@ -77,7 +77,7 @@ mod tests {
     #[test]
     fn only_a_lone_tablet_splits_for_a_load_and_only_boldly() {
         let children = |hashes, changes| {
-            ranges_for_load(hashes, changes, &Settings::default()).map(|split_ranges| split_ranges.len())
+            ranges_for_load(hashes, changes, &FoldSettings::default()).map(|split_ranges| split_ranges.len())
         };
         assert_eq!(children(HashRange::ALL, 1_000_000), None);
         assert_eq!(children(HashRange::ALL, 2_000_000), Some(8));

@@ -30,7 +30,7 @@ use tokio::task::JoinSet;
 use self::file_builder::FileBuilder;
 use self::merge::{Merge, OutputBlock, range_of};
 pub use self::sorted_block::SortedBlock;
-use crate::Settings;
+use crate::FoldSettings;
 
 const INPUT_BLOCKS_AT_ONCE: usize = 8;
 const BLOCKS_AT_ONCE: usize = 3;
@@ -51,7 +51,7 @@ pub struct Rewrite {
     file_bytes: u64,
     cores: Cores,
     store: Store,
-    settings: Arc<Settings>,
+    settings: Arc<FoldSettings>,
     /// The file that each split range is filling.
     builders: Vec<Option<FileBuilder>>,
     uploads: JoinSet<Result<File>>,
@@ -66,7 +66,7 @@ impl Rewrite {
         file_bytes: u64,
         host: &Host,
         store: Store,
-        settings: Arc<Settings>,
+        settings: Arc<FoldSettings>,
     ) -> Self {
         Self {
             builders: job.split_ranges.iter().map(|_| None).collect(),
@@ -87,14 +87,14 @@ impl Rewrite {
         self.builders.iter_mut().flatten().for_each(FileBuilder::end_rows);
         let (cores, schema) = (self.cores.clone(), self.job.schema.clone());
         let encoder = FileWriter::new(&schema)?.encoder();
-        let merge = Merge::new(runs.len(), self.job.split_ranges.clone(), self.settings.block_bytes);
+        let merge = Merge::new(runs.len(), self.job.split_ranges.clone(), self.settings.max_block_bytes);
         let encoded = blocks(merge, runs, cores.clone()).map_ok(move |block| {
             let (cores, schema, encoder) = (cores.clone(), schema.clone(), encoder.clone());
             async move { cores.background(move || Ok((encode(&block, &schema, &encoder)?, block))).await }
         });
         let mut encoded = pin!(encoded.try_buffered(BLOCKS_AT_ONCE));
         while let Some((encoded, block)) = encoded.try_next().await? {
-            let (range, file_bytes, file_keys) = (block.range, self.file_bytes, self.settings.file_keys);
+            let (range, file_bytes, file_keys) = (block.range, self.file_bytes, self.settings.max_file_keys);
             let mut builder = self.builder(range, |builder| builder.has_room_for_rows(file_bytes, file_keys)).await?;
             let append = move || builder.append(encoded, &block, file_bytes).map(|()| builder);
             self.builders[range] = Some(self.cores.background(append).await?);
@@ -104,7 +104,7 @@ impl Rewrite {
 
     /// Markers go into the index of their split range's last file, while it has room, and then into indexes of their own.
     pub async fn add_markers(&mut self, markers: Vec<Marker>) -> Result<()> {
-        let file_keys = self.settings.file_keys;
+        let file_keys = self.settings.max_file_keys;
         for marker in markers {
             let range = range_of(&self.job.split_ranges, &marker.key);
             let mut builder = self.builder(range, |builder| builder.keys() < file_keys).await?;

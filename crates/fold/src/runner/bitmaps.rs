@@ -24,7 +24,7 @@ pub(super) async fn publish(inputs: &JobReader, catalog: &Catalog, is_thorough: 
     let JobReader { context, job, view, .. } = inputs;
     let is_due = |file: &&Arc<File>| {
         // A big bitmap is not written again for a small gain.
-        let fair = context.settings.fair_bitmap_tombstones.max(file.published_dead() / 8);
+        let fair = context.settings.min_bitmap_tombstones.max(file.published_dead() / 8);
         let gain = view.dead_in(file).saturating_sub(file.published_dead());
         job.folds_delta && gain > 0 && (is_thorough || gain >= fair)
     };

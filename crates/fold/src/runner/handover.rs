@@ -25,9 +25,9 @@ pub(super) async fn wait(context: &Context, job: &Arc<Job>, output: &Arc<JobOutp
     let Context { host, log, delta, store, settings, .. } = context;
     let (catalog, request) = (log.latest().catalog, WarmOutput { job: job.clone(), output: output.clone() });
     let readers = catalog.members_with(Role::Query).filter(|member| member.state == MemberState::Up);
-    let readers = readers.map(|reader| host.rpc.call(&reader.rpc, &request, settings.warm_time)).collect_vec();
+    let readers = readers.map(|reader| host.rpc.call(&reader.rpc, &request, settings.warm_timeout)).collect_vec();
     let (have_indexes, warm) =
-        futures::join!(delta.await_indexes(&catalog, job, output, settings.index_wait), join_all(readers));
+        futures::join!(delta.await_indexes(&catalog, job, output, settings.index_timeout), join_all(readers));
     if have_indexes && warm.iter().all(Result::is_ok) {
         return Ok(());
     }

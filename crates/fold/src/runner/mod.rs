@@ -102,7 +102,7 @@ pub async fn write_output(context: &Context, catalog: &Catalog, job: &Arc<Job>, 
         // Chunks are sorted a slice at a time, into files that overlap. Compaction can merge those at its leisure.
         let (mut chunks, mut slice_bytes) = (inputs.chunk_blocks(), 0);
         while let Some(input) = chunks.try_next().await? {
-            if slice_bytes >= settings.slice_bytes {
+            if slice_bytes >= settings.sort_buffer_bytes {
                 rewrite.merge(std::mem::take(&mut runs)).await?;
                 slice_bytes = 0;
             }

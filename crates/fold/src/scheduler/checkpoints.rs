@@ -18,6 +18,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::{Housekeeping, backoff, escalating_timeout, note_failure};
 use crate::Context;
 
+/// Once the log has used this fraction of its budget, a checkpoint is taken at once.
+const URGENT_LOG_RATIO: f64 = 0.25;
 const SLOWEST_BYTES_PER_SECOND: u64 = 16 << 20;
 
 pub(super) async fn run(context: &Context, housekeeping: &Housekeeping) {
@@ -46,10 +48,10 @@ async fn cut_if_due(
     let Context { log, delta, store, settings, .. } = context;
     let (reports, catalog) = (log.reports().await?, log.snapshot().await?.catalog);
     let lacks = |lsn| catalog.checkpoint.as_ref().is_none_or(|checkpoint| checkpoint.lsn < lsn);
-    let is_due = last_cut.elapsed() >= settings.cut_interval && lacks(reports.last_change);
-    let is_pin_costly = reports.delta_pressure >= settings.pressure_share
+    let is_due = last_cut.elapsed() >= settings.checkpoint_interval && lacks(reports.last_change);
+    let is_pin_costly = reports.delta_pressure >= settings.pressure_ratio
         && catalog.oldest_unsaved_pin().is_some_and(|at| at <= catalog.horizon);
-    let is_urgent = reports.log_pressure >= settings.cut_share && lacks(housekeeping.last_real_entry(reports.lsn));
+    let is_urgent = reports.log_pressure >= URGENT_LOG_RATIO && lacks(housekeeping.last_real_entry(reports.lsn));
     // An open cut that is not ours will never be finished, and delta nodes keep what it needs until another replaces it.
     if !(is_due || is_urgent || is_pin_costly || catalog.open_checkpoint.is_some()) {
         return Ok(false);
@@ -104,19 +106,19 @@ async fn wait_for_replicas(context: &Context, catalog: &Catalog, cut: Lsn) -> Re
         let have_passed = reports.complete && reports.awaited.is_none_or(|awaited| awaited >= cut);
         // This rebuild has only just begun. It loses little by starting again, and the next cut will wait for it.
         let costs_too_much =
-            is_being_read(catalog, &reports) && reports.delta_pressure >= context.settings.pressure_share;
+            is_being_read(catalog, &reports) && reports.delta_pressure >= context.settings.pressure_ratio;
         if have_passed || costs_too_much {
             return Ok(());
         }
-        sleep(context.settings.tick / 4).await;
+        sleep(context.settings.scheduler_interval / 4).await;
     }
 }
 
 async fn until_overtaken(context: &Context, cut: Lsn) {
     loop {
-        sleep(context.settings.tick).await;
+        sleep(context.settings.scheduler_interval).await;
         if let Ok(reports) = context.log.reports().await
-            && reports.delta_pressure >= context.settings.unpin_share
+            && reports.delta_pressure >= context.settings.unpin_ratio
             && heaviest_has_folded(&reports, &context.log.latest().catalog, cut)
         {
             return;

@@ -14,7 +14,7 @@ use crate::plan::garbage;
 pub(super) async fn run(context: &Context, housekeeping: &Housekeeping) {
     let mut swept = Swept::default();
     loop {
-        sleep(context.settings.collect_interval).await;
+        sleep(context.settings.gc_interval).await;
         if let Err(error) = collect(context, housekeeping, &mut swept).await {
             note_failure("garbage", &error);
         }

@@ -16,7 +16,7 @@ pub(super) async fn run(context: &Context, housekeeping: &Housekeeping) {
         if let Err(error) = raise(context, housekeeping, &mut timeline, || started.elapsed()).await {
             note_failure("horizon", &error);
         }
-        sleep(context.settings.tick).await;
+        sleep(context.settings.scheduler_interval).await;
     }
 }
 

@@ -25,7 +25,7 @@ use tokio::sync::watch::Receiver;
 pub use self::checkpoints::save_pin;
 pub use self::collector::{collect_retired, sweep};
 use self::traffic::Traffic;
-use crate::{Context, Settings};
+use crate::{Context, FoldSettings};
 
 /// Every log node has one. It works only while its node leads.
 #[derive(Clone)]
@@ -121,8 +121,8 @@ impl Housekeeping {
 }
 
 /// How long to leave something alone that has failed this many times in a row.
-fn backoff(failures: u32, settings: &Settings) -> Duration {
-    settings.tick * (1 << failures.saturating_sub(1).min(5))
+fn backoff(failures: u32, settings: &FoldSettings) -> Duration {
+    settings.scheduler_interval * (1 << failures.saturating_sub(1).min(5))
 }
 
 /// How long to wait for something that has failed this many times in a row. A request can be lost without a sound, so

@@ -10,7 +10,7 @@ use silt_log::Snapshot;
 use tokio::time::Instant;
 
 use super::{backoff, escalating_timeout};
-use crate::Settings;
+use crate::FoldSettings;
 use crate::plan::jobs::{JobOrder, LastOutcome, PlanStats, Reason, max_delta_age, since_phase};
 
 /// Once a table has split, this many rows with new keys count as one change.
@@ -75,7 +75,7 @@ impl TabletMonitor {
     }
 
     /// Notes that its figures are still those of `lsn`.
-    pub fn confirm(&mut self, lsn: Lsn, settings: &Settings) {
+    pub fn confirm(&mut self, lsn: Lsn, settings: &FoldSettings) {
         if !self.has_delta() {
             self.clean_through = Some(lsn);
             self.last_fold = Instant::now();
@@ -88,7 +88,7 @@ impl TabletMonitor {
     }
 
     /// After a sleep, through which its figures were those of `lsn`.
-    pub fn wake(&mut self, lsn: Lsn, settings: &Settings) {
+    pub fn wake(&mut self, lsn: Lsn, settings: &FoldSettings) {
         self.rate.since = Instant::now();
         self.confirm(lsn, settings);
     }
@@ -99,13 +99,13 @@ impl TabletMonitor {
     }
 
     /// When what it holds will have waited long enough to be folded.
-    pub fn fold_deadline(&self, settings: &Settings) -> Option<UnixMillis> {
+    pub fn fold_deadline(&self, settings: &FoldSettings) -> Option<UnixMillis> {
         let since = self.stats.unfolded_since.filter(|_| self.has_delta())?;
         Some(UnixMillis(since.0 + max_delta_age(self.tablet.id, settings).as_millis() as u64))
     }
 
     /// Returns how long the job may take.
-    pub fn job_began(&mut self, order: &JobOrder, settings: &Settings) -> Duration {
+    pub fn job_began(&mut self, order: &JobOrder, settings: &FoldSettings) -> Duration {
         if order.plan.folds_delta {
             self.last_fold = Instant::now();
         } else {
@@ -145,7 +145,7 @@ impl TabletMonitor {
         in_files.sum::<u64>() + self.stats.chunk_rows - self.stats.chunk_dead
     }
 
-    pub fn plan_stats(&self, now: UnixMillis, wanted: Option<Lsn>, settings: &Settings) -> PlanStats {
+    pub fn plan_stats(&self, now: UnixMillis, wanted: Option<Lsn>, settings: &FoldSettings) -> PlanStats {
         let stats = &self.stats;
         let live_share = (stats.chunk_rows - stats.chunk_dead) as f64 / stats.chunk_rows.max(1) as f64;
         let record = |failures: &Failures| match &failures.last {

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use super::note_failure;
 use super::traffic::Traffic;
 use crate::plan::placement::{self, Fleet, REPLICAS, TabletActivity};
-use crate::{Context, Settings};
+use crate::{Context, FoldSettings};
 
 const PROPOSALS_AT_ONCE: usize = 32;
 
@@ -31,9 +31,9 @@ struct Balancing<'a> {
 }
 
 impl Balancing<'_> {
-    fn activity(&mut self, catalog: &Catalog, fleet: &Fleet, settings: &Settings) -> TabletActivity {
+    fn activity(&mut self, catalog: &Catalog, fleet: &Fleet, settings: &FoldSettings) -> TabletActivity {
         let nodes = BTreeSet::from_iter(fleet.up.union(&fleet.expected).cloned());
-        self.moved.retain(|_, at| nodes == self.nodes && at.elapsed() < settings.rest_after_move);
+        self.moved.retain(|_, at| nodes == self.nodes && at.elapsed() < settings.move_cooldown);
         self.nodes = nodes;
         self.judged = Instant::now();
         // A scheduler that has yet to see which tablets are busy would undo the work of the one before it.
@@ -52,7 +52,7 @@ pub(super) async fn run(context: &Context, traffic: &Traffic) {
     let mut balancing =
         Balancing { traffic, started: now, judged: now, moved: BTreeMap::new(), nodes: BTreeSet::new() };
     loop {
-        sleep(context.settings.tick).await;
+        sleep(context.settings.scheduler_interval).await;
         if let Err(error) = place(context, &mut down_since, &mut ready_since, &mut settled, &mut balancing).await {
             note_failure("placement", &error);
         }
@@ -88,7 +88,7 @@ async fn place(
         (
             node,
             delta
-                .reached(&catalog.members[node], tablets, snapshot.lsn, settings.index_wait)
+                .reached(&catalog.members[node], tablets, snapshot.lsn, settings.index_timeout)
                 .await
                 .into_iter()
                 .collect(),
@@ -115,7 +115,7 @@ async fn place(
         let reports = log.reports().await?;
         let is_free = |&(lsn, since): &(Lsn, Instant)| {
             reports.complete && reports.oldest_pin.into_iter().chain(catalog.oldest_unsaved_pin()).all(|pin| pin >= lsn)
-                || since.elapsed() >= settings.promised_pin
+                || since.elapsed() >= settings.max_pin_age_under_pressure
         };
         for (tablet, replicas) in drops {
             match earlier.get(&tablet) {

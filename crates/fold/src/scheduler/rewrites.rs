@@ -49,7 +49,7 @@ pub(super) async fn run(context: &Context, requests: &FoldRequests, traffic: &Tr
             biased;
             Some((job, outcome)) = rewrites.calls.next() => rewrites.end(job, outcome),
             _ = wanted.changed() => {}
-            () = sleep(context.settings.tick) => {}
+            () = sleep(context.settings.scheduler_interval) => {}
         }
         while let Some(Some((job, outcome))) = rewrites.calls.next().now_or_never() {
             rewrites.end(job, outcome);
@@ -108,7 +108,7 @@ impl Rewrites<'_> {
             settings,
         };
         let orders = planner.orders();
-        if reports.delta_pressure < settings.pressure_share && wanted.is_none() {
+        if reports.delta_pressure < settings.pressure_ratio && wanted.is_none() {
             for id in known.into_iter().filter(|id| self.monitors[id].is_still() && planner.is_idle(*id)) {
                 self.active.put_to_sleep(id, self.monitors[&id].fold_deadline(settings).filter(|_| catalog.folding));
             }
@@ -122,7 +122,7 @@ impl Rewrites<'_> {
     /// Puts on the agenda whatever may have come to want something.
     fn wake(&mut self, snapshot: &Snapshot, reports: &Reports, wanted: Option<Lsn>) {
         let (Context { host, settings, .. }, catalog) = (self.context, &snapshot.catalog);
-        let is_pressed = reports.delta_pressure >= settings.pressure_share;
+        let is_pressed = reports.delta_pressure >= settings.pressure_ratio;
         let mut woken = self.active.changed(snapshot);
         woken.extend(self.active.alarms_until(if is_pressed { UnixMillis(u64::MAX) } else { host.clock.now() }));
         let incoming = reports.members.iter().flat_map(|report| &report.incoming);
@@ -281,7 +281,7 @@ async fn call(context: Context, address: String, job: JobId, order: JobOrder, al
     };
     let runner_lost = async {
         while !cannot_finish(&context.log.latest().catalog) {
-            sleep(context.settings.tick).await;
+            sleep(context.settings.scheduler_interval).await;
         }
     };
     // A job may rightly take minutes, and holds the horizon back all the while. One that never arrived must not.
@@ -292,7 +292,7 @@ async fn call(context: Context, address: String, job: JobId, order: JobOrder, al
             sleep(wait).await;
         }
         // It may have just finished.
-        sleep(context.settings.tick).await;
+        sleep(context.settings.scheduler_interval).await;
     };
     tokio::select! {
         biased;

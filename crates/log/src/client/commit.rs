@@ -20,7 +20,6 @@ use super::link::{LeaderLink, unexpected};
 use super::{LogClient, Stager};
 use crate::messages::AdmissionOptions;
 use crate::proposal::{Command, ProposalBuilder, Reply};
-use crate::settings::ms;
 use crate::{CommitDelay, Op, Outcome, Transaction};
 
 const ALONE_AFTER_BLOCKING: Duration = Duration::from_millis(100);
@@ -106,8 +105,12 @@ impl GroupCommitter {
             while let Some(first) = waiting.recv().await {
                 while in_flight.try_join_next().is_some() {}
                 // Every entry costs each log node some calls and a sync, so overlap only with one that is slow.
-                let beat_ms = if first.transaction.commit_delay == CommitDelay::On { link.settings.beat_ms } else { 0 };
-                timeout(OVERLAP_AFTER + ms(beat_ms), in_flight.join_next()).await.ok();
+                let commit_delay = if first.transaction.commit_delay == CommitDelay::On {
+                    link.settings.commit_delay
+                } else {
+                    Duration::ZERO
+                };
+                timeout(OVERLAP_AFTER + commit_delay, in_flight.join_next()).await.ok();
                 while in_flight.len() >= MAX_IN_FLIGHT {
                     in_flight.join_next().await;
                 }

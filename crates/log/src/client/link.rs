@@ -19,9 +19,9 @@ use tokio::time::{Instant, sleep, timeout};
 use super::INLINE_BYTES;
 use crate::messages::{AdmissionOptions, ClusterView, FeedPage, Follow, GetSnapshot, Leader, Propose, Proposed, Watch};
 use crate::proposal::{Command, Proposal, ProposalHeader, Reply};
-use crate::settings::ms;
+use crate::settings::POLL_WAIT;
 use crate::snapshot::{CatalogUpdate, SnapshotUpdate};
-use crate::{Accepted, Maintenance, Settings, Snapshot, too_busy};
+use crate::{Accepted, LogSettings, Maintenance, Snapshot, too_busy};
 
 pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// Time for an answer to arrive, beyond what the node may take on purpose.
@@ -32,7 +32,7 @@ const PATIENCE_WHEN_QUEUED: u32 = 6;
 
 pub(super) struct LeaderLink {
     pub host: Host,
-    pub settings: Settings,
+    pub settings: LogSettings,
     /// The leader of the highest term heard of.
     pub leader: watch::Sender<Option<Leader>>,
     pub catalog: tokio::sync::watch::Sender<Arc<Catalog>>,
@@ -53,7 +53,7 @@ struct FeedRouting {
 }
 
 impl LeaderLink {
-    pub async fn connect(host: Host, join: &[String], settings: Settings) -> Self {
+    pub async fn connect(host: Host, join: &[String], settings: LogSettings) -> Self {
         let greet = async |address: &String| loop {
             let view = host
                 .rpc
@@ -92,7 +92,7 @@ impl LeaderLink {
     }
 
     pub fn patience(&self) -> Duration {
-        ms(self.settings.request_timeout_ms)
+        self.settings.request_timeout
     }
 
     pub fn learn(&self, news: SnapshotUpdate) {
@@ -119,10 +119,10 @@ impl LeaderLink {
         let term = leader.as_ref().map_or(0, |leader| leader.term);
         let is_stranded = leader.is_some_and(|leader| {
             let last_answer = self.in_touch.lock().get(&leader.address).map_or(self.connected, |(at, _)| *at);
-            last_answer.elapsed() > 3 * ms(self.settings.poll_wait_ms)
+            last_answer.elapsed() > 3 * POLL_WAIT
         });
         let watch = Watch { term, known: Some(self.known_lsn()), is_stranded };
-        match self.host.rpc.call(&address, &watch, ms(self.settings.poll_wait_ms) + CALL_MARGIN).await {
+        match self.host.rpc.call(&address, &watch, POLL_WAIT + CALL_MARGIN).await {
             Ok(view) => {
                 self.in_touch.lock().insert(address.clone(), (Instant::now(), view.news.lsn));
                 self.learn(view.news);
@@ -144,7 +144,7 @@ impl LeaderLink {
 
     /// One attempt, abandoned if the leader changes.
     pub async fn try_leader<R: Request>(&self, request: &R) -> Result<R::Reply, CallError> {
-        let longest_wait = 2 * ms(self.settings.max_admission_delay_ms);
+        let longest_wait = 2 * self.settings.max_admission_delay;
         self.try_leader_within(request, longest_wait + CALL_MARGIN).await
     }
 
@@ -236,8 +236,7 @@ impl LeaderLink {
     }
 
     async fn follow_a_follower(&self, after: Lsn) -> Option<FeedPage> {
-        let (FeedRouting { last_piece, last_failure }, wait) =
-            (*self.feed_routing.lock(), ms(self.settings.poll_wait_ms));
+        let (FeedRouting { last_piece, last_failure }, wait) = (*self.feed_routing.lock(), POLL_WAIT);
         if last_piece?.elapsed() > wait || last_failure.is_some_and(|at| at.elapsed() < FAILURE_REMEMBERED) {
             return None;
         }
@@ -256,7 +255,7 @@ impl LeaderLink {
     /// It learns of commits first. Another stands in if it is out of touch.
     async fn follow_the_leader(&self, after: Lsn) -> Result<Option<FeedPage>> {
         let (request, began) = (Follow { after }, Instant::now());
-        let wait = ms(self.settings.poll_wait_ms) + CALL_MARGIN;
+        let wait = POLL_WAIT + CALL_MARGIN;
         loop {
             let leader = self.leader.borrow().as_ref().map(|leader| leader.address.clone());
             let stand_in = self.stand_in(leader.as_ref());
@@ -284,7 +283,7 @@ impl LeaderLink {
     /// Of the other nodes that are in touch. Those that no longer are, are forgotten.
     fn furthest_ahead(&self, except: Option<&String>) -> Option<String> {
         let mut in_touch = self.in_touch.lock();
-        in_touch.retain(|_, (at, _)| at.elapsed() < 3 * ms(self.settings.poll_wait_ms));
+        in_touch.retain(|_, (at, _)| at.elapsed() < 3 * POLL_WAIT);
         let others = in_touch.iter().filter(|&(address, _)| Some(address) != except);
         others.max_by_key(|(_, (_, lsn))| *lsn).map(|(address, _)| address.clone())
     }

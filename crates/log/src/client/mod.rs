@@ -44,9 +44,9 @@ use self::stager::Stagings;
 pub use self::table_locks::TableLock;
 use crate::commit_delay::{CommitDelay, GroupQueue};
 use crate::messages::{FeedPage, GetCatalog, GetCheckpointState, GetReports, GetSnapshot, GetSources, IsResend};
-use crate::settings::ms;
 use crate::{
-    Accepted, CheckpointState, Feed, FoldEverything, Maintenance, Report, Reports, Settings, Snapshot, SourcePosition,
+    Accepted, CheckpointState, Feed, FoldEverything, LogSettings, Maintenance, Report, Reports, Snapshot,
+    SourcePosition,
 };
 
 const MAX_FOLD_WAIT: Duration = Duration::from_secs(30 * 60);
@@ -75,9 +75,9 @@ type ReadAhead = (Lsn, AbortOnDropHandle<Result<Option<FeedPage>>>);
 
 impl LogClient {
     /// Waits until one of the log nodes at `join` answers, and enters its epoch.
-    pub async fn connect(host: &Host, join: &[String], settings: Settings) -> Self {
+    pub async fn connect(host: &Host, join: &[String], settings: LogSettings) -> Self {
         let link = Arc::new(LeaderLink::connect(host.clone(), join, settings).await);
-        let (readers, waiting) = GroupQueue::new(ms(link.settings.beat_ms));
+        let (readers, waiting) = GroupQueue::new(link.settings.commit_delay);
         let (group_committer, committing) = GroupCommitter::start(link.clone());
         let stagings = Arc::<Stagings>::default();
         let mut tasks = JoinSet::new();
@@ -207,8 +207,8 @@ impl LogClient {
             let mut report = Report { incoming: self.0.incoming.largest(), ..report() };
             report.ended_pins = self.0.durable_pins.ended(&report.member.name, &self.latest().catalog);
             // No retry, and no long wait: the next one is fresher.
-            timeout(ms(settings.down_after_ms) / 2, self.link().try_leader(&report)).await.ok();
-            timeout(ms(settings.report_interval_ms), leader.changed()).await.ok();
+            timeout(settings.down_after / 2, self.link().try_leader(&report)).await.ok();
+            timeout(settings.report_interval, leader.changed()).await.ok();
         }
     }
 

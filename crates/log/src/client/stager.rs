@@ -20,7 +20,7 @@ use super::LogClient;
 use super::link::{LeaderLink, unexpected};
 use crate::messages::{AdmissionOptions, RenewStagings};
 use crate::proposal::{Command, ProposalBuilder, Reply, StagingPiece};
-use crate::settings::ms;
+use crate::settings::STAGING_IDLE_TIMEOUT;
 use crate::{LockId, SourcePosition, StagingId};
 
 /// A piece this large is one enormous row, and would keep the log nodes from hearing one another.
@@ -124,7 +124,7 @@ impl Drop for Stager {
 impl Stagings {
     pub async fn tend(self: Arc<Self>, link: Arc<LeaderLink>) {
         loop {
-            timeout(ms(link.settings.staging_idle_ms) / 5, self.changed.notified()).await.ok();
+            timeout(STAGING_IDLE_TIMEOUT / 5, self.changed.notified()).await.ok();
             let keep: Vec<_> = self.kept.lock().iter().copied().collect();
             let abort = std::mem::take(&mut *self.dropped.lock());
             if !keep.is_empty() || !abort.is_empty() {

@@ -13,7 +13,6 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::LogClient;
 use crate::messages::{GrantedLock, LockTables, ReleaseLock, RenewLock};
-use crate::settings::ms;
 use crate::{Conflict, LockId, ReadSet, too_busy};
 
 /// No statement's snapshot lasts longer.
@@ -36,7 +35,8 @@ impl LogClient {
             let asked = waiting_for(|| self.describe_lock(&request.read_sets), self.link().ask(&request));
             if let Some(GrantedLock { id, checked, conflicts }) = asked.await? {
                 let renew = || AbortOnDropHandle::new(tokio::spawn(self.clone().keep_renewing(id, duration)));
-                let _renewal = (request.duration_ms > self.link().settings.max_hold_ms).then(renew);
+                let _renewal =
+                    (Duration::from_millis(request.duration_ms) > self.link().settings.lock_lease).then(renew);
                 return Ok(TableLock { id, checked, conflicts, _renewal });
             }
         }
@@ -50,7 +50,7 @@ impl LogClient {
     }
 
     async fn keep_renewing(self, lock: LockId, duration: Duration) {
-        let (lease, began) = (ms(self.link().settings.max_hold_ms), Instant::now());
+        let (lease, began) = (self.link().settings.lock_lease, Instant::now());
         while began.elapsed() < duration {
             sleep(lease / 4).await;
             timeout(lease / 4, self.link().try_leader(&RenewLock(lock))).await.ok();

@@ -26,7 +26,7 @@ use super::wal::Wal;
 use crate::messages::{Decided, FeedPage};
 use crate::proposal::{BatchHeader, Command, Reply};
 use crate::snapshot::{CatalogUpdate, SnapshotUpdate};
-use crate::{Settings, StateMachine};
+use crate::{LogSettings, StateMachine};
 
 pub(super) const IMAGE: Format = Format { name: "the ledger's snapshot", magic: *b"SLDG" };
 pub(super) const IMAGE_FILE: &str = "snapshot";
@@ -153,7 +153,7 @@ impl Applied {
 }
 
 impl Applier {
-    pub fn new(host: &Host, settings: &Settings, wal: Wal, voters: usize, image: StateImage) -> Self {
+    pub fn new(host: &Host, settings: &LogSettings, wal: Wal, voters: usize, image: StateImage) -> Self {
         Self(Arc::new(ApplierState {
             host: host.clone(),
             wal,

@@ -11,7 +11,6 @@ use tokio::time::timeout;
 
 use super::raft::VoterId;
 use super::{LogNode, Voting};
-use crate::settings::ms;
 
 impl LogNode {
     /// Returns once another node leads, at once if there is nobody to ask, and at worst after an election timeout.
@@ -30,7 +29,7 @@ impl Voting {
             self.raft.trigger().transfer_leader(heir).await.ok()?;
             leader.wait_for(|leader| leader.is_some_and(|(_, voter_id)| voter_id != self.voter_id)).await.ok()
         };
-        let is_done = matches!(timeout(ms(self.settings.election_timeout_ms), handing_over).await, Ok(Some(())));
+        let is_done = matches!(timeout(self.settings.election_timeout, handing_over).await, Ok(Some(())));
         tracing::info!(heir, is_done, "handed over");
     }
 }

@@ -117,11 +117,11 @@ impl History {
     }
 
     /// Forgets entries up to `cut`, but for the last that fit in the slack. Returns the last that it forgot.
-    pub fn trim(&mut self, checkpoint_lsn: Lsn, slack_bytes: u64, slack_entries: u64) -> Lsn {
+    pub fn trim(&mut self, checkpoint_lsn: Lsn, retention_bytes: u64, retention_entries: u64) -> Lsn {
         let (at_checkpoint, checkpoint_lsn) = (self.totals_through(checkpoint_lsn), checkpoint_lsn.min(self.end()));
         while self.start < checkpoint_lsn
-            && (at_checkpoint.log_bytes - self.before_start.log_bytes > slack_bytes
-                || checkpoint_lsn.0 - self.start.0 > slack_entries)
+            && (at_checkpoint.log_bytes - self.before_start.log_bytes > retention_bytes
+                || checkpoint_lsn.0 - self.start.0 > retention_entries)
             && let Some(verdict) = self.entries.pop_front()
         {
             (self.start, self.before_start) = (self.start.next(), verdict.totals);

@@ -45,8 +45,9 @@ use self::stall::Stall;
 use self::wal::Wal;
 use crate::commit_delay::{CommitDelay, GroupQueue};
 use crate::messages::{ClusterView, FeedPage, Follow, Leader, Watch};
-use crate::settings::ms;
-use crate::{LogClient, Report, Settings};
+use crate::settings::BUDGET_ENTRIES;
+use crate::settings::POLL_WAIT;
+use crate::{LogClient, LogSettings, Report};
 
 /// A handle on a running log node. Cheap to clone.
 #[derive(Clone)]
@@ -54,7 +55,7 @@ pub struct LogNode(Arc<LogNodeState>);
 
 struct LogNodeState {
     host: Host,
-    settings: Settings,
+    settings: LogSettings,
     me: Member,
     join: Vec<String>,
     /// These three are set in turn as it starts.
@@ -69,7 +70,7 @@ struct LogNodeState {
 /// What a node has once it has recovered.
 struct Voting {
     host: Host,
-    settings: Settings,
+    settings: LogSettings,
     identity_file: IdentityFile,
     voter_id: VoterId,
     voters: usize,
@@ -96,7 +97,7 @@ impl LogNode {
         store: Store,
         me: Member,
         join: Vec<String>,
-        settings: Settings,
+        settings: LogSettings,
         routes: &mut Routes,
     ) -> (Self, BoxFuture<'static, Result<()>>) {
         let (identity_file, wal, voting, leading, stopped) = Default::default();
@@ -145,7 +146,7 @@ impl LogNodeState {
     }
 
     async fn run(self: &Arc<Self>, store: Store) -> Result<()> {
-        let (appends, queue) = GroupQueue::new(ms(self.settings.beat_ms));
+        let (appends, queue) = GroupQueue::new(self.settings.commit_delay);
         let (voting, wal) = self.start_voting(&store, appends).await?;
         *self.voting.write() = Some(voting.clone());
         let mut tasks = JoinSet::new();
@@ -189,8 +190,8 @@ impl LogNodeState {
             voter_id,
             claim: claim.ok_or_else(|| Error::internal(format!("another node is also called {}", me.name)))?,
             target: voter_id,
-            quick_timeout: ms(settings.election_timeout_ms) / 2,
-            stall: Stall::new(cluster.voters.len(), ms(settings.stalled_disk_ms)),
+            quick_timeout: settings.election_timeout / 2,
+            stall: Stall::new(cluster.voters.len(), settings.max_disk_lag),
             stopped: self.stopped.clone(),
             announced_commit: Arc::default(),
             purging_through: Arc::default(),
@@ -263,10 +264,7 @@ impl LogNodeState {
         let client = LogClient::connect(&self.host, std::slice::from_ref(&self.me.rpc), self.settings.clone()).await;
         let voting = self.voting()?;
         let report = || Report {
-            hears_stranded: voting
-                .heard_stranded
-                .read()
-                .is_some_and(|at| at.elapsed() < 2 * ms(self.settings.poll_wait_ms)),
+            hears_stranded: voting.heard_stranded.read().is_some_and(|at| at.elapsed() < 2 * POLL_WAIT),
             ..Report::new(Member { state: *self.state.read(), ..self.me.clone() })
         };
         match client.keep_reporting(report).await {}
@@ -284,7 +282,7 @@ impl Voting {
                 biased;
                 _ = leader.wait_for(|leader| leader.is_some_and(|(latest, _)| latest > term)) => {}
                 _ = last_edit.wait_for(|last_edit| *last_edit > known) => {}
-                () = sleep(ms(self.settings.poll_wait_ms)) => {}
+                () = sleep(POLL_WAIT) => {}
             }
         }
         let cluster = self.identity_file.cluster().ok_or_else(not_ready)?;
@@ -298,14 +296,14 @@ impl Voting {
 
     async fn follow(&self, Follow { after }: Follow) -> Result<Option<FeedPage>> {
         let mut applied = self.applier.last_applied();
-        timeout(ms(self.settings.poll_wait_ms), applied.wait_for(|applied| applied.index > after.0)).await.ok();
+        timeout(POLL_WAIT, applied.wait_for(|applied| applied.index > after.0)).await.ok();
         self.applier.page(after).await
     }
 
     /// After each checkpoint, saves the ledger at its cut and drops the entries before it.
     async fn truncate(self: Arc<Self>) -> Result<()> {
         loop {
-            sleep(ms(self.settings.report_interval_ms)).await;
+            sleep(self.settings.report_interval).await;
             let [saved, purged] = {
                 let metrics = self.raft.metrics();
                 let metrics = metrics.borrow();
@@ -316,7 +314,7 @@ impl Voting {
                 metrics::gauge!("silt_log_untruncated_bytes").set(applied.untruncated().log_bytes as f64);
                 metrics::gauge!("silt_log_lsn").set(applied.state().lsn().0 as f64);
                 let unsaved = applied.state().catalog().checkpoint.as_ref().is_some_and(|it| it.lsn > saved);
-                (unsaved, applied.history.trim(saved, self.settings.slack_bytes, self.settings.log_budget_entries / 8))
+                (unsaved, applied.history.trim(saved, self.settings.retention_bytes, BUDGET_ENTRIES / 8))
             };
             if unsaved {
                 self.raft.trigger().snapshot().await.map_err(Error::internal)?;

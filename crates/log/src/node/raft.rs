@@ -11,7 +11,7 @@ use silt_core::{Error, Result, UnixMillis};
 
 use super::applier::Applier;
 use super::runtime::Runtime;
-use crate::Settings;
+use crate::LogSettings;
 use crate::proposal::{Proposal, Reply};
 
 openraft::declare_raft_types!(
@@ -61,15 +61,16 @@ pub(super) fn snapshot_meta(last: LogId, voters: usize) -> SnapshotMetaOf<Types>
     SnapshotMetaOf::<Types> { last_log_id: Some(last), last_membership }
 }
 
-pub(super) fn config(settings: &Settings) -> Result<openraft::Config> {
+pub(super) fn config(settings: &LogSettings) -> Result<openraft::Config> {
+    let election_timeout_ms = settings.election_timeout.as_millis() as u64;
     let config = openraft::Config {
-        heartbeat_interval: settings.raft_heartbeat_ms,
+        heartbeat_interval: settings.raft_heartbeat_interval.as_millis() as u64,
         // A follower waits out the maximum, as the leader's lease, and then a time drawn between the two.
-        election_timeout_min: settings.election_timeout_ms / 2,
-        election_timeout_max: settings.election_timeout_ms,
+        election_timeout_min: election_timeout_ms / 2,
+        election_timeout_max: election_timeout_ms,
         enable_pre_vote: Some(true),
         // A leader that can send but not hear must fall silent, or no other would be elected.
-        quorum_loss_probe_interval: Some(2 * settings.election_timeout_ms),
+        quorum_loss_probe_interval: Some(2 * election_timeout_ms),
         // These three are the recovery rule's. Elections are turned on at the floor.
         enable_elect: false,
         enable_leader_restore: Some(false),

@@ -104,7 +104,7 @@ impl LogNodeState {
                 let all = answers.into_iter().map(|it| (it.address, it.identity));
                 let all = all.chain([(self.me.rpc.clone(), identity_file.identity())]);
                 let founders: BTreeMap<_, _> = all.map(|founder| (founder.1.disk, founder)).collect();
-                match Cluster::bootstrap(&self.host, store, founders.into_values().collect(), self.settings.ledger)
+                match Cluster::bootstrap(&self.host, store, founders.into_values().collect(), self.settings.bootstrap)
                     .await
                 {
                     Ok(cluster) => identity_file.learn(&cluster).await?,

@@ -49,20 +49,17 @@ pub struct StateMachine {
     expiry: (Lsn, UnixMillis),
 }
 
-/// How much the ledger remembers. Outcomes depend on these, so all log nodes must have the same.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Limits {
-    /// For the hashes of recently written keys.
-    pub recent_bytes: usize,
-    pub replies: usize,
-    /// The ledger only hands these on, in the catalog.
-    pub rules: Rules,
-}
-
-impl Default for Limits {
-    fn default() -> Self {
-        Self { recent_bytes: 32 << 20, replies: 1 << 16, rules: Rules::default() }
+silt_core::settings! {
+    /// How much the ledger remembers. Outcomes depend on these, so all log nodes must have the same.
+    #[derive(Copy, PartialEq, Eq, Serialize, Deserialize)]
+    #[serde(default, deny_unknown_fields)]
+    pub struct Limits {
+        /// Memory for the hashes of recently written keys, against which the read sets of commits are checked.
+        pub recent_bytes: usize = 32 << 20,
+        /// How many outcomes of commits are remembered, so that a commit that is sent again takes effect only once.
+        pub replies: usize = 1 << 16,
+        /// The state machine only passes these on, in the catalog.
+        pub rules: Rules = Rules::default(),
     }
 }
 

@@ -3,7 +3,7 @@
 use silt_core::catalog::Role;
 use silt_core::error::SqlState;
 use silt_core::{ErrorKind, Lsn};
-use silt_log::{DeltaReport, LogClient, Outcome, Report, Settings, SourcePosition, Transaction};
+use silt_log::{DeltaReport, LogClient, LogSettings, Outcome, Report, SourcePosition, Transaction};
 
 use crate::harness::*;
 
@@ -52,7 +52,7 @@ async fn what_a_delta_node_has_yet_to_apply_counts_against_its_budget() {
 
 #[tokio::test(start_paused = true)]
 async fn a_full_log_refuses_writes_until_a_checkpoint() {
-    let (_cluster, client) = Cluster::start(3, Settings { log_budget_bytes: 20_000, ..tiny() }).await;
+    let (_cluster, client) = Cluster::start(3, LogSettings { budget_bytes: 20_000, ..tiny() }).await;
     let refusal = loop {
         match client.commit(upsert(TABLE, 0..20)).await {
             Ok(_) => assert!(client.reports().await.unwrap().untruncated_bytes < 21_000),

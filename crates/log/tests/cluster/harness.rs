@@ -8,7 +8,7 @@ use silt_core::catalog::{Checkpoint, Member, MemberState, Role};
 use silt_core::change::{Action, Batch, BatchBuilder, Change};
 use silt_core::{ColumnType, Lsn, ObjectName, Result, Schema, SchemaVersion, TableId};
 use silt_host::simulated::{MemoryDisk, Serving, World};
-use silt_log::{Ddl, Feed, LogClient, LogNode, Maintenance, Op, Outcome, Record, Settings, Step, Transaction};
+use silt_log::{Ddl, Feed, LogClient, LogNode, LogSettings, Maintenance, Op, Outcome, Record, Step, Transaction};
 use silt_store::Store;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -20,7 +20,7 @@ pub const OTHER_TABLE: TableId = TableId(2);
 pub struct Cluster {
     pub world: World,
     pub store: Store,
-    pub settings: Settings,
+    pub settings: LogSettings,
     pub addresses: [String; 3],
     pub disks: [MemoryDisk; 3],
     pub nodes: [Option<Process>; 3],
@@ -33,9 +33,16 @@ pub struct Process {
 }
 
 /// So small that a test crosses every boundary.
-pub fn tiny() -> Settings {
+pub fn tiny() -> LogSettings {
     let (segment_bytes, tail_bytes, message_bytes) = (600, 1000, 2000);
-    Settings { segment_bytes, tail_bytes, message_bytes, slack_bytes: 0, proposal_bytes: 4000, ..Settings::default() }
+    LogSettings {
+        segment_bytes,
+        tail_bytes,
+        message_bytes,
+        retention_bytes: 0,
+        proposal_bytes: 4000,
+        ..LogSettings::default()
+    }
 }
 
 pub fn secs(seconds: u64) -> Duration {
@@ -57,7 +64,7 @@ pub async fn eventually(what: &str, mut condition: impl FnMut() -> bool) {
 
 impl Cluster {
     /// Nothing runs yet.
-    pub fn blank(seed: u64, settings: Settings) -> Self {
+    pub fn blank(seed: u64, settings: LogSettings) -> Self {
         let filter = tracing_subscriber::EnvFilter::try_from_default_env().unwrap_or_else(|_| "off".into());
         let clock: fn(&mut Writer<'_>) -> std::fmt::Result = |out| write!(out, "{:?}", tokio::time::Instant::now());
         tracing_subscriber::fmt().with_env_filter(filter).with_timer(clock).with_test_writer().try_init().ok();
@@ -74,7 +81,7 @@ impl Cluster {
     }
 
     /// Up, with two tables.
-    pub async fn start(seed: u64, settings: Settings) -> (Self, LogClient) {
+    pub async fn start(seed: u64, settings: LogSettings) -> (Self, LogClient) {
         let mut cluster = Self::blank(seed, settings);
         (0..3).for_each(|index| cluster.run(index));
         cluster.all_up().await;

@@ -202,7 +202,7 @@ async fn a_leader_that_hands_over_costs_writers_no_timeout() {
         };
         tokio::join!(biased; writes, restart);
     }
-    assert!(longest < Duration::from_millis(cluster.settings.election_timeout_ms / 4), "{longest:?}");
+    assert!(longest < cluster.settings.election_timeout / 4, "{longest:?}");
     assert_eq!(keys_after(&client, Lsn::ZERO).await, Vec::from_iter(0..key));
 }
 

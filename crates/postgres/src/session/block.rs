@@ -59,7 +59,7 @@ pub(super) struct Block {
 
 /// What `SET` has done to a block.
 #[derive(Clone)]
-pub(super) struct Settings {
+pub(super) struct BlockSettings {
     read_only: Option<bool>,
     source: (Option<String>, Option<u64>, Option<u64>),
     restore: Option<Restore>,
@@ -73,12 +73,12 @@ struct Restore {
 }
 
 impl Block {
-    pub fn settings(&self) -> Settings {
+    pub fn settings(&self) -> BlockSettings {
         let source = (self.source.clone(), self.sequence, self.previous_sequence);
-        Settings { read_only: self.modes.read_only, source, restore: self.restore.clone() }
+        BlockSettings { read_only: self.modes.read_only, source, restore: self.restore.clone() }
     }
 
-    pub fn restore_settings(&mut self, Settings { read_only, source, restore }: Settings) {
+    pub fn restore_settings(&mut self, BlockSettings { read_only, source, restore }: BlockSettings) {
         (self.modes.read_only, self.restore) = (read_only, restore);
         (self.source, self.sequence, self.previous_sequence) = source;
     }

@@ -37,6 +37,8 @@ use self::variables::Values;
 use crate::listener::Server;
 use crate::wire::{Client, Formats, Request, Severity, violation};
 
+/// How long a new connection has to complete its handshake.
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a last error may take to send.
 const FAREWELL: Duration = Duration::from_secs(1);
 
@@ -63,8 +65,7 @@ struct Session {
 pub(crate) async fn run(socket: TcpStream, server: Arc<Server>) {
     let (cancel, cancelled) = watch::channel(());
     let mut client = Client::new(socket, cancelled, &server.settings);
-    let greeted =
-        timeout(Duration::from_millis(server.settings.startup_ms), startup::greet(&mut client, cancel, &server));
+    let greeted = timeout(STARTUP_TIMEOUT, startup::greet(&mut client, cancel, &server));
     let ending = match greeted.await.unwrap_or_else(|_| Err(violation("the connection took too long to start"))) {
         Ok(Some((_registration, values))) => {
             let mut session = Session::new(server, client, values);

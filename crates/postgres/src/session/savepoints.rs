@@ -9,7 +9,7 @@ use silt_core::{Error, Result};
 use silt_txn::{Mark, Transaction};
 
 use super::Session;
-use super::block::{Settings, State};
+use super::block::{BlockSettings, State};
 use super::variables::Values;
 
 const MAX_SAVEPOINTS: usize = 10_000;
@@ -18,7 +18,7 @@ pub(super) struct Savepoint {
     name: String,
     mark: Mark,
     values: Arc<Values>,
-    settings: Settings,
+    settings: BlockSettings,
     cursors: Vec<String>,
 }
 

@@ -20,7 +20,7 @@ use tokio::time::Instant;
 
 pub(crate) use self::reply::{Replies, Severity};
 pub(crate) use self::request::{Bind, Formats, Greeting, Request, Target, violation};
-use crate::Settings;
+use crate::PostgresSettings;
 
 /// How much is read or sent at a time.
 const BUFFER_BYTES: usize = 64 << 10;
@@ -46,7 +46,7 @@ pub(crate) struct Client {
 }
 
 impl Client {
-    pub fn new(socket: TcpStream, cancel: watch::Receiver<()>, settings: &Settings) -> Self {
+    pub fn new(socket: TcpStream, cancel: watch::Receiver<()>, settings: &PostgresSettings) -> Self {
         socket.set_nodelay(true).ok();
         socket2::SockRef::from(&socket).set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(KEEPALIVE)).ok();
         Self {
@@ -55,7 +55,7 @@ impl Client {
             copy_bytes_left: 0,
             replies: Replies::default(),
             max_message_bytes: settings.max_message_bytes,
-            stalled: Duration::from_millis(settings.stalled_ms),
+            stalled: settings.send_timeout,
             cancel,
             deadline: None,
             is_broken: false,

@@ -12,6 +12,7 @@ mod execution;
 mod row_stream;
 mod subqueries;
 
+use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
@@ -56,9 +57,17 @@ struct EngineState {
 }
 
 impl Engine {
-    pub fn new(reader: TableReader, log: LogClient, delta: DeltaClient, settings: EngineSettings) -> Result<Self> {
+    /// Queries spill to `spill_folder` or, without one, to the system's temporary folder.
+    pub fn new(
+        reader: TableReader,
+        log: LogClient,
+        delta: DeltaClient,
+        settings: EngineSettings,
+        spill_folder: Option<PathBuf>,
+    ) -> Result<Self> {
         silt_sql::scratch::follow_spawned_tasks();
-        let (memory, threads) = (QueryMemory::new(&settings)?, Threads::start(settings.threads, reader.cores())?);
+        let (memory, threads) =
+            (QueryMemory::new(&settings, spill_folder.as_deref())?, Threads::start(settings.threads, reader.cores())?);
         let sessions = Sessions::new(threads.count(), memory.clone());
         Ok(Self(Arc::new(EngineState {
             reader,

@@ -9,6 +9,7 @@
 
 use std::collections::HashMap;
 use std::fmt;
+use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
@@ -55,15 +56,15 @@ struct NodeBudget {
 }
 
 impl QueryMemory {
-    pub(crate) fn new(settings: &EngineSettings) -> Result<Self> {
+    pub(crate) fn new(settings: &EngineSettings, spill_folder: Option<&Path>) -> Result<Self> {
         let mut disk = DiskManagerBuilder::default()
             .with_max_temp_directory_size(settings.spill_bytes)
             .with_max_spill_merge_fan_in(MAX_FILES_MERGED);
-        if let Some(folder) = &settings.spill_folder {
+        if let Some(folder) = spill_folder {
             // A crash leaves its files behind.
             std::fs::remove_dir_all(folder).ok();
             std::fs::create_dir_all(folder)?;
-            disk.set_mode(DiskManagerMode::Directories(vec![folder.clone()]));
+            disk.set_mode(DiskManagerMode::Directories(vec![folder.to_owned()]));
         }
         // The default registry can read any local file.
         let stores = DefaultObjectStoreRegistry::new();

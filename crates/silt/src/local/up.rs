@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use silt_core::ObjectName;
 use silt_core::catalog::{MemberState, Role};
+use silt_core::settings::parse_size;
 use silt_store::Store;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -14,8 +15,7 @@ use super::daemon::{self, Daemon};
 use super::plan::{MOST_DELTA_NODES, MOST_QUERY_NODES, Plan};
 use super::{DOWN_GRACE, Place, scale};
 use crate::process::{self, POLL_INTERVAL};
-use crate::settings::Settings;
-use crate::size;
+use crate::settings::{Overrides, Settings};
 
 const USUAL_PORT: u16 = 5432;
 const PORTS: u16 = 1000;
@@ -48,13 +48,13 @@ pub struct Up {
     #[arg(long, env = "SILT_CALM")]
     calm: bool,
     /// How much a delta node may hold before writes are slowed, then refused; like 128MB or 2GiB [default: 8GiB]
-    #[arg(long, env = "SILT_DELTA_BUDGET", value_name = "SIZE", value_parser = size::parse)]
+    #[arg(long, env = "SILT_DELTA_BUDGET", value_name = "SIZE", value_parser = parse_size)]
     delta_budget: Option<u64>,
     /// Each query node's cache, memory and disk together [default: by the machine's memory, up to 12GiB]
-    #[arg(long, env = "SILT_CACHE_SIZE", value_name = "SIZE", value_parser = size::parse)]
+    #[arg(long, env = "SILT_CACHE_SIZE", value_name = "SIZE", value_parser = parse_size)]
     cache_size: Option<u64>,
-    #[arg(long, env = "SILT_SET", hide = true, value_delimiter = ',')]
-    set: Vec<String>,
+    #[command(flatten)]
+    overrides: Overrides,
 }
 
 fn count(most: u16) -> impl clap::builder::TypedValueParser<Value = u16> {
@@ -75,13 +75,14 @@ fn parse_store(text: &str) -> Result<String, &'static str> {
 impl Up {
     pub async fn run(self) -> Result<()> {
         let dir = &self.place.dir;
-        Settings::default().with(&self.set)?;
+        let overrides = self.overrides.read()?;
+        Settings::default().with(overrides.as_deref().unwrap_or_default())?;
         std::fs::create_dir_all(dir).with_context(|| dir.display().to_string())?;
         let _turn = Plan::lock(dir).await?;
         let old = Plan::find(dir)?;
         let mut plan = match &old {
-            Some(old) => self.amend(old).await?,
-            None => self.create().await?,
+            Some(old) => self.amend(old, overrides).await?,
+            None => self.create(overrides.unwrap_or_default()).await?,
         };
         if old.as_ref() != Some(&plan) {
             plan.save()?;
@@ -102,7 +103,7 @@ impl Up {
         Ok(())
     }
 
-    async fn create(&self) -> Result<Plan> {
+    async fn create(&self, overrides: Vec<String>) -> Result<Plan> {
         let mut plan = self.applied_to(Plan {
             dir: std::path::absolute(&self.place.dir)?,
             port: USUAL_PORT,
@@ -114,7 +115,7 @@ impl Up {
             calm_emulator: false,
             delta_budget_bytes: None,
             cache_bytes: None,
-            overrides: Vec::new(),
+            overrides,
         });
         // A cluster cannot change its ports, so find out before anything is written.
         while let Some(address) = first_taken(&plan).await {
@@ -129,8 +130,11 @@ impl Up {
         Ok(plan)
     }
 
-    async fn amend(&self, old: &Plan) -> Result<Plan> {
+    async fn amend(&self, old: &Plan, overrides: Option<Vec<String>>) -> Result<Plan> {
         let mut new = self.applied_to(old.clone());
+        new.overrides = overrides.unwrap_or(new.overrides);
+        let advice = "this cluster has a setting that is no longer valid; replace its settings with --set, or clear them with --set=";
+        Settings::default().with(&new.overrides).context(advice)?;
         ensure!(new.port == old.port, "this cluster has --port {}, which cannot change", old.port);
         ensure!(new.store == old.store, "this cluster has --store {}, which cannot change", old.store);
         scale::check_delta_nodes(old, new.delta_nodes)?;
@@ -157,9 +161,6 @@ impl Up {
         plan.calm_emulator |= self.calm;
         plan.delta_budget_bytes = self.delta_budget.or(plan.delta_budget_bytes);
         plan.cache_bytes = self.cache_size.or(plan.cache_bytes);
-        if !self.set.is_empty() {
-            plan.overrides = self.set.clone();
-        }
         if plan.store.starts_with("s3://") {
             let present = STORE_VARIABLES.iter().filter_map(|&name| Some((name.into(), std::env::var(name).ok()?)));
             plan.store_variables.extend(present);

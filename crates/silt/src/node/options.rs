@@ -6,10 +6,11 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use silt_core::catalog::{Member, MemberState, Role};
+use silt_core::settings::parse_size;
 use silt_store::CacheSettings;
 use tokio::net::{TcpListener, UdpSocket};
 
-use crate::settings::Settings;
+use crate::settings::{Overrides, Settings};
 use crate::{process, size};
 
 const POSTGRES_PORT: u16 = 5432;
@@ -46,19 +47,19 @@ pub struct Options {
     #[arg(long, env = "SILT_SQL_LISTEN", value_name = "HOST:PORT")]
     sql_listen: Option<String>,
     /// How much a delta node may hold before writes are slowed, then refused [default: 8GiB]
-    #[arg(long, env = "SILT_DELTA_BUDGET", value_name = "SIZE", value_parser = size::parse)]
+    #[arg(long, env = "SILT_DELTA_BUDGET", value_name = "SIZE", value_parser = parse_size)]
     delta_budget: Option<u64>,
     /// A query node's cache, memory and disk together [default: twice --cache-memory]
-    #[arg(long, env = "SILT_CACHE_SIZE", value_name = "SIZE", value_parser = size::parse)]
+    #[arg(long, env = "SILT_CACHE_SIZE", value_name = "SIZE", value_parser = parse_size)]
     cache_size: Option<u64>,
     /// How much of that cache may be in memory [default: half of the machine's]
-    #[arg(long, env = "SILT_CACHE_MEMORY", value_name = "SIZE", value_parser = size::parse)]
+    #[arg(long, env = "SILT_CACHE_MEMORY", value_name = "SIZE", value_parser = parse_size)]
     cache_memory: Option<u64>,
     /// Hold a lock on this file for as long as the process runs
     #[arg(long, env = "SILT_PID_FILE", value_name = "FILE")]
     pub pid_file: Option<PathBuf>,
-    #[arg(long, env = "SILT_SET", hide = true, value_delimiter = ',')]
-    set: Vec<String>,
+    #[command(flatten)]
+    overrides: Overrides,
 }
 
 fn role_parser() -> impl TypedValueParser<Value = Role> {
@@ -81,7 +82,7 @@ impl Options {
         settings.cache =
             CacheSettings { memory_bytes: total.min(most_memory), disk_bytes: total.saturating_sub(most_memory) };
         settings.engine.memory_bytes = settings.engine.memory_bytes.min(size::memory_bytes() as usize / 4);
-        settings.with(&self.set)
+        settings.with(&self.overrides.read()?.unwrap_or_default())
     }
 
     /// Opens the node's ports, and says how others are to find them.

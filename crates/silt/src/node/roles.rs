@@ -21,7 +21,7 @@ use silt_delta::{DeltaClient, DeltaNode};
 use silt_fold::Scheduler;
 use silt_host::{Host, grpc};
 use silt_log::{LogClient, LogNode, Maintenance, Report};
-use silt_query::{Engine, EngineSettings};
+use silt_query::Engine;
 use silt_scan::reader::TableReader;
 use silt_store::Store;
 use tokio::net::TcpListener;
@@ -110,8 +110,8 @@ impl Node {
         let (store, cache) = (self.store.clone(), self.folder.join("cache"));
         let reader =
             TableReader::open(&self.host, store, log.clone(), delta.clone(), &cache, self.settings.cache).await;
-        let settings = EngineSettings { spill_folder: Some(self.folder.join("spill")), ..self.settings.engine.clone() };
-        let engine = Engine::new(reader.clone(), log.clone(), delta, settings)?;
+        let spill_folder = Some(self.folder.join("spill"));
+        let engine = Engine::new(reader.clone(), log.clone(), delta, self.settings.engine.clone(), spill_folder)?;
         let distribution = engine.distribute(&self.host, self.member.clone(), &mut routes);
 
         let warm = CancellationToken::new();
@@ -129,9 +129,9 @@ impl Node {
         };
         let probe = state.clone();
         self.vitals.follow(move || (probe(), false));
-        let (host, settings) = (self.host.clone(), self.settings.server.clone());
+        let Settings { postgres, txn, .. } = self.settings.clone();
         let serving = async {
-            silt_postgres::serve(sql, engine.clone(), host, settings, self.stop.clone()).await;
+            silt_postgres::serve(sql, engine.clone(), self.host.clone(), postgres, txn, self.stop.clone()).await;
             distribution.drain().await;
         };
         let warming = async {

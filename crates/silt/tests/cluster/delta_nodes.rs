@@ -26,7 +26,7 @@ async fn restart_with_few_descriptors(cluster: &Cluster, name: &str) {
 async fn a_node_holds_more_indexes_than_it_may_open_files() {
     let indexes: usize = std::env::var("SILT_INDEXES").map_or(3 * OPEN_FILES, |it| it.parse().unwrap());
     let settings =
-        "--set=fold.block_bytes=1,fold.small_tablet_bytes=0,fold.cut_interval_ms=2000,delta.index_cache_bytes=0";
+        "--set=fold.max_block_bytes=1,fold.small_tablet_bytes=0,fold.checkpoint_interval=2s,delta.index_cache_bytes=0";
     let cluster = Cluster::with(&["--delta-nodes=1", "--query-nodes=1", settings]).await;
     restart_with_few_descriptors(&cluster, "delta-1").await;
     let client = cluster.client(0).await;
@@ -64,9 +64,9 @@ const ROWS_PER_COPY: u64 = 10_000;
 /// A loader goes back to its first key after this many, so that the table stays small however long the test takes.
 const KEYS_PER_LOADER: u64 = 10 * ROWS_PER_COPY;
 /// Every `COPY` is staged in pieces, the table splits, and the log is truncated right behind frequent checkpoints.
-const LOAD_SETTINGS: &str = "--set=log.proposal_bytes=100000,log.slack_bytes=0,fold.cut_interval_ms=1000,\
-    fold.fair_fold_bytes=100000,fold.fold_interval_ms=1000,fold.small_tablet_bytes=0,fold.big_tablet_rows=50000,\
-    fold.collect_interval_ms=500,fold.lost_after_ms=3000";
+const LOAD_SETTINGS: &str = "--set=log.proposal_bytes=100000,log.retention_bytes=0,fold.checkpoint_interval=1s,\
+    fold.min_fold_bytes=100000,fold.fold_interval=1s,fold.small_tablet_bytes=0,fold.split_rows=50000,\
+    fold.gc_interval=500ms,fold.lost_after=3s";
 
 /// The rows of one loader's `COPY` with this number, by key. Each overlaps half of the one before.
 fn rows_of_copy(loader: u64, copy: u64) -> impl Iterator<Item = (u64, String)> {
@@ -161,8 +161,8 @@ async fn a_node_is_lost_for_good_during_a_load() {
 /// Four nodes hold four tablets each, so by count they are balanced from the start.
 #[tokio::test]
 async fn big_tablets_and_busy_ones_are_spread_over_the_nodes() {
-    let settings = "--set=fold.balance_interval_ms=500,fold.negligible_node_bytes=1000,\
-        fold.negligible_changes_per_second=1,fold.rest_after_move_ms=0";
+    let settings = "--set=fold.balance_interval=500ms,fold.negligible_node_bytes=1000,\
+        fold.negligible_changes_per_second=1,fold.move_cooldown=0ms";
     let cluster = Cluster::with(&["--delta-nodes=4", "--query-nodes=1", settings]).await;
     let client = cluster.client(0).await;
     let create = (0..8).map(|number| format!("CREATE TABLE t{number} (k INT PRIMARY KEY);"));

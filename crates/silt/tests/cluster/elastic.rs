@@ -18,7 +18,7 @@ const EVERYTHING: &str = "SELECT count(*), sum(k), sum(v) FROM t";
 
 /// With a table of twelve tablets, part folded and part not.
 async fn cluster_with(options: &[&str]) -> Cluster {
-    let usual = ["--store=emulator", "--set=engine.threads=2,fold.cut_interval_ms=1000"];
+    let usual = ["--store=emulator", "--set=engine.threads=2,fold.checkpoint_interval=1s"];
     let cluster = Cluster::with(&[&usual, options].concat()).await;
     let client = cluster.client(0).await;
     rows(&client, "CREATE TABLE t (k BIGINT PRIMARY KEY, v BIGINT, w TEXT) WITH (tablets = 12)").await;
@@ -100,7 +100,7 @@ async fn twenty_four_query_nodes_move_no_tablet_and_upload_nothing() {
 
 #[tokio::test]
 async fn the_autoscaler_follows_the_queue_and_revives_nothing() {
-    let hasty = "--set=autoscale.crowded_for_ms=1000,autoscale.calm_for_ms=3000";
+    let hasty = "--set=autoscale.scale_up_after=1s,autoscale.scale_down_after=3s";
     let cluster = cluster_with(&["--autoscale=2..4", hasty]).await;
     let status =
         async || serde_json::from_str::<serde_json::Value>(&cluster.silt(&["status", "--json"]).await).unwrap();
@@ -132,7 +132,7 @@ async fn the_autoscaler_follows_the_queue_and_revives_nothing() {
 
 #[tokio::test]
 async fn delta_nodes_are_added_lost_and_retired() {
-    let cluster = cluster_with(&["--set=fold.lost_after_ms=5000"]).await;
+    let cluster = cluster_with(&["--set=fold.lost_after=5s"]).await;
     let client = cluster.client(0).await;
     under_load(&cluster, true, async {
         cluster.silt(&["up", "--delta-nodes=4"]).await;
@@ -195,7 +195,7 @@ async fn a_rolling_restart_moves_nothing() {
 #[tokio::test]
 async fn many_busy_tables_share_objects_and_idle_ones_cost_nothing() {
     const TABLES: usize = 300;
-    let cluster = Cluster::with(&["--store=emulator", "--set=fold.cut_interval_ms=1000"]).await;
+    let cluster = Cluster::with(&["--store=emulator", "--set=fold.checkpoint_interval=1s"]).await;
     let client = cluster.client(0).await;
     let for_all = |sql: &str| String::from_iter((0..TABLES).map(|table| sql.replace('#', &table.to_string())));
     rows(&client, &for_all("CREATE TABLE t# (k BIGINT PRIMARY KEY, v BIGINT);")).await;

@@ -1,7 +1,7 @@
 //! A real cluster for one test: `silt up` in a temporary folder, on ports that no other test has.
 //!
 //! ```ignore
-//! let cluster = Cluster::with(&["--query-nodes=3", "--set=log.ledger.rules.chunk_rows=8"]).await;
+//! let cluster = Cluster::with(&["--query-nodes=3", "--set=log.bootstrap.rules.chunk_rows=8"]).await;
 //! let client = cluster.client(0).await;
 //! cluster.kill(&cluster.leader().await).await;
 //! assert_eq!(rows(&client, "SELECT 1, NULL").await, ["1|NULL"]);

@@ -22,16 +22,16 @@ const SUMMARY: &str = "SELECT writer, max(step), min(step), count(*), sum(step),
 
 /// Folds, bitmaps, checkpoints and collection, all many times in one short test.
 pub const HURRIED: &[&str] = &[
-    "--set=fold.tick_ms=100",
-    "--set=fold.fair_fold_bytes=1",
-    "--set=fold.fold_interval_ms=700",
-    "--set=fold.fair_bitmap_tombstones=1",
+    "--set=fold.scheduler_interval=100ms",
+    "--set=fold.min_fold_bytes=1",
+    "--set=fold.fold_interval=700ms",
+    "--set=fold.min_bitmap_tombstones=1",
     "--set=fold.small_tablet_bytes=0",
-    "--set=fold.cut_interval_ms=700",
-    "--set=fold.collect_interval_ms=500",
+    "--set=fold.checkpoint_interval=700ms",
+    "--set=fold.gc_interval=500ms",
     "--set=log.segment_bytes=20000",
     "--set=log.tail_bytes=0",
-    "--set=log.slack_bytes=0",
+    "--set=log.retention_bytes=0",
 ];
 
 pub struct Load {

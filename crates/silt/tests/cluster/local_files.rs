@@ -8,7 +8,7 @@ use crate::load::{HURRIED, Load};
 
 /// So that nearly every read goes to a local file.
 const LITTLE_MEMORY: &[&str] = &[
-    "--set=log.ledger.rules.chunk_rows=8",
+    "--set=log.bootstrap.rules.chunk_rows=8",
     "--set=delta.chunk_memory_bytes=0",
     "--set=delta.index_cache_bytes=0",
     "--set=delta.dead_set_bytes=0",
@@ -81,7 +81,7 @@ async fn files_that_go_bad_under_running_nodes_are_fetched_again() {
 #[tokio::test]
 async fn full_disks_on_delta_and_query_nodes_never_give_a_wrong_answer() {
     // A fold that waited for the full replica would never end.
-    let (cluster, mut load) = start(&["--set=fold.index_wait_ms=600000"]).await;
+    let (cluster, mut load) = start(&["--set=fold.index_timeout=10min"]).await;
     let disks = [SmallDisk::under(&cluster, "delta-1").await, SmallDisk::under(&cluster, "query-1").await];
     let client = cluster.client(1).await;
     for _ in 0..5 {
@@ -122,11 +122,11 @@ async fn what_an_earlier_cluster_left_on_the_disks_is_not_believed() {
 
 #[tokio::test]
 async fn a_replica_restarted_with_other_rules_keeps_those_of_the_cluster() {
-    let cluster = Cluster::with(&["--set=log.ledger.rules.chunk_rows=8"]).await;
+    let cluster = Cluster::with(&["--set=log.bootstrap.rules.chunk_rows=8"]).await;
     let mut load = Load::start(&cluster).await;
     for name in ["delta-1", "log-1"] {
         cluster.kill(name).await;
-        cluster.silt(&["up", "--set=log.ledger.rules.chunk_rows=5"]).await;
+        cluster.silt(&["up", "--set=log.bootstrap.rules.chunk_rows=5"]).await;
         load.goes_on().await;
     }
     let client = cluster.client(0).await;

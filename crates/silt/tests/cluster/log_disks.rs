@@ -12,7 +12,7 @@ use crate::load::{HURRIED, Load};
 
 const LOG_NODES: [&str; 3] = ["log-1", "log-2", "log-3"];
 /// The log is then the only copy of every write.
-const NO_CHECKPOINTS: &[&str] = &["--set=fold.cut_interval_ms=3600000", "--set=log.segment_bytes=20000"];
+const NO_CHECKPOINTS: &[&str] = &["--set=fold.checkpoint_interval=1h", "--set=log.segment_bytes=20000"];
 
 /// The leader, then the followers.
 async fn roles(cluster: &Cluster) -> [&'static str; 3] {
@@ -195,7 +195,7 @@ async fn a_log_node_whose_sync_fails_acknowledges_nothing_and_the_others_go_on()
 /// With no new segment or snapshot to save, the sync that fails is that of the entry itself.
 #[tokio::test]
 async fn an_entry_whose_own_sync_fails_is_not_acknowledged() {
-    fail_syncs(&["--set=fold.cut_interval_ms=3600000"]).await;
+    fail_syncs(&["--set=fold.checkpoint_interval=1h"]).await;
 }
 
 async fn fail_syncs(options: &[&str]) {

@@ -21,8 +21,12 @@ async fn is_delta_empty(client: &Client) -> bool {
 
 /// A table that needs an object of every kind: a file and its index, a bitmap, and rows that are only in a pack.
 async fn start(more: &[&str]) -> Cluster {
-    let options = ["--set=fold.small_tablet_bytes=0", "--set=fold.cut_interval_ms=200", "--set=fold.tick_ms=50"];
-    let cluster = Cluster::with(&[&options[..], &["--set=fold.horizon_lag_ms=100"], more].concat()).await;
+    let options = [
+        "--set=fold.small_tablet_bytes=0",
+        "--set=fold.checkpoint_interval=200ms",
+        "--set=fold.scheduler_interval=50ms",
+    ];
+    let cluster = Cluster::with(&[&options[..], &["--set=fold.horizon_lag=100ms"], more].concat()).await;
     let client = cluster.client(0).await;
     for sql in [
         "CREATE TABLE t (k BIGINT PRIMARY KEY, v BIGINT, noise DOUBLE PRECISION) WITH (tablets = 1)",
@@ -76,7 +80,7 @@ async fn a_bad_file_or_bitmap_fails_queries_and_is_never_rewritten_as_good() {
     };
     let sound = OldCopy::of(&cluster.dir.join("store"));
     cluster.down().await;
-    cluster.silt(&["up", "--set=fold.tick_ms=50", "--set=fold.job_timeout_ms=2000"]).await;
+    cluster.silt(&["up", "--set=fold.scheduler_interval=50ms", "--set=fold.job_timeout=2s"]).await;
     objects(&cluster, "bitmaps").iter().for_each(|object| Damage::Flipped.apply(object));
     let client = cluster.client(0).await;
     rows_with_retry(&client, "ALTER SYSTEM SET folding = on").await;
@@ -89,7 +93,7 @@ async fn a_bad_file_or_bitmap_fails_queries_and_is_never_rewritten_as_good() {
     sound.repair();
     let failed_before = failed_jobs();
     objects(&cluster, "parquet").iter().for_each(|object| Damage::Flipped.apply(object));
-    cluster.silt(&["up", "--set=fold.tick_ms=50"]).await;
+    cluster.silt(&["up", "--set=fold.scheduler_interval=50ms"]).await;
     let client = cluster.client(0).await;
     rows_with_retry(&client, "CHECKPOINT").await;
     assert!(failed_jobs() > failed_before && is_delta_empty(&client).await);
@@ -100,7 +104,7 @@ async fn a_bad_file_or_bitmap_fails_queries_and_is_never_rewritten_as_good() {
 
 #[tokio::test]
 async fn a_bad_index_bitmap_pack_or_manifest_fails_the_rebuild() {
-    let cluster = start(&["--set=delta.read_wait_ms=200", "--set=delta_client.retry_for_ms=200"]).await;
+    let cluster = start(&["--set=delta.read_timeout=200ms", "--set=delta_client.retry_timeout=200ms"]).await;
     let kinds = ["index", "bitmaps", "pack", "manifest"];
     for (kind, damage) in kinds.into_iter().flat_map(|kind| DAMAGES.map(|damage| (kind, damage))) {
         cluster.silt(&["down", "--now"]).await;

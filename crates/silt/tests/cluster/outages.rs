@@ -16,9 +16,9 @@ use crate::races::count;
 const PATIENT: &[&str] = &[
     "--store=emulator",
     "--calm",
-    "--set=log.election_timeout_ms=3000",
-    "--set=log.down_after_ms=60000",
-    "--set=fold.warm_time_ms=60000",
+    "--set=log.election_timeout=3s",
+    "--set=log.down_after=1min",
+    "--set=fold.warm_timeout=1min",
 ];
 
 #[tokio::test]
@@ -102,7 +102,7 @@ async fn what_is_warm_on_one_node_is_lent_to_another_during_an_outage() {
 async fn sixteen_clients_and_the_fold_of_their_rows_never_abort_or_wait_for_each_other() {
     const ROWS: u64 = 20_000;
     let endless =
-        ["--set=store.request_timeout_ms=600000", "--set=fold.job_timeout_ms=600000", "--set=fold.tick_ms=20"];
+        ["--set=store.request_timeout=10min", "--set=fold.job_timeout=10min", "--set=fold.scheduler_interval=20ms"];
     let cluster = Cluster::with(&[PATIENT, &endless].concat()).await;
     let (folder, watcher, idler) = (cluster.client(0).await, cluster.client(1).await, cluster.client(1).await);
     rows(&folder, "CREATE TABLE t (id BIGINT PRIMARY KEY, n BIGINT) WITH (tablets = 1)").await;

@@ -87,7 +87,7 @@ async fn a_pipeline_is_one_transaction_up_to_each_sync() {
 
 #[tokio::test]
 async fn copy_data_may_come_early_late_or_in_any_pieces() {
-    let (_cluster, mut wire) = start(&["--set=server.max_message_bytes=100000"]).await;
+    let (_cluster, mut wire) = start(&["--set=postgres.max_message_bytes=100000"]).await;
     let (copy, done) = (|| query("COPY t FROM STDIN"), || message('c', ""));
     assert_eq!(wire.talk(&[copy(), message('d', "1\to"), message('d', "ne\n"), done()]).await, "G C(COPY 1) Z(I)");
     assert_eq!(wire.talk(&[copy(), message('d', "2\ttwo\n"), message('f', "no\0")]).await, "G E(57014) Z(I)");
@@ -218,7 +218,7 @@ async fn a_large_query_spills_or_fails_alone() {
 
 #[tokio::test]
 async fn a_leaving_node_lets_transactions_finish() {
-    let cluster = Cluster::with(&["--set=server.drain_ms=600000"]).await;
+    let cluster = Cluster::with(&["--set=postgres.drain_timeout=10min"]).await;
     let (mut idle, mut busy) = (Wire::connect(cluster.port).await, Wire::connect(cluster.port).await);
     busy.ask("CREATE TABLE t (k INT PRIMARY KEY)").await;
     busy.ask("BEGIN; INSERT INTO t VALUES (1)").await;

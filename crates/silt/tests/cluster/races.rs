@@ -7,10 +7,10 @@ use crate::harness::{Cluster, rows, rows_with_retry, try_rows};
 use crate::writes::SMALL_BUFFERS;
 
 /// The ledger remembers the keys of only a few writes.
-const FORGETFUL: &str = "--set=log.ledger.recent_bytes=1024";
+const FORGETFUL: &str = "--set=log.bootstrap.recent_bytes=1024";
 
 /// Far too short to do a large statement again under one, unless it is renewed.
-const SHORT_HOLDS: &str = "--set=log.max_hold_ms=200";
+const SHORT_HOLDS: &str = "--set=log.lock_lease=200ms";
 
 /// Runs `writers` clients, spread over both query nodes, and another that repeats `meanwhile` until they finish.
 async fn race<T>(
@@ -47,7 +47,7 @@ pub async fn count(client: &Client, sql: &str) -> u64 {
 }
 
 async fn start(more: &[&str]) -> (Cluster, Client) {
-    let cluster = Cluster::with(&[&["--set=fold.tick_ms=20"], more].concat()).await;
+    let cluster = Cluster::with(&[&["--set=fold.scheduler_interval=20ms"], more].concat()).await;
     let client = cluster.client(0).await;
     (cluster, client)
 }
@@ -226,8 +226,7 @@ async fn an_update_follows_rows_whose_keys_change() {
 /// Each of these has to start over when it loses, and takes far longer than a lease or the patience of a transaction.
 #[tokio::test]
 async fn a_lone_statement_that_starts_over_still_never_fails() {
-    let options =
-        ["--set=log.max_hold_ms=100", "--set=server.gateway.contest_ms=1", "--set=log.request_timeout_ms=2000"];
+    let options = ["--set=log.lock_lease=100ms", "--set=txn.retry_timeout=1ms", "--set=log.request_timeout=2s"];
     let (cluster, client) = start(&options).await;
     rows(&client, "CREATE TABLE t (id INT PRIMARY KEY, n INT, m INT)").await;
     rows(&client, "INSERT INTO t SELECT i, 0, 0 FROM generate_series(1, 300000) AS g(i)").await;
@@ -256,7 +255,7 @@ async fn a_lone_statement_that_starts_over_still_never_fails() {
 /// The delta counts as full, so an ordinary snapshot lasts three seconds. The subquery waits longer, for the store.
 #[tokio::test]
 async fn a_lone_update_keeps_its_snapshot_though_others_fill_the_delta() {
-    let (cluster, client) = start(&["--store=emulator", "--calm", "--set=fold.unpin_share=0"]).await;
+    let (cluster, client) = start(&["--store=emulator", "--calm", "--set=fold.unpin_ratio=0"]).await;
     let other = cluster.client(1).await;
     rows(&client, "CREATE TABLE cold (id INT PRIMARY KEY, n INT); INSERT INTO cold VALUES (1, 2), (2, 3)").await;
     fold(&client).await;

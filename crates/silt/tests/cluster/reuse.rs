@@ -165,7 +165,7 @@ async fn random_history(cluster: &Cluster, rounds: usize) {
 #[tokio::test]
 async fn random_queries_agree_with_reuse_on_and_off() {
     // Files outlive a fold, as a big table's do, and are compacted now and then.
-    let folds = ["--set=fold.small_tablet_bytes=0", "--set=fold.least_dead_bytes=1", "--set=fold.dead_share=0.15"];
+    let folds = ["--set=fold.small_tablet_bytes=0", "--set=fold.min_dead_bytes=1", "--set=fold.max_dead_ratio=0.15"];
     let cluster = Cluster::with(&folds).await;
     random_history(&cluster, 120).await;
     let reused = total(&cluster, "silt_reuse_summaries_reused_total").await;

@@ -92,7 +92,7 @@ async fn many_scans_of_the_delta_fetch_it_once() {
 /// Old snapshots and new ones share the cache, and must not see each other's rows or tombstones.
 #[tokio::test]
 async fn every_snapshot_reads_its_own_rows_through_folds() {
-    let cluster = Cluster::with(&["--set=log.ledger.rules.chunk_rows=64", "--cache-size=256KB"]).await;
+    let cluster = Cluster::with(&["--set=log.bootstrap.rules.chunk_rows=64", "--cache-size=256KB"]).await;
     let writer = cluster.client(0).await;
     rows(&writer, "CREATE TABLE t (k INT PRIMARY KEY, v INT) WITH (tablets = 2, order_by = 'v')").await;
     let (mut random, mut model) = (StdRng::seed_from_u64(4), BTreeMap::new());
@@ -130,7 +130,7 @@ async fn every_snapshot_reads_its_own_rows_through_folds() {
 
 #[tokio::test]
 async fn a_snapshot_outlasts_checkpoints_and_a_restart_of_both_replicas() {
-    let cluster = Cluster::with(&["--set=fold.cut_interval_ms=200", "--set=fold.tick_ms=50"]).await;
+    let cluster = Cluster::with(&["--set=fold.checkpoint_interval=200ms", "--set=fold.scheduler_interval=50ms"]).await;
     let (old, writer) = (cluster.client(0).await, cluster.client(1).await);
     for table in ["t", "dropped"] {
         rows(&writer, &format!("CREATE TABLE {table} (k INT PRIMARY KEY, v INT) WITH (tablets = 2)")).await;

@@ -23,7 +23,7 @@ fn archives() -> Vec<PathBuf> {
 
 /// Unpacks the archive, and moves its cluster to this test's ports.
 async fn unpack(archive: &Path) -> Cluster {
-    let cluster = Cluster::prepare(&["--set=fold.cut_interval_ms=500"]).await;
+    let cluster = Cluster::prepare(&["--set=fold.checkpoint_interval=500ms"]).await;
     let mut tar = tokio::process::Command::new("tar");
     assert!(tar.arg("-xzf").arg(archive).arg("-C").arg(&cluster.dir).status().await.unwrap().success());
     let path = cluster.dir.join("cluster.json");

@@ -19,7 +19,8 @@ async fn visits_per_round(cluster: &Cluster, node: &str, prefix: &str) -> f64 {
 
 #[tokio::test]
 async fn an_idle_table_is_not_looked_at_until_something_concerns_it() {
-    let hurried = ["tick_ms=50", "rate_window_ms=100", "horizon_lag_ms=100"].map(|it| format!("--set=fold.{it}"));
+    let hurried =
+        ["scheduler_interval=50ms", "rate_window=100ms", "horizon_lag=100ms"].map(|it| format!("--set=fold.{it}"));
     let cluster = Cluster::with(&hurried.each_ref().map(String::as_str)).await;
     let client = cluster.client(0).await;
     rows(&client, "CREATE TABLE busy (k INT PRIMARY KEY)").await;

@@ -12,10 +12,10 @@ use crate::harness::{Cluster, error_code, eventually, rows, rows_with_retry};
 
 /// So that modest transactions spill to disk, are staged, and guard whole tables.
 pub const SMALL_BUFFERS: [&str; 4] = [
-    "--set=server.gateway.batch_bytes=20000",
-    "--set=server.gateway.buffer_bytes=800000",
-    "--set=server.gateway.stage_bytes=30000",
-    "--set=server.gateway.guard_keys=1000",
+    "--set=txn.batch_bytes=20000",
+    "--set=txn.buffer_bytes=800000",
+    "--set=txn.min_staged_bytes=30000",
+    "--set=txn.max_read_set_keys=1000",
 ];
 
 /// In messages that end in the middle of rows.
@@ -91,8 +91,7 @@ async fn binary_values_arrive_as_parameters_and_through_copy() {
 #[tokio::test]
 async fn a_client_that_vanishes_writes_nothing_and_frees_its_buffers() {
     // There is room for one of these transactions at a time.
-    let cluster =
-        Cluster::with(&["--set=server.gateway.buffer_bytes=1", "--set=server.gateway.spill_bytes=2500000"]).await;
+    let cluster = Cluster::with(&["--set=txn.buffer_bytes=1", "--set=txn.spill_bytes=2500000"]).await;
     let client = cluster.client(0).await;
     rows(&client, "CREATE TABLE t (id BIGINT PRIMARY KEY, n INT); INSERT INTO t VALUES (0, 0)").await;
 

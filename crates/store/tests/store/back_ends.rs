@@ -1,6 +1,7 @@
 //! Every kind of store keeps the same contract, S3 even when much of what it is sent goes wrong.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
@@ -9,7 +10,7 @@ use object_store::memory::InMemory;
 use silt_core::{ErrorKind, Extent, ObjectName};
 use silt_emulator::{BUCKET, Climate, Emulator, KEY};
 use silt_host::Random;
-use silt_store::{Race, Settings, Store};
+use silt_store::{Race, Store, StoreSettings};
 use tokio::net::TcpListener;
 
 /// Serves until the test's runtime ends.
@@ -26,7 +27,11 @@ async fn s3(folder: &std::path::Path, climate: Climate) -> Store {
 
 /// A busy disk is not what is being tested.
 fn patient(store: Store) -> Store {
-    store.with_settings(Settings { attempt_timeout_ms: 60_000, request_timeout_ms: 240_000, ..Settings::default() })
+    store.with_settings(StoreSettings {
+        attempt_timeout: Duration::from_secs(60),
+        request_timeout: Duration::from_secs(240),
+        ..StoreSettings::default()
+    })
 }
 
 fn pattern(size_bytes: u32) -> Bytes {

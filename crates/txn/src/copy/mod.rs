@@ -25,7 +25,7 @@ use self::statement::Format;
 use super::literal::Bindings;
 use super::rows::{self, RowWriter};
 use super::run::Run;
-use super::{Gateway, Settings, Transaction, syntax};
+use super::{Gateway, Transaction, TxnSettings, syntax};
 
 /// The pseudo-column that makes a row a delete.
 pub(super) const DELETED: &str = "_deleted";
@@ -113,7 +113,12 @@ enum Decoder {
 }
 
 impl Loader {
-    fn new(statement: &Arc<CopyStatement>, table: &Arc<Table>, zone: &TimeZone, settings: &Settings) -> Result<Self> {
+    fn new(
+        statement: &Arc<CopyStatement>,
+        table: &Arc<Table>,
+        zone: &TimeZone,
+        settings: &TxnSettings,
+    ) -> Result<Self> {
         let names = &statement.columns;
         let given = match names.is_empty() {
             true => (0..table.schema.columns.len()).collect(),

@@ -23,9 +23,12 @@ use std::time::Duration;
 use silt_core::{Lsn, NodeName};
 use tokio::time::Instant;
 
-use crate::settings::ms;
-use crate::{Progress, Settings};
+use crate::{LogSettings, Progress};
 
+/// The period over which a delta node's speed is measured.
+const REPLICA_WINDOW: Duration = Duration::from_secs(10);
+/// Heavy writes are throttled once a delta node falls further behind by this fraction of its budget, or of the log's.
+const THROTTLE_LAG_RATIO: f64 = 0.125;
 /// A node is near the log's end when its lag is this fraction of the lag that is far.
 const NEAR_DIVISOR: u64 = 8;
 /// A node that is given up is ignored for two windows, and twice as long each further time, up to this many doublings.
@@ -68,7 +71,7 @@ struct SpeedWindow {
 }
 
 impl FlowControl {
-    pub fn hear(&mut self, name: &NodeName, progress: Progress, position: ReplicaLag, settings: &Settings) {
+    pub fn hear(&mut self, name: &NodeName, progress: Progress, position: ReplicaLag, settings: &LogSettings) {
         let replica = self.nodes.entry(name.clone()).or_insert_with(|| Replica::new(progress, position));
         let has_restarted = progress.received_bytes < replica.progress.received_bytes;
         if has_restarted {
@@ -84,13 +87,13 @@ impl FlowControl {
     }
 
     /// See [`Reports::awaited`](crate::Reports::awaited).
-    pub fn awaited(&self, settings: &Settings) -> Option<Lsn> {
+    pub fn awaited(&self, settings: &LogSettings) -> Option<Lsn> {
         let awaited = self.nodes.values().filter(|replica| replica.is_awaited(settings));
         awaited.map(|replica| replica.progress.needs_after).min()
     }
 
     /// Whether a heavy write may go now. If so, it is charged for.
-    pub fn try_spend(&mut self, size_bytes: u64, settings: &Settings) -> bool {
+    pub fn try_spend(&mut self, size_bytes: u64, settings: &LogSettings) -> bool {
         let awaited = self.nodes.values_mut().filter(|replica| replica.is_awaited(settings));
         let credits = Vec::from_iter(awaited.filter_map(|replica| replica.credit_bytes.as_mut()));
         if credits.iter().any(|credit| **credit <= 0) {
@@ -117,14 +120,14 @@ impl Replica {
         }
     }
 
-    fn is_awaited(&self, settings: &Settings) -> bool {
-        !self.is_hopeless && self.heard_at.elapsed() < ms(settings.down_after_ms)
+    fn is_awaited(&self, settings: &LogSettings) -> bool {
+        !self.is_hopeless && self.heard_at.elapsed() < settings.down_after
     }
 
     /// At the end of each window, decides whether it is worth waiting for.
-    fn judge(&mut self, name: &NodeName, progress: Progress, position: ReplicaLag, settings: &Settings) {
+    fn judge(&mut self, name: &NodeName, progress: Progress, position: ReplicaLag, settings: &LogSettings) {
         self.window.has_rebuilt |= progress.needs_after < self.progress.needs_after;
-        let length = ms(settings.replica_window_ms);
+        let length = REPLICA_WINDOW;
         if self.window.began.elapsed() < length {
             return;
         }
@@ -148,9 +151,9 @@ impl Replica {
     }
 
     /// Starts or ends the throttling, and gives writers their share of what has arrived since the last heartbeat.
-    fn throttle(&mut self, name: &NodeName, progress: Progress, position: ReplicaLag, settings: &Settings) {
-        let budget_bytes = progress.budget_bytes.min(settings.log_budget_bytes);
-        let far_bytes = (budget_bytes as f64 * settings.throttle_lag_share) as u64;
+    fn throttle(&mut self, name: &NodeName, progress: Progress, position: ReplicaLag, settings: &LogSettings) {
+        let budget_bytes = progress.budget_bytes.min(settings.budget_bytes);
+        let far_bytes = (budget_bytes as f64 * THROTTLE_LAG_RATIO) as u64;
         let near_bytes = far_bytes / NEAR_DIVISOR;
         let (tolerated_bytes, received_per_written) =
             if progress.is_chasing { (near_bytes, 4) } else { (far_bytes, 2) };
@@ -185,8 +188,8 @@ impl SpeedWindow {
     }
 }
 
-fn least_bytes_in(time: Duration, settings: &Settings) -> u64 {
-    (settings.slowest_replica_bytes_per_second as f64 * time.as_secs_f64()) as u64
+fn least_bytes_in(time: Duration, settings: &LogSettings) -> u64 {
+    (settings.min_replica_bytes_per_second as f64 * time.as_secs_f64()) as u64
 }
 
 #[cfg(test)]
@@ -199,7 +202,7 @@ mod tests {
     #[derive(Default)]
     struct Laggard {
         flow: FlowControl,
-        settings: Settings,
+        settings: LogSettings,
         received_bytes: u64,
     }
 
@@ -268,7 +271,7 @@ mod tests {
         let mut node = Laggard::default();
         node.receives(1, 60, 0).await;
         node.receives(5, 60, 2000).await;
-        tokio::time::advance(ms(node.settings.down_after_ms)).await;
+        tokio::time::advance(node.settings.down_after).await;
         assert_eq!((node.passing_writes(), node.is_awaited()), (1000, false));
     }
 }

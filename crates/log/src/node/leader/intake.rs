@@ -19,7 +19,7 @@ use super::admission::{Admission, Budget, HEAVY_TABLE_SHARE, Pressure};
 use super::lock_queue::{LockQueue, LockTicket};
 use crate::messages::{AdmissionOptions, GrantedLock, LockTables, Propose, Proposed};
 use crate::proposal::{BatchHeader, Command, Commit, Proposal, Reply, StagingPiece};
-use crate::settings::ms;
+use crate::settings::BUDGET_ENTRIES;
 use crate::{LockId, Maintenance, Op, Outcome};
 
 /// Of all the proposals that the leader has in hand, parked or in flight.
@@ -216,7 +216,7 @@ impl LeaderContext {
     }
 
     fn max_delay(&self) -> Duration {
-        ms(self.node.settings.max_admission_delay_ms)
+        self.node.settings.max_admission_delay
     }
 
     async fn wait_until(&self, mut condition: impl FnMut() -> bool) -> bool {
@@ -296,7 +296,7 @@ impl LeaderContext {
         let staged_bytes: u64 = applied.state().stagings().values().map(|staging| staging.awaited_bytes).sum();
         let (coming_bytes, log) = (staged_bytes + self.leadership.intake.admitted_bytes.get(), applied.untruncated());
         let (mut deltas, mut heavy_tables) = (Vec::new(), Vec::new());
-        for delta in members.deltas(ms(settings.down_after_ms)) {
+        for delta in members.deltas(settings.down_after) {
             let unapplied_bytes = applied.history.totals_after(delta.applied).cost_bytes;
             deltas.push(Budget { used: delta.used_bytes + unapplied_bytes + coming_bytes, limit: delta.budget_bytes });
             let heavy = delta.heaviest.iter().filter(|it| it.1 as f64 >= HEAVY_TABLE_SHARE * delta.used_bytes as f64);
@@ -304,8 +304,8 @@ impl LeaderContext {
         }
         Pressure {
             deltas,
-            log_bytes: Budget { used: log.log_bytes + coming_bytes, limit: settings.log_budget_bytes },
-            log_entries: Budget { used: log.entries, limit: settings.log_budget_entries },
+            log_bytes: Budget { used: log.log_bytes + coming_bytes, limit: settings.budget_bytes },
+            log_entries: Budget { used: log.entries, limit: BUDGET_ENTRIES },
             heavy_tables,
         }
     }
@@ -321,7 +321,7 @@ impl LeaderContext {
             checked: state.lsn(),
             conflicts: state.conflicts(&read_sets),
         };
-        let until = Instant::now() + ms(duration_ms.min(self.node.settings.max_hold_ms));
+        let until = Instant::now() + Duration::from_millis(duration_ms).min(self.node.settings.lock_lease);
         self.leadership.intake.locks.lock().insert(lock.id.0, (ticket, until));
         metrics::counter!("silt_log_table_locks_total").increment(1);
         Ok(Some(lock))

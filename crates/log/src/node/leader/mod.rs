@@ -39,7 +39,7 @@ use crate::messages::{
     RenewLock, RenewStagings,
 };
 use crate::proposal::{Command, Proposal, ProposalHeader, Reply};
-use crate::settings::ms;
+use crate::settings::STAGING_IDLE_TIMEOUT;
 use crate::{Maintenance, Report, Reports, StagingId};
 
 /// One term as leader.
@@ -83,7 +83,7 @@ pub(super) fn serve(node: &Arc<LogNodeState>, routes: &mut Routes) {
     });
     routes.on(node, |node, RenewLock(lock)| async move {
         let LeaderContext { node: voting, leadership } = node.voting()?.lead()?;
-        leadership.intake.renew(lock, ms(voting.settings.max_hold_ms));
+        leadership.intake.renew(lock, voting.settings.lock_lease);
         Ok(())
     });
     routes.on(node, |node, GetSnapshot { known }| async move {
@@ -137,25 +137,25 @@ impl Voting {
     /// Marks silent members down, aborts the stagings that nobody vouches for, and gives way if it is out of reach.
     pub(super) async fn run_housekeeping(self: Arc<Self>) -> Result<()> {
         loop {
-            sleep(ms(self.settings.report_interval_ms) / 2).await;
+            sleep(self.settings.report_interval / 2).await;
             let Ok(lead) = self.clone().lead() else { continue };
             let (catalog, open): (_, Vec<_>) = {
                 let applied = self.applier.applied();
                 (applied.state().catalog().clone(), applied.state().stagings().keys().copied().collect())
             };
-            let mut chores = lead.leadership.members.lock().review(&catalog, ms(self.settings.down_after_ms));
+            let mut chores = lead.leadership.members.lock().review(&catalog, self.settings.down_after);
             {
                 let mut staging_leases = lead.leadership.staging_leases.lock();
                 *staging_leases =
                     open.iter().map(|id| (*id, staging_leases.get(id).copied().unwrap_or_else(Instant::now))).collect();
-                let idle = staging_leases.iter().filter(|(_, at)| at.elapsed() > ms(self.settings.staging_idle_ms));
+                let idle = staging_leases.iter().filter(|(_, at)| at.elapsed() > STAGING_IDLE_TIMEOUT);
                 chores.extend(idle.map(|(id, _)| Maintenance::AbortStaging(*id)));
             }
             // Whatever fails is found again next time.
             let chores = join_all(chores.into_iter().map(|chore| lead.maintain(chore)));
-            timeout(ms(self.settings.down_after_ms) / 4, chores).await.ok();
+            timeout(self.settings.down_after / 4, chores).await.ok();
 
-            let better_placed = lead.leadership.members.lock().better_placed(&catalog, ms(self.settings.down_after_ms));
+            let better_placed = lead.leadership.members.lock().better_placed(&catalog, self.settings.down_after);
             if !better_placed.is_empty() {
                 self.hand_over(|name| better_placed.contains(name)).await;
             }
@@ -253,7 +253,7 @@ impl LeaderContext {
         // openraft would refuse it too, but in words that leave open whether it was appended.
         let quorum_heard = raft.metrics().borrow().last_quorum_acked;
         if self.node.voters > 1
-            && quorum_heard.is_some_and(|at| openraft::Instant::elapsed(&*at) > ms(settings.election_timeout_ms))
+            && quorum_heard.is_some_and(|at| openraft::Instant::elapsed(&*at) > settings.election_timeout)
         {
             return Err(Error::retry("the log has no quorum"));
         }

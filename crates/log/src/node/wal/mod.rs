@@ -32,7 +32,7 @@ pub(super) use self::segments::ENTRY;
 use self::segments::{EntryLocation, Segments};
 use self::spares::Spares;
 use super::raft::{LogId, RaftEntry, Types, Vote};
-use crate::Settings;
+use crate::LogSettings;
 
 pub(super) const VOTE: Format = Format { name: "the vote", magic: *b"SVOT" };
 pub(super) const VOTE_FILE: &str = "vote";
@@ -45,7 +45,7 @@ pub(super) struct Wal(Arc<WalShared>);
 
 struct WalShared {
     host: Host,
-    settings: Settings,
+    settings: LogSettings,
     state: Mutex<WalState>,
     /// Held for each write, so that they reach the disk in order. `None` after one has failed.
     segments: tokio::sync::Mutex<Option<Segments>>,
@@ -110,7 +110,7 @@ impl WalState {
 }
 
 impl Wal {
-    pub async fn open(host: &Host, settings: &Settings, snapshot: LogId) -> Result<Self> {
+    pub async fn open(host: &Host, settings: &LogSettings, snapshot: LogId) -> Result<Self> {
         let spares = Arc::<Spares>::default();
         let (its_host, its_spares, segment_bytes) = (host.clone(), spares.clone(), settings.segment_bytes);
         let open = move || {

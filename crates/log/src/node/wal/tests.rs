@@ -8,7 +8,7 @@ use silt_host::simulated::{MemoryDisk, World};
 use tokio::time::timeout;
 
 use super::Wal;
-use crate::Settings;
+use crate::LogSettings;
 use crate::node::raft::{LogId, RaftEntry, Stamped, genesis, log_id};
 use crate::proposal::Proposal;
 
@@ -18,7 +18,7 @@ fn entry(log_id: LogId) -> RaftEntry {
 }
 
 async fn open(world: &World, disk: &MemoryDisk, snapshot: LogId) -> Wal {
-    let settings = Settings { segment_bytes: 700, tail_bytes: 700, ..Settings::default() };
+    let settings = LogSettings { segment_bytes: 700, tail_bytes: 700, ..LogSettings::default() };
     Wal::open(&world.host("log", disk), &settings, snapshot).await.unwrap()
 }
 

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use self::policy::Policy;
-pub use self::policy::{Bounds, Settings};
+pub use self::policy::{AutoscaleSettings, Bounds};
 use super::plan::Plan;
 use super::{Place, scale, up};
 use crate::node::{self, Vitals};

@@ -48,20 +48,17 @@ impl fmt::Display for Bounds {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Settings {
-    /// It grows when more queries than this have been waiting for each node, at every look for this long.
-    pub crowded: f64,
-    pub crowded_for_ms: u64,
-    /// It shrinks when there have been fewer than this. While the calm lasts, each further step takes a third as long.
-    pub calm: f64,
-    pub calm_for_ms: u64,
-}
-
-impl Default for Settings {
-    fn default() -> Self {
-        Self { crowded: 1.0, crowded_for_ms: 4_000, calm: 0.25, calm_for_ms: 30_000 }
+silt_core::settings! {
+    pub struct AutoscaleSettings {
+        /// Query nodes are added when more queries than this, on average, wait for a core on each node.
+        pub scale_up_queue: f64 = 1.0,
+        /// How long the queue must stay above `scale_up_queue` before nodes are added.
+        pub scale_up_after: Duration = Duration::from_secs(4),
+        /// Query nodes are removed when fewer queries than this, on average, wait for a core on each node.
+        pub scale_down_queue: f64 = 0.25,
+        /// How long the queue must stay below `scale_down_queue` before nodes are removed. While it stays there, each
+        /// further step takes a third as long.
+        pub scale_down_after: Duration = Duration::from_secs(30),
     }
 }
 
@@ -75,7 +72,7 @@ enum Mood {
 
 #[derive(Default)]
 pub struct Policy {
-    settings: Settings,
+    settings: AutoscaleSettings,
     mood: Mood,
     /// When the mood, or the number of nodes, last changed.
     since: Duration,
@@ -86,16 +83,16 @@ pub struct Policy {
 }
 
 impl Policy {
-    pub fn new(settings: Settings) -> Self {
+    pub fn new(settings: AutoscaleSettings) -> Self {
         Self { settings, ..Self::default() }
     }
 
     /// `waiting` is the mean over the nodes that answered, if any did. `now` counts from any fixed moment.
     pub fn wanted(&mut self, now: Duration, nodes: u16, waiting: Option<f64>, bounds: Bounds) -> u16 {
-        let Settings { crowded, crowded_for_ms, calm, calm_for_ms } = self.settings;
+        let AutoscaleSettings { scale_up_queue, scale_up_after, scale_down_queue, scale_down_after } = self.settings;
         let mood = match waiting {
-            Some(waiting) if waiting > crowded => Mood::Crowded,
-            Some(waiting) if waiting < calm => Mood::Calm,
+            Some(waiting) if waiting > scale_up_queue => Mood::Crowded,
+            Some(waiting) if waiting < scale_down_queue => Mood::Calm,
             _ => Mood::Fair,
         };
         let is_shrinking = self.shrank == Some(self.since) && mood == Mood::Calm;
@@ -103,11 +100,11 @@ impl Policy {
             (self.mood, self.nodes, self.since) = (mood, nodes, now);
             self.shrank = if is_shrinking { Some(now) } else { self.shrank };
         }
-        let calm_for = Duration::from_millis(calm_for_ms) * (1 << self.regrets);
+        let calm_for = scale_down_after * (1 << self.regrets);
         let lasted = now - self.since;
         let wanted = bounds.clamp(match mood {
-            Mood::Crowded if lasted >= Duration::from_millis(crowded_for_ms) => {
-                let lacking = waiting.unwrap_or(crowded) / crowded;
+            Mood::Crowded if lasted >= scale_up_after => {
+                let lacking = waiting.unwrap_or(scale_up_queue) / scale_up_queue;
                 (f64::from(nodes) * lacking.min(2.0)).ceil() as u16
             }
             Mood::Calm if lasted >= calm_for / if is_shrinking { 3 } else { 1 } => nodes - (nodes / 3).max(1),

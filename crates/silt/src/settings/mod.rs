@@ -1,0 +1,132 @@
+//! Every crate's settings in one tree, and the flags that change them. A setting's name is its path in the tree, such as
+//! `fold.checkpoint_interval`. A node reads its settings once, when it starts.
+
+mod renamed;
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, anyhow};
+use silt_core::settings::{Configurable, Setting};
+use silt_delta::{DeltaClientSettings, DeltaSettings};
+use silt_fold::FoldSettings;
+use silt_log::LogSettings;
+use silt_postgres::PostgresSettings;
+use silt_query::EngineSettings;
+use silt_store::{CacheSettings, StoreSettings};
+use silt_txn::TxnSettings;
+
+use crate::local::autoscale::AutoscaleSettings;
+
+silt_core::settings! {
+    pub struct Settings {
+        /// The PostgreSQL protocol.
+        pub postgres: PostgresSettings = PostgresSettings::default(),
+        /// Transactions.
+        pub txn: TxnSettings = TxnSettings::default(),
+        /// Query execution.
+        pub engine: EngineSettings = EngineSettings::default(),
+        /// A query node's cache.
+        pub cache: CacheSettings = CacheSettings::default(),
+        /// The log and its clients.
+        pub log: LogSettings = LogSettings::default(),
+        /// Delta nodes.
+        pub delta: DeltaSettings = DeltaSettings::default(),
+        /// Requests to delta nodes.
+        pub delta_client: DeltaClientSettings = DeltaClientSettings::default(),
+        /// Folds, compactions and the rest of the scheduler's work.
+        pub fold: FoldSettings = FoldSettings::default(),
+        /// Requests to the object store.
+        pub store: StoreSettings = StoreSettings::default(),
+        /// The autoscaler of `silt up`.
+        pub autoscale: AutoscaleSettings = AutoscaleSettings::default(),
+    }
+}
+
+impl Settings {
+    /// Applies overrides of the form `name=value`, in order.
+    pub fn with(mut self, overrides: &[String]) -> Result<Self> {
+        for text in overrides {
+            self.set(text).with_context(|| format!("cannot set {text}"))?;
+        }
+        Ok(self)
+    }
+
+    fn set(&mut self, text: &str) -> Result<()> {
+        let (name, value) = text.split_once('=').context("expected NAME=VALUE")?;
+        let (name, value) = renamed::translate(name.trim(), value);
+        let setting = self.all().into_iter().find(|setting| setting.name == name);
+        let mut setting = setting.with_context(|| format!("there is no setting {name}; `silt settings` lists them"))?;
+        setting.set(&value).map_err(|reason| anyhow!(reason))
+    }
+
+    fn all(&mut self) -> Vec<Setting<'_>> {
+        let mut all = Vec::new();
+        self.list("", "", &mut all);
+        all
+    }
+}
+
+/// The flags with which `silt up` and `silt node` take settings.
+#[derive(clap::Args)]
+pub struct Overrides {
+    /// Change a setting, as in fold.checkpoint_interval=10s; may be repeated. `silt settings` lists them
+    #[arg(long, env = "SILT_SET", value_name = "NAME=VALUE,…", value_delimiter = ',')]
+    set: Vec<String>,
+    /// A file of settings, with one NAME = VALUE on each line; --set takes precedence
+    #[arg(long, env = "SILT_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+}
+
+impl Overrides {
+    /// The file's overrides and then those of `--set`, or `None` if neither flag was given.
+    pub fn read(&self) -> Result<Option<Vec<String>>> {
+        let file = match &self.config {
+            Some(path) => std::fs::read_to_string(path).with_context(|| path.display().to_string())?,
+            None if self.set.is_empty() => return Ok(None),
+            None => String::new(),
+        };
+        let lines = file.lines().map(|line| line.split_once('#').map_or(line, |(setting, _comment)| setting));
+        let overrides = lines.chain(self.set.iter().map(String::as_str)).map(str::trim);
+        Ok(Some(overrides.filter(|text| !text.is_empty()).map(str::to_owned).collect()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    fn set(text: &str) -> Result<Settings> {
+        Settings::default().with(&["store.max_requests=1".into(), text.into()])
+    }
+
+    #[test]
+    fn an_override_lands_or_is_refused() {
+        assert_eq!(set("store.max_requests=7").unwrap().store.max_requests, 7);
+        assert_eq!(set("delta.pack_bytes=128MiB").unwrap().delta.pack_bytes, 128 << 20);
+        assert_eq!(set("log.commit_delay=500ms").unwrap().log.commit_delay, Duration::from_millis(500));
+        let bad_names = ["store.max_requests", "store.max_request=7", "shop.max_requests=7", "store=7"];
+        let bad_values = ["store.max_requests=many", "store.max_requests=7MiB", "log.commit_delay=500"];
+        for bad in bad_names.into_iter().chain(bad_values) {
+            assert!(set(bad).is_err(), "{bad}");
+        }
+    }
+
+    #[test]
+    fn old_names_are_still_accepted() {
+        assert_eq!(set("fold.cut_interval_ms=1500").unwrap().fold.checkpoint_interval, Duration::from_millis(1500));
+        for (old, _) in renamed::RENAMED {
+            set(&format!("{old}=1")).unwrap();
+        }
+    }
+
+    #[test]
+    fn the_flag_takes_precedence_over_the_file() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, "# A comment.\n\nfold.fan_in = 3 # Another.\nfold.max_tablets = 4\n").unwrap();
+        let overrides = Overrides { set: vec!["fold.max_tablets=5".into()], config: Some(file.path().into()) };
+        let settings = Settings::default().with(&overrides.read().unwrap().unwrap()).unwrap();
+        assert_eq!((settings.fold.fan_in, settings.fold.max_tablets), (3, 5));
+    }
+}
