@@ -9,8 +9,9 @@ from workloads import WORKLOADS
 
 RETRYABLE = {"40001", "40003", "53000", "broken", "57P01"}
 LAST_READS = ["feed read", "receipts", "list read", "cell read", "version read", "total", "shape read"]
-LAST_READS += ["tile read", "token read"]
-LONE_STATEMENTS = ["append", "cell", "move"]
+LAST_READS += ["tile read", "token read", "patient read"]
+LONE_STATEMENTS = ["append", "cell", "move", "raise"]
+ASKED_FOR = {("skip", "55000"), ("hasty read", "57014")}
 
 
 def check_errors(ops):
@@ -18,7 +19,7 @@ def check_errors(ops):
         for op in ops[kind]:
             if op.code == "hung":
                 yield "no request waits forever", op.message, op
-            elif op.code and op.code not in RETRYABLE and (kind, op.code) != ("skip", "55000"):
+            elif op.code and op.code not in RETRYABLE and (kind, op.code) not in ASKED_FOR:
                 yield "error codes", f"{op.code} for a valid request", op
 
 

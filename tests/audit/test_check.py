@@ -4,7 +4,7 @@ import unittest
 
 import check
 from history import Op, group
-from workloads import bank, cells, feeds, lists, shapes, tiles, tokens, versions
+from workloads import bank, cells, feeds, lists, shapes, tiles, tokens, versions, waiters
 
 
 def op(kind, start, outcome="ok", **fields):
@@ -154,6 +154,22 @@ class Others(unittest.TestCase):
             ({"rows are checked again"}, [op("move", 0, tokens=[0], count=0, rows=None)]),
         ]:
             self.assertEqual(broken(tokens.check, *history), promises)
+
+    def test_waiters(self):
+        def read(lowest, highest, rows=waiters.ROWS):
+            return op("hasty read", 2, rows=[[waiters.ROWS, rows, lowest, highest]])
+
+        for promises, answer in [
+            (set(), read(1, 1)),
+            ({"lost or stale"}, read(0, 0)),
+            ({"one snapshot"}, read(0, 1)),
+            ({"one snapshot"}, read(1, 1, waiters.ROWS + 1)),
+        ]:
+            self.assertEqual(broken(waiters.check, op("raise", 0, round=1), answer), promises)
+
+    def test_only_a_hasty_read_may_time_out(self):
+        for kind, promises in [("hasty read", set()), ("patient read", {"error codes"})]:
+            self.assertEqual(broken(check.check_errors, op(kind, 0, "refused", code="57014", message="")), promises)
 
     def test_a_lone_statement_that_fails_in_calm(self):
         self.assertTrue(broken(check.check_calm, op("move", 0, "refused", code="40001", message="")))
