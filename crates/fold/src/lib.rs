@@ -1,13 +1,13 @@
-//! Rewriting parts, and everything else that keeps a cluster tidy.
+//! Folds, compactions, checkpoints, garbage collection and tablet placement: the cluster's background maintenance.
 //!
 //! ```text
-//! scheduler (in the log's leader)                    runner (on a delta node)
+//! scheduler (in the log's leader)                  runner (on a delta node)
 //!   plan ── BeginJobs at a ──── "run this job" ──▶   read the rows that are live at a
-//!   cut, raise the horizon,                          sort, write files, indexes and bitmaps
+//!   checkpoint, raise the horizon,                   sort, write files, indexes and bitmaps
 //!   collect garbage, place tablets  ◀── done ─────   AnnounceOutput, wait for replicas, Swap at b
 //! ```
 //!
-//! Neither keeps anything that matters: all of it is in the catalog, and the ledger checks every step. So either may
+//! Neither has durable state. All of that is in the catalog, and the log's state machine checks every step, so either may
 //! crash, pause or run twice. Read [`plan`] for the decisions, [`runner`] for a job, and [`rewrite`] for its inner loop.
 
 #[cfg(test)]

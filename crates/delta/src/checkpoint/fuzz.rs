@@ -34,17 +34,18 @@ fn fuzz_pack() {
 
 #[test]
 fn fuzz_manifest() {
-    let (mut catalog, cut) = (Catalog::new(Epoch(1)), Lsn(2));
+    let (mut catalog, checkpoint_lsn) = (Catalog::new(Epoch(1)), Lsn(2));
     let schema = Arc::new(Schema::new(&[("k", ColumnType::BigInt)], 1));
     let replicas = vec![vec!["delta".into()]];
     catalog.apply(Lsn(1), &Edit::CreateTable { table: TableId(1), name: "t".into(), schema: schema.clone(), replicas });
     let mut tablet =
         DeltaTablet::new(CHUNK.tablet, catalog.tablets[&CHUNK.tablet].hashes, Lsn(1), schema, Rules::default());
-    tablet.cut(cut);
-    let stored = StoredTablet { header: tablet.header(cut).unwrap().clone(), pieces: vec![vec![piece()]] };
-    let ledger = CheckpointState { lsn: cut, catalog: Arc::new(catalog), sources: vec![("source".into(), 7)] };
-    let checkpoint = Checkpoint { lsn: cut, manifest: "manifest".into() };
-    fuzz(&[Manifest { ledger, tablets: [(CHUNK.tablet, stored)].into() }.encode()], |input| {
+    tablet.capture_image(checkpoint_lsn);
+    let stored = StoredTablet { header: tablet.header(checkpoint_lsn).unwrap().clone(), pieces: vec![vec![piece()]] };
+    let state =
+        CheckpointState { lsn: checkpoint_lsn, catalog: Arc::new(catalog), sources: vec![("source".into(), 7)] };
+    let checkpoint = Checkpoint { lsn: checkpoint_lsn, manifest: "manifest".into() };
+    fuzz(&[Manifest { state, tablets: [(CHUNK.tablet, stored)].into() }.encode()], |input| {
         Manifest::decode(&reseal(input), &checkpoint).map(|manifest| manifest.objects()).ok();
     });
 }

@@ -1,8 +1,8 @@
 //! Checkpoints: the whole database as of one LSN, in the bucket, so that the log before it can go.
 //!
 //! ```text
-//! manifest ─┬─ the ledger at the cut: catalog, and so files; the sources' sequences
-//!           └─ for each tablet, a header and the pieces of its streams ──▶ packs of this cut, and of earlier ones
+//! manifest ─┬─ the catalog, and so the files, and the sources' sequences
+//!           └─ for each tablet, a header and the pieces of its streams ──▶ packs of this checkpoint, and of earlier ones
 //! ```
 //!
 //! One replica of each tablet adds what is new to packs that many tablets share, so objects follow the bytes written,
@@ -33,16 +33,16 @@ use crate::tablet::image::{ImageHeader, Stream};
 
 pub(crate) const FORMAT: Format = Format { name: "a checkpoint's manifest", magic: *b"SMAN" };
 
-/// Has the replicas write packs for an open cut, and writes the manifest. The caller then proposes `FinishCheckpoint`.
-pub async fn write(delta: &DeltaClient, store: &Store, ledger: CheckpointState) -> Result<Checkpoint> {
-    let (catalog, open_checkpoint) = (ledger.catalog.clone(), ledger.lsn);
-    save(delta, store, &catalog, ledger, Pack { open_checkpoint, others: Vec::from_iter(catalog.checkpoint.clone()) })
+/// Has the replicas write packs for an open checkpoint, and writes the manifest. The caller then proposes `FinishCheckpoint`.
+pub async fn write(delta: &DeltaClient, store: &Store, state: CheckpointState) -> Result<Checkpoint> {
+    let (catalog, open_checkpoint) = (state.catalog.clone(), state.lsn);
+    save(delta, store, &catalog, state, Pack { open_checkpoint, others: Vec::from_iter(catalog.checkpoint.clone()) })
         .await
 }
 
-/// The same for a pin, while a later cut is open. The caller then proposes `SavePin`.
+/// The same for a pin, while a later checkpoint is open. The caller then proposes `SavePin`.
 ///
-/// It shares what it can with `others`, each of which must be the last checkpoint, or have been written for this cut.
+/// It shares what it can with `others`, each of which must be the last checkpoint, or have been written for this checkpoint.
 pub async fn write_pin(
     delta: &DeltaClient,
     store: &Store,
@@ -66,17 +66,19 @@ async fn save(
     delta: &DeltaClient,
     store: &Store,
     latest: &Catalog,
-    ledger: CheckpointState,
+    state: CheckpointState,
     pack: Pack,
 ) -> Result<Checkpoint> {
-    let (host, catalog, cut) = (&delta.replicas.host, ledger.catalog.clone(), ledger.lsn);
+    let (host, catalog, checkpoint_lsn) = (&delta.replicas.host, state.catalog.clone(), state.lsn);
     // A request goes to one replica. Most of the bytes are in tables that have split, so those are shared out.
     let goes_second = |tablet: &TabletId| catalog.tablets[tablet].parent.is_some() && tablet.0 % 2 == 1;
     let (second, first): (Vec<_>, Vec<_>) = catalog.tablets.keys().copied().partition(goes_second);
-    let ask = |tablets: &[TabletId]| delta.ask_all(latest, cut, tablets.iter().map(|&id| (id, pack.clone())).collect());
+    let ask = |tablets: &[TabletId]| {
+        delta.ask_all(latest, checkpoint_lsn, tablets.iter().map(|&id| (id, pack.clone())).collect())
+    };
     let stored = futures::try_join!(ask(&first), ask(&second))?;
     let tablets = first.into_iter().zip(stored.0).chain(second.into_iter().zip(stored.1)).collect();
-    let manifest = Manifest { ledger, tablets };
+    let manifest = Manifest { state, tablets };
     let bytes = host.cores.foreground(move || manifest.encode()).await;
     let name = ObjectName::new(
         catalog.epoch,
@@ -86,12 +88,12 @@ async fn save(
         "manifest",
     );
     store.put(&name, bytes.into()).await?;
-    Ok(Checkpoint { lsn: cut, manifest: name })
+    Ok(Checkpoint { lsn: checkpoint_lsn, manifest: name })
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Manifest {
-    pub ledger: CheckpointState,
+    pub state: CheckpointState,
     pub(crate) tablets: BTreeMap<TabletId, StoredTablet>,
 }
 
@@ -109,8 +111,8 @@ impl Manifest {
 
     /// Every object that recovery from it needs, but for the manifest itself: packs, and the catalog's files.
     pub fn objects(&self) -> BTreeSet<ObjectName> {
-        let files = self.ledger.catalog.tablets.values().flat_map(|tablet| tablet.files.values());
-        let announced = || self.ledger.catalog.jobs.values().filter_map(|job| job.output.as_ref());
+        let files = self.state.catalog.tablets.values().flat_map(|tablet| tablet.files.values());
+        let announced = || self.state.catalog.jobs.values().filter_map(|job| job.output.as_ref());
         let bitmaps = announced().flat_map(|output| &output.bitmaps).map(|(_, bitmap)| &bitmap.extent.object);
         let files = files.chain(announced().flat_map(|output| &output.files)).flat_map(|file| file.objects());
         let packs = self.streams().flat_map(|(_, pieces)| pieces).map(|piece| &piece.extent.object);
@@ -137,9 +139,9 @@ impl Manifest {
         // No block expands more than this, so a false size cannot ask for much memory.
         let plain = lz4_flex::decompress(block, size.min(256 * block.len())).map_err(|error| corrupt(&error))?;
         let manifest: Self = Payload { bytes: &plain, ..compressed }.decode().map_err(|error| corrupt(&error))?;
-        let is_whole = manifest.tablets.keys().eq(manifest.ledger.catalog.tablets.keys());
-        if manifest.ledger.lsn != checkpoint.lsn || !is_whole {
-            return Err(corrupt(&"it is not the manifest of this cut"));
+        let is_whole = manifest.tablets.keys().eq(manifest.state.catalog.tablets.keys());
+        if manifest.state.lsn != checkpoint.lsn || !is_whole {
+            return Err(corrupt(&"it is not the manifest of this checkpoint"));
         }
         Ok(manifest)
     }

@@ -20,7 +20,7 @@ pub(crate) const FORMAT: Format = Format { name: "a piece of a pack", magic: *b"
 /// What one envelope of a pack holds: which items of which stream, and those items.
 pub(crate) type PieceContents = (Stream, Range<u64>, Items);
 
-/// Asked at a cut, or at a pin before it.
+/// Asked at a checkpoint LSN, or at a pin before it.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Pack {
     pub open_checkpoint: Lsn,

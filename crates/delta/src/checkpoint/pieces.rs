@@ -30,7 +30,7 @@ pub fn mostly_dead<'a>(pieces: impl Iterator<Item = &'a PackPiece>) -> BTreeSet<
     packs.into_iter().filter(|(_, (live, size))| live * 2 < *size).map(|(pack, _)| pack.clone()).collect()
 }
 
-/// Those of a stream's pieces that can stand for the start of `needed`. They may come from a later cut.
+/// Those of a stream's pieces that can stand for the start of `needed`. They may come from a later checkpoint.
 pub fn usable<'a>(needed: &Range<u64>, pieces: &'a [PackPiece]) -> &'a [PackPiece] {
     let has_start = pieces.first().is_some_and(|first| first.items.start <= needed.start);
     &pieces[..pieces.partition_point(|piece| has_start && piece.items.end <= needed.end)]
@@ -68,8 +68,8 @@ mod tests {
     #[test]
     fn a_stream_that_grows_slowly_keeps_few_pieces() {
         let (mut pieces, mut written) = (Vec::new(), 0);
-        for cut in 1..=120 {
-            let (kept, new) = plan(&(0..cut * 10), &pieces, &BTreeSet::new());
+        for checkpoint_lsn in 1..=120 {
+            let (kept, new) = plan(&(0..checkpoint_lsn * 10), &pieces, &BTreeSet::new());
             written += new.iter().map(|items| items.end - items.start).sum::<u64>();
             pieces = kept.into_iter().chain(new.into_iter().map(|items| piece(items, "pack"))).collect();
             assert!(pieces.len() <= 7);

@@ -1,7 +1,7 @@
-//! What each tablet uses, and the sums. Upkeep is told which mailboxes to look at, so an idle one costs it nothing.
+//! Tracks how many bytes each tablet uses, and the totals, at no cost for an idle tablet.
 //!
-//! A mailbox is *dirty* when it is made, given work, changed or dropped. After that it is looked at when the horizon
-//! rises, until that has passed its last change.
+//! A mailbox joins the dirty set when it is created, given work, changed or dropped, and upkeep then recounts it. After
+//! that it is visited only when the horizon rises, until the horizon has passed its last change.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
@@ -38,7 +38,9 @@ impl Accounts {
         let Some(MailboxAccount { table, usage, due, .. }) = self.all.remove(&serial) else {
             return TabletUsage::default();
         };
-        due.inspect(|&due| _ = self.waiting.remove(&(due, serial)));
+        if let Some(due) = due {
+            self.waiting.remove(&(due, serial));
+        }
         self.count(table, usage, |sum, less| sum - less);
         usage
     }
@@ -57,8 +59,8 @@ impl Accounts {
 
     fn count(&mut self, table: TableId, usage: TabletUsage, by: fn(u64, u64) -> u64) {
         let TabletUsage { delta_bytes, retained_bytes, spillable_bytes, dead_set_bytes, .. } = &mut self.sum;
-        (*delta_bytes, *retained_bytes) =
-            (by(*delta_bytes, usage.delta_bytes), by(*retained_bytes, usage.retained_bytes));
+        *delta_bytes = by(*delta_bytes, usage.delta_bytes);
+        *retained_bytes = by(*retained_bytes, usage.retained_bytes);
         *spillable_bytes = by(*spillable_bytes, usage.spillable_bytes);
         *dead_set_bytes = by(*dead_set_bytes, usage.dead_set_bytes);
 

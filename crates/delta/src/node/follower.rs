@@ -1,5 +1,6 @@
-//! Reads the log for some tablets, and deals its steps out to their mailboxes. It keeps its own catalog, as of the last
-//! record that it read, and does no work per row.
+//! Follows the log for a set of tablets, and dispatches each step to the mailboxes that it concerns.
+//!
+//! A follower keeps its own catalog, as of the last record that it read. It never decodes a row.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use super::indexes::Download;
 use super::mailbox::{Event, Mailbox, Purpose, QueuedEvent, Wakeup};
 use super::restore::restore;
 use super::staged::StagedBatch;
+use super::workers::Workers;
 use crate::tablet::{BatchContext, DeltaTablet};
 
 /// Which tablets a follower holds.
@@ -47,19 +49,19 @@ pub struct Follower {
     purpose: Purpose,
     pub catalog: Catalog,
     pub through: Lsn,
-    /// Of tablets that are in the catalog.
+    /// The mailboxes of the tablets that are in its catalog.
     pub mailboxes: BTreeMap<TabletId, Arc<Mailbox>>,
     /// Mailboxes that readers have yet to be shown.
     pub unpublished: Vec<Arc<Mailbox>>,
     /// Whether a tablet may have come into scope that has no mailbox.
     pub placement_changed: bool,
-    /// Of every table, because a tablet may be adopted between a piece and its commit.
+    /// The staged batches of every table, because a tablet may be adopted between the staging and the commit.
     staged: BTreeMap<StagingId, Vec<StagedBatch>>,
     /// Keeps indexes from being swept before their swap.
     announced: BTreeMap<JobId, Vec<Arc<Download>>>,
 }
 
-/// The entry being dealt out, and what the feed has made ready so far.
+/// The entry that is being dispatched, and the mailboxes that must be handed to the workers afterwards.
 struct Dispatch {
     lsn: Lsn,
     at: UnixMillis,
@@ -80,12 +82,15 @@ impl Dispatch {
 }
 
 /// A follower may be dropped in the middle of a feed, and mailboxes that it marked as scheduled must still be run.
-struct ScheduleOnDrop<'a>(&'a DeltaState, Dispatch);
+struct ScheduleOnDrop<'a> {
+    workers: &'a Workers,
+    dispatch: Dispatch,
+}
 
 impl Drop for ScheduleOnDrop<'_> {
     fn drop(&mut self) {
-        self.0.workers.list(std::mem::take(&mut self.1.deferred));
-        self.0.workers.schedule(std::mem::take(&mut self.1.ready), self.1.bytes);
+        self.workers.list(std::mem::take(&mut self.dispatch.deferred));
+        self.workers.schedule(std::mem::take(&mut self.dispatch.ready), self.dispatch.bytes);
     }
 }
 
@@ -117,9 +122,11 @@ impl Follower {
         Ok(follower)
     }
 
-    /// Nothing older is needed, by a snapshot or by the open cut.
+    /// Nothing older is needed, by a snapshot or by the open checkpoint.
     pub fn horizon(&self) -> Lsn {
-        self.catalog.open_checkpoint.map_or(self.catalog.horizon, |cut| cut.min(self.catalog.horizon))
+        self.catalog
+            .open_checkpoint
+            .map_or(self.catalog.horizon, |checkpoint_lsn| checkpoint_lsn.min(self.catalog.horizon))
     }
 
     /// Those in scope that have no working mailbox.
@@ -138,7 +145,7 @@ impl Follower {
         self.fetch_announced();
     }
 
-    /// Deals out the records that follow its own LSN, which are all those up to `through`.
+    /// Dispatches the records up to `through`. They must be all those that follow the follower's own LSN.
     pub async fn advance(&mut self, records: Vec<Record>, through: Lsn) {
         let steps = records.iter().flat_map(|record| &record.steps);
         let bytes = steps.map(|step| if let Step::Write(batch) = step { batch.size_bytes() } else { 64 }).sum();
@@ -146,9 +153,11 @@ impl Follower {
         let room = Arc::new(node.workers.make_room(bytes).await);
         let dispatch =
             Dispatch { lsn: self.through, at: UnixMillis::ZERO, room, ready: vec![], deferred: vec![], bytes };
-        let ScheduleOnDrop(_, dispatch) = &mut ScheduleOnDrop(&node, dispatch);
+        let mut scheduling = ScheduleOnDrop { workers: &node.workers, dispatch };
+        let dispatch = &mut scheduling.dispatch;
         for Record { lsn, at, steps } in records.into_iter().take_while(|record| record.lsn <= through) {
-            (dispatch.lsn, dispatch.at) = (lsn, at);
+            dispatch.lsn = lsn;
+            dispatch.at = at;
             for step in steps {
                 self.step(dispatch, step).await;
             }
@@ -161,11 +170,12 @@ impl Follower {
             Step::Write(batch) => {
                 // Most batches are a row or two, which concern few of the table's tablets.
                 let table = &self.catalog.tables[&batch.table];
-                let (is_few, write) = (batch.len() < table.tablets.len(), Arc::new((batch, BatchContext::default())));
-                let share = write.0.len().div_ceil(table.tablets.len());
+                let is_few = batch.len() < table.tablets.len();
+                let write = Arc::new((batch, BatchContext::default()));
+                let changes_per_tablet = write.0.len().div_ceil(table.tablets.len());
                 for (id, mailbox) in table.tablets.values().filter_map(|id| self.mailboxes.get_key_value(id)) {
                     if !is_few || write.0.hashes.iter().any(|hash| table.tablet_of(hash) == *id) {
-                        dispatch.give(mailbox, Event::Write(write.clone(), share));
+                        dispatch.give(mailbox, Event::Write(write.clone(), changes_per_tablet));
                     }
                 }
             }
@@ -221,7 +231,9 @@ impl Follower {
                     self.retire(dispatch, *tablet, Event::Retire);
                 }
             }
-            Edit::BeginCheckpoint => self.mailboxes.values().for_each(|mailbox| dispatch.give(mailbox, Event::Cut)),
+            Edit::BeginCheckpoint => {
+                self.mailboxes.values().for_each(|mailbox| dispatch.give(mailbox, Event::Checkpoint))
+            }
             Edit::AnnounceOutput { job, .. } => {
                 self.announced.insert(*job, self.indexes_of(&self.catalog.jobs[job]));
             }

@@ -1,10 +1,12 @@
-//! One tablet, its lock, and the work that is waiting for it.
+//! A tablet's mailbox: the tablet, its lock, and the queue of events that it has yet to apply.
 //!
-//! Each tablet has its own queue, so a big commit or a missing index holds up only the tablets that it touches. An
-//! empty queue means "as far as the follower has got": an idle tablet is never told that time has passed.
+//! Each tablet has its own queue, so a big commit or a missing index delays only the tablets that it touches. An empty
+//! queue means that the tablet is as current as the follower, so an idle tablet costs nothing as the log advances.
 //!
-//! A change costs several times less among hundreds than among a few, and an entry brings most tablets only a few. So
-//! writes *rest* in the queue until a reader needs them, or enough have gathered, or the workers come round.
+//! A change is several times cheaper to apply in a batch of hundreds, and one log entry brings most tablets only a few.
+//! So writes are *deferred*: they stay in the queue until a reader needs them, enough have gathered, or a timer fires.
+//!
+//! At most one worker runs a mailbox at a time, and it applies the events in log order.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -22,9 +24,9 @@ use super::indexes::Download;
 use super::staged::StagedBatch;
 use crate::tablet::{BatchContext, DeltaTablet, TabletUsage, Write};
 
-/// A worker gives other tablets a turn after this many bytes of work.
+/// A worker lets other tablets run after it has applied this many bytes to one.
 const QUANTUM_BYTES: usize = 1 << 20;
-/// So many changes are worth a turn. A reader waits for fewer, which take a fraction of a millisecond.
+/// A mailbox is scheduled once it has this many changes. Applying fewer delays a reader by well under a millisecond.
 const MIN_BATCH_CHANGES: usize = 512;
 const LONG_HOLD: Duration = Duration::from_millis(1);
 
@@ -32,14 +34,14 @@ pub struct QueuedEvent {
     pub lsn: Lsn,
     pub at: UnixMillis,
     pub event: Event,
-    /// Its feed's share of the bound on what is queued.
+    /// Counts against the bound on queued bytes until the event has been applied. This is the backpressure on the follower.
     pub _room: Arc<OwnedSemaphorePermit>,
 }
 
 /// A step of the log, as it concerns one tablet.
 #[derive(Clone)]
 pub enum Event {
-    /// With about how many of the batch's changes are this tablet's.
+    /// The number is an estimate of how many of the batch's changes belong to this tablet.
     Write(Arc<(Batch, BatchContext)>, usize),
     WriteStaged(Arc<(StagedBatch, BatchContext)>),
     Alter(Arc<Schema>),
@@ -53,7 +55,7 @@ pub enum Event {
     FinishSplit {
         children: Vec<Arc<Mailbox>>,
     },
-    Cut,
+    Checkpoint,
     Retire,
 }
 
@@ -81,7 +83,7 @@ impl Event {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
     Following,
-    /// It stands still at a pin's LSN. The horizon does not concern it, and nor does the budget.
+    /// The tablet stays at a pin's LSN. The horizon does not affect it, and it does not count against the delta's budget.
     Rehydrated,
 }
 
@@ -101,24 +103,24 @@ struct MailboxState {
     queue: VecDeque<QueuedEvent>,
     /// The first LSN of the work that a worker has taken off the queue.
     applying: Option<Lsn>,
-    /// Whether someone will run it, or is doing so. Whoever sets this must see to that.
+    /// Whether a worker is running the mailbox or is going to. Whoever sets this must hand the mailbox to the workers.
     scheduled: bool,
-    /// Whether it is in the workers' list of mailboxes to come round to, and the changes that it got while unscheduled.
+    /// Whether the mailbox is in the workers' list of those with deferred writes.
     listed: bool,
     deferred_changes: usize,
     failed: Option<Error>,
-    /// The LSN of its last work, cuts aside, and the last horizon that it was told of.
+    /// The LSN of its last event other than a checkpoint, and the last horizon to which it has released memory.
     changed_at: Lsn,
     released_to: Lsn,
     /// Whether upkeep has been told to look at it.
     is_dirty: bool,
 }
 
-/// What the giver of some work must see to.
+/// What the caller of [`Mailbox::push`] must do so that the event gets applied.
 #[must_use]
 pub enum Wakeup {
     None,
-    /// That the workers come round to the mailbox before long.
+    /// Add the mailbox to the workers' list of those with deferred writes.
     List,
     Schedule,
 }
@@ -129,7 +131,7 @@ pub enum Stop {
     /// It has more to do, after the others have had a turn.
     Yield,
     AwaitIndex(Arc<Download>),
-    /// These have now got their tablets, and need running.
+    /// The tablet has split. Its children now have their tablets, and must be scheduled.
     Split(Vec<Arc<Mailbox>>),
 }
 
@@ -152,18 +154,16 @@ impl Mailbox {
             released_to: Lsn::ZERO,
             is_dirty: false,
         };
-        let (serial, tablet, state, progress) =
-            (dirty.new_serial(), RwLock::new(tablet), Mutex::new(state), Notify::new());
         let mailbox = Arc::new_cyclic(|this| Self {
             id,
             table,
             purpose,
-            serial,
+            serial: dirty.new_serial(),
             this: this.clone(),
             dirty,
-            tablet,
-            state,
-            progress,
+            tablet: RwLock::new(tablet),
+            state: Mutex::new(state),
+            progress: Notify::new(),
         });
         mailbox.mark_dirty();
         mailbox
@@ -175,7 +175,8 @@ impl Mailbox {
     }
 
     fn mark_dirty_locked(&self, state: &mut MailboxState) {
-        if !std::mem::replace(&mut state.is_dirty, true) {
+        if !state.is_dirty {
+            state.is_dirty = true;
             self.dirty.add(self.serial, self.this.clone());
         }
     }
@@ -190,7 +191,7 @@ impl Mailbox {
         state.deferred_changes += match work.event {
             Event::Write(_, changes) => changes,
             // Every tablet gets it at once, and no reader should have to queue behind them all.
-            Event::Cut => 0,
+            Event::Checkpoint => 0,
             _ => MIN_BATCH_CHANGES,
         };
         state.queue.push_back(work);
@@ -200,32 +201,36 @@ impl Mailbox {
         } else if state.deferred_changes >= MIN_BATCH_CHANGES {
             state.scheduled = true;
             Wakeup::Schedule
-        } else if std::mem::replace(&mut state.listed, true) {
+        } else if state.listed {
             Wakeup::None
         } else {
+            state.listed = true;
             Wakeup::List
         }
     }
 
-    /// Ends its rest, if it has work up to `at`. Says whether the caller must now schedule it.
+    /// Stops deferring its writes if it has any event up to `at`. Returns whether the caller must now schedule it.
     #[must_use]
     pub fn wake(&self, at: Lsn) -> bool {
         let mut state = self.state.lock();
-        state.queue.front().is_some_and(|work| work.lsn <= at) && !std::mem::replace(&mut state.scheduled, true)
+        let must_schedule = !state.scheduled && state.queue.front().is_some_and(|work| work.lsn <= at);
+        state.scheduled |= must_schedule;
+        must_schedule
     }
 
-    /// The same for all its work, as it leaves the workers' list.
+    /// Like [`Self::wake`], but for all its events, when it leaves the workers' list.
     #[must_use]
     pub fn wake_from_list(&self) -> bool {
         self.state.lock().listed = false;
         self.wake(Lsn(u64::MAX))
     }
 
-    /// Applies queued work for one turn.
+    /// Applies queued events for one quantum.
     pub fn run(&self) -> Stop {
-        let (mut spent, mut works) = (0, Vec::new());
+        let mut spent_bytes = 0;
+        let mut works = Vec::new();
         let stop = loop {
-            if let Err(stop) = self.next_works(&mut spent, &mut works) {
+            if let Some(stop) = self.dequeue(&mut spent_bytes, &mut works) {
                 break stop;
             }
             let outcome = timed(works[0].event.name(), || self.apply(&works));
@@ -242,8 +247,9 @@ impl Mailbox {
         stop
     }
 
-    /// Takes as many writes as the turn has time for, or one event of another kind.
-    fn next_works(&self, spent: &mut usize, works: &mut Vec<QueuedEvent>) -> Result<(), Stop> {
+    /// Moves into `works` as many writes as the quantum allows, or one event of another kind. If there is nothing to apply
+    /// now, it returns the reason.
+    fn dequeue(&self, spent: &mut usize, works: &mut Vec<QueuedEvent>) -> Option<Stop> {
         let mut state = self.state.lock();
         if let Some(done) = state.applying.take() {
             self.mark_dirty_locked(&mut state);
@@ -251,15 +257,16 @@ impl Mailbox {
             state.released_to = state.released_to.min(done);
         }
         let Some(next) = state.queue.front() else {
-            (state.scheduled, state.deferred_changes) = (false, 0);
-            return Err(Stop::Idle);
+            state.scheduled = false;
+            state.deferred_changes = 0;
+            return Some(Stop::Idle);
         };
         if let Event::Swap { indexes, .. } = &next.event
             && let Some(missing) = indexes.iter().find(|index| index.outcome().is_none())
         {
-            return Err(Stop::AwaitIndex(missing.clone()));
+            return Some(Stop::AwaitIndex(missing.clone()));
         } else if *spent >= QUANTUM_BYTES {
-            return Err(Stop::Yield);
+            return Some(Stop::Yield);
         }
         state.applying = Some(next.lsn);
         let is_write = |work: &QueuedEvent| matches!(work.event, Event::Write(..));
@@ -267,12 +274,12 @@ impl Mailbox {
             works.last().is_none_or(|last| is_write(last) && is_write(next) && *spent < QUANTUM_BYTES)
         }) {
             *spent += work.event.size_bytes();
-            if !matches!(work.event, Event::Cut) {
+            if !matches!(work.event, Event::Checkpoint) {
                 state.changed_at = work.lsn;
             }
             works.push(work);
         }
-        Ok(())
+        None
     }
 
     fn apply(&self, works: &[QueuedEvent]) -> Result<()> {
@@ -303,19 +310,25 @@ impl Mailbox {
                 for (child, tablet) in children.iter().zip(tablets) {
                     *child.tablet.write() = Some(tablet);
                     let mut state = child.state.lock();
-                    (state.applying, state.changed_at) = (Some(lsn), lsn);
+                    state.applying = Some(lsn);
+                    state.changed_at = lsn;
                 }
                 Ok(())
             }
-            Event::Cut => always(&|tablet| tablet.cut(lsn)),
+            Event::Checkpoint => always(&|tablet| tablet.capture_image(lsn)),
             Event::Retire => always(&|tablet| tablet.retire(lsn)),
         }
     }
 
-    /// A tablet that is left half changed is taken away before any reader can see it.
+    /// Changes the tablet under its lock. A change that fails may be half done, so the tablet is then dropped before any
+    /// reader can see it.
     fn lock_for<T>(&self, change: impl FnOnce(&mut DeltaTablet) -> Result<T>) -> Result<T> {
         let mut tablet = self.tablet.write();
-        change(tablet.as_mut().ok_or_else(|| self.being_rebuilt())?).inspect_err(|_| *tablet = None)
+        let outcome = change(tablet.as_mut().ok_or_else(|| self.being_rebuilt())?);
+        if outcome.is_err() {
+            *tablet = None;
+        }
+        outcome
     }
 
     /// Changes the tablet apart from the log's steps. It blocks.
@@ -379,7 +392,8 @@ impl Mailbox {
         }
     }
 
-    /// It must have been given all its work up to `at`, and then [roused](Self::rouse).
+    /// Waits until the tablet has applied `at`. It must have been given all its events up to there, and been
+    /// [woken](Self::wake).
     pub async fn reach(&self, at: Lsn) -> Result<()> {
         loop {
             let progress = self.progress.notified();
@@ -394,7 +408,7 @@ impl Mailbox {
     pub fn tidy(&self, horizon: Lsn) -> Option<TabletUsage> {
         let must_release = {
             let mut state = self.state.lock();
-            // Any change from here on stirs it again, and work that is waiting does so now: it holds `applied` back.
+            // Any later change marks it dirty again. While it has events waiting it stays dirty, as they hold `applied` back.
             state.is_dirty = false;
             if state.applying.is_some() || !state.queue.is_empty() {
                 self.mark_dirty_locked(&mut state);
@@ -434,8 +448,10 @@ impl Drop for Mailbox {
 
 /// Runs something that others may be waiting behind, and counts it if it takes long.
 fn timed<T>(what: &'static str, work: impl FnOnce() -> T) -> T {
-    let (began, outcome) = (Instant::now(), work());
-    if let Some(took) = Some(began.elapsed()).filter(|&took| took >= LONG_HOLD) {
+    let began = Instant::now();
+    let outcome = work();
+    let took = began.elapsed();
+    if took >= LONG_HOLD {
         metrics::histogram!("silt_delta_long_hold_seconds", "for" => what).record(took);
     }
     outcome

@@ -1,9 +1,9 @@
 //! A delta node: the thin shell around its tablets.
 //!
 //! ```text
-//! log ──▶ follower ──▶ a queue for each tablet (mailbox) ──▶ workers ──▶ tablets ◀── reads (serve)
-//!            └──▶ indexes, fetched ahead of their swap                   ▲
-//!                                      upkeep: count, release, spill ────┘
+//! log ──▶ follower ──▶ a mailbox for each tablet ──▶ workers ──▶ tablets ◀── reads (serve)
+//!            └──▶ indexes, fetched ahead of their swap              ▲
+//!                                 upkeep: count, release, spill ────┘
 //! ```
 //!
 //! Its disk is only a cache. There is one way to recover from anything, be it a start, a truncated log, a newly placed
@@ -179,7 +179,7 @@ pub(crate) struct DeltaState {
     served: watch::Sender<Served>,
     /// The highest LSN that anyone has waited for.
     awaited: watch::Sender<Lsn>,
-    /// Those that are still being rebuilt too.
+    /// The mailboxes that upkeep must look at, including those that are still being rebuilt.
     dirty: Arc<DirtySet>,
     /// Some tablet has failed since the follower last looked.
     may_lack_tablets: AtomicBool,
@@ -210,7 +210,8 @@ impl Served {
 #[derive(Clone)]
 struct DeltaStatus {
     is_up: bool,
-    /// Until then its lag is history that other replicas have applied, and must not slow the writers.
+    /// Whether the node has caught up since it was last rebuilt. Until then its lag must not cause backpressure, because it
+    /// is only replaying what other replicas have applied.
     is_in_step: bool,
     report: DeltaReport,
 }
@@ -286,10 +287,17 @@ impl DeltaState {
     async fn once_through<T>(&self, at: Lsn, look: impl Fn(&Served) -> T) -> T {
         let mut receiver = self.served.subscribe();
         loop {
-            if let Some(seen) = Some(receiver.borrow_and_update()).filter(|it| it.through >= at).map(|it| look(&it)) {
-                return seen;
+            {
+                let served = receiver.borrow_and_update();
+                if served.through >= at {
+                    return look(&served);
+                }
             }
-            self.awaited.send_if_modified(|awaited| std::mem::replace(awaited, at.max(*awaited)) < at);
+            self.awaited.send_if_modified(|awaited| {
+                let is_higher = at > *awaited;
+                *awaited = at.max(*awaited);
+                is_higher
+            });
             receiver.changed().await.expect("the node has the sender");
         }
     }

@@ -36,19 +36,19 @@ struct Planned {
 }
 
 pub async fn write(node: Arc<DeltaState>, ask: Ask<Pack>) -> Result<Vec<Result<StoredTablet>>> {
-    let cut = ask.at;
+    let checkpoint_lsn = ask.at;
     let tablets = Vec::from_iter(ask.questions.iter().map(|(tablet, _)| *tablet));
-    let is_pin = ask.questions.iter().any(|(_, pack)| pack.open_checkpoint != cut);
-    let rehydrated = if is_pin && ask.may_replay { node.rehydrate(cut, true, &tablets).await } else { None };
+    let is_pin = ask.questions.iter().any(|(_, pack)| pack.open_checkpoint != checkpoint_lsn);
+    let rehydrated = if is_pin && ask.may_replay { node.rehydrate(checkpoint_lsn, true, &tablets).await } else { None };
     let mailboxes = match rehydrated {
         Some(mailboxes) => mailboxes,
-        None => node.reach(cut, tablets).await?,
+        None => node.reach(checkpoint_lsn, tablets).await?,
     };
     let Some((_, Pack { open_checkpoint, others })) = ask.questions.into_iter().next() else { return Ok(Vec::new()) };
     let manifests = try_join_all(others.iter().map(|other| node.store.get(&other.manifest))).await?;
     let planning = node.host.cores.foreground(move || {
         let others = manifests.iter().zip(&others).map(|(bytes, other)| Manifest::decode(bytes, other));
-        Ok::<_, Error>(plan(cut, is_pin, mailboxes, &others.collect::<Result<Vec<_>>>()?))
+        Ok::<_, Error>(plan(checkpoint_lsn, is_pin, mailboxes, &others.collect::<Result<Vec<_>>>()?))
     });
     let (mut answers, planned) = planning.await?;
 
@@ -59,7 +59,8 @@ pub async fn write(node: Arc<DeltaState>, ask: Ask<Pack>) -> Result<Vec<Result<S
         }
         let name = ObjectName::new(node.epoch, Publisher::Checkpoint { lsn: open_checkpoint }, attempt, serial, "pack");
         let pack_bytes = node.settings.pack_bytes;
-        let (pack, planned) = node.host.cores.foreground(move || (fill(cut, &mut planned, pack_bytes), planned)).await;
+        let (pack, planned) =
+            node.host.cores.foreground(move || (fill(checkpoint_lsn, &mut planned, pack_bytes), planned)).await;
         Ok(Some((upload(node.store.clone(), name, pack?).boxed(), (node, serial + 1, planned))))
     });
     let written: Vec<_> = packs.try_buffer_unordered(UPLOADS_AT_ONCE).try_concat().boxed().await?;
@@ -73,7 +74,7 @@ pub async fn write(node: Arc<DeltaState>, ask: Ask<Pack>) -> Result<Vec<Result<S
 }
 
 fn plan(
-    cut: Lsn,
+    checkpoint_lsn: Lsn,
     is_pin: bool,
     mailboxes: Vec<Result<Arc<Mailbox>>>,
     others: &[Manifest],
@@ -85,8 +86,9 @@ fn plan(
     let mut planned = Vec::new();
     let answers = Vec::from_iter(mailboxes.into_iter().enumerate().map(|(answer, mailbox)| {
         let mailbox = mailbox?;
-        let header =
-            mailbox.read(|tablet| if is_pin { tablet.header_for_reading(cut) } else { tablet.header(cut).cloned() })?;
+        let header = mailbox.read(|tablet| {
+            if is_pin { tablet.header_for_reading(checkpoint_lsn) } else { tablet.header(checkpoint_lsn).cloned() }
+        })?;
         let plans = header.streams.iter().map(|(stream, needed)| {
             let old = others.iter().filter_map(|other| Some(pieces::usable(needed, other.get(stream)?)));
             let longest = old.max_by_key(|old| old.last().map(|piece| piece.items.end));
@@ -110,10 +112,10 @@ struct Filled {
 }
 
 /// Takes one pack's worth off the front.
-fn fill(cut: Lsn, planned: &mut VecDeque<Planned>, pack_bytes: u64) -> Result<Filled> {
+fn fill(checkpoint_lsn: Lsn, planned: &mut VecDeque<Planned>, pack_bytes: u64) -> Result<Filled> {
     let (mut encoded, mut pieces, mut end, busy) = (Vec::new(), Vec::new(), 0, planned[0].busy);
     while let Some(next) = planned.pop_front_if(|next| next.busy == busy && end <= pack_bytes) {
-        let excerpt = next.mailbox.read(|tablet| tablet.excerpt(cut, next.stream, next.items.clone()))?;
+        let excerpt = next.mailbox.read(|tablet| tablet.excerpt(checkpoint_lsn, next.stream, next.items.clone()))?;
         let items = next.mailbox.check_disk(excerpt.load())?;
         let (start, bytes) = (end, FORMAT.encode::<PieceContents>(&(next.stream, next.items.clone(), items)));
         end += bytes.len() as u64;

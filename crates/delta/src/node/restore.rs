@@ -1,4 +1,4 @@
-//! Tablets from a checkpoint. They come back as they were at the cut, and the log's tail does the rest (I3).
+//! Tablets from a checkpoint. They come back as they were at the checkpoint LSN, and the log's tail does the rest (I3).
 //!
 //! Pieces are read some tens of megabytes at a time, into tablets that the node's upkeep can already spill. So a delta
 //! far bigger than memory can be rebuilt.
@@ -31,7 +31,7 @@ struct StreamToLoad {
     pieces: Vec<PackPiece>,
 }
 
-/// The catalog at the cut, and those of its tablets that `holds` picks.
+/// The catalog at the checkpoint LSN, and those of its tablets that `holds` picks.
 pub async fn restore(
     node: &Arc<DeltaState>,
     checkpoint: &Checkpoint,
@@ -39,8 +39,8 @@ pub async fn restore(
     holds: impl Fn(&catalog::Tablet) -> bool,
 ) -> Result<(Catalog, BTreeMap<TabletId, Arc<Mailbox>>)> {
     let (bytes, of) = (read(node, || node.store.get(&checkpoint.manifest)).await?, checkpoint.clone());
-    let Manifest { ledger, mut tablets } = node.host.cores.foreground(move || Manifest::decode(&bytes, &of)).await?;
-    let held = ledger.catalog.tablets.values().filter(|tablet| holds(tablet)).collect_vec();
+    let Manifest { state, mut tablets } = node.host.cores.foreground(move || Manifest::decode(&bytes, &of)).await?;
+    let held = state.catalog.tablets.values().filter(|tablet| holds(tablet)).collect_vec();
 
     let files = held.iter().flat_map(|tablet| tablet.files.values()).collect_vec();
     let downloads = files.iter().map(|file| node.indexes.want(&file.index)).collect_vec();
@@ -53,7 +53,7 @@ pub async fn restore(
     for entry in held {
         let stored = tablets.remove(&entry.id).expect("a manifest has every tablet of its catalog");
         let file = |id| opened.remove(&id).expect("every file was opened");
-        let tablet = DeltaTablet::restore(&ledger.catalog, ledger.lsn, entry, &stored.header, file);
+        let tablet = DeltaTablet::restore(&state.catalog, state.lsn, entry, &stored.header, file);
         let mailbox = node.new_mailbox(entry, Some(tablet), purpose);
         for ((stream, items), pieces) in stored.header.streams.iter().zip(stored.pieces) {
             wanted.push(StreamToLoad { mailbox: mailbox.clone(), stream: *stream, first_item: items.start, pieces });
@@ -75,7 +75,7 @@ pub async fn restore(
         })
     });
     try_join_all(finishing.collect_vec()).await?;
-    Ok((Catalog::clone(&ledger.catalog), rebuilt))
+    Ok((Catalog::clone(&state.catalog), rebuilt))
 }
 
 /// The published tombstones of each file. Those that do not fit in memory go straight to local disk.

@@ -41,10 +41,12 @@ async fn answer<Q: ReadRequest>(
     let asked = Instant::now();
     let mailboxes = node.reach(at, questions.iter().map(|(tablet, _)| *tablet).collect()).await;
     metrics::histogram!("silt_delta_read_wait_seconds", "method" => Q::METHOD).record(asked.elapsed());
-    let (mailboxes, reached) = (mailboxes?, Instant::now());
+    let mailboxes = mailboxes?;
+    let reached = Instant::now();
     let (mut answers, questions) = read_all(&node, at, mailboxes, questions).await;
     metrics::histogram!("silt_delta_answer_seconds", "method" => Q::METHOD).record(reached.elapsed());
 
+    // The live tablets refuse a snapshot that is too old. If it is pinned, rehydrated ones can answer instead.
     let refused = answers.iter_mut().zip(questions).filter(|(answer, _)| Q::MAY_REHYDRATE && answer.is_err());
     let (refusals, questions): (Vec<_>, Vec<_>) = refused.unzip();
     let tablets = Vec::from_iter(questions.iter().map(|(tablet, _)| *tablet));
@@ -123,8 +125,10 @@ impl ReadRequest for Locate {
     const MAY_REHYDRATE: bool = true;
 
     fn read(&self, mailbox: &Mailbox, at: Lsn) -> Result<Self::Answer> {
-        // It may have brought pages of dead rows into memory.
-        mailbox.read(|tablet| tablet.locate(at, &self.keys)).inspect(|_| mailbox.mark_dirty())
+        // The probe may bring pages of dead rows into memory, which upkeep must count.
+        let locations = mailbox.read(|tablet| tablet.locate(at, &self.keys))?;
+        mailbox.mark_dirty();
+        Ok(locations)
     }
 }
 
@@ -136,7 +140,9 @@ impl ReadRequest for GetJobInput {
 
 impl ReadRequest for DeletedVersions {
     fn read(&self, mailbox: &Mailbox, at: Lsn) -> Result<Self::Answer> {
-        mailbox.read(|tablet| tablet.deleted_versions(at, &self.keys)).inspect(|_| mailbox.mark_dirty())
+        let versions = mailbox.read(|tablet| tablet.deleted_versions(at, &self.keys))?;
+        mailbox.mark_dirty();
+        Ok(versions)
     }
 }
 

@@ -1,7 +1,7 @@
-//! The pieces of big transactions, between their arrival and the end of their commit's apply.
+//! Holds the staged batches of big transactions, from their arrival until their commit has been applied.
 //!
-//! Every tablet of the table needs each piece. So one that was spilled stays in memory from the first tablet's turn to
-//! the last's, unless the first is too far ahead.
+//! Every tablet of the table needs each batch. So a spilled batch that has been read back stays in memory until the last
+//! tablet has applied it, if there is room.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -15,7 +15,7 @@ use silt_host::Cores;
 use super::spill::{Scratch, SpillFile};
 
 pub(crate) const FORMAT: Format = Format { name: "a staged batch", magic: *b"SSTG" };
-/// The share of the memory limit that pieces which were read back may take besides.
+/// Batches that were read back from disk may take this fraction of the memory limit, on top of it.
 const READ_BACK_DIVISOR: u64 = 4;
 
 pub struct StagedBatches {
@@ -40,8 +40,11 @@ struct ByteCounter {
     limit_bytes: u64,
 }
 
-/// It leaves its total when it is dropped.
-struct StagedBytes(Arc<ByteCounter>, u64);
+/// Bytes that count toward a [`ByteCounter`] until this is dropped.
+struct StagedBytes {
+    counter: Arc<ByteCounter>,
+    bytes: u64,
+}
 
 impl ByteCounter {
     fn new(limit_bytes: u64) -> Arc<Self> {
@@ -54,13 +57,13 @@ impl ByteCounter {
 
     fn add(self: &Arc<Self>, bytes: u64) -> StagedBytes {
         self.bytes.fetch_add(bytes, Ordering::Relaxed);
-        StagedBytes(self.clone(), bytes)
+        StagedBytes { counter: self.clone(), bytes }
     }
 }
 
 impl Drop for StagedBytes {
     fn drop(&mut self) {
-        self.0.bytes.fetch_sub(self.1, Ordering::Relaxed);
+        self.counter.bytes.fetch_sub(self.bytes, Ordering::Relaxed);
     }
 }
 
@@ -101,7 +104,7 @@ fn spill(scratch: &Arc<Scratch>, read_back: Arc<ByteCounter>, batch: Batch) -> S
 
 impl StagedBatch {
     pub fn size_bytes(&self) -> usize {
-        self.reservation.1 as usize
+        self.reservation.bytes as usize
     }
 
     /// It may block.
@@ -114,9 +117,10 @@ impl StagedBatch {
                     return Ok(batch.clone());
                 }
                 let batch: Batch = FORMAT.decode(&file.read_all()?)?;
-                *copy = read_back
-                    .has_room_for(self.reservation.1)
-                    .then(|| (batch.clone(), read_back.add(self.reservation.1)));
+                let bytes = self.reservation.bytes;
+                if read_back.has_room_for(bytes) {
+                    *copy = Some((batch.clone(), read_back.add(bytes)));
+                }
                 Ok(batch)
             }
         }

@@ -23,13 +23,13 @@ const MAX_FEEDS: usize = 2048;
 /// A follower that has been rebuilt from the last checkpoint, and has caught up with what came meanwhile.
 pub async fn rebuild(node: &Arc<DeltaState>, log: &impl LogFeed, scope: FollowerScope) -> Result<Follower> {
     let checkpoint = log.catalog().checkpoint.clone();
-    let cut = checkpoint.as_ref().map_or(Lsn::ZERO, |it| it.lsn);
+    let checkpoint_lsn = checkpoint.as_ref().map_or(Lsn::ZERO, |it| it.lsn);
     let is_first = matches!(scope, FollowerScope::Placed);
     let note_read = |through| match is_first {
         true => node.read_progress.set_first(through),
         false => node.read_progress.set_second(Some(Second::Rebuilding(through))),
     };
-    note_read(cut);
+    note_read(checkpoint_lsn);
     let (keep, mut kept) = mpsc::channel::<SpillFile>(MAX_FEEDS);
     let replay = async {
         let mut follower = Follower::start(node, scope, Purpose::Following, checkpoint.as_ref()).await?;
@@ -45,7 +45,7 @@ pub async fn rebuild(node: &Arc<DeltaState>, log: &impl LogFeed, scope: Follower
     tokio::select! {
         biased;
         follower = replay => follower,
-        Err(error) = copy(node, log, cut, keep, note_read) => Err(error),
+        Err(error) = copy(node, log, checkpoint_lsn, keep, note_read) => Err(error),
     }
 }
 

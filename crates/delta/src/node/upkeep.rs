@@ -30,8 +30,9 @@ pub async fn run(node: &Arc<DeltaState>) -> Infallible {
 }
 
 fn round(node: &DeltaState, mut accounts: Accounts) -> Accounts {
-    // Before counting, so that the bytes cover at least this LSN. Any mailbox with work up to `through` has been dirty.
-    let (mut mailboxes, applied, horizon, [is_up, is_in_step]) = {
+    // `applied` is read before the bytes are counted, so that they cover at least that LSN. Every mailbox that still has
+    // events up to `through` is in the dirty set.
+    let (mut mailboxes, applied, horizon, is_up, is_in_step) = {
         let served = node.served.borrow();
         let mailboxes = node.dirty.take();
         let is_served = |mailbox: &Arc<Mailbox>| {
@@ -44,7 +45,8 @@ fn round(node: &DeltaState, mut accounts: Accounts) -> Accounts {
             .filter_map(|mailbox| mailbox.pending().ok()?);
         let applied = pending.filter(|&lsn| lsn > Lsn::ZERO).map(|lsn| Lsn(lsn.0 - 1)).fold(served.through, Lsn::min);
         let up_at = served.up_at.zip(node.first_end.get()).map(|(at, &end)| at.max(end));
-        (mailboxes, applied, served.horizon, [up_at, served.in_step_at].map(|at| at.is_some_and(|at| applied >= at)))
+        let has_applied = |at: Option<Lsn>| at.is_some_and(|at| applied >= at);
+        (mailboxes, applied, served.horizon, has_applied(up_at), has_applied(served.in_step_at))
     };
     mailboxes.extend(accounts.due(horizon));
     counter!("silt_delta_upkeep_rounds_total").increment(1);
@@ -57,8 +59,8 @@ fn round(node: &DeltaState, mut accounts: Accounts) -> Accounts {
         }
     }
 
-    let (TabletUsage { delta_bytes, retained_bytes, spillable_bytes, dead_set_bytes, .. }, staged_bytes) =
-        (accounts.sum, node.staging.size_bytes());
+    let TabletUsage { delta_bytes, retained_bytes, spillable_bytes, dead_set_bytes, .. } = accounts.sum;
+    let staged_bytes = node.staging.size_bytes();
     let report = DeltaReport {
         applied,
         budget_bytes: node.settings.budget_bytes,

@@ -1,10 +1,10 @@
-//! The threads that apply. Mailboxes with work wait in one line, and each worker takes the next for a turn.
+//! The pool of threads that apply events. Mailboxes with work wait in one run queue, and each runs for a quantum.
 //!
-//! A worker goes on until the line is empty. So a feed that touches a hundred small tables costs one hand-over to a
-//! thread, not a hundred.
+//! A worker goes on until the run queue is empty. So a stretch of the log that touches a hundred small tables costs one
+//! hand-over to a thread, and not a hundred.
 //!
-//! Mailboxes whose few writes are resting are only listed. A reader that needs one puts it at the head of the line. The
-//! others have their turn a few times a second, whenever the line is empty.
+//! A mailbox with only a few deferred writes is kept in a separate list. A reader that needs it moves it to the front of
+//! the run queue. Otherwise it becomes due after [`FLUSH_INTERVAL`], and runs when the run queue is empty.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -31,7 +31,8 @@ const MAX_WORKERS: usize = FOREGROUND_THREADS - 6;
 const MAILBOXES_PER_WOKEN_WORKER: usize = 2;
 const FLUSH_INTERVAL: Duration = Duration::from_millis(200);
 
-/// A mailbox is in at most one of `ready` and `stalled`, and one of `deferred` and `due`, once. That bounds them.
+/// The queues are bounded by the number of mailboxes: each is at most once in `ready` or `stalled`, and at most once in
+/// `deferred` or `due`.
 pub struct Workers {
     ready: Mutex<VecDeque<Arc<Mailbox>>>,
     work_came: Notify,
@@ -77,9 +78,14 @@ impl Workers {
         (0..workers).for_each(|_| self.work_came.notify_one());
     }
 
-    /// For a reader that is about to wait until these have applied `at`.
+    /// Runs these mailboxes ahead of all others, because a reader is about to wait until they have applied `at`.
     pub fn prioritize<'a>(&self, mailboxes: impl Iterator<Item = &'a Arc<Mailbox>>, at: Lsn) {
-        let woken = Vec::from_iter(mailboxes.filter(|mailbox| mailbox.wake(at)).cloned());
+        let mut woken = Vec::new();
+        for mailbox in mailboxes {
+            if mailbox.wake(at) {
+                woken.push(mailbox.clone());
+            }
+        }
         let waiting = {
             let mut ready = self.ready.lock();
             woken.into_iter().rev().for_each(|mailbox| ready.push_front(mailbox));
@@ -88,7 +94,7 @@ impl Workers {
         (0..waiting.div_ceil(MAILBOXES_PER_WOKEN_WORKER).min(MAX_WORKERS)).for_each(|_| self.work_came.notify_one());
     }
 
-    /// These have work that can rest.
+    /// Adds mailboxes with deferred writes to the list, and starts the flush timer if the list was empty.
     pub fn list(&self, mailboxes: Vec<Arc<Mailbox>>) {
         let mut deferred = self.deferred.lock();
         if deferred.is_empty() && !mailboxes.is_empty() {
@@ -129,8 +135,15 @@ impl Workers {
     }
 
     fn next_mailbox(&self) -> Option<Arc<Mailbox>> {
-        let ready = self.ready.lock().pop_front();
-        ready.or_else(|| std::iter::from_fn(|| self.due.lock().pop_front()).find(|mailbox| mailbox.wake_from_list()))
+        if let Some(mailbox) = self.ready.lock().pop_front() {
+            return Some(mailbox);
+        }
+        loop {
+            let mailbox = self.due.lock().pop_front()?;
+            if mailbox.wake_from_list() {
+                return Some(mailbox);
+            }
+        }
     }
 
     fn drain(&self) {

@@ -114,7 +114,7 @@ impl Chunk {
         self.body_bytes
     }
 
-    /// Adds a row, but for its values. Those must follow, in the same order, before anyone reads it.
+    /// Adds a row's key and version. Its values must follow, in the same order, before anyone reads the chunk.
     #[inline]
     pub fn push_key(&mut self, lsn: Lsn, key: &[u8], version: Option<i64>) -> Position {
         self.keys.push(key, version);
@@ -135,7 +135,7 @@ impl Chunk {
         self.body_bytes += bytes as u64;
     }
 
-    /// The same, for encoded rows. Each adds at most [`Self::most_bytes`].
+    /// Adds the values of encoded rows. Each row adds at most [`Self::most_bytes`].
     pub fn push_rows(&mut self, rows: &mut [row::Reader<'_>]) -> Result<()> {
         let ChunkBody::Open(builders) = &mut self.body else { panic!("chunk {} is sealed", self.id) };
         for (index, builder) in builders.iter_mut().enumerate() {
@@ -149,7 +149,7 @@ impl Chunk {
         (VALUE_BYTES * self.shape.len() + row.len()) as u64
     }
 
-    /// Whether it would be, with `more_bytes`.
+    /// Whether the chunk would be full if it had `more_bytes` besides what it has.
     #[inline]
     pub fn is_full(&self, rules: Rules, more_bytes: u64) -> bool {
         self.rows.now() >= rules.chunk_rows || self.body_bytes + more_bytes >= rules.chunk_bytes
@@ -159,12 +159,12 @@ impl Chunk {
     pub fn seal(&mut self) -> Option<Vec<VectorBuilder>> {
         let ChunkBody::Open(builders) = &mut self.body else { return None };
         let mut builders = std::mem::take(builders);
-        self.seal_as(builders.iter().map(VectorBuilder::finish).collect());
+        self.set_sealed(builders.iter().map(VectorBuilder::finish).collect());
         builders.iter_mut().for_each(VectorBuilder::clear);
         Some(builders)
     }
 
-    fn seal_as(&mut self, vectors: Arc<[Vector]>) {
+    fn set_sealed(&mut self, vectors: Arc<[Vector]>) {
         self.keys.shrink();
         self.body_bytes = vectors.iter().map(|vector| vector.size_bytes() as u64).sum();
         let bounds = vectors.iter().map(Vector::bounds).collect();
@@ -174,7 +174,8 @@ impl Chunk {
     /// Returns its keys, which it no longer needs.
     pub fn retire(&mut self, lsn: Lsn) -> KeyList {
         self.seal();
-        (self.life.retired, self.job) = (Some(lsn), None);
+        self.life.retired = Some(lsn);
+        self.job = None;
         std::mem::take(&mut self.keys)
     }
 
@@ -182,7 +183,9 @@ impl Chunk {
     pub fn refill(&mut self, vectors: Vec<Vector>, open: bool, schema: &Schema) {
         let key_columns = Vec::from_iter(schema.key.iter().filter_map(|&id| Some(&vectors[self.index_of(id)?])));
         let versions = schema.version_column.and_then(|id| Some(&vectors[self.index_of(id)?]));
-        let (rows, mut key, mut values) = (vectors[0].len(), Vec::new(), Vec::new());
+        let rows = vectors[0].len();
+        let mut key = Vec::new();
+        let mut values = Vec::new();
         for row in 0..rows {
             key_into(key_columns.iter().copied(), row, &mut key);
             let version = versions.map(|versions| as_version(versions.get(row)));
@@ -197,7 +200,7 @@ impl Chunk {
         }
         self.rows = VersionedCount::new(rows as u32);
         if !open {
-            self.seal_as(vectors.into());
+            self.set_sealed(vectors.into());
         }
     }
 
@@ -271,7 +274,7 @@ fn key_into<'a>(columns: impl ExactSizeIterator<Item = &'a Vector>, row: usize, 
     key::encode(columns.map(|column| column.get(row)), out);
 }
 
-/// The gateway refuses a null version.
+/// Every row has a version, because the transaction manager refuses a null one.
 pub fn as_version(datum: Datum<'_>) -> i64 {
     if let Datum::Int(version) = datum { version } else { i64::MIN }
 }

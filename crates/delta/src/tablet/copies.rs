@@ -1,8 +1,8 @@
-//! Where a job's output holds the rows that have died since the job began.
+//! Finds where a job's output holds the rows that have died since the job began.
 //!
 //! A busy tablet loses hundreds of thousands of rows during one fold, and every query would wait while the swap looked
-//! them up. So they may be found ahead of it, without the tablet's lock. They are listed in the order of their deaths,
-//! so the swap does the same however many were found ahead, and replicas agree (I3).
+//! them up. So they may be looked up earlier, without the tablet's lock. They are listed in the order of their deaths,
+//! so the swap has the same result however many were found early, and replicas agree (I3).
 
 use std::sync::Arc;
 
@@ -16,7 +16,7 @@ use super::tombstones::Tombstones;
 
 pub struct Copies {
     output: Vec<BaseFile>,
-    /// One for each death so far. None is missing unless the job is wrong.
+    /// The position of the copy of each row that has died so far. A `None` means that the job lost a row.
     places: Vec<Option<(FileId, Position)>>,
 }
 

@@ -11,7 +11,7 @@ use super::versioned::{Lifetime, VersionedCount};
 
 /// Past everything that has been applied.
 pub const NOW: Lsn = Lsn(u64::MAX);
-/// In place of the number of a key whose live row has been found.
+/// Replaces a key's number once its live row has been found.
 const SETTLED: usize = usize::MAX;
 
 #[derive(Clone)]
@@ -24,7 +24,7 @@ pub struct BaseFile {
     pub published: VersionedCount,
     /// The open job that has taken it.
     pub job: Option<JobId>,
-    /// The heads of its first and last keys.
+    /// The leading bytes of its first and last keys, which rule out most keys without a probe.
     heads: (u64, u64),
 }
 
@@ -55,7 +55,7 @@ pub fn probe<'a>(
     keys: &[Key<'_>],
 ) -> Result<Vec<Probe>> {
     let mut probes = vec![Probe::default(); keys.len()];
-    // In key order, a file's share is one stretch, and each page is read once even if there is no room to keep it.
+    // Once sorted, the keys in a file's range are adjacent, and each index page is read once even if it cannot be cached.
     let mut order = Vec::from_iter(keys.iter().map(|key| key.head).zip(0_usize..));
     order.sort_unstable_by_key(|&(head, _)| head);
     order.chunk_by_mut(|a, b| a.0 == b.0).for_each(|ties| ties.sort_unstable_by_key(|&(_, number)| keys[number].bytes));
@@ -70,7 +70,8 @@ pub fn probe<'a>(
         }
         found.clear();
         base.index.get_all(spanned, &mut found).map_err(|error| error.context(&base.file.index.object))?;
-        let (is_dead, mut first_settled) = (base.tombstones.dead_at(at), sought.len());
+        let is_dead = base.tombstones.dead_at(at);
+        let mut first_settled = sought.len();
         for &(place, entry) in &found {
             if let Entry::Row { position, .. } = entry {
                 base.tombstones.dead.fetch(position.0)?;
@@ -87,7 +88,7 @@ pub fn probe<'a>(
                 }
             }
         }
-        // With no branch on the test, which would be a guess.
+        // Remove the keys that have been found. The loop has no branch, which would often be mispredicted.
         let mut kept = first_settled;
         for place in first_settled..sought.len() {
             (sought[kept], numbers[kept]) = (sought[place], numbers[place]);

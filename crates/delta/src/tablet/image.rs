@@ -1,8 +1,8 @@
-//! A tablet at a cut, and how to get it back.
+//! Captures a tablet's state for a checkpoint, and restores a tablet from one.
 //!
-//! All that is big in a tablet is a [`Stream`] that only grows: a chunk's rows, a part's tombstones, and so on. So its
-//! state at a cut is a small [`ImageHeader`], which says how much of each stream there was. Noting that is all that apply
-//! does at a cut. The streams are copied out afterwards, and only what earlier checkpoints lack.
+//! Everything big in a tablet is an append-only [`Stream`], such as a chunk's rows or a part's tombstones. So its state at
+//! the checkpoint LSN is a small [`ImageHeader`], which says how long each stream was. Apply records only that. The
+//! streams are copied out afterwards, and only as far as earlier checkpoints lack them.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -60,7 +60,7 @@ impl Excerpt {
     }
 }
 
-/// With the catalog of the cut and the streams, this is the whole tablet.
+/// The streams' lengths at the checkpoint LSN. With the streams and that LSN's catalog, this is the whole tablet.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ImageHeader {
     next_serial: u64,
@@ -80,17 +80,18 @@ struct ChunkHeader {
     open: bool,
 }
 
-/// Rows and tombstones stay in the tablet until the cut is closed. Markers and jobs may not, so it keeps their lists.
+/// What a tablet keeps for an open checkpoint. Rows and tombstones stay in the tablet until the checkpoint ends. A swap
+/// may drop markers and a job's dead keys before then, so the image has its own references to those.
 pub struct TabletImage {
-    pub cut: Lsn,
+    pub checkpoint_lsn: Lsn,
     header: ImageHeader,
     markers: imbl::Vector<Marker>,
     died: BTreeMap<JobId, imbl::Vector<Bytes>>,
 }
 
 impl DeltaTablet {
-    pub fn cut(&mut self, cut: Lsn) {
-        let ImageHeader { chunks, mut streams, .. } = self.parts_at(cut);
+    pub fn capture_image(&mut self, checkpoint_lsn: Lsn) {
+        let ImageHeader { chunks, mut streams, .. } = self.parts_at(checkpoint_lsn);
         streams.insert(0, (Stream::Markers(self.id), self.markers.numbers()));
         streams.extend(self.jobs.iter().map(|(&id, job)| (Stream::Died(id), 0..job.died.len() as u64)));
         streams.retain(|(_, items)| !items.is_empty());
@@ -103,14 +104,15 @@ impl DeltaTablet {
             streams,
         };
         let died = self.jobs.iter().map(|(&id, job)| (id, job.died.clone())).collect();
-        self.image = Some(TabletImage { cut, header, markers: self.markers.list().clone(), died });
+        self.image = Some(TabletImage { checkpoint_lsn, header, markers: self.markers.list().clone(), died });
     }
 
-    pub fn header(&self, cut: Lsn) -> Result<&ImageHeader> {
-        Ok(&self.image(cut)?.header)
+    pub fn header(&self, checkpoint_lsn: Lsn) -> Result<&ImageHeader> {
+        Ok(&self.image(checkpoint_lsn)?.header)
     }
 
-    /// For a pin, whose LSN was not a cut. It leaves out jobs and markers, so what it restores can only be read.
+    /// The header for a pin's LSN, at which no image was captured. It omits jobs and markers, so a tablet restored from it can
+    /// only be read.
     pub fn header_for_reading(&self, at: Lsn) -> Result<ImageHeader> {
         self.check(at).map(|()| self.parts_at(at))
     }
@@ -138,8 +140,8 @@ impl DeltaTablet {
         }
     }
 
-    /// Some of the items that the header of this cut needs.
-    pub fn excerpt(&self, cut: Lsn, stream: Stream, items: Range<u64>) -> Result<Excerpt> {
+    /// Some of the items that the header of this checkpoint needs.
+    pub fn excerpt(&self, checkpoint_lsn: Lsn, stream: Stream, items: Range<u64>) -> Result<Excerpt> {
         let narrow = items.start as u32..items.end as u32;
         let excerpt = match stream {
             Stream::Rows(id) => self.chunk(id).map(|chunk| {
@@ -150,11 +152,11 @@ impl DeltaTablet {
                 positions.map(|positions| Excerpt::Ready(Items::Tombstones(positions.to_vec())))
             }
             Stream::Markers(_) => {
-                let image = self.image(cut)?;
+                let image = self.image(checkpoint_lsn)?;
                 keys::excerpt(&image.markers, image.header.first_marker, items).map(Items::Markers).map(Excerpt::Ready)
             }
             Stream::Died(job) => self
-                .image(cut)?
+                .image(checkpoint_lsn)?
                 .died
                 .get(&job)
                 .and_then(|died| keys::excerpt(died, 0, items))
@@ -164,33 +166,39 @@ impl DeltaTablet {
         excerpt.ok_or_else(|| Error::retry(format!("tablet {} no longer has {stream:?}", self.id)))
     }
 
-    fn image(&self, cut: Lsn) -> Result<&TabletImage> {
-        let image = self.image.as_ref().filter(|image| image.cut == cut);
-        image.ok_or_else(|| Error::retry(format!("tablet {} has no image at cut {cut}", self.id)))
+    fn image(&self, checkpoint_lsn: Lsn) -> Result<&TabletImage> {
+        let image = self.image.as_ref().filter(|image| image.checkpoint_lsn == checkpoint_lsn);
+        image.ok_or_else(|| Error::retry(format!("tablet {} has no image at LSN {checkpoint_lsn}", self.id)))
     }
 
     /// A tablet with all its parts, but none of its streams: [`Self::restore_stream`] each in the header's order, then
     /// [`Self::finish_restoring`]. `file` gives the index and the published tombstones of each of the tablet's files.
     pub fn restore(
         catalog: &Catalog,
-        cut: Lsn,
+        checkpoint_lsn: Lsn,
         entry: &catalog::Tablet,
         header: &ImageHeader,
         mut file: impl FnMut(FileId) -> (Arc<IndexReader>, Tombstones),
     ) -> Self {
-        let mut tablet =
-            Self::new(entry.id, entry.hashes, cut, catalog.tables[&entry.table].schema.clone(), catalog.rules);
-        (tablet.next_serial, tablet.unfolded_since) = (header.next_serial, header.unfolded_since);
+        let mut tablet = Self::new(
+            entry.id,
+            entry.hashes,
+            checkpoint_lsn,
+            catalog.tables[&entry.table].schema.clone(),
+            catalog.rules,
+        );
+        tablet.next_serial = header.next_serial;
+        tablet.unfolded_since = header.unfolded_since;
         tablet.markers = Markers::new(header.first_marker, []);
         let open_in = |range| header.chunks.iter().find(|chunk| chunk.open && chunk.hashes == range);
         tablet.split_ranges =
             entry.split_ranges().iter().map(|&range| (range, open_in(range).map(|chunk| chunk.id.serial))).collect();
         for ChunkHeader { id, hashes, shape, .. } in &header.chunks {
-            tablet.chunks.insert(id.serial, Chunk::open(*id, *hashes, cut, shape.clone()));
+            tablet.chunks.insert(id.serial, Chunk::open(*id, *hashes, checkpoint_lsn, shape.clone()));
         }
         for (&id, entry) in &entry.files {
             let (index, published) = file(id);
-            tablet.files.insert(id, BaseFile::new(entry.clone(), index, cut, published));
+            tablet.files.insert(id, BaseFile::new(entry.clone(), index, checkpoint_lsn, published));
         }
         for (job, inputs) in &header.jobs {
             tablet.open_job(&catalog.jobs[job], inputs.clone());
@@ -241,7 +249,7 @@ impl DeltaTablet {
                 self.keys.update(KeyHash::of(chunk.keys.get(position)), None, Some(RowPointer::new(serial, position)));
             }
         }
-        self.cut(self.life.born);
+        self.capture_image(self.life.born);
         match self.image.take() {
             Some(image) if image.header == *header => Ok(()),
             _ => Err(Error::corrupt(format!("the packs of tablet {} do not match its header", self.id))),

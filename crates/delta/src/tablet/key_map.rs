@@ -1,11 +1,11 @@
-//! The key index of the delta: where each live row of a tablet's chunks is.
+//! The delta's key index: a hash table from each key to its live row in the tablet's chunks.
 //!
-//! The map holds no keys. An entry is a hash and a place, 16 bytes, and a match is confirmed against the key list of
-//! the chunk that it points into.
+//! It stores no keys. An entry is a hash and a row pointer, 16 bytes in all, and a match is confirmed against the key list
+//! of the chunk that it points into. Collisions are resolved by linear probing.
 //!
-//! It is not a library's table because of three things that apply needs. An entry's line can be fetched ahead. No call
-//! moves more than a small shard, however big the delta. And the rows that a fold has taken are kept apart, so that its
-//! swap forgets them without visiting any.
+//! A library's table would not do, because apply needs three things. An entry's cache line can be prefetched. No call
+//! rehashes more than one small shard, however big the delta is. And the entries for the rows that a fold has taken are
+//! *frozen* in a separate table, so that the swap can drop them all at once.
 
 use std::collections::BTreeMap;
 
@@ -73,9 +73,9 @@ impl KeyMap {
         }
     }
 
-    /// A fold takes every chunk that there is, which are those before this one.
+    /// Freezes all entries, because a fold has taken every chunk. `serial` is one past the last of those chunks.
     pub fn freeze(&mut self, serial: u64) {
-        // Something was set apart before only if its fold was aborted.
+        // There are frozen entries already only if an earlier fold was aborted. The smaller table joins the larger.
         let mut smaller = std::mem::take(&mut self.fresh);
         if smaller.len > self.taken.len {
             std::mem::swap(&mut smaller, &mut self.taken);
@@ -96,7 +96,7 @@ impl KeyMap {
         self.taken.len + self.fresh.len
     }
 
-    /// With the tables' slack, on average.
+    /// An estimate, which includes the average share of empty slots.
     pub fn size_bytes(&self) -> u64 {
         30 * self.len() as u64
     }
@@ -235,13 +235,14 @@ impl Shard {
         self.len += 1;
     }
 
-    /// Closes the gap with each later entry that would not be found across it.
+    /// Deletes by backward shifting: each later entry that a probe would no longer reach is moved into the gap.
     #[inline]
     fn remove(&mut self, mut gap: usize) {
         let mut at = self.wrap(gap + 1);
         while self.slots[at][1] != 0 {
             if self.wrap(at.wrapping_sub(self.home(self.slots[at][0]))) >= self.wrap(at.wrapping_sub(gap)) {
-                (self.slots[gap], gap) = (self.slots[at], at);
+                self.slots[gap] = self.slots[at];
+                gap = at;
             }
             at = self.wrap(at + 1);
         }

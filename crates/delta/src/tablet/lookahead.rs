@@ -1,12 +1,12 @@
-//! Picking a tablet's changes out of many batches, and looking their keys up before any is applied.
+//! Selects a tablet's changes from many batches, and looks their keys up before any of them is applied.
 //!
-//! Nearly all of apply's cost is waiting for memory. So there is one pass over hundreds of changes for each kind of miss:
-//! the changes themselves, the key map, the files.
+//! Nearly all the cost of apply is cache misses. So there is one pass over hundreds of changes for each kind of miss (the
+//! changes themselves, the key map and the files' indexes), which lets the misses overlap.
 //!
-//! Replicas group their batches differently, and must still agree (I3). The files' answer for a key can be changed only
-//! by a change to that key. From then on the delta knows the key, by its row or its marker, and that answer is not used.
-//! The one exception is a delete in a table without versions. It leaves no marker, so the writer checks that a row which
-//! was found in a file is still live.
+//! Replicas group their batches differently and must still agree (I3), so an early lookup must never give a stale
+//! answer. What the files say of a key can be invalidated only by a change to that key. After such a change the delta
+//! knows the key, by its row or its marker, and the files' answer is not used. The one exception is a delete in a table
+//! without versions, which leaves no marker. Apply therefore checks that a row found in a file is still live.
 
 use std::sync::{Arc, OnceLock};
 
@@ -34,7 +34,8 @@ pub struct Write<'a> {
 pub struct BatchContext {
     /// Keys whose changes are to be skipped.
     void: Option<Arc<HashSet<Bytes>>>,
-    /// Found by the first tablet, so that the others need not walk through changes that are not theirs.
+    /// The offset of each change in the batch. The first tablet computes them, so that the others can jump straight to
+    /// their own changes.
     starts: OnceLock<Result<Vec<u32>>>,
 }
 
@@ -45,7 +46,7 @@ impl BatchContext {
 
     fn starts(&self, batch: &Batch) -> Result<&[u32]> {
         let find = || {
-            // Each change's length is in the one before it, so the walk would miss them one after another.
+            // Each change's offset depends on the one before, so without this the cache misses could not overlap.
             prefetch(&batch.changes[..batch.changes.len().min(64 << 10)]);
             batch.starts()
         };
@@ -55,41 +56,54 @@ impl BatchContext {
 
 /// One of this tablet's changes.
 pub struct OwnChange<'a> {
-    /// Which write brought it.
+    /// The index of the [`Write`] that it came from.
     pub write: usize,
     pub hash: KeyHash,
     pub change: Change<'a>,
 }
 
-impl DeltaTablet {
-    pub(super) fn select_changes<'a>(&self, writes: &[Write<'a>]) -> Result<Vec<OwnChange<'a>>> {
-        let mut changes = Vec::with_capacity(writes.len());
-        if self.hashes == HashRange::ALL {
-            writes.iter().filter_map(|write| write.batch.changes.first()).for_each(prefetch);
-            for (write, Write { batch, .. }) in writes.iter().enumerate() {
-                for change in batch.iter() {
-                    changes.push(change.map(|(hash, change)| OwnChange { write, hash, change })?);
-                }
-            }
-        } else {
-            let mut places = Vec::new();
-            for (write, Write { batch, shared, .. }) in writes.iter().enumerate() {
-                let starts = shared.starts(batch)?;
-                // With no branch on the test, which would be a guess.
-                let mut kept = places.len();
-                places.resize(kept + batch.len(), (write, KeyHash(0), 0));
-                for (hash, &start) in batch.hashes.iter().zip(starts) {
-                    places[kept] = (write, hash, start);
-                    kept += usize::from(self.hashes.contains(hash));
-                }
-                places.truncate(kept);
-            }
-            places.iter().for_each(|&(write, _, start)| prefetch(&writes[write].batch.changes[start as usize]));
-            changes.reserve(places.len());
-            for (write, hash, start) in places {
-                changes.push(OwnChange { write, hash, change: writes[write].batch.change_at(start)? });
-            }
+fn all_changes<'a>(writes: &[Write<'a>]) -> Result<Vec<OwnChange<'a>>> {
+    let mut changes = Vec::with_capacity(writes.len());
+    writes.iter().filter_map(|write| write.batch.changes.first()).for_each(prefetch);
+    for (write, Write { batch, .. }) in writes.iter().enumerate() {
+        for change in batch.iter() {
+            let (hash, change) = change?;
+            changes.push(OwnChange { write, hash, change });
         }
+    }
+    Ok(changes)
+}
+
+/// The changes whose keys hash into `hashes`.
+fn changes_in<'a>(hashes: HashRange, writes: &[Write<'a>]) -> Result<Vec<OwnChange<'a>>> {
+    let mut places = Vec::new();
+    for (write, Write { batch, shared, .. }) in writes.iter().enumerate() {
+        let starts = shared.starts(batch)?;
+        // This filter has no branch, which would often be mispredicted. Every change is written at `kept`, and `kept`
+        // advances only past those that are wanted.
+        let mut kept = places.len();
+        places.resize(kept + batch.len(), (write, KeyHash(0), 0));
+        for (hash, &start) in batch.hashes.iter().zip(starts) {
+            places[kept] = (write, hash, start);
+            kept += usize::from(hashes.contains(hash));
+        }
+        places.truncate(kept);
+    }
+    for &(write, _, start) in &places {
+        prefetch(&writes[write].batch.changes[start as usize]);
+    }
+    let mut changes = Vec::with_capacity(places.len());
+    for (write, hash, start) in places {
+        changes.push(OwnChange { write, hash, change: writes[write].batch.change_at(start)? });
+    }
+    Ok(changes)
+}
+
+impl DeltaTablet {
+    /// The changes that this tablet must apply, in log order.
+    pub(super) fn select_changes<'a>(&self, writes: &[Write<'a>]) -> Result<Vec<OwnChange<'a>>> {
+        let mut changes =
+            if self.hashes == HashRange::ALL { all_changes(writes)? } else { changes_in(self.hashes, writes)? };
         changes.retain(|own| writes[own.write].shared.void.as_ref().is_none_or(|void| !void.contains(own.change.key)));
         let mut schemas = changes.iter().map(|own| writes[own.write].batch.schema);
         match schemas.find(|&schema| schema != self.schema.version) {
@@ -98,14 +112,15 @@ impl DeltaTablet {
         }
     }
 
-    /// What the files say of each change's key, or nothing if the delta knows it.
+    /// For each change, what the files' indexes say of its key. The answer is empty if the delta already knows the key.
     pub(super) fn look_up(&self, changes: &[OwnChange<'_>]) -> Result<Vec<Probe>> {
         changes.iter().for_each(|own| self.keys.prefetch(own.hash));
         let mut answers = vec![Probe::default(); changes.len()];
         if self.files.is_empty() {
             return Ok(answers);
         }
-        let (mut unknown, mut numbers) = (Vec::with_capacity(changes.len()), Vec::with_capacity(changes.len()));
+        let mut unknown = Vec::with_capacity(changes.len());
+        let mut numbers = Vec::with_capacity(changes.len());
         for (number, &OwnChange { hash, change: Change { key, .. }, .. }) in changes.iter().enumerate() {
             if self.keys.get(hash, key, &self.chunks).is_none() && self.markers.version(key).is_none() {
                 unknown.push(Key::new(key, hash));

@@ -1,7 +1,8 @@
 //! One tablet, as a pure function of the log (I3).
 //!
-//! A [`DeltaTablet`] takes the log's steps in order, as calls, and has no clock, queue or lock. Everything in it either only
-//! grows or has a [`Lifetime`], so it can answer for any LSN from its horizon on while it goes on applying.
+//! A [`DeltaTablet`] receives the log's steps in order, as calls, and has no clock, queue or lock. It is multi-versioned
+//! (MVCC): everything in it is either append-only or has a [`Lifetime`]. So it can answer for any LSN from its horizon
+//! on while it goes on applying.
 //!
 //! ```text
 //! upsert k1=a k2=b      chunk c1.0: k1=a k2=b
@@ -58,38 +59,39 @@ pub struct DeltaTablet {
     life: Lifetime,
     schema: Arc<Schema>,
     shape: Shape,
-    /// The ranges that no new chunk may straddle, each with the serial of its open chunk.
+    /// The hash ranges that no new chunk may straddle, each with the serial of its open chunk. There is only one, unless the
+    /// tablet is being split.
     split_ranges: Vec<(HashRange, Option<u64>)>,
-    /// By serial. Children of a split go on from their parent's, so serials rise with birth.
+    /// Keyed by serial. The children of a split continue their parent's numbering, so a newer chunk has a higher serial.
     chunks: BTreeMap<u64, Chunk>,
     next_serial: u64,
-    /// The builders of a chunk that has just filled. The next is spared growing its own, through fresh pages.
+    /// The builders of the last chunk that filled. The next chunk reuses their memory, which saves page faults.
     spare: Option<Vec<VectorBuilder>>,
     keys: KeyMap,
     markers: Markers,
     files: BTreeMap<FileId, BaseFile>,
     jobs: BTreeMap<JobId, OpenJob>,
     unfolded_since: Option<UnixMillis>,
-    /// How it stood at the last cut.
+    /// The tablet's state at the LSN of the last checkpoint that began.
     image: Option<TabletImage>,
     deferred_drops: DeferredDrops,
 }
 
-/// What a tablet has done with. Freeing it takes milliseconds, so that is left to upkeep, once it has let go of the lock.
+/// Memory that a tablet no longer needs. Freeing it takes milliseconds, so upkeep does that outside the tablet's lock.
 pub type DeferredDrops = Vec<Box<dyn Send + Sync>>;
 
-/// Where the bytes are. Spilled chunks count too.
+/// How many bytes a tablet holds. Spilled chunks count too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct TabletUsage {
-    /// What the latest snapshot needs,
+    /// The bytes that the latest snapshot needs.
     pub delta_bytes: u64,
-    /// of which this much is columns.
+    /// The part of `delta_bytes` that is the chunks' columns.
     pub chunk_bytes: u64,
     /// What only older snapshots need.
     pub retained_bytes: u64,
-    /// Of all these, the sealed chunks that are in memory.
+    /// The bytes of the sealed chunks that are still in memory, whichever snapshots need them.
     pub spillable_bytes: u64,
-    /// Apart from those, the pages of its files' dead rows that are in memory.
+    /// The bytes of the files' dead-row bitmaps that are in memory. They are not counted in any other field.
     pub dead_set_bytes: u64,
     pub files: usize,
 }
@@ -131,15 +133,22 @@ impl DeltaTablet {
         if shape != self.shape {
             self.seal_open_chunks();
         }
-        (self.schema, self.shape) = (schema, shape);
+        self.schema = schema;
+        self.shape = shape;
     }
 
     /// Ends its life here: it was dropped, truncated, split or placed elsewhere. Older snapshots are still served.
     pub fn retire(&mut self, lsn: Lsn) {
         self.seal_open_chunks();
-        self.chunks.values_mut().filter(|chunk| chunk.life.is_alive()).for_each(|chunk| drop(chunk.retire(lsn)));
-        self.files.values_mut().filter(|file| file.life.is_alive()).for_each(|file| file.life.retired = Some(lsn));
-        (self.keys, self.markers, self.jobs) = Default::default();
+        for chunk in self.chunks.values_mut().filter(|chunk| chunk.life.is_alive()) {
+            chunk.retire(lsn);
+        }
+        for file in self.files.values_mut().filter(|file| file.life.is_alive()) {
+            file.life.retired = Some(lsn);
+        }
+        self.keys = KeyMap::default();
+        self.markers = Markers::default();
+        self.jobs.clear();
         self.life.retired = Some(lsn);
     }
 
@@ -147,16 +156,17 @@ impl DeltaTablet {
     /// applying the log decides may depend on it.
     pub fn release(&mut self, horizon: Lsn) -> DeferredDrops {
         self.life.born = self.life.born.max(horizon);
-        let image = self.image.take_if(|image| image.cut < horizon);
-        let chunks = self.chunks.extract_if(.., |_, chunk| {
+        let image = self.image.take_if(|image| image.checkpoint_lsn < horizon);
+        for chunk in self.chunks.values_mut() {
             chunk.rows.truncate_history(horizon);
             chunk.tombstones.release(horizon, 0);
-            chunk.life.ended_by(horizon)
-        });
-        let files = self.files.extract_if(.., |_, file| {
-            file.tombstones.release(horizon, file.published.truncate_history(horizon));
-            file.life.ended_by(horizon)
-        });
+        }
+        for file in self.files.values_mut() {
+            let published = file.published.truncate_history(horizon);
+            file.tombstones.release(horizon, published);
+        }
+        let chunks = self.chunks.extract_if(.., |_, chunk| chunk.life.ended_by(horizon));
+        let files = self.files.extract_if(.., |_, file| file.life.ended_by(horizon));
         self.deferred_drops.push(Box::new((image, Vec::from_iter(chunks), Vec::from_iter(files))));
         std::mem::take(&mut self.deferred_drops)
     }
@@ -170,7 +180,11 @@ impl DeltaTablet {
         let mut usage =
             TabletUsage { delta_bytes: self.keys.size_bytes() + self.markers.size_bytes(), ..TabletUsage::default() };
         let mut count = |life: Lifetime, (current, history): (u64, u64)| {
-            *(if life.is_alive() { &mut usage.delta_bytes } else { &mut usage.retained_bytes }) += current;
+            if life.is_alive() {
+                usage.delta_bytes += current;
+            } else {
+                usage.retained_bytes += current;
+            }
             usage.retained_bytes += history;
         };
         for file in self.files.values() {

@@ -15,7 +15,7 @@ use super::tombstones::Tombstones;
 use super::{DeltaTablet, keys};
 use crate::{ChunkView, Fetched, Location, Marker, TabletStats, TabletView, Want};
 
-/// The answer to a [`Want`], but for the work that needs no lock.
+/// The answer to a [`Want`]. [`Self::load`] finishes it, and needs no lock on the tablet.
 pub enum Found {
     Rows(Vec<Slice>),
     Ready(Fetched),
@@ -87,7 +87,9 @@ impl DeltaTablet {
                 self.keys.get(hash, key, &self.chunks).map(|place| (&self.chunks[&place.serial()], place.position()));
             let then = now.filter(|(chunk, position)| chunk.life.contains(at) && position.0 < chunk.rows.at(at));
             found.insert(key, then.map(|(chunk, position)| (PartId::Chunk(chunk.id), position)));
-            sought.extend(then.is_none().then(|| Key::new(key, hash)));
+            if then.is_none() {
+                sought.push(Key::new(key, hash));
+            }
         }
         let probes = files::probe(self.files.values(), at, &sought)?;
         let in_files = probes.iter().map(|probe| probe.live.map(|(file, row)| (PartId::File(file), row)));

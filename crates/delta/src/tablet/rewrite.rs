@@ -1,7 +1,8 @@
 //! Folds, compactions and splits, as a tablet sees them. They commute with writes (I6).
 //!
-//! A job copies the rows that are live when it begins. Writes go on killing those rows where they are, and the tablet
-//! notes their keys. Each is looked up in the new files' indexes ([`Copies`]), and the swap kills the copy too.
+//! A job copies the rows that are live when it begins. Meanwhile, writes go on tombstoning the original rows, and the
+//! tablet records their keys. Each such key is looked up in the new files' indexes ([`Copies`]), and the swap tombstones
+//! the copy too. So no deleted row comes back, and no updated row appears twice.
 
 use std::sync::Arc;
 
@@ -17,13 +18,13 @@ use super::files::BaseFile;
 use super::keys::Markers;
 use super::tombstones::Tombstones;
 
-/// How a job found the tablet. It is kept, and not worked out again, because a replica that was rebuilt from a later
-/// cut knows nothing else of that LSN.
+/// The state of the tablet when a job began. It is stored and not recomputed, because a replica that was rebuilt from a
+/// later checkpoint knows nothing else about that LSN.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct JobStart {
-    /// Those that it took, by serial, with their dead rows.
+    /// The serial of each chunk that the job took, and how many of its rows were dead.
     pub chunks: Vec<(u64, u32)>,
-    /// Of every file that had dead rows, taken or not.
+    /// The number of dead rows of every file that had any, whether or not the job took it.
     pub file_dead: Vec<(FileId, u32)>,
     /// It took the markers before this number.
     pub markers_end: u64,
@@ -35,7 +36,7 @@ pub struct OpenJob {
     /// The keys of its input rows that have died since it began.
     pub died: imbl::Vector<Bytes>,
     died_bytes: u64,
-    /// Only if this replica was told of the output in time.
+    /// Where the output has those keys. It is present only if this replica learned of the output before the swap.
     copies: Option<Copies>,
 }
 
@@ -55,6 +56,7 @@ impl OpenJob {
 }
 
 impl DeltaTablet {
+    /// Records the job's inputs. A fold takes every chunk, so later writes go to new ones.
     pub fn begin_job(&mut self, job: &Job) {
         let mut inputs = JobStart { chunks: Vec::new(), file_dead: Vec::new(), markers_end: 0, live_rows: 0 };
         if job.folds_delta {
@@ -67,18 +69,28 @@ impl DeltaTablet {
         }
         for (&id, base) in self.files.iter().filter(|(_, base)| base.life.is_alive()) {
             let dead = base.tombstones.count();
-            inputs.file_dead.extend((dead > 0).then_some((id, dead)));
-            inputs.live_rows += if job.files.contains(&id) { u64::from(base.file.rows - dead) } else { 0 };
+            if dead > 0 {
+                inputs.file_dead.push((id, dead));
+            }
+            if job.files.contains(&id) {
+                inputs.live_rows += u64::from(base.file.rows - dead);
+            }
         }
         self.open_job(job, inputs);
     }
 
     pub(super) fn open_job(&mut self, job: &Job, inputs: JobStart) {
-        inputs.chunks.iter().for_each(|&(serial, _)| self.chunk_mut(serial).job = Some(job.id));
+        assert!(!self.jobs.contains_key(&job.id), "job {} begins only once", job.id);
+        for &(serial, _) in &inputs.chunks {
+            self.chunk_mut(serial).job = Some(job.id);
+        }
         if let Some(&(last, _)) = inputs.chunks.last() {
             self.keys.freeze(last + 1);
         }
-        job.files.iter().for_each(|&file| self.file_mut(file).job = Some(job.id));
+        for &file in &job.files {
+            let taken_by = self.file_mut(file).job.replace(job.id);
+            assert!(taken_by.is_none(), "{file} is the input of two open jobs");
+        }
         self.jobs.insert(job.id, OpenJob { inputs, died: imbl::Vector::new(), died_bytes: 0, copies: None });
     }
 
@@ -90,12 +102,12 @@ impl DeltaTablet {
         }
     }
 
-    /// The keys that a job's swap would have to look up just now. Cheap.
+    /// The keys of the job's input rows that have died so far. The list is persistent, so this copies nothing.
     pub fn deaths(&self, job: JobId) -> Option<imbl::Vector<Bytes>> {
         Some(self.jobs.get(&job)?.died.clone())
     }
 
-    /// Takes the copies that were found of the first of those keys. From now on each write finds its own.
+    /// Accepts the copies that were found ahead of the swap. From now on, each write looks up the keys that it adds.
     pub fn expect_swap(&mut self, job: JobId, copies: Copies) {
         if let Some(job) = self.jobs.get_mut(&job) {
             job.copies = Some(copies);
@@ -107,11 +119,13 @@ impl DeltaTablet {
         let wrong = |what: String| Error::internal(format!("the swap of job {}: {what}", job.id));
         let output = job.output.as_ref().expect("output is announced before its swap");
         let OpenJob { inputs, died, copies, .. } = self.jobs.remove(&job.id).expect("only an open job is swapped");
+        assert_eq!(indexes.len(), output.files.len(), "each output file has one index");
         let rows_out: u64 = output.files.iter().map(|file| u64::from(file.rows)).sum();
         if rows_out != inputs.live_rows {
             return Err(wrong(format!("{} live rows went in, and {rows_out} came out", inputs.live_rows)));
         }
 
+        // Add the new files, and tombstone their copies of the rows that died while the job ran.
         let found_ahead = copies.filter(|copies| copies.are_in(&output.files));
         let mut copies = found_ahead.unwrap_or_else(|| Copies::new(&output.files, &indexes));
         copies.find(&died)?;
@@ -124,15 +138,18 @@ impl DeltaTablet {
             self.file_mut(file).tombstones.push(lsn, position)?;
         }
 
+        // Retire the inputs. Older snapshots can read them until the horizon passes this LSN.
         for &file in &job.files {
             self.file_mut(file).life.retired = Some(lsn);
         }
-        inputs.chunks.iter().for_each(|&(serial, _)| drop(self.chunk_mut(serial).retire(lsn)));
+        for &(serial, _) in &inputs.chunks {
+            self.chunk_mut(serial).retire(lsn);
+        }
         if !inputs.chunks.is_empty() {
             self.keys.drop_frozen();
         }
         for (file, bitmap) in &output.bitmaps {
-            // As in the catalog: the file may have been rewritten since, or have a later bitmap.
+            // The catalog applies the same rule: the file may have been rewritten since, or have a later bitmap.
             let Some(base) = self.files.get_mut(file).filter(|base| base.life.is_alive()) else { continue };
             if bitmap.dead > base.tombstones.count() {
                 return Err(wrong(format!("the bitmap of {file} has rows that never died")));
@@ -155,8 +172,9 @@ impl DeltaTablet {
         self.split_ranges = split_ranges.iter().map(|&range| (range, None)).collect();
     }
 
-    /// Hands each part to the child whose split range it lies in, and retires. `children` has an id for each split range.
+    /// Ends a split. Each part goes to the child whose range holds it, and this tablet retires. No row is copied.
     pub fn finish_split(&mut self, lsn: Lsn, children: &[TabletId]) -> Result<Vec<DeltaTablet>> {
+        assert_eq!(children.len(), self.split_ranges.len(), "a split has one child for each of its ranges");
         self.seal_open_chunks();
         let child = |(&id, &(range, _)): (&TabletId, &(HashRange, _))| {
             let markers = self.markers.list().iter().filter(|marker| range.contains(KeyHash::of(&marker.key)));

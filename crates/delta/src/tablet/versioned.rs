@@ -1,4 +1,4 @@
-//! How things that only grow, or live once, looked at an earlier LSN.
+//! The two building blocks of a tablet's multi-versioning: a count with its history, and a lifetime in LSNs.
 
 use std::collections::VecDeque;
 

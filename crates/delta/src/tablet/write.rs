@@ -1,9 +1,11 @@
-//! Applying changes. Keys are resolved here, once (I5): find the live row, tombstone it, append the new one.
+//! Applies changes to a tablet. Keys are resolved here, once, so that no scan has to compare them (I5).
 //!
-//! A key has at most one live row. If the delta knows the key, by a live row or by a marker, the files have nothing
-//! newer, and are not asked. What the changes will need is [fetched ahead](super::lookahead).
+//! For each change, the tablet finds the key's live row, appends the new row, and tombstones the old one. A key has at
+//! most one live row. If the delta knows the key, by a live row or by a delete marker, then the files have nothing newer
+//! and their indexes are not consulted. The lookups are [batched ahead of time](super::lookahead).
 //!
-//! A chunk gets each row's key at once, and is *owed* its values until there are enough rows to turn into columns.
+//! A chunk receives each row's key at once. The row's values are *pending* until enough rows have gathered to be worth
+//! converting into columns. Nothing is pending when [`DeltaTablet::write`] returns, so no reader sees half a row.
 
 use bytes::Bytes;
 use silt_core::change::{Action, Change};
@@ -18,40 +20,43 @@ use super::lookahead::Write;
 use super::rewrite::OpenJob;
 use crate::Marker;
 
-/// So many changes are looked up together, and then applied while what that fetched is still near.
+/// This many changes are looked up together, and then applied while the memory that they need is still in cache.
 const CHANGES_AT_ONCE: usize = 1024;
-/// So many rows become columns together.
+/// This many pending rows are converted into columns together.
 const ROWS_AT_ONCE: usize = 128;
 
+/// Where a key's live row is.
 #[derive(Clone, Copy)]
 enum LiveRow {
     InChunk(RowPointer),
     InFile(FileId, Position),
 }
 
-/// What the changes of one call share.
+/// The working state of one call of [`DeltaTablet::write`].
 struct WriteState<'a> {
-    /// Of the batch in hand.
+    /// The LSN and the commit time of the batch that is being applied.
     lsn: Lsn,
     at: UnixMillis,
     schema: &'a Schema,
     version_column: Option<usize>,
     values: Vec<Datum<'a>>,
-    /// For each split range, the rows that its open chunk has only the keys of.
+    /// For each split range, the rows whose keys are in its open chunk but whose values are not yet.
     pending: Vec<PendingRows<'a>>,
-    /// Chunks that the batch in hand has left mostly dead.
+    /// The serials of the chunks that the current batch has left mostly dead.
     mostly_dead: Vec<u64>,
 }
 
 #[derive(Default)]
 struct PendingRows<'a> {
     rows: Vec<row::Reader<'a>>,
+    /// An upper bound on how much these rows will add to the chunk.
     most_bytes: u64,
 }
 
 impl DeltaTablet {
-    /// Applies those of the batches' changes that are this tablet's, in order.
+    /// Applies, in log order, those changes of the batches whose keys belong to this tablet.
     pub fn write(&mut self, writes: &[Write<'_>]) -> Result<()> {
+        assert!(writes.is_sorted_by_key(|write| write.lsn), "batches are applied in log order");
         let changes = self.select_changes(writes)?;
         let Some(first) = changes.first().map(|own| writes[own.write]) else { return Ok(()) };
         self.unfolded_since.get_or_insert(first.at);
@@ -71,9 +76,11 @@ impl DeltaTablet {
             for (own, probe) in changes.iter().zip(self.look_up(changes)?) {
                 if own.write != current_write {
                     self.compact_mostly_dead(writing)?;
-                    (current_write, writing.lsn, writing.at) = (own.write, writes[own.write].lsn, writes[own.write].at);
+                    current_write = own.write;
+                    writing.lsn = writes[current_write].lsn;
+                    writing.at = writes[current_write].at;
                 }
-                self.change(writing, own.hash, own.change, probe)?;
+                self.apply_change(writing, own.hash, own.change, probe)?;
             }
         }
         self.compact_mostly_dead(writing)?;
@@ -81,8 +88,9 @@ impl DeltaTablet {
         self.jobs.values_mut().try_for_each(OpenJob::find_new_copies)
     }
 
+    /// Applies one change. `probe` is what the files' indexes said of its key.
     #[inline]
-    fn change<'a>(
+    fn apply_change<'a>(
         &mut self,
         writing: &mut WriteState<'a>,
         hash: KeyHash,
@@ -92,12 +100,17 @@ impl DeltaTablet {
         let Change { key, version, action } = change;
         let place = self.keys.get(hash, key, &self.chunks);
         if version.is_some() && version < self.last_version(key, place, probe) {
+            // The change is older than what the tablet already has for this key.
             return Ok(());
         }
-        // A change since the probe may have killed what it found.
-        let in_file = || probe.live.filter(|(file, at)| !self.files[file].tombstones.contains(*at));
-        let live =
-            place.map(LiveRow::InChunk).or_else(|| in_file().map(|(file, position)| LiveRow::InFile(file, position)));
+        let live = match (place, probe.live) {
+            (Some(place), _) => Some(LiveRow::InChunk(place)),
+            // An earlier change in this call may have deleted the row since the probe found it.
+            (None, Some((file, position))) if !self.files[&file].tombstones.contains(position) => {
+                Some(LiveRow::InFile(file, position))
+            }
+            (None, _) => None,
+        };
 
         let new = match action {
             Action::Delete => {
@@ -113,7 +126,8 @@ impl DeltaTablet {
                 let old = self.row_to_merge_onto(writing.schema, live, hint)?;
                 let mut merged = writing.values.clone();
                 for (index, value) in old.iter().enumerate() {
-                    if named.get(index / 8).is_none_or(|bits| bits & (1 << (index % 8)) == 0) {
+                    let is_named = named.get(index / 8).is_some_and(|bits| bits & (1 << (index % 8)) != 0);
+                    if !is_named {
                         merged[index] = value.as_datum();
                     }
                 }
@@ -121,9 +135,13 @@ impl DeltaTablet {
             }
         };
         self.keys.update(hash, place, new);
-        live.map_or(Ok(()), |live| self.kill(writing, live, key))
+        if let Some(replaced) = live {
+            self.tombstone(writing, replaced, key)?;
+        }
+        Ok(())
     }
 
+    /// The highest version that the tablet has seen for a key, whether it is live or deleted.
     fn last_version(&self, key: &[u8], place: Option<RowPointer>, probe: Probe) -> Option<i64> {
         match place {
             Some(place) => self.chunks[&place.serial()].keys.version(place.position()),
@@ -131,7 +149,8 @@ impl DeltaTablet {
         }
     }
 
-    /// Empty if there is none.
+    /// The row from which a partial update takes the columns that it does not name. It is empty if the key has no live
+    /// row. Apply never reads a file's rows, so for those the writer supplies the old row as `hint`.
     fn row_to_merge_onto(&self, schema: &Schema, live: Option<LiveRow>, hint: Option<&[u8]>) -> Result<Vec<Value>> {
         match (live, hint) {
             (None, _) => Ok(Vec::new()),
@@ -141,14 +160,17 @@ impl DeltaTablet {
                 row::decode(schema, hint, &mut values)?;
                 Ok(values.into_iter().map(Datum::to_value).collect())
             }
-            // The log's guard rules this out. To go on would silently lose the columns that were not named.
+            // The check of the commit's read set rules this out. Going on would silently lose the columns that were not named.
             (Some(LiveRow::InFile(file, _)), None) => {
                 Err(Error::internal(format!("a partial update of a row in {file} has no hint")))
             }
         }
     }
 
-    /// A chunk that may be full is paid at once, so that it ends at the same row however the batches were grouped.
+    /// Appends an encoded row to its open chunk, leaving its values pending.
+    ///
+    /// If the chunk may now be full, they are flushed at once. A chunk therefore ends at the same row on every replica,
+    /// however each grouped its batches (I3).
     #[inline]
     fn append_row<'a>(
         &mut self,
@@ -157,13 +179,18 @@ impl DeltaTablet {
         key: &[u8],
         row: &'a [u8],
     ) -> Result<RowPointer> {
-        // From the row, as a fold will take it, and not from the change.
+        // The version is taken from the row and not from the change, because that is where a fold will find it.
         let version = match writing.version_column {
-            Some(index) => row::decode(writing.schema, row, &mut writing.values).map(|()| Some(writing.values[index])),
-            None => Ok(None),
+            Some(index) => {
+                row::decode(writing.schema, row, &mut writing.values)?;
+                Some(as_version(writing.values[index]))
+            }
+            None => None,
         };
-        let (rules, (range, chunk)) = (self.rules, self.open_chunk(hash, writing.lsn));
-        let place = RowPointer::new(chunk.id.serial, chunk.push_key(writing.lsn, key, version?.map(as_version)));
+        let rules = self.rules;
+        let (range, chunk) = self.open_chunk(hash, writing.lsn);
+        let position = chunk.push_key(writing.lsn, key, version);
+        let place = RowPointer::new(chunk.id.serial, position);
         let pending = &mut writing.pending[range];
         prefetch(&row[..row.len().min(256)]);
         pending.rows.push(row::Reader::new(row, chunk.shape.len())?);
@@ -175,7 +202,7 @@ impl DeltaTablet {
         Ok(place)
     }
 
-    /// Nothing may be owed.
+    /// Appends a decoded row, values and all. Pending rows must have been flushed, or the values would be out of order.
     fn append_values(
         &mut self,
         writing: &WriteState<'_>,
@@ -191,12 +218,14 @@ impl DeltaTablet {
         place
     }
 
-    /// The key's split range, and its open chunk.
+    /// Returns the index of the key's split range and that range's open chunk, which is created if there is none.
     #[inline]
     fn open_chunk(&mut self, hash: KeyHash, lsn: Lsn) -> (usize, &mut Chunk) {
         let range = self.split_ranges.partition_point(|(range, _)| range.last < hash);
         let (hashes, open) = &mut self.split_ranges[range];
-        let serial = *open.get_or_insert_with(|| {
+        let serial = if let Some(serial) = *open {
+            serial
+        } else {
             let id = ChunkId { tablet: self.id, serial: self.next_serial };
             self.next_serial += 1;
             let chunk = match self.spare.take() {
@@ -204,27 +233,32 @@ impl DeltaTablet {
                 None => Chunk::open(id, *hashes, lsn, self.shape.clone()),
             };
             self.chunks.insert(id.serial, chunk);
+            *open = Some(id.serial);
             id.serial
-        });
+        };
         (range, self.chunk_mut(serial))
     }
 
     fn seal_if_full(&mut self, range: usize, serial: u64) {
         let chunk = self.chunks.get_mut(&serial).expect("an open chunk exists");
         if chunk.is_full(self.rules, 0) {
-            (self.spare, self.split_ranges[range].1) = (chunk.seal(), None);
+            self.spare = chunk.seal();
+            self.split_ranges[range].1 = None;
         }
     }
 
     fn flush_pending(&mut self, writing: &mut WriteState<'_>) -> Result<()> {
         for (range, pending) in writing.pending.iter_mut().enumerate().filter(|(_, pending)| !pending.rows.is_empty()) {
-            pending.flush(self.chunk_mut(self.split_ranges[range].1.expect("only an open chunk is pending rows")))?;
+            let serial = self.split_ranges[range].1.expect("only an open chunk has pending rows");
+            pending.flush(self.chunk_mut(serial))?;
         }
         Ok(())
     }
 
+    /// Marks a live row dead. If an open job is rewriting its part, the job records the key, so that its swap can
+    /// tombstone the row's copy too.
     #[inline]
-    fn kill(&mut self, writing: &mut WriteState<'_>, live: LiveRow, key: &[u8]) -> Result<()> {
+    fn tombstone(&mut self, writing: &mut WriteState<'_>, live: LiveRow, key: &[u8]) -> Result<()> {
         let job = match live {
             LiveRow::InChunk(place) => {
                 let least_dead = self.rules.compact_dead_rows;
@@ -251,22 +285,27 @@ impl DeltaTablet {
         std::mem::take(&mut writing.mostly_dead).into_iter().try_for_each(|serial| self.compact(writing, serial))
     }
 
-    /// Moves a mostly dead chunk's live rows to the open chunk, so that a small hot table does not drown in versions.
+    /// Moves a mostly dead chunk's live rows to the open chunk, so that scans of a small, hot table do not have to skip
+    /// a great many old versions.
     ///
-    /// Rows only move from one chunk that no fold has taken to another, so they all stay on the same side of
-    /// `folded_through`.
+    /// Rows move only between chunks that no fold has taken, so they all stay on the same side of `folded_through`.
     fn compact(&mut self, writing: &mut WriteState<'_>, serial: u64) -> Result<()> {
         let is_small = self.keys.len() as u64 <= self.rules.compact_live_rows;
         if !is_small || !is_mostly_dead(&self.chunks[&serial], self.rules.compact_dead_rows) {
             return Ok(());
         }
         self.flush_pending(writing)?;
-        self.split_ranges.iter_mut().for_each(|(_, open)| *open = open.filter(|&open| open != serial));
+        for (_, open) in &mut self.split_ranges {
+            if *open == Some(serial) {
+                *open = None;
+            }
+        }
         let keys = self.chunk_mut(serial).retire(writing.lsn);
         for position in (0..self.chunks[&serial].rows.now()).map(Position) {
             let chunk = &self.chunks[&serial];
             if !chunk.tombstones.contains(position) {
-                let (key, row) = (keys.get(position), chunk.row(position, writing.schema)?);
+                let key = keys.get(position);
+                let row = chunk.row(position, writing.schema)?;
                 let hash = KeyHash::of(key);
                 let new = self.append_values(writing, hash, key, &Vec::from_iter(row.iter().map(Value::as_datum)));
                 self.keys.update(hash, Some(RowPointer::new(serial, position)), Some(new));
@@ -285,6 +324,7 @@ impl PendingRows<'_> {
     }
 }
 
+/// Whether no job has taken the chunk, and at least `least_dead` of its rows and three quarters of them are dead.
 fn is_mostly_dead(chunk: &Chunk, least_dead: u32) -> bool {
     let dead = chunk.tombstones.count();
     chunk.job.is_none() && dead >= least_dead && dead * 4 >= chunk.rows.now() * 3

@@ -1,4 +1,4 @@
-//! Real delta nodes on simulated machines, behind a log that is only a ledger and a list of its records.
+//! Real delta nodes on simulated machines, behind a log that is only a state machine and a list of its records.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 pub struct LogState {
-    pub ledger: StateMachine,
+    pub state: StateMachine,
     records: Vec<Record>,
     truncated_through: Lsn,
     reports: BTreeMap<String, Report>,
@@ -32,12 +32,12 @@ struct Log(watch::Sender<LogState>);
 
 impl LogFeed for Log {
     fn catalog(&self) -> Arc<Catalog> {
-        self.0.borrow().ledger.catalog().clone()
+        self.0.borrow().state.catalog().clone()
     }
 
     async fn follow(&self, after: Lsn) -> Result<Feed> {
         let mut log = self.0.subscribe();
-        let _ = timeout(Duration::from_millis(200), log.wait_for(|log| log.ledger.lsn() > after)).await;
+        let _ = timeout(Duration::from_millis(200), log.wait_for(|log| log.state.lsn() > after)).await;
         sleep(Duration::from_millis(1)).await;
         let log = log.borrow();
         if after < log.truncated_through {
@@ -45,7 +45,7 @@ impl LogFeed for Log {
         }
         let records = Vec::from_iter(log.records.iter().skip(after.0 as usize).take(7).cloned());
         let through = records.last().map_or(after, |record| record.lsn);
-        Ok(Feed::Records { records, through, committed: log.ledger.lsn() })
+        Ok(Feed::Records { records, through, committed: log.state.lsn() })
     }
 
     async fn keep_reporting(&self, mut report: impl FnMut() -> Report + Send) -> Infallible {
@@ -80,9 +80,9 @@ impl Cluster {
         let objects = Arc::new(InMemory::new());
         let store = Store::new(objects.clone(), world.random.clone());
         let client = DeltaClient::new(&world.host("reader", &world.disk()), DeltaClientSettings::default());
-        let (ledger, reports) =
+        let (state, reports) =
             (StateMachine::with_limits(Epoch(1), Limits { rules, ..Limits::default() }), BTreeMap::new());
-        let log = Log(watch::Sender::new(LogState { ledger, records: vec![], truncated_through: Lsn::ZERO, reports }));
+        let log = Log(watch::Sender::new(LogState { state, records: vec![], truncated_through: Lsn::ZERO, reports }));
         let mut cluster = Self { world, store, client, nodes: BTreeMap::new(), objects, settings, log };
         for name in names {
             cluster.propose(Maintenance::PutMember(member(name))).unwrap();
@@ -116,7 +116,7 @@ impl Cluster {
     pub fn append<T>(&self, decide: impl FnOnce(&mut StateMachine) -> (T, Record)) -> T {
         let mut outcome = None;
         self.log.0.send_modify(|log| {
-            let (decided, record) = decide(&mut log.ledger);
+            let (decided, record) = decide(&mut log.state);
             log.records.push(record);
             outcome = Some(decided);
         });
@@ -124,16 +124,16 @@ impl Cluster {
     }
 
     pub fn commit(&self, transaction: Transaction) {
-        let outcome = self.append(|ledger| ledger.commit(transaction));
+        let outcome = self.append(|state| state.commit(transaction));
         assert!(matches!(outcome, Ok(Outcome::Committed(_))), "{outcome:?}");
     }
 
     pub fn propose(&self, command: Maintenance) -> Result<Accepted> {
-        self.append(|ledger| ledger.propose(command))
+        self.append(|state| state.propose(command))
     }
 
     pub fn lsn(&self) -> Lsn {
-        self.log.0.borrow().ledger.lsn()
+        self.log.0.borrow().state.lsn()
     }
 
     pub fn catalog(&self) -> Arc<Catalog> {
@@ -144,14 +144,14 @@ impl Cluster {
         self.log.0.borrow().reports[name].delta.as_ref().unwrap().used_bytes
     }
 
-    pub fn cut(&self) -> CheckpointState {
+    pub fn begin_checkpoint(&self) -> CheckpointState {
         self.propose(Maintenance::BeginCheckpoint).unwrap();
-        self.log.0.borrow().ledger.checkpoint_state()
+        self.log.0.borrow().state.checkpoint_state()
     }
 
     /// Finishes the checkpoint, truncates the log, and deletes every pack that is no longer needed.
-    pub async fn checkpoint(&self, ledger: CheckpointState) -> Result<()> {
-        let checkpoint = checkpoint::write(&self.client, &self.store, ledger).await?;
+    pub async fn checkpoint(&self, state: CheckpointState) -> Result<()> {
+        let checkpoint = checkpoint::write(&self.client, &self.store, state).await?;
         self.propose(Maintenance::FinishCheckpoint(checkpoint.clone())).unwrap();
         self.log.0.send_modify(|log| log.truncated_through = checkpoint.lsn);
         let needed = Manifest::read(&self.store, &checkpoint).await?.objects();

@@ -35,7 +35,7 @@ struct History {
     keys: u32,
     snapshots: Vec<Snapshot>,
     jobs: Vec<(Arc<Catalog>, Arc<Job>)>,
-    cut: Option<CheckpointState>,
+    begun_checkpoint: Option<CheckpointState>,
 }
 
 #[test]
@@ -76,7 +76,7 @@ impl History {
         let (tablets, keys) = (either(1, 2) as u32, either(12, 80) as u32);
         let cluster = Cluster::start(seed, &NODES, settings, rules);
         let table = Table::create(&cluster, "t", tablets, random.random());
-        Self { random, cluster, table, keys, snapshots: Vec::new(), jobs: Vec::new(), cut: None }
+        Self { random, cluster, table, keys, snapshots: Vec::new(), jobs: Vec::new(), begun_checkpoint: None }
     }
 
     async fn step(&mut self) {
@@ -111,10 +111,10 @@ impl History {
                 let replicas = NODES.choose_multiple(&mut self.random, 2).map(|&name| name.into()).collect();
                 propose(Maintenance::PlaceTablet { tablet: tablet.id, replicas });
             }
-            735..790 => match self.cut.take() {
-                // It may fail, if the tablet has since left both the replicas that it had at the cut.
-                Some(ledger) => drop(self.cluster.checkpoint(ledger).await),
-                None => self.cut = Some(self.cluster.cut()),
+            735..790 => match self.begun_checkpoint.take() {
+                // It may fail, if the tablet has since left both the replicas that it had at the checkpoint.
+                Some(state) => drop(self.cluster.checkpoint(state).await),
+                None => self.begun_checkpoint = Some(self.cluster.begin_checkpoint()),
             },
             790..815 => propose(Maintenance::RaiseHorizon { to: Lsn(self.cluster.lsn().0.saturating_sub(20)) }),
             815..835 => self.restart(),
@@ -146,7 +146,7 @@ impl History {
         for _ in 0..3 {
             let writes = self.writes();
             let batch = self.table.batch(&self.cluster.catalog(), &writes, &void);
-            self.cluster.append(|ledger| ledger.stage(id, batch)).unwrap();
+            self.cluster.append(|state| state.stage(id, batch)).unwrap();
         }
         self.cluster.commit(Transaction::of([Op::Staged { id, void }]));
     }

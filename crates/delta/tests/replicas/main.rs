@@ -130,7 +130,7 @@ async fn an_intact_index_outlives_a_restart_and_an_unused_one_does_not() {
     let mut table = Table::create(&cluster, "t", 1, false);
     write(&cluster, &mut table, 0..10, Write::Upsert);
     let index = fold(&cluster, &mut table).await;
-    cluster.checkpoint(cluster.cut()).await.unwrap();
+    cluster.checkpoint(cluster.begin_checkpoint()).await.unwrap();
     cluster.store.delete(&[index.object]).await.unwrap();
 
     let disk = cluster.nodes["delta-1"].disk.copy();
@@ -157,7 +157,7 @@ async fn readers_leave_a_silent_replica_within_a_second() {
         }
         assert!(began.elapsed() < Duration::from_secs(1));
     }
-    cluster.checkpoint(cluster.cut()).await.unwrap();
+    cluster.checkpoint(cluster.begin_checkpoint()).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -166,11 +166,11 @@ async fn many_quiet_tables_share_few_packs() {
     let mut tables = Vec::from_iter((0..50).map(|n| Table::create(&cluster, &format!("t{n}"), 1, false)));
     for round in 0..40 {
         tables.iter_mut().for_each(|table| write(&cluster, table, round..round + 1, Write::Upsert));
-        cluster.checkpoint(cluster.cut()).await.unwrap();
+        cluster.checkpoint(cluster.begin_checkpoint()).await.unwrap();
         assert!(cluster.packs().await.len() <= 6);
     }
     let packs = cluster.packs().await;
-    cluster.checkpoint(cluster.cut()).await.unwrap();
+    cluster.checkpoint(cluster.begin_checkpoint()).await.unwrap();
     assert_eq!(cluster.packs().await, packs);
 }
 
@@ -183,7 +183,7 @@ async fn a_long_checkpoint_writes_each_pack_once() {
     (0..80)
         .for_each(|n| write(&cluster, &mut Table::create(&cluster, &format!("t{n}"), 1, false), 0..1, Write::Upsert));
     let began = Instant::now();
-    let written = checkpoint::write(&cluster.client, &cluster.store, cluster.cut()).await.unwrap();
+    let written = checkpoint::write(&cluster.client, &cluster.store, cluster.begin_checkpoint()).await.unwrap();
     assert!(began.elapsed() > Duration::from_secs(15));
     assert_eq!(cluster.packs().await.len(), Manifest::read(&cluster.store, &written).await.unwrap().objects().len());
 }
@@ -207,25 +207,25 @@ async fn a_rebuild_that_is_slower_than_the_checkpoints_still_finishes() {
     let mut table = Table::create(&cluster, "t", 1, false);
     write(&cluster, &mut table, 0..10, Write::Upsert);
     fold(&cluster, &mut table).await;
-    cluster.checkpoint(cluster.cut()).await.unwrap();
+    cluster.checkpoint(cluster.begin_checkpoint()).await.unwrap();
     cluster.run_with_latency("delta-2", cluster.world.disk(), Duration::from_secs(5));
     for _ in 0..30 {
-        let ledger = cluster.cut();
+        let state = cluster.begin_checkpoint();
         tokio::time::sleep(Duration::from_secs(1)).await;
-        cluster.checkpoint(ledger).await.unwrap();
+        cluster.checkpoint(state).await.unwrap();
     }
     assert!(cluster.nodes["delta-2"].node.is_up());
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_open_cut_keeps_what_the_horizon_has_passed() {
+async fn an_open_checkpoint_keeps_what_the_horizon_has_passed() {
     let mut cluster = two_nodes();
     let mut table = Table::create(&cluster, "t", 1, false);
     write(&cluster, &mut table, 0..10, Write::Upsert);
-    let ledger = cluster.cut();
+    let state = cluster.begin_checkpoint();
     fold(&cluster, &mut table).await;
     raise_horizon(&cluster).await;
-    cluster.checkpoint(ledger).await.unwrap();
+    cluster.checkpoint(state).await.unwrap();
     cluster.run("delta-1", cluster.world.disk());
     cluster.settle().await;
     assert_eq!(cluster.used_bytes("delta-1"), 0);

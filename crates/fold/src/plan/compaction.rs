@@ -80,7 +80,7 @@ impl<'a> Candidate<'a> {
     }
 }
 
-/// The size at which a tablet's jobs cut their output. Small files let old rows part from those that still change.
+/// The size at which a tablet's jobs end each output file. Small files let old rows part from those that still change.
 pub fn file_bytes(tablet_bytes: u64, settings: &FoldSettings) -> u64 {
     (tablet_bytes / 64).clamp(settings.min_file_bytes, settings.max_file_bytes)
 }

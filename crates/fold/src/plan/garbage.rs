@@ -3,7 +3,7 @@
 //! An object is either *retired*, when a catalog once referred to it, or an *orphan*, when none ever did.
 //!
 //! ```text
-//!            retired at b          horizon         last checkpoint's cut
+//!            retired at b          horizon         last checkpoint
 //! ────────────────┬───────────────────┬───────────────────┬────────────▶ LSN
 //!   readable here │   no snapshot reads it ▶   no replay opens it ▶ garbage
 //! ```
@@ -42,7 +42,9 @@ pub fn orphans(
     needed.extend(checkpoint.iter().chain(catalog.checkpoints().map(|checkpoint| &checkpoint.manifest)));
     let can_never_be_published = |name: &ObjectName| match name.publisher() {
         Some(Publisher::Job(job)) => job < catalog.next.job && !catalog.jobs.contains_key(&job),
-        Some(Publisher::Checkpoint { lsn: cut }) => cut <= lsn && catalog.open_checkpoint != Some(cut),
+        Some(Publisher::Checkpoint { lsn: checkpoint_lsn }) => {
+            checkpoint_lsn <= lsn && catalog.open_checkpoint != Some(checkpoint_lsn)
+        }
         None => false,
     };
     listed.into_iter().filter(|name| can_never_be_published(name) && !needed.contains(name)).collect()
@@ -65,14 +67,17 @@ mod tests {
         ObjectName::new(Epoch(1), publisher, 0, 0, "x")
     }
 
-    fn catalog(horizon: u64, cut: u64, retired: &[(u64, &str)]) -> Catalog {
-        let checkpoint = Checkpoint { lsn: Lsn(cut), manifest: object(Publisher::Checkpoint { lsn: Lsn(cut) }) };
+    fn catalog(horizon: u64, checkpoint_lsn: u64, retired: &[(u64, &str)]) -> Catalog {
+        let checkpoint = Checkpoint {
+            lsn: Lsn(checkpoint_lsn),
+            manifest: object(Publisher::Checkpoint { lsn: Lsn(checkpoint_lsn) }),
+        };
         let retired = retired.iter().map(|&(at, name)| Retired { at: Lsn(at), object: name.into() }).collect();
         Catalog { horizon: Lsn(horizon), checkpoint: Some(checkpoint), retired, ..Catalog::new(Epoch(1)) }
     }
 
     #[test]
-    fn both_the_horizon_and_the_cut_must_pass() {
+    fn both_the_horizon_and_the_checkpoint_must_pass() {
         assert_eq!(retired(&catalog(9, 20, &[(10, "a")])), None);
         assert_eq!(retired(&catalog(20, 9, &[(10, "a")])), None);
         assert_eq!(retired(&catalog(10, 11, &[(10, "a"), (11, "b")])), Some((vec!["a".into()], Lsn(10))));
@@ -88,9 +93,10 @@ mod tests {
         let mut catalog = catalog(0, 10, &[]);
         (catalog.next.job, catalog.open_checkpoint) = (JobId(5), Some(Lsn(20)));
         let [closed, future] = [4, 5].map(|job| object(Publisher::Job(JobId(job))));
-        let cuts = [3, 5, 10, 15, 20, 30].map(|cut| object(Publisher::Checkpoint { lsn: Lsn(cut) }));
-        let [surviving, superseded, _manifest, abandoned, _open, _future] = cuts.clone();
-        let listed = [closed.clone(), future, ObjectName::cluster()].into_iter().chain(cuts).collect();
+        let checkpoint_lsns =
+            [3, 5, 10, 15, 20, 30].map(|checkpoint_lsn| object(Publisher::Checkpoint { lsn: Lsn(checkpoint_lsn) }));
+        let [surviving, superseded, _manifest, abandoned, _open, _future] = checkpoint_lsns.clone();
+        let listed = [closed.clone(), future, ObjectName::cluster()].into_iter().chain(checkpoint_lsns).collect();
         assert_eq!(orphans(listed, &catalog, Lsn(25), &[surviving].into()), [closed, superseded, abandoned]);
     }
 }

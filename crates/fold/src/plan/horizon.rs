@@ -1,10 +1,11 @@
-//! How far the horizon may rise.
+//! Decides how far the horizon may rise, and when a durable pin expires.
 //!
-//! It trails the log by a few seconds, and stops at the oldest snapshot that a query node has pinned. But a pin keeps
-//! retired chunks in the delta, so the fuller the delta is, the sooner a pin is given up on.
+//! The horizon trails the log by a few seconds, and stops at the oldest snapshot that a running statement uses. An old
+//! snapshot keeps retired chunks in the delta, so the fuller the delta is, the sooner the horizon passes it anyway.
 //!
-//! A pin in the log is a promise, and is dealt with apart. Once it is saved it needs no room in the delta, and keeps
-//! some only while there is plenty, to spare its queries a revival.
+//! A durable pin, which is recorded in the log, is a promise and is treated differently. Once a checkpoint has saved it,
+//! it needs no room in the delta. It then holds the horizon back only while there is plenty of room, which spares its
+//! queries a rehydration.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -1,14 +1,15 @@
-//! Which jobs to begin, and where.
+//! Decides which jobs to begin, and on which runners.
 //!
 //! Each tablet asks for at most one fold and one compaction. The requests are ranked by [`Reason`], and granted while
 //! some runner has room.
 //!
-//! A fold makes two or three objects however little it holds. So only bytes earn a tablet frequent folds: one that is
+//! A fold writes two or three objects however little it holds, so only a large delta is folded often. A tablet that is
 //! written every second but stays small waits for an hour, like one that is written once.
 //!
-//! A table's tablets fill at the same pace. If they folded together, they would take most of the cores for a moment, and
-//! queries would wait. So each has its own [phase](since_turn) in every `fold_interval`. Their files come due
-//! together too, so a runner does one big compaction at a time, but for a tablet that is half way between its turns.
+//! A table's tablets fill at the same rate. If they folded together, they would briefly take most of the cores, and
+//! queries would wait. So folds are staggered: each tablet has its own [phase](since_phase) within `fold_interval`. Their
+//! files also become due for compaction together. So a runner does one big compaction at a time, and starts another only
+//! for a tablet that is half way between two of its folds.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -33,7 +34,7 @@ pub struct PlanStats {
     /// How long the oldest of it has waited, and how long it is since a fold began.
     pub waited: Duration,
     pub since_fold: Duration,
-    /// How long it is since its turn came round.
+    /// How long ago the tablet's phase of the fold interval last came round.
     pub since_phase: Duration,
     /// A compaction began less than `fold_interval` ago.
     pub just_compacted: bool,
@@ -58,7 +59,8 @@ pub enum LastOutcome {
 /// Most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Reason {
-    /// It needs only one fold of each tablet, where steady writes give the next two reasons for ever.
+    /// A `CHECKPOINT` is waiting. It ranks first because it needs only one fold of each tablet, whereas steady writes
+    /// produce the next two reasons without end and would starve it.
     Checkpoint,
     Pressure,
     Size,
@@ -114,7 +116,7 @@ impl JobPlanner<'_> {
         granted
     }
 
-    /// Whether it wants no job, and would want none however long it were left alone, short of its [`max_delta_age`].
+    /// Whether the tablet needs no job now, and will need none until it is written or reaches its [`max_delta_age`].
     pub fn is_idle(&self, id: TabletId) -> bool {
         let (tablet, plan_stats) = (&self.catalog.tablets[&id], &self.plan_stats[&id]);
         let may_come_to_want = plan_stats.just_compacted
@@ -129,14 +131,15 @@ impl JobPlanner<'_> {
         let sizes =
             self.plan_stats.values().filter(|plan_stats| plan_stats.has_delta).map(|plan_stats| plan_stats.delta_bytes);
         let (count, total) = sizes.fold((0, 0), |(count, total), bytes| (count + 1, total + bytes));
-        // If little can be folded, the budget is held by pins or by lag, and more folds would only make crumbs.
+        // If little can be folded, pins or lag are what fill the budget, and more folds would only make tiny files.
         (self.pressure >= self.settings.pressure_ratio && total > self.budget_bytes / 16).then(|| total / count)
     }
 
     fn wanted(&self, tablet: &Tablet, plan_stats: &PlanStats, heavy_bytes: Option<u64>) -> Vec<JobOrder> {
-        let (Some(runner), true) = (self.runners.first(), self.catalog.folding || plan_stats.is_awaited) else {
+        let Some(runner) = self.runners.first() else { return Vec::new() };
+        if !self.catalog.folding && !plan_stats.is_awaited {
             return Vec::new();
-        };
+        }
         let open = self.running.iter().filter(|order| order.plan.tablet == tablet.id).collect_vec();
         let schema = &self.catalog.tables[&tablet.table].schema;
         let files = tablet.files.values().map(|file| {
@@ -185,7 +188,12 @@ impl JobPlanner<'_> {
             let can_wait = |order: &JobOrder| {
                 reason == Reason::Upkeep && plan_stats.just_compacted && order.input_bytes < file_bytes
             };
-            wanted.extend((!files.is_empty()).then(|| order(reason, false, files)).filter(|order| !can_wait(order)));
+            if !files.is_empty() {
+                let compaction = order(reason, false, files);
+                if !can_wait(&compaction) {
+                    wanted.push(compaction);
+                }
+            }
         }
         wanted
     }
@@ -201,19 +209,23 @@ impl JobPlanner<'_> {
         let is_due =
             plan_stats.since_fold >= plan_stats.since_phase + settings.fold_interval / 2 || plan_stats.is_awaited;
         let is_fair = plan_stats.live_bytes >= settings.min_fold_bytes && is_due;
-        match () {
-            // A fold publishes no bitmap for another job's inputs, so it can vouch for the tablet only when alone.
-            () if plan_stats.is_awaited && is_alone => Some(Reason::Checkpoint),
-            () if !self.catalog.folding => None,
-            () if plan_stats.has_delta && heavy.is_some_and(|heavy| plan_stats.delta_bytes >= heavy) => {
-                Some(Reason::Pressure)
-            }
-            () if plan_stats.has_delta && (is_fair || plan_stats.live_bytes >= settings.immediate_fold_bytes) => {
-                Some(Reason::Size)
-            }
-            () if tablet.split.as_ref().is_some_and(|split| tablet.folded_through < split.begun) => Some(Reason::Split),
-            () if plan_stats.has_delta && plan_stats.waited >= max_delta_age(tablet.id, settings) => Some(Reason::Age),
-            () => None,
+        let is_heavy = heavy.is_some_and(|heavy| plan_stats.delta_bytes >= heavy);
+        let is_full = plan_stats.live_bytes >= settings.immediate_fold_bytes;
+        // A fold publishes no bitmap for another job's inputs, so it empties the delta only if no other job is open.
+        if plan_stats.is_awaited && is_alone {
+            Some(Reason::Checkpoint)
+        } else if !self.catalog.folding {
+            None
+        } else if plan_stats.has_delta && is_heavy {
+            Some(Reason::Pressure)
+        } else if plan_stats.has_delta && (is_fair || is_full) {
+            Some(Reason::Size)
+        } else if tablet.split.as_ref().is_some_and(|split| tablet.folded_through < split.begun) {
+            Some(Reason::Split)
+        } else if plan_stats.has_delta && plan_stats.waited >= max_delta_age(tablet.id, settings) {
+            Some(Reason::Age)
+        } else {
+            None
         }
     }
 
@@ -238,13 +250,14 @@ impl JobPlanner<'_> {
     }
 }
 
-/// When a tablet's delta is folded for its age alone. Tablets that were first written together should not all come of
-/// age together.
+/// The age at which a tablet's delta is folded however small it is. It varies with the tablet, so that tablets which were
+/// first written together do not all fold together.
 pub fn max_delta_age(tablet: TabletId, settings: &FoldSettings) -> Duration {
     settings.max_delta_age.mul_f64(1.0 - f64::from(tablet.0 % 256) / 1024.0)
 }
 
-/// Steps of the golden ratio spread any run of ids evenly, and the tablets of one split are such a run.
+/// How long ago the tablet's phase last came round. Phases step by the golden ratio, which spreads consecutive ids evenly,
+/// and the children of one split have consecutive ids.
 pub fn since_phase(tablet: TabletId, now: UnixMillis, settings: &FoldSettings) -> Duration {
     let interval_ms = (settings.fold_interval.as_millis() as u64).max(1);
     let offset_ms = (u128::from(tablet.0.wrapping_mul(0x9e37_79b9)) * u128::from(interval_ms)) >> 32;
@@ -330,7 +343,7 @@ mod tests {
     }
 
     #[test]
-    fn pressure_folds_the_heavy_but_makes_no_crumbs() {
+    fn pressure_folds_the_heavy_but_makes_no_tiny_files() {
         let plan_stats = |heavy| vec![holding(1000, 1), holding(heavy, 1), holding(1000, 1)];
         assert_eq!(reasons(&orders(plan_stats(10 * MIB), &[], 0.6)), [(2, Reason::Pressure)]);
         assert_eq!(reasons(&orders(plan_stats(MIB), &[], 0.6)), []);

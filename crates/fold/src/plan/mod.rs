@@ -1,7 +1,7 @@
-//! What to do next, as pure functions of the catalog and of what the delta nodes report.
+//! Decides what to do next, as pure functions of the catalog and of what the delta nodes report.
 //!
-//! A plan is only advice. The ledger checks each step against the catalog of the moment, so figures that are stale
-//! or wrong cost work, never an answer. [`garbage`] is the exception: what it names is deleted.
+//! A plan is only advice. The log's state machine checks each step against the current catalog, so stale or wrong
+//! statistics can waste work but cannot change an answer. [`garbage`] is the exception: what it names is deleted.
 
 mod balance;
 pub mod compaction;

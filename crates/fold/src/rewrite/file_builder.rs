@@ -51,7 +51,9 @@ impl FileBuilder {
         self.rows_are_ended = true;
     }
 
+    /// Adds an encoded block and its rows' keys. Only a file's last block may be short, so a short one ends its rows.
     pub fn append(&mut self, encoded: EncodedBlock, block: &OutputBlock, file_bytes: u64) -> Result<()> {
+        assert!(!self.rows_are_ended, "no block follows a file's last one");
         let version_column = self.schema.version_column.and_then(|id| self.schema.index_of(id));
         for (&(input, row), position) in block.picks.iter().zip(self.parquet.rows()..) {
             let input = &block.inputs[input as usize];
@@ -79,7 +81,9 @@ impl FileBuilder {
     }
 
     fn push(&mut self, key: &[u8], entry: Entry) {
-        let (mut prefix, start, len) = ([0; 8], self.key_bytes.len(), key.len().min(8));
+        let start = self.key_bytes.len();
+        let len = key.len().min(8);
+        let mut prefix = [0; 8];
         prefix[..len].copy_from_slice(&key[..len]);
         self.key_bytes.extend_from_slice(key);
         self.keys.push(IndexKey { prefix: u64::from_be_bytes(prefix), bytes: start..start + key.len(), entry });
@@ -115,6 +119,7 @@ impl FileBuilder {
         Ok((file, objects))
     }
 
+    /// Sorts the keys, and keeps one entry for each: its live row if it has one, or else its newest marker.
     fn index(&mut self) -> Result<IndexWriter> {
         let bytes = |key: &IndexKey| &self.key_bytes[key.bytes.clone()];
         // A live row came after any deletion of its key, and so has at least its version.

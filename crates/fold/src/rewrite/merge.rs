@@ -1,16 +1,16 @@
-//! Merging sorted runs, a piece of each at a time, into the blocks of each split range.
+//! A k-way merge of sorted runs into output blocks. It holds one input block of each run at a time.
 //!
-//! The run whose piece ends first says how far it is safe to go. Everything up to there is taken from every run and
-//! sorted, and that run then needs its next piece:
+//! The smallest last key of those blocks is the *bound*: no block still to come has anything smaller. Each step takes
+//! the rows up to the bound from every run and sorts them. The run that set the bound then needs its next block:
 //!
 //! ```text
 //! run 0   [1 4 6] [9 …        the bound is 6:   1 2 3 4 5 6  go out,
 //! run 1   [2 3 8] [12 …                         run 0 is refilled
-//! run 2   [5 7]                                 (a run's last piece bounds nothing)
+//! run 2   [5 7]                                 (a run's last block sets no bound)
 //! ```
 //!
-//! Every entry of every piece goes out exactly once, whatever their order. So a run that is not sorted, because its
-//! file was written under another `order_by`, makes for a file that prunes badly, and nothing worse.
+//! Every input row goes out exactly once, whatever the order. So a run that is not sorted, because its file was written
+//! under another `order_by`, only produces a file that prunes badly.
 
 use std::sync::Arc;
 
@@ -34,12 +34,12 @@ struct RunCursor {
     is_last: bool,
 }
 
-/// The rows of one output block, still where they were read.
+/// The rows of one output block, as references into the inputs. No value has been copied yet.
 #[derive(Default)]
 pub(super) struct OutputBlock {
     pub range: usize,
     pub inputs: Vec<Arc<SortedBlock>>,
-    /// An index into `inputs`, and a row there.
+    /// For each row, an index into `inputs` and a row of that input.
     pub picks: Vec<(u32, u32)>,
     pub plain_bytes: u64,
 }
@@ -50,17 +50,21 @@ impl Merge {
         Self { runs: (0..runs).map(|_| None).collect(), split_ranges, filling, block_bytes }
     }
 
-    /// The runs that need a piece before the next [`Self::step`]. None do when the merge is over.
+    /// The runs that need their next block before the next [`Self::step`]. There are none once the merge is over.
     pub fn runs_needing_input(&self) -> Vec<usize> {
         let is_spent = |cursor: &RunCursor| !cursor.is_last && cursor.rest().is_empty();
         self.runs.iter().positions(|run| run.as_ref().is_none_or(is_spent)).collect()
     }
 
     pub fn feed(&mut self, run: usize, input: SortedBlock, is_last: bool) {
+        assert!(
+            self.runs[run].as_ref().is_none_or(|cursor| cursor.rest().is_empty()),
+            "run {run} has rows left to merge"
+        );
         self.runs[run] = Some(RunCursor { input: Arc::new(input), taken: 0, is_last });
     }
 
-    /// Goes as far as is safe, and returns the blocks that this filled. The last step returns the short ones too.
+    /// Merges up to the bound, and returns the blocks that this filled. The last step also returns the partial ones.
     pub fn step(&mut self) -> Vec<OutputBlock> {
         if !self.runs_needing_input().is_empty() {
             return Vec::new();
@@ -76,7 +80,7 @@ impl Merge {
             entries.extend(cursor.rest()[..due].iter().map(|entry| entry.of_input(input)));
             cursor.taken += due;
         }
-        // The stable sort finds the runs, and only merges them.
+        // The standard library's stable sort detects sorted runs, so this costs only a merge.
         entries.sort_by(|a, b| a.compare(b, || (&inputs[a.input as usize], &inputs[b.input as usize])));
 
         let mut blocks = self.distribute(&inputs, &entries);
@@ -86,9 +90,10 @@ impl Merge {
         blocks
     }
 
+    /// Appends each row to the block of its split range, and returns the blocks that became full.
     fn distribute(&mut self, inputs: &[Arc<SortedBlock>], entries: &[SortEntry]) -> Vec<OutputBlock> {
         let mut full = Vec::new();
-        // For each split range, what its block calls each piece.
+        // For each split range, the index that each input has in that range's current block.
         let mut input_indexes = vec![vec![None; inputs.len()]; self.split_ranges.len()];
         for entry in entries {
             let input = &inputs[entry.input as usize];

@@ -1,12 +1,12 @@
-//! Sorted runs of rows in; files in the store out.
+//! The inner loop of a job: it merges sorted runs of rows into Parquet files and key indexes, and uploads them.
 //!
 //! ```text
-//! pieces ──▶ merge ──▶ gather and encode ──▶ append to the split range's draft ──▶ index and upload
-//!            (one core)  (a few blocks at once)                             (a few files at once)
+//! sorted blocks ──▶ merge ──▶ gather and encode ──▶ append to a file ──▶ index and upload
+//!                 (one core)  (a few blocks at once)                     (a few files at once)
 //! ```
 //!
-//! Every arrow pushes back. So a rewrite holds a piece of each run, a few blocks and a few files, however long the
-//! runs are.
+//! Every stage applies backpressure to the one before it. So a rewrite holds only one block of each run, a few output
+//! blocks and a few files, however long the runs are.
 
 mod file_builder;
 mod merge;
@@ -36,10 +36,10 @@ const INPUT_BLOCKS_AT_ONCE: usize = 8;
 const BLOCKS_AT_ONCE: usize = 3;
 const UPLOADS_AT_ONCE: usize = 3;
 
-/// The pieces of one part, in order.
+/// The blocks of one part, in sort order.
 pub struct SortedRun {
     pub inputs: BoxStream<'static, Result<SortedBlock>>,
-    /// How many there are. At least one.
+    /// How many blocks are still to come. A run begins with at least one.
     pub count: u32,
 }
 
@@ -85,7 +85,8 @@ impl Rewrite {
     /// Merges the runs into files that do not overlap each other. Another call makes other files.
     pub async fn merge(&mut self, runs: Vec<SortedRun>) -> Result<()> {
         self.builders.iter_mut().flatten().for_each(FileBuilder::end_rows);
-        let (cores, schema) = (self.cores.clone(), self.job.schema.clone());
+        let cores = self.cores.clone();
+        let schema = self.job.schema.clone();
         let encoder = FileWriter::new(&schema)?.encoder();
         let merge = Merge::new(runs.len(), self.job.split_ranges.clone(), self.settings.max_block_bytes);
         let encoded = blocks(merge, runs, cores.clone()).map_ok(move |block| {
@@ -94,9 +95,14 @@ impl Rewrite {
         });
         let mut encoded = pin!(encoded.try_buffered(BLOCKS_AT_ONCE));
         while let Some((encoded, block)) = encoded.try_next().await? {
-            let (range, file_bytes, file_keys) = (block.range, self.file_bytes, self.settings.max_file_keys);
+            let range = block.range;
+            let file_bytes = self.file_bytes;
+            let file_keys = self.settings.max_file_keys;
             let mut builder = self.builder(range, |builder| builder.has_room_for_rows(file_bytes, file_keys)).await?;
-            let append = move || builder.append(encoded, &block, file_bytes).map(|()| builder);
+            let append = move || -> Result<FileBuilder> {
+                builder.append(encoded, &block, file_bytes)?;
+                Ok(builder)
+            };
             self.builders[range] = Some(self.cores.background(append).await?);
         }
         Ok(())
@@ -124,10 +130,10 @@ impl Rewrite {
         Ok(self.uploaded)
     }
 
-    /// Takes the split range's draft if it will do. Otherwise sends it off, and starts another.
-    async fn builder(&mut self, range: usize, will_do: impl FnOnce(&FileBuilder) -> bool) -> Result<FileBuilder> {
+    /// Takes the file that a split range is filling, if it has room. Otherwise that file is uploaded and a new one begun.
+    async fn builder(&mut self, range: usize, has_room: impl FnOnce(&FileBuilder) -> bool) -> Result<FileBuilder> {
         if let Some(builder) = self.builders[range].take() {
-            if will_do(&builder) {
+            if has_room(&builder) {
                 return Ok(builder);
             }
             self.upload(builder).await?;
@@ -150,6 +156,7 @@ impl Rewrite {
         Ok(())
     }
 
+    /// Waits until at most `leaving` uploads are still in flight.
     async fn await_uploads(&mut self, leaving: usize) -> Result<()> {
         while self.uploads.len() > leaving
             && let Some(upload) = self.uploads.join_next().await
@@ -160,6 +167,7 @@ impl Rewrite {
     }
 }
 
+/// Drives the merge: it feeds the runs that need a block, takes one step on a background thread, and repeats.
 fn blocks(merge: Merge, runs: Vec<SortedRun>, cores: Cores) -> impl Stream<Item = Result<OutputBlock>> {
     let steps = stream::try_unfold((merge, runs, cores), |(mut merge, mut runs, cores)| async move {
         let starved = merge.runs_needing_input();
@@ -169,8 +177,16 @@ fn blocks(merge: Merge, runs: Vec<SortedRun>, cores: Cores) -> impl Stream<Item 
         let loads = runs.iter_mut().enumerate().filter(|(index, _)| starved.contains(index));
         let loads = loads.map(|(index, run)| run.next_block(index)).collect_vec();
         let inputs: Vec<_> = stream::iter(loads).buffered(INPUT_BLOCKS_AT_ONCE).try_collect().await?;
-        inputs.into_iter().for_each(|(run, input)| merge.feed(run, input, runs[run].count == 0));
-        let (blocks, merge) = cores.background(move || (merge.step(), merge)).await;
+        for (run, input) in inputs {
+            let is_last = runs[run].count == 0;
+            merge.feed(run, input, is_last);
+        }
+        let (blocks, merge) = cores
+            .background(move || {
+                let blocks = merge.step();
+                (blocks, merge)
+            })
+            .await;
         Ok(Some((stream::iter(blocks).map(Ok), (merge, runs, cores))))
     });
     steps.try_flatten()

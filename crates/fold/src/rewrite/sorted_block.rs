@@ -1,7 +1,7 @@
-//! The live rows of one input block, in the order of the output.
+//! The live rows of one input block, sorted into the order of the output.
 //!
-//! Each row gets a *sort key*: bytes that compare as its `order_by` columns do, nulls last, followed by its key. So
-//! one comparison serves every type, no two rows tie, and the key index finds its keys already encoded.
+//! Each row gets a normalized *sort key*: bytes that compare as its `order_by` columns do, nulls last, followed by its
+//! primary key. So one comparison serves every type, no two rows tie, and the keys for the index are already encoded.
 
 use std::cmp::Ordering;
 
@@ -9,7 +9,7 @@ use silt_core::{Class, Datum, Schema, key};
 use silt_part::Vector;
 
 pub struct SortedBlock {
-    /// In the job's schema. They may still hold dead rows, which no entry names.
+    /// The columns, in the job's schema. They may still hold dead rows, to which no entry refers.
     pub(super) vectors: Vec<Vector>,
     /// The live rows, sorted.
     pub(super) entries: Vec<SortEntry>,
@@ -17,15 +17,16 @@ pub struct SortedBlock {
     rows: Vec<RowLayout>,
 }
 
-/// A row on its way to the output. Most comparisons end at the prefix, and never touch the piece.
+/// A reference to a row, for sorting. Most comparisons are decided by the prefix of the sort key, and never read the block.
 #[derive(Clone, Copy)]
 pub(super) struct SortEntry {
     prefix: [u64; 2],
-    /// Which piece, in the numbering of whoever holds the entry.
+    /// The index of the row's block among the inputs that are being merged.
     pub input: u32,
     pub row: u32,
 }
 
+/// Where a row's sort key is, and how big its values are.
 #[derive(Clone, Copy, Default)]
 struct RowLayout {
     start: usize,
@@ -37,7 +38,7 @@ struct RowLayout {
 impl SortedBlock {
     /// `live` lists the rows to keep, in rising order.
     pub fn new(schema: &Schema, mut vectors: Vec<Vector>, mut live: Vec<u32>) -> Self {
-        // An output block holds on to the pieces that it draws from, so they must not be mostly waste.
+        // An output block keeps alive every input that it draws from, so a mostly dead input is compacted first.
         if live.len() < vectors[0].len() / 2 {
             vectors = vectors.iter().map(|vector| vector.take(&live)).collect();
             live = (0..live.len() as u32).collect();
@@ -74,7 +75,8 @@ impl SortedBlock {
 
 impl SortEntry {
     fn new(sort_key: &[u8], row: u32) -> Self {
-        let (mut prefix, len) = ([0; 16], sort_key.len().min(16));
+        let len = sort_key.len().min(16);
+        let mut prefix = [0; 16];
         prefix[..len].copy_from_slice(&sort_key[..len]);
         let prefix = u128::from_be_bytes(prefix);
         Self { prefix: [(prefix >> 64) as u64, prefix as u64], input: 0, row }
@@ -95,12 +97,13 @@ impl SortEntry {
 
 fn sort_keys(schema: &Schema, vectors: &[Vector], live: &[u32]) -> (Vec<u8>, Vec<RowLayout>) {
     let key: Vec<_> = schema.key.iter().filter_map(|&id| Some(&vectors[schema.index_of(id)?])).collect();
-    // Ties go by key anyway, so an order that only begins the key adds nothing.
+    // Ties are broken by the key anyway, so an order that is a prefix of the key adds nothing.
     let order_by = if schema.key.starts_with(&schema.order_by) { &[][..] } else { &schema.order_by };
     let order_by = order_by.iter().filter_map(|&id| schema.index_of(id));
     let order_by: Vec<_> = order_by.map(|index| (&vectors[index], schema.columns[index].nullable)).collect();
 
-    let (mut bytes, mut rows) = (Vec::with_capacity(live.len() * 24), vec![RowLayout::default(); vectors[0].len()]);
+    let mut bytes = Vec::with_capacity(live.len() * 24);
+    let mut rows = vec![RowLayout::default(); vectors[0].len()];
     for row in live.iter().map(|&row| row as usize) {
         let start = bytes.len();
         for &(vector, nullable) in &order_by {
@@ -109,7 +112,7 @@ fn sort_keys(schema: &Schema, vectors: &[Vector], live: &[u32]) -> (Vec<u8>, Vec
                 bytes.push(datum.is_null().into());
             }
             if !datum.is_null() {
-                // The empty value after it makes text end in a terminator.
+                // Encoding an empty value after it gives text a terminator, so that a prefix sorts first.
                 key::encode([datum, Datum::Bytes(b"")].into_iter(), &mut bytes);
             }
         }

@@ -33,10 +33,14 @@ pub(super) async fn publish(inputs: &JobReader, catalog: &Catalog, is_thorough: 
     let reads = due.iter().map(|file| inputs.dead_in_file(file)).collect_vec();
     let mut dead_rows = stream::iter(reads).buffered(FILES_AT_ONCE);
 
-    let (mut published, mut bytes, mut serial) = (Vec::new(), Vec::new(), 0);
+    let mut published = Vec::new();
+    let mut bytes = Vec::new();
+    let mut serial = 0;
     let attempt = context.host.random.next_u64();
     while let Some(dead) = dead_rows.try_next().await? {
-        let (file, start, count) = (due[published.len()].id, bytes.len() as u64, dead.len() as u32);
+        let file = due[published.len()].id;
+        let start = bytes.len() as u64;
+        let count = dead.len() as u32;
         DeleteBitmap { part: PartId::File(file), as_of: job.begun, dead }.encode(&mut bytes);
         let object = ObjectName::new(catalog.epoch, Publisher::Job(job.id), attempt, serial, "bitmaps");
         let extent = Extent { object: object.clone(), bytes: start..bytes.len() as u64 };

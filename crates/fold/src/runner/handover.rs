@@ -23,7 +23,8 @@ use crate::Context;
 
 pub(super) async fn wait(context: &Context, job: &Arc<Job>, output: &Arc<JobOutput>) -> Result<()> {
     let Context { host, log, delta, store, settings, .. } = context;
-    let (catalog, request) = (log.latest().catalog, WarmOutput { job: job.clone(), output: output.clone() });
+    let catalog = log.latest().catalog;
+    let request = WarmOutput { job: job.clone(), output: output.clone() };
     let readers = catalog.members_with(Role::Query).filter(|member| member.state == MemberState::Up);
     let readers = readers.map(|reader| host.rpc.call(&reader.rpc, &request, settings.warm_timeout)).collect_vec();
     let (have_indexes, warm) =
@@ -31,6 +32,7 @@ pub(super) async fn wait(context: &Context, job: &Arc<Job>, output: &Arc<JobOutp
     if have_indexes && warm.iter().all(Result::is_ok) {
         return Ok(());
     }
+    // Someone is not ready. Reading one byte tells whether the store is to blame.
     let indexes = output.files.iter().map(|file| &file.index.object);
     if let Some(object) = indexes.chain(output.bitmaps.iter().map(|(_, bitmap)| &bitmap.extent.object)).next() {
         store.get_extent(&Extent { object: object.clone(), bytes: 0..1 }).await?;

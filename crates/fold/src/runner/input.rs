@@ -24,7 +24,7 @@ use crate::rewrite::{SortedBlock, SortedRun};
 const READ_AHEAD: usize = 2;
 const CHUNKS_AT_ONCE: usize = 4;
 
-/// Cheap to clone.
+/// Reads a job's inputs. It is cheap to clone.
 #[derive(Clone)]
 pub(super) struct JobReader {
     pub context: Context,
@@ -97,7 +97,7 @@ impl JobReader {
         self.add_tombstones(part, file.rows, published, self.view.dead_in(file)).await
     }
 
-    /// Brings a part's first tombstones up to its first `count`.
+    /// Given a part's first tombstones in `dead`, fetches the rest of its first `count` from the delta.
     async fn add_tombstones(
         &self,
         part: PartId,
@@ -148,8 +148,9 @@ impl JobReader {
     }
 
     async fn file_run(&self, file: &File) -> Result<SortedRun> {
-        let (store, cores, schema) =
-            (self.context.store.clone(), self.context.host.cores.clone(), self.job.schema.clone());
+        let store = self.context.store.clone();
+        let cores = self.context.host.cores.clone();
+        let schema = self.job.schema.clone();
         let footer =
             file.footer.clone().ok_or_else(|| Error::corrupt(format!("{} has rows and no footer", file.id)))?;
         let (footer_bytes, dead) = futures::try_join!(store.get_extent(&footer), self.dead_in_file(file))?;
@@ -191,7 +192,8 @@ impl JobReader {
     }
 }
 
-/// Brings the `rows` of a part, stored as these `columns`, to the schema.
+/// Converts a block to the job's schema, and sorts its live rows. The block has the `rows` of a part that was written
+/// with these `columns`.
 fn sorted_block(
     schema: &Schema,
     columns: &[(ColumnId, ColumnType)],

@@ -1,8 +1,8 @@
-//! Running one job, from the entry that began it to the entry that swaps it in.
+//! Runs one job, from the log entry that began it to the entry that swaps its output in.
 //!
-//! A job reads its inputs as they were at `begun`, and pays no heed to what happens afterwards: the rows that die
-//! meanwhile are carried over by the delta, when it applies the swap. A job that fails, or whose caller goes away,
-//! just stops. What it uploaded is swept up later.
+//! A job reads its inputs at the snapshot `begun`, and ignores all later writes. The delta tombstones the copies of the
+//! rows that die meanwhile, when it applies the swap. A job that fails, or whose caller goes away, simply stops, and
+//! garbage collection deletes what it uploaded.
 
 mod bitmaps;
 mod handover;
@@ -54,7 +54,8 @@ struct Jobs(Arc<Mutex<BTreeMap<JobId, Weak<()>>>>);
 
 impl Jobs {
     fn enter(&self, job: JobId) -> Arc<()> {
-        let (token, mut jobs) = (Arc::new(()), self.0.lock());
+        let token = Arc::new(());
+        let mut jobs = self.0.lock();
         jobs.retain(|_, token| token.strong_count() > 0);
         jobs.insert(job, Arc::downgrade(&token));
         token
@@ -73,7 +74,8 @@ pub fn serve_jobs(context: &Context, node: DeltaNode, routes: &mut Routes) {
 }
 
 async fn run((context, jobs): (Context, Jobs), request: RunJob) -> Result<()> {
-    let (log, _token) = (&context.log, jobs.enter(request.job));
+    let _token = jobs.enter(request.job);
+    let log = &context.log;
     let catalog = log.snapshot().await?.catalog;
     let job = catalog.jobs.get(&request.job).ok_or_else(|| Error::retry(format!("job {} is closed", request.job)))?;
     let output = Arc::new(write_output(&context, &catalog, job, request).await?);
@@ -99,8 +101,9 @@ pub async fn write_output(context: &Context, catalog: &Catalog, job: &Arc<Job>, 
         let mut rewrite =
             Rewrite::new(job.clone(), catalog.epoch, request.file_bytes, host, store.clone(), settings.clone());
         let mut runs = inputs.file_runs().await?;
-        // Chunks are sorted a slice at a time, into files that overlap. Compaction can merge those at its leisure.
-        let (mut chunks, mut slice_bytes) = (inputs.chunk_blocks(), 0);
+        // To bound memory, chunks are merged `slice_bytes` at a time. The resulting files overlap, until a compaction.
+        let mut chunks = inputs.chunk_blocks();
+        let mut slice_bytes = 0;
         while let Some(input) = chunks.try_next().await? {
             if slice_bytes >= settings.sort_buffer_bytes {
                 rewrite.merge(std::mem::take(&mut runs)).await?;
@@ -120,7 +123,8 @@ pub async fn write_output(context: &Context, catalog: &Catalog, job: &Arc<Job>, 
     };
     let (files, bitmaps) = futures::try_join!(files, bitmaps::publish(&inputs, catalog, request.is_thorough))?;
 
-    let (rows_in, rows_out) = (inputs.live_rows(), files.iter().map(|file| u64::from(file.rows)).sum::<u64>());
+    let rows_in = inputs.live_rows();
+    let rows_out: u64 = files.iter().map(|file| u64::from(file.rows)).sum();
     if rows_in != rows_out {
         return Err(Error::internal(format!("job {} read {rows_in} live rows, and wrote {rows_out}", job.id)));
     }

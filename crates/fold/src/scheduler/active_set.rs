@@ -1,4 +1,6 @@
-//! Which tablets the scheduler looks at. An idle one *sleeps*, and costs nothing until it changes or its alarm goes.
+//! The set of tablets that the scheduler looks at in each round.
+//!
+//! An idle tablet *sleeps*: it leaves the set, and costs nothing until it changes or its delta is old enough to fold.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,10 +9,10 @@ use silt_log::Snapshot;
 
 #[derive(Default)]
 pub(super) struct ActiveSet {
-    /// That of the last round.
+    /// The snapshot of the last round.
     pub seen: Option<Snapshot>,
     pub awake: BTreeSet<TabletId>,
-    /// The sleepers that have anything to fold, and when that comes of age.
+    /// For each sleeping tablet that has anything to fold, the time at which to wake it.
     alarms: BTreeMap<TabletId, UnixMillis>,
     alarms_in_order: BTreeSet<(UnixMillis, TabletId)>,
 }

@@ -1,11 +1,11 @@
-//! Checkpoints, which let the log be truncated and retired objects be deleted.
+//! Takes checkpoints, which let the log be truncated and retired objects be deleted.
 //!
-//! An open cut keeps all that was in the delta then, until it has been packed. A load can fold those gigabytes sooner,
-//! and then stand still for a budget that is full of rows which are already in files. So such a cut is replaced by a
-//! later one, which needs none of them. That is never done twice in a row, or no checkpoint might ever finish.
+//! While a checkpoint is open, the delta keeps everything that it held at the checkpoint LSN. A bulk load can fold those
+//! gigabytes before they are packed, and then stall on a budget full of rows that are already in files. Such a checkpoint
+//! is abandoned for a later one, which needs none of them. That never happens twice in a row, or none might ever finish.
 //!
-//! A finished checkpoint takes away what a delta node that is behind its cut still needs. So it waits for those that the
-//! log's leader finds worth waiting for ([`Reports::awaited`]), while the leader throttles the writers.
+//! Finishing a checkpoint truncates log entries that a lagging delta node may still need. So it waits for the nodes that
+//! the log's leader finds worth waiting for ([`Reports::awaited`]), while the leader applies backpressure to writers.
 
 use std::time::Duration;
 
@@ -23,69 +23,70 @@ const URGENT_LOG_RATIO: f64 = 0.25;
 const SLOWEST_BYTES_PER_SECOND: u64 = 16 << 20;
 
 pub(super) async fn run(context: &Context, housekeeping: &Housekeeping) {
-    let (mut last_cut, mut failures, mut timeouts) = (Instant::now(), 0, 0);
+    let (mut last_checkpoint, mut failures, mut timeouts) = (Instant::now(), 0, 0);
     loop {
         sleep(backoff(failures, &context.settings)).await;
         let started = Instant::now();
-        match cut_if_due(context, housekeeping, last_cut, &mut timeouts).await {
-            Ok(true) => (last_cut, failures, timeouts) = (started, 0, 0),
+        match checkpoint_if_due(context, housekeeping, last_checkpoint, &mut timeouts).await {
+            Ok(true) => (last_checkpoint, failures, timeouts) = (started, 0, 0),
             Ok(false) => (failures, timeouts) = (0, 0),
             Err(error) => {
-                note_failure("cut", &error);
+                note_failure("checkpoint", &error);
                 failures += 1;
             }
         }
     }
 }
 
-/// Only running out of time earns the next try more. After refusals, a request that is lost must still be missed soon.
-async fn cut_if_due(
+/// Takes a checkpoint if one is due, and says whether it did. Only a timeout lengthens the next attempt's timeout, so that
+/// a lost request is still noticed quickly after other failures.
+async fn checkpoint_if_due(
     context: &Context,
     housekeeping: &Housekeeping,
-    last_cut: Instant,
+    last_checkpoint: Instant,
     timeouts: &mut u32,
 ) -> Result<bool> {
     let Context { log, delta, store, settings, .. } = context;
     let (reports, catalog) = (log.reports().await?, log.snapshot().await?.catalog);
     let lacks = |lsn| catalog.checkpoint.as_ref().is_none_or(|checkpoint| checkpoint.lsn < lsn);
-    let is_due = last_cut.elapsed() >= settings.checkpoint_interval && lacks(reports.last_change);
+    let is_due = last_checkpoint.elapsed() >= settings.checkpoint_interval && lacks(reports.last_change);
     let is_pin_costly = reports.delta_pressure >= settings.pressure_ratio
         && catalog.oldest_unsaved_pin().is_some_and(|at| at <= catalog.horizon);
     let is_urgent = reports.log_pressure >= URGENT_LOG_RATIO && lacks(housekeeping.last_real_entry(reports.lsn));
-    // An open cut that is not ours will never be finished, and delta nodes keep what it needs until another replaces it.
+    // An abandoned checkpoint will never finish, and delta nodes keep what it needs until another replaces it.
     if !(is_due || is_urgent || is_pin_costly || catalog.open_checkpoint.is_some()) {
         return Ok(false);
     }
-    // A rebuild may take minutes, and an open cut that waited for it would fill the delta.
+    // A rebuild may take minutes, and an open checkpoint that waited for it would fill the delta.
     if is_being_read(&catalog, &reports) && !is_pin_costly && catalog.open_checkpoint.is_none() {
         return Ok(false);
     }
     let started = Instant::now();
-    let cut = housekeeping.propose(context, Maintenance::BeginCheckpoint).await?;
-    let write = silt_delta::checkpoint::write(delta, store, log.checkpoint_state(cut).await?);
+    let checkpoint_lsn = housekeeping.propose(context, Maintenance::BeginCheckpoint).await?;
+    let write = silt_delta::checkpoint::write(delta, store, log.checkpoint_state(checkpoint_lsn).await?);
     let allowed = settings.reply_timeout + Duration::from_secs(reports.untruncated_bytes / SLOWEST_BYTES_PER_SECOND);
     let allowed = escalating_timeout(allowed, *timeouts);
     let mut too_slow = |_| {
         *timeouts += 1;
-        Error::retry(format!("the checkpoint at {cut} took too long"))
+        Error::retry(format!("the checkpoint at {checkpoint_lsn} took too long"))
     };
     let checkpoint = tokio::select! {
         biased;
         written = timeout(allowed, write) => written.map_err(&mut too_slow)??,
-        () = until_overtaken(context, cut), if catalog.open_checkpoint.is_none() => {
-            tracing::info!(%cut, "folds have overtaken a checkpoint, which gives way to a later one");
+        () = until_overtaken(context, checkpoint_lsn), if catalog.open_checkpoint.is_none() => {
+            tracing::info!(%checkpoint_lsn, "folds have overtaken a checkpoint, which gives way to a later one");
             return Ok(false);
         }
     };
     metrics::histogram!("silt_checkpoint_seconds").record(started.elapsed());
     if !is_urgent {
-        // A snapshot from just before the cut may be about to be pinned.
+        // A snapshot from just before the checkpoint LSN may be about to be pinned.
         sleep_until(started + settings.horizon_lag / 3).await;
     }
-    wait_for_replicas(context, &catalog, cut).await?;
+    wait_for_replicas(context, &catalog, checkpoint_lsn).await?;
     let mut last_saved = None;
     // Each pin that is saved is progress that lasts, so each has the whole time.
-    while let Some(at) = log.snapshot().await?.catalog.oldest_unsaved_pin().filter(|&at| at < cut) {
+    while let Some(at) = log.snapshot().await?.catalog.oldest_unsaved_pin().filter(|&at| at < checkpoint_lsn) {
         let saving = save_pin(context, at, &checkpoint, last_saved);
         last_saved = Some(timeout(allowed, saving).await.map_err(&mut too_slow)??);
     }
@@ -93,18 +94,18 @@ async fn cut_if_due(
     Ok(true)
 }
 
-/// Whether a delta node is rebuilding from the last checkpoint, and has yet to get past its cut.
+/// Whether a delta node is rebuilding from the last checkpoint, and has yet to get past its checkpoint LSN.
 fn is_being_read(catalog: &Catalog, reports: &Reports) -> bool {
-    let last_cut = catalog.checkpoint.as_ref().map(|checkpoint| checkpoint.lsn);
-    reports.awaited.zip(last_cut).is_some_and(|(awaited, last_cut)| awaited <= last_cut)
+    let last_checkpoint = catalog.checkpoint.as_ref().map(|checkpoint| checkpoint.lsn);
+    reports.awaited.zip(last_checkpoint).is_some_and(|(awaited, last_checkpoint)| awaited <= last_checkpoint)
 }
 
-/// Waits until no delta node that is worth waiting for needs anything from before the cut.
-async fn wait_for_replicas(context: &Context, catalog: &Catalog, cut: Lsn) -> Result<()> {
+/// Waits until no delta node that is worth waiting for needs anything from before the checkpoint LSN.
+async fn wait_for_replicas(context: &Context, catalog: &Catalog, checkpoint_lsn: Lsn) -> Result<()> {
     loop {
         let reports = context.log.reports().await?;
-        let have_passed = reports.complete && reports.awaited.is_none_or(|awaited| awaited >= cut);
-        // This rebuild has only just begun. It loses little by starting again, and the next cut will wait for it.
+        let have_passed = reports.complete && reports.awaited.is_none_or(|awaited| awaited >= checkpoint_lsn);
+        // This rebuild has only just begun. It loses little by starting again, and the next checkpoint will wait for it.
         let costs_too_much =
             is_being_read(catalog, &reports) && reports.delta_pressure >= context.settings.pressure_ratio;
         if have_passed || costs_too_much {
@@ -114,26 +115,26 @@ async fn wait_for_replicas(context: &Context, catalog: &Catalog, cut: Lsn) -> Re
     }
 }
 
-async fn until_overtaken(context: &Context, cut: Lsn) {
+async fn until_overtaken(context: &Context, checkpoint_lsn: Lsn) {
     loop {
         sleep(context.settings.scheduler_interval).await;
         if let Ok(reports) = context.log.reports().await
             && reports.delta_pressure >= context.settings.unpin_ratio
-            && heaviest_has_folded(&reports, &context.log.latest().catalog, cut)
+            && heaviest_has_folded(&reports, &context.log.latest().catalog, checkpoint_lsn)
         {
             return;
         }
     }
 }
 
-/// Whether the table that takes the most of any delta node has folded all that it had at the cut.
-fn heaviest_has_folded(reports: &Reports, catalog: &Catalog, cut: Lsn) -> bool {
+/// Whether the table that takes the most of any delta node has folded all that it had at the checkpoint LSN.
+fn heaviest_has_folded(reports: &Reports, catalog: &Catalog, checkpoint_lsn: Lsn) -> bool {
     let tables = reports.members.iter().filter_map(|report| report.delta.as_ref()).flat_map(|delta| &delta.heaviest);
     let heaviest = tables.max_by_key(|(_, bytes)| bytes).and_then(|(table, _)| catalog.tables.get(table));
-    heaviest.is_some_and(|table| catalog.tablets_of(table).all(|tablet| tablet.folded_through > cut))
+    heaviest.is_some_and(|table| catalog.tablets_of(table).all(|tablet| tablet.folded_through > checkpoint_lsn))
 }
 
-/// What it needs was mostly there at the pin or checkpoint before it, or is still there at the open cut.
+/// Writes a manifest for the pin at `at`. It reuses the pieces of the previous pin or checkpoint, and of the open one.
 pub async fn save_pin(
     context: &Context,
     at: Lsn,

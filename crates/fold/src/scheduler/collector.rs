@@ -25,7 +25,7 @@ pub(super) async fn run(context: &Context, housekeeping: &Housekeeping) {
 struct Swept {
     /// When the whole bucket last was.
     everything: Option<Instant>,
-    /// The cuts of the checkpoints that were needed when the packs last were.
+    /// The LSNs of the checkpoints that were needed when the packs last were.
     packs: Vec<Lsn>,
 }
 
@@ -34,14 +34,14 @@ async fn collect(context: &Context, housekeeping: &Housekeeping, swept: &mut Swe
         housekeeping.propose(context, Maintenance::ForgetRetired { through }).await?;
     }
     let catalog = context.log.latest().catalog;
-    let cuts = Vec::from_iter(catalog.checkpoints().map(|checkpoint| checkpoint.lsn));
+    let checkpoint_lsns = Vec::from_iter(catalog.checkpoints().map(|checkpoint| checkpoint.lsn));
     if swept.everything.is_none_or(|at| at.elapsed() >= context.settings.sweep_interval) {
         sweep(context, &ObjectName::epoch_prefix(catalog.epoch)).await?;
         swept.everything = Some(Instant::now());
-    } else if swept.packs != cuts {
+    } else if swept.packs != checkpoint_lsns {
         sweep(context, &ObjectName::checkpoints_prefix(catalog.epoch)).await?;
     }
-    swept.packs = cuts;
+    swept.packs = checkpoint_lsns;
     Ok(())
 }
 
@@ -55,7 +55,7 @@ pub async fn collect_retired(context: &Context) -> Result<Option<Lsn>> {
 /// Deletes the objects below `prefix` that were never published, and the packs and manifests that are superseded.
 pub async fn sweep(context: &Context, prefix: &ObjectName) -> Result<()> {
     let listed = context.store.list(prefix).await?.into_iter().map(|listed| listed.name).collect();
-    // After the listing, so that the catalog knows of every job and cut that wrote what was listed.
+    // After the listing, so that the catalog knows of every job and checkpoint that wrote what was listed.
     let snapshot = context.log.snapshot().await?;
     let mut needed = BTreeSet::new();
     for checkpoint in Vec::from_iter(snapshot.catalog.checkpoints()) {

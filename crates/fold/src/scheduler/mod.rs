@@ -1,7 +1,7 @@
 //! The scheduler: five loops, in the process of the log's leader, that act on the [plans](crate::plan).
 //!
-//! They do not wait for each other, so a store that is away, or a delta that lags, holds up only what needs it. None
-//! keeps state that the next leader would miss.
+//! The loops do not wait for each other, so an unavailable store or a lagging delta node delays only the work that needs
+//! it. None keeps state that the next leader would miss.
 
 mod active_set;
 mod checkpoints;
@@ -71,7 +71,11 @@ impl Scheduler {
             return Err(Error::retry("this log node does not lead"));
         }
         let through = Some(request.through);
-        self.requests.wanted.send_if_modified(|wanted| std::mem::replace(wanted, through.max(*wanted)) < through);
+        self.requests.wanted.send_if_modified(|wanted| {
+            let is_later = through > *wanted;
+            *wanted = through.max(*wanted);
+            is_later
+        });
         let mut progress = self.requests.progress.subscribe();
         let is_done = |progress: &FoldProgress| progress.folded_through >= through;
         let is_done = tokio::time::timeout(FoldEverything::MAX_WAIT, progress.wait_for(is_done)).await.is_ok();
@@ -96,9 +100,10 @@ struct FoldProgress {
     stuck: Option<Error>,
 }
 
-/// The entries that the scheduler wrote only to tidy up after others.
+/// The LSNs of the entries that the scheduler wrote only for housekeeping.
 ///
-/// A cut is an entry, and so is the raising of the horizon. If each called for another, the log would never rest.
+/// Beginning a checkpoint is a log entry, and so is raising the horizon. If each counted as a change that calls for the
+/// other, the log of an idle cluster would grow for ever.
 #[derive(Default)]
 struct Housekeeping(Mutex<BTreeSet<Lsn>>);
 
@@ -109,7 +114,7 @@ impl Housekeeping {
         Ok(lsn)
     }
 
-    /// The last entry, up to `lsn`, that was not a chore.
+    /// The last entry, up to `lsn`, that was not housekeeping.
     fn last_real_entry(&self, mut lsn: Lsn) -> Lsn {
         let mut housekeeping = self.0.lock();
         while housekeeping.contains(&lsn) {

@@ -1,4 +1,6 @@
-//! What the scheduler has seen of one tablet. Losing it delays a fold, and nothing more.
+//! What the scheduler has observed of one tablet: its statistics, its rate of change and its jobs' failures.
+//!
+//! None of it is durable. Losing it can only delay a fold.
 
 use std::sync::Arc;
 use std::time::Duration;

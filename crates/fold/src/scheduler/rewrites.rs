@@ -1,7 +1,7 @@
-//! Beginning jobs and splits, and seeing them through.
+//! Begins jobs and splits, and supervises them.
 //!
-//! A job lives exactly as long as the scheduler's call to its runner. An open job with no such call, because it failed,
-//! timed out, lost its runner or belongs to an earlier leader, is aborted in the next round. Nothing else need be told.
+//! A job lives exactly as long as the scheduler's call to its runner. An open job may have no such call because it failed,
+//! timed out, lost its runner or belongs to an earlier leader. Whatever the cause, the next round aborts it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -66,9 +66,9 @@ struct Rewrites<'a> {
     folded_through: Option<Lsn>,
     running: BTreeMap<JobId, RunningJob>,
     calls: FuturesUnordered<BoxFuture<'static, (JobId, Result<()>)>>,
-    /// How often, of late, the delta has given no figures in time.
+    /// How many recent rounds had no statistics from the delta in time. The timeout grows with it.
     silent_rounds: u32,
-    /// When no `CHECKPOINT` was last waiting only for tablets that cannot fold.
+    /// The last time at which a `CHECKPOINT` was either not waiting, or waiting for some tablet that can still fold.
     last_unblocked: Instant,
 }
 
@@ -90,12 +90,15 @@ impl Rewrites<'_> {
 
         // What these commands change is left for the next round's catalog to show.
         let commands = self.commands(catalog, &known, &reports);
-        commands.iter().for_each(|(tablet, _)| _ = known.remove(tablet));
+        for (tablet, _) in &commands {
+            known.remove(tablet);
+        }
         let outcomes = join_all(commands.into_iter().map(|(_, command)| log.propose(command)).collect_vec()).await;
         outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).for_each(|error| note_failure("jobs", error));
 
         // A tablet that came after a `CHECKPOINT` had ended is not awaited, though it has never been seen clean.
-        let (now, wanted) = (host.clock.now(), wanted.filter(|_| self.folded_through < wanted));
+        let wanted = wanted.filter(|_| self.folded_through < wanted);
+        let now = host.clock.now();
         let budgets = reports.members.iter().filter_map(|report| Some(report.delta.as_ref()?.budget_bytes));
         let runners = catalog.members_with(Role::Delta).filter(|member| member.state == MemberState::Up);
         let planner = JobPlanner {
@@ -119,7 +122,7 @@ impl Rewrites<'_> {
         Ok(progress)
     }
 
-    /// Puts on the agenda whatever may have come to want something.
+    /// Adds to the active set every tablet that may now need a job.
     fn wake(&mut self, snapshot: &Snapshot, reports: &Reports, wanted: Option<Lsn>) {
         let (Context { host, settings, .. }, catalog) = (self.context, &snapshot.catalog);
         let is_pressed = reports.delta_pressure >= settings.pressure_ratio;
@@ -207,7 +210,7 @@ impl Rewrites<'_> {
         }
     }
 
-    /// Aborts, and the two ends of splits.
+    /// The commands that abort orphaned jobs, and that begin or finish splits.
     fn commands(
         &self,
         catalog: &Catalog,
@@ -272,7 +275,7 @@ impl Rewrites<'_> {
     }
 }
 
-/// Has the runner run the job, for as long as there is hope that it will.
+/// Asks the runner to run the job, and waits until it ends, times out, or turns out to be lost.
 async fn call(context: Context, address: String, job: JobId, order: JobOrder, allowed: Duration) -> Result<()> {
     let request = RunJob { job, file_bytes: order.file_bytes, is_thorough: order.is_thorough() };
     let cannot_finish = |catalog: &Catalog| {
@@ -284,7 +287,7 @@ async fn call(context: Context, address: String, job: JobId, order: JobOrder, al
             sleep(context.settings.scheduler_interval).await;
         }
     };
-    // A job may rightly take minutes, and holds the horizon back all the while. One that never arrived must not.
+    // A job may take minutes, and holds the horizon back meanwhile. So a lost request must be noticed sooner than that.
     let request_lost = async {
         let wait = context.settings.reply_timeout;
         sleep(wait).await;
