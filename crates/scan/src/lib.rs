@@ -1,10 +1,13 @@
 //! Reading tables on a query node.
 //!
-//! The three modules are layers, and each uses only those before it:
+//! The modules are layers, and each uses only those before it:
 //!
 //! 1. [`reader`] fetches parts from the object store and the delta nodes, and caches them.
 //! 2. [`leaf`] is the scan operator at the foot of every plan. It prunes parts and blocks, and drops dead rows.
-//! 3. [`fused`] does the work of the filters, joins and aggregates above a scan, before its columns are decoded.
+//! 3. [`join_output`] wraps DataFusion's joins, so that they can be cancelled and their output stays small.
+//! 4. [`fused`] does the work of the filters, joins and aggregates above a scan, before its columns are decoded.
+//!
+//! `docs/architecture/scan.md` follows one query through them.
 
 pub mod fused;
 pub mod join_output;

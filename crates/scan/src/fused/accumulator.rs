@@ -1,7 +1,8 @@
-//! `count`, `sum`, `avg`, `min` and `max` of a [`Term`], as one 64-bit cell for each slot.
+//! Accumulators for `count`, `sum`, `avg`, `min` and `max` of a [`Term`], with one 64-bit total for each bucket.
 //!
-//! A sum is not checked row by row either. Before each block it reserves the most that the block could add to one
-//! cell, and when there is no room for that, its cells are given up and it starts again.
+//! A sum is not checked for overflow row by row. Before each block, the accumulator sets aside the most that the block
+//! could add to one total. When there is no room left for that, it refuses the block, and the caller emits the totals
+//! and starts a new array.
 
 use std::sync::Arc;
 
@@ -39,7 +40,8 @@ enum AggregateOperation {
 impl AggregateKernel {
     pub fn read(function: &AggregateFunctionExpr, arguments: &Formula) -> Option<Self> {
         let [argument] = arguments.expressions() else { return None };
-        let (ty, state) = (arguments.type_of(argument)?, function.state_fields().ok()?.first()?.data_type().clone());
+        let ty = arguments.type_of(argument)?;
+        let state = function.state_fields().ok()?.first()?.data_type().clone();
         let is_number = digits_of(&ty).is_some();
         let is_ordered = is_number || matches!(ty, DataType::Date32 | DataType::Timestamp(..));
         let is_there = argument.downcast_ref::<Literal>().is_some_and(|literal| !literal.value().is_null());
@@ -109,16 +111,17 @@ impl Buckets {
 
 pub struct ArrayAccumulator {
     kernel: Arc<AggregateKernel>,
-    /// A count has none.
+    /// One total for each bucket. It is empty for `count`.
     totals: Vec<i64>,
-    /// The rows in each slot that it has taken. Until it leaves one out, they are the table's.
+    /// How many rows it has taken in each bucket. It is `None`, and the array's own counts are used, until it leaves a
+    /// row out.
     counts: Option<Vec<i64>>,
-    /// What can still be added to any cell.
+    /// What can still be added to any total.
     room: u64,
 }
 
 impl ArrayAccumulator {
-    /// `None` if even a new one could not take this block.
+    /// Returns `None` if even an empty accumulator might overflow on this block.
     pub fn new(kernel: &Arc<AggregateKernel>, buckets: usize, vectors: &[Arc<Vector>], rows: usize) -> Option<Self> {
         let mut accumulator = Self { kernel: kernel.clone(), totals: Vec::new(), counts: None, room: i64::MAX as u64 };
         accumulator.need(vectors, rows).filter(|&need| need <= accumulator.room)?;
@@ -134,13 +137,15 @@ impl ArrayAccumulator {
         min.unsigned_abs().max(max.unsigned_abs()).checked_mul(if adds { rows as u64 } else { 0 })
     }
 
-    /// Gets ready for up to so many rows of this block, if it can.
+    /// Sets aside room for up to `rows` rows of this block. Returns false if they might overflow a total.
     pub fn admit(&mut self, vectors: &[Arc<Vector>], rows: usize) -> bool {
         let room = self.need(vectors, rows).and_then(|need| self.room.checked_sub(need));
-        room.map(|room| self.room = room).is_some()
+        let Some(room) = room else { return false };
+        self.room = room;
+        true
     }
 
-    /// Takes the rows at `picks`, or all. `counts` are the table's, before this frame.
+    /// Adds the rows at `picks`, or all rows if it is `None`. `counts` are the array's counts before this frame.
     pub fn add(&mut self, frame: &Frame, buckets: &Buckets, picks: Option<&[u32]>, counts: &[i64]) {
         let mut own = self.counts.take().or_else(|| picks.map(|_| counts.to_vec()));
         match picks {
@@ -150,7 +155,7 @@ impl ArrayAccumulator {
         self.counts = own;
     }
 
-    /// Whether it has cells, and has left no row out so far.
+    /// Whether it has totals, and has left no row out so far.
     pub fn can_count(&self) -> bool {
         !self.totals.is_empty() && self.counts.is_none()
     }
@@ -176,7 +181,8 @@ impl ArrayAccumulator {
         counts: Option<&mut [i64]>,
         by: impl Fn(i64, i64) -> i64,
     ) {
-        let (term, totals) = (&self.kernel.term, &mut self.totals[..]);
+        let term = &self.kernel.term;
+        let totals = &mut self.totals[..];
         match (buckets, counts) {
             (&Buckets::All(bucket), counts) => {
                 let mut total = totals[bucket as usize];
@@ -197,7 +203,7 @@ impl ArrayAccumulator {
         }
     }
 
-    /// DataFusion's partial state, for the groups that have `lanes` slots from each of `firsts`.
+    /// DataFusion's partial state, for the groups that have `lanes` buckets from each of `firsts`.
     pub fn state(&self, firsts: &[u32], lanes: usize, counts: &[i64]) -> Result<Vec<ArrayRef>> {
         let gather = |totals: &[i64], operation: AggregateOperation| -> Vec<i64> {
             if lanes == 1 {

@@ -39,7 +39,8 @@ const MAX_EXPRESSION_NODES: usize = 2000;
 
 pub struct Chain {
     scan: Plan,
-    /// Every expression of the chain numbers its columns by this list.
+    /// The stored columns of the scan and of its joined tables. The chain's expressions refer to columns by their index
+    /// here.
     stored: Vec<StoredColumn>,
     steps: Vec<ChainStep>,
     pub outputs: Vec<Expr>,
@@ -59,11 +60,11 @@ enum ChainStep {
     },
 }
 
-/// A step, as its plan put it.
+/// A step as the plan expressed it.
 #[derive(Clone, Copy)]
 pub enum Clause<'a> {
     Filter(&'a Expr),
-    /// On this key.
+    /// A join on this key.
     Join(StoredColumn),
 }
 
@@ -102,7 +103,8 @@ impl Chain {
     ///
     /// It may then be evaluated more or less often than the plan says, so it must not be volatile.
     pub fn resolve(&self, expr: &Expr) -> Option<Expr> {
-        let (resolved, mut nodes) = (substitute(expr, |column| self.outputs[column.index()].clone())?, 0);
+        let resolved = substitute(expr, |column| self.outputs[column.index()].clone())?;
+        let mut nodes = 0;
         let is_unfit = |node: &Expr| {
             nodes += 1;
             Ok(nodes > MAX_EXPRESSION_NODES || node.is_volatile_node() || node.is::<LambdaExpr>())
@@ -121,7 +123,8 @@ impl Chain {
             return (input.ty.class() == Class::Int).then_some(input);
         };
         let is_widened = |input: &StoredColumn| {
-            let (from, to) = (arrow_type(input.ty), cast.cast_type());
+            let from = arrow_type(input.ty);
+            let to = cast.cast_type();
             from.is_signed_integer() && to.is_signed_integer() && from.primitive_width() <= to.primitive_width()
         };
         self.integers(cast.expr()).filter(|_| cast.expr().is::<Column>()).filter(is_widened)
@@ -148,13 +151,15 @@ impl Chain {
         let [(table_key, key)] = join.on() else { return None };
         let gathered = join.left().downcast_ref::<CoalescePartitionsExec>().filter(|_| join.left().fetch().is_none());
         let table = Self::read(gathered.map_or(join.left(), CoalescePartitionsExec::input))?;
-        let (table_key, key) = (table.integers(&table.resolve(table_key)?)?, self.integers(&self.resolve(key)?)?);
+        let table_key = table.integers(&table.resolve(table_key)?)?;
+        let key = self.integers(&self.resolve(key)?)?;
         let spec = table.scan().spec();
         if !is_plain || table.joins().next().is_some() || spec.key != [spec.columns[table_key.vector].id] {
             return None;
         }
 
-        let (first, number) = (self.stored.len(), self.joins().count() + 1);
+        let first = self.stored.len();
+        let number = self.joins().count() + 1;
         let shift = |column: &Column| Arc::new(Column::new(column.name(), first + column.index())) as Expr;
         let left: Vec<_> = table.outputs.iter().map(|output| substitute(output, shift)).collect::<Option<_>>()?;
         self.stored.extend(table.stored.iter().map(|it| StoredColumn {
@@ -181,13 +186,14 @@ impl Chain {
         })
     }
 
-    /// Of the stored columns.
+    /// The schema of the stored columns.
     pub fn schema(&self) -> SchemaRef {
         Arc::new(Schema::new(self.stored.iter().map(|it| Field::new("", arrow_type(it.ty), true)).collect_vec()))
     }
 
-    /// Some of the steps, with all of the joins or none, for blocks that have other columns than the scan's. `place` says
-    /// where each stored column that they use is now: the joined tables' still come last.
+    /// Makes a chain of the steps for which `is_wanted` is true, for blocks that have `columns` in place of the scan's.
+    /// It must take all of the joins or none. `place` gives the new index of each stored column that those steps use,
+    /// and the joined tables' columns still come last.
     pub fn restated(
         &self,
         columns: &[ColumnType],
@@ -264,10 +270,11 @@ impl RunningChain {
     }
 
     pub fn blocks(&self, partition: usize) -> BoxStream<'static, Result<FilteredBlock>> {
-        let (chain, block_filter) = (self.chain.clone(), self.block_filter());
+        let chain = self.chain.clone();
+        let block_filter = self.block_filter();
         let blocks = async move {
             let mut blocks = Box::pin(chain.scan().blocks(partition).map_err(to_datafusion).peekable());
-            // Either may have to wait for the delta or the store.
+            // Load the small tables and the first block concurrently, since each may wait for the delta or the store.
             let block_filter = futures::join!(block_filter, async { blocks.as_mut().peek().await.is_some() }).0?;
             Ok(blocks.map_ok(move |block| block_filter.apply(block)))
         };
@@ -275,7 +282,7 @@ impl RunningChain {
     }
 }
 
-/// A chain that is ready for blocks. Cheap to clone.
+/// A chain whose small tables are loaded, so that it can be applied to blocks. It is cheap to clone.
 #[derive(Clone)]
 pub struct BlockFilter {
     chain: Arc<Chain>,
@@ -293,7 +300,8 @@ impl BlockFilter {
         Self { chain: Arc::new(chain), tables }
     }
 
-    /// Takes the rows of `block.live`, whatever they are.
+    /// Applies the filters that can work on codes to the rows of `block.live`. The other steps run as frames are taken
+    /// from the result.
     pub fn apply(&self, block: ScanBlock) -> FilteredBlock {
         let mut mask = SelectionMask::new(block.id.rows as usize, block.live.as_ref());
         let mut is_left = vec![true; self.chain.steps.len()];
@@ -306,7 +314,8 @@ impl BlockFilter {
         for (predicate, code_filter, is_left) in
             code_filters.sorted_by_key(|(_, code_filter, _)| code_filter.cost(&block.vectors))
         {
-            *is_left = mask.count() > 0 && !code_filter.apply(predicate, &block.vectors, &mut mask);
+            let is_done = mask.count() == 0 || code_filter.apply(predicate, &block.vectors, &mut mask);
+            *is_left = !is_done;
         }
         let joined = self.tables.iter().flat_map(|table| table.vectors.iter().cloned());
         FilteredBlock {
@@ -333,7 +342,7 @@ impl FilteredBlock {
         self.mask.count()
     }
 
-    /// Those of them that also pass this, if their codes can tell.
+    /// The rows that also pass this predicate, or `None` if their codes cannot decide it.
     pub fn passing(&self, predicate: &Formula, code_filter: &CodeFilter) -> Option<SelectionMask> {
         let mut mask = self.mask.clone();
         code_filter.apply(predicate, &self.vectors, &mut mask).then_some(mask)
@@ -344,7 +353,7 @@ impl FilteredBlock {
         std::iter::from_fn(move || self.next_frame(FRAME_ROWS, &mut Vec::new()).transpose())
     }
 
-    /// The next of them, made in the memory of `spare`. That of the last frame is still in the processor's cache.
+    /// Returns the next frame, reusing the allocation in `spare`, which is likely to be in the processor's cache still.
     pub fn next_frame(&mut self, about_rows: usize, spare: &mut Vec<u32>) -> Result<Option<Frame>> {
         while self.mask.take_rows(about_rows, spare) {
             let frame = self.finish(Frame { vectors: self.vectors.clone(), rows: vec![std::mem::take(spare)] })?;

@@ -52,7 +52,8 @@ impl SmallTable {
         key: StoredColumn,
         memory: MemoryReservation,
     ) -> Result<Self> {
-        let (mut frames, mut rows_read) = (Vec::new(), 0);
+        let mut frames = Vec::new();
+        let mut rows_read = 0;
         while let Some(mut block) = blocks.try_next().await? {
             let size_bytes: usize = block.vectors.iter().map(|vector| vector.size_bytes()).sum();
             memory.try_grow(size_bytes + block.count() * 2 * size_of::<u32>())?;
@@ -101,7 +102,8 @@ impl SmallTable {
             }
             JoinIndex::ByKey { least, greatest, ref filled } => place(&frame, key, |key| {
                 // A key below the least wraps round to far past the end.
-                let (place, last) = (key.wrapping_sub(least) as u64, greatest.abs_diff(least));
+                let place = key.wrapping_sub(least) as u64;
+                let last = greatest.abs_diff(least);
                 let is_filled = filled.as_ref().is_none_or(|filled| filled.value(place.min(last) as usize));
                 std::hint::select_unpredictable(is_filled & (place <= last), place as u32, NO_MATCH)
             }),

@@ -25,6 +25,7 @@ use super::term::integer_of;
 /// Up to this many codes are compared with, which is done many rows at a time. More are looked up, a row at a time.
 const MAX_COMPARISONS: usize = 4;
 
+/// A predicate on one column of the scanned table.
 pub struct CodeFilter {
     column: StoredColumn,
     range: Option<RangeInclusive<i128>>,
@@ -36,13 +37,15 @@ impl CodeFilter {
         Some(Self { column, range: range_of(conjunct, column) })
     }
 
-    /// The bytes that it may read for each row. Cheap sieves go first, since rows that they drop may not be read again.
+    /// The bytes that it may read for each row. Cheap filters go first, since later ones can skip the rows that they
+    /// drop.
     pub fn cost(&self, vectors: &[Arc<Vector>]) -> usize {
         let vector = &vectors[self.column.vector];
         if self.range.is_some() && vector.is_sorted() { 0 } else { vector.size_bytes() / vector.len() }
     }
 
-    /// Says whether it could. If not, the mask is as it was.
+    /// Clears the bits of the rows that fail. Returns false, and leaves the mask unchanged, if this block's codes
+    /// cannot decide the predicate.
     pub fn apply(&self, predicate: &Formula, vectors: &[Arc<Vector>], mask: &mut SelectionMask) -> bool {
         let vector = &vectors[self.column.vector];
         let (Some(range), Values::Ints { .. }) = (&self.range, vector.values()) else {
@@ -67,7 +70,8 @@ impl CodeFilter {
             }
             _ => return None,
         };
-        // A value that no live row has may make the predicate fail. Then the rows themselves are asked.
+        // The predicate may raise an error on a value that no live row has. In that case, fall back to evaluating it on
+        // the rows.
         let array = Vector::arrow_of(self.column.ty, values.iter().copied().chain([Datum::Null])).ok()?;
         let passes = truths(&predicate.evaluate_on(vec![array], values.len() + 1).ok()?[0]).iter().collect_vec();
         let (&null_passes, passes) = passes.split_last()?;
@@ -91,7 +95,8 @@ impl CodeFilter {
     }
 }
 
-/// For a vector of integers. A null row stays or goes by whatever code it has.
+/// Keeps the rows of an integer vector whose values are in `range`. A null row is judged by whatever code it has, so
+/// the caller must deal with nulls.
 pub fn keep_within(vector: &Vector, range: &RangeInclusive<i128>, mask: &mut SelectionMask) {
     let (min, max, offsets) = integers(vector);
     let (min, max) = (i128::from(min), i128::from(max));

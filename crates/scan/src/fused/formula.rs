@@ -75,7 +75,7 @@ impl Formula {
         &self.expressions
     }
 
-    /// Of one of its expressions, or a piece of one.
+    /// Of one of its expressions, or a subexpression of one.
     pub fn type_of(&self, expr: &Expr) -> Option<DataType> {
         expr.data_type(&self.schema).ok()
     }

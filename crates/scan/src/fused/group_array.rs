@@ -1,13 +1,14 @@
-//! Groups in an array, found without hashing.
+//! Aggregation in an array, with no hashing.
 //!
-//! A row's [digits](super::group_key) are the digits of one number, its slot. Keys are evaluated only at the end, once for
-//! each slot that got a row:
+//! A row's *bucket* is its index in the array. It is a mixed-radix number, made from the row's ordinal in each [group
+//! key](super::group_key):
 //!
 //! ```text
-//! GROUP BY country, upper(platform)     slot = country's digit × 8 + platform's digit     sums[slot] += amount
+//! GROUP BY country, upper(platform)     bucket = country's ordinal × 8 + platform's ordinal     sums[bucket] += amount
 //! ```
 //!
-//! A table lasts for as many blocks as it can admit.
+//! The grouping expressions are evaluated only at the end, once for each bucket that got a row. An array is used until
+//! a block comes whose values its keys have no room for, or whose sums might overflow.
 
 use std::sync::Arc;
 
@@ -24,26 +25,27 @@ use super::group_key::GroupKey;
 use super::grouping::{AggregateCall, Grouping};
 use super::mask::SelectionMask;
 
-/// A frame's rows, slots and values all stay in the processor's first cache.
+/// A frame's rows, buckets and values all stay in the processor's first cache.
 const FRAME_ROWS: usize = 2048;
-/// Adding to a cell must wait for the last addition to it. So each of a few groups has several, which rows take in turn.
+/// An addition must wait for the previous one to the same bucket. So when there are few groups, each has this many
+/// buckets, which successive rows use in rotation.
 const LANES: usize = 4;
 const MAX_GROUPS_IN_LANES: usize = 128;
 const UNSEEN: u32 = u32::MAX;
 
 pub struct GroupArray {
     grouping: Arc<Grouping>,
-    /// Each with the slots between two of its values.
+    /// Each key with its stride: the distance between the buckets of two successive ordinals.
     keys: Vec<(GroupKey, u32)>,
     lanes: usize,
-    /// The rows in each slot.
+    /// The rows in each bucket.
     counts: Vec<i64>,
-    /// One for each call.
+    /// The accumulator of each aggregate call.
     columns: Vec<CallAccumulator>,
-    /// For DataFusion's accumulators, if there are any: each slot's group, and how many have been numbered.
+    /// For DataFusion's accumulators, if there are any: each bucket's group, and how many have been numbered.
     numbers: Vec<u32>,
     numbered: usize,
-    /// The memory of the last frame's rows and slots.
+    /// The memory of the last frame's rows and buckets.
     spare_rows: Vec<u32>,
     spare_buckets: Vec<u32>,
 }
@@ -54,12 +56,12 @@ enum CallAccumulator {
 }
 
 impl GroupArray {
-    /// How many slots these digits make.
+    /// How many buckets these keys need, before each is multiplied into lanes.
     pub fn buckets(keys: &[GroupKey]) -> usize {
         keys.iter().fold(1, |buckets, key| buckets.saturating_mul(key.radix as usize))
     }
 
-    /// One that will admit this block, if its digits do.
+    /// Makes an array that will admit this block, provided that its keys do.
     pub fn new(grouping: Arc<Grouping>, keys: Vec<GroupKey>, block: &FilteredBlock) -> Result<Self> {
         let groups = Self::buckets(&keys);
         let lanes = if (2..=MAX_GROUPS_IN_LANES).contains(&groups) { LANES } else { 1 };
@@ -82,7 +84,6 @@ impl GroupArray {
             (key, stride)
         });
         let (keys, numbers) = (keys.collect(), vec![UNSEEN; if has_fallback { groups } else { 0 }]);
-        let (spare_rows, spare_buckets) = Default::default();
         Ok(Self {
             grouping,
             keys,
@@ -91,8 +92,8 @@ impl GroupArray {
             columns,
             numbers,
             numbered: 0,
-            spare_rows,
-            spare_buckets,
+            spare_rows: Vec::new(),
+            spare_buckets: Vec::new(),
         })
     }
 
@@ -100,7 +101,7 @@ impl GroupArray {
         self.keys.iter().map(|(key, _)| key)
     }
 
-    /// Gets ready for this block, if it can take it.
+    /// Prepares for this block. Returns false if the array cannot take it.
     pub fn admit(&mut self, block: &FilteredBlock) -> bool {
         self.keys.iter_mut().all(|(key, _)| key.admit(&block.vectors))
             && self.columns.iter_mut().all(|column| match column {
@@ -120,7 +121,8 @@ impl GroupArray {
         while let Some(mut frame) = block.next_frame(FRAME_ROWS, &mut self.spare_rows)? {
             let buckets = self.buckets_of(&frame);
             let numbers = if self.numbers.is_empty() { Vec::new() } else { self.number(&buckets, frame.len()) };
-            // The others may copy the counts, so the one that also counts the frame goes last.
+            // Other accumulators may copy the counts as they were before this frame, so the one that also updates them
+            // goes last.
             let mut counter = None;
             for (call, column, mask) in izip!(&grouping.calls, &mut self.columns, &masks) {
                 match column {
@@ -146,7 +148,8 @@ impl GroupArray {
     }
 
     fn buckets_of(&mut self, frame: &Frame) -> Buckets {
-        let (mut shared, mut varying) = (0, Vec::new());
+        let mut shared = 0;
+        let mut varying = Vec::new();
         for (key, stride) in &self.keys {
             match key.constant(frame) {
                 Some(value) => shared += value * stride,
@@ -179,9 +182,10 @@ impl GroupArray {
         }
     }
 
-    /// The keys and then the partial states of each slot that has rows, in pieces of up to so many.
+    /// Returns the keys and then the partial states of each bucket that has rows, in batches of up to `most_rows`.
     pub fn finish(mut self, most_rows: usize) -> Result<Vec<Vec<ArrayRef>>> {
-        let (lanes, counts) = (self.lanes, &self.counts);
+        let lanes = self.lanes;
+        let counts = &self.counts;
         let firsts = match lanes {
             1 => retain((0..counts.len() as u32).collect(), |bucket| counts[bucket] > 0),
             _ => retain((0..counts.len() as u32).step_by(lanes).collect(), |first| {

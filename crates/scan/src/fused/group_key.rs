@@ -1,12 +1,14 @@
-//! The columns that a grouping's keys use, and how each one's codes become a digit of a row's slot.
+//! Encodes one grouping column as a small integer, so that groups can be found without hashing.
 //!
-//! Rows that are alike in those columns are in the same group, whatever the keys compute. A digit means the same in
-//! every block, though their codes do not, and zero is always null:
+//! Rows that are equal in the columns that a `GROUP BY` uses are in the same group, whatever its expressions compute. A
+//! [`GroupKey`] numbers the values of one such column. A value's number is its *ordinal*. Unlike a code, an ordinal
+//! means the same in every block, and zero always means null:
 //!
 //! ```text
-//! integers    a range of values, wider than the block's     offset + a constant
-//! times       a range of hours, if the key is the hour      by runs where they are sorted, and else by division
-//! text        the words seen so far                         a table from the block's codes
+//! column     ordinals stand for                           found from a code by
+//! integers   a range of values, wider than the block's    adding a constant
+//! times      a range of hours, if the key is the hour     binary search where they are sorted, or else division
+//! text       the words seen so far                        a table that is made for each block
 //! ```
 
 use std::sync::{Arc, OnceLock};
@@ -78,27 +80,28 @@ impl KeyColumn {
     }
 }
 
+/// The ordinals of one grouping column.
 pub struct GroupKey {
     source: KeyColumn,
-    /// How many values it can take, null among them.
+    /// How many ordinals it has room for, including the one for null.
     pub radix: u32,
     encoding: KeyEncoding,
 }
 
 enum KeyEncoding {
-    /// One is this many steps.
+    /// Ordinal 1 stands for the value `first × step`, and each further ordinal for one step more.
     Ints { first: i64 },
     Words {
         ordinals: HashMap<Box<[u8]>, u32>,
-        /// The vector that was last admitted, and the digit of each of its codes.
+        /// The vector that was last admitted, and the ordinal of each of its codes.
         latest: Option<(Arc<Vector>, Vec<u32>)>,
-        /// Each digit's word, once they are asked for.
+        /// Each ordinal's word, once they are asked for.
         words: OnceLock<silt_core::Result<ArrayRef>>,
     },
 }
 
 impl GroupKey {
-    /// One for this vector, with some room to spare, since the next will be a little different.
+    /// Makes a key for this vector's values, with some room to spare, since the next vector will differ a little.
     pub fn new(source: KeyColumn, vector: &Vector) -> Option<Self> {
         match vector.values() {
             Values::Dictionary { words, .. } => Self::of_words(source, words.len() + words.len() / 8 + 1),
@@ -106,7 +109,7 @@ impl GroupKey {
         }
     }
 
-    /// One that has room for all that this one has, and for the vector. Growing by half keeps that rare.
+    /// Makes a key with room for both this key's values and the vector's. It grows by half, so that it seldom has to.
     pub fn grown(&self, vector: &Vector) -> Option<Self> {
         let room = self.radix as usize - 1;
         match (&self.encoding, vector.values()) {
@@ -116,7 +119,8 @@ impl GroupKey {
                 Self::of_words(self.source, if is_enough { room } else { (ordinals.len() + unknown) * 3 / 2 })
             }
             (&KeyEncoding::Ints { first }, _) => {
-                let ((low, high), last) = (self.source.span(vector)?, first + (room as i64 - 1));
+                let (low, high) = self.source.span(vector)?;
+                let last = first + (room as i64 - 1);
                 let slack_divisor = if first <= low && high <= last { u64::MAX } else { 4 };
                 Self::of_ints(self.source, low.min(first), high.max(last), slack_divisor)
             }
@@ -137,9 +141,10 @@ impl GroupKey {
         Some(Self { source, radix, encoding: KeyEncoding::Ints { first } })
     }
 
-    /// Gets ready for this block, if every value in it has a digit or can be given one.
+    /// Prepares for this block. Returns false if some value in it has no ordinal and cannot be given one.
     pub fn admit(&mut self, vectors: &[Arc<Vector>]) -> bool {
-        let (vector, room) = (&vectors[self.source.column.vector], self.radix - 1);
+        let vector = &vectors[self.source.column.vector];
+        let room = self.radix - 1;
         match (&mut self.encoding, vector.values()) {
             (KeyEncoding::Words { latest: Some((latest, _)), .. }, _) if Arc::ptr_eq(latest, vector) => true,
             (KeyEncoding::Words { ordinals, latest, .. }, Values::Dictionary { words, .. }) => {
@@ -158,7 +163,7 @@ impl GroupKey {
         }
     }
 
-    /// Its value, if that is sure to be the same in all the frame's rows.
+    /// The ordinal of all the frame's rows, if they are sure to have the same one.
     pub fn constant(&self, frame: &Frame) -> Option<u32> {
         let (vector, rows) = frame.column(self.source.column);
         match &self.encoding {
@@ -176,12 +181,13 @@ impl GroupKey {
         }
     }
 
-    /// A frame's own rows rise. Those that they are joined to do not.
+    /// Whether a frame's rows have ascending values. Only the scanned table's rows are in order, not those joined to
+    /// them.
     fn is_in_order(&self, vector: &Vector) -> bool {
         self.source.column.table == 0 && vector.is_sorted()
     }
 
-    /// Adds its value in each row, times `stride`, to that row's slot. The frame's block must have been admitted.
+    /// Adds each row's ordinal, times `stride`, to that row's bucket number. The frame's block must have been admitted.
     pub fn add_to(&self, buckets: &mut [u32], stride: u32, frame: &Frame) {
         let (vector, rows) = frame.column(self.source.column);
         match (&self.encoding, vector.values()) {
@@ -190,7 +196,8 @@ impl GroupKey {
             }
             (&KeyEncoding::Ints { first }, &Values::Ints { min, max, ref offsets }) => {
                 let lowest = min.div_euclid(self.source.step).abs_diff(first) as u32 + 1;
-                let (step, start) = (self.source.step as u64, min.rem_euclid(self.source.step) as u64);
+                let step = self.source.step as u64;
+                let start = min.rem_euclid(self.source.step) as u64;
                 let has_long_stretches = max.abs_diff(min) / step < rows.len() as u64 / 32 && vector.nulls().is_none();
                 with_codes!(offsets, offsets => {
                     let divided = |row: u32| lowest + ((start + offsets[row as usize].wide()) / step) as u32;
@@ -208,7 +215,7 @@ impl GroupKey {
         }
     }
 
-    /// For each of these digits, a value of the column that has it. No block may be admitted after this.
+    /// Returns a value of the column for each of these ordinals. No block may be admitted after this.
     pub fn values(&self, ordinals: Vec<u32>) -> Result<ArrayRef> {
         let KeyColumn { column, step } = self.source;
         match &self.encoding {
@@ -254,7 +261,8 @@ fn add(buckets: &mut [u32], stride: u32, vector: &Vector, rows: &[u32], ordinal:
     }
 }
 
-/// For digits that never fall. Most of the column is not even read.
+/// Does the same as [`add`] for ascending ordinals. It finds each stretch of equal ones by binary search, so most of
+/// the column is never read.
 fn add_stretches(buckets: &mut [u32], stride: u32, rows: &[u32], ordinal: impl Fn(u32) -> u32) {
     let mut start = 0;
     while let Some(&row) = rows.get(start) {

@@ -24,7 +24,7 @@ pub struct Aggregate {
     pub filter: Option<Expr>,
 }
 
-/// A grouping, as its plan put it.
+/// The keys and aggregates as the plan expressed them.
 pub struct GroupingSpec {
     pub keys: Vec<Expr>,
     pub aggregates: Vec<Aggregate>,
@@ -35,7 +35,7 @@ pub struct Grouping {
     pub keys: Formula,
     /// One for each input of the keys.
     pub sources: Vec<KeyColumn>,
-    /// Whether rows that differ in any digit are sure to differ in their keys.
+    /// Whether rows in different buckets are sure to differ in their keys.
     pub is_one_to_one: bool,
     pub calls: Vec<AggregateCall>,
 }
@@ -61,8 +61,8 @@ impl Grouping {
         let resolve = |all: Vec<Expr>| all.iter().map(|expr| chain.resolve(expr)).collect::<Option<Vec<_>>>();
         let keys = resolve(aggregate.group_expr().input_exprs())?;
         let read = |(function, filter): (&Arc<AggregateFunctionExpr>, &Option<Expr>)| {
-            let (arguments, filter) =
-                (resolve(function.expressions())?, resolve(Vec::from_iter(filter.clone()))?.pop());
+            let arguments = resolve(function.expressions())?;
+            let filter = resolve(Vec::from_iter(filter.clone()))?.pop();
             Some(Aggregate { function: function.clone(), arguments, filter })
         };
         let aggregates = aggregate.aggr_expr().iter().zip(aggregate.filter_expr()).map(read);
@@ -108,7 +108,8 @@ impl Grouping {
 }
 
 impl AggregateCall {
-    /// Has DataFusion do it. Groups must be numbered in the order that the accumulator first meets them.
+    /// Feeds a frame to DataFusion's accumulator. Groups must be numbered in the order that the accumulator first meets
+    /// them.
     pub fn accumulate(
         &self,
         accumulator: &mut dyn GroupsAccumulator,

@@ -1,7 +1,9 @@
-//! A partial aggregate: in a [`GroupArray`] while that is possible and pays, and otherwise [`HashedGroups`].
+//! One partition of a partial aggregate. Its groups are in a [`GroupArray`] while that is possible and pays, and
+//! otherwise in [`HashedGroups`].
 //!
-//! A slot costs something even if no row reaches it, so slots are bought with rows. A million players get an array
-//! once some tens of thousands of rows have been hashed, and keys that keep outgrowing their table end up hashed.
+//! A bucket has a cost even if no row reaches it, so the array may only grow in proportion to the rows seen. A key with
+//! a million values gets an array once some tens of thousands of rows have been hashed, and keys that keep outgrowing
+//! their array end up hashed.
 
 use std::sync::Arc;
 
@@ -21,9 +23,10 @@ use super::grouping::Grouping;
 use super::hashed::HashedGroups;
 use crate::leaf::ARRAY_GROUPS;
 
-/// No table has more slots. With more hashed groups, they are passed on and begun afresh.
+/// The most buckets in an array. When there are more hashed groups than this, they are emitted and hashing starts
+/// again.
 pub const MAX_GROUPS: usize = ARRAY_GROUPS as usize;
-/// Making this many slots, and looking through them at the end, costs about as much as hashing a row.
+/// Making this many buckets, and looking through them at the end, costs about as much as hashing a row.
 const BUCKETS_PER_ROW: usize = 16;
 const FREE_BUCKETS: usize = 256;
 const FREE_WORDS: usize = 64;
@@ -35,9 +38,9 @@ pub struct Groups {
     schema: SchemaRef,
     array: Option<GroupArray>,
     hashed: Option<HashedGroups>,
-    /// The groups of tables that were given up, if they are many and hashing would not make them fewer.
+    /// The groups of retired arrays, if they are many and hashing would not make them fewer.
     done: Vec<RecordBatch>,
-    /// How many rows it has been given, and how many of them have paid for slots.
+    /// How many rows it has been given, and how many of them have paid for buckets.
     rows: usize,
     rows_spent: usize,
     memory: MemoryReservation,
@@ -49,7 +52,7 @@ impl Groups {
         Ok(Self { grouping, schema, array: None, hashed: None, done: Vec::new(), rows: 0, rows_spent: 0, memory })
     }
 
-    /// A key may come out more than once.
+    /// Aggregates the blocks, and emits partial states. A key may be emitted more than once.
     pub fn consume(
         self,
         blocks: BoxStream<'static, Result<FilteredBlock>>,
@@ -97,7 +100,8 @@ impl Groups {
         self.array.as_mut().expect("it admitted the block").add(block)
     }
 
-    /// The present ones, grown to take this block too. Or, if those are too dear, some for this block alone.
+    /// Chooses keys for a new array: the present ones, grown to take this block too, or failing that keys for this
+    /// block alone. Returns `None` if the rows seen so far, or the memory, do not justify either.
     fn affordable_keys(&mut self, block: &FilteredBlock) -> Option<Vec<GroupKey>> {
         let sources = || self.grouping.sources.iter().map(|source| (*source, &*block.vectors[source.column.vector]));
         let is_affordable = |keys: &Vec<GroupKey>| {
@@ -139,7 +143,7 @@ impl Groups {
         }
     }
 
-    /// Gives up all its groups, and begins afresh.
+    /// Emits all its groups, and starts again.
     fn flush(&mut self) -> Result<Vec<RecordBatch>> {
         if self.grouping.is_one_to_one && self.hashed.is_none() {
             return Ok([std::mem::take(&mut self.done), self.array_batches()?].concat());
@@ -149,7 +153,7 @@ impl Groups {
         Ok(self.done.drain(..).chain(in_batches(hashed)).collect())
     }
 
-    /// The same, with each key once.
+    /// Emits all its groups as one batch, in which each key appears once.
     pub fn finish(&mut self) -> Result<RecordBatch> {
         let mut batches = self.flush()?;
         self.memory.free();

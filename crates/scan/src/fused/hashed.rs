@@ -1,4 +1,5 @@
-//! Groups as DataFusion would keep them: for blocks whose keys have no digits, and for adding tables together.
+//! Hash aggregation with DataFusion's own tables. It takes the blocks that no array can, and merges the groups of
+//! retired arrays.
 
 use std::sync::Arc;
 

@@ -123,10 +123,12 @@ impl SelectionMask {
     fn list(&mut self, most: usize, rows: &mut Vec<u32>) {
         let most = most.min(self.count);
         let is_sparse = self.count < (self.words.len() - self.taken) * 6;
-        let (mut count, mut taken) = (0, self.taken);
+        let mut count = 0;
+        let mut taken = self.taken;
         rows.resize(most + 64, 0);
         while let Some(&word) = self.words.get(taken).filter(|_| count < most) {
-            let (first, places) = (taken as u32 * 64, &mut rows[count..count + 64]);
+            let first = taken as u32 * 64;
+            let places = &mut rows[count..count + 64];
             taken += 1;
             if word == 0 {
                 continue;
@@ -165,7 +167,8 @@ fn running_counts(word: u64) -> [u8; 8] {
 static SET_BITS: [[u32; 8]; 256] = {
     let (mut table, mut index) = ([[0; 8]; 256], 0);
     while index < 256 * 8 {
-        let (byte, bit) = (index / 8, index % 8);
+        let byte = index / 8;
+        let bit = index % 8;
         if byte >> bit & 1 == 1 {
             table[byte][(byte & ((1_usize << bit) - 1)).count_ones() as usize] = bit as u32;
         }

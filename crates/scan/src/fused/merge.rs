@@ -1,6 +1,6 @@
 //! The final step of an aggregate over one integer key, with an array in place of its hash table.
 //!
-//! A [table](super::group_array) gives up its groups in the order of their keys. So merging a million players from several
+//! A [group array](super::group_array) emits its groups in the order of their keys. So merging a million players from several
 //! nodes walks through the array, where a hash table would miss the processor's cache for each.
 //!
 //! If the keys turn out to lie too far apart, or memory is short, what has been merged so far goes back in front of
@@ -50,7 +50,8 @@ pub async fn merge(
 ) -> Result<BoxStream<'static, Result<RecordBatch>>> {
     let aggregate = mergeable(&plan).expect("the caller has asked");
     let memory = MemoryConsumer::new("Merge").with_can_spill(true).register(context.memory_pool());
-    let (mut input, mut numbers) = (aggregate.input().execute(partition, context.clone())?, GroupNumbers::default());
+    let mut input = aggregate.input().execute(partition, context.clone())?;
+    let mut numbers = GroupNumbers::default();
     let mut accumulators: Vec<_> =
         aggregate.aggr_expr().iter().map(|function| function.create_groups_accumulator()).try_collect()?;
     let finish = |numbers: GroupNumbers, accumulators: Vec<Box<dyn GroupsAccumulator>>, schema: SchemaRef, is_final| {
@@ -65,7 +66,8 @@ pub async fn merge(
     };
 
     while let Some(batch) = input.try_next().await? {
-        let (_timer, keys) = (time.timer(), cast(batch.column(0), &DataType::Int64)?);
+        let _timer = time.timer();
+        let keys = cast(batch.column(0), &DataType::Int64)?;
         let size_bytes = numbers.size_bytes() + accumulators.iter().map(|it| it.size()).sum::<usize>();
         let Some(groups) = memory.try_resize(size_bytes).ok().and_then(|()| numbers.number(&keys)) else {
             let schema = input.schema();

@@ -1,20 +1,23 @@
-//! Filters, joins to small tables, and partial aggregates, run inside the scan on its narrow codes.
+//! Runs filters, joins to small tables, partial aggregates and top-k inside the scan, on its narrow codes.
 //!
-//! What is slow in a dashboard's plan is widening rows that a filter then drops, hashing and comparing values that are
-//! already small numbers, and copying every column once for each operator. So those steps are ours:
+//! A *code* is how a vector stores a value: a small offset from the vector's minimum, or an index into its dictionary.
+//! To *widen* a column is to decode it into an Arrow array. An ordinary plan spends most of its time widening rows that
+//! a filter then drops, hashing values that were already small integers, and copying every column once for each
+//! operator. So each block goes through these modules instead:
 //!
-//! ```text
-//! block ─▶ sieve           ─▶ mask           ─▶ lookup          ─▶ digit, table    ─▶ term, tally
-//!          codes to bits      bits to rows      a key to a row     codes to slots     sums of codes
-//! ```
+//! 1. [`filter`] tests codes, and clears the bits of the rows that fail.
+//! 2. [`mask`] turns the remaining bits into lists of row numbers.
+//! 3. [`direct_join`] finds each row's match in a small table, by subtracting from its key.
+//! 4. [`group_key`] and [`group_array`] compute each row's bucket in an array of groups, without hashing.
+//! 5. [`term`] and [`accumulator`] compute the aggregates' arguments and add them to their buckets.
 //!
-//! Each step takes a block only if its codes and bounds allow, and otherwise leaves it to DataFusion's expressions,
-//! hash tables and accumulators. Predicates and keys are always evaluated by DataFusion, only on far fewer rows: a
-//! dictionary's words, or one row of each group.
+//! A step takes a block only if the block's codes and bounds allow it, and otherwise falls back to DataFusion's
+//! expressions, hash tables and accumulators. The answer is the same either way. Grouping keys and all but the simplest
+//! predicates are still evaluated by DataFusion, but on far fewer rows: a dictionary's words, or one row of each group.
 //!
-//! [`FusedExec`] stands above the ordinary operators, and leaves them in the plan. When it runs, it reads them into a
-//! [`Chain`] and does their work itself; if it cannot, it just runs them. So it has nothing to send to a worker, and
-//! `SET silt.fuse = off` gives the plan that it is tested against.
+//! [`FusedExec`] stands above the ordinary operators, and leaves them in the plan. When it executes, it translates them
+//! into a [`Chain`] and does their work itself, or simply runs them if it cannot. So it has no state to send to a
+//! worker, and `SET silt.fuse = off` gives the plan that it is tested against.
 
 mod accumulator;
 mod chain;
@@ -68,7 +71,8 @@ type Expr = Arc<dyn PhysicalExpr>;
 /// A hash table of fewer groups stays in the processor's cache, and is left alone.
 const MERGED_GROUPS: u64 = 1 << 14;
 
-/// Puts a [`FusedExec`] above each run of operators that it can do better. `groups` is the most that are expected.
+/// Puts a [`FusedExec`] above each sequence of operators that it can replace. `groups` is the most groups that any
+/// aggregate is expected to make.
 pub fn fuse(plan: Plan, groups: u64) -> Result<Plan> {
     let fuse = |plan: Plan| {
         let has_too_many_groups = plan.is::<AggregateExec>() && groups > MAX_GROUPS as u64;
@@ -88,17 +92,22 @@ pub fn fuse(plan: Plan, groups: u64) -> Result<Plan> {
     plan.transform_down(fuse)?.data.transform_up(merge).data()
 }
 
-/// Ours is only ever the partial step, which may give up its groups at any time and so needs no way to spill.
+/// Splits an aggregate into a fused partial step and an ordinary final step. A partial step may emit its groups at any
+/// time, so only the final step needs a way to spill.
 fn in_two_steps(whole: &AggregateExec) -> Result<Plan> {
-    let (keys, aggregates, rows) = (whole.group_expr(), whole.aggr_expr().to_vec(), whole.input_schema());
-    let (filters, input) = (whole.filter_expr().to_vec(), whole.input().clone());
+    let keys = whole.group_expr();
+    let aggregates = whole.aggr_expr().to_vec();
+    let rows = whole.input_schema();
+    let filters = whole.filter_expr().to_vec();
+    let input = whole.input().clone();
     let partial =
         AggregateExec::try_new(AggregateMode::Partial, keys.clone(), aggregates.clone(), filters, input, rows.clone());
     let (fused, unfiltered) = (FusedExec::over(Arc::new(partial?)), vec![None; aggregates.len()]);
     Ok(Arc::new(AggregateExec::try_new(AggregateMode::Final, keys.as_final(), aggregates, unfiltered, fused, rows)?))
 }
 
-/// The work of some operators.
+/// Some operators translated for fused execution: the steps that each block goes through, and what is made of the
+/// result.
 struct Fusion {
     chain: Chain,
     output: FusedOutput,
@@ -106,7 +115,7 @@ struct Fusion {
 
 enum FusedOutput {
     Rows(Arc<Formula>),
-    /// Rows, for a sort with a limit that is the topmost of the operators.
+    /// Rows that go to a sort with a limit, which is the topmost of the fused operators.
     TopK(Arc<Formula>, TopK),
     Groups(Arc<Grouping>),
 }
@@ -126,6 +135,7 @@ impl Fusion {
     }
 }
 
+/// Does the work of the operators below it, down to the scan.
 pub struct FusedExec {
     operators: Plan,
     /// Shared by the partitions, so that a small table is read once. `None` if the operators must run themselves.
@@ -136,8 +146,12 @@ pub struct FusedExec {
 
 impl FusedExec {
     pub fn over(operators: Plan) -> Plan {
-        let (running, reusing) = Default::default();
-        Arc::new(Self { operators, running, reusing, metrics: ExecutionPlanMetricsSet::new() })
+        Arc::new(Self {
+            operators,
+            running: OnceLock::new(),
+            reusing: OnceLock::new(),
+            metrics: ExecutionPlanMetricsSet::new(),
+        })
     }
 }
 
@@ -169,13 +183,15 @@ impl ExecutionPlan for FusedExec {
             let batches = batches.try_flatten_stream().map_ok(move |batch| batch.record_output(&metrics));
             return Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)));
         }
-        // Cutting the plan into stages may have put a network between the operators.
+        // Translate the operators again, since dividing the plan into stages may have put an exchange between them.
         let start = || Fusion::of(&self.operators).map(|Fusion { chain, output }| (chain.start(&context), output));
         let Some((running, output)) = self.running.get_or_init(start) else {
             return self.operators.execute(partition, context);
         };
-        let (schema, metrics) = (self.schema(), BaselineMetrics::new(&self.metrics, partition));
-        let (blocks, time) = (running.blocks(partition), metrics.elapsed_compute().clone());
+        let schema = self.schema();
+        let metrics = BaselineMetrics::new(&self.metrics, partition);
+        let blocks = running.blocks(partition);
+        let time = metrics.elapsed_compute().clone();
         let batches = match output {
             FusedOutput::Rows(outputs) => {
                 let frames = blocks.map_ok(|block| stream::iter(block.frames())).try_flatten();
@@ -217,7 +233,8 @@ fn widened(
     time: Time,
 ) -> impl Stream<Item = Result<RecordBatch>> {
     frames.map(move |frame| {
-        let (_timer, frame) = (time.timer(), frame?);
+        let _timer = time.timer();
+        let frame = frame?;
         let options = RecordBatchOptions::new().with_row_count(Some(frame.len()));
         Ok(RecordBatch::try_new_with_options(schema.clone(), outputs.evaluate(&frame)?, &options)?)
     })

@@ -1,4 +1,4 @@
-//! Hands rows of ours to one of DataFusion's operators.
+//! Lets one of DataFusion's operators take its input from a stream that is already running.
 
 use std::sync::Arc;
 

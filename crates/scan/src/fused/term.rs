@@ -40,7 +40,7 @@ pub enum Arithmetic {
 }
 
 impl Term {
-    /// `expr` is one of the formula's expressions, or a piece of one.
+    /// `expr` is one of the formula's expressions, or a subexpression of one.
     pub fn read(expr: &Expr, formula: &Formula) -> Option<Self> {
         if let Some(column) = expr.downcast_ref::<Column>() {
             return Some(Self::Column(formula.inputs[column.index()]));
@@ -50,7 +50,8 @@ impl Term {
         let digits = |expr: &Expr| digits_of(&formula.type_of(expr)?);
         let (scale, limit) = digits(expr)?;
         let rescaled = |operand: &Expr| {
-            let (term, places) = (Self::read(operand, formula)?, scale.checked_sub(digits(operand)?.0)?);
+            let term = Self::read(operand, formula)?;
+            let places = scale.checked_sub(digits(operand)?.0)?;
             Some(match (term, 10_i64.checked_pow(places)?) {
                 (term, 1) => term,
                 (Self::Constant(constant), factor) => Self::Constant(constant.checked_mul(factor)?),

@@ -1,11 +1,11 @@
-//! `ORDER BY … LIMIT`: rows that cannot be among the first are dropped before any column is widened.
+//! Top-k for `ORDER BY … LIMIT k`. Rows that cannot be among the first k are dropped before any column is widened.
 //!
-//! It remembers the best values that the first sort key has had, as many as the limit. A row that is worse than them
-//! all is out, whatever its other keys, and so that bar is a filter on the next block's codes. The few rows that pass,
-//! ties and nulls among them, go to the ordinary sort.
+//! It remembers the k best values of the first sort key so far, and the worst of those is the *threshold*. A row that
+//! is worse than the threshold cannot be in the result, whatever its other keys, so the threshold is a filter on the
+//! next block's codes. The few rows that pass, including ties and nulls, go to the ordinary sort.
 //!
-//! The blocks whose bounds promise most are read first, and those that cannot reach the bar not at all. So the latest
-//! rows of a table cost a few blocks.
+//! Blocks are read in the order of their zone maps, best first, and those that cannot reach the threshold are skipped.
+//! So the latest rows of a table cost only a few blocks.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -27,9 +27,10 @@ use super::formula::{Frame, StoredColumn, retain};
 use super::term::Term;
 use crate::leaf::{PlannedBlock, ScanSpec};
 
-/// Past this, choosing the best anew for each block costs more than it saves.
+/// The largest k. Past it, selecting the best values again for each block costs more than it saves.
 const MAX_ROWS: usize = 4096;
-/// How many blocks are asked for before the bar is looked at again. A cold scan waits for the store in each round.
+/// How many blocks are requested in each round, before the threshold is consulted again. A cold scan waits for the
+/// store once in each round.
 const ROUNDS: [usize; 3] = [2, 32, usize::MAX];
 
 #[derive(Clone)]
@@ -37,28 +38,30 @@ pub struct TopK {
     key: StoredColumn,
     descends: bool,
     limit: usize,
-    /// The highest so far, at most `limit` of them. A score rises as its value gets better.
+    /// The highest [scores](Self::score) so far, at most `limit` of them.
     scores: Vec<i64>,
-    /// The lowest of them, once there are `limit`, in whichever partition that is highest.
+    /// The highest `limit`-th score that any partition has seen. All partitions share it.
     threshold: Arc<AtomicI64>,
 }
 
 impl TopK {
     pub fn read(sort: &SortExec, chain: &Chain) -> Option<Self> {
-        let (first, limit) = (sort.expr().first(), sort.fetch().filter(|limit| (1..=MAX_ROWS).contains(limit))?);
+        let first = sort.expr().first();
+        let limit = sort.fetch().filter(|limit| (1..=MAX_ROWS).contains(limit))?;
         let key = chain.resolve(&first.expr).filter(|key| key.is::<Column>())?;
         let key = chain.formula(&[key])?.inputs[0];
         let is_fit = key.table == 0 && matches!(key.ty.class(), Class::Int | Class::Decimal);
-        let (descends, threshold) = (first.options.descending, Arc::new(i64::MIN.into()));
+        let descends = first.options.descending;
+        let threshold = Arc::new(i64::MIN.into());
         is_fit.then(|| Self { key, descends, limit, scores: Vec::new(), threshold })
     }
 
-    /// It is its own inverse.
+    /// Maps a value to a score, which is higher for a value that sorts earlier. The function is its own inverse.
     fn score(&self, value: i64) -> i64 {
         if self.descends { value } else { !value }
     }
 
-    /// One partition's rows that are in the running when they come.
+    /// Returns those of one partition's rows that reach the threshold as it stands when they are read.
     pub fn frames(mut self, running: &RunningChain, partition: usize) -> impl Stream<Item = Result<Frame>> + use<> {
         let chain = running.chain().clone();
         let started = try_join(chain.scan().plan_blocks().map_err(to_datafusion), running.block_filter());
@@ -78,10 +81,11 @@ impl TopK {
         frames.try_flatten_stream()
     }
 
-    /// The highest score that a block's bounds allow. A chunk has none, and nulls are always let through.
+    /// The highest score that a block's zone map allows. It is `None`, and the block must be read, for a chunk or a
+    /// block with nulls.
     fn best_score(&self, block: &PlannedBlock, spec: &ScanSpec) -> Option<i64> {
-        let span = block.zone_map(spec.columns[self.key.vector].id, spec).filter(|span| !span.has_nulls)?;
-        match if self.descends { span.max } else { span.min } {
+        let zone_map = block.zone_map(spec.columns[self.key.vector].id, spec).filter(|zone_map| !zone_map.has_nulls)?;
+        match if self.descends { zone_map.max } else { zone_map.min } {
             Datum::Int(int) => Some(self.score(int)),
             Datum::Decimal(decimal) => Some(self.score(decimal.try_into().ok()?)),
             _ => None,

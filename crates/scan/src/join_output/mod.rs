@@ -1,7 +1,11 @@
-//! Keeps joins from holding a thread, and prunes the [`string_buffers`] of their output.
+//! An operator that stands above each of DataFusion's joins and does two things to its output.
 //!
-//! A query can be stopped, and its thread given to another, only when it yields. Scans yield between blocks, but a
-//! join can make hours of work out of one block, and DataFusion's own yields come only once in 128 batches of a leaf.
+//! - It yields now and then. A query can be cancelled, and its thread given to another, only when it yields. Scans
+//!   yield between blocks, but a join can make hours of work out of one block, and DataFusion yields only once in 128
+//!   batches of a leaf.
+//! - It prunes the lists of [`string_buffers`], which would otherwise multiply from one join to the next.
+//!
+//! It never changes a row, so [`crate::fused`] skips it when it takes over a join.
 
 mod string_buffers;
 
@@ -19,6 +23,7 @@ use futures::StreamExt;
 
 use crate::yielding::yield_periodically;
 
+/// Puts a [`JoinOutputExec`] above every hash join, cross join and nested-loop join in the plan.
 pub fn wrap_joins(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
     let wrap = |plan: Arc<dyn ExecutionPlan>| {
         let is_join = plan.is::<HashJoinExec>() || plan.is::<CrossJoinExec>() || plan.is::<NestedLoopJoinExec>();
@@ -27,7 +32,7 @@ pub fn wrap_joins(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>
     plan.transform_up(wrap).data()
 }
 
-/// Passes a join's batches on, and yields when it has not for a while.
+/// Passes on a join's batches with their string buffers pruned, and yields to other tasks now and then.
 #[derive(Debug)]
 pub struct JoinOutputExec {
     input: Arc<dyn ExecutionPlan>,

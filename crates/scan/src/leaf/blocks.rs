@@ -1,7 +1,8 @@
-//! The first half of a scan: from slices of parts to a stream of [`ScanBlock`]s for each partition.
+//! Turns the slices of a scan's parts into a stream of [`ScanBlock`]s for each partition.
 //!
-//! A cold scan waits twice, however many files and columns it has: once for all footers and tombstones, and once for
-//! each window of blocks that it reads ahead. A warm one waits only for what the delta has gained.
+//! [`plan_blocks`] runs once for the scan and decides which blocks to read. Then [`read`] runs for each partition.
+//! However many files and columns a cold scan has, it waits once for all its footers and tombstones, and then once for
+//! each window of blocks that it reads ahead. A warm scan waits only for what the delta has gained.
 
 use std::borrow::Borrow;
 use std::ops::Range;
@@ -10,7 +11,7 @@ use std::sync::Arc;
 use datafusion::arrow::array::BooleanBufferBuilder;
 use datafusion::arrow::buffer::BooleanBuffer;
 use datafusion::common::runtime::SpawnedTask;
-use futures::future::{BoxFuture, try_join_all, try_join3};
+use futures::future::{BoxFuture, Either, ready, try_join_all, try_join3};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use silt_core::{Class, ColumnId, Error, PartId, Result};
@@ -21,9 +22,9 @@ use super::counters::ScanCounters;
 use super::spec::{PartSlice, ScanSpec, SliceRows};
 use crate::reader::{BlockId, Footer, LiveMask, Part, ReadContext, TombstonePrefix};
 
-/// About how much is asked for at once.
+/// Blocks are fetched in batches of about this size.
 const BATCH_BYTES: u64 = 4 << 20;
-/// About how much all the partitions of a scan keep on its way. Each has at least two batches.
+/// About how much a scan reads ahead, over all its partitions. Each partition may always have two batches in flight.
 const READ_AHEAD_BYTES: u64 = 128 << 20;
 
 /// Some columns of one block at one snapshot, still in their narrow codes.
@@ -32,22 +33,22 @@ pub struct ScanBlock {
     /// One for each column of the scan, in the column's present type. A vector may go on past `id.rows`, if a later
     /// snapshot has extended an open chunk: those rows must be ignored.
     pub vectors: Vec<Arc<Vector>>,
-    /// Which of the first `id.rows` rows belong to the scan. `None` means all. At least one does.
+    /// Which of the first `id.rows` rows belong to the scan, or `None` if all do. At least one does.
     pub live: Option<BooleanBuffer>,
 }
 
-/// A block that could not be ruled out.
+/// A block that pruning did not rule out, with the mask of the rows to read from it.
 #[derive(Clone)]
 pub struct PlannedBlock {
     pub id: BlockId,
     pub live: Option<BooleanBuffer>,
     pub live_rows: u32,
-    /// A guess at the memory that its vectors take.
+    /// An estimate of the memory that its vectors take.
     pub size_bytes: u64,
 }
 
 impl PlannedBlock {
-    /// Whether its bounds show that every row meets the condition. A chunk has none.
+    /// Whether the block's zone maps show that every row meets the condition. A chunk has no zone maps here.
     pub fn lies_within(&self, condition: &Condition, spec: &ScanSpec) -> bool {
         condition.must_hold(&|column| self.zone_map(column, spec))
     }
@@ -57,7 +58,7 @@ impl PlannedBlock {
     }
 }
 
-/// Dead or alive.
+/// The number of rows in these blocks, dead or alive.
 pub fn rows_of(blocks: &[impl Borrow<PlannedBlock>]) -> u64 {
     blocks.iter().map(|block| u64::from(block.borrow().id.rows)).sum()
 }
@@ -65,27 +66,31 @@ pub fn rows_of(blocks: &[impl Borrow<PlannedBlock>]) -> u64 {
 /// Each partition's blocks.
 pub type BlocksByPartition = Arc<[Vec<PlannedBlock>]>;
 
-/// Finds the blocks to read, with their masks, and deals each partition an even run of them.
+/// Finds the blocks to read, with their masks, and divides them evenly among the scan's partitions.
 pub(super) async fn plan_blocks(
     spec: &ScanSpec,
-    read_context: &ReadContext,
+    context: &ReadContext,
     counters: &ScanCounters,
 ) -> Result<BlocksByPartition> {
     // A count of rows needs nothing from a file but its tombstones.
     let footer = async |slice: &PartSlice| {
-        if spec.columns.is_empty() { Ok(None) } else { read_context.footer(&slice.part).await }
+        if spec.columns.is_empty() { Ok(None) } else { context.footer(&slice.part).await }
     };
     let masked = spec.slices.iter().filter(|slice| matches!(slice.rows, SliceRows::LiveIn(_)));
     let masked: Vec<_> = masked.map(|slice| slice.part.clone()).collect();
     let footers = try_join_all(spec.slices.iter().map(footer));
     let (footers, masks, ()) =
-        try_join3(footers, read_context.tombstones(&masked), fetch_newest(spec, read_context, &masked)).await?;
+        try_join3(footers, context.tombstones(&masked), fetch_newest(spec, context, &masked)).await?;
 
-    let (mut planned, mut masks) = (Vec::new(), masks.into_iter());
+    let mut planned = Vec::new();
+    let mut masks = masks.into_iter();
+    assert_eq!(masks.len(), masked.len(), "tombstones are matched to their slices by position");
     counters.parts_pruned.add(spec.parts_pruned);
     for (slice, footer) in spec.slices.iter().zip(footers) {
         let candidates = match &slice.rows {
-            SliceRows::LiveIn(ranges) => live_blocks(slice, ranges, &masks.next().expect("it was asked for"))?,
+            SliceRows::LiveIn(ranges) => {
+                live_blocks(slice, ranges, &masks.next().expect("each masked slice has its tombstones"))?
+            }
             SliceRows::At(positions) => picked_blocks(slice, positions),
         };
         let before = planned.len();
@@ -101,24 +106,34 @@ pub(super) async fn plan_blocks(
                 planned.push(PlannedBlock { size_bytes: guess_size(spec, &id), id, live, live_rows });
             }
         }
-        if planned.len() > before { &counters.parts_read } else { &counters.parts_pruned }.add(1);
+        if planned.len() > before {
+            counters.parts_read.add(1);
+        } else {
+            counters.parts_pruned.add(1);
+        }
     }
     Ok(divide(planned, spec.partitions))
 }
 
-/// Each tablet's last chunk has probably grown. Asking now, beside the tombstones, saves a trip to the delta.
-async fn fetch_newest(spec: &ScanSpec, read_context: &ReadContext, parts: &[Arc<Part>]) -> Result<()> {
+/// Prefetches each tablet's last chunk, which has probably grown since it was cached. Doing that while the tombstones
+/// are being fetched saves a round trip to the delta.
+async fn fetch_newest(spec: &ScanSpec, context: &ReadContext, parts: &[Arc<Part>]) -> Result<()> {
     let newest = parts.chunk_by(|a, b| a.tablet == b.tablet).filter_map(|parts| parts.last());
     let chunks = newest.filter(|part| matches!(part.id, PartId::Chunk(_)));
     let mut size_bytes = 0;
-    let ids =
-        chunks.map(|part| BlockId { part: part.clone(), block: 0, rows: part.rows, footer: None }).take_while(|id| {
-            size_bytes += guess_size(spec, id);
-            size_bytes <= READ_AHEAD_BYTES
-        });
-    read_context.fetch_chunks(&Vec::from_iter(ids), &spec.columns).await
+    let mut ids = Vec::new();
+    for part in chunks {
+        let id = BlockId { part: part.clone(), block: 0, rows: part.rows, footer: None };
+        size_bytes += guess_size(spec, &id);
+        if size_bytes > READ_AHEAD_BYTES {
+            break;
+        }
+        ids.push(id);
+    }
+    context.fetch_chunks(&ids, &spec.columns).await
 }
 
+/// The rows of one block that are both live and inside the scan's slice.
 struct BlockLiveness {
     block: u32,
     live: Option<BooleanBuffer>,
@@ -126,16 +141,19 @@ struct BlockLiveness {
     dead: usize,
 }
 
+/// The blocks that overlap `ranges`, each masked by the ranges and by the part's tombstones.
 fn live_blocks(slice: &PartSlice, ranges: &[Range<u32>], tombstones: &TombstonePrefix) -> Result<Vec<BlockLiveness>> {
     let candidate = |range: &Range<u32>, block: u32| {
-        let (first, rows) = (block * BLOCK_ROWS, slice.part.block_rows(block));
+        let first = block * BLOCK_ROWS;
+        let rows = slice.part.block_rows(block);
         let inside = range.start.saturating_sub(first)..(range.end - first).min(rows);
         let mask = tombstones.mask(block, rows).map_err(|error| error.context(slice.part.id))?;
         let (mut live, mut live_rows) = mask.map_or((None, rows), |LiveMask { live, dead }| (Some(live), rows - dead));
         if inside.len() < rows as usize {
             let inside = BooleanBuffer::collect_bool(rows as usize, |row| inside.contains(&(row as u32)));
             let both = live.map_or(inside.clone(), |live| &live & &inside);
-            (live_rows, live) = (both.count_set_bits() as u32, Some(both));
+            live_rows = both.count_set_bits() as u32;
+            live = Some(both);
         }
         Ok(BlockLiveness { block, live, live_rows, dead: inside.len() - live_rows as usize })
     };
@@ -143,6 +161,7 @@ fn live_blocks(slice: &PartSlice, ranges: &[Range<u32>], tombstones: &TombstoneP
     ranges.iter().flat_map(|range| blocks(range).map(move |block| candidate(range, block))).collect()
 }
 
+/// The blocks that hold `positions`, each with a mask of only those rows. The key index has said that they are live.
 fn picked_blocks(slice: &PartSlice, positions: &[u32]) -> Vec<BlockLiveness> {
     let candidate = |positions: &[u32]| {
         let block = positions[0] / BLOCK_ROWS;
@@ -154,7 +173,7 @@ fn picked_blocks(slice: &PartSlice, positions: &[u32]) -> Vec<BlockLiveness> {
     positions.chunk_by(|a, b| a / BLOCK_ROWS == b / BLOCK_ROWS).map(candidate).collect()
 }
 
-/// A column that the file lacks was already judged, with the whole file, by its backfill.
+/// Returns `None` for a column that the file lacks. Pruning of parts has already tested its backfill value.
 fn zone_map<'a>(spec: &ScanSpec, footer: &'a Footer, block: u32, id: ColumnId) -> Option<ZoneMap<'a>> {
     let column = spec.columns.iter().find(|column| column.id == id)?;
     Some(ZoneMap::of_block(column, footer.layout.column_type(id)?, footer.layout.bounds(block, id)?))
@@ -169,7 +188,8 @@ fn guess_size(spec: &ScanSpec, id: &BlockId) -> u64 {
     spec.columns.iter().map(|column| size(column).max(2 * u64::from(id.rows))).sum()
 }
 
-/// Neighbours stay together, so that their reads can be joined.
+/// Gives each partition about the same number of rows. Adjacent blocks stay together, so that their reads can be
+/// coalesced.
 fn divide(planned: Vec<PlannedBlock>, partitions: usize) -> BlocksByPartition {
     let total = rows_of(&planned);
     let (mut by_partition, mut rows_before) = (vec![Vec::new(); partitions], 0);
@@ -181,10 +201,10 @@ fn divide(planned: Vec<PlannedBlock>, partitions: usize) -> BlocksByPartition {
     by_partition.into()
 }
 
-/// One partition's blocks, in order.
+/// Reads one partition's blocks, and returns them in order.
 pub(super) fn read(
     spec: Arc<ScanSpec>,
-    read_context: ReadContext,
+    context: ReadContext,
     planned: Vec<PlannedBlock>,
 ) -> BoxStream<'static, Result<ScanBlock>> {
     let largest_batch = planned.iter().map(|block| block.size_bytes).fold(BATCH_BYTES, u64::max);
@@ -200,12 +220,16 @@ pub(super) fn read(
         Some(batch)
     });
     let load = move |batch: Vec<PlannedBlock>| {
-        let (spec, read_context) = (spec.clone(), read_context.clone());
+        let spec = spec.clone();
+        let context = context.clone();
         let load = async move {
             let (ids, masks): (Vec<_>, Vec<_>) = batch.into_iter().map(|block| (block.id, block.live)).unzip();
-            let vectors = read_context.vectors(&ids, &spec.columns).await?;
-            for (id, read) in ids.iter().zip(&vectors).filter(|_| spec.is_lookup()) {
-                read_context.note_lookup(spec.table, id, &spec.columns, read);
+            let vectors = context.vectors(&ids, &spec.columns).await?;
+            assert_eq!(vectors.len(), ids.len(), "a block without vectors would be skipped silently");
+            if spec.is_lookup() {
+                for (id, read) in ids.iter().zip(&vectors) {
+                    context.note_lookup(spec.table, id, &spec.columns, read);
+                }
             }
             let blocks =
                 itertools::izip!(ids, vectors, masks).map(|(id, vectors, live)| ScanBlock { id, vectors, live });
@@ -217,22 +241,27 @@ pub(super) fn read(
     stream::iter(batches).map(load).buffered(batches_ahead).try_flatten().boxed()
 }
 
-/// The block less the rows that the key filters drop, unless that is all of them.
+/// Masks out the rows that the key filters reject. Returns `None` if no row is left.
 fn apply_key_filters(spec: &ScanSpec, mut block: ScanBlock) -> Option<ScanBlock> {
     for (column, keys) in &spec.key_filters {
         let live = block.live.unwrap_or_else(|| BooleanBuffer::new_set(block.id.rows as usize));
-        block.live = Some(Some(keys.keep(&block.vectors[*column], &live)).filter(BooleanBuffer::has_true)?);
+        let kept = keys.keep(&block.vectors[*column], &live);
+        if !kept.has_true() {
+            return None;
+        }
+        block.live = Some(kept);
     }
     Some(block)
 }
 
-/// Starts a read now, and lets it go on while its consumer is busy. One that the cache can answer needs no task.
+/// Starts a read now, and lets it go on while its consumer is busy. A task is spawned only if the cache cannot answer
+/// at once.
 fn start_eagerly<T: Send + 'static>(mut read: BoxFuture<'static, Result<T>>) -> impl Future<Output = Result<T>> {
-    let started = (&mut read).now_or_never().ok_or_else(|| SpawnedTask::spawn(read));
-    async move {
-        match started {
-            Ok(result) => result,
-            Err(task) => task.join_unwind().await.map_err(Error::retry)?,
+    match (&mut read).now_or_never() {
+        Some(result) => Either::Left(ready(result)),
+        None => {
+            let task = SpawnedTask::spawn(read);
+            Either::Right(async move { task.join_unwind().await.map_err(Error::retry)? })
         }
     }
 }

@@ -1,7 +1,8 @@
-//! What a query's filters say about where its rows cannot be.
+//! The part of a query's filters that can be tested without reading rows.
 //!
-//! A [`Condition`] is weaker than the filters that it came from: every row that passes them meets it. So it may rule
-//! out parts and blocks by their bounds, or name the only keys that can match, and the filters still run afterwards.
+//! A [`Condition`] is weaker than the filters that it came from: every row that passes them meets it. So it can safely
+//! prune parts and blocks by their [`ZoneMap`]s, or list the only primary keys that can match. The filters themselves
+//! still run on the rows that are read.
 
 use std::cmp::Ordering;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
@@ -21,7 +22,7 @@ const MAX_KEYS: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Condition {
-    /// With no members, it is always met.
+    /// A conjunction. With no members, it is always met.
     All(Vec<Condition>),
     Any(Vec<Condition>),
     /// The value is not null, and lies between these.
@@ -31,7 +32,8 @@ pub enum Condition {
 
 const ALWAYS: Condition = Condition::All(Vec::new());
 
-/// What is known of one column of some rows, in the column's present type. A null bound is unknown.
+/// The minimum and maximum of one column of a part or a block, in the column's present type. They cover dead rows too.
+/// A null bound means that it is unknown.
 #[derive(Clone, Copy, Debug)]
 pub struct ZoneMap<'a> {
     pub min: Datum<'a>,
@@ -93,9 +95,12 @@ impl Condition {
         Self::comparing(column_of(left, schema)?, op, right.as_literal()?)
     }
 
-    /// It is met by just the rows that pass the comparison.
+    /// The condition that is met by exactly the rows for which `column op literal` is true, if there is one.
     pub fn comparing(column: &Column, op: Operator, literal: &ScalarValue) -> Option<Self> {
-        let value = (literal.data_type() == silt_part::arrow_type(column.ty)).then(|| value_of(literal))??;
+        if literal.data_type() != silt_part::arrow_type(column.ty) {
+            return None;
+        }
+        let value = value_of(literal)?;
         let (low, high) = match op {
             Operator::Eq => (Included(value.clone()), Included(value)),
             Operator::Lt => (Unbounded, Excluded(value)),
@@ -107,7 +112,8 @@ impl Condition {
         Some(Self::Within(column.id, low, high))
     }
 
-    /// Whether rows whose columns have these spans could meet it. `zone_map` gives `None` for what it does not know.
+    /// Whether any row within these zone maps could meet the condition. `zone_map` returns `None` for a column that has
+    /// none.
     pub fn may_hold<'a>(&self, zone_map: &impl Fn(ColumnId) -> Option<ZoneMap<'a>>) -> bool {
         match self {
             Self::All(all) => all.iter().all(|member| member.may_hold(zone_map)),
@@ -121,7 +127,7 @@ impl Condition {
         }
     }
 
-    /// Whether all rows whose columns have these spans are sure to meet it.
+    /// Whether every row within these zone maps is sure to meet the condition.
     pub fn must_hold<'a>(&self, zone_map: &impl Fn(ColumnId) -> Option<ZoneMap<'a>>) -> bool {
         match self {
             Self::All(all) => all.iter().all(|member| member.must_hold(zone_map)),
@@ -140,7 +146,7 @@ impl Condition {
         *self == ALWAYS
     }
 
-    /// The columns that it speaks of.
+    /// The columns that the condition refers to.
     pub fn columns(&self) -> Vec<ColumnId> {
         match self {
             Self::All(members) | Self::Any(members) => {
@@ -150,7 +156,8 @@ impl Condition {
         }
     }
 
-    /// The only keys whose rows can meet it, if they are few.
+    /// The encoded primary keys of all rows that can meet the condition, if it fixes every key column and allows at
+    /// most [`MAX_KEYS`] of them.
     pub fn keys(&self, schema: &Schema) -> Option<Vec<Bytes>> {
         let choices: Vec<_> = schema.key.iter().map(|&column| self.values_of(column)).collect::<Option<_>>()?;
         let count = choices.iter().try_fold(1_usize, |count, values| count.checked_mul(values.len()))?;
@@ -176,7 +183,8 @@ impl Condition {
     }
 }
 
-/// Whether `extreme` may lie on the `inside` of `bound`.
+/// Whether a zone map's minimum or maximum may satisfy `bound`. `inside` is how a satisfying value compares with the
+/// bound.
 fn reaches(extreme: Datum<'_>, bound: &Bound<Value>, inside: Ordering) -> bool {
     match bound {
         _ if extreme.is_null() => true,

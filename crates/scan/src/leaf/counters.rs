@@ -11,7 +11,7 @@ pub(super) struct ScanCounters {
     pub blocks_pruned: Count,
     pub blocks_read: Count,
     pub dead_rows_skipped: Count,
-    pub traffic: ReadCounters,
+    pub reads: ReadCounters,
 }
 
 impl ScanCounters {
@@ -23,7 +23,7 @@ impl ScanCounters {
             blocks_pruned: counter("blocks_pruned"),
             blocks_read: counter("blocks_read"),
             dead_rows_skipped: counter("dead_rows_skipped"),
-            traffic: ReadCounters {
+            reads: ReadCounters {
                 cache_hits: counter("cache_hits"),
                 cache_misses: counter("cache_misses"),
                 store_bytes: counter("store_bytes"),

@@ -1,7 +1,8 @@
-//! What a query is going to read, found out before its operators are chosen.
+//! Estimates how much a query will read and how many groups it will make, before its physical plan is chosen.
 //!
-//! Partitions and nodes have a fixed cost that dwarfs a small query, so their number follows the rows. Looking ahead
-//! also asks the delta about all of a query's tables at once.
+//! Each partition and each node has a fixed cost that dwarfs a small query, so their number is chosen from the rows to
+//! be scanned. Estimating also lists the parts of all the query's tables concurrently, and physical planning reuses
+//! those lists. No answer depends on an estimate.
 
 use std::sync::Arc;
 
@@ -19,9 +20,10 @@ use super::table::SiltTable;
 
 /// A partition is a task, and in most plans a hash table and a channel to every other. It should have this many rows.
 const PARTITION_ROWS: u64 = 1 << 19;
-/// Rows that go no further than an aggregate inside the scan cost far less each.
+/// The same for rows that go straight into a fused aggregate, which cost far less each.
 const SUMMED_PARTITION_ROWS: u64 = 1 << 21;
-/// Each partition passes all its groups on, and merging one costs about as much as summing a tenth of this many rows.
+/// A partition should have this many rows for each group. It passes all its groups on, and merging one costs about as
+/// much as summing a tenth of this many rows.
 const ROWS_PER_GROUP: u64 = 512;
 const MAX_PARTITION_ROWS: u64 = 1 << 23;
 const FEW_GROUPS: u64 = 1 << 14;
@@ -31,11 +33,12 @@ pub const ARRAY_GROUPS: u64 = 1 << 22;
 const COLLECTED_BYTES: usize = 64 << 20;
 
 pub struct Estimate {
-    /// One for each scan of a table of ours.
+    /// The pruned parts of each scan of a stored table.
     pub scans: Vec<Arc<ScanSpec>>,
-    /// The most groups that any aggregate seems able to make. It is a guess, and only steers.
+    /// An estimate of the most groups that any of the query's aggregates makes.
     pub groups: u64,
-    /// Whether the rows scanned tell the work. They do not for a cross join, a recursion or a generated series.
+    /// Whether the rows scanned are a fair measure of the work. They are not for a cross join, a recursive query or a
+    /// generated series.
     is_complete: bool,
 }
 
@@ -44,7 +47,9 @@ pub(super) struct WillBeDivided;
 
 impl Estimate {
     pub async fn of(plan: &LogicalPlan) -> Result<Self> {
-        let (mut scans, mut aggregates, mut is_complete) = (Vec::new(), Vec::new(), true);
+        let mut scans = Vec::new();
+        let mut aggregates = Vec::new();
+        let mut is_complete = true;
         let visited = plan.apply(|node| {
             match node {
                 LogicalPlan::TableScan(scan) => {
@@ -67,7 +72,7 @@ impl Estimate {
         Ok(Self { scans, groups: groups.unwrap_or(0).min(rows), is_complete })
     }
 
-    /// How many rows are worth a partition.
+    /// How many rows justify one more partition.
     pub fn partition_rows(&self) -> u64 {
         match &self.scans[..] {
             [scan] if self.sums_into((scan.rows_visited() / 2).min(ARRAY_GROUPS)) => {
@@ -78,7 +83,7 @@ impl Estimate {
         }
     }
 
-    /// Whether the rows of at most one big table go into a few groups.
+    /// Whether the query aggregates at most one big table into a few groups.
     pub fn is_summed(&self) -> bool {
         self.sums_into(FEW_GROUPS)
     }
@@ -96,11 +101,12 @@ impl Estimate {
         if self.is_complete {
             let worth_having = (rows / nodes as u64).div_ceil(self.partition_rows()) as usize;
             options.execution.target_partitions = worth_having.clamp(1, options.execution.target_partitions);
-            // Scans deal out their own rows evenly.
+            // Scans divide their own rows evenly.
             options.optimizer.enable_round_robin_repartition = false;
         }
         if nodes > 1 {
-            // An operator over a single partition assumes that it sees every row, so it could not be run on a share.
+            // An operator over a single partition assumes that it sees every row, so it could not run on one node's
+            // assignment.
             options.execution.target_partitions = options.execution.target_partitions.max(2);
             options.optimizer.enable_round_robin_repartition = false;
             config.set_extension(Arc::new(WillBeDivided));
@@ -108,7 +114,8 @@ impl Estimate {
     }
 }
 
-/// Columns are matched by name. An expression, or a column of which nothing is known, is taken to have few values.
+/// Estimates an aggregate's groups as the product of its keys' distinct values. Columns are matched to tables by name.
+/// An expression, or a column of which nothing is known, is taken to have few values.
 fn groups_of<'a>(aggregate: &Aggregate, tables: impl Iterator<Item = &'a SiltTable> + Clone) -> u64 {
     let values = |expr: &Expr| {
         let (column, step) = match expr.clone().unalias() {

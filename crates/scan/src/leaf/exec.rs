@@ -1,4 +1,4 @@
-//! The scan as an operator, and its second half: from blocks to Arrow batches.
+//! The scan as a DataFusion operator, which decodes the live rows of each block into Arrow batches.
 
 use std::fmt;
 use std::sync::{Arc, OnceLock};
@@ -31,11 +31,14 @@ use super::spec::{PartSlice, ScanSpec};
 use crate::reader::{ReadContext, TableReader};
 use crate::yielding::yield_periodically;
 
-/// It holds no pin, because a worker frees its plans at no particular time. The query's logical plan has the pin.
+/// Scans the slices in a [`ScanSpec`].
+///
+/// It does not pin the snapshot, because a worker frees its plans at no particular time. The query's logical plan holds
+/// the pin, on the coordinator.
 pub struct ScanExec {
     reader: TableReader,
     spec: Arc<ScanSpec>,
-    /// The node that reads these slices, if other nodes read others.
+    /// The node that these slices are assigned to, if the scan has been divided among several nodes.
     assigned_to: Option<NodeName>,
     /// Whether a plan may rely on how many rows its table has.
     has_exact_count: bool,
@@ -44,12 +47,12 @@ pub struct ScanExec {
     shared: OnceLock<SharedScan>,
 }
 
-/// What the partitions share.
+/// The state that all partitions share. The first partition to execute creates it.
 #[derive(Clone)]
 struct SharedScan {
-    read_context: ReadContext,
+    context: ReadContext,
     counters: ScanCounters,
-    plan_blocks: Flight<BlocksByPartition>,
+    planned: Flight<BlocksByPartition>,
 }
 
 impl ScanExec {
@@ -79,17 +82,18 @@ impl ScanExec {
         self.assigned_to.as_ref()
     }
 
-    /// The same scan, of only these slices.
+    /// Returns one node's assignment: the same scan, of only these slices.
     pub fn assign(&self, node: NodeName, slices: Vec<PartSlice>, parts_pruned: usize) -> Self {
         Self::new(self.reader.clone(), Arc::new(ScanSpec { parts_pruned, ..self.spec.of(slices) }), Some(node))
     }
 
-    /// For planning what will also run on other snapshots.
+    /// The same scan, with a row count that the optimiser may not treat as exact. A plan that goes into the plan cache
+    /// needs this, because it will also run at other snapshots.
     pub fn without_exact_count(&self) -> Arc<dyn ExecutionPlan> {
         Arc::new(Self { has_exact_count: false, ..Self::new(self.reader.clone(), self.spec.clone(), None) })
     }
 
-    /// For keeping such a plan.
+    /// The same scan with no slices, which is how the plan cache stores it.
     pub fn without_rows(&self) -> Arc<dyn ExecutionPlan> {
         Arc::new(Self::new(self.reader.clone(), Arc::new(self.spec.of(Vec::new())), None))
     }
@@ -100,45 +104,65 @@ impl ScanExec {
 
     /// One partition's blocks, with a vector for each column of the schema. It yields to other tasks now and then.
     pub fn blocks(&self, partition: usize) -> BoxStream<'static, Result<ScanBlock>> {
-        let read = self.blocks_of();
+        let read = self.block_reader();
         self.plan_blocks()
             .map_ok(move |by_partition| read(by_partition[partition].clone()))
             .try_flatten_stream()
             .boxed()
     }
 
-    /// The first half of [`Self::blocks`], for an operator that may not need to read them all.
+    /// Decides which blocks each partition has to read. It is the first half of [`Self::blocks`], for an operator that
+    /// may not need to read them all.
     pub fn plan_blocks(&self) -> impl Future<Output = Result<BlocksByPartition>> + use<> {
-        let (table, reader) = (self.spec.table, self.reader.clone());
-        self.shared.get_or_init(|| self.start()).plan_blocks.clone().wait().inspect_err(move |_| reader.forget(table))
+        let table = self.spec.table;
+        let reader = self.reader.clone();
+        let planned = self.shared.get_or_init(|| self.start()).planned.clone();
+        async move {
+            let planned = planned.wait().await;
+            if planned.is_err() {
+                reader.forget(table);
+            }
+            planned
+        }
     }
 
-    /// The second half. It takes any blocks of the scan's parts, under any masks.
+    /// Reads blocks, as the second half of [`Self::blocks`]. They may be any blocks of the scan's parts, under any
+    /// masks.
     pub fn read(&self, planned: Vec<PlannedBlock>) -> BoxStream<'static, Result<ScanBlock>> {
-        self.blocks_of()(planned)
+        self.block_reader()(planned)
     }
 
-    fn blocks_of(&self) -> impl FnOnce(Vec<PlannedBlock>) -> BoxStream<'static, Result<ScanBlock>> + use<> {
-        let SharedScan { read_context, counters, .. } = self.shared.get_or_init(|| self.start()).clone();
-        let (spec, table, reader) = (self.spec.clone(), self.spec.table, self.reader.clone());
+    fn block_reader(&self) -> impl FnOnce(Vec<PlannedBlock>) -> BoxStream<'static, Result<ScanBlock>> + use<> {
+        let SharedScan { context, counters, .. } = self.shared.get_or_init(|| self.start()).clone();
+        let spec = self.spec.clone();
+        let table = self.spec.table;
+        let reader = self.reader.clone();
         move |planned| {
-            let blocks = blocks::read(spec, read_context, planned).inspect_ok(move |_| counters.blocks_read.add(1));
-            yield_periodically(blocks).inspect_err(move |_| reader.forget(table)).boxed()
+            let record = move |block: Result<ScanBlock>| {
+                match block {
+                    Ok(_) => counters.blocks_read.add(1),
+                    Err(_) => reader.forget(table),
+                }
+                block
+            };
+            yield_periodically(blocks::read(spec, context, planned)).map(record).boxed()
         }
     }
 
     fn start(&self) -> SharedScan {
-        let (spec, counters) = (self.spec.clone(), ScanCounters::register(&self.metrics));
-        let read_context = self.reader.read_context(spec.at, counters.traffic.clone());
-        read_context.touch(spec.slices.iter().map(|slice| &*slice.part));
+        let spec = self.spec.clone();
+        let counters = ScanCounters::register(&self.metrics);
+        let context = self.reader.read_context(spec.at, counters.reads.clone());
+        context.touch(spec.slices.iter().map(|slice| &*slice.part));
         if !spec.is_lookup() {
             self.reader.usage().record(spec.table, spec.columns.iter().map(|column| column.id), spec.is_of_big_table());
         }
-        let plan_blocks = {
-            let (read_context, counters) = (read_context.clone(), counters.clone());
-            async move { blocks::plan_blocks(&spec, &read_context, &counters).await }
+        let planning = {
+            let context = context.clone();
+            let counters = counters.clone();
+            async move { blocks::plan_blocks(&spec, &context, &counters).await }
         };
-        SharedScan { read_context, counters, plan_blocks: Flight::new(plan_blocks) }
+        SharedScan { context, counters, planned: Flight::new(planning) }
     }
 }
 
@@ -147,7 +171,8 @@ pub(super) fn arrow_schema_of(columns: &[Column]) -> SchemaRef {
     Arc::new(Schema::new(columns.iter().map(field).collect_vec()))
 }
 
-/// The live rows of a block, a batch at a time, so that each is still in the processor's cache for the next operator.
+/// Decodes the live rows of a block one batch at a time, so that each batch is still in the processor's cache when the
+/// next operator gets it.
 fn batches(
     block: ScanBlock,
     spec: Arc<ScanSpec>,
@@ -196,10 +221,13 @@ impl ExecutionPlan for ScanExec {
     }
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> DataFusionResult<SendableRecordBatchStream> {
-        let (spec, schema, batch_rows) = (self.spec.clone(), self.schema(), context.session_config().batch_size());
+        let spec = self.spec.clone();
+        let schema = self.schema();
+        let batch_rows = context.session_config().batch_size();
         let baseline = BaselineMetrics::new(&self.metrics, partition);
         let batches = self.blocks(partition).map_ok(move |block| {
-            let (mut batches, baseline) = (batches(block, spec.clone(), schema.clone(), batch_rows), baseline.clone());
+            let mut batches = batches(block, spec.clone(), schema.clone(), batch_rows);
+            let baseline = baseline.clone();
             stream::iter(std::iter::from_fn(move || {
                 let _timer = baseline.elapsed_compute().timer();
                 Some(batches.next()?.map(|batch| batch.record_output(&baseline)))
@@ -212,8 +240,8 @@ impl ExecutionPlan for ScanExec {
         Some(self.metrics.clone_inner())
     }
 
-    /// DataFusion answers from exact statistics without scanning. The live count of a whole table is exact, but bounds
-    /// cover dead rows too, so there are none.
+    /// DataFusion answers queries from exact statistics without scanning. The count of a whole table's live rows is
+    /// exact. Minimum and maximum values also cover dead rows, so they are not reported.
     fn statistics_from_inputs(
         &self,
         _: &[Arc<Statistics>],

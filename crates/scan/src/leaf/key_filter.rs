@@ -1,7 +1,8 @@
-//! The values of a join's key that one table has, for the scan of another to drop the rows that could not match.
+//! A runtime filter for a join. It holds the join keys that one table has, so that the scan of the other table can drop
+//! rows that cannot match.
 //!
-//! Keys that lie close together have a bit each. Others share bits by their hashes, so a few strangers pass as well,
-//! and the join drops them.
+//! If the keys lie close together, it is an exact bitmap. Otherwise it is a Bloom filter with one hash function, so a
+//! few false positives pass, and the join drops them. It never drops a row that has a match.
 
 use std::fmt;
 use std::ops::Bound::Included;
@@ -17,7 +18,7 @@ use silt_part::{Vector, with_codes};
 
 use super::condition::Condition;
 
-/// A filter is sent to every node that scans.
+/// The bound on a filter's size, since it is sent to every node that scans.
 const MAX_BITS: u64 = 1 << 26;
 /// Up to this many bits for each key, exactness is worth its size.
 const EXACT_BITS_PER_KEY: u64 = 1 << 7;
@@ -67,7 +68,7 @@ impl KeyFilter {
         self.keys
     }
 
-    /// What blocks are pruned by.
+    /// The range of its keys, as a condition for pruning blocks.
     pub(super) fn bounds(&self, column: ColumnId) -> Condition {
         let within = Condition::Within(column, Included(Value::Int(self.min)), Included(Value::Int(self.max)));
         if self.has_null { Condition::Any(vec![within, Condition::IsNull(column)]) } else { within }
@@ -77,11 +78,13 @@ impl KeyFilter {
         above_min.wrapping_mul(self.factor) >> self.shift
     }
 
-    /// Those of the wanted rows whose keys it may have. The vector is of integers, and may have more rows.
+    /// Returns those of the `wanted` rows whose keys may be in the filter. The vector holds integers, and may be longer
+    /// than the mask.
     pub(super) fn keep(&self, vector: &Vector, wanted: &BooleanBuffer) -> BooleanBuffer {
         let Values::Ints { min, offsets, .. } = vector.values() else { return wanted.clone() };
         // A key below the filter's least wraps round to far past its last bit.
-        let (base, bits) = (min.wrapping_sub(self.min) as u64, &self.bits[..]);
+        let base = min.wrapping_sub(self.min) as u64;
+        let bits = &self.bits[..];
         let has = |offset: u64| {
             let bit = self.bit_of(base.wrapping_add(offset));
             bits.get((bit / 8) as usize).map_or(0, |byte| u64::from(byte >> (bit % 8) & 1))

@@ -1,14 +1,17 @@
-//! The scan leaf: rows minus bitmap, with no merging and no comparing of keys (I5).
+//! The scan operator at the foot of every plan. A scan is a part's rows minus its tombstones, so it never merges parts
+//! or compares keys (I5).
 //!
-//! ```text
-//! table      filters → condition → the parts that it cannot rule out, or the places of its keys → a spec
-//! blocks     spec → footers and masks → the blocks that it cannot rule out → narrow vectors and a live mask
-//! exec       blocks → Arrow batches of their live rows
-//! ```
+//! It works in three steps:
 //!
-//! The first step runs on the coordinator and the others wherever the spec is sent. An operator that can work on
-//! narrow codes skips the last, by taking [`ScanExec::blocks`] from its child. [`estimate`] takes the first step early,
-//! to size the plan.
+//! 1. [`table`] turns the query's filters into a [`Condition`], and prunes the parts whose minimum and maximum values
+//!    rule it out. If the filters name whole primary keys, it looks those up instead. The result is a [`ScanSpec`].
+//! 2. [`blocks`] reads the footers and tombstones of the spec's parts, prunes blocks in the same way, and reads the
+//!    others. Each comes out as vectors of narrow codes with a mask of its live rows.
+//! 3. [`exec`] decodes the live rows into Arrow batches.
+//!
+//! The first step runs on the coordinator, and the others on whichever nodes the spec is sent to. A fused operator,
+//! which can work on narrow codes, skips the last step by calling [`ScanExec::blocks`]. [`estimate`] takes the first
+//! step before physical planning, to size the plan.
 
 mod blocks;
 mod condition;

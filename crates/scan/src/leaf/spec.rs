@@ -1,7 +1,7 @@
 //! Everything that a node needs to run a scan, in a form that can be sent to it.
 //!
-//! It names no catalog. A snapshot of a part is two counts, and the spec carries them, so a worker that has not heard
-//! of the latest swap, or has heard of a later one, reads the same rows.
+//! A spec does not refer to the catalog. It carries each part's two counts, of rows and of tombstones, which define the
+//! part at the snapshot. So a worker reads the same rows whether its own catalog is older or newer than the query's.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -27,11 +27,12 @@ pub struct ScanSpec {
     /// The table's primary key.
     pub key: Vec<silt_core::ColumnId>,
     pub condition: Condition,
-    /// Rows whose values these lack would find no partner in a join, and are dropped. Each has its place in `columns`.
+    /// Runtime filters from joins, each with the index in `columns` of the column that it tests.
     pub key_filters: Vec<(usize, Arc<KeyFilter>)>,
-    /// How many rows are expected to pass those and the query's own filters, if a join has asked.
+    /// How many rows are expected to pass the key filters and the query's own filters, if join planning has estimated
+    /// it.
     pub expected_rows: Option<u64>,
-    /// At most one for each part.
+    /// The rows to read. There is at most one slice for each part.
     pub slices: Vec<PartSlice>,
     /// How many parts the planner ruled out.
     pub parts_pruned: usize,
@@ -47,9 +48,9 @@ pub struct PartSlice {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum SliceRows {
-    /// Those that are live in these ranges of positions, which are neither empty nor overlapping.
+    /// The live rows in these ranges of positions, which are neither empty nor overlapping.
     LiveIn(Vec<Range<u32>>),
-    /// Those at these rising positions, which the key index says are live.
+    /// The rows at these ascending positions, which the key index says are live.
     At(Vec<u32>),
 }
 
@@ -66,7 +67,7 @@ impl PartSlice {
         }
     }
 
-    /// Exact for a whole part, and for listed positions.
+    /// The number of its live rows. It is exact for a whole part and for listed positions, and otherwise an estimate.
     pub fn live_rows(&self) -> u64 {
         match &self.rows {
             SliceRows::LiveIn(_) => self.rows_visited() * u64::from(self.part.live_rows()) / u64::from(self.part.rows),
@@ -78,8 +79,10 @@ impl PartSlice {
 impl ScanSpec {
     /// The same scan, of only these slices.
     pub fn of(&self, slices: Vec<PartSlice>) -> Self {
-        let (table_name, columns) = (self.table_name.clone(), self.columns.clone());
-        let (condition, key_filters) = (self.condition.clone(), self.key_filters.clone());
+        let table_name = self.table_name.clone();
+        let columns = self.columns.clone();
+        let condition = self.condition.clone();
+        let key_filters = self.key_filters.clone();
         Self { table_name, columns, key: self.key.clone(), condition, key_filters, slices, ..*self }
     }
 
@@ -95,6 +98,7 @@ impl ScanSpec {
         self.table_rows > SMALL_TABLE_ROWS
     }
 
+    /// Whether it reads only rows that were found by primary key. That is also true of a scan of nothing.
     pub fn is_lookup(&self) -> bool {
         self.slices.iter().all(|slice| matches!(slice.rows, SliceRows::At(_)))
     }

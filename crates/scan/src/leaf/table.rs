@@ -20,7 +20,7 @@ use super::estimate::WillBeDivided;
 use super::exec::{ScanExec, arrow_schema_of};
 use super::key_filter::KeyFilter;
 use super::spec::{PartSlice, ScanSpec, SliceRows};
-use crate::reader::{LocatedKeys, PartView, ReadSnapshot, TableReader};
+use crate::reader::{LocatedKeys, ReadSnapshot, TableReader};
 
 /// A partition is a task, and in most plans a hash table. It is not worth having for fewer rows than this.
 const MIN_PARTITION_ROWS: u64 = 1 << 17;
@@ -31,9 +31,9 @@ pub struct SiltTable {
     snapshot: ReadSnapshot,
     table: Arc<Table>,
     schema: SchemaRef,
-    /// The scans that were [foreseen](Self::prune), so that planning them asks nothing again.
+    /// The results of [`Self::prune`] so far, so that physical planning does not ask the delta again.
     pruned: Arc<Mutex<Vec<Arc<ScanSpec>>>>,
-    /// By the names of their columns.
+    /// Runtime filters from joins, each with the name of the column that it tests.
     key_filters: Vec<(String, Arc<KeyFilter>)>,
     expected_rows: Option<u64>,
 }
@@ -53,7 +53,7 @@ impl SiltTable {
         }))
     }
 
-    /// The table as one scan of a join is to see it.
+    /// The same table, with the runtime filters and the row estimate that join planning found for one scan of it.
     pub fn narrowed(&self, key_filters: Vec<(String, Arc<KeyFilter>)>, expected_rows: u64) -> Self {
         Self { key_filters, expected_rows: Some(expected_rows), ..self.clone() }
     }
@@ -66,7 +66,8 @@ impl SiltTable {
         self.table.id
     }
 
-    /// What a scan under these filters has to visit. It has no columns yet, and one partition.
+    /// Finds the parts, or the rows by key, that a scan with these filters has to read. The spec has no columns yet,
+    /// and one partition.
     pub async fn prune(&self, filters: &[Expr]) -> Result<Arc<ScanSpec>> {
         let condition = Condition::from_filters(filters, &self.table.schema);
         if let Some(known) = self.pruned.lock().iter().find(|spec| spec.condition == condition) {
@@ -122,7 +123,8 @@ impl SiltTable {
         for part in self.reader.describe(&self.snapshot, &self.table, &spec.condition.columns()).await?.parts() {
             spec.table_rows += u64::from(part.rows());
             let may_match = spec.condition.may_hold(&|column| ZoneMap::of_part(schema.column(column)?, part));
-            match may_match.then_some(part).and_then(PartView::to_part).filter(|part| part.live_rows() > 0) {
+            let unpruned = if may_match { part.to_part() } else { None };
+            match unpruned.filter(|part| part.live_rows() > 0) {
                 Some(part) => spec.slices.push(PartSlice::whole(&Arc::new(part))),
                 None => spec.parts_pruned += 1,
             }
@@ -145,7 +147,7 @@ impl TableProvider for SiltTable {
         Ok(vec![TableProviderFilterPushDown::Inexact; filters.len()])
     }
 
-    /// The limit is ignored: it counts live rows, so it stays above the masks.
+    /// The limit is ignored here. It counts live rows, so an operator above the scan applies it.
     async fn scan(
         &self,
         session: &dyn Session,

@@ -1,7 +1,9 @@
-//! Which parts this node has read, so that their memory is freed when they retire.
+//! Tracks which parts this node has read, so that they can be evicted from the cache when a rewrite retires them.
 //!
-//! The cache would evict them in the end. But a hot table's chunks are read hard for twenty seconds and then never
-//! again, so they would first push out colder files that are still wanted, and then be written to disk for nothing.
+//! The cache would evict them in the end. But a busy table's chunks are read heavily for twenty seconds and then never
+//! again, so they would first push out colder files that are still needed, and then be written to disk for nothing.
+//!
+//! A mistake here costs only a fetch: no answer depends on it.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -12,7 +14,8 @@ use silt_core::{Lsn, PartId, TabletId};
 
 use super::Part;
 
-/// The catalog does not say when the delta compacts a chunk away, so one that sits unread for this many sweeps goes.
+/// A chunk that goes unread for this many sweeps is evicted, because the catalog does not say when the delta has
+/// compacted one away.
 const MAX_IDLE_SWEEPS: u32 = 720;
 
 #[derive(Default)]
@@ -20,7 +23,7 @@ pub(super) struct CachedParts(Mutex<HashMap<PartId, CachedPart>>);
 
 struct CachedPart {
     tablet: TabletId,
-    /// The first snapshot that it was read at. A fold that began later has taken it, if it is a chunk.
+    /// The first snapshot at which it was read. If it is a chunk, any fold through a later LSN has retired it.
     alive_at: Lsn,
     idle_sweeps: u32,
 }
@@ -31,7 +34,8 @@ impl CachedParts {
         for part in parts {
             let cached =
                 cached_parts.entry(part.id).or_insert(CachedPart { tablet: part.tablet, alive_at: at, idle_sweeps: 0 });
-            (cached.tablet, cached.idle_sweeps) = (part.tablet, 0);
+            cached.tablet = part.tablet;
+            cached.idle_sweeps = 0;
         }
     }
 
@@ -42,10 +46,11 @@ impl CachedParts {
     /// Forgets and returns the retired parts that nobody has read since the last sweep.
     pub fn sweep(&self, catalog: &Catalog) -> HashSet<PartId> {
         let mut cached_parts = self.0.lock();
-        let is_gone = |&part: &PartId, cached: &mut CachedPart| {
+        for cached in cached_parts.values_mut() {
             cached.idle_sweeps = cached.idle_sweeps.saturating_add(1);
-            cached.idle_sweeps > 1 && cached.is_retired(part, catalog)
-        };
+        }
+        let is_gone =
+            |&part: &PartId, cached: &mut CachedPart| cached.idle_sweeps > 1 && cached.is_retired(part, catalog);
         cached_parts.extract_if(is_gone).map(|(part, _)| part).collect()
     }
 }
@@ -62,7 +67,7 @@ impl CachedPart {
         }
     }
 
-    /// The tablet that a split handed it to. For a chunk, any of them will do.
+    /// The tablet that took the part over when its own tablet was split. For a chunk, any child of that tablet will do.
     fn successor<'a>(&self, part: PartId, catalog: &'a Catalog) -> Option<&'a Arc<Tablet>> {
         let mut successors = catalog.tablets.values().filter(|tablet| tablet.parent == Some(self.tablet));
         match part {

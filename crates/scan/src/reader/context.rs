@@ -1,7 +1,7 @@
-//! Reads at one snapshot: footers, masks and vectors, from the cache, the store or the delta.
+//! Reads footers and vectors at one snapshot, from the cache, the object store or the delta.
 //!
-//! Each call takes many things and makes few requests. Whatever comes back is checked against the counts that the
-//! snapshot gave, so something missing or short fails the read (I7).
+//! Each call takes many blocks and columns, and batches them into few requests. Whatever comes back is checked against
+//! the snapshot's counts, so data that is missing or short fails the read and is never taken for empty (I7).
 
 use std::sync::Arc;
 
@@ -20,10 +20,10 @@ use super::entry::{CacheEntry, CacheItem, CacheKey, Footer};
 use super::parts::{Origin, Part};
 use super::{ReaderState, TableReader};
 
-/// A file of up to this size comes whole with its footer: more bytes, but one request.
+/// A file of up to this size is fetched whole with its footer, which costs more bytes but saves a round trip.
 const SMALL_FILE_BYTES: u64 = 2 << 20;
 
-/// Where a scan's bytes came from. A thing that another query was already fetching counts as a hit.
+/// Counts where a scan's data came from. A vector that another query was already fetching counts as a cache hit.
 #[derive(Clone, Default)]
 pub struct ReadCounters {
     pub cache_hits: Count,
@@ -38,12 +38,12 @@ pub struct BlockId {
     pub part: Arc<Part>,
     pub block: u32,
     pub rows: u32,
-    /// For a block of a file.
+    /// The file's footer. A chunk has none, and a scan of no columns does not fetch it.
     pub footer: Option<Arc<Footer>>,
 }
 
 impl BlockId {
-    /// The type that a column was written as, if it was.
+    /// The type that the column had when the part was written, or `None` if the column was added later.
     pub(super) fn written_as(&self, column: ColumnId) -> Option<ColumnType> {
         match &self.part.origin {
             Origin::Chunk { columns } => columns.iter().find(|&&(id, _)| id == column).map(|&(_, ty)| ty),
@@ -56,7 +56,7 @@ impl BlockId {
     }
 }
 
-/// The columns that each block was written with.
+/// Pairs each block with those of `columns` that it stores.
 fn written<'a>(blocks: &'a [BlockId], columns: &'a [Column]) -> impl Iterator<Item = (&'a BlockId, &'a Column)> {
     blocks.iter().cartesian_product(columns).filter(|(block, column)| block.written_as(column.id).is_some())
 }
@@ -64,7 +64,7 @@ fn written<'a>(blocks: &'a [BlockId], columns: &'a [Column]) -> impl Iterator<It
 /// One column of one block.
 pub(super) type VectorId = (BlockId, ColumnId);
 
-/// Cheap to clone.
+/// The reader, together with the snapshot and the counters of one scan. It is cheap to clone.
 #[derive(Clone)]
 pub struct ReadContext {
     pub(super) reader: TableReader,
@@ -74,16 +74,23 @@ pub struct ReadContext {
 }
 
 impl ReadContext {
-    /// A chunk has none.
+    /// Returns a file's footer, or `None` for a chunk.
     pub async fn footer(&self, part: &Part) -> Result<Option<Arc<Footer>>> {
         let Origin::File { footer, checksum, .. } = &part.origin else { return Ok(None) };
         let key = self.key(part, CacheItem::Footer, 0);
         if let Some(entry) = self.reader.0.cache.get(&key) {
             return Ok(Some(entry.into_footer()));
         }
-        let (this, mut extent, checksum, rows) = (self.clone(), footer.clone(), *checksum, part.rows);
+        let this = self.clone();
+        let mut extent = footer.clone();
+        let checksum = *checksum;
+        let rows = part.rows;
         let read = async move {
-            let start = if extent.bytes.end <= SMALL_FILE_BYTES { std::mem::take(&mut extent.bytes.start) } else { 0 };
+            let mut start = 0;
+            if extent.bytes.end <= SMALL_FILE_BYTES {
+                start = extent.bytes.start;
+                extent.bytes.start = 0;
+            }
             let footer = Footer::parse(this.read_store(&[extent]).await?.remove(0), start as usize, checksum)?;
             if (0..footer.layout.blocks()).map(|block| footer.layout.block_rows(block)).sum::<u32>() != rows {
                 return Err(Error::corrupt("its footer and the catalog disagree on its rows"));
@@ -96,33 +103,37 @@ impl ReadContext {
         Ok(Some(entry.map_err(|error| error.context(part.id))?.into_footer()))
     }
 
-    /// For each block, a vector of each column in its present type.
+    /// Returns, for each block, a vector of each column in the column's present type. A column that was added after the
+    /// part was written is filled with its backfill value.
     pub async fn vectors(&self, blocks: &[BlockId], columns: &[Column]) -> Result<Vec<Vec<Arc<Vector>>>> {
         let ids = written(blocks, columns);
         let (in_files, in_chunks): (Vec<_>, Vec<_>) = ids.partition_map(|(block, column)| match block.part.origin {
             Origin::File { .. } => Either::Left((block.clone(), column.id)),
             Origin::Chunk { .. } => Either::Right((block.clone(), column.id)),
         });
-        let (wanted, missed) = (in_files.len() + in_chunks.len(), Count::new());
+        let wanted = in_files.len() + in_chunks.len();
+        let missed = Count::new();
         let (in_files, in_chunks) =
             try_join(self.file_vectors(in_files, missed.clone()), self.chunk_vectors(in_chunks, &missed)).await?;
         note_progress();
         self.counters.cache_hits.add(wanted - missed.value());
         self.counters.cache_misses.add(missed.value());
 
-        let (mut in_files, mut in_chunks) = (in_files.into_iter(), in_chunks.into_iter());
+        let mut in_files = in_files.into_iter();
+        let mut in_chunks = in_chunks.into_iter();
         let mut present = |block: &BlockId, column: &Column| {
             let Some(written_as) = block.written_as(column.id) else {
                 return Arc::new(Vector::constant(column.ty.class(), column.backfill.as_datum(), block.rows as usize));
             };
             let found = if block.footer.is_some() { in_files.next() } else { in_chunks.next() };
-            let vector = found.expect("it was asked for").into_vector();
+            let vector = found.expect("there is one result for each request").into_vector();
             if written_as.is_held_like(column.ty) { vector } else { Arc::new(vector.widen(written_as, column.ty)) }
         };
         Ok(blocks.iter().map(|block| columns.iter().map(|column| present(block, column)).collect()).collect())
     }
 
-    /// For a look-up that has read these columns of a block, and wanted only a few of its rows.
+    /// Records that a look-up by key has read this block. The columns that no recent scan has used go on
+    /// [probation](super::probation).
     pub fn note_lookup(&self, table: TableId, block: &BlockId, columns: &[Column], vectors: &[Arc<Vector>]) {
         let ReaderState { usage, probation, cache, .. } = &*self.reader.0;
         let scanned = usage.of(table).map_or(Vec::new(), |used| used.columns);
@@ -133,7 +144,7 @@ impl ReadContext {
         probation.note((block.part.id, block.block), keys, size_bytes).iter().for_each(|key| cache.remove(key));
     }
 
-    /// Only brings them into the cache.
+    /// Brings these columns of these chunks into the cache, without returning them.
     pub async fn fetch_chunks(&self, chunks: &[BlockId], columns: &[Column]) -> Result<()> {
         let ids = written(chunks, columns).map(|(chunk, column)| (chunk.clone(), column.id));
         self.chunk_vectors(ids.collect(), &self.counters.cache_misses).await.map(drop)
@@ -144,8 +155,15 @@ impl ReadContext {
         let this = self.clone();
         let fetch = async move |absent: Vec<CacheKey>| {
             missed.add(absent.len());
-            let mut next = absent.iter().copied().peekable();
-            let ids = ids.into_iter().filter(|id| next.next_if_eq(&this.vector_key(id)).is_some()).collect_vec();
+            // `absent` is a subsequence of the keys, so one pass finds the vector that each stands for.
+            let mut absent_keys = absent.iter().copied().peekable();
+            let mut missing = Vec::with_capacity(absent.len());
+            for id in ids {
+                if absent_keys.next_if_eq(&this.vector_key(&id)).is_some() {
+                    missing.push(id);
+                }
+            }
+            let ids = missing;
             let parts = this.describe_parts(ids.iter().map(|(block, _)| &*block.part));
             waiting_for(|| parts, this.reader.read_or_borrow(&absent, this.decode_from_store(ids))).await
         };
@@ -168,15 +186,20 @@ impl ReadContext {
                     let range = extent(id).bytes;
                     whole.slice(clamp(range.start)..clamp(range.end))
                 }
-                None => fetched.next().expect("it was asked for"),
+                None => fetched.next().expect("there is one result for each request"),
             };
             let vector = block.footer().layout.decode(block.block, *column, bytes);
             Ok(CacheEntry::Vector(Arc::new(vector.map_err(|error| error.context(block.part.id))?)))
         };
         let footers = ids.iter().map(|(block, _)| self.key(&block.part, CacheItem::Footer, 0)).dedup().collect_vec();
         let decoded: Result<_> = self.reader.0.cores.foreground(move || ids.iter().map(&mut decode).collect()).await;
-        // The damage may be in the bytes that came with a footer, so the next read must not find those.
-        decoded.inspect_err(|_| footers.iter().for_each(|footer| self.reader.0.cache.remove(footer)))
+        // The damage may be in a small file that was cached with its footer, so evict the footers too.
+        if decoded.is_err() {
+            for footer in &footers {
+                self.reader.0.cache.remove(footer);
+            }
+        }
+        decoded
     }
 
     pub(super) async fn read_store(&self, extents: &[Extent]) -> Result<Vec<Bytes>> {
@@ -184,7 +207,7 @@ impl ReadContext {
         self.counters.store_bytes.add(size_bytes as usize);
         counter!("silt_scan_store_bytes_total").increment(size_bytes);
         self.store.get_extents(extents).await.map_err(|error| match error.kind {
-            // The object is missing because it was collected, not because it was lost.
+            // Past the horizon, a missing object has been garbage collected rather than lost.
             ErrorKind::Corrupt if self.reader.latest_catalog().horizon > self.at => self.too_old(),
             _ => error,
         })
@@ -194,7 +217,7 @@ impl ReadContext {
         const WANTS_PER_CALL: usize = 256;
         let log = &self.reader.0.log;
         let mut latest = log.latest();
-        // A worker may not have heard yet of a tablet that its coordinator knows.
+        // A worker's catalog may be older than its coordinator's, and lack a new tablet.
         if latest.lsn < self.at && wants.iter().any(|(tablet, _)| !latest.catalog.tablets.contains_key(tablet)) {
             latest = log.snapshot().await?;
         }

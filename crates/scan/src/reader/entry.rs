@@ -1,7 +1,7 @@
-//! What the node's one cache holds, and under which keys.
+//! The keys and values of the query node's cache, and their encoding for the disk cache and for peers.
 //!
-//! A key always means the same value. So a thing that grows has its length in its key, and [`super::prefixes`]
-//! remembers which length is there.
+//! A key always means the same value, on every node, so nothing is ever invalidated. A value that grows therefore has
+//! its length in its key, and [`super::prefixes`] remembers which length is cached.
 
 use std::sync::Arc;
 
@@ -20,7 +20,7 @@ pub(super) struct CacheKey {
     pub epoch: Epoch,
     pub part: PartId,
     pub item: CacheItem,
-    /// Rows of a vector, or tombstones.
+    /// The number of rows in a vector, or the number of tombstones. It is zero for a footer.
     pub length: u32,
 }
 
@@ -34,7 +34,7 @@ pub(super) enum CacheItem {
 #[derive(Clone)]
 pub(super) enum CacheEntry {
     Footer(Arc<Footer>),
-    /// In the type that it was written as.
+    /// The vector has the type that the column had when the part was written, which may since have been widened.
     Vector(Arc<Vector>),
     Tombstones(TombstonePrefix),
 }
@@ -43,9 +43,9 @@ pub(super) enum CacheEntry {
 pub struct Footer {
     pub layout: FileLayout,
     checksum: u32,
-    /// The end of the object.
+    /// The last bytes of the object: the footer alone, or the whole of a small file.
     bytes: Bytes,
-    /// Where in `bytes` the footer starts: zero, unless they are the whole object.
+    /// The offset of the footer in `bytes`. It is zero unless they are the whole file.
     start: usize,
 }
 

@@ -1,4 +1,4 @@
-//! Rows by key: the delta's key index says where they are, and only those blocks are read.
+//! Look-ups by primary key. The delta's key index gives each row's part and position, and only those blocks are read.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use silt_part::BLOCK_ROWS;
 
 use super::{BlockId, Part, ReadContext, ReadCounters, ReadSnapshot, TableReader};
 
-/// A block of every column can be tens of megabytes.
+/// How many blocks are read concurrently. A block with all its columns can be tens of megabytes.
 const BLOCKS_AT_ONCE: usize = 16;
 /// Up to this many rows of a chunk are fetched one by one, so that a node that only writes does not cache the delta.
 const FEW_ROWS: usize = 64;
@@ -22,12 +22,12 @@ const FEW_ROWS: usize = 64;
 /// The keys that were found in one part.
 pub struct LocatedKeys {
     pub part: Arc<Part>,
-    /// Each one's position and its index among the keys, by position.
+    /// For each key, the position of its row and its index among the keys asked for. They are sorted by position.
     pub rows: Vec<(u32, usize)>,
 }
 
 impl TableReader {
-    /// The live row of each encoded key, in the snapshot's schema.
+    /// Returns the live row of each encoded key, if it has one, in the snapshot's schema.
     pub async fn rows_by_key(
         &self,
         snapshot: &ReadSnapshot,
@@ -35,18 +35,20 @@ impl TableReader {
         keys: &[Bytes],
     ) -> Result<Vec<Option<Vec<Value>>>> {
         let table = snapshot.table(table)?;
-        let read_context = self.read_context(snapshot.lsn(), ReadCounters::default());
+        let context = self.read_context(snapshot.lsn(), ReadCounters::default());
         let found = self.locate(snapshot, table, keys).await?;
         let mut reads = Vec::new();
         for LocatedKeys { part, rows } in &found {
             for rows in rows.chunk_by(|a, b| a.0 / BLOCK_ROWS == b.0 / BLOCK_ROWS) {
-                reads.push(read_context.rows_of_block(part, rows, &table.schema.columns));
+                reads.push(context.rows_of_block(part, rows, &table.schema.columns));
             }
         }
         let mut reads = stream::iter(reads).buffer_unordered(BLOCKS_AT_ONCE);
         let mut rows = vec![None; keys.len()];
         while let Some(read) = reads.try_next().await? {
-            read.into_iter().for_each(|(key, row)| rows[key] = Some(row));
+            for (key, row) in read {
+                rows[key] = Some(row);
+            }
         }
         Ok(rows)
     }
@@ -61,7 +63,7 @@ impl TableReader {
         self.0.delta.deleted_versions(snapshot.catalog(), table, keys, snapshot.lsn()).await
     }
 
-    /// Where the live rows of these keys are.
+    /// Finds the part and position of each key's live row. Keys that have no live row are left out.
     pub async fn locate(&self, snapshot: &ReadSnapshot, table: &Table, keys: &[Bytes]) -> Result<Vec<LocatedKeys>> {
         let catalog = snapshot.catalog_for_delta();
         let located = self.0.delta.locate(&catalog, table.id, keys, snapshot.lsn());

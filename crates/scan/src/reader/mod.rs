@@ -1,16 +1,20 @@
-//! How a query node reads parts: through one bounded cache of narrow vectors, footers and tombstones.
+//! How a query node reads parts. Vectors, file footers and tombstones all go through one bounded cache.
 //!
-//! A snapshot of a part is two counts: its first `rows` rows, less its first `dead` tombstones. Rows and tombstones
-//! only grow, so nothing cached is ever wrong or carries an LSN; it can only be too short (I7).
+//! A snapshot of a part is two counts: it holds the part's first `rows` rows, less those named by its first `dead`
+//! tombstones. Rows and tombstones are only ever appended. So a cached value needs no LSN and is never invalidated: at
+//! worst it is too short, and the rest is fetched (I7).
 //!
-//! In the order of a read:
+//! A read goes through these modules in order:
 //!
-//! 1. [`pins`]: a snapshot, held against the horizon.
-//! 2. [`parts`]: a table's parts and their counts. Or [`keys`]: the places of a few rows.
-//! 3. [`context`]: footers and vectors, under the present schema. [`entry`] is how the cache holds them, and
-//!    [`peers`] stand in for a store that is away.
-//! 4. [`tails`]: what the delta has gained, which [`prefixes`] fetches once and [`tombstones`] turns into masks.
-//! 5. [`cached_parts`]: retired parts leave the cache. So do blocks that only had [`probation`].
+//! 1. [`pins`] takes a snapshot, and keeps it readable while it is in use.
+//! 2. [`parts`] lists a table's parts with their two counts. For a look-up by key, [`keys`] finds the rows instead.
+//! 3. [`context`] reads footers and vectors, and converts them to the snapshot's schema. [`entry`] defines what the
+//!    cache holds, and [`peers`] asks other nodes' caches when the object store is slow.
+//! 4. [`tails`] fetches the rows and tombstones that the delta has gained. [`prefixes`] makes concurrent queries share
+//!    those fetches, and [`tombstones`] turns the tombstones into masks of live rows.
+//!
+//! Three more steer the cache: [`cached_parts`] evicts retired parts, [`probation`] evicts blocks that only one look-up
+//! has read, and [`usage`] records which columns are worth prefetching.
 
 mod cached_parts;
 mod context;
@@ -56,7 +60,7 @@ pub use self::usage::{ColumnUsage, TableUse};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 
-/// One for each query node. Cheap to clone.
+/// A query node's access to table data. Each query node has one, and its clones share one cache.
 #[derive(Clone)]
 pub struct TableReader(Arc<ReaderState>);
 
@@ -80,7 +84,8 @@ struct ReaderState {
 }
 
 impl TableReader {
-    /// Empties `folder`, and keeps it for the cache. Run [`Self::sweep`] beside it.
+    /// Opens a reader whose disk cache is in `folder`, which is emptied first. The caller must also run
+    /// [`Self::sweep`].
     pub async fn open(
         host: &Host,
         store: Store,
@@ -112,51 +117,57 @@ impl TableReader {
         }))
     }
 
-    /// Sees everything that was acknowledged before this call (I4).
+    /// Takes a snapshot that includes every write acknowledged before this call (I4).
     pub async fn snapshot(&self) -> Result<ReadSnapshot> {
         Ok(self.pin(self.0.log.snapshot().await?))
     }
 
+    /// Registers a snapshot as in use on this node, until the last clone of the result is dropped.
     pub fn pin(&self, snapshot: Snapshot) -> ReadSnapshot {
         self.0.pins.pin(snapshot)
     }
 
-    /// For a `REPEATABLE READ` transaction. It is kept readable whichever nodes are paused, cut off or restarted.
+    /// Takes a snapshot for a `REPEATABLE READ` transaction. Once its pin is durable, it stays readable whichever nodes
+    /// are paused, cut off or restarted.
     pub async fn durable_snapshot(&self) -> Result<(ReadSnapshot, DeferredPin)> {
         let snapshot = self.snapshot().await?;
         Ok((snapshot.clone(), self.pin_durably(snapshot)))
     }
 
-    /// For one that has only just been taken.
+    /// Starts a durable pin. The snapshot must have only just been taken, or the log may refuse to pin it.
     pub fn pin_durably(&self, snapshot: ReadSnapshot) -> DeferredPin {
         DeferredPin::new(snapshot, self.0.log.clone())
     }
 
-    /// For this node's heartbeats.
+    /// The oldest snapshot in use on this node that has no durable pin. Heartbeats report it to hold the horizon back.
     pub fn oldest_pin(&self) -> Option<Lsn> {
         self.0.pins.oldest()
     }
 
-    /// The table's parts. Its chunks come with bounds on at least the `bounded` columns.
+    /// Lists the table's parts at the snapshot. Chunks come with minimum and maximum values for at least the `bounded`
+    /// columns.
     pub async fn describe(&self, snapshot: &ReadSnapshot, table: &Table, bounded: &[ColumnId]) -> Result<TableView> {
         self.0.listings.describe(&self.0.delta, snapshot, table, bounded).await
     }
 
-    /// After a failed read, so that trying again starts from nothing.
+    /// Drops the cached list of a table's parts. It is called after a failed read, so that a retry asks the delta
+    /// again.
     pub fn forget(&self, table: TableId) {
         self.0.listings.forget(table);
     }
 
-    /// For parts that are alive at `at`, which some node has pinned.
+    /// A context for reading parts that exist at the snapshot `at`. Some node, not necessarily this one, must have
+    /// pinned that snapshot.
     pub fn read_context(&self, at: Lsn, counters: ReadCounters) -> ReadContext {
         ReadContext { reader: self.clone(), store: self.0.store.clone(), at, counters }
     }
 
-    /// For reading files ahead of need, with a smaller share of the store.
+    /// A context for prefetching files. Its requests to the object store have background priority.
     pub fn prefetch_context(&self, at: Lsn) -> ReadContext {
         ReadContext { store: self.0.store.background(), ..self.read_context(at, ReadCounters::default()) }
     }
 
+    /// Whether this node has read the part, and has not yet found it retired.
     pub fn has_read(&self, part: PartId) -> bool {
         self.0.cached_parts.contains(part)
     }
@@ -169,12 +180,12 @@ impl TableReader {
         &self.0.usage
     }
 
-    /// Memory and disk together.
+    /// The cache's capacity, in memory and on disk together.
     pub fn cache_bytes(&self) -> u64 {
         self.0.cache_bytes
     }
 
-    /// The newest that this node has heard of. It steers requests; no answer depends on it.
+    /// The newest catalog that this node has seen. It decides where requests are sent, and no answer depends on it.
     pub fn latest_catalog(&self) -> Arc<Catalog> {
         self.0.latest.borrow().clone()
     }
@@ -183,7 +194,7 @@ impl TableReader {
         self.0.latest.clone()
     }
 
-    /// Frees the memory of retired parts, until it is dropped.
+    /// Evicts retired parts from the cache every few seconds, until the future is dropped.
     pub async fn sweep(&self) -> Infallible {
         loop {
             tokio::time::sleep(SWEEP_INTERVAL).await;
@@ -202,7 +213,7 @@ impl ReadContext {
         (self.counters.store_bytes.value() + self.counters.delta_bytes.value()) as u64
     }
 
-    /// Notes that these parts are in use, and are to be dropped from the cache once they retire.
+    /// Records that these parts are in use, so that they are evicted from the cache once they retire.
     pub fn touch<'a>(&self, parts: impl Iterator<Item = &'a Part>) {
         self.reader.0.cached_parts.touch(self.at, parts);
     }

@@ -1,7 +1,8 @@
-//! The parts of a table at one snapshot: its files from the catalog, its chunks and dead counts from the delta.
+//! Lists the parts of a table at one snapshot. The files come from the catalog, and the chunks and the counts of
+//! tombstones come from the delta.
 //!
-//! The answer depends only on the table's last write and on its tablets. So queries that agree on those share one
-//! round trip, and a table that has not changed costs none.
+//! The list depends only on the table's last write and on its tablets. So queries that agree on those share one request
+//! (single-flight), and a table that has not changed needs none.
 
 use std::sync::Arc;
 
@@ -19,7 +20,8 @@ use super::ReadSnapshot;
 
 const MAX_TABLES_REMEMBERED: usize = 8192;
 
-/// One part at one snapshot: its first `rows` rows, less its first `dead` tombstones. It has at least one row.
+/// One part at one snapshot: its first `rows` rows, less those named by its first `dead` tombstones. It has at least
+/// one row.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Part {
     pub id: PartId,
@@ -36,7 +38,7 @@ pub(super) enum Origin {
 }
 
 impl Part {
-    /// Nothing, for a file that holds only markers.
+    /// Returns `None` for a file that holds only markers, since it has no rows to read.
     pub fn of_file(tablet: TabletId, file: &File, dead: u32) -> Option<Self> {
         let footer = file.footer.clone().filter(|_| file.rows > 0)?;
         let origin = Origin::File { footer, checksum: file.footer_checksum, bitmap: file.bitmap.clone() };
@@ -53,6 +55,7 @@ impl Part {
         self.rows.saturating_sub(self.dead)
     }
 
+    /// The number of rows in one of its blocks, dead or alive. Only the last block can be short.
     pub fn block_rows(&self, block: u32) -> u32 {
         (self.rows - block * BLOCK_ROWS).min(BLOCK_ROWS)
     }
@@ -93,7 +96,7 @@ impl<'a> PartView<'a> {
         }
     }
 
-    /// Whether its statistics may also cover rows that came after the snapshot.
+    /// Whether it is a chunk that is still growing. Its statistics may then also cover rows written after the snapshot.
     pub fn is_open(self) -> bool {
         matches!(self.kind, PartKind::Chunk(chunk) if !chunk.sealed)
     }
@@ -105,7 +108,8 @@ impl<'a> PartView<'a> {
         }
     }
 
-    /// A chunk has them only for the columns that were asked for.
+    /// A column's minimum, maximum and count of nulls. A chunk has them only for the columns that the listing asked
+    /// for.
     pub fn stats(self, column: ColumnId) -> Option<&'a ColumnStats> {
         let all = match self.kind {
             PartKind::File(file) => &file.columns,
@@ -142,9 +146,10 @@ impl TableView {
     }
 }
 
-/// The latest description of each table.
+/// The most recent listing of each table's parts.
 pub(super) struct PartListings(Mutex<quick_cache::unsync::Cache<TableId, PartListing>>);
 
+/// One request to the delta for a table's parts, finished or still in flight, and the state that it is valid for.
 #[derive(Clone)]
 struct PartListing {
     at: Lsn,
@@ -172,6 +177,7 @@ impl PartListings {
         Ok(TableView { tablets, views })
     }
 
+    /// Returns the cached listing if it is valid for this snapshot, and otherwise starts a new request.
     fn find_or_ask(
         &self,
         delta: &DeltaClient,
@@ -179,7 +185,9 @@ impl PartListings {
         table: &Table,
         bounded: &[ColumnId],
     ) -> PartListing {
-        let (at, last_write, catalog) = (snapshot.lsn(), snapshot.last_write(table.id), snapshot.catalog());
+        let at = snapshot.lsn();
+        let last_write = snapshot.last_write(table.id);
+        let catalog = snapshot.catalog();
         let mut latest = self.0.lock();
         let known = latest.get(&table.id);
         if let Some(known) = known
@@ -193,8 +201,10 @@ impl PartListings {
         let before = known.into_iter().flat_map(|known| known.bounded.iter());
         let bounded: Arc<[_]> = before.chain(bounded).copied().sorted().dedup().collect();
         let views = {
-            let (delta, catalog, table, bounded) =
-                (delta.clone(), snapshot.catalog_for_delta(), table.id, bounded.clone());
+            let delta = delta.clone();
+            let catalog = snapshot.catalog_for_delta();
+            let table = table.id;
+            let bounded = bounded.clone();
             Flight::new(async move { Ok(delta.describe(&catalog, table, at, &bounded).await?.into()) })
         };
         let asked =

@@ -1,8 +1,9 @@
-//! Borrowing from other query nodes' caches, when the store is slow or away.
+//! Hedged reads from other query nodes' caches, for when the object store is slow or unreachable.
 //!
-//! A small query of a big table runs on only a few nodes, which then read some blocks that route to others. So a query
-//! can be warm in the cluster, and yet cold where it runs. A key means the same value on every node (I7), so whoever has
-//! it may lend it. The store is always asked first, and the borrowing races it.
+//! A small query of a big table runs on only a few nodes, which then read some blocks that normally route to others. So
+//! the data may be cached somewhere in the cluster, but not where the query runs. A cache key means the same value on
+//! every node (I7), so any node that has the value may lend it. The store is always asked first. Peers are asked only
+//! after a delay, and whichever answers first wins.
 
 use std::time::Duration;
 
@@ -18,13 +19,15 @@ use silt_store::Cached;
 use super::TableReader;
 use super::entry::{CacheEntry, CacheItem, CacheKey};
 
-/// Hardly any read of a sound store takes this long.
+/// How long a read waits for the store before it also asks peers. A healthy store hardly ever takes this long.
 const BORROW_AFTER: Duration = Duration::from_millis(700);
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
-/// When a large fleet is cold, most reads are slow and nobody has anything. Each would soon have asked every node.
+/// After this many peers, a read waits [`PEER_INTERVAL`] before each further one. When a large cluster is cold, most
+/// reads are slow and no peer has anything, so each read would otherwise soon ask every node.
 const PEERS_ASKED_WITHOUT_DELAY: usize = 8;
 const PEER_INTERVAL: Duration = Duration::from_millis(100);
 
+/// Asks a peer for whichever of these entries it has cached.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Borrow(Vec<CacheKey>);
 
@@ -47,7 +50,8 @@ impl TableReader {
         });
     }
 
-    /// It never fetches, nor waits for a fetch, which may be the one that is borrowing.
+    /// Returns an entry only if it is already cached. It must not wait for a fetch, because that fetch may be the very
+    /// one that is asking this node.
     async fn cached_entry(&self, key: &CacheKey) -> Option<CacheEntry> {
         match key.item {
             CacheItem::Tombstones => {
@@ -57,7 +61,7 @@ impl TableReader {
         }
     }
 
-    /// An entry for each key: from `read`, unless the peers have them all and are quicker.
+    /// Returns an entry for each key. They come from `read`, unless the peers have them all and answer sooner.
     pub(super) async fn read_or_borrow(
         &self,
         keys: &[CacheKey],
@@ -70,12 +74,12 @@ impl TableReader {
         }
     }
 
-    /// Asks one node at a time for what is still lacking, so that nothing is sent twice.
+    /// Asks one peer at a time for the entries that are still missing, so that none is sent twice.
     async fn borrow(&self, keys: &[CacheKey]) -> Option<Vec<CacheEntry>> {
         tokio::time::sleep(BORROW_AFTER).await;
         let catalog = self.latest_catalog();
         let mut peers = catalog.members_with(Role::Query).filter(|peer| peer.state == MemberState::Up).collect_vec();
-        // Or everyone would ask the same few.
+        // Start at a random peer, or every node would ask the same few.
         let first = self.0.random.next_u64() as usize % peers.len().max(1);
         peers.rotate_left(first);
         let mut found = vec![None; keys.len()];

@@ -1,8 +1,11 @@
-//! The snapshots that this node is reading, which the horizon should not pass.
+//! Keeps the snapshots that this node is reading from being garbage collected. There are two strengths of pin.
 //!
-//! A pin here is a request, not a promise: if the horizon passes it anyway, reads are refused and never wrong. A
-//! `REPEATABLE READ` transaction does have a promise, and so does a lone `UPDATE`. Their snapshots are
-//! [pinned in the log](DeferredPin) instead.
+//! An ordinary statement's pin is counted in this node's memory, and heartbeats report the oldest. That is best effort:
+//! if the horizon passes the snapshot anyway, reads at it fail, and are never wrong.
+//!
+//! A `REPEATABLE READ` transaction needs a guarantee, and so does an `UPDATE` outside a transaction. Their snapshots
+//! get a durable pin, which is recorded in the log ([`DeferredPin`]). A snapshot has exactly one of the two, apart from
+//! the moment at which the durable pin takes over.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -16,10 +19,11 @@ use silt_log::{DurablePin, LogClient, Snapshot};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-/// Most transactions are over by then, and cost the log nothing. The horizon and checkpoints wait twice as long.
+/// How long a durable pin is put off. Most transactions end sooner, and so write no pin to the log. The horizon and
+/// checkpoints wait twice as long.
 const LOGGED_AFTER: Duration = Duration::from_millis(500);
 
-/// How many readers each LSN has.
+/// The in-memory pins: how many snapshots are open at each LSN.
 #[derive(Clone, Default)]
 pub(super) struct Pins(Arc<Mutex<BTreeMap<Lsn, usize>>>);
 
@@ -46,6 +50,7 @@ impl Pins {
 struct Pinned {
     snapshot: Snapshot,
     pins: Pins,
+    /// Set once the pin is durable. From then on the snapshot is no longer counted in `pins`.
     logged: OnceLock<(DurablePin, LogClient)>,
 }
 
@@ -57,7 +62,8 @@ impl Drop for Pinned {
     }
 }
 
-/// Pins a snapshot in the log if it is still open after a moment, or as soon as a client is to rely on it.
+/// A durable pin that is written to the log after [`LOGGED_AFTER`], or sooner if [`Self::wait_until_durable`] is
+/// called.
 pub struct DeferredPin {
     hurry: CancellationToken,
     task: Option<AbortOnDropHandle<Result<()>>>,
@@ -78,7 +84,8 @@ impl DeferredPin {
         Self { hurry, task: Some(AbortOnDropHandle::new(task)) }
     }
 
-    /// Fails if the snapshot cannot be promised, as when this node was paused before it could ask.
+    /// Writes the pin now, if that has not been done, and waits for it. Call it before a client comes to rely on the
+    /// snapshot. It fails if the log can no longer keep the snapshot, as when this node was paused for too long.
     pub async fn wait_until_durable(&mut self) -> Result<()> {
         self.hurry.cancel();
         let Some(task) = self.task.take() else { return Ok(()) };
@@ -100,7 +107,8 @@ impl ReadSnapshot {
         &self.0.snapshot.catalog
     }
 
-    /// For asking the delta: its own tables, but for a lasting one, the replicas that there are now.
+    /// The catalog by which requests to the delta are routed. A durably pinned snapshot can outlive its replicas, so it
+    /// gets its own tables together with the present placement of tablets.
     pub(super) fn catalog_for_delta(&self) -> Arc<Catalog> {
         let Some((_, log)) = self.0.logged.get() else { return self.catalog().clone() };
         Arc::new(Catalog { tables: self.catalog().tables.clone(), ..Catalog::clone(&log.latest().catalog) })
@@ -111,7 +119,7 @@ impl ReadSnapshot {
         self.catalog().tables.get(&id).ok_or_else(missing)
     }
 
-    /// No write after this LSN, and up to the snapshot, touched the table.
+    /// An LSN such that no later write, up to the snapshot, touched the table.
     pub fn last_write(&self, table: TableId) -> Lsn {
         self.0.snapshot.last_write(table)
     }

@@ -1,14 +1,15 @@
-//! Cached prefixes of things that only grow: a chunk's columns, and a part's tombstones.
+//! Single-flight loading of values that only grow: a chunk's columns, and a part's tombstones.
 //!
-//! Every query may want a different length. A longer prefix serves a shorter want, and a query that wants more than
-//! is held *or on its way* fetches only the rest, without waiting for the fetches before it:
+//! Each query may need a different length, and a longer prefix serves a query that needs a shorter one. A query that
+//! needs more than is cached *or already being fetched* asks only for the rest, and does not wait for the earlier
+//! fetches before it starts its own:
 //!
 //! ```text
-//! held 100     A wants 120: fetches 100..120     B wants 110: waits for A     C wants 130: fetches 120..130
+//! cached 100    A needs 120: fetches 100..120     B needs 110: waits for A     C needs 130: fetches 120..130
 //! ```
 //!
-//! So each byte crosses the network once, however many queries run. As in the cache, each fetch is a [`Flight`], so it
-//! belongs to no one query.
+//! So each byte crosses the network once, however many queries run. Each fetch is a [`Flight`], which belongs to no one
+//! query, so cancelling A does not fail B or C.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -25,18 +26,19 @@ pub(super) struct Prefixes {
     tips: Mutex<HashMap<(PartId, CacheItem), Tip>>,
 }
 
+/// What is known of the longest prefix of one value.
 #[derive(Default)]
 struct Tip {
     /// The longest prefix that was put in the cache, which may have dropped it since.
     held: Option<CacheKey>,
-    /// The longest that was asked for: its length, the load that brings it, and its place in that load.
+    /// The longest prefix being fetched: its length, the load that brings it, and its index in that load's result.
     arriving: Option<(u32, WeakFlight<Entries>, usize)>,
 }
 
-/// What one load brings.
+/// The result of one load, which may extend several values at once.
 type Entries = Arc<[CacheEntry]>;
 
-/// A prefix that is here, or soon will be.
+/// A prefix that is cached, or is being fetched.
 #[derive(Clone)]
 pub(super) struct Prefix {
     pub length: u32,
@@ -58,9 +60,9 @@ impl Prefix {
     }
 }
 
-/// What is lacking of one wanted prefix: all that comes after `before`.
+/// The missing end of one requested prefix: everything after `before`, or all of it if there is no `before`.
 pub(super) struct Gap {
-    /// Its index among the wants.
+    /// The index of the request in the `wants` of [`Prefixes::get`].
     pub want: usize,
     pub before: Option<Prefix>,
 }
@@ -70,8 +72,8 @@ impl Prefixes {
         Arc::new(Self { cache, tips: Mutex::default() })
     }
 
-    /// For each key, a prefix of at least its length. `fill` is called at most once, and returns for each gap the
-    /// prefix of exactly the wanted length.
+    /// Returns, for each key, a prefix of at least the key's length. `fill` is called at most once, and must return for
+    /// each gap the whole prefix of exactly the requested length.
     pub async fn get<F>(
         self: &Arc<Self>,
         wants: &[CacheKey],
@@ -81,14 +83,14 @@ impl Prefixes {
         F: Future<Output = Result<Vec<CacheEntry>>> + Send + 'static,
     {
         let held = self.held(wants).await;
-        let prefixes = match held.iter().zip(wants).all(|(held, want)| covers(held.as_ref(), want)) {
-            true => held.into_iter().flatten().collect(),
-            false => self.claim(wants, held, fill),
-        };
+        let is_all_cached = held.iter().zip(wants).all(|(held, want)| covers(held.as_ref(), want));
+        let prefixes: Vec<_> =
+            if is_all_cached { held.into_iter().flatten().collect() } else { self.claim(wants, held, fill) };
+        assert_eq!(prefixes.len(), wants.len(), "callers match prefixes to their keys by position");
         try_join_all(prefixes.into_iter().map(Prefix::entry)).await
     }
 
-    /// The prefix in memory, if it is long enough.
+    /// Returns the cached prefix, if it is in memory and long enough. It never fetches.
     pub fn peek(&self, want: &CacheKey) -> Option<CacheEntry> {
         let held = self.tips.lock().get(&(want.part, want.item))?.held?;
         self.cache.get(&held).filter(|_| held.length >= want.length)
@@ -98,7 +100,7 @@ impl Prefixes {
         self.tips.lock().retain(|&(part, _), _| keep(part));
     }
 
-    /// What the cache has of each, in memory or on disk.
+    /// Returns the prefix that the cache has of each value, in memory or on disk, however short.
     async fn held(&self, wants: &[CacheKey]) -> Vec<Option<Prefix>> {
         let keys: Vec<_> = {
             let tips = self.tips.lock();
@@ -111,6 +113,8 @@ impl Prefixes {
         join_all(keys.into_iter().map(read)).await
     }
 
+    /// Finds the longest prefix of each value, and starts one load for all that are too short. It holds the lock
+    /// throughout, so that two queries never start loads of the same range.
     fn claim<F>(
         self: &Arc<Self>,
         wants: &[CacheKey],
@@ -150,7 +154,7 @@ impl Prefixes {
         arriving.into_iter().chain(held)
     }
 
-    /// Puts the outcome of a load in the cache, in place of what it extends.
+    /// Waits for a load and caches its entries, each in place of the shorter prefix that it extends.
     async fn insert_loaded(
         self: Arc<Self>,
         keys: Vec<CacheKey>,
@@ -164,10 +168,16 @@ impl Prefixes {
         for key in keys {
             let tip = tips.entry((key.part, key.item)).or_default();
             tip.arriving.take_if(|(length, ..)| *length == key.length);
-            match tip.held {
-                _ if entries.is_err() => {}
-                Some(held) if held.length > key.length && self.cache.contains(&held) => self.cache.remove(&key),
-                _ => tip.held.replace(key).filter(|old| *old != key).iter().for_each(|old| self.cache.remove(old)),
+            if entries.is_err() {
+                continue;
+            }
+            // Loads can finish out of order. Only the longer of the two prefixes stays in the cache.
+            if tip.held.is_some_and(|held| held.length > key.length && self.cache.contains(&held)) {
+                self.cache.remove(&key);
+            } else if let Some(old) = tip.held.replace(key)
+                && old != key
+            {
+                self.cache.remove(&old);
             }
         }
         Ok(entries?.into())

@@ -1,8 +1,9 @@
 //! Keeps look-ups by key from filling the cache.
 //!
-//! To read one row of a file is to read its whole block, which may be megabytes in columns that no scan wants. One
-//! random look-up a second would soon take more memory than all the dashboards. So a block that has been looked into
-//! only once is on trial, and those on trial share a small part of the cache. A second look-up makes it an ordinary one.
+//! Reading one row of a file means reading its whole block, which may be megabytes in columns that no scan uses. One
+//! random look-up a second would soon take more memory than all the dashboards. So a block that has had only one
+//! look-up is on probation, and all such blocks together get a small fraction of the cache, first in, first out. A
+//! second look-up promotes the block to an ordinary cache entry.
 
 use std::collections::VecDeque;
 
@@ -11,7 +12,7 @@ use silt_core::PartId;
 
 use super::entry::CacheKey;
 
-/// Of the cache's memory.
+/// Blocks on probation may take one part in this many of the cache's memory.
 const CACHE_FRACTION: u64 = 16;
 const BLOCKS_REMEMBERED: usize = 1 << 14;
 
@@ -23,9 +24,9 @@ pub(super) struct Probation {
 }
 
 struct ProbationState {
-    /// Whether each was looked into again. That is remembered for longer than the block stays.
+    /// Whether each block has had a second look-up. This is remembered even after the block has been evicted.
     seen_again: quick_cache::unsync::Cache<BlockName, bool>,
-    /// Oldest first, each with its size.
+    /// The blocks on probation, oldest first, each with its cache keys and its size in bytes.
     on_probation: VecDeque<(BlockName, Vec<CacheKey>, u64)>,
     size_bytes: u64,
 }
@@ -37,7 +38,7 @@ impl Probation {
         Self { max_bytes: cache_memory_bytes / CACHE_FRACTION, state }
     }
 
-    /// A look-up has read these vectors of one block. Returns those that should now leave the cache.
+    /// Records that a look-up has read these vectors of one block. Returns the keys that the caller should now evict.
     pub fn note(&self, block: BlockName, vectors: Vec<CacheKey>, size_bytes: u64) -> Vec<CacheKey> {
         let state = &mut *self.state.lock();
         let is_again = state.seen_again.contains_key(&block);

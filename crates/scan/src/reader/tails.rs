@@ -1,10 +1,12 @@
-//! What the delta has gained since this node last looked: more rows of chunks, and more tombstones.
+//! Fetches what the delta has gained since this node last read a part: more rows of a chunk, and more tombstones.
+//!
+//! A file's older tombstones are in its delete bitmap in the object store, and only the later ones are in the delta. So
+//! a file's tombstones are read as the bitmap followed by a tail.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use datafusion::physical_plan::metrics::Count;
-use futures::TryFutureExt;
 use futures::future::{try_join, try_join_all};
 use itertools::Itertools;
 use silt_core::{ColumnId, Error, PartId, Result, TabletId};
@@ -19,7 +21,7 @@ use super::prefixes::{Gap, Prefix};
 use super::tombstones::TombstonePrefix;
 
 impl ReadContext {
-    /// Each vector has at least its block's rows.
+    /// Returns these vectors of chunks. One may have more rows than its block, if a later snapshot has extended it.
     pub(super) async fn chunk_vectors(&self, ids: Vec<VectorId>, missed: &Count) -> Result<Vec<CacheEntry>> {
         let keys = ids.iter().map(|id| self.vector_key(id)).collect_vec();
         let fill = |gaps: Vec<Gap>| {
@@ -44,7 +46,8 @@ impl ReadContext {
         Ok(extended)
     }
 
-    /// Those rows of that column of that chunk, for each. Neighbours that differ only in the column are one want.
+    /// Fetches each range of rows of a chunk's column from the delta. Adjacent ranges that differ only in their column
+    /// are sent as one request.
     pub(super) async fn fetch_rows(&self, ranges: Vec<(Arc<Part>, ColumnId, Range<u32>)>) -> Result<Vec<Vector>> {
         let want = |group: &[(Arc<Part>, ColumnId, Range<u32>)]| {
             let (part, _, rows) = &group[0];
@@ -69,7 +72,7 @@ impl ReadContext {
         ranges.into_iter().map(decode).collect()
     }
 
-    /// Exactly the first `dead` of each part.
+    /// Returns exactly the first `dead` tombstones of each part.
     pub async fn tombstones(&self, parts: &[Arc<Part>]) -> Result<Vec<TombstonePrefix>> {
         let with_dead = parts.iter().filter(|part| part.dead > 0).collect_vec();
         let keys = with_dead.iter().map(|part| self.key(part, CacheItem::Tombstones, part.dead)).collect_vec();
@@ -83,12 +86,13 @@ impl ReadContext {
             dead => kept.next().expect("it was asked for").into_tombstones().first(dead),
         });
         let mut found = found.collect_vec();
-        // What is kept of these starts from a bitmap that is newer than this snapshot.
+        // Where the cached tombstones start from a bitmap that is newer than this snapshot, they cannot be wound back
+        // to it. Read those from the snapshot's own bitmap.
         let too_new = found.iter_mut().zip(parts).filter(|(found, _)| found.is_none());
         let afresh =
             too_new.map(|(found, part)| self.tombstones_from_bitmap(part).map_ok(|afresh| *found = Some(afresh)));
         try_join_all(afresh.collect_vec()).await?;
-        Ok(found.into_iter().flatten().collect())
+        Ok(found.into_iter().map(|found| found.expect("every part has its tombstones by now")).collect())
     }
 
     async fn extend_tombstones(self, gaps: Vec<(Arc<Part>, Option<Prefix>)>) -> Result<Vec<CacheEntry>> {
@@ -112,7 +116,7 @@ impl ReadContext {
         try_join_all(finished.collect_vec()).await
     }
 
-    /// From the snapshot's own bitmap on, whatever the cache holds.
+    /// Reads a part's tombstones from the bitmap that this snapshot names, whatever the cache holds.
     async fn tombstones_from_bitmap(&self, part: &Part) -> Result<TombstonePrefix> {
         let lacking = [(part, published(part))];
         let (start, mut tail) = try_join(self.published_tombstones(part), self.fetch_tombstones(&lacking)).await?;
@@ -120,6 +124,7 @@ impl ReadContext {
         start.extended(&tail, part.rows).map_err(|error| error.context(part.id))
     }
 
+    /// Reads the tombstones in the part's delete bitmap, if it has one.
     async fn published_tombstones(&self, part: &Part) -> Result<TombstonePrefix> {
         let Some(bitmap) = part.bitmap() else { return Ok(TombstonePrefix::none()) };
         let read = async {
@@ -133,7 +138,8 @@ impl ReadContext {
         Ok(entries.remove(0).into_tombstones())
     }
 
-    /// Each part's tombstones from that count to the snapshot's. `None` where the first have left the delta.
+    /// Fetches each part's tombstones from the given count up to the snapshot's. The result is `None` where the delta
+    /// has already dropped the first of them, because a newer bitmap holds them.
     async fn fetch_tombstones(&self, lacking: &[(&Part, u32)]) -> Result<Vec<Option<Vec<u32>>>> {
         let want = |&(part, from): &(&Part, u32)| -> Option<(TabletId, Want)> {
             (from < part.dead).then_some((part.tablet, Want::Tombstones { part: part.id, dead: from..part.dead }))
@@ -145,7 +151,8 @@ impl ReadContext {
             if from == part.dead {
                 return Ok(Some(Vec::new()));
             }
-            match (from < part.dead).then(|| fetched.next()).flatten() {
+            let reply = if from < part.dead { fetched.next() } else { None };
+            match reply {
                 Some(Fetched::Tombstones(positions)) if positions.len() == (from..part.dead).len() => {
                     Ok(Some(positions.into_iter().map(|position| position.0).collect()))
                 }
@@ -160,6 +167,7 @@ impl ReadContext {
     }
 }
 
+/// How many of the part's tombstones are in its delete bitmap.
 fn published(part: &Part) -> u32 {
     part.bitmap().map_or(0, |bitmap| bitmap.dead)
 }

@@ -1,12 +1,15 @@
-//! Which rows of a part are live, at any count of its tombstones.
+//! Turns a prefix of a part's tombstones into masks of its live rows.
 //!
-//! Nearly every query sees a different count, and reads only some of the part's blocks. So tombstones are filed by block
-//! as they arrive, and a block's mask is brought to a count only when a query asks for it: a newer snapshot clears a few
-//! more bits, and an older one sets a few again. The mask is copied only if another query is still reading it.
+//! Nearly every query sees a different number of tombstones, and reads only some of the part's blocks. So tombstones
+//! are filed by block as they arrive, and each block keeps one mask, which is moved to a query's count only when that
+//! query asks for it. A newer snapshot clears a few more bits, and an older one sets a few again:
 //!
 //! ```text
-//! bitmap {3}, then 7 40 8       last asked at 4: {3, 7, 8, 40} dead       now at 2: revive 40 and 8
+//! bitmap {3}, then tombstones 7, 40, 8      at count 4: {3, 7, 8, 40} are dead      at count 2: {3, 7} are dead
 //! ```
+//!
+//! A mask that has been handed out never changes: it is copied first if another query is still reading it. A row has at
+//! most one tombstone, and a second one is reported as corruption.
 
 use std::sync::Arc;
 
@@ -18,18 +21,20 @@ use silt_part::BLOCK_ROWS;
 
 const BLOCK_WORDS: usize = BLOCK_ROWS as usize / 64;
 
-/// The first tombstones of one part. It has no `Default`: "not loaded yet" is not "nothing deleted".
+/// The first `count` tombstones of one part. It has no `Default`, because "not loaded yet" must never be mistaken for
+/// "nothing deleted".
 #[derive(Clone)]
 pub struct TombstonePrefix {
     count: u32,
-    /// Shared with longer and shorter prefixes. It only grows, so what they add changes nothing here.
+    /// Shared with longer and shorter prefixes of the same part. It is only appended to, and always has at least
+    /// `count` tombstones.
     history: Arc<Mutex<TombstoneHistory>>,
-    /// As of when this was made. The cache needs a weight that never changes.
+    /// Its size when it was made. The cache needs a weight that never changes.
     pub(super) size_bytes: usize,
 }
 
 struct TombstoneHistory {
-    /// How many came as a bitmap, whose order is unknown. No lower count can be served.
+    /// How many tombstones came from a bitmap. Their order is unknown, so no shorter prefix can be served.
     base: u32,
     count: u32,
     blocks: Vec<BlockTombstones>,
@@ -37,9 +42,11 @@ struct TombstoneHistory {
 
 #[derive(Default)]
 struct BlockTombstones {
-    /// The tombstones after the bitmap: each one's number among the part's, and its row.
+    /// The block's tombstones that came after the bitmap, in order. Each is its number among the part's, and its row in
+    /// the block.
     tombstones: Vec<(u32, u16)>,
-    /// A bit for each row, set while it lives, under the first `applied` of them. Absent until a row is dead.
+    /// A bit for each row, set if the row is live after the bitmap and the first `applied` of `tombstones`. It is
+    /// absent until some row is dead.
     mask: Option<Buffer>,
     applied: usize,
     dead_in_bitmap: u32,
@@ -56,7 +63,7 @@ impl TombstonePrefix {
         Self::of_masks(Vec::new())
     }
 
-    /// From the positions in a published bitmap.
+    /// Makes the prefix that a delete bitmap holds, for a part of `rows` rows.
     pub(super) fn from_bitmap(dead: impl IntoIterator<Item = u32>, rows: u32) -> Result<Self> {
         let mut masks = vec![None; rows.div_ceil(BLOCK_ROWS) as usize];
         for position in dead {
@@ -78,9 +85,10 @@ impl TombstonePrefix {
         Self { count, history: Arc::new(Mutex::new(TombstoneHistory { base: count, count, blocks })), size_bytes }
     }
 
-    /// With the tombstones that come next, in a part of this many rows.
+    /// Returns this prefix followed by tombstones for `positions`, in a part of `rows` rows.
     pub(super) fn extended(&self, positions: &[u32], rows: u32) -> Result<Self> {
         let history = &mut *self.history.lock();
+        assert!(self.count <= history.count, "a prefix is never longer than the history that it shares");
         let blocks = history.blocks.len().max(rows.div_ceil(BLOCK_ROWS) as usize);
         history.blocks.resize_with(blocks, BlockTombstones::default);
         // Another query may have brought some of them already.
@@ -93,13 +101,14 @@ impl TombstonePrefix {
         Ok(Self { count: self.count + positions.len() as u32, history: self.history.clone(), size_bytes })
     }
 
-    /// Only the first `count`, unless that is out of reach.
+    /// Returns the first `count` tombstones, or `None` if that is more than this prefix has or fewer than its bitmap
+    /// had.
     pub(super) fn first(&self, count: u32) -> Option<Self> {
         let is_in_reach = (self.history.lock().base..=self.count).contains(&count);
         is_in_reach.then(|| Self { count, ..self.clone() })
     }
 
-    /// Of a block that has so many rows. `None` if all are live.
+    /// Returns the mask of a block of `rows` rows, or `None` if all of them are live.
     pub fn mask(&self, block: u32, rows: u32) -> Result<Option<LiveMask>> {
         let mut history = self.history.lock();
         let Some(block) = history.blocks.get_mut(block as usize) else { return Ok(None) };
@@ -111,12 +120,13 @@ impl TombstonePrefix {
 }
 
 impl BlockTombstones {
-    /// As it will be once its mask has been asked for.
+    /// Its size in memory, including a mask that has yet to be built.
     fn size_bytes(&self) -> usize {
         let mask_words = if self.mask.is_some() || !self.tombstones.is_empty() { BLOCK_WORDS } else { 0 };
         size_of::<Self>() + mask_words * size_of::<u64>() + self.tombstones.capacity() * size_of::<(u32, u16)>()
     }
 
+    /// Applies or undoes tombstones until the mask reflects exactly the part's first `count`.
     fn bring_to(&mut self, count: u32) -> Result<()> {
         let wanted = self.tombstones.partition_point(|&(number, _)| number < count);
         if wanted == self.applied {
@@ -128,8 +138,10 @@ impl BlockTombstones {
         while outcome.is_ok() && self.applied != wanted {
             let kills = self.applied < wanted;
             let next = if kills { self.applied } else { self.applied - 1 };
-            outcome =
-                flip(&mut words, self.tombstones[next].1, kills).inspect(|()| self.applied = next + usize::from(kills));
+            outcome = flip(&mut words, self.tombstones[next].1, kills);
+            if outcome.is_ok() {
+                self.applied = next + usize::from(kills);
+            }
         }
         self.mask = Some(Buffer::from_vec(words));
         outcome
@@ -140,6 +152,7 @@ fn all_live() -> Vec<u64> {
     vec![u64::MAX; BLOCK_WORDS]
 }
 
+/// Splits a position into its block and its row in that block.
 fn place(position: u32, rows: u32) -> Result<(usize, u16)> {
     if position >= rows {
         return Err(Error::corrupt(format!("a tombstone names row {position} of {rows}")));
@@ -147,10 +160,12 @@ fn place(position: u32, rows: u32) -> Result<(usize, u16)> {
     Ok(((position / BLOCK_ROWS) as usize, (position % BLOCK_ROWS) as u16))
 }
 
-/// Kills a live row, or revives a dead one. The bit must change, which is what makes the dead count exact.
+/// Marks a live row dead, or a dead row live. It fails unless the bit changes, which keeps the count of dead rows
+/// exact.
 #[inline]
 fn flip(words: &mut [u64], row: u16, was_live: bool) -> Result<()> {
-    let (word, bit) = (&mut words[usize::from(row / 64)], 1 << (row % 64));
+    let word = &mut words[usize::from(row / 64)];
+    let bit = 1 << (row % 64);
     if (*word & bit != 0) != was_live {
         return Err(Error::corrupt(format!("row {row} of a block has two tombstones")));
     }
@@ -158,7 +173,7 @@ fn flip(words: &mut [u64], row: u16, was_live: bool) -> Result<()> {
     Ok(())
 }
 
-/// The form that the disk cache holds and peers lend: as if all had come in a bitmap.
+/// Tombstones as the disk cache holds them and peers lend them: one mask for each block, with their order forgotten.
 #[derive(Serialize, Deserialize)]
 pub(super) struct FlatTombstones(Result<Vec<Option<Vec<u64>>>>);
 

@@ -1,4 +1,4 @@
-//! The columns that this node has scanned lately, which are the ones worth fetching ahead of need.
+//! Records the columns that this node has scanned recently, which are the ones worth prefetching from new files.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,13 +23,14 @@ struct Scanned {
 pub struct TableUse {
     pub table: TableId,
     pub columns: Vec<ColumnId>,
-    /// Whether each node reads only its share of the table.
+    /// Whether the table is big enough that each node reads only the blocks that route to it.
     pub is_spread: bool,
 }
 
 impl ColumnUsage {
     pub fn record(&self, table: TableId, columns: impl Iterator<Item = ColumnId>, is_spread: bool) {
-        let (now, mut tables) = (Instant::now(), self.0.lock());
+        let now = Instant::now();
+        let mut tables = self.0.lock();
         let scanned = tables.entry(table).or_default();
         scanned.columns.extend(columns.map(|column| (column, now)));
         scanned.is_spread = is_spread;

@@ -77,7 +77,8 @@ impl SummaryCache {
     }
 
     pub(super) fn amend(&self, stats: &ShapeStats, part: PartId, amend: impl FnOnce(&mut PartAccount)) {
-        let (mut inner, key) = (self.0.lock(), (stats.number, part));
+        let mut inner = self.0.lock();
+        let key = (stats.number, part);
         let mut account = inner.accounts.peek(&key).cloned().unwrap_or_default();
         amend(&mut account);
         inner.accounts.insert(key, account);

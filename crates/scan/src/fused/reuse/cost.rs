@@ -119,7 +119,8 @@ impl Prices {
         let whole_block_ns = f64::from(BLOCK_ROWS) * self.aggregate_row_ns;
         let visit = |rows: f64| rows.min(1.0) * VISIT_NS + (rows * self.columns * VALUE_NS).min(whole_block_ns);
         // Each correction is one more layer to read, until that has cost as much as flattening them.
-        let (keyed, flatten_ns) = (changed.min(self.groups), flatten_ns(self.groups));
+        let keyed = changed.min(self.groups);
+        let flatten_ns = flatten_ns(self.groups);
         let layers_ns = if self.extremes > 0.0 { flatten_ns } else { (2.0 * self.layer_ns(keyed) * flatten_ns).sqrt() };
         let loses_an_extreme = (changed * self.groups.max(1.0) * self.extremes / self.rows).min(1.0);
         self.read_ns()

@@ -2,7 +2,7 @@
 //! costs what changed and not what is stored.
 //!
 //! ```text
-//! blocks that the scan wants ─▶ agenda ─┬▶ summary ± the rows that differ ─▶ filter, join, group ─┬▶ partial states
+//! blocks that the scan wants ─▶ plan ───┬▶ summary ± the rows that differ ─▶ filter, join, group ─┬▶ partial states
 //!                                       └▶ the rest are scanned as usual ─────────────────────────┘
 //! ```
 //!
@@ -89,8 +89,11 @@ impl Reusing {
         context: &TaskContext,
         metrics: &ExecutionPlanMetricsSet,
     ) -> Option<Self> {
-        let (chain, config, aggregates) = (running.chain(), context.session_config(), &grouping.asked.aggregates);
-        let (mode, spec) = (*config.get_extension::<Reuse>()?, chain.scan().spec());
+        let chain = running.chain();
+        let config = context.session_config();
+        let aggregates = &grouping.asked.aggregates;
+        let mode = *config.get_extension::<Reuse>()?;
+        let spec = chain.scan().spec();
         let is_wanted = mode == Reuse::Always || mode == Reuse::On && spec.rows_visited() >= LEAST_ROWS;
         let mut arguments = aggregates.iter().flat_map(|it| it.arguments.iter().chain(&it.filter));
         // The keys that filter a scan are those of another table, at this snapshot.
@@ -122,7 +125,8 @@ impl Reusing {
         memory: MemoryReservation,
         time: Time,
     ) -> BoxStream<'static, Result<RecordBatch>> {
-        let (query, counters) = (self.query.clone(), self.counters.clone());
+        let query = self.query.clone();
+        let counters = self.counters.clone();
         let ready = futures::future::try_join(self.plan.clone().wait().map_err(to_datafusion), running.block_filter());
         let work = move |(plan, block_filter)| {
             Arc::new(ReuseWorker { query, plan, block_filter, schema, memory, time, counters }).run(partition)

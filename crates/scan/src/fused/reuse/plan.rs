@@ -1,4 +1,4 @@
-//! Decides, for each part that a node's scan wants, whether to scan it or go through a summary, and deals out the work.
+//! Decides, for each part that a node's scan wants, whether to scan it or go through a summary, and divides the work.
 //!
 //! A **window** is a comparison with a constant that many blocks meet in every row, as their bounds show. It is usually
 //! of the time that the table is sorted by, and its constant is never the same twice. So it is left out of the shapes,
@@ -142,7 +142,8 @@ struct Chooser<'a> {
 impl Chooser<'_> {
     /// A task and its cost, unless these blocks had better be scanned.
     fn decide(&mut self, blocks: &[PlannedBlock]) -> Option<(SummaryTask, f64)> {
-        let (cache, part) = (&self.query.cache, &blocks.first()?.id.part);
+        let cache = &self.query.cache;
+        let part = &blocks.first()?.id.part;
         let task = |candidate, from| SummaryTask { candidate, blocks: blocks.to_vec(), from };
         if self.query.mode == Reuse::Always {
             let candidate =
@@ -179,8 +180,10 @@ impl Chooser<'_> {
         account: PartAccount,
         blocks: &[PlannedBlock],
     ) -> (Offer, Option<Arc<Summary>>) {
-        let (part, rates) = (&blocks[0].id.part, *candidate.stats.rates.lock());
-        let (columns, extremes) = (self.query.chain.scan().spec().columns.len(), self.query.measures.extremes());
+        let part = &blocks[0].id.part;
+        let rates = *candidate.stats.rates.lock();
+        let columns = self.query.chain.scan().spec().columns.len();
+        let extremes = self.query.measures.extremes();
         let like_scan = candidate.is_exact.then_some(self.row_ns);
         let mut prices = Prices::new(rates, like_scan, rows_of(blocks), columns, extremes.count());
         if let Some(summary) = account.summaries.first() {
@@ -204,12 +207,12 @@ fn changes(part: &Part) -> u64 {
     u64::from(part.rows) + u64::from(part.dead)
 }
 
-/// In even runs, so that neighbours stay together and their reads can be joined.
+/// Divides the work evenly and in order, so that neighbours stay together and their reads can be joined.
 fn divide(work: Vec<(WorkItem, f64)>, partitions: usize) -> Vec<PartitionWork> {
     let total_ns: f64 = work.iter().map(|(_, cost_ns)| cost_ns).sum();
     let used = ((total_ns / PARTITION_NS) as usize).clamp(1, partitions);
-    let (mut work_by_partition, mut before_ns) =
-        (Vec::from_iter((0..partitions).map(|_| PartitionWork::default())), 0.0);
+    let mut work_by_partition = Vec::from_iter((0..partitions).map(|_| PartitionWork::default()));
+    let mut before_ns = 0.0;
     for (work, cost_ns) in work {
         let assigned =
             &mut work_by_partition[(((before_ns + cost_ns / 2.0) / total_ns * used as f64) as usize).min(used - 1)];

@@ -1,7 +1,7 @@
 //! The three things that are done with a shape's summaries. Each is a fused aggregate.
 //!
 //! ```text
-//! tally      rows of a part ─▶ a layer          the kept filters, grouped by the dimensions
+//! aggregate  rows of a part ─▶ a layer          the kept filters, grouped by the dimensions
 //! flatten    layers ─▶ one layer                grouped by the dimensions again
 //! answer     layers ─▶ the query's groups       the steps that were put off, grouped by the query's keys
 //! ```
@@ -69,7 +69,9 @@ pub struct Recipe {
 
 impl Recipe {
     pub fn new(shape: &SummaryShape, keys: &[Expr], block_filter: &BlockFilter) -> Option<Self> {
-        let (chain, measures, dimensions) = (block_filter.chain(), &shape.measures.all, shape.dimensions.len());
+        let chain = block_filter.chain();
+        let measures = &shape.measures.all;
+        let dimensions = shape.dimensions.len();
         let scanned = chain.scan().spec().columns.iter().map(|column| column.ty).collect_vec();
         let held = measures.iter().chain(shape.measures.extremes().map(|index| &measures[index])).collect_vec();
         let types = shape.dimensions.iter().map(|&(_, ty)| ty).chain(held.iter().map(|it| it.ty)).collect_vec();
@@ -137,7 +139,8 @@ impl Recipe {
         schema: &SchemaRef,
         memory: &MemoryReservation,
     ) -> Result<Vec<RecordBatch>> {
-        let (mut groups, mut batches) = (self.answer.start(memory)?, Vec::new());
+        let mut groups = self.answer.start(memory)?;
+        let mut batches = Vec::new();
         for (layers, of) in summaries {
             layers.iter().try_for_each(|layer| self.answer.add(&mut groups, layer.as_block(of)))?;
             // Only between summaries is no count below zero.

@@ -56,7 +56,8 @@ impl SummaryShape {
         let ReusableAggregate { chain, grouping, measures, .. } = query;
         let schema = chain.scan().schema();
         let typed = |expr: &Expr| Some((expr.clone(), stored_as(&expr.data_type(&schema).ok()?)?));
-        let (mut dimensions, mut needed) = (Vec::new(), Vec::new());
+        let mut dimensions = Vec::new();
+        let mut needed = Vec::new();
         for key in &grouping.asked.keys {
             match is_of_scan(chain, key).then(|| typed(key)).flatten() {
                 Some(dimension) if !key.is::<Column>() => dimensions.push(dimension),

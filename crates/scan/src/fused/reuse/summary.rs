@@ -9,7 +9,7 @@
 //!             −   +       − − − −   + +   +
 //! ```
 //!
-//! That one rule covers a later snapshot, an earlier one, a chunk that has grown, a window that has slid, and runs
+//! That one rule covers a later snapshot, an earlier one, a chunk that has grown, a window that has slid, and stripes
 //! that now go to another node. A block in which nothing has died still has the very same mask, and costs nothing.
 
 use datafusion::arrow::buffer::{BooleanBuffer, Buffer, ScalarBuffer};
@@ -126,7 +126,8 @@ impl CountedBlock {
 /// The rows of a block that are only in the new mask, and those that are only in the old.
 fn compare(old: &CountedBlock, new: &PlannedBlock) -> [Option<PlannedBlock>; 2] {
     let count = new.id.rows.div_ceil(64) as usize;
-    let (old_words, new_words) = (words(&old.live, old.rows, count), words(&new.live, new.id.rows, count));
+    let old_words = words(&old.live, old.rows, count);
+    let new_words = words(&new.live, new.id.rows, count);
     let mut sides = [(Vec::new(), 0), (Vec::new(), 0)];
     for (index, (&old, &new)) in old_words.iter().zip(&*new_words).enumerate().filter(|(_, (old, new))| old != new) {
         for ((words, rows), word) in sides.iter_mut().zip([new & !old, old & !new]).filter(|&(_, word)| word != 0) {

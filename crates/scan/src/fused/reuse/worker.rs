@@ -1,4 +1,4 @@
-//! Does one partition's share of an [`ReusePlan`]: brings its summaries to the query's snapshot, answers from them, and
+//! Does one partition's assignment in a [`ReusePlan`]: brings its summaries to the query's snapshot, answers from them, and
 //! scans the rest.
 
 use std::sync::Arc;
@@ -25,7 +25,7 @@ use crate::fused::chain::BlockFilter;
 use crate::fused::groups::Groups;
 use crate::leaf::{PlannedBlock, ScanBlock, rows_of};
 
-/// How many summaries a partition holds at once, besides the shelf's.
+/// How many summaries a partition holds at once, besides the cache's.
 const SUMMARIES_AT_ONCE: usize = 64;
 /// Groups that take more than this will not fit in a layer, so there is no point in going on.
 const MAX_AGGREGATE_BYTES: usize = 8 << 20;
@@ -45,7 +45,8 @@ pub struct ReuseWorker {
 
 impl ReuseWorker {
     pub fn run(self: Arc<Self>, partition: usize) -> Batches {
-        let (assigned, mut batches) = (&self.plan.work_by_partition[partition], Vec::new());
+        let assigned = &self.plan.work_by_partition[partition];
+        let mut batches = Vec::new();
         for (candidate, tasks) in assigned.tasks.iter().cloned().into_group_map_by(|task| task.candidate) {
             for tasks in tasks.chunks(SUMMARIES_AT_ONCE) {
                 batches.push(self.clone().summarise(candidate, tasks.to_vec()).try_flatten_stream().boxed());
@@ -61,8 +62,10 @@ impl ReuseWorker {
             return stream::empty().boxed();
         }
         let groups = Groups::new(self.query.grouping.clone(), self.schema.clone(), self.memory.new_empty());
-        let (time, mut blocks) = (self.time.clone(), self.query.chain.scan().read(wanted).map_err(to_datafusion));
-        let (mut timings, mut lap) = (BlockTimings::default(), None);
+        let time = self.time.clone();
+        let mut blocks = self.query.chain.scan().read(wanted).map_err(to_datafusion);
+        let mut timings = BlockTimings::default();
+        let mut lap = None;
         // A block has been summed by the time that the next is asked for.
         let timed = stream::poll_fn(move |task| {
             lap.take().into_iter().for_each(|(start, rows)| timings.push(start, rows));
@@ -87,7 +90,8 @@ impl ReuseWorker {
         let changed = differences.iter().flat_map(|it| it.added.iter().chain(&it.taken_back));
         let mut blocks = self.query.chain.scan().read(changed.cloned().collect());
 
-        let (mut current, mut failed) = (Vec::new(), Vec::new());
+        let mut current = Vec::new();
+        let mut failed = Vec::new();
         for (task, difference) in tasks.iter().zip(&differences) {
             match self.update(candidate, &recipe, task, difference, &mut blocks).await? {
                 Some(summary) => current.push((task, difference, summary)),
@@ -120,7 +124,9 @@ impl ReuseWorker {
         if difference.added.is_empty() && difference.taken_back.is_empty() {
             return Ok(task.from.clone());
         }
-        let (mut timings, id, rows) = (BlockTimings::default(), &task.blocks[0].id, rows_of(&task.blocks));
+        let mut timings = BlockTimings::default();
+        let id = &task.blocks[0].id;
+        let rows = rows_of(&task.blocks);
         let added = self.aggregate(recipe, blocks, difference.added.len(), &mut timings).await?;
         let taken_back = self.aggregate(recipe, blocks, difference.taken_back.len(), &mut timings).await?;
         let groups = added.as_ref().map_or(rows as usize, |added| added.as_ref().map_or(0, RecordBatch::num_rows));
@@ -164,9 +170,12 @@ impl ReuseWorker {
         if count == 0 {
             return Ok(Ok(None));
         }
-        let (mut groups, mut blocks) = (recipe.aggregate.start(&self.memory), blocks.take(count));
+        let mut groups = recipe.aggregate.start(&self.memory);
+        let mut blocks = blocks.take(count);
         while let Some(block) = blocks.try_next().await.map_err(to_datafusion)? {
-            let (_timer, start, rows) = (self.time.timer(), Instant::now(), block.id.rows);
+            let _timer = self.time.timer();
+            let start = Instant::now();
+            let rows = block.id.rows;
             groups = groups.and_then(|mut groups| {
                 recipe.aggregate.add(&mut groups, block)?;
                 timings.push(start, rows);
