@@ -15,7 +15,7 @@ use datafusion::physical_expr::expressions::{Column, Literal};
 use silt_part::Vector;
 use silt_sql::functions::bitmaps::{BITMAP_BIT, bit_of};
 
-use super::formula::{Formula, Frame};
+use super::formula::{Frame, FrameFormula};
 use super::term::{Term, array_of, digits_of};
 
 /// An aggregate function that we can compute ourselves.
@@ -38,7 +38,7 @@ enum AggregateOperation {
 }
 
 impl AggregateKernel {
-    pub fn read(function: &AggregateFunctionExpr, arguments: &Formula) -> Option<Self> {
+    pub fn read(function: &AggregateFunctionExpr, arguments: &FrameFormula) -> Option<Self> {
         let [argument] = arguments.expressions() else { return None };
         let ty = arguments.type_of(argument)?;
         let state = function.state_fields().ok()?.first()?.data_type().clone();
@@ -88,12 +88,12 @@ impl AggregateOperation {
 }
 
 /// Where each row of a frame goes.
-pub enum Buckets {
+pub enum RowBuckets {
     All(u32),
     Each(Vec<u32>),
 }
 
-impl Buckets {
+impl RowBuckets {
     pub fn pick(&self, picks: &[u32]) -> Self {
         match self {
             &Self::All(bucket) => Self::All(bucket),
@@ -146,7 +146,7 @@ impl ArrayAccumulator {
     }
 
     /// Adds the rows at `picks`, or all rows if it is `None`. `counts` are the array's counts before this frame.
-    pub fn add(&mut self, frame: &Frame, buckets: &Buckets, picks: Option<&[u32]>, counts: &[i64]) {
+    pub fn add(&mut self, frame: &Frame, buckets: &RowBuckets, picks: Option<&[u32]>, counts: &[i64]) {
         let mut own = self.counts.take().or_else(|| picks.map(|_| counts.to_vec()));
         match picks {
             Some(picks) => self.combine(&frame.pick(picks), &buckets.pick(picks), own.as_deref_mut()),
@@ -161,7 +161,7 @@ impl ArrayAccumulator {
     }
 
     /// Takes all the rows, and counts them too if asked. That costs less in the same loop than in one of its own.
-    pub fn combine(&mut self, frame: &Frame, buckets: &Buckets, counts: Option<&mut [i64]>) {
+    pub fn combine(&mut self, frame: &Frame, buckets: &RowBuckets, counts: Option<&mut [i64]>) {
         match self.kernel.operation {
             AggregateOperation::Count => counts.into_iter().for_each(|counts| buckets.count(frame.len(), counts)),
             AggregateOperation::Sum | AggregateOperation::Average => {
@@ -177,23 +177,23 @@ impl ArrayAccumulator {
     fn combine_by(
         &mut self,
         frame: &Frame,
-        buckets: &Buckets,
+        buckets: &RowBuckets,
         counts: Option<&mut [i64]>,
         by: impl Fn(i64, i64) -> i64,
     ) {
         let term = &self.kernel.term;
         let totals = &mut self.totals[..];
         match (buckets, counts) {
-            (&Buckets::All(bucket), counts) => {
+            (&RowBuckets::All(bucket), counts) => {
                 let mut total = totals[bucket as usize];
                 term.zip(frame, 0..frame.len(), |_, value| total = by(total, value));
                 totals[bucket as usize] = total;
                 counts.into_iter().for_each(|counts| buckets.count(frame.len(), counts));
             }
-            (Buckets::Each(buckets), None) => term.zip(frame, buckets.iter(), |&bucket, value| {
+            (RowBuckets::Each(buckets), None) => term.zip(frame, buckets.iter(), |&bucket, value| {
                 totals[bucket as usize] = by(totals[bucket as usize], value);
             }),
-            (Buckets::Each(buckets), Some(counts)) => {
+            (RowBuckets::Each(buckets), Some(counts)) => {
                 let counts = &mut counts[..totals.len()];
                 term.zip(frame, buckets.iter(), |&bucket, value| {
                     totals[bucket as usize] = by(totals[bucket as usize], value);

@@ -26,7 +26,7 @@ use silt_sql::error::{from_datafusion, to_datafusion};
 
 use super::direct_join::SmallTable;
 use super::filter::CodeFilter;
-use super::formula::{Formula, Frame, StoredColumn, substitute, truths};
+use super::formula::{Frame, FrameFormula, StoredColumn, substitute, truths};
 use super::mask::SelectionMask;
 use super::{Expr, Plan};
 use crate::join_output::JoinOutputExec;
@@ -49,7 +49,7 @@ pub struct Chain {
 enum ChainStep {
     Filter {
         conjunct: Expr,
-        predicate: Formula,
+        predicate: FrameFormula,
         code_filter: Option<CodeFilter>,
     },
     /// An inner join on the whole primary key of `table`, so that a row has at most one match.
@@ -112,8 +112,8 @@ impl Chain {
         (!resolved.exists(is_unfit).ok()?).then_some(resolved)
     }
 
-    pub fn formula(&self, resolved: &[Expr]) -> Option<Formula> {
-        Formula::new(resolved, &self.stored)
+    pub fn formula(&self, resolved: &[Expr]) -> Option<FrameFormula> {
+        FrameFormula::new(resolved, &self.stored)
     }
 
     /// The stored column that a resolved expression is, if it is one of integers, perhaps cast to wider ones.
@@ -235,7 +235,8 @@ impl Chain {
     pub fn start(self, context: &TaskContext) -> RunningChain {
         let load = |(table, key): (&Arc<Self>, StoredColumn)| {
             let partitions = 0..table.scan().spec().partitions;
-            let (table, columns) = (table.clone(), table.stored.clone());
+            let columns = table.stored.clone();
+            let table = table.clone();
             let blocks = partitions.map(|partition| table.scan().blocks(partition)).collect_vec();
             let blocks = futures::stream::select_all(blocks).map_err(to_datafusion);
             let block_filter = BlockFilter { chain: table, tables: Arc::new([]) };
@@ -343,7 +344,7 @@ impl FilteredBlock {
     }
 
     /// The rows that also pass this predicate, or `None` if their codes cannot decide it.
-    pub fn passing(&self, predicate: &Formula, code_filter: &CodeFilter) -> Option<SelectionMask> {
+    pub fn passing(&self, predicate: &FrameFormula, code_filter: &CodeFilter) -> Option<SelectionMask> {
         let mut mask = self.mask.clone();
         code_filter.apply(predicate, &self.vectors, &mut mask).then_some(mask)
     }

@@ -18,7 +18,7 @@ use silt_part::vector::{Code, Values};
 use silt_part::{Vector, arrow_type, with_codes};
 
 use super::Expr;
-use super::formula::{Formula, StoredColumn, integers, truths};
+use super::formula::{FrameFormula, StoredColumn, integers, truths};
 use super::mask::SelectionMask;
 use super::term::integer_of;
 
@@ -32,7 +32,7 @@ pub struct CodeFilter {
 }
 
 impl CodeFilter {
-    pub fn read(conjunct: &Expr, predicate: &Formula) -> Option<Self> {
+    pub fn read(conjunct: &Expr, predicate: &FrameFormula) -> Option<Self> {
         let [column @ StoredColumn { table: 0, .. }] = predicate.inputs[..] else { return None };
         Some(Self { column, range: range_of(conjunct, column) })
     }
@@ -46,7 +46,7 @@ impl CodeFilter {
 
     /// Clears the bits of the rows that fail. Returns false, and leaves the mask unchanged, if this block's codes
     /// cannot decide the predicate.
-    pub fn apply(&self, predicate: &Formula, vectors: &[Arc<Vector>], mask: &mut SelectionMask) -> bool {
+    pub fn apply(&self, predicate: &FrameFormula, vectors: &[Arc<Vector>], mask: &mut SelectionMask) -> bool {
         let vector = &vectors[self.column.vector];
         let (Some(range), Values::Ints { .. }) = (&self.range, vector.values()) else {
             return self.apply_by_values(predicate, vector, mask).is_some();
@@ -58,7 +58,7 @@ impl CodeFilter {
         true
     }
 
-    fn apply_by_values(&self, predicate: &Formula, vector: &Vector, mask: &mut SelectionMask) -> Option<()> {
+    fn apply_by_values(&self, predicate: &FrameFormula, vector: &Vector, mask: &mut SelectionMask) -> Option<()> {
         let (codes, values) = match vector.values() {
             Values::Dictionary { words, codes } if words.len() * 4 <= mask.count() => {
                 (codes, words.iter().map(Datum::Bytes).collect_vec())

@@ -51,13 +51,13 @@ impl Frame {
 }
 
 /// Expressions, renumbered to a batch of just the columns that they use.
-pub struct Formula {
+pub struct FrameFormula {
     pub inputs: Vec<StoredColumn>,
     expressions: Vec<Expr>,
     schema: SchemaRef,
 }
 
-impl Formula {
+impl FrameFormula {
     /// The columns in `expressions` are indexes into `stored`.
     pub fn new(expressions: &[Expr], stored: &[StoredColumn]) -> Option<Self> {
         let used = expressions.iter().flat_map(collect_columns).map(|column| column.index()).sorted().dedup();

@@ -18,7 +18,7 @@ use datafusion::common::Result;
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 use itertools::{Itertools, izip};
 
-use super::accumulator::{ArrayAccumulator, Buckets};
+use super::accumulator::{ArrayAccumulator, RowBuckets};
 use super::chain::FilteredBlock;
 use super::formula::{Frame, retain, truths};
 use super::group_key::GroupKey;
@@ -140,14 +140,14 @@ impl GroupArray {
                 None => buckets.count(frame.len(), &mut self.counts),
             }
             self.spare_rows = frame.rows.swap_remove(0);
-            if let Buckets::Each(buckets) = buckets {
+            if let RowBuckets::Each(buckets) = buckets {
                 self.spare_buckets = buckets;
             }
         }
         Ok(())
     }
 
-    fn buckets_of(&mut self, frame: &Frame) -> Buckets {
+    fn buckets_of(&mut self, frame: &Frame) -> RowBuckets {
         let mut shared = 0;
         let mut varying = Vec::new();
         for (key, stride) in &self.keys {
@@ -157,17 +157,17 @@ impl GroupArray {
             }
         }
         if varying.is_empty() {
-            return Buckets::All(shared);
+            return RowBuckets::All(shared);
         }
         let last_lane = self.lanes as u32 - 1;
         let mut buckets = std::mem::take(&mut self.spare_buckets);
         buckets.clear();
         buckets.extend((0..frame.len() as u32).map(|row| shared + (row & last_lane)));
         varying.into_iter().for_each(|(key, stride)| key.add_to(&mut buckets, stride, frame));
-        Buckets::Each(buckets)
+        RowBuckets::Each(buckets)
     }
 
-    fn number(&mut self, buckets: &Buckets, rows: usize) -> Vec<usize> {
+    fn number(&mut self, buckets: &RowBuckets, rows: usize) -> Vec<usize> {
         let mut number = |bucket: u32| {
             let number = &mut self.numbers[bucket as usize >> self.lanes.trailing_zeros()];
             if *number == UNSEEN {
@@ -177,8 +177,8 @@ impl GroupArray {
             *number as usize
         };
         match buckets {
-            &Buckets::All(bucket) => vec![number(bucket); rows],
-            Buckets::Each(buckets) => buckets.iter().map(|&bucket| number(bucket)).collect(),
+            &RowBuckets::All(bucket) => vec![number(bucket); rows],
+            RowBuckets::Each(buckets) => buckets.iter().map(|&bucket| number(bucket)).collect(),
         }
     }
 

@@ -133,7 +133,7 @@ impl GroupKey {
         Some(Self { source, radix: u32::try_from(room + 1).ok()?, encoding })
     }
 
-    /// It has one `slack_divisor` of the range to spare, at each end.
+    /// Makes a key for `low..=high`, with `1 / slack_divisor` of that range to spare at each end.
     fn of_ints(source: KeyColumn, low: i64, high: i64, slack_divisor: u64) -> Option<Self> {
         let spare = high.abs_diff(low).saturating_add(2) / slack_divisor;
         let (first, last) = (low.saturating_sub_unsigned(spare), high.saturating_add_unsigned(spare));

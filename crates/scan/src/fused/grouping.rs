@@ -13,7 +13,7 @@ use super::Expr;
 use super::accumulator::AggregateKernel;
 use super::chain::Chain;
 use super::filter::CodeFilter;
-use super::formula::{Formula, Frame};
+use super::formula::{Frame, FrameFormula};
 use super::group_key::{KeyColumn, is_bitmap_word, step_of};
 
 /// One call of an aggregate function, on [resolved](Chain::resolve) expressions.
@@ -32,7 +32,7 @@ pub struct GroupingSpec {
 
 pub struct Grouping {
     pub asked: GroupingSpec,
-    pub keys: Formula,
+    pub keys: FrameFormula,
     /// One for each input of the keys.
     pub sources: Vec<KeyColumn>,
     /// Whether rows in different buckets are sure to differ in their keys.
@@ -42,8 +42,8 @@ pub struct Grouping {
 
 pub struct AggregateCall {
     pub function: Arc<AggregateFunctionExpr>,
-    pub arguments: Formula,
-    pub filter: Option<(Option<CodeFilter>, Formula)>,
+    pub arguments: FrameFormula,
+    pub filter: Option<(Option<CodeFilter>, FrameFormula)>,
     pub kernel: Option<Arc<AggregateKernel>>,
 }
 

@@ -33,7 +33,7 @@ const FREE_WORDS: usize = 64;
 const BATCH_ROWS: usize = 8192;
 
 /// One partition's groups so far.
-pub struct Groups {
+pub struct PartialGroups {
     grouping: Arc<Grouping>,
     schema: SchemaRef,
     array: Option<GroupArray>,
@@ -46,7 +46,7 @@ pub struct Groups {
     memory: MemoryReservation,
 }
 
-impl Groups {
+impl PartialGroups {
     /// `schema` is the keys and then the aggregates' states.
     pub fn new(grouping: Arc<Grouping>, schema: SchemaRef, memory: MemoryReservation) -> Result<Self> {
         Ok(Self { grouping, schema, array: None, hashed: None, done: Vec::new(), rows: 0, rows_spent: 0, memory })

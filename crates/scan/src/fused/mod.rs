@@ -57,9 +57,9 @@ use datafusion::physical_plan::{
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use self::chain::{Chain, RunningChain};
-use self::formula::{Formula, Frame};
+use self::formula::{Frame, FrameFormula};
 use self::grouping::Grouping;
-use self::groups::{Groups, MAX_GROUPS};
+use self::groups::{MAX_GROUPS, PartialGroups};
 use self::reuse::Reusing;
 pub use self::reuse::{Reuse, SummaryCache};
 pub use self::stream_input::{read_once, read_once_in_order};
@@ -114,9 +114,9 @@ struct Fusion {
 }
 
 enum FusedOutput {
-    Rows(Arc<Formula>),
+    Rows(Arc<FrameFormula>),
     /// Rows that go to a sort with a limit, which is the topmost of the fused operators.
-    TopK(Arc<Formula>, TopK),
+    TopK(Arc<FrameFormula>, TopK),
     Groups(Arc<Grouping>),
 }
 
@@ -206,7 +206,7 @@ impl ExecutionPlan for FusedExec {
                 let memory = MemoryConsumer::new(self.name()).register(context.memory_pool());
                 match self.reusing.get_or_init(|| Reusing::start(running, grouping, &context, &self.metrics)) {
                     Some(reusing) => reusing.groups(partition, running, schema.clone(), memory, time),
-                    None => Groups::new(grouping.clone(), schema.clone(), memory)?.consume(blocks, time).boxed(),
+                    None => PartialGroups::new(grouping.clone(), schema.clone(), memory)?.consume(blocks, time).boxed(),
                 }
             }
         };
@@ -228,7 +228,7 @@ impl ExecutionPlan for FusedExec {
 
 fn widened(
     frames: impl Stream<Item = Result<Frame>>,
-    outputs: Arc<Formula>,
+    outputs: Arc<FrameFormula>,
     schema: SchemaRef,
     time: Time,
 ) -> impl Stream<Item = Result<RecordBatch>> {

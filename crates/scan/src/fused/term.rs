@@ -21,7 +21,7 @@ use silt_part::vector::Values;
 use silt_part::{Vector, with_codes};
 
 use super::Expr;
-use super::formula::{Formula, Frame, StoredColumn, code_at, integers};
+use super::formula::{Frame, FrameFormula, StoredColumn, code_at, integers};
 
 /// A decimal is its digits, without the point. What a term gives for a row with a null input means nothing.
 pub enum Term {
@@ -41,7 +41,7 @@ pub enum Arithmetic {
 
 impl Term {
     /// `expr` is one of the formula's expressions, or a subexpression of one.
-    pub fn read(expr: &Expr, formula: &Formula) -> Option<Self> {
+    pub fn read(expr: &Expr, formula: &FrameFormula) -> Option<Self> {
         if let Some(column) = expr.downcast_ref::<Column>() {
             return Some(Self::Column(formula.inputs[column.index()]));
         } else if let Some(literal) = expr.downcast_ref::<Literal>() {

@@ -16,7 +16,7 @@ use silt_host::stall::{note_progress, waiting_for};
 use silt_part::Vector;
 use silt_store::Store;
 
-use super::entry::{CacheEntry, CacheItem, CacheKey, Footer};
+use super::entry::{CacheEntry, CacheItem, Footer, PartCacheKey};
 use super::parts::{Origin, Part};
 use super::{ReaderState, TableReader};
 
@@ -153,7 +153,7 @@ impl ReadContext {
     async fn file_vectors(&self, ids: Vec<VectorId>, missed: Count) -> Result<Vec<CacheEntry>> {
         let keys = ids.iter().map(|id| self.vector_key(id)).collect_vec();
         let this = self.clone();
-        let fetch = async move |absent: Vec<CacheKey>| {
+        let fetch = async move |absent: Vec<PartCacheKey>| {
             missed.add(absent.len());
             // `absent` is a subsequence of the keys, so one pass finds the vector that each stands for.
             let mut absent_keys = absent.iter().copied().peekable();
@@ -253,11 +253,11 @@ impl ReadContext {
         Error::retry(format!("the snapshot at {} is too old", self.at))
     }
 
-    pub(super) fn key(&self, part: &Part, item: CacheItem, length: u32) -> CacheKey {
-        CacheKey { epoch: self.reader.0.epoch, part: part.id, item, length }
+    pub(super) fn key(&self, part: &Part, item: CacheItem, length: u32) -> PartCacheKey {
+        PartCacheKey { epoch: self.reader.0.epoch, part: part.id, item, length }
     }
 
-    pub(super) fn vector_key(&self, (block, column): &VectorId) -> CacheKey {
+    pub(super) fn vector_key(&self, (block, column): &VectorId) -> PartCacheKey {
         self.key(&block.part, CacheItem::Vector { block: block.block, column: *column }, block.rows)
     }
 }

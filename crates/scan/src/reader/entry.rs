@@ -13,10 +13,10 @@ use silt_store::Cached;
 
 use super::tombstones::{FlatTombstones, TombstonePrefix};
 
-pub(super) type PartCache = silt_store::Cache<CacheKey, CacheEntry>;
+pub(super) type PartCache = silt_store::Cache<PartCacheKey, CacheEntry>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) struct CacheKey {
+pub(super) struct PartCacheKey {
     pub epoch: Epoch,
     pub part: PartId,
     pub item: CacheItem,

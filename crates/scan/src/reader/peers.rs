@@ -17,7 +17,7 @@ use silt_host::rpc::{Lane, Request, Routes};
 use silt_store::Cached;
 
 use super::TableReader;
-use super::entry::{CacheEntry, CacheItem, CacheKey};
+use super::entry::{CacheEntry, CacheItem, PartCacheKey};
 
 /// How long a read waits for the store before it also asks peers. A healthy store hardly ever takes this long.
 const BORROW_AFTER: Duration = Duration::from_millis(700);
@@ -29,7 +29,7 @@ const PEER_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Asks a peer for whichever of these entries it has cached.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Borrow(Vec<CacheKey>);
+pub(super) struct Borrow(Vec<PartCacheKey>);
 
 impl Request for Borrow {
     const METHOD: &'static str = "query.borrow";
@@ -52,7 +52,7 @@ impl TableReader {
 
     /// Returns an entry only if it is already cached. It must not wait for a fetch, because that fetch may be the very
     /// one that is asking this node.
-    async fn cached_entry(&self, key: &CacheKey) -> Option<CacheEntry> {
+    async fn cached_entry(&self, key: &PartCacheKey) -> Option<CacheEntry> {
         match key.item {
             CacheItem::Tombstones => {
                 self.0.prefixes.peek(key)?.into_tombstones().first(key.length).map(CacheEntry::Tombstones)
@@ -64,7 +64,7 @@ impl TableReader {
     /// Returns an entry for each key. They come from `read`, unless the peers have them all and answer sooner.
     pub(super) async fn read_or_borrow(
         &self,
-        keys: &[CacheKey],
+        keys: &[PartCacheKey],
         read: impl Future<Output = Result<Vec<CacheEntry>>>,
     ) -> Result<Vec<CacheEntry>> {
         tokio::select! {
@@ -75,7 +75,7 @@ impl TableReader {
     }
 
     /// Asks one peer at a time for the entries that are still missing, so that none is sent twice.
-    async fn borrow(&self, keys: &[CacheKey]) -> Option<Vec<CacheEntry>> {
+    async fn borrow(&self, keys: &[PartCacheKey]) -> Option<Vec<CacheEntry>> {
         tokio::time::sleep(BORROW_AFTER).await;
         let catalog = self.latest_catalog();
         let mut peers = catalog.members_with(Role::Query).filter(|peer| peer.state == MemberState::Up).collect_vec();

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use silt_core::{Error, PartId, Result};
 use silt_host::{Flight, WeakFlight};
 
-use super::entry::{CacheEntry, CacheItem, CacheKey, PartCache};
+use super::entry::{CacheEntry, CacheItem, PartCache, PartCacheKey};
 
 pub(super) struct Prefixes {
     cache: PartCache,
@@ -30,13 +30,13 @@ pub(super) struct Prefixes {
 #[derive(Default)]
 struct Tip {
     /// The longest prefix that was put in the cache, which may have dropped it since.
-    held: Option<CacheKey>,
+    held: Option<PartCacheKey>,
     /// The longest prefix being fetched: its length, the load that brings it, and its index in that load's result.
-    arriving: Option<(u32, WeakFlight<Entries>, usize)>,
+    arriving: Option<(u32, WeakFlight<LoadedEntries>, usize)>,
 }
 
 /// The result of one load, which may extend several values at once.
-type Entries = Arc<[CacheEntry]>;
+type LoadedEntries = Arc<[CacheEntry]>;
 
 /// A prefix that is cached, or is being fetched.
 #[derive(Clone)]
@@ -48,7 +48,7 @@ pub(super) struct Prefix {
 #[derive(Clone)]
 enum PrefixSource {
     Here(CacheEntry),
-    Arriving(Flight<Entries>, usize),
+    Arriving(Flight<LoadedEntries>, usize),
 }
 
 impl Prefix {
@@ -76,7 +76,7 @@ impl Prefixes {
     /// each gap the whole prefix of exactly the requested length.
     pub async fn get<F>(
         self: &Arc<Self>,
-        wants: &[CacheKey],
+        wants: &[PartCacheKey],
         fill: impl FnOnce(Vec<Gap>) -> F,
     ) -> Result<Vec<CacheEntry>>
     where
@@ -91,7 +91,7 @@ impl Prefixes {
     }
 
     /// Returns the cached prefix, if it is in memory and long enough. It never fetches.
-    pub fn peek(&self, want: &CacheKey) -> Option<CacheEntry> {
+    pub fn peek(&self, want: &PartCacheKey) -> Option<CacheEntry> {
         let held = self.tips.lock().get(&(want.part, want.item))?.held?;
         self.cache.get(&held).filter(|_| held.length >= want.length)
     }
@@ -101,12 +101,12 @@ impl Prefixes {
     }
 
     /// Returns the prefix that the cache has of each value, in memory or on disk, however short.
-    async fn held(&self, wants: &[CacheKey]) -> Vec<Option<Prefix>> {
+    async fn held(&self, wants: &[PartCacheKey]) -> Vec<Option<Prefix>> {
         let keys: Vec<_> = {
             let tips = self.tips.lock();
             wants.iter().map(|want| tips.get(&(want.part, want.item))?.held).collect()
         };
-        let read = async |key: Option<CacheKey>| {
+        let read = async |key: Option<PartCacheKey>| {
             let entry = self.cache.get_or_fetch(key?, async || Err(Error::retry("it has left the cache"))).await;
             Some(Prefix { length: key?.length, source: PrefixSource::Here(entry.ok()?) })
         };
@@ -117,7 +117,7 @@ impl Prefixes {
     /// throughout, so that two queries never start loads of the same range.
     fn claim<F>(
         self: &Arc<Self>,
-        wants: &[CacheKey],
+        wants: &[PartCacheKey],
         held: Vec<Option<Prefix>>,
         fill: impl FnOnce(Vec<Gap>) -> F,
     ) -> Vec<Prefix>
@@ -125,7 +125,7 @@ impl Prefixes {
         F: Future<Output = Result<Vec<CacheEntry>>> + Send + 'static,
     {
         let mut tips = self.tips.lock();
-        let longest = |(want, held): (&CacheKey, Option<Prefix>)| {
+        let longest = |(want, held): (&PartCacheKey, Option<Prefix>)| {
             let newer = tips.get(&(want.part, want.item)).into_iter().flat_map(|tip| self.candidates(tip));
             newer.chain(held).max_by_key(|prefix| prefix.length)
         };
@@ -136,7 +136,7 @@ impl Prefixes {
             let keys = lacking.iter().map(|&want| wants[want]).collect();
             let load = Flight::new(self.clone().insert_loaded(keys, filled));
             for (index, want) in lacking.into_iter().enumerate() {
-                let CacheKey { part, item, length, .. } = wants[want];
+                let PartCacheKey { part, item, length, .. } = wants[want];
                 tips.entry((part, item)).or_default().arriving = Some((length, load.downgrade(), index));
                 found[want] = Some(Prefix { length, source: PrefixSource::Arriving(load.clone(), index) });
             }
@@ -157,9 +157,9 @@ impl Prefixes {
     /// Waits for a load and caches its entries, each in place of the shorter prefix that it extends.
     async fn insert_loaded(
         self: Arc<Self>,
-        keys: Vec<CacheKey>,
+        keys: Vec<PartCacheKey>,
         filled: impl Future<Output = Result<Vec<CacheEntry>>>,
-    ) -> Result<Entries> {
+    ) -> Result<LoadedEntries> {
         let entries = filled.await;
         for (key, entry) in keys.iter().zip(entries.iter().flatten()) {
             self.cache.insert(*key, entry.clone());
@@ -184,7 +184,7 @@ impl Prefixes {
     }
 }
 
-fn covers(prefix: Option<&Prefix>, want: &CacheKey) -> bool {
+fn covers(prefix: Option<&Prefix>, want: &PartCacheKey) -> bool {
     prefix.is_some_and(|prefix| prefix.length >= want.length)
 }
 
@@ -212,8 +212,12 @@ mod tests {
 
         async fn read(&self, length: u32, fails: bool) -> Result<()> {
             let part = PartId::Chunk(ChunkId { tablet: TabletId(1), serial: 1 });
-            let key =
-                CacheKey { epoch: Epoch(1), part, item: CacheItem::Vector { block: 0, column: ColumnId(1) }, length };
+            let key = PartCacheKey {
+                epoch: Epoch(1),
+                part,
+                item: CacheItem::Vector { block: 0, column: ColumnId(1) },
+                length,
+            };
             let fetched = self.fetched.clone();
             let fill = async move |mut gaps: Vec<Gap>| {
                 let before = gaps.remove(0).before;
@@ -248,7 +252,7 @@ mod tests {
         let (prefixes, polls) = (Prefixes::new(PartCache::in_memory(1 << 20)), Arc::new(Mutex::new(0)));
         let read = async |length: u32| {
             let part = PartId::Chunk(ChunkId { tablet: TabletId(1), serial: 1 });
-            let key = |id| CacheKey {
+            let key = |id| PartCacheKey {
                 epoch: Epoch(1),
                 part,
                 item: CacheItem::Vector { block: 0, column: ColumnId(id) },
@@ -278,7 +282,7 @@ mod tests {
             let prefixes = Prefixes::new(PartCache::in_memory(1 << 20));
             let read = |length: u32| {
                 let part = PartId::Chunk(ChunkId { tablet: TabletId(1), serial: 1 });
-                let key = CacheKey {
+                let key = PartCacheKey {
                     epoch: Epoch(1),
                     part,
                     item: CacheItem::Vector { block: 0, column: ColumnId(1) },

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use parking_lot::Mutex;
 use silt_core::PartId;
 
-use super::entry::CacheKey;
+use super::entry::PartCacheKey;
 
 /// Blocks on probation may take one part in this many of the cache's memory.
 const CACHE_FRACTION: u64 = 16;
@@ -27,7 +27,7 @@ struct ProbationState {
     /// Whether each block has had a second look-up. This is remembered even after the block has been evicted.
     seen_again: quick_cache::unsync::Cache<BlockName, bool>,
     /// The blocks on probation, oldest first, each with its cache keys and its size in bytes.
-    on_probation: VecDeque<(BlockName, Vec<CacheKey>, u64)>,
+    on_probation: VecDeque<(BlockName, Vec<PartCacheKey>, u64)>,
     size_bytes: u64,
 }
 
@@ -39,7 +39,7 @@ impl Probation {
     }
 
     /// Records that a look-up has read these vectors of one block. Returns the keys that the caller should now evict.
-    pub fn note(&self, block: BlockName, vectors: Vec<CacheKey>, size_bytes: u64) -> Vec<CacheKey> {
+    pub fn note(&self, block: BlockName, vectors: Vec<PartCacheKey>, size_bytes: u64) -> Vec<PartCacheKey> {
         let state = &mut *self.state.lock();
         let is_again = state.seen_again.contains_key(&block);
         state.seen_again.insert(block, is_again);
@@ -73,7 +73,7 @@ mod tests {
     fn a_block_leaves_unless_it_is_looked_into_again() {
         let (probation, part) = (Probation::new(2 * CACHE_FRACTION), Part::made_up(1, 1).id);
         let look_into = |block: u32| {
-            let key = CacheKey {
+            let key = PartCacheKey {
                 epoch: Epoch(1),
                 part,
                 item: CacheItem::Vector { block, column: ColumnId(1) },

@@ -89,9 +89,11 @@ impl ReadContext {
         // Where the cached tombstones start from a bitmap that is newer than this snapshot, they cannot be wound back
         // to it. Read those from the snapshot's own bitmap.
         let too_new = found.iter_mut().zip(parts).filter(|(found, _)| found.is_none());
-        let afresh =
-            too_new.map(|(found, part)| self.tombstones_from_bitmap(part).map_ok(|afresh| *found = Some(afresh)));
-        try_join_all(afresh.collect_vec()).await?;
+        let read_again = async |(found, part): (&mut Option<TombstonePrefix>, &Arc<Part>)| {
+            *found = Some(self.tombstones_from_bitmap(part).await?);
+            Ok::<_, Error>(())
+        };
+        try_join_all(too_new.map(read_again).collect_vec()).await?;
         Ok(found.into_iter().map(|found| found.expect("every part has its tombstones by now")).collect())
     }
 

@@ -29,7 +29,7 @@ use crate::fused::Expr;
 use crate::fused::chain::{BlockFilter, Chain};
 use crate::fused::formula::substitute;
 use crate::fused::grouping::{Aggregate, Grouping};
-use crate::fused::groups::Groups;
+use crate::fused::groups::PartialGroups;
 use crate::leaf::ScanBlock;
 use crate::reader::BlockId;
 
@@ -194,11 +194,11 @@ impl Pass {
         Some(Self { block_filter: block_filter.with_chain(chain), grouping, schema: Arc::new(Schema::new(fields)) })
     }
 
-    pub fn start(&self, memory: &MemoryReservation) -> Result<Groups> {
-        Groups::new(self.grouping.clone(), self.schema.clone(), memory.new_empty())
+    pub fn start(&self, memory: &MemoryReservation) -> Result<PartialGroups> {
+        PartialGroups::new(self.grouping.clone(), self.schema.clone(), memory.new_empty())
     }
 
-    pub fn add(&self, groups: &mut Groups, block: ScanBlock) -> Result<()> {
+    pub fn add(&self, groups: &mut PartialGroups, block: ScanBlock) -> Result<()> {
         groups.add(self.block_filter.apply(block))
     }
 }

@@ -22,7 +22,7 @@ use super::plan::{CandidateShape, ReusePlan, SummaryTask};
 use super::recipe::{Layer, Recipe, Sign};
 use super::summary::{Difference, Summary};
 use crate::fused::chain::BlockFilter;
-use crate::fused::groups::Groups;
+use crate::fused::groups::PartialGroups;
 use crate::leaf::{PlannedBlock, ScanBlock, rows_of};
 
 /// How many summaries a partition holds at once, besides the cache's.
@@ -61,7 +61,7 @@ impl ReuseWorker {
         if wanted.is_empty() {
             return stream::empty().boxed();
         }
-        let groups = Groups::new(self.query.grouping.clone(), self.schema.clone(), self.memory.new_empty());
+        let groups = PartialGroups::new(self.query.grouping.clone(), self.schema.clone(), self.memory.new_empty());
         let time = self.time.clone();
         let mut blocks = self.query.chain.scan().read(wanted).map_err(to_datafusion);
         let mut timings = BlockTimings::default();
