@@ -8,7 +8,7 @@ use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{JoinSide, JoinType, Result};
 use datafusion::execution::TaskContext;
-use datafusion::execution::memory_pool::MemoryConsumer;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::physical_expr::expressions::{CastExpr, Column, LambdaExpr};
 use datafusion::physical_expr::split_conjunction;
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
@@ -241,7 +241,7 @@ impl Chain {
             let blocks = futures::stream::select_all(blocks).map_err(to_datafusion);
             let block_filter = BlockFilter { chain: table, tables: Arc::new([]) };
             let blocks = blocks.map_ok(move |block| block_filter.apply(block));
-            SmallTable::load(
+            load_small_table(
                 blocks.boxed(),
                 columns,
                 key,
@@ -251,6 +251,24 @@ impl Chain {
         let tables = try_join_all(self.joins().map(load).collect_vec()).map_ok(Arc::from).map_err(from_datafusion);
         RunningChain { tables: Flight::new(tables), chain: Arc::new(self) }
     }
+}
+
+/// Reads all the blocks of a join's small table, and builds it.
+async fn load_small_table(
+    mut blocks: BoxStream<'static, Result<FilteredBlock>>,
+    columns: Vec<StoredColumn>,
+    key: StoredColumn,
+    memory: MemoryReservation,
+) -> Result<SmallTable> {
+    let mut frames = Vec::new();
+    let mut rows_read = 0;
+    while let Some(mut block) = blocks.try_next().await? {
+        let size_bytes: usize = block.vectors.iter().map(|vector| vector.size_bytes()).sum();
+        memory.try_grow(size_bytes + block.count() * 2 * size_of::<u32>())?;
+        rows_read += block.vectors[key.vector].len() as u64;
+        frames.extend(block.next_frame(usize::MAX, &mut Vec::new())?);
+    }
+    SmallTable::build(&frames, rows_read, &columns, key, memory)
 }
 
 /// A chain, and the small tables that its partitions share.

@@ -1,4 +1,4 @@
-//! A join to a small table on its integer key, as a subtraction.
+//! A direct-address join to a small table on its integer primary key, where finding a match is a subtraction.
 //!
 //! The table's columns stay narrow, and a joined row is only a number. So grouping by one of them uses its codes, just
 //! as with a column of the scan. If the keys lie close together, each row is put in the place that its key says, and
@@ -13,14 +13,11 @@ use std::sync::Arc;
 use datafusion::arrow::buffer::BooleanBuffer;
 use datafusion::common::Result;
 use datafusion::execution::memory_pool::MemoryReservation;
-use futures::TryStreamExt;
-use futures::stream::BoxStream;
 use hashbrown::HashMap;
 use itertools::Itertools;
 use silt_part::vector::Scattered;
 use silt_part::{Vector, with_codes};
 
-use super::chain::FilteredBlock;
 use super::formula::{Frame, StoredColumn, code_at, integers, retain};
 
 const NO_MATCH: u32 = u32::MAX;
@@ -28,7 +25,7 @@ const NO_MATCH: u32 = u32::MAX;
 const PLACES_PER_ROW: u64 = 4;
 const FREE_PLACES: u64 = 1 << 14;
 
-/// Its live rows that passed its filters.
+/// The build side of the join: the small table's live rows that passed its filters.
 pub struct SmallTable {
     pub vectors: Vec<Arc<Vector>>,
     index: JoinIndex,
@@ -46,20 +43,14 @@ enum JoinIndex {
 }
 
 impl SmallTable {
-    pub async fn load(
-        mut blocks: BoxStream<'static, Result<FilteredBlock>>,
-        columns: Vec<StoredColumn>,
+    /// Lays out the rows of `frames` by `key`. `rows_read` also counts the rows that were dead or failed a filter.
+    pub fn build(
+        frames: &[Frame],
+        rows_read: u64,
+        columns: &[StoredColumn],
         key: StoredColumn,
         memory: MemoryReservation,
     ) -> Result<Self> {
-        let mut frames = Vec::new();
-        let mut rows_read = 0;
-        while let Some(mut block) = blocks.try_next().await? {
-            let size_bytes: usize = block.vectors.iter().map(|vector| vector.size_bytes()).sum();
-            memory.try_grow(size_bytes + block.count() * 2 * size_of::<u32>())?;
-            rows_read += block.vectors[key.vector].len() as u64;
-            frames.extend(block.next_frame(usize::MAX, &mut Vec::new())?);
-        }
         let rows: usize = frames.iter().map(Frame::len).sum();
         let bounds = frames.iter().map(|frame| integers(frame.column(key).0)).map(|(min, max, _)| (min, max));
         let (least, greatest) = bounds.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1))).unwrap_or((0, 0));

@@ -4,7 +4,9 @@
 //! key](super::group_key):
 //!
 //! ```text
-//! GROUP BY country, upper(platform)     bucket = country's ordinal × 8 + platform's ordinal     sums[bucket] += amount
+//! GROUP BY country, upper(platform)
+//!
+//! bucket = country's ordinal × 8 + platform's ordinal     sums[bucket] += amount
 //! ```
 //!
 //! The grouping expressions are evaluated only at the end, once for each bucket that got a row. An array is used until
@@ -83,7 +85,8 @@ impl GroupArray {
             stride /= key.radix;
             (key, stride)
         });
-        let (keys, numbers) = (keys.collect(), vec![UNSEEN; if has_fallback { groups } else { 0 }]);
+        let keys = keys.collect();
+        let numbers = vec![UNSEEN; if has_fallback { groups } else { 0 }];
         Ok(Self {
             grouping,
             keys,

@@ -192,7 +192,9 @@ impl GroupKey {
         let (vector, rows) = frame.column(self.source.column);
         match (&self.encoding, vector.values()) {
             (KeyEncoding::Words { latest: Some((_, recoded)), .. }, Values::Dictionary { codes, .. }) => {
-                with_codes!(codes, codes => add(buckets, stride, vector, rows, |row| recoded[code_at(codes, row) as usize]));
+                with_codes!(codes, codes => {
+                    add(buckets, stride, vector, rows, |row| recoded[code_at(codes, row) as usize]);
+                });
             }
             (&KeyEncoding::Ints { first }, &Values::Ints { min, max, ref offsets }) => {
                 let lowest = min.div_euclid(self.source.step).abs_diff(first) as u32 + 1;
@@ -205,7 +207,9 @@ impl GroupKey {
                         add_stretches(buckets, stride, rows, divided);
                     } else if step.is_power_of_two() {
                         let shift = step.trailing_zeros();
-                        add(buckets, stride, vector, rows, |row| lowest + ((start + code_at(offsets, row)) >> shift) as u32);
+                        add(buckets, stride, vector, rows, |row| {
+                            lowest + ((start + code_at(offsets, row)) >> shift) as u32
+                        });
                     } else {
                         add(buckets, stride, vector, rows, divided);
                     }

@@ -1,7 +1,7 @@
 //! The final step of an aggregate over one integer key, with an array in place of its hash table.
 //!
-//! A [group array](super::group_array) emits its groups in the order of their keys. So merging a million players from several
-//! nodes walks through the array, where a hash table would miss the processor's cache for each.
+//! A [group array](super::group_array) emits its groups in the order of their keys. So merging a million groups
+//! from several nodes walks through the array, where a hash table would miss the processor's cache for each.
 //!
 //! If the keys turn out to lie too far apart, or memory is short, what has been merged so far goes back in front of
 //! the rest of the input, and the ordinary operator starts on that. It can spill.

@@ -102,7 +102,8 @@ fn in_two_steps(whole: &AggregateExec) -> Result<Plan> {
     let input = whole.input().clone();
     let partial =
         AggregateExec::try_new(AggregateMode::Partial, keys.clone(), aggregates.clone(), filters, input, rows.clone());
-    let (fused, unfiltered) = (FusedExec::over(Arc::new(partial?)), vec![None; aggregates.len()]);
+    let fused = FusedExec::over(Arc::new(partial?));
+    let unfiltered = vec![None; aggregates.len()];
     Ok(Arc::new(AggregateExec::try_new(AggregateMode::Final, keys.as_final(), aggregates, unfiltered, fused, rows)?))
 }
 

@@ -192,7 +192,8 @@ fn guess_size(spec: &ScanSpec, id: &BlockId) -> u64 {
 /// coalesced.
 fn divide(planned: Vec<PlannedBlock>, partitions: usize) -> BlocksByPartition {
     let total = rows_of(&planned);
-    let (mut by_partition, mut rows_before) = (vec![Vec::new(); partitions], 0);
+    let mut by_partition = vec![Vec::new(); partitions];
+    let mut rows_before = 0;
     for block in planned {
         let rows = u64::from(block.id.rows);
         by_partition[((rows_before + rows / 2) * partitions as u64 / total) as usize].push(block);

@@ -250,7 +250,8 @@ mod tests {
             ][op];
             let (left, right) = if swapped { (lit(literal), col("v")) } else { (col("v"), lit(literal)) };
             let order = |value: i64| if swapped { literal.cmp(&value) } else { value.cmp(&literal) };
-            let zone_map = ZoneMap { min: Datum::Int(min), max: Datum::Int(min + width), has_nulls: true, has_values: true };
+            let zone_map =
+                ZoneMap { min: Datum::Int(min), max: Datum::Int(min + width), has_nulls: true, has_values: true };
             let condition = Condition::from_filters(&[binary_expr(left, op, right)], &schema());
             prop_assert_eq!(condition.may_hold(&|_| Some(zone_map)), (min..=min + width).map(order).any(passes));
             prop_assert!(!condition.must_hold(&|_| Some(zone_map)));

@@ -16,7 +16,7 @@ use silt_sql::error::from_datafusion;
 use silt_sql::functions::bitmaps::{BITMAP_WORD, WORD_BITS};
 
 use super::spec::ScanSpec;
-use super::table::SiltTable;
+use super::table::{SiltTable, WillBeDivided};
 
 /// A partition is a task, and in most plans a hash table and a channel to every other. It should have this many rows.
 const PARTITION_ROWS: u64 = 1 << 19;
@@ -41,9 +41,6 @@ pub struct Estimate {
     /// generated series.
     is_complete: bool,
 }
-
-/// In a session's extensions, it says that scans may be divided among nodes.
-pub(super) struct WillBeDivided;
 
 impl Estimate {
     pub async fn of(plan: &LogicalPlan) -> Result<Self> {

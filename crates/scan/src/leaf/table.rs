@@ -16,7 +16,6 @@ use silt_core::{Result, TableId, Value};
 use silt_sql::error::to_datafusion;
 
 use super::condition::{Condition, ZoneMap};
-use super::estimate::WillBeDivided;
 use super::exec::{ScanExec, arrow_schema_of};
 use super::key_filter::KeyFilter;
 use super::spec::{PartSlice, ScanSpec, SliceRows};
@@ -24,6 +23,9 @@ use crate::reader::{LocatedKeys, ReadSnapshot, TableReader};
 
 /// A partition is a task, and in most plans a hash table. It is not worth having for fewer rows than this.
 const MIN_PARTITION_ROWS: u64 = 1 << 17;
+
+/// Its presence among a session's extensions says that scans may be divided among nodes.
+pub(super) struct WillBeDivided;
 
 #[derive(Clone, Debug)]
 pub struct SiltTable {

@@ -39,7 +39,7 @@ pub struct ShapeStats {
     pub rates: Mutex<Rates>,
 }
 
-/// One shape's dealings with one part.
+/// One shape's summaries of one part, and the credit that it has earned towards making one.
 #[derive(Clone, Default)]
 pub struct PartAccount {
     pub credit_ns: f64,

@@ -65,7 +65,7 @@ impl ReusePlan {
         let windows = Condition::All(windows.into_iter().flatten().collect());
         let spec = query.chain.scan().spec();
 
-        // Nothing is spent on a shape until it has been asked for twice, and the first time has shown what a scan costs.
+        // Nothing is spent on a shape until its second query. The first shows what a scan costs.
         let row_ns = candidates.iter().find_map(|it| it.stats.rates.lock().scan_ns.get().filter(|_| !it.is_new));
         let Some(row_ns) = row_ns.or((query.mode == Reuse::Always).then_some(1.0)) else {
             return Self::scanning(candidates, by_partition);

@@ -1,5 +1,5 @@
-//! Does one partition's assignment in a [`ReusePlan`]: brings its summaries to the query's snapshot, answers from them, and
-//! scans the rest.
+//! Does one partition's assignment in a [`ReusePlan`]: brings its summaries to the query's snapshot, answers
+//! from them, and scans the rest.
 
 use std::sync::Arc;
 use std::task::{Poll, ready};
