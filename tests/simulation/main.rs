@@ -1,4 +1,4 @@
-//! The real log, delta, fold, reader and gateway, all on one thread, with a simulated network, disks, clock and store.
+//! The real log, delta, fold, reader and transaction manager, all on one thread, with a simulated network, disks, clock and store.
 //!
 //! - [`stories`] are races, staged one step at a time.
 //! - [`histories`] run one random history under many settings and faults.
@@ -7,6 +7,7 @@
 //! - [`slow_links`] are delta nodes that cannot read the log as fast as it is written.
 //! - [`single_faults`] are single faults, staged by hand.
 //! - [`stalls`] are statements that are stuck, and must say why.
+//! - [`typed_writes`] are transactions without SQL text, as a feed makes them.
 
 mod harness;
 mod histories;
@@ -16,6 +17,7 @@ mod single_faults;
 mod slow_links;
 mod stalls;
 mod stories;
+mod typed_writes;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -1,4 +1,4 @@
-//! A statement that is stuck in the real gateway or engine can say what it is waiting for.
+//! A statement that is stuck in the real transaction manager or engine can say what it is waiting for.
 
 use std::path::Path;
 use std::pin::pin;
@@ -12,7 +12,7 @@ use silt_host::stall::StallWatch;
 use silt_log::{CommitDelay, ReadSet, ReadSetKind};
 use silt_query::{Engine, Query};
 use silt_scan::reader::TableReader;
-use silt_txn::Gateway;
+use silt_txn::{SqlWriter, TransactionManager};
 use tokio::time::{sleep, timeout};
 
 use crate::harness::{Cluster, Settings, Table, Write, simulate};
@@ -80,9 +80,15 @@ fn an_update_names_the_lock_that_it_waits_for() {
         let since = cluster.snapshot().await.lsn;
         let read_set = ReadSet { table: table.id, since, keys: None, kind: ReadSetKind::Unchanged };
         let _lock = cluster.client.log.lock_tables(vec![read_set], Duration::from_secs(600)).await.unwrap();
-        let gateway = Gateway::new(engine, cluster.client.host.clone(), Default::default());
+        let transactions = TransactionManager::new(engine, cluster.client.host.clone(), Default::default());
         let settings = Arc::default();
-        let update = gateway.begin(CommitDelay::Off).execute_and_commit("UPDATE orders SET a = 1", &[], &settings);
+        let sql_writer = SqlWriter::default();
+        let update = sql_writer.execute_and_commit(
+            transactions.begin(CommitDelay::Off),
+            "UPDATE orders SET a = 1",
+            &[],
+            &settings,
+        );
         assert_waits_for(&["a lock on table orders"], update).await;
     });
 }

@@ -1,7 +1,7 @@
-//! The PostgreSQL protocol and the write gateway.
+//! The PostgreSQL protocol and its sessions.
 //!
 //! Each connection is one task. `wire` frames its messages, `session` gives them their meaning, and hands queries to
-//! the engine and writes to the [`gateway`].
+//! the engine and writes to the transaction manager ([`silt_txn`]).
 
 mod listener;
 mod session;

@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use silt_host::Host;
 use silt_query::Engine;
-use silt_txn::Gateway;
-use silt_txn::TxnSettings;
+use silt_txn::{SqlWriter, TransactionManager, TxnSettings};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
@@ -29,7 +28,8 @@ silt_core::settings! {
 /// What all sessions share.
 pub(crate) struct Server {
     pub engine: Engine,
-    pub gateway: Gateway,
+    pub transactions: TransactionManager,
+    pub sql_writer: SqlWriter,
     pub settings: PostgresSettings,
     pub cancels: Cancels,
     pub drain: CancellationToken,
@@ -45,8 +45,15 @@ pub async fn serve(
     txn_settings: TxnSettings,
     drain: CancellationToken,
 ) {
-    let gateway = Gateway::new(engine.clone(), host, txn_settings);
-    let server = Arc::new(Server { engine, gateway, settings, cancels: Cancels::default(), drain });
+    let transactions = TransactionManager::new(engine.clone(), host, txn_settings);
+    let server = Arc::new(Server {
+        engine,
+        transactions,
+        sql_writer: SqlWriter::default(),
+        settings,
+        cancels: Cancels::default(),
+        drain,
+    });
     let mut sessions = JoinSet::new();
     loop {
         // Past the limit, newcomers are told so. Far past it, they wait in the kernel's queue.

@@ -3,7 +3,6 @@
 //! The bounds are the node's, not only each transaction's, so a thousand clients cannot add up to more.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use hashbrown::HashSet;
@@ -11,71 +10,44 @@ use silt_core::change::{Batch, KeyHashes};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_host::disk::File;
-use silt_host::{Cores, Host};
+use silt_host::{Budget, Cores, Host, Reservation};
 
 use super::TxnSettings;
 
 /// What things cost besides their own bytes, roughly.
-const PIECE_OVERHEAD_BYTES: u64 = 256;
+const BATCH_OVERHEAD_BYTES: u64 = 256;
 const MAP_ENTRY_BYTES: u64 = 48;
 
-pub(super) struct Pools {
-    memory: Arc<Pool>,
-    disk: Arc<Pool>,
-    working: Arc<Pool>,
+/// The node's bounds on what all its open transactions hold.
+pub(crate) struct Budgets {
+    memory: Budget,
+    disk: Budget,
+    working: Budget,
 }
 
-struct Pool {
-    used_bytes: AtomicU64,
-    limit_bytes: u64,
-}
-
-impl Pools {
+impl Budgets {
     pub fn new(settings: &TxnSettings) -> Self {
-        let pool = |limit_bytes| Arc::new(Pool { used_bytes: AtomicU64::new(0), limit_bytes });
         Self {
-            memory: pool(settings.buffer_bytes),
-            disk: pool(settings.spill_bytes),
-            working: pool(settings.working_bytes),
+            memory: Budget::new(settings.buffer_bytes),
+            disk: Budget::new(settings.spill_bytes),
+            working: Budget::new(settings.working_bytes),
         }
     }
 
-    pub fn working_memory(&self) -> Share {
-        Share::of(&self.working)
+    /// An empty reservation, for what cannot spill.
+    pub fn working_memory(&self) -> Reservation {
+        self.working.reserve(0)
     }
 }
 
-/// Part of a pool, given back when it is dropped.
-pub(super) struct Share {
-    pool: Arc<Pool>,
-    bytes: u64,
-}
-
-impl Share {
-    fn of(pool: &Arc<Pool>) -> Self {
-        Self { pool: pool.clone(), bytes: 0 }
-    }
-
-    fn try_grow(&mut self, bytes: u64) -> bool {
-        let grown = |used: u64| Some(used + bytes).filter(|&used| used <= self.pool.limit_bytes);
-        self.pool.used_bytes.fetch_update(Relaxed, Relaxed, grown).map(|_| self.bytes += bytes).is_ok()
-    }
-
-    /// Whether it is worth waiting for room depends on who has taken it.
-    pub fn grow(&mut self, bytes: u64) -> Result<()> {
-        if self.try_grow(bytes) {
-            Ok(())
-        } else if self.bytes + bytes > self.pool.limit_bytes / 2 {
-            Err(too_large())
-        } else {
-            Err(Error::over_budget("other open transactions fill this node's buffers; nothing was written"))
-        }
-    }
-}
-
-impl Drop for Share {
-    fn drop(&mut self) {
-        self.pool.used_bytes.fetch_sub(self.bytes, Relaxed);
+/// Grows a reservation or fails. The error is retryable only if it is mostly other transactions that fill the budget.
+pub(crate) fn reserve(reservation: &Reservation, bytes: u64) -> Result<()> {
+    if reservation.try_grow(bytes) {
+        Ok(())
+    } else if reservation.bytes() + bytes > reservation.budget().limit_bytes() / 2 {
+        Err(too_large())
+    } else {
+        Err(Error::over_budget("other open transactions fill this node's buffers; nothing was written"))
     }
 }
 
@@ -84,20 +56,20 @@ fn too_large() -> Error {
 }
 
 /// Keys that a statement must remember, in working memory.
-pub(super) struct KeySet {
+pub(crate) struct KeySet {
     keys: HashSet<Box<[u8]>>,
-    memory: Share,
+    memory: Reservation,
 }
 
 impl KeySet {
-    pub fn new(pools: &Pools) -> Self {
-        Self { keys: HashSet::new(), memory: pools.working_memory() }
+    pub fn new(budgets: &Budgets) -> Self {
+        Self { keys: HashSet::new(), memory: budgets.working_memory() }
     }
 
     /// Whether it is new.
     pub fn insert(&mut self, key: &[u8]) -> Result<bool> {
         let is_new = self.keys.insert(key.into());
-        self.memory.grow(if is_new { key.len() as u64 + MAP_ENTRY_BYTES } else { 0 })?;
+        reserve(&self.memory, if is_new { key.len() as u64 + MAP_ENTRY_BYTES } else { 0 })?;
         Ok(is_new)
     }
 
@@ -107,33 +79,40 @@ impl KeySet {
 }
 
 /// One transaction's space. It only grows.
-pub(super) struct Buffer {
-    memory: Share,
-    disk: Share,
-    hashes: Share,
+pub(crate) struct Buffer {
+    memory: Reservation,
+    disk: Reservation,
+    hashes: Reservation,
     file: Option<Arc<dyn File>>,
     max_bytes: u64,
 }
 
 impl Buffer {
-    pub fn new(pools: &Pools, settings: &TxnSettings) -> Self {
-        let (memory, disk, hashes) = (Share::of(&pools.memory), Share::of(&pools.disk), pools.working_memory());
-        Self { memory, disk, hashes, file: None, max_bytes: settings.max_transaction_bytes }
+    pub fn new(budgets: &Budgets, settings: &TxnSettings) -> Self {
+        Self {
+            memory: budgets.memory.reserve(0),
+            disk: budgets.disk.reserve(0),
+            hashes: budgets.working_memory(),
+            file: None,
+            max_bytes: settings.max_transaction_bytes,
+        }
     }
 
-    pub async fn keep(&mut self, host: &Host, batch: Batch) -> Result<Piece> {
-        let (len, changes) = (batch.changes.len() as u64, batch.changes);
-        if self.memory.bytes + self.disk.bytes + self.hashes.bytes + len > self.max_bytes {
+    pub async fn keep(&mut self, host: &Host, batch: Batch) -> Result<BufferedBatch> {
+        let changes = batch.changes;
+        let len = changes.len() as u64;
+        if self.memory.bytes() + self.disk.bytes() + self.hashes.bytes() + len > self.max_bytes {
             return Err(too_large());
         }
-        self.hashes.grow(8 * batch.hashes.len() as u64 + PIECE_OVERHEAD_BYTES)?;
-        if self.memory.bytes + len <= self.memory.pool.limit_bytes / 8 && self.memory.try_grow(len) {
-            return Ok(Piece { hashes: batch.hashes, changes: Kept::InMemory(changes) });
+        reserve(&self.hashes, 8 * batch.hashes.len() as u64 + BATCH_OVERHEAD_BYTES)?;
+        if self.memory.bytes() + len <= self.memory.budget().limit_bytes() / 8 && self.memory.try_grow(len) {
+            return Ok(BufferedBatch { hashes: batch.hashes, changes: BatchLocation::InMemory(changes) });
         }
-        let offset = self.disk.bytes;
-        self.disk.grow(len)?;
-        let (disk, file, name) =
-            (host.disk.clone(), self.file.clone(), format!("spill-{:016x}", host.random.next_u64()));
+        let offset = self.disk.bytes();
+        reserve(&self.disk, len)?;
+        let disk = host.disk.clone();
+        let file = self.file.clone();
+        let name = format!("spill-{:016x}", host.random.next_u64());
         let spill = move || -> Result<_> {
             // The file has no name from the start, so that not even a crash leaves it behind.
             let file =
@@ -142,38 +121,41 @@ impl Buffer {
             Ok((file, crc32fast::hash(&changes)))
         };
         let (file, checksum) = host.cores.foreground(spill).await?;
-        metrics::counter!("silt_gateway_spilled_bytes_total").increment(len);
+        metrics::counter!("silt_txn_spilled_bytes_total").increment(len);
         self.file = Some(file.clone());
-        Ok(Piece { hashes: batch.hashes, changes: Kept::OnDisk { file, offset, len: len as usize, checksum } })
+        Ok(BufferedBatch {
+            hashes: batch.hashes,
+            changes: BatchLocation::OnDisk { file, offset, len: len as usize, checksum },
+        })
     }
 }
 
-/// A batch that is being kept. Its hashes stay in memory, for guards and to find keys without reading it.
+/// A batch that is being kept. Its hashes stay in memory, for read sets and to find keys without reading it.
 #[derive(Clone)]
-pub(super) struct Piece {
+pub(crate) struct BufferedBatch {
     pub hashes: KeyHashes,
-    changes: Kept,
+    changes: BatchLocation,
 }
 
 #[derive(Clone)]
-enum Kept {
+enum BatchLocation {
     InMemory(Bytes),
     OnDisk { file: Arc<dyn File>, offset: u64, len: usize, checksum: u32 },
 }
 
-impl Piece {
+impl BufferedBatch {
     pub fn size_bytes(&self) -> u64 {
         let changes = match &self.changes {
-            Kept::InMemory(changes) => changes.len(),
-            Kept::OnDisk { len, .. } => *len,
+            BatchLocation::InMemory(changes) => changes.len(),
+            BatchLocation::OnDisk { len, .. } => *len,
         };
         (8 * self.hashes.len() + changes) as u64
     }
 
     pub async fn changes(&self, cores: &Cores) -> Result<Bytes> {
         match self.changes.clone() {
-            Kept::InMemory(changes) => Ok(changes),
-            Kept::OnDisk { file, offset, len, checksum } => {
+            BatchLocation::InMemory(changes) => Ok(changes),
+            BatchLocation::OnDisk { file, offset, len, checksum } => {
                 let read = move || match file.read_at(offset, len)? {
                     changes if crc32fast::hash(&changes) == checksum => Ok(changes.into()),
                     _ => Err(Error::corrupt("spilled changes fail their checksum; nothing was written")),

@@ -1,33 +1,33 @@
-//! Where write statements become one entry of the log.
+//! The transaction manager: it turns writes and DDL into one entry of the log.
 //!
-//! Every statement comes down to changes by key. A [`Transaction`] keeps them here until it commits, so one that
-//! fails or is dropped has written nothing. Nothing is locked meanwhile: a statement that had to read first leaves a
-//! guard on its keys, which the log checks at the commit.
+//! Every write comes down to changes by key. A [`Transaction`] keeps them in a private write set until it commits, so
+//! one that fails or is dropped has written nothing. Concurrency control is optimistic: a write that had to read first
+//! records a read set, which the log validates at the commit.
 //!
 //! ```text
-//! copy, insert ───────────▶ rows ──▶ run ──▶ commit ──▶ log
-//! rewrite, on_conflict ──▶ (read) ────┘        └─ a guard failed: repair those keys, and try again
+//! rows, Arrow batches, DDL ─▶ Transaction ─┬─▶ Workspace ─▶ OptimisticCommit ─▶ log
+//! SQL text ─────────────────▶ SqlWriter ───┘       ▲               │
+//!                                                  └───────────────┘ a conflict: repair those keys, and try again
 //! ```
 //!
-//! Read [`transaction`], [`run`] and [`commit`] first. [`overlay`] is how later statements see earlier ones.
+//! Read `transaction`, `workspace`, `write_set` and `commit` first. `overlay` is how later statements see earlier ones.
 
-mod assign;
 mod buffer;
+mod catalog_view;
 mod commit;
-mod copy;
+mod convert;
 mod ddl;
-mod insert;
-mod literal;
-mod on_conflict;
+mod defaults;
 mod overlay;
-mod point;
-mod repair;
-mod returning;
-mod rewrite;
-mod rows;
-mod run;
-mod syntax;
+mod partial_update;
+mod resources;
+mod sql;
+mod table_write;
+mod table_writer;
 mod transaction;
+mod values;
+mod workspace;
+mod write_set;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,11 +36,12 @@ use silt_host::Host;
 use silt_log::CommitDelay;
 use silt_query::Engine;
 
-use self::buffer::Pools;
-pub use self::copy::CopyIn;
-pub use self::returning::Returned;
-use self::syntax::Parsed;
-pub use self::transaction::{Done, Mark, Transaction};
+use self::buffer::Budgets;
+use self::resources::Resources;
+pub use self::sql::{CopyIn, Done, Returned, SqlWriter};
+pub use self::table_writer::WriteMode;
+pub use self::transaction::Transaction;
+pub use self::write_set::Savepoint;
 
 silt_core::settings! {
     pub struct TxnSettings {
@@ -67,24 +68,16 @@ silt_core::settings! {
     }
 }
 
-/// Cheap to clone.
+/// Begins the transactions of one node. Cheap to clone.
 #[derive(Clone)]
-pub struct Gateway(Arc<Shared>);
+pub struct TransactionManager(Arc<Resources>);
 
-struct Shared {
-    engine: Engine,
-    host: Host,
-    settings: TxnSettings,
-    pools: Pools,
-    parsed: Parsed,
-}
-
-impl Gateway {
+impl TransactionManager {
     pub fn new(engine: Engine, host: Host, settings: TxnSettings) -> Self {
-        Self(Arc::new(Shared { engine, host, pools: Pools::new(&settings), parsed: Parsed::new(), settings }))
+        Self(Arc::new(Resources { engine, host, budgets: Budgets::new(&settings), settings }))
     }
 
-    /// Costs nothing until the first statement. Dropping the transaction rolls it back.
+    /// Costs nothing until the first statement.
     pub fn begin(&self, commit_delay: CommitDelay) -> Transaction {
         Transaction::new(self.0.clone(), commit_delay)
     }

@@ -14,90 +14,89 @@ use datafusion::catalog::TableProvider;
 use datafusion::common::{Column as Name, JoinType, ScalarValue};
 use datafusion::datasource::{MemTable, ViewTable, provider_as_source};
 use datafusion::logical_expr::{Expr, LogicalPlanBuilder, cast, lit};
-use datafusion::sql::sqlparser::ast::{self, Statement};
+use datafusion::sql::sqlparser::ast::{self};
 use hashbrown::HashMap;
 use silt_core::catalog::{Catalog, Relation, Table};
 use silt_core::change::{Action, Change};
 use silt_core::{Column, Datum, Error, KeyHash, Result, Schema, TableId, Value, key, row};
+use silt_host::Reservation;
 use silt_part::{Vector, VectorBuilder, arrow_type};
-use silt_query::{QueryScope, TypedRows};
+use silt_query::TypedRows;
 use silt_scan::leaf::SiltTable;
 use silt_scan::reader::ReadSnapshot;
 use silt_sql::error::from_datafusion;
 
-use super::buffer::Share;
-use super::run::{self, Keys, Run};
-use super::transaction::Step;
-use super::{Transaction, syntax};
+use crate::resources::Resources;
+use crate::table_write::{KeyFilter, TableWrite};
+use crate::values::syntax;
+use crate::write_set::{WriteSet, WriteStep};
+use crate::{buffer, convert};
 
 const BATCH_ROWS: usize = 8192;
-/// What a key costs in [`Overlay`] besides its bytes, roughly.
+/// What a key costs in [`ChangedKeys`] besides its bytes, roughly.
 const ENTRY_BYTES: u64 = 128;
 
-pub(super) type Substitute = (String, Arc<dyn TableProvider>);
+pub(crate) type Substitute = (String, Arc<dyn TableProvider>);
 
 /// The keys that a transaction has changed, with their rows in the table's latest schema.
-type Overlay = HashMap<Bytes, Entry>;
+type ChangedKeys = HashMap<Bytes, KeyState>;
 
 #[derive(Clone, Default)]
-pub(super) struct Entry {
+pub(crate) struct KeyState {
     pub row: Option<Bytes>,
     /// A deleted key has one too.
     version: Option<i64>,
 }
 
 /// What some steps have done to one table.
-struct Own<'a> {
-    runs: Vec<&'a Run>,
+struct OwnWrites<'a> {
+    writes: Vec<&'a TableWrite>,
     /// The snapshot's rows still count: the steps have neither created nor truncated it.
     keeps_stored: bool,
 }
 
-impl Own<'_> {
-    fn touching(mut self, keys: &Keys) -> Self {
-        self.runs.retain(|run| run.pieces.iter().any(|piece| piece.hashes.iter().any(|hash| keys.contains(hash))));
+impl OwnWrites<'_> {
+    fn touching(mut self, keys: &KeyFilter) -> Self {
+        self.writes.retain(|write| {
+            write.batches.iter().any(|buffered| buffered.hashes.iter().any(|hash| keys.contains(hash)))
+        });
         self
     }
 }
 
-impl Transaction {
-    /// What a query in this transaction reads.
-    pub async fn scope(&mut self, statement: &Statement) -> Result<QueryScope> {
-        self.forget_freshness();
-        let catalog = self.fresh_catalog().await?;
-        for table in tables_behind(statement, &catalog) {
-            // Deleted keys' versions can only be read as they now are, and not as of a snapshot.
-            let is_unsure =
-                table.schema.version_column.is_some() && !self.own(self.steps.len(), table.id).runs.is_empty();
-            syntax::refuse(
-                is_unsure,
-                format_args!("reading {}, which has a version_column, after writing it", table.name),
-            )?;
-        }
-        self.scope_of(statement).await
+/// Reads tables through a write set.
+#[derive(Clone, Copy)]
+pub(crate) struct Overlay<'a> {
+    resources: &'a Resources,
+    writes: &'a WriteSet,
+}
+
+impl<'a> Overlay<'a> {
+    pub fn new(resources: &'a Resources, writes: &'a WriteSet) -> Self {
+        Self { resources, writes }
     }
 
-    pub(super) async fn scope_of(&mut self, query: &(impl ast::Visit + Sync)) -> Result<QueryScope> {
-        self.scope_for(query, &Keys::All).await
+    pub fn has_written(&self, table: TableId) -> bool {
+        !self.own(self.writes.len(), table).writes.is_empty()
     }
 
-    /// For a query that wants only the rows of these keys. It may see others without the transaction's changes.
-    pub(super) async fn scope_for(&mut self, query: &(impl ast::Visit + Sync), keys: &Keys) -> Result<QueryScope> {
-        let (catalog, snapshot) = (self.fresh_catalog().await?, self.snapshot().await?);
-        self.overlay_memory = None;
-        let (mut substitutes, mut memory) = (Vec::new(), self.shared.pools.working_memory());
-        for table in tables_behind(query, &catalog) {
-            let own = self.own(self.steps.len(), table.id).touching(keys);
-            if !own.runs.is_empty() || snapshot.catalog().tables.get(&table.id) != Some(table) {
-                substitutes.push((table.name.clone(), self.provider(&own, table, &snapshot, keys, &mut memory).await?));
-            }
+    /// What a query must read in place of a table to see these keys, or `None` if the snapshot's table will do.
+    pub async fn substitute(
+        &self,
+        table: &Arc<Table>,
+        snapshot: &ReadSnapshot,
+        keys: &KeyFilter,
+        memory: &Reservation,
+    ) -> Result<Option<Substitute>> {
+        let own = self.own(self.writes.len(), table.id).touching(keys);
+        if own.writes.is_empty() && snapshot.catalog().tables.get(&table.id) == Some(table) {
+            return Ok(None);
         }
-        self.overlay_memory = Some(memory);
-        Ok(QueryScope { snapshot, catalog, substitutes })
+        Ok(Some((table.name.clone(), self.provider(&own, table, snapshot, keys, memory).await?)))
     }
 
     /// The rows of these keys after the first `steps`, in the schema of `table`.
-    pub(super) async fn rows_after(
+    pub(crate) async fn rows_after(
         &self,
         steps: usize,
         table: &Table,
@@ -105,38 +104,38 @@ impl Transaction {
         keys: &[Bytes],
     ) -> Result<Vec<Option<Bytes>>> {
         let own = self.own(steps, table.id);
-        if own.runs.is_empty() {
+        if own.writes.is_empty() {
             return self.stored_rows(&own, table, snapshot, keys).await;
         }
         Ok(self.entries_after(steps, table, snapshot, keys).await?.into_iter().map(|entry| entry.row).collect())
     }
 
     /// The same with their versions, which may take another round trip.
-    pub(super) async fn entries_after(
+    pub(crate) async fn entries_after(
         &self,
         steps: usize,
         table: &Table,
         snapshot: &ReadSnapshot,
         keys: &[Bytes],
-    ) -> Result<Vec<Entry>> {
+    ) -> Result<Vec<KeyState>> {
         let own = self.own(steps, table.id);
-        if own.runs.is_empty() {
+        if own.writes.is_empty() {
             return self.stored_entries(&own, table, snapshot, keys).await;
         }
-        let wanted = Keys::Only(keys.iter().map(|key| KeyHash::of(key)).collect());
+        let wanted = KeyFilter::Only(keys.iter().map(|key| KeyHash::of(key)).collect());
         let own = own.touching(&wanted);
-        let mut overlay = self.replay(&own, table, snapshot, &wanted, &mut self.shared.pools.working_memory()).await?;
+        let mut overlay = self.replay(&own, table, snapshot, &wanted, &self.resources.budgets.working_memory()).await?;
         self.add_stored(&mut overlay, &own, table, snapshot, keys.to_vec()).await?;
         Ok(keys.iter().map(|key| overlay[key].clone()).collect())
     }
 
-    fn own(&self, steps: usize, table: TableId) -> Own<'_> {
-        let mut own = Own { runs: Vec::new(), keeps_stored: !silt_log::Ddl::is_alias(table) };
-        for step in &self.steps[..steps] {
+    fn own(&self, steps: usize, table: TableId) -> OwnWrites<'_> {
+        let mut own = OwnWrites { writes: Vec::new(), keeps_stored: !silt_log::Ddl::is_alias(table) };
+        for step in &self.writes.steps()[..steps] {
             match step {
-                Step::Write(run) if run.table.id == table => own.runs.push(run),
-                Step::Ddl(_, truncated) if *truncated == Some(table) => {
-                    own = Own { runs: Vec::new(), keeps_stored: false }
+                WriteStep::Write(write) if write.table.id == table => own.writes.push(write),
+                WriteStep::Ddl(_, truncated) if *truncated == Some(table) => {
+                    own = OwnWrites { writes: Vec::new(), keeps_stored: false }
                 }
                 _ => {}
             }
@@ -146,7 +145,7 @@ impl Transaction {
 
     async fn stored_rows(
         &self,
-        own: &Own<'_>,
+        own: &OwnWrites<'_>,
         table: &Table,
         snapshot: &ReadSnapshot,
         keys: &[Bytes],
@@ -154,27 +153,28 @@ impl Transaction {
         let stored = snapshot.catalog().tables.get(&table.id).filter(|_| own.keeps_stored && !keys.is_empty());
         let Some(stored) = stored else { return Ok(vec![None; keys.len()]) };
         let encode = |values: Vec<Value>| {
-            let value = |column| run::value_in(column, &stored.schema, |index| values[index].as_datum());
+            let value = |column| convert::value_in(column, &stored.schema, |index| values[index].as_datum());
             encoded(table.schema.columns.iter().map(value))
         };
-        let rows = self.shared.engine.reader().rows_by_key(snapshot, table.id, keys).await?;
+        let rows = self.resources.engine.reader().rows_by_key(snapshot, table.id, keys).await?;
         Ok(rows.into_iter().map(|row| row.map(encode)).collect())
     }
 
     async fn stored_entries(
         &self,
-        own: &Own<'_>,
+        own: &OwnWrites<'_>,
         table: &Table,
         snapshot: &ReadSnapshot,
         keys: &[Bytes],
-    ) -> Result<Vec<Entry>> {
+    ) -> Result<Vec<KeyState>> {
         let rows = self.stored_rows(own, table, snapshot, keys).await?;
-        let mut entries = Vec::from_iter(rows.into_iter().map(|row| Entry { row, version: None }));
+        let mut entries = Vec::from_iter(rows.into_iter().map(|row| KeyState { row, version: None }));
         let version_at = table.schema.version_column.and_then(|id| table.schema.index_of(id));
         let Some(version_at) = version_at.filter(|_| own.keeps_stored) else { return Ok(entries) };
         let absent = keys.iter().zip(&entries).filter(|(_, entry)| entry.row.is_none()).map(|(key, _)| key.clone());
         let absent = Vec::from_iter(absent);
-        let mut deleted = self.shared.engine.reader().deleted_versions(snapshot, table.id, &absent).await?.into_iter();
+        let mut deleted =
+            self.resources.engine.reader().deleted_versions(snapshot, table.id, &absent).await?.into_iter();
         for entry in &mut entries {
             entry.version = match &entry.row {
                 Some(row) if let Datum::Int(version) = decoded(&table.schema, row)?[version_at] => Some(version),
@@ -188,8 +188,8 @@ impl Transaction {
     /// Gives the keys that it does not have yet their rows from the snapshot.
     async fn add_stored(
         &self,
-        overlay: &mut Overlay,
-        own: &Own<'_>,
+        overlay: &mut ChangedKeys,
+        own: &OwnWrites<'_>,
         table: &Table,
         snapshot: &ReadSnapshot,
         mut keys: Vec<Bytes>,
@@ -202,22 +202,22 @@ impl Transaction {
 
     async fn replay(
         &self,
-        own: &Own<'_>,
+        own: &OwnWrites<'_>,
         table: &Table,
         snapshot: &ReadSnapshot,
-        keys: &Keys,
-        memory: &mut Share,
-    ) -> Result<Overlay> {
-        let mut overlay = Overlay::new();
-        for run in &own.runs {
-            for piece in &run.pieces {
-                let mut batch = run.load(piece, keys, &self.shared.host.cores).await?;
+        keys: &KeyFilter,
+        memory: &Reservation,
+    ) -> Result<ChangedKeys> {
+        let mut overlay = ChangedKeys::new();
+        for write in &own.writes {
+            for buffered in &write.batches {
+                let mut batch = write.load(buffered, keys, &self.resources.host.cores).await?;
                 if batch.is_empty() {
                     continue;
                 }
-                memory.grow(2 * batch.size_bytes() as u64 + ENTRY_BYTES * batch.len() as u64)?;
-                if run.table.schema.version != table.schema.version {
-                    batch = run::convert(&batch, &run.table.schema, &table.schema)?;
+                buffer::reserve(memory, 2 * batch.size_bytes() as u64 + ENTRY_BYTES * batch.len() as u64)?;
+                if write.table.schema.version != table.schema.version {
+                    batch = convert::convert(&batch, &write.table.schema, &table.schema)?;
                 }
                 let changes = batch.iter().map(|change| Ok(change?.1)).collect::<Result<Vec<Change<'_>>>>()?;
                 let reading = changes
@@ -238,11 +238,11 @@ impl Transaction {
     /// The stored rows whose keys are untouched, and then the transaction's own.
     async fn provider(
         &self,
-        own: &Own<'_>,
+        own: &OwnWrites<'_>,
         table: &Table,
         snapshot: &ReadSnapshot,
-        keys: &Keys,
-        memory: &mut Share,
+        keys: &KeyFilter,
+        memory: &Reservation,
     ) -> Result<Arc<dyn TableProvider>> {
         let schema = &table.schema;
         let overlay = self.replay(own, table, snapshot, keys, memory).await?;
@@ -260,7 +260,7 @@ impl Transaction {
         let key_rows = entries.iter().map(|(key, _)| key_row(key)).collect::<Result<Vec<_>>>()?;
         let own_keys = table_of(&Schema { columns: key.clone(), ..Schema::clone(schema) }, &key_rows)?;
 
-        let stored_rows = SiltTable::provider(self.shared.engine.reader(), snapshot, table.id)?;
+        let stored_rows = SiltTable::provider(self.resources.engine.reader(), snapshot, table.id)?;
         let as_altered =
             schema.columns.iter().map(|column| stored_column(column, &stored.schema)).collect::<Result<Vec<_>>>()?;
         let scan = |name: &str, provider| LogicalPlanBuilder::scan(name, provider_as_source(provider), None);
@@ -283,7 +283,7 @@ impl Transaction {
     }
 }
 
-impl Entry {
+impl KeyState {
     /// Whether apply would ignore the change.
     pub fn outranks(&self, change: &Change<'_>) -> bool {
         change.version < self.version
@@ -299,7 +299,7 @@ impl Entry {
             (Action::Upsert { row }, _) | (Action::Merge { row, .. }, None) => Some(buffer.slice_ref(row)),
             (Action::Merge { row, named, .. }, Some(old)) => {
                 let pairs = decoded(schema, old)?.into_iter().zip(decoded(schema, row)?).enumerate();
-                Some(encoded(pairs.map(|(index, (old, new))| if run::is_named(named, index) { new } else { old })))
+                Some(encoded(pairs.map(|(index, (old, new))| if convert::is_named(named, index) { new } else { old })))
             }
         };
         Ok(())
@@ -330,7 +330,7 @@ fn stored_column(column: &Column, stored: &Schema) -> Result<Expr> {
 }
 
 /// Encoded rows, for a query to read.
-pub(super) fn table_of(schema: &Schema, rows: &[Bytes]) -> Result<Arc<dyn TableProvider>> {
+pub(crate) fn table_of(schema: &Schema, rows: &[Bytes]) -> Result<Arc<dyn TableProvider>> {
     let fields = schema.columns.iter().map(|column| Field::new(&column.name, arrow_type(column.ty), true));
     let fields = Arc::new(ArrowSchema::new(fields.collect::<Vec<_>>()));
     let batch = |rows: &[Bytes]| {
@@ -347,7 +347,7 @@ pub(super) fn table_of(schema: &Schema, rows: &[Bytes]) -> Result<Arc<dyn TableP
 }
 
 /// The tables that a statement names, itself or through views. A `WITH` query of the same name counts too, harmlessly.
-fn tables_behind<'a>(statement: &impl ast::Visit, catalog: &'a Catalog) -> Vec<&'a Arc<Table>> {
+pub(crate) fn tables_behind<'a>(statement: &impl ast::Visit, catalog: &'a Catalog) -> Vec<&'a Arc<Table>> {
     let (mut unexplored, mut seen, mut tables) = (Vec::new(), BTreeSet::new(), Vec::new());
     let _ = ast::visit_relations(statement, |name| {
         unexplored.extend(syntax::relation(name));

@@ -1,9 +1,9 @@
-//! Clients that speak SQL to a real query node: they write through its gateway, and read through its engine and caches.
+//! Clients that speak SQL to a real query node: they write through its transaction manager, and read through its engine and caches.
 //!
 //! They write to one table, `accounts`, and read every table. Any statement may be cancelled at any moment, and a reader
 //! may stop polling for a while, as one under backpressure does.
 //!
-//! The gateway does not say at which LSN it committed, so every transaction writes a receipt for the oracle. A statement
+//! The transaction manager does not say at which LSN it committed, so every transaction writes a receipt for the oracle. A statement
 //! that commits by itself cannot write a second row, so it updates a receipt and nothing else.
 
 use std::ops::Range;
@@ -29,7 +29,7 @@ use silt_log::{CommitDelay, SourcePosition};
 use silt_query::{Engine, EngineSettings, Query, QueryScope};
 use silt_scan::reader::{ReadSnapshot, TableReader};
 use silt_store::CacheSettings;
-use silt_txn::{Gateway, Transaction};
+use silt_txn::{SqlWriter, Transaction, TransactionManager};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -48,7 +48,7 @@ const K: ColumnId = ColumnId(1);
 const A: ColumnId = ColumnId(2);
 const B: ColumnId = ColumnId(3);
 
-/// Opens a reader, an engine and a gateway with small settings drawn at random, and starts their clients.
+/// Opens a reader, an engine and a transaction manager with small settings drawn at random, and starts their clients.
 pub async fn start(node: &Context, workload: &Workload, routes: &mut Routes, tasks: &mut JoinSet<()>) -> TableReader {
     let mut random = StdRng::seed_from_u64(node.host.random.next_u64());
     let Context { host, store, log, delta, .. } = node.clone();
@@ -69,14 +69,15 @@ pub async fn start(node: &Context, workload: &Workload, routes: &mut Routes, tas
         max_read_set_keys: *[2, usual.max_read_set_keys].choose(&mut random).unwrap(),
         ..usual
     };
-    let gateway = Gateway::new(engine.clone(), host, settings);
+    let transactions = TransactionManager::new(engine.clone(), host, settings);
     for index in CLIENTS {
         let client = Client {
             name: client_name(node.name.as_str(), index),
             index,
             workload: workload.clone(),
             engine: engine.clone(),
-            gateway: gateway.clone(),
+            transactions: transactions.clone(),
+            sql_writer: SqlWriter::default(),
             random: StdRng::seed_from_u64(random.random()),
         };
         tasks.spawn(client.run());
@@ -95,7 +96,8 @@ struct Client {
     index: usize,
     workload: Workload,
     engine: Engine,
-    gateway: Gateway,
+    transactions: TransactionManager,
+    sql_writer: SqlWriter,
     random: StdRng,
 }
 
@@ -153,10 +155,10 @@ impl Client {
 
     /// Runs a few statements in one transaction. Later ones see the rows of earlier ones.
     async fn transact(&mut self) -> Result<()> {
-        let (mut transaction, mut intent) = (self.gateway.begin(CommitDelay::Off), Intent::default());
+        let (mut transaction, mut intent) = (self.transactions.begin(CommitDelay::Off), Intent::default());
         for _ in 0..self.random.random_range(1..4) {
             let (Statement { sql, rows, effect }, settings) = (self.statement(), Arc::default());
-            let done = timeout(self.patience(), transaction.execute(&sql, &[], &settings)).await;
+            let done = timeout(self.patience(), self.sql_writer.execute(&mut transaction, &sql, &[], &settings)).await;
             if done.map_err(|_| self.cancelled())??.rows != Some(rows as u64) {
                 return Ok(());
             }
@@ -176,7 +178,7 @@ impl Client {
         self.commit(transaction, number, &format!("INSERT INTO receipts VALUES ({key}, {number}, '{number}')")).await
     }
 
-    /// Adds one to a counter in a statement that commits by itself, and that the gateway must repair after a conflict.
+    /// Adds one to a counter in a statement that commits by itself, and that the transaction manager must repair after a conflict.
     async fn count(&mut self) -> Result<()> {
         let number = self.oracle().next_number();
         let set = format!("SET a = {number}, b = CAST(CAST(receipts.b AS BIGINT) + 1 AS TEXT)");
@@ -195,13 +197,15 @@ impl Client {
             model.write(&Write::Upsert(counted));
         });
         self.oracle().intend(Intent { effects: vec![("receipts", effect)], ..Intent::default() });
-        self.commit(self.gateway.begin(CommitDelay::Off), number, &sql).await
+        self.commit(self.transactions.begin(CommitDelay::Off), number, &sql).await
     }
 
     /// Runs the statement that writes the receipt, commits, and tells the oracle what the client may conclude.
     async fn commit(&mut self, transaction: Transaction, number: usize, sql: &str) -> Result<()> {
         let (in_flight, settings) = (transaction.commit_in_flight(), Arc::default());
-        let done = match timeout(self.patience(), transaction.execute_and_commit(sql, &[], &settings)).await {
+        let done = match timeout(self.patience(), self.sql_writer.execute_and_commit(transaction, sql, &[], &settings))
+            .await
+        {
             Ok(done) => done,
             Err(_) if in_flight.load(Ordering::Acquire) => Err(Error::outcome_unknown(self.cancelled())),
             Err(_) => Err(self.cancelled()),
@@ -304,7 +308,7 @@ impl Client {
         Ok(())
     }
 
-    /// Reads rows as the gateway does. No task stands between the client and the caches here.
+    /// Reads rows as the transaction manager does. No task stands between the client and the caches here.
     async fn look_up(&self, snapshot: &ReadSnapshot, table: &Table, keys: Range<i64>) -> Result<()> {
         let encoded = keys.clone().map(encode_key).collect_vec();
         let found = self.engine.reader().rows_by_key(snapshot, table.id, &encoded).await?;

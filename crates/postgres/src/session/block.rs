@@ -8,7 +8,7 @@
 //!    └─ COMMIT, ROLLBACK ──┴───────────────────────┘
 //! ```
 //!
-//! Writes wait in the gateway until the commit, so rolling back is forgetting them.
+//! Writes wait in the write set until the commit, so rolling back is forgetting them.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,15 +22,15 @@ use silt_txn::Transaction;
 use tokio::time::Instant;
 
 use super::Session;
-use super::savepoints::Savepoint;
+use super::savepoints::NamedSavepoint;
 use super::statement::{Isolation, Modes};
-use super::variables::{self, Values};
+use super::variables::{self, SessionVariables};
 
-/// Long beside the wait that a patient transaction may have.
-const PATIENT_AFTER: Duration = Duration::from_millis(50);
+/// A session that pauses this long between transactions will not notice the commit delay, which is far shorter.
+const COMMIT_DELAY_AFTER: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) enum State {
+pub(super) enum BlockState {
     #[default]
     Implicit,
     Explicit,
@@ -38,14 +38,14 @@ pub(super) enum State {
 }
 
 #[derive(Default)]
-pub(super) struct Block {
-    pub state: State,
+pub(super) struct TransactionBlock {
+    pub state: BlockState,
     /// What `BEGIN` or `SET TRANSACTION` asked for.
     modes: Modes,
     pub writes: Option<Transaction>,
     /// What every query of a `REPEATABLE READ` block reads. The first one pins it.
     pinned: Option<QueryScope>,
-    pub lasting: Option<DeferredPin>,
+    pub durable_pin: Option<DeferredPin>,
     // These three are set in every transaction of a feed, so they bypass the session's variables.
     source: Option<String>,
     sequence: Option<u64>,
@@ -53,8 +53,8 @@ pub(super) struct Block {
     /// Its writes are being skipped, because it was found to be a [resend](super::resend) of this.
     pub resent: Option<SourcePosition>,
     /// The session's variables, if it has set any.
-    restore: Option<Restore>,
-    pub savepoints: Vec<Savepoint>,
+    restore: Option<SavedVariables>,
+    pub savepoints: Vec<NamedSavepoint>,
 }
 
 /// What `SET` has done to a block.
@@ -62,24 +62,25 @@ pub(super) struct Block {
 pub(super) struct BlockSettings {
     read_only: Option<bool>,
     source: (Option<String>, Option<u64>, Option<u64>),
-    restore: Option<Restore>,
+    restore: Option<SavedVariables>,
 }
 
 #[derive(Clone)]
-struct Restore {
-    on_rollback: Arc<Values>,
+struct SavedVariables {
+    on_rollback: Arc<SessionVariables>,
     /// Without the effects of `SET LOCAL`.
-    on_commit: Arc<Values>,
+    on_commit: Arc<SessionVariables>,
 }
 
-impl Block {
+impl TransactionBlock {
     pub fn settings(&self) -> BlockSettings {
         let source = (self.source.clone(), self.sequence, self.previous_sequence);
         BlockSettings { read_only: self.modes.read_only, source, restore: self.restore.clone() }
     }
 
     pub fn restore_settings(&mut self, BlockSettings { read_only, source, restore }: BlockSettings) {
-        (self.modes.read_only, self.restore) = (read_only, restore);
+        self.modes.read_only = read_only;
+        self.restore = restore;
         (self.source, self.sequence, self.previous_sequence) = source;
     }
 
@@ -96,10 +97,10 @@ impl Block {
 
 impl Session {
     pub(super) fn begin(&mut self, modes: Modes) -> Result<()> {
-        if self.block.state == State::Explicit {
+        if self.block.state == BlockState::Explicit {
             self.client.replies.warning(SqlState::ACTIVE_TRANSACTION, "there is already a transaction in progress");
         }
-        self.block.state = State::Explicit;
+        self.block.state = BlockState::Explicit;
         self.set_modes(modes)
     }
 
@@ -140,7 +141,7 @@ impl Session {
     /// A client that writes back to back is held up by every millisecond. One that pauses in between is not.
     fn begin_writes(&mut self) -> Transaction {
         let pause = std::mem::replace(&mut self.last_began_writing, Instant::now()).elapsed();
-        self.server.gateway.begin(if pause > PATIENT_AFTER { CommitDelay::On } else { CommitDelay::Off })
+        self.server.transactions.begin(if pause > COMMIT_DELAY_AFTER { CommitDelay::On } else { CommitDelay::Off })
     }
 
     fn mixed(&self) -> Error {
@@ -155,8 +156,8 @@ impl Session {
             Some(_) if repeats => Err(self.mixed()),
             Some(writes) => self.client.watch(writes.scope(&silt_query::parse(sql)?)).await.map(Some),
             None if repeats && self.block.pinned.is_none() => {
-                let (snapshot, lasting) = self.client.watch(self.server.engine.reader().durable_snapshot()).await?;
-                (self.block.pinned, self.block.lasting) = (Some(QueryScope::at(snapshot)), Some(lasting));
+                let (snapshot, durable_pin) = self.client.watch(self.server.engine.reader().durable_snapshot()).await?;
+                (self.block.pinned, self.block.durable_pin) = (Some(QueryScope::at(snapshot)), Some(durable_pin));
                 Ok(self.block.pinned.clone())
             }
             None => Ok(self.block.pinned.clone()),
@@ -219,12 +220,12 @@ impl Session {
 
     /// After an error. An explicit block then refuses everything until the client ends it, or goes back to a savepoint.
     pub(super) fn abort(&mut self) {
-        let is_explicit = self.block.state != State::Implicit;
+        let is_explicit = self.block.state != BlockState::Implicit;
         if self.block.savepoints.is_empty() {
             self.rollback();
         }
         if is_explicit {
-            self.block.state = State::Failed;
+            self.block.state = BlockState::Failed;
         }
     }
 
@@ -270,9 +271,9 @@ impl Session {
     pub(super) fn change_values(
         &mut self,
         is_local: bool,
-        change: impl Fn(&Values) -> Result<Arc<Values>>,
+        change: impl Fn(&SessionVariables) -> Result<Arc<SessionVariables>>,
     ) -> Result<()> {
-        let before = || Restore { on_rollback: Arc::clone(&self.values), on_commit: Arc::clone(&self.values) };
+        let before = || SavedVariables { on_rollback: Arc::clone(&self.values), on_commit: Arc::clone(&self.values) };
         let restore = self.block.restore.get_or_insert_with(before);
         if !is_local {
             restore.on_commit = change(&restore.on_commit)?;

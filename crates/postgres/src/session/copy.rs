@@ -1,4 +1,4 @@
-//! The two sub-protocols of `COPY`. The gateway reads what comes in; what goes out is written here.
+//! The two sub-protocols of `COPY`. The transaction manager reads what comes in; what goes out is written here.
 
 use bytes::Bytes;
 use datafusion::sql::sqlparser::ast::{
@@ -12,7 +12,7 @@ use silt_txn::Transaction;
 
 use super::Session;
 use super::cursor::write_fields;
-use crate::wire::{Request, violation};
+use crate::wire::{ClientMessage, violation};
 
 /// A signature, then no flags and no extension.
 const BINARY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
@@ -39,7 +39,7 @@ impl Session {
             }
         }
         if stage == Stage::Unannounced {
-            let (is_binary, columns) = self.server.gateway.copy_format(sql)?;
+            let (is_binary, columns) = self.server.sql_writer.copy_format(sql)?;
             self.client.replies.begin_copy_in(is_binary, columns);
         }
         while stage != Stage::Received && self.copy_data().await?.is_some() {}
@@ -47,27 +47,27 @@ impl Session {
     }
 
     async fn add_copy(&mut self, writes: &mut Transaction, sql: &str, stage: &mut Stage) -> Result<u64> {
-        let mut copy = self.client.watch(writes.copy_in(sql, &self.values.query)).await?;
+        let mut copy = self.client.watch(self.server.sql_writer.copy_in(writes, sql, &self.values.query)).await?;
         self.client.replies.begin_copy_in(copy.is_binary(), copy.columns());
         *stage = Stage::Receiving;
         while let Some(data) = self.copy_data().await? {
-            writes.copy_data(&mut copy, data).await?;
+            copy.write(writes, data).await?;
         }
         *stage = Stage::Received;
-        writes.copy_done(copy).await
+        copy.finish(writes).await
     }
 
     /// `None` at its end.
     async fn copy_data(&mut self) -> Result<Option<Bytes>> {
         loop {
             match self.client.watched_request().await? {
-                Request::CopyData(data) => return Ok(Some(data)),
-                Request::CopyDone => return Ok(None),
-                Request::CopyFail(reason) => {
+                ClientMessage::CopyData(data) => return Ok(Some(data)),
+                ClientMessage::CopyDone => return Ok(None),
+                ClientMessage::CopyFail(reason) => {
                     return Err(Error::invalid(SqlState::CANCELLED, format!("COPY from stdin failed: {reason}")));
                 }
                 // Drivers send these without knowing that the statement was a `COPY`.
-                Request::Flush | Request::Sync => {}
+                ClientMessage::Flush | ClientMessage::Sync => {}
                 _ => return Err(self.client.fatal(violation("a message other than COPY's came during a COPY"))),
             }
         }

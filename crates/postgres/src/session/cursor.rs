@@ -12,12 +12,12 @@ use silt_sql::types::output::Printer;
 use silt_sql::{PgType, TimeZone};
 use silt_txn::Returned;
 
-use crate::wire::{Client, Formats, Replies};
+use crate::wire::{Client, Formats, ReplyBuffer};
 
 /// PostgreSQL's limit. The protocol's is not much higher.
 const MAX_COLUMNS: usize = 1_664;
 
-pub(super) struct Cursor {
+pub(super) struct ResultCursor {
     pub columns: Vec<ResultColumn>,
     batches: BoxStream<'static, Result<RecordBatch>>,
     zone: TimeZone,
@@ -26,7 +26,7 @@ pub(super) struct Cursor {
     rows: std::ops::Range<usize>,
 }
 
-impl Cursor {
+impl ResultCursor {
     pub fn new(rows: RowStream, zone: &TimeZone) -> Result<Self> {
         check_width(rows.columns())?;
         Ok(Self {
@@ -69,7 +69,7 @@ impl Cursor {
         &mut self,
         client: &mut Client,
         max_rows: u64,
-        mut write: impl FnMut(&[Printer], usize, &mut Replies),
+        mut write: impl FnMut(&[Printer], usize, &mut ReplyBuffer),
     ) -> Result<u64> {
         let mut count = 0;
         while count < max_rows || max_rows == 0 {

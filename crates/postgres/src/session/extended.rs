@@ -12,13 +12,13 @@ use silt_log::CommitDelay;
 use silt_query::ResultColumn;
 use silt_sql::{Parameter, PgType};
 
-use super::block::State;
-use super::cursor::{Cursor, check_width};
-use super::perform::{Outcome, Place};
+use super::block::BlockState;
+use super::cursor::{ResultCursor, check_width};
+use super::perform::{StatementOutcome, StatementPosition};
 use super::statement::Statement;
-use super::words::{Words, split};
+use super::words::{StatementWords, split};
 use super::{Session, resend};
-use crate::wire::{Bind, Formats, Target, violation};
+use crate::wire::{Bind, Formats, NamedObject, violation};
 
 const MAX_STATEMENTS: usize = 10_000;
 const MAX_STATEMENT_BYTES: usize = 128 << 20;
@@ -42,7 +42,7 @@ pub(super) struct Portal {
     parameters: Vec<Parameter>,
     formats: Formats,
     /// Once it has been started.
-    outcome: Option<Outcome>,
+    outcome: Option<StatementOutcome>,
 }
 
 impl Prepared {
@@ -140,9 +140,9 @@ impl Session {
         self.portals.remove(name).ok_or_else(missing)
     }
 
-    pub(super) async fn describe(&mut self, target: Target) -> Result<()> {
+    pub(super) async fn describe(&mut self, target: NamedObject) -> Result<()> {
         match target {
-            Target::Statement(name) => {
+            NamedObject::Statement(name) => {
                 let prepared = self.statement_named(&name)?;
                 self.refuse_if_failed(&prepared.statement)?;
                 let described = Box::pin(self.described(&prepared)).await?;
@@ -157,7 +157,7 @@ impl Session {
                 self.client.replies.parameter_types(oids);
                 self.client.replies.columns(described.columns.as_deref(), &Formats::default());
             }
-            Target::Portal(name) => {
+            NamedObject::Portal(name) => {
                 let mut portal = self.take_portal(&name)?;
                 if matches!(
                     self.underlying(&portal.prepared)?.statement,
@@ -167,7 +167,7 @@ impl Session {
                 }
                 let columns = match &self.underlying(&portal.prepared)?.statement {
                     // Starting it would write.
-                    Statement::Write(sql) if Words::new(sql).find_outermost(&["returning"]).is_some() => {
+                    Statement::Write(sql) if StatementWords::new(sql).find_outermost(&["returning"]).is_some() => {
                         Box::pin(self.described(&portal.prepared)).await?.columns.clone()
                     }
                     _ => portal.outcome.as_ref().and_then(|outcome| self.columns_of(outcome)).map(<[_]>::to_vec),
@@ -219,9 +219,9 @@ impl Session {
                 (description.parameters.into_iter().map(Some).collect(), columns)
             }
             Statement::Write(sql) => {
-                let mut fresh = self.server.gateway.begin(CommitDelay::Off);
+                let mut fresh = self.server.transactions.begin(CommitDelay::Off);
                 let writes = self.block.writes.as_mut().unwrap_or(&mut fresh);
-                match self.client.watch(writes.describe(sql, &self.values.query)).await {
+                match self.client.watch(self.server.sql_writer.describe(writes, sql, &self.values.query)).await {
                     Ok(description) => description,
                     Err(error) => self.excuse(error).await.map(|()| (vec![None; resend::parameters_in(sql)], None))?,
                 }
@@ -243,10 +243,14 @@ impl Session {
             self.underlying(&portal.prepared)?.statement,
             Statement::Write(_) | Statement::Set { is_local: true, .. }
         );
-        let is_last = minds_place && self.block.state == State::Implicit && self.client.sync_is_next().await?;
+        let is_last = minds_place && self.block.state == BlockState::Implicit && self.client.sync_is_next().await?;
         self.client.begin_statement(self.values.statement_timeout);
         let outcome = self
-            .perform(&portal.prepared.statement, &portal.parameters, Place { is_first: self.block.is_blank(), is_last })
+            .perform(
+                &portal.prepared.statement,
+                &portal.parameters,
+                StatementPosition { is_first: self.block.is_blank(), is_last },
+            )
             .await?;
         // The client decodes rows by the types that it was told, perhaps before an `ALTER TABLE`.
         let oids = |columns: &[ResultColumn]| columns.iter().map(|column| column.ty.oid()).collect::<Vec<_>>();
@@ -274,18 +278,20 @@ impl Session {
         Ok(())
     }
 
-    pub(super) fn close(&mut self, target: Target) {
+    pub(super) fn close(&mut self, target: NamedObject) {
         match target {
-            Target::Statement(name) => drop(self.statements.remove(&name)),
-            Target::Portal(name) => drop(self.portals.remove(&name)),
+            NamedObject::Statement(name) => drop(self.statements.remove(&name)),
+            NamedObject::Portal(name) => drop(self.portals.remove(&name)),
         }
         self.client.replies.closed();
     }
 
     /// SQL's cursors are portals too.
-    pub(super) fn declare(&mut self, name: String, cursor: Cursor) -> Result<()> {
-        let (prepared, outcome) =
-            (Arc::new(Prepared::new(Statement::Query("".into()), vec![])), Outcome::Rows { cursor, verb: "SELECT" });
+    pub(super) fn declare(&mut self, name: String, cursor: ResultCursor) -> Result<()> {
+        let (prepared, outcome) = (
+            Arc::new(Prepared::new(Statement::Query("".into()), vec![])),
+            StatementOutcome::Rows { cursor, verb: "SELECT" },
+        );
         self.keep_portal(
             name,
             Portal { prepared, parameters: vec![], formats: Formats::default(), outcome: Some(outcome) },
@@ -294,14 +300,14 @@ impl Session {
 
     pub(super) fn declared_columns(&self, name: &str) -> Option<&[ResultColumn]> {
         match &self.portals.get(name)?.outcome {
-            Some(Outcome::Rows { cursor, .. }) => Some(&cursor.columns),
+            Some(StatementOutcome::Rows { cursor, .. }) => Some(&cursor.columns),
             _ => None,
         }
     }
 
     pub(super) async fn fetch(&mut self, name: &str, formats: &Formats, max_rows: u64) -> Result<u64> {
         let mut portal = self.take_portal(name)?;
-        let Some(Outcome::Rows { cursor, .. }) = &mut portal.outcome else {
+        let Some(StatementOutcome::Rows { cursor, .. }) = &mut portal.outcome else {
             return Err(Error::unsupported(format!("\"{name}\" is not a cursor")));
         };
         let rows = cursor.send(&mut self.client, formats, max_rows).await?;

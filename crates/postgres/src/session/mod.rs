@@ -28,14 +28,14 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
-use self::block::{Block, State};
+use self::block::{BlockState, TransactionBlock};
 use self::extended::{Portal, Prepared};
-use self::perform::Place;
+use self::perform::StatementPosition;
 pub(crate) use self::startup::Cancels;
 use self::statement::Statement;
-use self::variables::Values;
+use self::variables::SessionVariables;
 use crate::listener::Server;
-use crate::wire::{Client, Formats, Request, Severity, violation};
+use crate::wire::{Client, ClientMessage, Formats, Severity, violation};
 
 /// How long a new connection has to complete its handshake.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(30);
@@ -45,12 +45,12 @@ const FAREWELL: Duration = Duration::from_secs(1);
 struct Session {
     server: Arc<Server>,
     client: Client,
-    block: Block,
-    values: Arc<Values>,
+    block: TransactionBlock,
+    values: Arc<SessionVariables>,
     /// What `RESET` goes back to.
-    first_values: Arc<Values>,
+    first_values: Arc<SessionVariables>,
     /// What the client was last told.
-    reported_values: Arc<Values>,
+    reported_values: Arc<SessionVariables>,
     statements: HashMap<String, Arc<Prepared>>,
     portals: HashMap<String, Portal>,
     /// After an error in the extended protocol, messages are dropped up to the next `Sync`.
@@ -82,13 +82,13 @@ pub(crate) async fn run(socket: TcpStream, server: Arc<Server>) {
 }
 
 impl Session {
-    fn new(server: Arc<Server>, mut client: Client, values: Arc<Values>) -> Self {
+    fn new(server: Arc<Server>, mut client: Client, values: Arc<SessionVariables>) -> Self {
         values.report(None, &mut client.replies);
         client.replies.ready(b'I');
         Self {
             server,
             client,
-            block: Block::default(),
+            block: TransactionBlock::default(),
             first_values: Arc::clone(&values),
             reported_values: Arc::clone(&values),
             values,
@@ -106,7 +106,7 @@ impl Session {
         let drain = self.server.drain.child_token();
         let stalls = StallWatch::default();
         loop {
-            let patience = self.values.idle_timeout.filter(|_| self.block.state != State::Implicit);
+            let patience = self.values.idle_timeout.filter(|_| self.block.state != BlockState::Implicit);
             let request = tokio::select! {
                 biased;
                 () = drain.cancelled(), if self.is_idle => {
@@ -118,12 +118,14 @@ impl Session {
                 }
             };
             let ends_in_ready = match request {
-                Request::Terminate => return Ok(()),
+                ClientMessage::Terminate => return Ok(()),
                 // What is left of a `COPY` that failed.
-                Request::CopyData(_) | Request::CopyDone | Request::CopyFail(_) => continue,
-                Request::Sync => true,
+                ClientMessage::CopyData(_) | ClientMessage::CopyDone | ClientMessage::CopyFail(_) => continue,
+                ClientMessage::Sync => true,
                 _ if self.is_skipping => continue,
-                Request::Query(_) | Request::FunctionCall | Request::Malformed { is_extended: false, .. } => true,
+                ClientMessage::Query(_)
+                | ClientMessage::FunctionCall
+                | ClientMessage::Malformed { is_extended: false, .. } => true,
                 _ => false,
             };
             (self.is_idle, self.is_skipping) = (false, false);
@@ -137,8 +139,8 @@ impl Session {
             }
             if ends_in_ready {
                 // A client that has sent more is not yet waiting to hear that its snapshot is open.
-                if let Some(lasting) = self.block.lasting.as_mut().filter(|_| !self.client.has_sent_more())
-                    && let Err(error) = lasting.wait_until_durable().await
+                if let Some(durable_pin) = self.block.durable_pin.as_mut().filter(|_| !self.client.has_sent_more())
+                    && let Err(error) = durable_pin.wait_until_durable().await
                 {
                     self.fail(&error);
                 }
@@ -151,21 +153,21 @@ impl Session {
         }
     }
 
-    async fn answer(&mut self, request: Request) -> Result<()> {
+    async fn answer(&mut self, request: ClientMessage) -> Result<()> {
         match request {
-            Request::Query(sql) => self.simple_query(&sql).await,
-            Request::Parse { name, sql, type_oids } => self.parse(name, &sql, type_oids),
+            ClientMessage::Query(sql) => self.simple_query(&sql).await,
+            ClientMessage::Parse { name, sql, type_oids } => self.parse(name, &sql, type_oids),
             // As in `perform`, large futures are boxed so that other requests need not move them.
-            Request::Bind(bind) => Box::pin(self.bind(bind)).await,
-            Request::Describe(target) => Box::pin(self.describe(target)).await,
-            Request::Execute { portal, max_rows } => self.execute(portal, max_rows).await,
-            Request::Close(target) => {
+            ClientMessage::Bind(bind) => Box::pin(self.bind(bind)).await,
+            ClientMessage::Describe(target) => Box::pin(self.describe(target)).await,
+            ClientMessage::Execute { portal, max_rows } => self.execute(portal, max_rows).await,
+            ClientMessage::Close(target) => {
                 self.close(target);
                 Ok(())
             }
-            Request::Flush => self.client.flush().await,
-            Request::Sync => self.commit_if_implicit().await,
-            Request::Malformed { error, .. } => Err(error),
+            ClientMessage::Flush => self.client.flush().await,
+            ClientMessage::Sync => self.commit_if_implicit().await,
+            ClientMessage::Malformed { error, .. } => Err(error),
             _ => Err(Error::unsupported("the protocol's function calls are not supported")),
         }
     }
@@ -177,7 +179,7 @@ impl Session {
         }
         let mut is_first = true;
         while let Some(text) = statements.next() {
-            let place = Place { is_first, is_last: statements.peek().is_none() };
+            let place = StatementPosition { is_first, is_last: statements.peek().is_none() };
             let statement = Statement::classify(text)?;
             self.client.begin_statement(self.values.statement_timeout);
             let outcome = self.perform(&statement, &[], place).await?;
@@ -200,7 +202,7 @@ impl Session {
     }
 
     async fn commit_if_implicit(&mut self) -> Result<()> {
-        if self.block.state == State::Implicit { self.commit().await } else { Ok(()) }
+        if self.block.state == BlockState::Implicit { self.commit().await } else { Ok(()) }
     }
 
     fn fail(&mut self, error: &Error) {
@@ -217,11 +219,11 @@ impl Session {
             self.values.report(Some(&self.reported_values), &mut self.client.replies);
             self.reported_values = Arc::clone(&self.values);
         }
-        self.is_idle = self.block.state == State::Implicit;
+        self.is_idle = self.block.state == BlockState::Implicit;
         self.client.replies.ready(match self.block.state {
-            State::Implicit => b'I',
-            State::Explicit => b'T',
-            State::Failed => b'E',
+            BlockState::Implicit => b'I',
+            BlockState::Explicit => b'T',
+            BlockState::Failed => b'E',
         });
     }
 }

@@ -16,8 +16,8 @@ use silt_sql::Parameter;
 use silt_sql::types::output::Printer;
 use silt_txn::Transaction;
 
-use super::block::State;
-use super::cursor::Cursor;
+use super::block::BlockState;
+use super::cursor::ResultCursor;
 use super::extended::Prepared;
 use super::statement::Statement;
 use super::{Session, resend, variables};
@@ -28,16 +28,16 @@ const RECHECK: Duration = Duration::from_millis(10);
 
 /// Where a statement stands among those that the client sent together.
 #[derive(Clone, Copy)]
-pub(super) struct Place {
+pub(super) struct StatementPosition {
     pub is_first: bool,
     pub is_last: bool,
 }
 
-pub(super) enum Outcome {
+pub(super) enum StatementOutcome {
     /// It is finished, and this is its tag.
     Done(Cow<'static, str>),
     /// Its tag is the verb, and then for most the count of rows.
-    Rows { cursor: Cursor, verb: &'static str },
+    Rows { cursor: ResultCursor, verb: &'static str },
     /// Rows of the portal of this name.
     Fetch { name: String, max_rows: u64 },
 }
@@ -47,14 +47,17 @@ impl Session {
         &mut self,
         statement: &Statement,
         parameters: &[Parameter],
-        place: Place,
-    ) -> Result<Outcome> {
+        place: StatementPosition,
+    ) -> Result<StatementOutcome> {
         self.refuse_if_failed(statement)?;
-        let is_alone = place.is_first && place.is_last && self.block.state == State::Implicit;
+        let is_alone = place.is_first && place.is_last && self.block.state == BlockState::Implicit;
         let tag = match statement {
             Statement::Empty => "",
             Statement::Query(sql) => {
-                return Ok(Outcome::Rows { cursor: Box::pin(self.query(sql, parameters)).await?, verb: "SELECT" });
+                return Ok(StatementOutcome::Rows {
+                    cursor: Box::pin(self.query(sql, parameters)).await?,
+                    verb: "SELECT",
+                });
             }
             // Boxed, so that a `BEGIN` does not pay for moving their large futures.
             Statement::Write(sql) => return Box::pin(self.write(sql, parameters, place)).await,
@@ -62,10 +65,10 @@ impl Session {
             Statement::CopyOut(sql) => return Ok(copied(Box::pin(self.copy_out(sql)).await?)),
             Statement::Begin(modes) => self.begin(*modes).map(|()| "BEGIN")?,
             Statement::Commit | Statement::Rollback => {
-                if self.block.state == State::Implicit {
+                if self.block.state == BlockState::Implicit {
                     self.client.replies.warning(SqlState::NO_TRANSACTION, "there is no transaction in progress");
                 }
-                if *statement == Statement::Commit && self.block.state != State::Failed {
+                if *statement == Statement::Commit && self.block.state != BlockState::Failed {
                     self.commit().await.map(|()| "COMMIT")?
                 } else {
                     self.rollback();
@@ -99,7 +102,7 @@ impl Session {
                     // Brings this node's catalog up to date.
                     self.client.watch(Box::pin(self.server.engine.log().snapshot())).await?;
                 }
-                return Ok(Outcome::Rows { cursor: self.shown(name.as_deref())?, verb: "SHOW" });
+                return Ok(StatementOutcome::Rows { cursor: self.shown(name.as_deref())?, verb: "SHOW" });
             }
             Statement::DiscardAll => {
                 self.refuse_in_block("DISCARD ALL")?;
@@ -142,7 +145,7 @@ impl Session {
                 self.declare(name.clone(), cursor).map(|()| "DECLARE CURSOR")?
             }
             Statement::Fetch { name, max_rows } => {
-                return Ok(Outcome::Fetch { name: name.clone(), max_rows: *max_rows });
+                return Ok(StatementOutcome::Fetch { name: name.clone(), max_rows: *max_rows });
             }
             Statement::Close(closed) => {
                 self.portals.retain(|name, _| closed.as_ref().is_some_and(|closed| closed != name));
@@ -150,11 +153,11 @@ impl Session {
             }
             Statement::Needless(tag) => tag,
         };
-        Ok(Outcome::Done(tag.into()))
+        Ok(StatementOutcome::Done(tag.into()))
     }
 
     pub(super) fn refuse_if_failed(&self, statement: &Statement) -> Result<()> {
-        if self.block.state != State::Failed
+        if self.block.state != BlockState::Failed
             || matches!(
                 statement,
                 Statement::Commit | Statement::Rollback | Statement::RollbackTo(_) | Statement::Empty
@@ -168,7 +171,7 @@ impl Session {
 
     fn refuse_in_block(&self, what: &str) -> Result<()> {
         match self.block.state {
-            State::Implicit => Ok(()),
+            BlockState::Implicit => Ok(()),
             _ => Err(Error::invalid(
                 SqlState::ACTIVE_TRANSACTION,
                 format!("{what} cannot run inside a transaction block"),
@@ -181,14 +184,14 @@ impl Session {
         self.change_values(false, |_| Ok(Arc::clone(&first)))
     }
 
-    pub(super) fn shown(&self, name: Option<&str>) -> Result<Cursor> {
+    pub(super) fn shown(&self, name: Option<&str>) -> Result<ResultCursor> {
         let Some(name) = name else {
             let (names, values) = self.values.all().iter().map(|(name, value)| (&**name, &**value)).unzip();
-            return Ok(Cursor::of_text(vec![("name", names), ("setting", values)]));
+            return Ok(ResultCursor::of_text(vec![("name", names), ("setting", values)]));
         };
         let folding = || if self.server.engine.log().latest().catalog.folding { "on" } else { "off" }.to_owned();
         let value = if name == "folding" { folding() } else { self.show(name)? };
-        Ok(Cursor::of_text(vec![(variables::heading(name), vec![&value])]))
+        Ok(ResultCursor::of_text(vec![(variables::heading(name), vec![&value])]))
     }
 
     pub(super) async fn request(&mut self, sql: &Arc<str>, parameters: &[Parameter]) -> Result<Query> {
@@ -196,9 +199,9 @@ impl Session {
         Ok(Query { sql: Sql::Text(Arc::clone(sql)), parameters: parameters.to_vec(), settings, scope })
     }
 
-    pub(super) async fn query(&mut self, sql: &Arc<str>, parameters: &[Parameter]) -> Result<Cursor> {
+    pub(super) async fn query(&mut self, sql: &Arc<str>, parameters: &[Parameter]) -> Result<ResultCursor> {
         let query = self.request(sql, parameters).await?;
-        Cursor::new(self.client.watch(self.server.engine.run(query)).await?, &self.values.query.time_zone)
+        ResultCursor::new(self.client.watch(self.server.engine.run(query)).await?, &self.values.query.time_zone)
     }
 
     /// The values in the parentheses of an `EXECUTE`.
@@ -220,7 +223,12 @@ impl Session {
         arguments.collect()
     }
 
-    async fn write(&mut self, sql: &str, parameters: &[Parameter], place: Place) -> Result<Outcome> {
+    async fn write(
+        &mut self,
+        sql: &str,
+        parameters: &[Parameter],
+        place: StatementPosition,
+    ) -> Result<StatementOutcome> {
         if self.block.resent.is_none() {
             let writes = self.take_writes()?;
             match self.add_write(writes, sql, parameters, place).await {
@@ -228,7 +236,7 @@ impl Session {
                 done => return done,
             }
         }
-        Ok(Outcome::Done(resend::tag_of(sql).into()))
+        Ok(StatementOutcome::Done(resend::tag_of(sql).into()))
     }
 
     async fn add_write(
@@ -236,22 +244,28 @@ impl Session {
         mut writes: Transaction,
         sql: &str,
         parameters: &[Parameter],
-        place: Place,
-    ) -> Result<Outcome> {
+        place: StatementPosition,
+    ) -> Result<StatementOutcome> {
         let settings = Arc::clone(&self.values.query);
-        let done = if place.is_last && self.block.state == State::Implicit {
+        let done = if place.is_last && self.block.state == BlockState::Implicit {
             if let Some(source) = self.source()? {
                 writes.set_source(source);
             }
             let is_committing = writes.commit_in_flight();
-            let mut work = pin!(writes.execute_and_commit(sql, parameters, &settings));
+            let sql_writer = &self.server.sql_writer;
+            let mut work = pin!(sql_writer.execute_and_commit(writes, sql, parameters, &settings));
             let mut finished = false;
-            let outcome = self.client.watch(async { (work.as_mut().await, finished = true).0 }).await;
+            let until_finished = async {
+                let outcome = work.as_mut().await;
+                finished = true;
+                outcome
+            };
+            let outcome = self.client.watch(until_finished).await;
             // While the log is deciding, we cannot say that nothing was written.
-            let done = 'settled: {
+            let done = 'decided: {
                 while !finished && is_committing.load(Ordering::Relaxed) {
                     if let Ok(outcome) = tokio::time::timeout(RECHECK, work.as_mut()).await {
-                        break 'settled outcome;
+                        break 'decided outcome;
                     }
                 }
                 outcome
@@ -259,7 +273,7 @@ impl Session {
             self.block.forget_source();
             done
         } else {
-            let done = self.client.watch(writes.execute(sql, parameters, &settings)).await;
+            let done = self.client.watch(self.server.sql_writer.execute(&mut writes, sql, parameters, &settings)).await;
             self.block.writes = Some(writes);
             done?
         };
@@ -267,41 +281,43 @@ impl Session {
             self.client.replies.notice(notice);
         }
         Ok(match done.returned {
-            Some(rows) => Outcome::Rows { cursor: Cursor::of_returned(rows, &settings.time_zone), verb: done.verb },
-            None => Outcome::Done(done.tag().into()),
+            Some(rows) => {
+                StatementOutcome::Rows { cursor: ResultCursor::of_returned(rows, &settings.time_zone), verb: done.verb }
+            }
+            None => StatementOutcome::Done(done.tag().into()),
         })
     }
 
-    pub(super) fn columns_of<'a>(&'a self, outcome: &'a Outcome) -> Option<&'a [ResultColumn]> {
+    pub(super) fn columns_of<'a>(&'a self, outcome: &'a StatementOutcome) -> Option<&'a [ResultColumn]> {
         match outcome {
-            Outcome::Done(_) => None,
-            Outcome::Rows { cursor, .. } => Some(&cursor.columns),
-            Outcome::Fetch { name, .. } => self.declared_columns(name),
+            StatementOutcome::Done(_) => None,
+            StatementOutcome::Rows { cursor, .. } => Some(&cursor.columns),
+            StatementOutcome::Fetch { name, .. } => self.declared_columns(name),
         }
     }
 
     /// Sends its rows, if it has any. Returns its tag, or `None` if it stopped at `max_rows`.
     pub(super) async fn send(
         &mut self,
-        outcome: &mut Outcome,
+        outcome: &mut StatementOutcome,
         formats: &Formats,
         max_rows: u64,
     ) -> Result<Option<Cow<'static, str>>> {
-        self.has_rows_to_send |= !matches!(outcome, Outcome::Done(_));
+        self.has_rows_to_send |= !matches!(outcome, StatementOutcome::Done(_));
         Ok(match outcome {
-            Outcome::Done(tag) => Some(tag.clone()),
-            Outcome::Rows { cursor, verb } => match cursor.send(&mut self.client, formats, max_rows).await? {
+            StatementOutcome::Done(tag) => Some(tag.clone()),
+            StatementOutcome::Rows { cursor, verb } => match cursor.send(&mut self.client, formats, max_rows).await? {
                 rows if rows == max_rows && max_rows > 0 => None,
                 _ if *verb == "SHOW" => Some((*verb).into()),
                 rows => Some(format!("{verb} {rows}").into()),
             },
-            Outcome::Fetch { name, max_rows } => {
+            StatementOutcome::Fetch { name, max_rows } => {
                 Some(format!("FETCH {}", self.fetch(name, formats, *max_rows).await?).into())
             }
         })
     }
 }
 
-fn copied(rows: u64) -> Outcome {
-    Outcome::Done(format!("COPY {rows}").into())
+fn copied(rows: u64) -> StatementOutcome {
+    StatementOutcome::Done(format!("COPY {rows}").into())
 }

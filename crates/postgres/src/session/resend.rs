@@ -14,7 +14,7 @@ use silt_core::error::SqlState;
 use silt_core::{Error, ErrorKind, Result};
 
 use super::Session;
-use super::words::Words;
+use super::words::StatementWords;
 
 impl Session {
     /// Gives a write's error back, unless the block turns out to be a resend.
@@ -34,7 +34,7 @@ impl Session {
 
 /// The tag of a write that was skipped.
 pub(super) fn tag_of(sql: &str) -> String {
-    let mut words = Words::new(sql);
+    let mut words = StatementWords::new(sql);
     match words.find_outermost(&["INSERT", "UPDATE", "DELETE", "TRUNCATE", "CREATE", "ALTER", "DROP"]) {
         Some("INSERT") => "INSERT 0 0".to_owned(),
         Some(verb @ ("UPDATE" | "DELETE")) => format!("{verb} 0"),
@@ -44,5 +44,5 @@ pub(super) fn tag_of(sql: &str) -> String {
 
 /// How many parameters a write has, without planning it.
 pub(super) fn parameters_in(sql: &str) -> usize {
-    Words::new(sql).filter_map(|word| word.strip_prefix('$')?.parse::<u16>().ok()).max().unwrap_or(0).into()
+    StatementWords::new(sql).filter_map(|word| word.strip_prefix('$')?.parse::<u16>().ok()).max().unwrap_or(0).into()
 }

@@ -6,18 +6,18 @@ use std::sync::Arc;
 
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
-use silt_txn::{Mark, Transaction};
+use silt_txn::{Savepoint, Transaction};
 
 use super::Session;
-use super::block::{BlockSettings, State};
-use super::variables::Values;
+use super::block::{BlockSettings, BlockState};
+use super::variables::SessionVariables;
 
 const MAX_SAVEPOINTS: usize = 10_000;
 
-pub(super) struct Savepoint {
+pub(super) struct NamedSavepoint {
     name: String,
-    mark: Mark,
-    values: Arc<Values>,
+    point: Savepoint,
+    values: Arc<SessionVariables>,
     settings: BlockSettings,
     cursors: Vec<String>,
 }
@@ -28,9 +28,9 @@ impl Session {
         if self.block.savepoints.len() >= MAX_SAVEPOINTS {
             return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "the transaction has too many savepoints"));
         }
-        self.block.savepoints.push(Savepoint {
+        self.block.savepoints.push(NamedSavepoint {
             name: name.to_owned(),
-            mark: self.block.writes.as_mut().map(Transaction::mark).unwrap_or_default(),
+            point: self.block.writes.as_mut().map(Transaction::savepoint).unwrap_or_default(),
             values: Arc::clone(&self.values),
             settings: self.block.settings(),
             cursors: self.portals.keys().cloned().collect(),
@@ -48,12 +48,12 @@ impl Session {
         self.need_block("ROLLBACK TO SAVEPOINT")?;
         let index = self.find_savepoint(name)?;
         self.block.savepoints.truncate(index + 1);
-        let Savepoint { mark, values, settings, cursors, .. } = &self.block.savepoints[index];
-        self.block.writes.iter_mut().for_each(|writes| writes.roll_back_to(*mark));
+        let NamedSavepoint { point, values, settings, cursors, .. } = &self.block.savepoints[index];
+        self.block.writes.iter_mut().for_each(|writes| writes.roll_back_to(*point));
         self.portals.retain(|name, _| cursors.contains(name));
         self.values = Arc::clone(values);
         self.block.restore_settings(settings.clone());
-        self.block.state = State::Explicit;
+        self.block.state = BlockState::Explicit;
         Ok(())
     }
 
@@ -65,6 +65,6 @@ impl Session {
     fn need_block(&self, what: &str) -> Result<()> {
         let outside =
             || Error::invalid(SqlState::NO_TRANSACTION, format!("{what} can only be used in transaction blocks"));
-        (self.block.state != State::Implicit).then_some(()).ok_or_else(outside)
+        (self.block.state != BlockState::Implicit).then_some(()).ok_or_else(outside)
     }
 }

@@ -9,7 +9,7 @@ use silt_core::{Error, Result};
 use silt_query::DATABASE;
 use tokio::sync::watch;
 
-use super::variables::Values;
+use super::variables::SessionVariables;
 use crate::listener::Server;
 use crate::wire::{Client, Greeting, violation};
 
@@ -37,7 +37,7 @@ pub(super) async fn greet(
     client: &mut Client,
     cancel: watch::Sender<()>,
     server: &Arc<Server>,
-) -> Result<Option<(Registration, Arc<Values>)>> {
+) -> Result<Option<(Registration, Arc<SessionVariables>)>> {
     // A client may ask for each of two kinds of encryption before it starts.
     for _ in 0..3 {
         match client.greeting().await? {
@@ -77,7 +77,7 @@ fn register(server: &Arc<Server>, secret: i32, cancel: watch::Sender<()>) -> Res
     Ok(Registration { server: Arc::clone(server), connection })
 }
 
-fn first_values(connection: i32, options: &[(String, String)]) -> Result<Arc<Values>> {
+fn first_values(connection: i32, options: &[(String, String)]) -> Result<Arc<SessionVariables>> {
     let option = |wanted: &str| options.iter().find(|(name, _)| name == wanted).map(|(_, value)| &**value);
     let user = option("user").unwrap_or_default();
     if user != USER {
@@ -95,5 +95,5 @@ fn first_values(connection: i32, options: &[(String, String)]) -> Result<Arc<Val
     let settings = options.iter().map(|(name, value)| (&**name, &**value)).filter(|(name, _)| is_setting(name));
     flags
         .chain(settings)
-        .try_fold(Values::new(connection), |values, (name, value)| values.with(&name.to_lowercase(), value))
+        .try_fold(SessionVariables::new(connection), |values, (name, value)| values.with(&name.to_lowercase(), value))
 }

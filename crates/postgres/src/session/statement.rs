@@ -1,14 +1,14 @@
 //! What kind of statement a piece of text is, from its first few words.
 //!
 //! Those that belong to the session itself are read in full here. The rest keep their text, for the engine or the
-//! gateway to parse.
+//! transaction manager to parse.
 
 use std::sync::Arc;
 
 use silt_core::{Error, Result};
 use silt_sql::PgType;
 
-use super::words::Words;
+use super::words::StatementWords;
 
 #[derive(Clone, Debug, PartialEq)]
 pub(super) enum Statement {
@@ -92,7 +92,7 @@ impl Isolation {
 
 impl Statement {
     pub fn classify(sql: &str) -> Result<Self> {
-        let mut words = Words::new(sql);
+        let mut words = StatementWords::new(sql);
         let at_start = words.clone();
         let Some(first) = words.next() else { return Ok(Self::Empty) };
         let mut verb = [0; 12];
@@ -162,7 +162,7 @@ impl Statement {
     }
 }
 
-fn end(words: &mut Words<'_>, statement: Statement) -> Result<Statement> {
+fn end(words: &mut StatementWords<'_>, statement: Statement) -> Result<Statement> {
     words.eat_any(&["transaction", "work"]);
     if statement == Statement::Rollback && words.eat("to") {
         return savepoint(words).map(Statement::RollbackTo);
@@ -174,12 +174,12 @@ fn end(words: &mut Words<'_>, statement: Statement) -> Result<Statement> {
     Ok(statement)
 }
 
-fn savepoint(words: &mut Words<'_>) -> Result<String> {
+fn savepoint(words: &mut StatementWords<'_>) -> Result<String> {
     words.eat("savepoint");
     Ok(words.text()?.into_owned())
 }
 
-fn modes(words: &mut Words<'_>) -> Result<Modes> {
+fn modes(words: &mut StatementWords<'_>) -> Result<Modes> {
     let mut modes = Modes::default();
     while words.peek().is_some() {
         if words.eat("isolation level") {
@@ -196,7 +196,7 @@ fn modes(words: &mut Words<'_>) -> Result<Modes> {
     Ok(modes)
 }
 
-fn set(words: &mut Words<'_>) -> Result<Statement> {
+fn set(words: &mut StatementWords<'_>) -> Result<Statement> {
     let is_local = words.eat("local");
     if words.eat("session characteristics as transaction") {
         return modes(words).map(Statement::SetDefaults);
@@ -214,7 +214,7 @@ fn set(words: &mut Words<'_>) -> Result<Statement> {
 }
 
 /// In lower case.
-fn variable(words: &mut Words<'_>) -> Result<String> {
+fn variable(words: &mut StatementWords<'_>) -> Result<String> {
     let phrases = [
         ("time zone", "timezone"),
         ("names", "client_encoding"),
@@ -234,7 +234,7 @@ fn variable(words: &mut Words<'_>) -> Result<String> {
 }
 
 /// One item, or a list.
-fn value(words: &mut Words<'_>) -> Result<String> {
+fn value(words: &mut StatementWords<'_>) -> Result<String> {
     let mut value = String::new();
     loop {
         value.push_str(if words.eat("-") { "-" } else { "" });
@@ -248,7 +248,7 @@ fn value(words: &mut Words<'_>) -> Result<String> {
     }
 }
 
-fn alter_system(words: &mut Words<'_>) -> Result<Statement> {
+fn alter_system(words: &mut StatementWords<'_>) -> Result<Statement> {
     if words.eat_any(&["reset folding", "reset all"]) {
         return Ok(Statement::SetFolding(true));
     }
@@ -261,11 +261,11 @@ fn alter_system(words: &mut Words<'_>) -> Result<Statement> {
     }
 }
 
-fn name_or_all(words: &mut Words<'_>) -> Result<Option<String>> {
+fn name_or_all(words: &mut StatementWords<'_>) -> Result<Option<String>> {
     Ok(if words.eat("all") { None } else { Some(words.text()?.into_owned()) })
 }
 
-fn prepare(words: &mut Words<'_>) -> Result<Statement> {
+fn prepare(words: &mut StatementWords<'_>) -> Result<Statement> {
     let name = words.text()?.into_owned();
     let mut types = Vec::new();
     while words.eat(if types.is_empty() { "(" } else { "," }) {
@@ -279,7 +279,7 @@ fn prepare(words: &mut Words<'_>) -> Result<Statement> {
     Ok(Statement::Prepare { name, types, statement: Box::new(Statement::classify(words.rest())?) })
 }
 
-fn type_name(words: &mut Words<'_>) -> Result<PgType> {
+fn type_name(words: &mut StatementWords<'_>) -> Result<PgType> {
     let aliases = [("int", "int4"), ("decimal", "numeric"), ("float", "float8")];
     let alias = aliases.iter().find(|(alias, _)| words.eat(alias)).map(|&(_, name)| name);
     let named = PgType::bases().find(|ty| alias.map_or_else(|| words.eat(ty.sql_name()), |name| ty.name() == name));
@@ -290,13 +290,13 @@ fn type_name(words: &mut Words<'_>) -> Result<PgType> {
     Ok(PgType { is_array: words.eat("[ ]"), ..ty })
 }
 
-fn execute(words: &mut Words<'_>) -> Result<Statement> {
+fn execute(words: &mut StatementWords<'_>) -> Result<Statement> {
     let name = words.text()?.into_owned();
     let arguments = words.peek().map(|_| format!("VALUES {}", words.rest()).into());
     Ok(Statement::Execute { name, arguments })
 }
 
-fn declare(words: &mut Words<'_>) -> Result<Statement> {
+fn declare(words: &mut StatementWords<'_>) -> Result<Statement> {
     let name = words.text()?.into_owned();
     while words.eat_any(&["no scroll", "insensitive", "asensitive"]) {}
     if !words.eat_any(&["cursor for", "cursor without hold for"]) {
@@ -305,7 +305,7 @@ fn declare(words: &mut Words<'_>) -> Result<Statement> {
     Ok(Statement::Declare { name, query: words.rest().into() })
 }
 
-fn fetch(words: &mut Words<'_>) -> Result<Statement> {
+fn fetch(words: &mut StatementWords<'_>) -> Result<Statement> {
     words.eat_any(&["forward", "next"]);
     let count = words.peek().and_then(|word| word.parse().ok()).filter(|&count| count > 0);
     if count.is_some() {

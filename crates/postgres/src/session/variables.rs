@@ -13,7 +13,7 @@ use silt_scan::fused::Reuse;
 use silt_sql::TimeZone;
 
 use super::statement::Isolation;
-use crate::wire::Replies;
+use crate::wire::ReplyBuffer;
 
 /// Names with a dot are the application's own, so there could be any number of them.
 const MAX_VARIABLES: usize = 256;
@@ -75,7 +75,7 @@ const REPORTED: [&str; 13] = [
 ];
 
 #[derive(Clone)]
-pub(super) struct Values {
+pub(super) struct SessionVariables {
     pub query: Arc<QuerySettings>,
     pub statement_timeout: Option<Duration>,
     pub idle_timeout: Option<Duration>,
@@ -83,7 +83,7 @@ pub(super) struct Values {
     pub read_only: bool,
 }
 
-impl Values {
+impl SessionVariables {
     pub fn new(connection: i32) -> Arc<Self> {
         let variables = Arc::new(KNOWN.iter().map(|&(name, value)| (name.to_owned(), value.to_owned())).collect());
         let query = Arc::new(QuerySettings { connection, variables, ..QuerySettings::default() });
@@ -192,7 +192,7 @@ impl Values {
     }
 
     /// Tells the client what differs from what it was last told.
-    pub fn report(&self, told: Option<&Self>, replies: &mut Replies) {
+    pub fn report(&self, told: Option<&Self>, replies: &mut ReplyBuffer) {
         for name in REPORTED {
             let [now, before] = [Some(self), told].map(|values| values?.all().get(&name.to_lowercase()));
             if let Some(value) = now.filter(|_| now != before) {

@@ -7,14 +7,14 @@ use silt_core::{Error, Result};
 
 /// The statements of a string, without their semicolons. Empty ones are left out.
 pub(super) fn split(sql: &str) -> impl Iterator<Item = &str> {
-    let mut words = Words::new(sql);
+    let mut words = StatementWords::new(sql);
     std::iter::from_fn(move || {
         while words.eat(";") {}
         let statement = Some(words.rest()).filter(|rest| !rest.is_empty())?;
         // The usual case, which spares reading a long `INSERT`.
         let whole = statement.trim_end_matches(|last: char| last == ';' || last.is_ascii_whitespace());
         if memchr::memchr(b';', whole.as_bytes()).is_none() {
-            words = Words::new("");
+            words = StatementWords::new("");
             return Some(whole);
         }
         while words.peek().is_some_and(|word| word != ";") {
@@ -26,13 +26,13 @@ pub(super) fn split(sql: &str) -> impl Iterator<Item = &str> {
 
 /// Yields each word, number, quoted thing or symbol as it is written. A quote that never ends takes the rest.
 #[derive(Clone)]
-pub(super) struct Words<'a> {
+pub(super) struct StatementWords<'a> {
     /// Starts at a word, never at a space or a comment.
     rest: &'a str,
     word_bytes: usize,
 }
 
-impl<'a> Words<'a> {
+impl<'a> StatementWords<'a> {
     pub fn new(sql: &'a str) -> Self {
         let rest = skip_blanks(sql);
         Self { rest, word_bytes: word_bytes(rest) }
@@ -98,7 +98,7 @@ impl<'a> Words<'a> {
     }
 }
 
-impl<'a> Iterator for Words<'a> {
+impl<'a> Iterator for StatementWords<'a> {
     type Item = &'a str;
 
     fn next(&mut self) -> Option<&'a str> {
@@ -188,7 +188,7 @@ mod tests {
         #[test]
         fn no_text_causes_a_panic(sql in r#"[-;'"$eé1/*\\ \n]{0,24}"#) {
             for statement in split(&sql) {
-                Words::new(statement).text().ok();
+                StatementWords::new(statement).text().ok();
             }
         }
     }

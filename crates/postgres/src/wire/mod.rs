@@ -18,8 +18,8 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-pub(crate) use self::reply::{Replies, Severity};
-pub(crate) use self::request::{Bind, Formats, Greeting, Request, Target, violation};
+pub(crate) use self::reply::{ReplyBuffer, Severity};
+pub(crate) use self::request::{Bind, ClientMessage, Formats, Greeting, NamedObject, violation};
 use crate::PostgresSettings;
 
 /// How much is read or sent at a time.
@@ -35,7 +35,7 @@ pub(crate) struct Client {
     input: BytesMut,
     /// What has yet to arrive of a large `CopyData`, which is passed on in pieces.
     copy_bytes_left: usize,
-    pub replies: Replies,
+    pub replies: ReplyBuffer,
     max_message_bytes: usize,
     stalled: Duration,
     /// Changes when another connection asks to cancel this one's statement.
@@ -53,7 +53,7 @@ impl Client {
             socket,
             input: BytesMut::new(),
             copy_bytes_left: 0,
-            replies: Replies::default(),
+            replies: ReplyBuffer::default(),
             max_message_bytes: settings.max_message_bytes,
             stalled: settings.send_timeout,
             cancel,
@@ -84,18 +84,18 @@ impl Client {
     }
 
     /// May be dropped half way without losing input.
-    pub async fn request(&mut self) -> Result<Request> {
+    pub async fn request(&mut self) -> Result<ClientMessage> {
         if self.copy_bytes_left == 0 {
             self.fill(HEADER_BYTES).await?;
             let (tag, length) = (self.input[0], (&self.input[1..]).get_i32());
             let Some(body_bytes) = usize::try_from(length).ok().and_then(|length| length.checked_sub(4)) else {
                 return Err(self.fatal(violation("a message has an impossible length")));
             };
-            if !Request::TAGS.contains(&tag) {
+            if !ClientMessage::TAGS.contains(&tag) {
                 return Err(self.fatal(violation(format_args!("{tag} is not a type of message"))));
             }
             if tag != b'd' || body_bytes <= BUFFER_BYTES {
-                return Ok(Request::decode(tag, self.body(body_bytes).await?));
+                return Ok(ClientMessage::decode(tag, self.body(body_bytes).await?));
             }
             self.input.advance(HEADER_BYTES);
             self.copy_bytes_left = body_bytes;
@@ -103,7 +103,7 @@ impl Client {
         self.fill(1).await?;
         let piece = self.input.split_to(self.copy_bytes_left.min(self.input.len()));
         self.copy_bytes_left -= piece.len();
-        Ok(Request::CopyData(piece.freeze()))
+        Ok(ClientMessage::CopyData(piece.freeze()))
     }
 
     async fn body(&mut self, bytes: usize) -> Result<Bytes> {
@@ -148,7 +148,7 @@ impl Client {
             match tokio::time::timeout(self.stalled, write).await {
                 Ok(Ok(sent @ 1..)) => self.replies.sent(sent, 2 * BUFFER_BYTES),
                 _ => {
-                    self.replies = Replies::default();
+                    self.replies = ReplyBuffer::default();
                     return Err(self.fatal(gone()));
                 }
             }
@@ -189,7 +189,7 @@ impl Client {
     }
 
     /// The next message of a `COPY`, unless it is cancelled or times out first.
-    pub async fn watched_request(&mut self) -> Result<Request> {
+    pub async fn watched_request(&mut self) -> Result<ClientMessage> {
         self.check()?;
         let (mut cancel, deadline) = (self.cancel.clone(), self.deadline);
         tokio::select! {

@@ -20,12 +20,12 @@ pub(crate) enum Severity {
 }
 
 #[derive(Default)]
-pub(crate) struct Replies {
+pub(crate) struct ReplyBuffer {
     bytes: Vec<u8>,
     sent_bytes: usize,
 }
 
-impl Replies {
+impl ReplyBuffer {
     pub(super) fn unsent(&self) -> &[u8] {
         &self.bytes[self.sent_bytes..]
     }

@@ -14,7 +14,7 @@ pub(crate) enum Greeting {
     Start { minor_version: u16, options: Vec<(String, String)> },
 }
 
-pub(crate) enum Request {
+pub(crate) enum ClientMessage {
     Query(String),
     Parse {
         name: String,
@@ -22,13 +22,13 @@ pub(crate) enum Request {
         type_oids: Vec<u32>,
     },
     Bind(Bind),
-    Describe(Target),
+    Describe(NamedObject),
     /// No limit if `max_rows` is zero.
     Execute {
         portal: String,
         max_rows: u64,
     },
-    Close(Target),
+    Close(NamedObject),
     Flush,
     Sync,
     CopyData(Bytes),
@@ -51,7 +51,7 @@ pub(crate) struct Bind {
     pub result_formats: Formats,
 }
 
-pub(crate) enum Target {
+pub(crate) enum NamedObject {
     Statement(String),
     Portal(String),
 }
@@ -75,7 +75,7 @@ impl Formats {
 
 impl Greeting {
     pub(super) fn decode(body: Bytes) -> Result<Self> {
-        let mut body = Body(body);
+        let mut body = MessageBody(body);
         Ok(match body.u32()? {
             SSL | GSS => Self::Encrypt,
             CANCEL => Self::Cancel { connection: body.u32()? as i32, secret: body.u32()? as i32 },
@@ -91,11 +91,11 @@ impl Greeting {
     }
 }
 
-impl Request {
+impl ClientMessage {
     pub(super) const TAGS: &[u8] = b"QPBDECHSdcfFX";
 
     pub(super) fn decode(tag: u8, body: Bytes) -> Self {
-        let mut body = Body(body);
+        let mut body = MessageBody(body);
         let decoded = Self::read(tag, &mut body).and_then(|request| match body.0.len() {
             0 => Ok(request),
             _ => Err(violation("a message is longer than its fields")),
@@ -103,15 +103,15 @@ impl Request {
         decoded.unwrap_or_else(|error| Self::Malformed { error, is_extended: b"PBDECH".contains(&tag) })
     }
 
-    fn read(tag: u8, body: &mut Body) -> Result<Self> {
+    fn read(tag: u8, body: &mut MessageBody) -> Result<Self> {
         Ok(match tag {
             b'Q' => Self::Query(body.string()?),
-            b'P' => Self::Parse { name: body.string()?, sql: body.string()?, type_oids: body.list(Body::u32)? },
+            b'P' => Self::Parse { name: body.string()?, sql: body.string()?, type_oids: body.list(MessageBody::u32)? },
             b'B' => Self::Bind(Bind {
                 portal: body.string()?,
                 statement: body.string()?,
                 parameter_formats: body.formats()?,
-                parameters: body.list(Body::value)?,
+                parameters: body.list(MessageBody::value)?,
                 result_formats: body.formats()?,
             }),
             b'D' => Self::Describe(body.target()?),
@@ -131,9 +131,9 @@ impl Request {
     }
 }
 
-struct Body(Bytes);
+struct MessageBody(Bytes);
 
-impl Body {
+impl MessageBody {
     fn u16(&mut self) -> Result<u16> {
         self.0.try_get_u16().map_err(|_| short())
     }
@@ -169,10 +169,10 @@ impl Body {
         }
     }
 
-    fn target(&mut self) -> Result<Target> {
+    fn target(&mut self) -> Result<NamedObject> {
         match self.0.try_get_u8() {
-            Ok(b'S') => self.string().map(Target::Statement),
-            Ok(b'P') => self.string().map(Target::Portal),
+            Ok(b'S') => self.string().map(NamedObject::Statement),
+            Ok(b'P') => self.string().map(NamedObject::Portal),
             _ => Err(violation("a message names neither a statement nor a portal")),
         }
     }
@@ -201,7 +201,9 @@ mod tests {
             b"Eportal\0\0\0\0\x05",
         ];
         silt_fuzz::fuzz(&examples.map(Vec::from), |input| match input.split_first() {
-            Some((tag, body)) if Request::TAGS.contains(tag) => drop(Request::decode(*tag, body.to_vec().into())),
+            Some((tag, body)) if ClientMessage::TAGS.contains(tag) => {
+                drop(ClientMessage::decode(*tag, body.to_vec().into()))
+            }
             Some((_, body)) => drop(Greeting::decode(body.to_vec().into())),
             None => {}
         });

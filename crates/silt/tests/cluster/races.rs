@@ -176,7 +176,7 @@ async fn a_transaction_that_outlasts_the_ledgers_memory_fails_only_if_its_rows_c
         assert_eq!(outcome.as_ref().err().map(|error| error.code().unwrap().code()), error);
     }
     assert_eq!(rows(&client, "SELECT sum(n) FROM t").await, [(1999 + 2 * 100).to_string()]);
-    assert_eq!(cluster.metric("query-1", "silt_gateway_log_searches_total").await, 2.0);
+    assert_eq!(cluster.metric("query-1", "silt_txn_log_searches_total").await, 2.0);
 }
 
 /// The other writers are staged, and faster, and the ledger forgets each of their commits at once.
@@ -201,7 +201,7 @@ async fn a_large_update_finishes_under_a_stream_of_staged_writes() {
     })
     .await;
     assert_eq!(rows(&client, "SELECT sum(n) FROM t").await, [increments.iter().sum::<u64>().to_string()]);
-    assert!(cluster.metric("query-1", "silt_gateway_log_searches_total").await > 0.0);
+    assert!(cluster.metric("query-1", "silt_txn_log_searches_total").await > 0.0);
 }
 
 /// The rows move up by one, so each key is first taken over by another row, and then left empty.

@@ -50,7 +50,7 @@ async fn a_large_copy_is_written_whole_or_not_at_all() {
 
     assert_eq!(copy(&client, "COPY t FROM STDIN", numbered(1..100_001)).await.unwrap(), 100_000);
     assert_eq!(rows(&other, "SELECT count(*), sum(n) FROM t").await, ["100000|5000050000"]);
-    assert!(cluster.metric("query-1", "silt_gateway_spilled_bytes_total").await > 0.0);
+    assert!(cluster.metric("query-1", "silt_txn_spilled_bytes_total").await > 0.0);
 
     // Spilled and staged changes keep their order, through DDL too, and later statements see them.
     rows(&client, "BEGIN; TRUNCATE t; CREATE TABLE u (id BIGINT PRIMARY KEY, n INT)").await;

@@ -5,6 +5,7 @@
 
 pub mod calendar;
 pub mod convert;
+pub mod declared;
 pub mod input;
 pub mod interval;
 pub mod output;

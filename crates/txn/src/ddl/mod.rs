@@ -10,77 +10,89 @@ use silt_core::Result;
 use silt_core::catalog::Catalog;
 use silt_log::Ddl;
 
-pub(super) use self::table::column_type;
-use super::literal::Bindings;
-use super::transaction::Done;
-use super::{Transaction, syntax};
+use crate::values::literal::Bindings;
+use crate::values::syntax;
+use crate::workspace::Workspace;
 
-impl Transaction {
-    pub(super) async fn define(&mut self, statement: &Statement, bindings: &Bindings) -> Result<Done> {
-        let catalog = self.fresh_catalog().await?;
-        let mut not_null = None;
-        let (verb, ddls) = match statement {
-            Statement::CreateTable(create) => ("CREATE TABLE", vec![self.create_table(create, bindings).await?]),
-            Statement::AlterTable(alter) => {
-                let (ddl, columns) = self.alter_table(alter, bindings).await?;
-                let name = syntax::relation(&alter.name)?;
-                not_null = catalog.table_named(&name).map(|table| (table.id, columns));
-                ("ALTER TABLE", vec![ddl])
+/// Runs a DDL statement. Returns its command tag, and a notice if it was skipped.
+pub(crate) async fn define(
+    workspace: &mut Workspace,
+    statement: &Statement,
+    bindings: &Bindings,
+) -> Result<(&'static str, Option<String>)> {
+    let catalog = workspace.fresh_catalog().await?;
+    let mut not_null = Vec::new();
+    let (verb, ddls) = match statement {
+        Statement::CreateTable(create) => {
+            ("CREATE TABLE", vec![table::create_table(workspace, create, bindings).await?])
+        }
+        Statement::AlterTable(alter) => {
+            let (ddl, columns) = table::alter_table(workspace, alter, bindings).await?;
+            not_null = columns;
+            ("ALTER TABLE", vec![ddl])
+        }
+        Statement::CreateView(create) => ("CREATE VIEW", vec![view::create_view(workspace, create, bindings).await?]),
+        Statement::Truncate(truncate) => ("TRUNCATE TABLE", truncates(truncate, &catalog)?),
+        Statement::Drop {
+            object_type: kind @ (ObjectType::Table | ObjectType::View),
+            if_exists,
+            names,
+            cascade,
+            temporary: false,
+            ..
+        } => {
+            let (mut ddls, if_exists, cascade) = (Vec::new(), *if_exists, *cascade);
+            for name in view::users_first(names.iter().map(syntax::relation).collect::<Result<_>>()?, &catalog) {
+                ddls.push(match kind {
+                    ObjectType::Table => Ddl::DropTable { name, if_exists, cascade },
+                    _ => Ddl::DropView { name, if_exists, cascade },
+                });
             }
-            Statement::CreateView(create) => ("CREATE VIEW", vec![self.create_view(create, bindings).await?]),
-            Statement::Truncate(truncate) => ("TRUNCATE TABLE", truncates(truncate, &catalog)?),
-            Statement::Drop {
-                object_type: kind @ (ObjectType::Table | ObjectType::View),
-                if_exists,
-                names,
-                cascade,
-                temporary: false,
-                ..
-            } => {
-                let (mut ddls, if_exists, cascade) = (Vec::new(), *if_exists, *cascade);
-                for name in view::users_first(names.iter().map(syntax::relation).collect::<Result<_>>()?, &catalog) {
-                    ddls.push(match kind {
-                        ObjectType::Table => Ddl::DropTable { name, if_exists, cascade },
-                        _ => Ddl::DropView { name, if_exists, cascade },
-                    });
-                }
-                (if *kind == ObjectType::Table { "DROP TABLE" } else { "DROP VIEW" }, ddls)
+            (if *kind == ObjectType::Table { "DROP TABLE" } else { "DROP VIEW" }, ddls)
+        }
+        _ => {
+            let text = statement.to_string();
+            return Err(syntax::unsupported(text.split(' ').take(2).collect::<Vec<_>>().join(" ")));
+        }
+    };
+    let mut notice = None;
+    for ddl in ddls {
+        let skipped = match &ddl {
+            Ddl::CreateTable { name, .. } | Ddl::CreateView { name, .. } => {
+                format!("relation \"{name}\" already exists, skipping")
             }
-            _ => {
-                let text = statement.to_string();
-                return Err(syntax::unsupported(text.split(' ').take(2).collect::<Vec<_>>().join(" ")));
-            }
+            Ddl::AlterTable { name, .. }
+            | Ddl::Truncate { name }
+            | Ddl::DropTable { name, .. }
+            | Ddl::DropView { name, .. } => format!("relation \"{name}\" does not exist, skipping"),
         };
-        let mut notice = None;
-        for ddl in ddls {
-            let skipped = match &ddl {
-                Ddl::CreateTable { name, .. } | Ddl::CreateView { name, .. } => {
-                    format!("relation \"{name}\" already exists, skipping")
-                }
-                Ddl::AlterTable { name, .. }
-                | Ddl::Truncate { name }
-                | Ddl::DropTable { name, .. }
-                | Ddl::DropView { name, .. } => {
-                    format!("relation \"{name}\" does not exist, skipping")
-                }
-            };
-            let altered = if let Ddl::AlterTable { name, .. } = &ddl { catalog.table_named(name) } else { None };
-            let has_effect = match altered {
-                Some(table) => self.alter_under_views(ddl, table, bindings).await?,
-                None => self.push_ddl(ddl).await?,
-            };
-            if !has_effect {
-                notice = Some(skipped);
-            }
+        if !apply(workspace, ddl, &not_null, bindings).await? {
+            notice = Some(skipped);
         }
-        if let Some((table, columns)) = not_null {
-            let table = self.catalog().await?.tables[&table].name.clone();
-            for column in columns {
-                self.set_not_null(&table, &column, bindings).await?;
-            }
-        }
-        Ok(Done { verb, rows: None, notice, returned: None })
     }
+    Ok((verb, notice))
+}
+
+/// Adds DDL to the write set, with whatever the views over an altered table need, and then makes the columns in
+/// `not_null` of that table `NOT NULL`. Returns false if `IF [NOT] EXISTS` left nothing to do.
+pub(crate) async fn apply(
+    workspace: &mut Workspace,
+    mut ddl: Ddl,
+    not_null: &[String],
+    bindings: &Bindings,
+) -> Result<bool> {
+    let catalog = workspace.fresh_catalog().await?;
+    if let Ddl::CreateTable { alias, .. } = &mut ddl {
+        *alias = workspace.writes().next_alias();
+    }
+    let altered = if let Ddl::AlterTable { name, .. } = &ddl { catalog.table_named(name) } else { None };
+    let Some(table) = altered else { return workspace.push_ddl(ddl).await };
+    let has_effect = view::alter_under_views(workspace, ddl, table, bindings).await?;
+    let new_name = workspace.catalog().await?.tables[&table.id].name.clone();
+    for column in not_null {
+        not_null::set_not_null(workspace, &new_name, column, bindings).await?;
+    }
+    Ok(has_effect)
 }
 
 fn truncates(truncate: &ast::Truncate, catalog: &Catalog) -> Result<Vec<Ddl>> {

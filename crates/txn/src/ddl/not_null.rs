@@ -1,35 +1,43 @@
 //! Making a column `NOT NULL`: the one DDL that depends on a table's rows.
 //!
-//! The gateway looks for a null, and guards the whole table until the commit. A transaction that was open meanwhile
-//! meets the new schema at its own commit, and [has its rows checked](super::super::run::check_nulls) then.
+//! The transaction looks for a null, and puts the whole table in its read set. A transaction that was open meanwhile
+//! meets the new schema at its own commit, and [has its rows checked](crate::convert::check_nulls) then.
 
 use futures::TryStreamExt;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_log::{Alteration, Ddl, ReadSet, ReadSetKind};
 
-use crate::Transaction;
-use crate::literal::Bindings;
-use crate::syntax::{self, quoted};
+use crate::values::literal::Bindings;
+use crate::values::syntax::{self, quoted};
+use crate::workspace::Workspace;
 
-impl Transaction {
-    pub(super) async fn set_not_null(&mut self, table: &str, name: &str, bindings: &Bindings) -> Result<()> {
-        let table = syntax::table(&*self.fresh_catalog().await?, table)?;
-        let column = &table.schema.columns[syntax::column(&table, name)?];
-        if !column.nullable {
-            return Ok(());
-        }
-        let search = format!("SELECT 1 FROM public.{} WHERE {} IS NULL LIMIT 1", quoted(&table.name), quoted(name));
-        let nulls: Vec<_> = self.query(syntax::query(&search)?, bindings).await?.try_collect().await?;
-        if nulls.iter().any(|batch| batch.num_rows() > 0) {
-            let message = format!("column \"{name}\" of relation \"{}\" contains null values", table.name);
-            return Err(Error::invalid(SqlState::NOT_NULL_VIOLATION, message));
-        }
-        if !Ddl::is_alias(table.id) {
-            let since = self.snapshot().await?.lsn();
-            self.whole_reads.push(ReadSet { table: table.id, since, keys: None, kind: ReadSetKind::Unchanged });
-        }
-        let alterations = vec![Alteration::SetNotNull { table: table.id, column: column.id, name: name.to_owned() }];
-        self.push_ddl(Ddl::AlterTable { name: table.name.clone(), if_exists: false, alterations }).await.map(drop)
+pub(super) async fn set_not_null(
+    workspace: &mut Workspace,
+    table: &str,
+    name: &str,
+    bindings: &Bindings,
+) -> Result<()> {
+    let table = syntax::table(&*workspace.fresh_catalog().await?, table)?;
+    let column = &table.schema.columns[syntax::column(&table, name)?];
+    if !column.nullable {
+        return Ok(());
     }
+    let search = format!("SELECT 1 FROM public.{} WHERE {} IS NULL LIMIT 1", quoted(&table.name), quoted(name));
+    let nulls: Vec<_> = workspace.query(syntax::query(&search)?, bindings).await?.try_collect().await?;
+    if nulls.iter().any(|batch| batch.num_rows() > 0) {
+        let message = format!("column \"{name}\" of relation \"{}\" contains null values", table.name);
+        return Err(Error::invalid(SqlState::NOT_NULL_VIOLATION, message));
+    }
+    if !Ddl::is_alias(table.id) {
+        let since = workspace.snapshot().await?.lsn();
+        workspace.writes_mut().add_table_read(ReadSet {
+            table: table.id,
+            since,
+            keys: None,
+            kind: ReadSetKind::Unchanged,
+        });
+    }
+    let alterations = vec![Alteration::SetNotNull { table: table.id, column: column.id, name: name.to_owned() }];
+    workspace.push_ddl(Ddl::AlterTable { name: table.name.clone(), if_exists: false, alterations }).await.map(drop)
 }

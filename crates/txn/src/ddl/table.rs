@@ -4,252 +4,194 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use datafusion::sql::sqlparser::ast::{
-    self, AlterColumnOperation, AlterTableOperation, CharacterLength, ColumnOption, CreateTableOptions, DataType,
-    ExactNumberInfo, Expr, RenameTableNameKind, SqlOption, TableConstraint, TimezoneInfo,
+    self, AlterColumnOperation, AlterTableOperation, ColumnOption, CreateTableOptions, DataType, Expr,
+    RenameTableNameKind, SqlOption, TableConstraint,
 };
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Column, ColumnDefault, ColumnId, ColumnType, Error, Result, Schema, SchemaVersion, Value};
 use silt_log::{Alteration, Ddl};
+use silt_sql::types::declared::declared_type;
 
-use crate::Transaction;
-use crate::copy::DELETED;
-use crate::literal::{self, Bindings};
-use crate::syntax::{self, refuse, unsupported};
-use crate::transaction::Step;
+use crate::defaults::draw_defaults;
+use crate::values::literal::{self, Bindings};
+use crate::values::rows::DELETED;
+use crate::values::syntax::{self, refuse, unsupported};
+use crate::workspace::Workspace;
 
-/// PostgreSQL's own limit.
-const MAX_VARCHAR: u64 = 10 << 20;
-/// Any `BIGINT` fits, and so does a quotient, which has 16 places.
-const PLAIN_NUMERIC: ColumnType = ColumnType::Numeric { precision: 38, scale: 16 };
+pub(super) async fn create_table(
+    workspace: &mut Workspace,
+    create: &ast::CreateTable,
+    bindings: &Bindings,
+) -> Result<Ddl> {
+    let name = syntax::relation(&create.name)?;
+    refuse(create.query.is_some(), "CREATE TABLE … AS, which gives no primary key,")?;
+    let understood = CreateTableBuilder::new(create.name.clone())
+        .if_not_exists(create.if_not_exists)
+        .columns(create.columns.clone())
+        .constraints(create.constraints.clone())
+        .table_options(create.table_options.clone());
+    refuse(*create != understood.build(), "a CREATE TABLE with more than columns, a primary key and WITH options")?;
 
-pub(crate) fn column_type(ty: &DataType) -> Result<ColumnType> {
-    use DataType::*;
-    let numeric = |precision: u64, scale: i64| match (precision, scale) {
-        (1..=38, 0..) if scale as u64 <= precision => {
-            Ok(ColumnType::Numeric { precision: precision as u8, scale: scale as u8 })
-        }
-        _ => Err(Error::unsupported(format!("{ty}: the precision must be from 1 to 38, and the scale from 0 to that"))),
-    };
-    Ok(match ty {
-        Bool | Boolean => ColumnType::Boolean,
-        SmallInt(None) | Int2(None) => ColumnType::SmallInt,
-        Int(None) | Integer(None) | Int4(None) => ColumnType::Int,
-        BigInt(None) | Int8(None) => ColumnType::BigInt,
-        Real | Float4 | Float(ExactNumberInfo::Precision(1..=24)) => ColumnType::Real,
-        DoublePrecision | Float8 | Double(ExactNumberInfo::None) => ColumnType::Double,
-        Float(ExactNumberInfo::None | ExactNumberInfo::Precision(25..=53)) => ColumnType::Double,
-        Numeric(digits) | Decimal(digits) | Dec(digits) => match *digits {
-            ExactNumberInfo::None => {
-                return Err(Error::unsupported("NUMERIC needs a precision and scale, such as NUMERIC(18,2)"));
-            }
-            ExactNumberInfo::Precision(precision) => numeric(precision, 0)?,
-            ExactNumberInfo::PrecisionAndScale(precision, scale) => numeric(precision, scale)?,
-        },
-        Text => ColumnType::Text,
-        Varchar(length) | CharacterVarying(length) | CharVarying(length) => match *length {
-            None => ColumnType::Varchar { max_chars: None },
-            Some(CharacterLength::IntegerLength { length: length @ 1..=MAX_VARCHAR, unit: None }) => {
-                ColumnType::Varchar { max_chars: Some(length as u32) }
-            }
-            Some(_) => return Err(Error::invalid(SqlState::INVALID_PARAMETER, format!("{ty} has a bad length"))),
-        },
-        Bytea => ColumnType::Bytea,
-        Uuid => ColumnType::Uuid,
-        Date => ColumnType::Date,
-        Timestamp(None | Some(6), TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => ColumnType::Timestamp,
-        Timestamp(None | Some(6), _) => ColumnType::TimestampTz,
-        JSON => ColumnType::Json,
-        JSONB => ColumnType::Jsonb,
-        _ => return Err(unsupported(format_args!("the type {ty}"))),
-    })
+    let (mut columns, mut keys) = (Vec::new(), Vec::new());
+    for (id, definition) in (1..).map(ColumnId).zip(&create.columns) {
+        let (column, is_key) = define_column(workspace, &name, definition, bindings).await?;
+        keys.extend(is_key.then(|| vec![column.name.clone()]));
+        columns.push(Column { id, ..column });
+    }
+    for constraint in &create.constraints {
+        keys.push(key_columns(constraint)?);
+    }
+    let key = keys.into_iter().exactly_one().map_err(|_| {
+        Error::invalid(SqlState::INVALID_TABLE_DEFINITION, format!("{name} needs exactly one primary key"))
+    })?;
+    let (next_column, key) = (ColumnId(columns.len() as u32 + 1), ids(&name, &columns, key)?);
+    let mut schema =
+        Schema { version: SchemaVersion::ZERO, columns, next_column, order_by: key.clone(), key, version_column: None };
+    let tablets = apply_options(&name, &create.table_options, &mut schema)?;
+    for column in &mut schema.columns {
+        column.nullable &= !schema.key.contains(&column.id) && schema.version_column != Some(column.id);
+    }
+    let alias = workspace.writes().next_alias();
+    Ok(Ddl::CreateTable { name, schema, tablets, if_not_exists: create.if_not_exists, alias })
 }
 
-/// A column may also be declared with two types that Silt lacks, and gets the nearest that it has. A cast may not.
-fn declared_type(ty: &DataType) -> Result<ColumnType> {
-    use DataType::*;
-    match ty {
-        Numeric(ExactNumberInfo::None) | Decimal(ExactNumberInfo::None) | Dec(ExactNumberInfo::None) => {
-            Ok(PLAIN_NUMERIC)
-        }
-        Char(None) | Character(None) => Ok(ColumnType::Varchar { max_chars: Some(1) }),
-        Char(length) | Character(length) => column_type(&Varchar(*length)),
-        _ => column_type(ty),
-    }
-}
-
-impl Transaction {
-    pub(super) async fn create_table(&mut self, create: &ast::CreateTable, bindings: &Bindings) -> Result<Ddl> {
-        let name = syntax::relation(&create.name)?;
-        refuse(create.query.is_some(), "CREATE TABLE … AS, which gives no primary key,")?;
-        let understood = CreateTableBuilder::new(create.name.clone())
-            .if_not_exists(create.if_not_exists)
-            .columns(create.columns.clone())
-            .constraints(create.constraints.clone())
-            .table_options(create.table_options.clone());
-        refuse(*create != understood.build(), "a CREATE TABLE with more than columns, a primary key and WITH options")?;
-
-        let (mut columns, mut keys) = (Vec::new(), Vec::new());
-        for (id, definition) in (1..).map(ColumnId).zip(&create.columns) {
-            let (column, is_key) = self.column(&name, definition, bindings).await?;
-            keys.extend(is_key.then(|| vec![column.name.clone()]));
-            columns.push(Column { id, ..column });
-        }
-        for constraint in &create.constraints {
-            keys.push(key_columns(constraint)?);
-        }
-        let key = keys.into_iter().exactly_one().map_err(|_| {
-            Error::invalid(SqlState::INVALID_TABLE_DEFINITION, format!("{name} needs exactly one primary key"))
-        })?;
-        let (next_column, key) = (ColumnId(columns.len() as u32 + 1), ids(&name, &columns, key)?);
-        let mut schema = Schema {
-            version: SchemaVersion::ZERO,
-            columns,
-            next_column,
-            order_by: key.clone(),
-            key,
-            version_column: None,
-        };
-        let tablets = apply_options(&name, &create.table_options, &mut schema)?;
-        for column in &mut schema.columns {
-            column.nullable &= !schema.key.contains(&column.id) && schema.version_column != Some(column.id);
-        }
-        let alias = Ddl::alias(self.steps.iter().filter(|step| matches!(step, Step::Ddl(..))).count() as u32);
-        Ok(Ddl::CreateTable { name, schema, tablets, if_not_exists: create.if_not_exists, alias })
-    }
-
-    /// Also returns the columns to be made [`NOT NULL`](super::not_null) afterwards.
-    pub(super) async fn alter_table(
-        &mut self,
-        alter: &ast::AlterTable,
-        bindings: &Bindings,
-    ) -> Result<(Ddl, Vec<String>)> {
-        let table = syntax::relation(&alter.name)?;
-        let (mut alterations, mut not_null) = (Vec::new(), Vec::new());
-        for operation in &alter.operations {
-            match operation {
-                AlterTableOperation::AddColumn { if_not_exists, column_def, column_position: None, .. } => {
-                    let (mut column, is_key) = self.column(&table, column_def, bindings).await?;
-                    refuse(is_key, "changing the primary key")?;
-                    // The rows that exist all get one value, so it must be one that they would all have got.
-                    let drawn = self.draw_defaults(&column, 64, bindings).await?;
-                    let is_constant = matches!(column.default, ColumnDefault::Constant(_));
-                    refuse(
-                        !is_constant && !drawn.iter().all_equal(),
-                        "adding a column whose default differs from row to row",
-                    )?;
-                    column.backfill = drawn.into_iter().next().unwrap_or(Value::Null);
-                    if !column.nullable && column.backfill == Value::Null {
-                        let catalog = self.catalog().await?;
-                        let old = catalog.table_named(&table).and_then(|table| table.schema.column_named(&column.name));
-                        not_null.extend((!*if_not_exists || old.is_none()).then(|| column.name.clone()));
-                        column.nullable = true;
+/// Also returns the columns to be made [`NOT NULL`](super::not_null) afterwards.
+pub(super) async fn alter_table(
+    workspace: &mut Workspace,
+    alter: &ast::AlterTable,
+    bindings: &Bindings,
+) -> Result<(Ddl, Vec<String>)> {
+    let table = syntax::relation(&alter.name)?;
+    let (mut alterations, mut not_null) = (Vec::new(), Vec::new());
+    for operation in &alter.operations {
+        match operation {
+            AlterTableOperation::AddColumn { if_not_exists, column_def, column_position: None, .. } => {
+                let (mut column, is_key) = define_column(workspace, &table, column_def, bindings).await?;
+                refuse(is_key, "changing the primary key")?;
+                // The rows that exist all get one value, so it must be one that they would all have got.
+                let drawn = draw_defaults(workspace, &column, 64, bindings).await?;
+                let is_constant = matches!(column.default, ColumnDefault::Constant(_));
+                refuse(
+                    !is_constant && !drawn.iter().all_equal(),
+                    "adding a column whose default differs from row to row",
+                )?;
+                column.backfill = drawn.into_iter().next().unwrap_or(Value::Null);
+                if !column.nullable && column.backfill == Value::Null {
+                    let catalog = workspace.catalog().await?;
+                    let old = catalog.table_named(&table).and_then(|table| table.schema.column_named(&column.name));
+                    not_null.extend((!*if_not_exists || old.is_none()).then(|| column.name.clone()));
+                    column.nullable = true;
+                }
+                alterations.push(Alteration::AddColumn { column, if_not_exists: *if_not_exists });
+            }
+            AlterTableOperation::DropColumn { column_names, if_exists, .. } => {
+                let drop = |name| Alteration::DropColumn { name: syntax::name(name), if_exists: *if_exists };
+                alterations.extend(column_names.iter().map(drop));
+            }
+            AlterTableOperation::RenameColumn { old_column_name, new_column_name } => {
+                alterations.push(Alteration::RenameColumn {
+                    name: syntax::name(old_column_name),
+                    to: column_name(new_column_name)?,
+                });
+            }
+            AlterTableOperation::RenameTable { table_name: RenameTableNameKind::To(to) } => {
+                alterations.push(Alteration::RenameTable { to: syntax::relation(to)? });
+            }
+            AlterTableOperation::AlterColumn { column_name, op: AlterColumnOperation::SetNotNull } => {
+                not_null.push(syntax::name(column_name));
+            }
+            AlterTableOperation::AlterColumn { column_name, op } => {
+                let name = syntax::name(column_name);
+                let default = match op {
+                    AlterColumnOperation::SetDefault { value } => {
+                        let ty = type_after(workspace, &table, &alterations, &name).await?;
+                        define_default(workspace, &table, &Column::new(ColumnId::ZERO, &name, ty), value, bindings)
+                            .await?
                     }
-                    alterations.push(Alteration::AddColumn { column, if_not_exists: *if_not_exists });
-                }
-                AlterTableOperation::DropColumn { column_names, if_exists, .. } => {
-                    let drop = |name| Alteration::DropColumn { name: syntax::name(name), if_exists: *if_exists };
-                    alterations.extend(column_names.iter().map(drop));
-                }
-                AlterTableOperation::RenameColumn { old_column_name, new_column_name } => {
-                    alterations.push(Alteration::RenameColumn {
-                        name: syntax::name(old_column_name),
-                        to: column_name(new_column_name)?,
-                    });
-                }
-                AlterTableOperation::RenameTable { table_name: RenameTableNameKind::To(to) } => {
-                    alterations.push(Alteration::RenameTable { to: syntax::relation(to)? });
-                }
-                AlterTableOperation::AlterColumn { column_name, op: AlterColumnOperation::SetNotNull } => {
-                    not_null.push(syntax::name(column_name));
-                }
-                AlterTableOperation::AlterColumn { column_name, op } => {
-                    let name = syntax::name(column_name);
-                    let default = match op {
-                        AlterColumnOperation::SetDefault { value } => {
-                            let ty = self.type_after(&table, &alterations, &name).await?;
-                            self.default(&table, &Column::new(ColumnId::ZERO, &name, ty), value, bindings).await?
-                        }
-                        _ => ColumnDefault::Constant(Value::Null),
-                    };
-                    alterations.push(match op {
-                        AlterColumnOperation::SetDefault { .. } | AlterColumnOperation::DropDefault => {
-                            Alteration::SetDefault { name, default }
-                        }
-                        AlterColumnOperation::DropNotNull => Alteration::DropNotNull { name },
-                        AlterColumnOperation::SetDataType { data_type, using, .. }
-                            if using.as_ref().is_none_or(|using| is_just(using, &name, data_type)) =>
-                        {
-                            Alteration::WidenColumn { name, to: declared_type(data_type)? }
-                        }
-                        _ => return Err(unsupported(operation)),
-                    });
-                }
-                _ => return Err(unsupported(operation)),
+                    _ => ColumnDefault::Constant(Value::Null),
+                };
+                alterations.push(match op {
+                    AlterColumnOperation::SetDefault { .. } | AlterColumnOperation::DropDefault => {
+                        Alteration::SetDefault { name, default }
+                    }
+                    AlterColumnOperation::DropNotNull => Alteration::DropNotNull { name },
+                    AlterColumnOperation::SetDataType { data_type, using, .. }
+                        if using.as_ref().is_none_or(|using| is_just(using, &name, data_type)) =>
+                    {
+                        Alteration::WidenColumn { name, to: declared_type(data_type)? }
+                    }
+                    _ => return Err(unsupported(operation)),
+                });
             }
+            _ => return Err(unsupported(operation)),
         }
-        Ok((Ddl::AlterTable { name: table, if_exists: alter.if_exists, alterations }, not_null))
     }
+    Ok((Ddl::AlterTable { name: table, if_exists: alter.if_exists, alterations }, not_null))
+}
 
-    /// A column's type once the statement's earlier alterations are made.
-    async fn type_after(&mut self, table: &str, alterations: &[Alteration], column: &str) -> Result<ColumnType> {
-        let mut catalog = (*self.catalog().await?).clone();
-        Ddl::AlterTable { name: table.to_owned(), if_exists: false, alterations: alterations.to_vec() }
-            .preview(&mut catalog)?;
-        let table = syntax::table(&catalog, table)?;
-        Ok(table.schema.columns[syntax::column(&table, column)?].ty)
-    }
+/// A column's type once the statement's earlier alterations are made.
+async fn type_after(
+    workspace: &mut Workspace,
+    table: &str,
+    alterations: &[Alteration],
+    column: &str,
+) -> Result<ColumnType> {
+    let mut catalog = (*workspace.catalog().await?).clone();
+    Ddl::AlterTable { name: table.to_owned(), if_exists: false, alterations: alterations.to_vec() }
+        .preview(&mut catalog)?;
+    let table = syntax::table(&catalog, table)?;
+    Ok(table.schema.columns[syntax::column(&table, column)?].ty)
+}
 
-    /// The column, with no id yet, and whether it is the primary key.
-    async fn column(
-        &mut self,
-        table: &str,
-        definition: &ast::ColumnDef,
-        bindings: &Bindings,
-    ) -> Result<(Column, bool)> {
-        let name = column_name(&definition.name)?;
-        let ty = declared_type(&definition.data_type).map_err(|error| error.context(format_args!("{table}.{name}")))?;
-        let (mut column, mut is_key) = (Column::new(ColumnId::ZERO, name, ty), false);
-        for option in &definition.options {
-            match &option.option {
-                ColumnOption::Null => {}
-                ColumnOption::NotNull => column.nullable = false,
-                ColumnOption::PrimaryKey(key) if key.characteristics.is_none() => is_key = true,
-                ColumnOption::Default(expr) => column.default = self.default(table, &column, expr, bindings).await?,
-                other => return Err(unsupported(format_args!("{table}.{}: {other}", column.name))),
+/// The column, with no id yet, and whether it is the primary key.
+async fn define_column(
+    workspace: &mut Workspace,
+    table: &str,
+    definition: &ast::ColumnDef,
+    bindings: &Bindings,
+) -> Result<(Column, bool)> {
+    let name = column_name(&definition.name)?;
+    let ty = declared_type(&definition.data_type).map_err(|error| error.context(format_args!("{table}.{name}")))?;
+    let (mut column, mut is_key) = (Column::new(ColumnId::ZERO, name, ty), false);
+    for option in &definition.options {
+        match &option.option {
+            ColumnOption::Null => {}
+            ColumnOption::NotNull => column.nullable = false,
+            ColumnOption::PrimaryKey(key) if key.characteristics.is_none() => is_key = true,
+            ColumnOption::Default(expr) => {
+                column.default = define_default(workspace, table, &column, expr, bindings).await?
             }
+            other => return Err(unsupported(format_args!("{table}.{}: {other}", column.name))),
         }
-        Ok((column, is_key))
     }
+    Ok((column, is_key))
+}
 
-    async fn default(
-        &mut self,
-        table: &str,
-        column: &Column,
-        expr: &Expr,
-        bindings: &Bindings,
-    ) -> Result<ColumnDefault> {
-        let located = |error: Error| error.context(format_args!("the default of {table}.{}", column.name));
-        let has = |test: fn(&Expr) -> bool| {
-            ast::visit_expressions(
-                expr,
-                |part| if test(part) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) },
-            )
+async fn define_default(
+    workspace: &mut Workspace,
+    table: &str,
+    column: &Column,
+    expr: &Expr,
+    bindings: &Bindings,
+) -> Result<ColumnDefault> {
+    let located = |error: Error| error.context(format_args!("the default of {table}.{}", column.name));
+    let has = |test: fn(&Expr) -> bool| {
+        ast::visit_expressions(expr, |part| if test(part) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
             .is_break()
-        };
-        let reads = has(|part| {
-            matches!(part, Expr::Subquery(_) | Expr::InSubquery { .. } | Expr::Exists { .. })
-                || literal::as_parameter(part).is_some()
-        });
-        refuse(reads, "a subquery or parameter in a default")?;
-        if let Some(value) = bindings.literal(expr, column.ty).map_err(located)?.filter(|_| !has(literal::is_now)) {
-            return Ok(ColumnDefault::Constant(value));
-        }
-        // Try it now, so that a mistake fails this statement and not every later write.
-        let column = Column { default: ColumnDefault::Expression(syntax::to_sql(expr.clone())), ..column.clone() };
-        self.draw_defaults(&column, 1, bindings).await.map_err(located)?;
-        Ok(column.default)
+    };
+    let reads = has(|part| {
+        matches!(part, Expr::Subquery(_) | Expr::InSubquery { .. } | Expr::Exists { .. })
+            || literal::as_parameter(part).is_some()
+    });
+    refuse(reads, "a subquery or parameter in a default")?;
+    if let Some(value) = bindings.literal(expr, column.ty).map_err(located)?.filter(|_| !has(literal::is_now)) {
+        return Ok(ColumnDefault::Constant(value));
     }
+    // Try it now, so that a mistake fails this statement and not every later write.
+    let column = Column { default: ColumnDefault::Expression(syntax::to_sql(expr.clone())), ..column.clone() };
+    draw_defaults(workspace, &column, 1, bindings).await.map_err(located)?;
+    Ok(column.default)
 }
 
 fn column_name(ident: &ast::Ident) -> Result<String> {

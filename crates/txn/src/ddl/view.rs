@@ -18,120 +18,136 @@ use silt_core::{Error, ErrorKind, Result};
 use silt_log::{Alteration, Ddl};
 use silt_query::{QueryDescription, ResultColumn};
 
-use crate::Transaction;
-use crate::literal::{self, Bindings};
-use crate::syntax::{self, quoted, refuse};
+use crate::values::literal::{self, Bindings};
+use crate::values::syntax::{self, quoted, refuse};
+use crate::workspace::Workspace;
 
-impl Transaction {
-    pub(super) async fn create_view(&mut self, create: &ast::CreateView, bindings: &Bindings) -> Result<Ddl> {
-        let name = syntax::relation(&create.name)?;
-        refuse(create.materialized, "a materialized view")?;
-        refuse(create.temporary, "a temporary view")?;
-        refuse(create.if_not_exists || create.options != CreateTableOptions::None, "this CREATE VIEW")?;
-        refuse(!literal::parameters_in(&create.query).is_empty(), "a parameter in a view")?;
-        let mut query = syntax::to_sql(create.query.clone());
-        let described = self.describe_view(&query, bindings).await?;
-        if !create.columns.is_empty() {
-            if create.columns.len() > described.columns.len() {
-                return Err(syntax::syntax_error("CREATE VIEW has more column names than columns"));
-            }
-            let given = create.columns.iter().map(|column| syntax::name(&column.name));
-            let names: Vec<_> = given
-                .chain(described.columns[create.columns.len()..].iter().map(|column| column.name.clone()))
-                .collect();
-            query = format!(
-                "SELECT * FROM ({query}) AS {}({})",
-                quoted(&name),
-                names.iter().map(|name| quoted(name)).join(", ")
-            );
+pub(super) async fn create_view(
+    workspace: &mut Workspace,
+    create: &ast::CreateView,
+    bindings: &Bindings,
+) -> Result<Ddl> {
+    let name = syntax::relation(&create.name)?;
+    refuse(create.materialized, "a materialized view")?;
+    refuse(create.temporary, "a temporary view")?;
+    refuse(create.if_not_exists || create.options != CreateTableOptions::None, "this CREATE VIEW")?;
+    refuse(!literal::parameters_in(&create.query).is_empty(), "a parameter in a view")?;
+    let mut query = syntax::to_sql(create.query.clone());
+    let described = describe_view(workspace, &query, bindings).await?;
+    if !create.columns.is_empty() {
+        if create.columns.len() > described.columns.len() {
+            return Err(syntax::syntax_error("CREATE VIEW has more column names than columns"));
         }
-        let columns = self.describe_view(&query, bindings).await?.columns;
-        if create.or_replace {
-            self.check_replacement(&name, &columns, bindings).await?;
-        }
-        if let Some(column) = columns.iter().map(|column| &column.name).duplicates().next() {
-            return Err(Error::invalid(
-                SqlState::DUPLICATE_COLUMN,
-                format!("view \"{name}\" has two columns named \"{column}\""),
-            ));
-        }
-        let view = View { query, depends_on: described.relations.into_iter().collect() };
-        Ok(Ddl::CreateView { name, view, or_replace: create.or_replace })
+        let given = create.columns.iter().map(|column| syntax::name(&column.name));
+        let names: Vec<_> =
+            given.chain(described.columns[create.columns.len()..].iter().map(|column| column.name.clone())).collect();
+        query = format!(
+            "SELECT * FROM ({query}) AS {}({})",
+            quoted(&name),
+            names.iter().map(|name| quoted(name)).join(", ")
+        );
     }
-
-    /// Other views may use the old columns, so a replacement can only add more at the end.
-    async fn check_replacement(&mut self, name: &str, columns: &[ResultColumn], bindings: &Bindings) -> Result<()> {
-        let Some(Relation::View(view)) = self.catalog().await?.names.get(name).cloned() else { return Ok(()) };
-        let old = match self.describe_view(&view.query, bindings).await {
-            // Replacing it is the way to mend it.
-            Err(Error { kind: ErrorKind::Invalid(_), .. }) => return Ok(()),
-            described => described?.columns,
-        };
-        let is_kept =
-            |at: usize| columns.get(at).is_some_and(|new| new.name == old[at].name && new.ty.oid() == old[at].ty.oid());
-        (0..old.len()).find(|&at| !is_kept(at)).map_or(Ok(()), |at| {
-            let message = format!("view \"{name}\" must keep the name, type and place of column \"{}\"", old[at].name);
-            Err(Error::invalid(SqlState::INVALID_TABLE_DEFINITION, message))
-        })
+    let columns = describe_view(workspace, &query, bindings).await?.columns;
+    if create.or_replace {
+        check_replacement(workspace, &name, &columns, bindings).await?;
     }
-
-    async fn describe_view(&mut self, query: &str, bindings: &Bindings) -> Result<QueryDescription> {
-        let query = syntax::query(query)?;
-        let scope = self.scope_of(&query).await?;
-        self.shared.engine.describe(bindings.query(query, &scope)).await
+    if let Some(column) = columns.iter().map(|column| &column.name).duplicates().next() {
+        return Err(Error::invalid(
+            SqlState::DUPLICATE_COLUMN,
+            format!("view \"{name}\" has two columns named \"{column}\""),
+        ));
     }
+    let view = View { query, depends_on: described.relations.into_iter().collect() };
+    Ok(Ddl::CreateView { name, view, or_replace: create.or_replace })
+}
 
-    /// The names of a view's columns, or why it no longer makes sense.
-    async fn view_columns(&mut self, query: &str, bindings: &Bindings) -> Result<Result<Vec<String>, String>> {
-        match self.describe_view(query, bindings).await {
-            Ok(described) => Ok(Ok(described.columns.into_iter().map(|column| column.name).collect())),
-            Err(Error { kind: ErrorKind::Invalid(_), message }) => Ok(Err(message)),
-            Err(error) => Err(error),
+/// Other views may use the old columns, so a replacement can only add more at the end.
+async fn check_replacement(
+    workspace: &mut Workspace,
+    name: &str,
+    columns: &[ResultColumn],
+    bindings: &Bindings,
+) -> Result<()> {
+    let Some(Relation::View(view)) = workspace.catalog().await?.names.get(name).cloned() else { return Ok(()) };
+    let old = match describe_view(workspace, &view.query, bindings).await {
+        // Replacing it is the way to mend it.
+        Err(Error { kind: ErrorKind::Invalid(_), .. }) => return Ok(()),
+        described => described?.columns,
+    };
+    let is_kept =
+        |at: usize| columns.get(at).is_some_and(|new| new.name == old[at].name && new.ty.oid() == old[at].ty.oid());
+    (0..old.len()).find(|&at| !is_kept(at)).map_or(Ok(()), |at| {
+        let message = format!("view \"{name}\" must keep the name, type and place of column \"{}\"", old[at].name);
+        Err(Error::invalid(SqlState::INVALID_TABLE_DEFINITION, message))
+    })
+}
+
+async fn describe_view(workspace: &mut Workspace, query: &str, bindings: &Bindings) -> Result<QueryDescription> {
+    let query = syntax::query(query)?;
+    let scope = workspace.scope_of(&query).await?;
+    workspace.resources().engine.describe(bindings.query(query, &scope)).await
+}
+
+/// The names of a view's columns, or why it no longer makes sense.
+async fn view_columns(
+    workspace: &mut Workspace,
+    query: &str,
+    bindings: &Bindings,
+) -> Result<Result<Vec<String>, String>> {
+    match describe_view(workspace, query, bindings).await {
+        Ok(described) => Ok(Ok(described.columns.into_iter().map(|column| column.name).collect())),
+        Err(Error { kind: ErrorKind::Invalid(_), message }) => Ok(Err(message)),
+        Err(error) => Err(error),
+    }
+}
+
+/// Adds an `ALTER` of a table, and makes its views give the columns that they gave before, or fails.
+pub(super) async fn alter_under_views(
+    workspace: &mut Workspace,
+    alter: Ddl,
+    before: &Table,
+    bindings: &Bindings,
+) -> Result<bool> {
+    let mut views = Vec::new();
+    for (name, relation) in &workspace.catalog().await?.names {
+        if let Relation::View(view) = relation
+            && view.depends_on.contains(&before.name)
+            && let Ok(columns) = view_columns(workspace, &view.query, bindings).await?
+        {
+            views.push((name.clone(), view.clone(), Ok(columns)));
         }
     }
-
-    /// Adds an `ALTER` of a table, and makes its views give the columns that they gave before, or fails.
-    pub(super) async fn alter_under_views(&mut self, alter: Ddl, before: &Table, bindings: &Bindings) -> Result<bool> {
-        let mut views = Vec::new();
-        for (name, relation) in &self.catalog().await?.names {
-            if let Relation::View(view) = relation
-                && view.depends_on.contains(&before.name)
-                && let Ok(columns) = self.view_columns(&view.query, bindings).await?
-            {
-                views.push((name.clone(), view.clone(), Ok(columns)));
-            }
-        }
-        // The log renames nothing that a view uses, so those that are about to follow the table let go of it first.
-        let renames = matches!(&alter, Ddl::AlterTable { alterations, .. }
+    // The log renames nothing that a view uses, so those that are about to follow the table let go of it first.
+    let renames = matches!(&alter, Ddl::AlterTable { alterations, .. }
             if alterations.iter().any(|alteration| matches!(alteration, Alteration::RenameTable { .. })));
-        for (name, view, _) in views.iter().filter(|_| renames) {
-            let view = View { query: view.query.clone(), depends_on: Default::default() };
-            self.push_ddl(Ddl::CreateView { name: name.clone(), view, or_replace: true }).await?;
-        }
-        let has_effect = self.push_ddl(alter).await?;
-        let after = self.catalog().await?.tables[&before.id].clone();
-        let (old_name, before) = (&before.name, &Table { name: after.name.clone(), ..before.clone() });
-        for (name, mut view, columns) in views {
-            if renames {
-                view = Arc::new(renamed(&name, &view, old_name, &after.name)?);
-                self.push_ddl(Ddl::CreateView { name: name.clone(), view: View::clone(&view), or_replace: true })
-                    .await?;
-            }
-            if self.view_columns(&view.query, bindings).await? == columns {
-                continue;
-            }
-            let mut query = syntax::query(&view.query)?;
-            if let ControlFlow::Break(error) = query.visit(&mut AsCreated { before, after: &after }) {
-                return Err(error);
-            }
-            let view = View { query: query.to_string(), depends_on: view.depends_on.clone() };
-            if self.view_columns(&view.query, bindings).await? != columns {
-                return Err(in_the_way(&name, old_name));
-            }
-            self.push_ddl(Ddl::CreateView { name, view, or_replace: true }).await?;
-        }
-        Ok(has_effect)
+    for (name, view, _) in views.iter().filter(|_| renames) {
+        let view = View { query: view.query.clone(), depends_on: Default::default() };
+        workspace.push_ddl(Ddl::CreateView { name: name.clone(), view, or_replace: true }).await?;
     }
+    let has_effect = workspace.push_ddl(alter).await?;
+    let after = workspace.catalog().await?.tables[&before.id].clone();
+    let (old_name, before) = (&before.name, &Table { name: after.name.clone(), ..before.clone() });
+    for (name, mut view, columns) in views {
+        if renames {
+            view = Arc::new(renamed(&name, &view, old_name, &after.name)?);
+            workspace
+                .push_ddl(Ddl::CreateView { name: name.clone(), view: View::clone(&view), or_replace: true })
+                .await?;
+        }
+        if view_columns(workspace, &view.query, bindings).await? == columns {
+            continue;
+        }
+        let mut query = syntax::query(&view.query)?;
+        if let ControlFlow::Break(error) = query.visit(&mut AsCreated { before, after: &after }) {
+            return Err(error);
+        }
+        let view = View { query: query.to_string(), depends_on: view.depends_on.clone() };
+        if view_columns(workspace, &view.query, bindings).await? != columns {
+            return Err(in_the_way(&name, old_name));
+        }
+        workspace.push_ddl(Ddl::CreateView { name, view, or_replace: true }).await?;
+    }
+    Ok(has_effect)
 }
 
 fn in_the_way(view: &str, table: &str) -> Error {

@@ -9,15 +9,15 @@ use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
-use crate::syntax::{self, syntax_error};
+use crate::values::syntax::{self, syntax_error};
 
 #[derive(Debug)]
 pub(crate) struct CopyStatement {
     pub(super) table: String,
     /// Empty for all of them.
-    pub(super) columns: Vec<String>,
-    pub(super) format: Format,
-    pub(super) header: Header,
+    pub columns: Vec<String>,
+    pub format: CopyFormat,
+    pub(super) header: CopyHeader,
     pub(super) delimiter: u8,
     pub(super) quote: u8,
     pub(super) escape: u8,
@@ -27,21 +27,21 @@ pub(crate) struct CopyStatement {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Format {
+pub enum CopyFormat {
     Text,
     Csv,
     Binary,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Header {
+pub(super) enum CopyHeader {
     Absent,
     Skip,
     Match,
 }
 
 /// Each option's name and arguments.
-type Options = Vec<(String, Vec<String>)>;
+type OptionList = Vec<(String, Vec<String>)>;
 
 impl CopyStatement {
     pub fn parse(sql: &str) -> Result<Self> {
@@ -72,7 +72,7 @@ impl CopyStatement {
         Self::with_options(table, columns, &options)
     }
 
-    fn with_options(table: String, columns: Vec<String>, options: &Options) -> Result<Self> {
+    fn with_options(table: String, columns: Vec<String>, options: &OptionList) -> Result<Self> {
         let invalid = |message: String| Error::invalid(SqlState::INVALID_PARAMETER, message);
         if let Some(name) = options.iter().map(|(name, _)| name).duplicates().next() {
             return Err(syntax_error(format!("the COPY option {name} is given more than once")));
@@ -80,12 +80,12 @@ impl CopyStatement {
         let format =
             options.iter().find(|(name, _)| name == "format").map(|(_, format)| format.concat().to_ascii_lowercase());
         let (format, delimiter, null) = match format.as_deref() {
-            None | Some("text") => (Format::Text, b'\t', "\\N"),
-            Some("csv") => (Format::Csv, b',', ""),
-            Some("binary") => (Format::Binary, 0, ""),
+            None | Some("text") => (CopyFormat::Text, b'\t', "\\N"),
+            Some("csv") => (CopyFormat::Csv, b',', ""),
+            Some("binary") => (CopyFormat::Binary, 0, ""),
             Some(other) => return Err(invalid(format!("COPY has no format \"{other}\""))),
         };
-        let (header, null, force_null, force_not_null) = (Header::Absent, null.to_owned(), vec![], vec![]);
+        let (header, null, force_null, force_not_null) = (CopyHeader::Absent, null.to_owned(), vec![], vec![]);
         let mut copy = Self {
             table,
             columns,
@@ -98,7 +98,7 @@ impl CopyStatement {
             force_null,
             force_not_null,
         };
-        let (is_csv, is_delimited) = (format == Format::Csv, format != Format::Binary);
+        let (is_csv, is_delimited) = (format == CopyFormat::Csv, format != CopyFormat::Binary);
         for (name, arguments) in options {
             let argument = arguments.concat();
             let byte = || match *argument.as_bytes() {
@@ -109,8 +109,8 @@ impl CopyStatement {
                 // FREEZE is only a hint.
                 ("format" | "freeze", _) | ("encoding", "utf8" | "utf-8" | "unicode") | ("on_error", "stop") => {}
                 ("header", "false" | "off" | "0") => {}
-                ("header", "" | "true" | "on" | "1") if is_delimited => copy.header = Header::Skip,
-                ("header", "match") if is_delimited => copy.header = Header::Match,
+                ("header", "" | "true" | "on" | "1") if is_delimited => copy.header = CopyHeader::Skip,
+                ("header", "match") if is_delimited => copy.header = CopyHeader::Match,
                 ("delimiter", _) if is_delimited => copy.delimiter = byte()?,
                 ("null", _) if is_delimited => copy.null.clone_from(&argument),
                 ("quote", _) if is_csv => copy.quote = byte()?,
@@ -153,7 +153,7 @@ fn argument(parser: &mut Parser<'_>) -> Result<String, ParserError> {
 }
 
 /// `(FORMAT csv, HEADER, FORCE_NULL (a, b))`, after its first parenthesis.
-fn options(parser: &mut Parser<'_>) -> Result<Options, ParserError> {
+fn options(parser: &mut Parser<'_>) -> Result<OptionList, ParserError> {
     let options = parser.parse_comma_separated(|parser| {
         let name = argument(parser)?.to_ascii_lowercase();
         let arguments = match parser.peek_token().token {
@@ -167,7 +167,7 @@ fn options(parser: &mut Parser<'_>) -> Result<Options, ParserError> {
 }
 
 /// `CSV HEADER DELIMITER AS ';' FORCE NOT NULL a, b`.
-fn old_options(parser: &mut Parser<'_>) -> Result<Options, ParserError> {
+fn old_options(parser: &mut Parser<'_>) -> Result<OptionList, ParserError> {
     let mut options = Vec::new();
     while matches!(parser.peek_token().token, Token::Word(word) if word.keyword != Keyword::WHERE) {
         let word = argument(parser)?.to_ascii_lowercase();

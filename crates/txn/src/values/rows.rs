@@ -7,12 +7,16 @@ use std::sync::Arc;
 use silt_core::catalog::Table;
 use silt_core::change::{Action, Batch, BatchBuilder, Change};
 use silt_core::error::SqlState;
-use silt_core::{ColumnDefault, ColumnType, Datum, Error, Result, Value, key, row};
+use silt_core::{Class, ColumnDefault, ColumnType, Datum, Error, Result, Value, key, row};
 use silt_sql::types::{TimeZone, input};
 
-use super::{TxnSettings, assign};
+use super::assign;
+use crate::TxnSettings;
 
-pub(super) struct RowWriter {
+/// The pseudo-column of `COPY` that makes a row a delete.
+pub(crate) const DELETED: &str = "_deleted";
+
+pub(crate) struct RowWriter {
     pub table: Arc<Table>,
     pub zone: TimeZone,
     key: Vec<usize>,
@@ -22,8 +26,8 @@ pub(super) struct RowWriter {
     /// Left-out columns whose default differs from row to row, and values drawn for them in advance.
     pub drawn: Vec<(usize, Vec<Value>)>,
 
-    cells: Cells,
-    /// The cells of constant defaults are set once, and their bytes stay at the front.
+    current: PartialRow,
+    /// The values of constant defaults are set once, and their bytes stay at the front.
     kept_bytes: usize,
     scratch: Vec<u8>,
     key_bytes: Vec<u8>,
@@ -36,38 +40,38 @@ pub(super) struct RowWriter {
 }
 
 /// The row so far, in schema order.
-struct Cells {
-    cells: Vec<Cell>,
+struct PartialRow {
+    values: Vec<RowValue>,
     bytes: Vec<u8>,
 }
 
 #[derive(Clone, Copy)]
-enum Cell {
+enum RowValue {
     Scalar(Datum<'static>),
     Bytes { start: usize, end: usize },
 }
 
-impl Cells {
+impl PartialRow {
     #[inline]
     fn set(&mut self, column: usize, datum: Datum<'_>) {
-        self.cells[column] = match datum {
-            Datum::Null => Cell::Scalar(Datum::Null),
-            Datum::Int(int) => Cell::Scalar(Datum::Int(int)),
-            Datum::Float(float) => Cell::Scalar(Datum::Float(float)),
-            Datum::Decimal(decimal) => Cell::Scalar(Datum::Decimal(decimal)),
+        self.values[column] = match datum {
+            Datum::Null => RowValue::Scalar(Datum::Null),
+            Datum::Int(int) => RowValue::Scalar(Datum::Int(int)),
+            Datum::Float(float) => RowValue::Scalar(Datum::Float(float)),
+            Datum::Decimal(decimal) => RowValue::Scalar(Datum::Decimal(decimal)),
             Datum::Bytes(bytes) => {
                 let start = self.bytes.len();
                 self.bytes.extend_from_slice(bytes);
-                Cell::Bytes { start, end: self.bytes.len() }
+                RowValue::Bytes { start, end: self.bytes.len() }
             }
         };
     }
 
     #[inline]
     fn get(&self, column: usize) -> Datum<'_> {
-        match self.cells[column] {
-            Cell::Scalar(datum) => datum,
-            Cell::Bytes { start, end } => Datum::Bytes(&self.bytes[start..end]),
+        match self.values[column] {
+            RowValue::Scalar(datum) => datum,
+            RowValue::Bytes { start, end } => Datum::Bytes(&self.bytes[start..end]),
         }
     }
 }
@@ -77,11 +81,11 @@ impl RowWriter {
     pub fn new(table: &Arc<Table>, given: &[usize], zone: &TimeZone, settings: &TxnSettings) -> Self {
         let schema = &table.schema;
         let count = schema.columns.len();
-        let mut cells = Cells { cells: vec![Cell::Scalar(Datum::Null); count], bytes: Vec::new() };
+        let mut current = PartialRow { values: vec![RowValue::Scalar(Datum::Null); count], bytes: Vec::new() };
         let mut drawn = Vec::new();
         for (index, column) in schema.columns.iter().enumerate().filter(|(index, _)| !given.contains(index)) {
             match &column.default {
-                ColumnDefault::Constant(value) => cells.set(index, value.as_datum()),
+                ColumnDefault::Constant(value) => current.set(index, value.as_datum()),
                 ColumnDefault::Expression(_) => drawn.push((index, Vec::new())),
             }
         }
@@ -92,8 +96,8 @@ impl RowWriter {
             version: schema.version_column.and_then(|id| schema.index_of(id)),
             required: (0..count).filter(|&index| !schema.columns[index].nullable).collect(),
             drawn,
-            kept_bytes: cells.bytes.len(),
-            cells,
+            kept_bytes: current.bytes.len(),
+            current,
             scratch: Vec::new(),
             key_bytes: Vec::new(),
             row_bytes: Vec::new(),
@@ -112,13 +116,13 @@ impl RowWriter {
     /// The datum must be of the column's type.
     #[inline]
     pub fn set(&mut self, column: usize, datum: Datum<'_>) {
-        self.cells.set(column, datum);
+        self.current.set(column, datum);
     }
 
     #[inline]
     pub fn set_text(&mut self, column: usize, text: &[u8]) -> Result<()> {
         match input::text(self.table.schema.columns[column].ty, text, &self.zone, &mut self.scratch) {
-            Ok(datum) => self.cells.set(column, datum),
+            Ok(datum) => self.current.set(column, datum),
             Err(error) => return Err(self.at(Some(column), error)),
         }
         Ok(())
@@ -127,7 +131,7 @@ impl RowWriter {
     #[inline]
     pub fn set_binary(&mut self, column: usize, bytes: &[u8]) -> Result<()> {
         match input::binary(self.table.schema.columns[column].ty, bytes, &mut self.scratch) {
-            Ok(datum) => self.cells.set(column, datum),
+            Ok(datum) => self.current.set(column, datum),
             Err(error) => return Err(self.at(Some(column), error)),
         }
         Ok(())
@@ -135,27 +139,45 @@ impl RowWriter {
 
     pub fn set_from(&mut self, column: usize, from: ColumnType, datum: Datum<'_>) -> Result<()> {
         match assign::value(from, datum, self.table.schema.columns[column].ty, &self.zone, &mut self.scratch) {
-            Ok(datum) => self.cells.set(column, datum),
+            Ok(datum) => self.current.set(column, datum),
             Err(error) => return Err(self.at(Some(column), error)),
         }
         Ok(())
     }
 
+    /// Sets a value that claims to be of the column's type, but comes from outside and so must be checked.
+    pub fn set_checked(&mut self, column: usize, datum: Datum<'_>) -> Result<()> {
+        let ty = self.table.schema.columns[column].ty;
+        match (datum, ty.class(), ty) {
+            (Datum::Bytes(bytes), _, ColumnType::Bytea | ColumnType::Uuid) => self.set_binary(column, bytes),
+            (Datum::Bytes(text), Class::Bytes, _) => self.set_text(column, text),
+            (Datum::Float(_), Class::Float, _) => self.set_from(column, ColumnType::Double, datum),
+            (Datum::Int(..0 | 2..), _, ColumnType::Boolean) => self.set_from(column, ColumnType::BigInt, datum),
+            (Datum::Null, ..) | (Datum::Int(_), Class::Int, _) | (Datum::Decimal(_), Class::Decimal, _) => {
+                self.set_from(column, ty, datum)
+            }
+            _ => {
+                Err(self
+                    .at(Some(column), Error::invalid(SqlState::DATATYPE_MISMATCH, format!("the value is not a {ty}"))))
+            }
+        }
+    }
+
     /// Ends the row as an upsert. Its key is then [`Self::last_key`].
     pub fn upsert(&mut self) -> Result<()> {
         for (column, values) in &mut self.drawn {
-            self.cells.set(*column, values.pop().expect("defaults are drawn before each row").as_datum());
+            self.current.set(*column, values.pop().expect("defaults are drawn before each row").as_datum());
         }
         self.refuse_nulls(self.required.iter().copied())?;
         self.row_bytes.clear();
-        row::encode((0..self.cells.cells.len()).map(|column| self.cells.get(column)), &mut self.row_bytes);
+        row::encode((0..self.current.values.len()).map(|column| self.current.get(column)), &mut self.row_bytes);
         self.end_row(false)
     }
 
     /// Ends the row as a delete of its key.
     pub fn delete(&mut self) -> Result<()> {
         // A drawn key or version would name a row by chance.
-        self.drawn.iter().for_each(|(column, _)| self.cells.set(*column, Datum::Null));
+        self.drawn.iter().for_each(|(column, _)| self.current.set(*column, Datum::Null));
         self.refuse_nulls(self.key.iter().copied().chain(self.version))?;
         self.row_bytes.clear();
         self.end_row(true)
@@ -164,21 +186,21 @@ impl RowWriter {
     #[inline]
     fn end_row(&mut self, is_delete: bool) -> Result<()> {
         self.key_bytes.clear();
-        key::encode(self.key.iter().map(|&column| self.cells.get(column)), &mut self.key_bytes);
+        key::encode(self.key.iter().map(|&column| self.current.get(column)), &mut self.key_bytes);
         if self.key_bytes.len() + self.row_bytes.len() > self.max_row_bytes {
             return Err(self.too_long());
         }
         let version = self.version();
         let action = if is_delete { Action::Delete } else { Action::Upsert { row: &self.row_bytes } };
         self.batch.push(Change { key: &self.key_bytes, version, action });
-        self.cells.bytes.truncate(self.kept_bytes);
+        self.current.bytes.truncate(self.kept_bytes);
         self.rows_ended += 1;
         Ok(())
     }
 
     #[inline]
     fn refuse_nulls(&self, mut columns: impl Iterator<Item = usize>) -> Result<()> {
-        match columns.find(|&column| matches!(self.cells.cells[column], Cell::Scalar(Datum::Null))) {
+        match columns.find(|&column| matches!(self.current.values[column], RowValue::Scalar(Datum::Null))) {
             Some(column) => {
                 Err(self.at(Some(column), Error::invalid(SqlState::NOT_NULL_VIOLATION, "it may not be null")))
             }
@@ -189,12 +211,12 @@ impl RowWriter {
     /// Of the row so far.
     #[inline]
     pub fn version(&self) -> Option<i64> {
-        if let Datum::Int(version) = self.cells.get(self.version?) { Some(version) } else { None }
+        if let Datum::Int(version) = self.current.get(self.version?) { Some(version) } else { None }
     }
 
     /// Ends the row as no change.
     pub fn skip(&mut self) {
-        self.cells.bytes.truncate(self.kept_bytes);
+        self.current.bytes.truncate(self.kept_bytes);
     }
 
     pub fn last_key(&self) -> &[u8] {
@@ -205,9 +227,9 @@ impl RowWriter {
         self.batch.size_bytes() >= self.batch_bytes
     }
 
-    /// If so, [`Transaction::tend`](super::Transaction::tend) must come before the next row.
+    /// If so, [`refill`](crate::defaults::refill) must be called before the next row.
     #[inline]
-    pub fn needs_tending(&self) -> bool {
+    pub fn needs_refill(&self) -> bool {
         self.is_full() || self.drawn.iter().any(|(_, values)| values.is_empty())
     }
 
@@ -228,7 +250,7 @@ impl RowWriter {
     }
 }
 
-pub(super) fn locate(table: &str, column: Option<&str>, row: u64, error: Error) -> Error {
+pub(crate) fn locate(table: &str, column: Option<&str>, row: u64, error: Error) -> Error {
     let column = column.map_or(String::new(), |name| format!(".{name}"));
     Error::new(error.kind, format!("{table}{column}, row {row}: {}; nothing was written", error.message))
 }

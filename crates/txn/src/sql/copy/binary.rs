@@ -2,7 +2,7 @@
 
 use silt_core::Result;
 
-use super::Row;
+use super::CopyRow;
 
 const SIGNATURE: &[u8; 11] = b"PGCOPY\n\xff\r\n\0";
 
@@ -10,16 +10,16 @@ const SIGNATURE: &[u8; 11] = b"PGCOPY\n\xff\r\n\0";
 pub(super) enum BinaryDecoder {
     #[default]
     Header,
-    Rows,
+    RowStream,
     Ended,
 }
 
 impl BinaryDecoder {
     /// Takes one row, or the header or trailer, if it is whole. Returns how many bytes that was.
-    pub fn take(&mut self, input: &[u8], is_last: bool, row: &mut Row) -> Result<usize> {
+    pub fn take(&mut self, input: &[u8], is_last: bool, row: &mut CopyRow) -> Result<usize> {
         let rest = match self {
             Self::Header => self.header(input, row)?,
-            Self::Rows => self.row(input, row)?,
+            Self::RowStream => self.row(input, row)?,
             Self::Ended if input.is_empty() => None,
             Self::Ended => return Err(row.malformed(None, "there is data after the trailer")),
         };
@@ -33,7 +33,7 @@ impl BinaryDecoder {
         }
     }
 
-    fn header<'a>(&mut self, mut input: &'a [u8], row: &Row) -> Result<Option<&'a [u8]>> {
+    fn header<'a>(&mut self, mut input: &'a [u8], row: &CopyRow) -> Result<Option<&'a [u8]>> {
         let (Some(signature), Some(flags), Some(extension)) =
             (take(&mut input), take::<4>(&mut input), take(&mut input))
         else {
@@ -42,10 +42,10 @@ impl BinaryDecoder {
         if &signature != SIGNATURE || flags[..2] != [0, 0] {
             return Err(row.malformed(None, "this is not the header of a binary COPY"));
         }
-        Ok(input.get(u32::from_be_bytes(extension) as usize..).inspect(|_| *self = Self::Rows))
+        Ok(input.get(u32::from_be_bytes(extension) as usize..).inspect(|_| *self = Self::RowStream))
     }
 
-    fn row<'a>(&mut self, mut input: &'a [u8], row: &mut Row) -> Result<Option<&'a [u8]>> {
+    fn row<'a>(&mut self, mut input: &'a [u8], row: &mut CopyRow) -> Result<Option<&'a [u8]>> {
         let count = match take(&mut input).map(i16::from_be_bytes) {
             None => return Ok(None),
             Some(-1) => {
@@ -61,13 +61,13 @@ impl BinaryDecoder {
         let mut ahead = input;
         for index in 0..count {
             match field(&mut ahead) {
-                Field::Unfinished => return Ok(None),
-                Field::BadLength => return Err(row.malformed(Some(index), "the field's length is negative")),
-                Field::Value(_) => {}
+                BinaryField::Unfinished => return Ok(None),
+                BinaryField::BadLength => return Err(row.malformed(Some(index), "the field's length is negative")),
+                BinaryField::Value(_) => {}
             }
         }
         for index in 0..count {
-            if let Field::Value(value) = field(&mut input) {
+            if let BinaryField::Value(value) = field(&mut input) {
                 row.set(index, value, true)?;
             }
         }
@@ -75,19 +75,21 @@ impl BinaryDecoder {
     }
 }
 
-enum Field<'a> {
+enum BinaryField<'a> {
     Value(Option<&'a [u8]>),
     Unfinished,
     BadLength,
 }
 
 #[inline]
-fn field<'a>(input: &mut &'a [u8]) -> Field<'a> {
+fn field<'a>(input: &mut &'a [u8]) -> BinaryField<'a> {
     match take(input).map(i32::from_be_bytes) {
-        None => Field::Unfinished,
-        Some(-1) => Field::Value(None),
-        Some(..-1) => Field::BadLength,
-        Some(len) => input.split_off(..len as usize).map_or(Field::Unfinished, |bytes| Field::Value(Some(bytes))),
+        None => BinaryField::Unfinished,
+        Some(-1) => BinaryField::Value(None),
+        Some(..-1) => BinaryField::BadLength,
+        Some(len) => {
+            input.split_off(..len as usize).map_or(BinaryField::Unfinished, |bytes| BinaryField::Value(Some(bytes)))
+        }
     }
 }
 

@@ -7,15 +7,15 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr};
 use silt_core::{Column, ColumnType, KeyHash, Value, key};
 
-use super::assign::{is_integer, is_text};
-use super::literal::{self, Bindings};
-use super::rewrite::Request;
-use super::run::Keys;
-use super::syntax;
+use super::request::UpdateRequest;
+use crate::table_write::KeyFilter;
+use crate::values::assign::{is_integer, is_text};
+use crate::values::literal::{self, Bindings};
+use crate::values::syntax;
 
 /// The keys whose rows can matter to a request's query.
-pub(super) fn keys_read(query: &ast::Query, request: &Request<'_>, bindings: &Bindings) -> Keys {
-    let Request { table, alias, others, filter, is_given_rows, .. } = request;
+pub(super) fn keys_read(query: &ast::Query, request: &UpdateRequest<'_>, bindings: &Bindings) -> KeyFilter {
+    let UpdateRequest { table, alias, others, filter, is_given_rows, .. } = request;
     let mut relations = 0;
     let _ = ast::visit_relations(query, |_| {
         relations += 1;
@@ -23,14 +23,14 @@ pub(super) fn keys_read(query: &ast::Query, request: &Request<'_>, bindings: &Bi
     });
     // The target and `EXCLUDED`, and no subquery.
     if *is_given_rows && relations == 2 {
-        return Keys::Only([].into());
+        return KeyFilter::Only([].into());
     }
-    let Some(filter) = filter.as_ref().filter(|_| relations == 1 && others.is_empty()) else { return Keys::All };
+    let Some(filter) = filter.as_ref().filter(|_| relations == 1 && others.is_empty()) else { return KeyFilter::All };
     let value = |&id| required_value(filter, alias, table.schema.column(id)?, bindings);
-    let Some(values) = table.schema.key.iter().map(value).collect::<Option<Vec<_>>>() else { return Keys::All };
+    let Some(values) = table.schema.key.iter().map(value).collect::<Option<Vec<_>>>() else { return KeyFilter::All };
     let mut key = Vec::new();
     key::encode(values.iter().map(Value::as_datum), &mut key);
-    Keys::Only([KeyHash::of(&key)].into())
+    KeyFilter::Only([KeyHash::of(&key)].into())
 }
 
 fn required_value(filter: &Expr, alias: &str, column: &Column, bindings: &Bindings) -> Option<Value> {

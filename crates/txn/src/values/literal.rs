@@ -2,17 +2,17 @@
 
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast::{self, CastKind, Expr, FunctionArguments, UnaryOperator};
+use datafusion::sql::sqlparser::ast::{self, CastKind, Expr, FunctionArguments, Statement, UnaryOperator};
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Datum, Error, Result, Value};
-use silt_query::QuerySettings;
-use silt_sql::types::{Parameter, TimeZone, input};
+use silt_query::{Query, QueryScope, QuerySettings};
+use silt_sql::types::{Parameter, TimeZone, declared, input};
 
-use super::{assign, ddl};
+use super::assign;
 
 /// What a statement's expressions can refer to, besides tables.
 #[derive(Clone)]
-pub(super) struct Bindings {
+pub(crate) struct Bindings {
     pub parameters: Vec<Parameter>,
     pub settings: Arc<QuerySettings>,
     /// When the transaction began.
@@ -20,6 +20,11 @@ pub(super) struct Bindings {
 }
 
 impl Bindings {
+    pub fn query(&self, query: ast::Query, scope: &QueryScope) -> Query {
+        let (parameters, settings) = (self.parameters.clone(), self.settings.clone());
+        Query { sql: Statement::Query(Box::new(query)).into(), parameters, settings, scope: Some(scope.clone()) }
+    }
+
     pub fn zone(&self) -> &TimeZone {
         &self.settings.time_zone
     }
@@ -103,7 +108,7 @@ impl Bindings {
         ty: ColumnType,
         inner: impl FnOnce(ColumnType) -> Result<Option<Value>>,
     ) -> Result<Option<Value>> {
-        let Ok(via) = ddl::column_type(via) else { return Ok(None) };
+        let Ok(via) = declared::column_type(via) else { return Ok(None) };
         match inner(via) {
             Ok(Some(value)) => self.assign(via, value.as_datum(), ty).map(Some),
             Err(error) if ![SqlState::DATATYPE_MISMATCH, SqlState::STRING_TOO_LONG].contains(&error.sql_state()) => {
@@ -119,11 +124,11 @@ impl Bindings {
 }
 
 /// `$1` is 0.
-pub(super) fn parameter_index(name: &str) -> Option<usize> {
+pub(crate) fn parameter_index(name: &str) -> Option<usize> {
     usize::from(name.strip_prefix('$')?.parse::<u16>().ok()?).checked_sub(1)
 }
 
-pub(super) fn is_now(expr: &Expr) -> bool {
+pub(crate) fn is_now(expr: &Expr) -> bool {
     let Expr::Function(function) = expr else { return false };
     let has_arguments = match &function.args {
         FunctionArguments::None => false,
@@ -134,14 +139,14 @@ pub(super) fn is_now(expr: &Expr) -> bool {
     !has_arguments && ["now", "current_timestamp", "transaction_timestamp"].contains(&name.as_str())
 }
 
-pub(super) fn as_parameter(expr: &Expr) -> Option<usize> {
+pub(crate) fn as_parameter(expr: &Expr) -> Option<usize> {
     match expr {
         Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) => parameter_index(name),
         _ => None,
     }
 }
 
-pub(super) fn parameters_in(tree: &impl ast::Visit) -> Vec<usize> {
+pub(crate) fn parameters_in(tree: &impl ast::Visit) -> Vec<usize> {
     let mut indexes = Vec::new();
     let _ = ast::visit_expressions(tree, |expr| {
         indexes.extend(as_parameter(expr));

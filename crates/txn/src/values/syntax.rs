@@ -5,70 +5,33 @@
 use std::sync::{Arc, LazyLock};
 
 use datafusion::sql::sqlparser::ast::{self, Expr, Ident, ObjectName, SelectItem, SetExpr, Statement, TableWithJoins};
-use quick_cache::sync::Cache;
 use silt_core::catalog::{Catalog, Relation, Table};
 use silt_core::error::SqlState;
 use silt_core::{Column, Error, Result};
-use silt_host::Cores;
 
-use super::copy::CopyStatement;
-
-/// Statements that clients send again and again, by their text.
-pub(super) struct Parsed {
-    statements: Cache<String, Arc<Statement>>,
-    copies: Cache<String, Arc<CopyStatement>>,
-}
-
-impl Parsed {
-    const MAX_CACHED_BYTES: usize = 2048;
-    /// Anything longer is parsed off the threads that serve connections.
-    const MAX_INLINE_BYTES: usize = 16 << 10;
-
-    pub fn new() -> Self {
-        Self { statements: Cache::new(1024), copies: Cache::new(8192) }
-    }
-
-    pub async fn statement(&self, sql: &str, cores: &Cores) -> Result<Arc<Statement>> {
-        if sql.len() > Self::MAX_INLINE_BYTES {
-            let sql = sql.to_owned();
-            cores.foreground(move || silt_query::parse(&sql).map(Arc::new)).await
-        } else if sql.len() <= Self::MAX_CACHED_BYTES && sql.contains('$') {
-            self.statements.get_or_insert_with(sql, || silt_query::parse(sql).map(Arc::new))
-        } else {
-            // Its values are in its text, so it will not come again.
-            silt_query::parse(sql).map(Arc::new)
-        }
-    }
-
-    pub fn copy(&self, sql: &str) -> Result<Arc<CopyStatement>> {
-        let parse = || CopyStatement::parse(sql).map(Arc::new);
-        if sql.len() <= Self::MAX_CACHED_BYTES { self.copies.get_or_insert_with(sql, parse) } else { parse() }
-    }
-}
-
-pub(super) fn refuse(is_used: bool, feature: impl std::fmt::Display) -> Result<()> {
+pub(crate) fn refuse(is_used: bool, feature: impl std::fmt::Display) -> Result<()> {
     if is_used { Err(unsupported(feature)) } else { Ok(()) }
 }
 
-pub(super) fn unsupported(feature: impl std::fmt::Display) -> Error {
+pub(crate) fn unsupported(feature: impl std::fmt::Display) -> Error {
     Error::unsupported(format!("{feature} is not supported"))
 }
 
-pub(super) fn syntax_error(message: impl ToString) -> Error {
+pub(crate) fn syntax_error(message: impl ToString) -> Error {
     Error::invalid(SqlState::SYNTAX_ERROR, message)
 }
 
 /// Names that are not quoted are lower case.
-pub(super) fn name(ident: &Ident) -> String {
+pub(crate) fn name(ident: &Ident) -> String {
     if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
 }
 
-pub(super) fn parts(object: &ObjectName) -> Vec<String> {
+pub(crate) fn parts(object: &ObjectName) -> Vec<String> {
     object.0.iter().filter_map(|part| part.as_ident().map(name)).collect()
 }
 
 /// The name of a user's table or view, all of which are in the schema `public`.
-pub(super) fn relation(object: &ObjectName) -> Result<String> {
+pub(crate) fn relation(object: &ObjectName) -> Result<String> {
     match parts(object).iter().map(String::as_str).collect::<Vec<_>>()[..] {
         [name] | ["public", name] | ["silt", "public", name] => Ok(name.to_owned()),
         ["silt" | "pg_catalog" | "information_schema", _] => Err(Error::invalid(
@@ -79,7 +42,7 @@ pub(super) fn relation(object: &ObjectName) -> Result<String> {
     }
 }
 
-pub(super) fn table(catalog: &Catalog, name: &str) -> Result<Arc<Table>> {
+pub(crate) fn table(catalog: &Catalog, name: &str) -> Result<Arc<Table>> {
     match catalog.names.get(name) {
         Some(Relation::Table(id)) => Ok(catalog.tables[id].clone()),
         Some(Relation::View(_)) => Err(unsupported(format_args!("writing to the view \"{name}\""))),
@@ -88,14 +51,14 @@ pub(super) fn table(catalog: &Catalog, name: &str) -> Result<Arc<Table>> {
 }
 
 /// A column's index.
-pub(super) fn column(table: &Table, name: &str) -> Result<usize> {
+pub(crate) fn column(table: &Table, name: &str) -> Result<usize> {
     table.schema.columns.iter().position(|column| column.name == name).ok_or_else(|| {
         let message = format!("column \"{name}\" of relation \"{}\" does not exist", table.name);
         Error::invalid(SqlState::UNDEFINED_COLUMN, message)
     })
 }
 
-pub(super) fn columns(table: &Table, names: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Vec<usize>> {
+pub(crate) fn columns(table: &Table, names: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Vec<usize>> {
     let mut indexes = Vec::new();
     for name in names {
         // They usually come in the table's order.
@@ -112,7 +75,7 @@ pub(super) fn columns(table: &Table, names: impl IntoIterator<Item = impl AsRef<
 }
 
 /// `SET a = x, (b, c) = (y, z)` as column indexes and expressions.
-pub(super) fn assignments<'a>(table: &Table, list: &'a [ast::Assignment]) -> Result<Vec<(usize, &'a Expr)>> {
+pub(crate) fn assignments<'a>(table: &Table, list: &'a [ast::Assignment]) -> Result<Vec<(usize, &'a Expr)>> {
     let mut pairs = Vec::new();
     for assignment in list {
         match (&assignment.target, &assignment.value) {
@@ -127,12 +90,12 @@ pub(super) fn assignments<'a>(table: &Table, list: &'a [ast::Assignment]) -> Res
     Ok(indexes.into_iter().zip(pairs.into_iter().map(|(_, value)| value)).collect())
 }
 
-pub(super) fn is_default_keyword(expr: &Expr) -> bool {
+pub(crate) fn is_default_keyword(expr: &Expr) -> bool {
     matches!(expr, Expr::Identifier(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("default"))
 }
 
 /// SQL to be stored. Left alone, `- -x` would be printed as `--x`, which is a comment.
-pub(super) fn to_sql(mut tree: impl ast::VisitMut + std::fmt::Display) -> String {
+pub(crate) fn to_sql(mut tree: impl ast::VisitMut + std::fmt::Display) -> String {
     let _ = ast::visit_expressions_mut(&mut tree, |expr| {
         if let Expr::UnaryOp { expr: operand, .. } = expr
             && matches!(**operand, Expr::UnaryOp { .. })
@@ -145,42 +108,42 @@ pub(super) fn to_sql(mut tree: impl ast::VisitMut + std::fmt::Display) -> String
 }
 
 /// Parses a stored default.
-pub(super) fn expression(sql: &str) -> Result<Expr> {
+pub(crate) fn expression(sql: &str) -> Result<Expr> {
     match select_of(&mut query(&format!("SELECT {sql}"))?).projection.pop() {
         Some(SelectItem::UnnamedExpr(expr)) => Ok(expr),
         _ => Err(Error::corrupt(format!("{sql} is not an expression"))),
     }
 }
 
-pub(super) fn quoted(name: &str) -> Ident {
+pub(crate) fn quoted(name: &str) -> Ident {
     Ident::with_quote('"', name)
 }
 
-pub(super) fn field(relation: &str, column: &Column) -> Expr {
+pub(crate) fn field(relation: &str, column: &Column) -> Expr {
     Expr::CompoundIdentifier(vec![quoted(relation), quoted(&column.name)])
 }
 
-/// Parses SQL of the gateway's own making.
-pub(super) fn query(sql: &str) -> Result<ast::Query> {
+/// Parses SQL that this crate has put together.
+pub(crate) fn query(sql: &str) -> Result<ast::Query> {
     match silt_query::parse(sql)? {
         Statement::Query(query) => Ok(*query),
         _ => Err(Error::internal(format!("{sql} is not a query"))),
     }
 }
 
-pub(super) fn select_of(query: &mut ast::Query) -> &mut ast::Select {
+pub(crate) fn select_of(query: &mut ast::Query) -> &mut ast::Select {
     match &mut *query.body {
         SetExpr::Select(select) => select,
-        _ => panic!("the gateway's own queries are plain SELECTs"),
+        _ => panic!("the queries that writes build are plain SELECTs"),
     }
 }
 
 /// `relation AS alias`, for a `FROM`.
-pub(super) fn from(relation: &str, alias: &str) -> Result<TableWithJoins> {
+pub(crate) fn from(relation: &str, alias: &str) -> Result<TableWithJoins> {
     Ok(select_of(&mut query(&format!("SELECT 1 FROM {} AS {}", quoted(relation), quoted(alias)))?).from.remove(0))
 }
 
-pub(super) fn select(outputs: Vec<Expr>, from: Vec<TableWithJoins>, filter: Option<Expr>) -> ast::Query {
+pub(crate) fn select(outputs: Vec<Expr>, from: Vec<TableWithJoins>, filter: Option<Expr>) -> ast::Query {
     static BARE: LazyLock<ast::Query> = LazyLock::new(|| query("SELECT 1").expect("it is valid SQL"));
     let mut query = BARE.clone();
     let select = select_of(&mut query);

@@ -20,20 +20,21 @@ use silt_sql::types::{TimeZone, input};
 
 use self::binary::BinaryDecoder;
 use self::delimited::DelimitedDecoder;
+pub(super) use self::statement::CopyFormat;
 pub(super) use self::statement::CopyStatement;
-use self::statement::Format;
-use super::literal::Bindings;
-use super::rows::{self, RowWriter};
-use super::run::Run;
-use super::{Gateway, Transaction, TxnSettings, syntax};
-
-/// The pseudo-column that makes a row a delete.
-pub(super) const DELETED: &str = "_deleted";
+use crate::TxnSettings;
+use crate::defaults::refill;
+use crate::table_write::TableWrite;
+use crate::transaction::Transaction;
+use crate::values::literal::Bindings;
+use crate::values::rows::{self, DELETED, RowWriter};
+use crate::values::syntax;
+use crate::workspace::Workspace;
 
 /// A `COPY` in progress. It joins its transaction only when it is done.
 pub struct CopyIn {
     loader: Loader,
-    run: Run,
+    write: TableWrite,
     bindings: Bindings,
 }
 
@@ -46,65 +47,60 @@ impl CopyIn {
     pub fn columns(&self) -> usize {
         self.loader.row.columns.len()
     }
-}
 
-impl Gateway {
-    /// Whether a `COPY` is binary, and how many columns it names. Its table need not exist.
-    pub fn copy_format(&self, sql: &str) -> Result<(bool, usize)> {
-        let statement = self.0.parsed.copy(sql)?;
-        Ok((statement.format == Format::Binary, statement.columns.len()))
-    }
-}
-
-impl Transaction {
-    pub async fn copy_in(&mut self, sql: &str, settings: &Arc<QuerySettings>) -> Result<CopyIn> {
-        let (statement, bindings) = (self.shared.parsed.copy(sql)?, self.begin_statement(&[], settings));
-        let shared = self.shared.clone();
-        let open = |catalog: Arc<_>| {
-            Loader::new(&statement, &syntax::table(&catalog, &statement.table)?, bindings.zone(), &shared.settings)
-        };
-        let mut loader = open(self.catalog().await?);
-        if self.may_be_stale(&loader) {
-            loader = open(Box::pin(self.refresh()).await?);
-        }
-        let loader = loader?;
-        Ok(CopyIn { run: Run::new(&loader.row.writer.table, None), loader, bindings })
+    pub(super) async fn begin(
+        transaction: &mut Transaction,
+        statement: &Arc<CopyStatement>,
+        settings: &Arc<QuerySettings>,
+    ) -> Result<Self> {
+        let workspace = transaction.workspace();
+        let bindings = workspace.begin_statement(&[], settings);
+        let resources = workspace.resources().clone();
+        let loader = workspace
+            .bind(|catalog| {
+                Loader::new(statement, &syntax::table(catalog, &statement.table)?, bindings.zone(), &resources.settings)
+            })
+            .await?;
+        Ok(Self { write: TableWrite::new(&loader.row.writer.table, None), loader, bindings })
     }
 
-    pub async fn copy_data(&mut self, copy: &mut CopyIn, data: Bytes) -> Result<()> {
-        // A piece at a time, so that a huge message is not held twice.
-        for data in data.chunks(self.shared.settings.batch_bytes.max(1)) {
-            copy.loader.push(data);
-            self.load(copy, false).await?;
+    /// Takes more of the data, which may end anywhere, even within a field.
+    pub async fn write(&mut self, transaction: &mut Transaction, data: Bytes) -> Result<()> {
+        let workspace = transaction.workspace();
+        // A huge message is taken a little at a time, so that it is not held twice.
+        for data in data.chunks(workspace.resources().settings.batch_bytes.max(1)) {
+            self.loader.push(data);
+            self.load(workspace, false).await?;
         }
         Ok(())
     }
 
-    /// Returns the number of rows.
-    pub async fn copy_done(&mut self, mut copy: CopyIn) -> Result<u64> {
-        self.load(&mut copy, true).await?;
-        let writer = &mut copy.loader.row.writer;
-        self.keep(&mut copy.run, writer.take_batch()).await?;
-        self.push_run(copy.run);
-        metrics::counter!("silt_gateway_copied_rows_total").increment(writer.rows_ended);
+    /// Adds the rows to the transaction's write set, and returns their number.
+    pub async fn finish(mut self, transaction: &mut Transaction) -> Result<u64> {
+        let workspace = transaction.workspace();
+        self.load(workspace, true).await?;
+        let writer = &mut self.loader.row.writer;
+        workspace.keep(&mut self.write, writer.take_batch()).await?;
+        workspace.writes_mut().push(self.write);
+        metrics::counter!("silt_txn_copied_rows_total").increment(writer.rows_ended);
         Ok(writer.rows_ended)
     }
 
-    async fn load(&mut self, copy: &mut CopyIn, is_last: bool) -> Result<()> {
-        while !copy.loader.load(is_last)? {
-            self.tend(&mut copy.loader.row.writer, &mut copy.run, &copy.bindings).await?;
+    async fn load(&mut self, workspace: &mut Workspace, is_last: bool) -> Result<()> {
+        while !self.loader.load(is_last)? {
+            refill(workspace, &mut self.loader.row.writer, &mut self.write, &self.bindings).await?;
         }
         Ok(())
     }
 }
 
-/// Bytes in, changes out, and no I/O.
+/// Turns bytes into changes. It does no I/O.
 struct Loader {
     input: Vec<u8>,
     consumed: usize,
     max_input_bytes: usize,
     decoder: Decoder,
-    row: Row,
+    row: CopyRow,
 }
 
 enum Decoder {
@@ -128,10 +124,10 @@ impl Loader {
         if let Some(field) = names.iter().position(|name| name == DELETED) {
             columns.insert(field, None);
         }
-        let row = Row { writer: RowWriter::new(table, &given, zone, settings), columns, is_deleted: false };
+        let row = CopyRow { writer: RowWriter::new(table, &given, zone, settings), columns, is_deleted: false };
         let decoder = match statement.format {
-            Format::Binary => Decoder::Binary(BinaryDecoder::default()),
-            Format::Text | Format::Csv => Decoder::Delimited(DelimitedDecoder::new(statement, &row)?),
+            CopyFormat::Binary => Decoder::Binary(BinaryDecoder::default()),
+            CopyFormat::Text | CopyFormat::Csv => Decoder::Delimited(DelimitedDecoder::new(statement, &row)?),
         };
         // Escapes can make a row's text several times as long as the row.
         Ok(Self { input: Vec::new(), consumed: 0, max_input_bytes: 5 * settings.max_row_bytes, decoder, row })
@@ -142,9 +138,9 @@ impl Loader {
         self.input.extend_from_slice(data);
     }
 
-    /// Loads the whole rows that have come. Returns false if it had to stop because the writer needs tending.
+    /// Loads the whole rows that have come. Returns false if it had to stop because the writer needs a refill.
     fn load(&mut self, is_last: bool) -> Result<bool> {
-        while !self.row.writer.needs_tending() {
+        while !self.row.writer.needs_refill() {
             let input = &self.input[self.consumed..];
             let taken = match &mut self.decoder {
                 Decoder::Delimited(decoder) => decoder.take(input, is_last, &mut self.row)?,
@@ -161,14 +157,14 @@ impl Loader {
 }
 
 /// Where a decoder puts a row's fields.
-struct Row {
+struct CopyRow {
     writer: RowWriter,
     /// Each field's column. `None` is [`DELETED`].
     columns: Vec<Option<usize>>,
     is_deleted: bool,
 }
 
-impl Row {
+impl CopyRow {
     #[inline]
     fn set(&mut self, field: usize, value: Option<&[u8]>, is_binary: bool) -> Result<()> {
         match (self.columns.get(field), value) {

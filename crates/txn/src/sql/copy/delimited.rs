@@ -9,14 +9,14 @@ use memchr::{memchr, memchr3};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
-use super::Row;
-use super::statement::{CopyStatement, Format, Header};
+use super::CopyRow;
+use super::statement::{CopyFormat, CopyHeader, CopyStatement};
 
 pub(super) struct DelimitedDecoder {
     options: Arc<CopyStatement>,
     /// For each field, its `FORCE_NULL` and `FORCE_NOT_NULL`. Empty if there are none.
     forced: Vec<(bool, bool)>,
-    header: Header,
+    header: CopyHeader,
     has_ended: bool,
     /// How far the search for the line's end has got, so that a long line in small messages is searched only once.
     searched: usize,
@@ -25,7 +25,7 @@ pub(super) struct DelimitedDecoder {
 }
 
 impl DelimitedDecoder {
-    pub fn new(options: &Arc<CopyStatement>, row: &Row) -> Result<Self> {
+    pub fn new(options: &Arc<CopyStatement>, row: &CopyRow) -> Result<Self> {
         let mut forced = Vec::new();
         if !options.force_null.is_empty() || !options.force_not_null.is_empty() {
             let names: Vec<_> = (0..row.columns.len()).map(|field| row.name_of(field).to_owned()).collect();
@@ -50,12 +50,15 @@ impl DelimitedDecoder {
     }
 
     /// Takes one line, if it is whole. Returns how many bytes that was.
-    pub fn take(&mut self, input: &[u8], is_last: bool, row: &mut Row) -> Result<usize> {
+    pub fn take(&mut self, input: &[u8], is_last: bool, row: &mut CopyRow) -> Result<usize> {
         if self.has_ended || input.is_empty() {
             return Ok(input.len());
         }
-        let end =
-            if self.options.format == Format::Csv { self.end_of_csv_line(input) } else { self.end_of_text_line(input) };
+        let end = if self.options.format == CopyFormat::Csv {
+            self.end_of_csv_line(input)
+        } else {
+            self.end_of_text_line(input)
+        };
         let (line, taken) = match end {
             Some(end) if input[..end].ends_with(b"\r") && !self.is_escaped(input, end - 1) => {
                 (&input[..end - 1], end + 1)
@@ -65,16 +68,16 @@ impl DelimitedDecoder {
             None => return Ok(0),
         };
         self.searched = 0;
-        match std::mem::replace(&mut self.header, Header::Absent) {
+        match std::mem::replace(&mut self.header, CopyHeader::Absent) {
             _ if line == b"\\." => self.has_ended = true,
-            Header::Absent => {
+            CopyHeader::Absent => {
                 let fields = self.split(line, row, |row, field, value| row.set(field, value, false))?;
                 row.end(fields)?;
             }
-            Header::Skip => {}
-            Header::Match => {
-                let wrong = |row: &Row| row.malformed(None, "the header does not name the columns that are copied");
-                let check = |row: &mut Row, field: usize, name: Option<&[u8]>| {
+            CopyHeader::Skip => {}
+            CopyHeader::Match => {
+                let wrong = |row: &CopyRow| row.malformed(None, "the header does not name the columns that are copied");
+                let check = |row: &mut CopyRow, field: usize, name: Option<&[u8]>| {
                     let matches = field < row.columns.len() && name == Some(row.name_of(field).as_bytes());
                     if matches { Ok(()) } else { Err(wrong(row)) }
                 };
@@ -87,7 +90,7 @@ impl DelimitedDecoder {
     }
 
     fn is_escaped(&self, input: &[u8], at: usize) -> bool {
-        self.options.format == Format::Text
+        self.options.format == CopyFormat::Text
             && input[..at].iter().rev().take_while(|&&byte| byte == b'\\').count() % 2 == 1
     }
 
@@ -126,18 +129,18 @@ impl DelimitedDecoder {
     fn split(
         &mut self,
         mut line: &[u8],
-        row: &mut Row,
-        mut each: impl FnMut(&mut Row, usize, Option<&[u8]>) -> Result<()>,
+        row: &mut CopyRow,
+        mut each: impl FnMut(&mut CopyRow, usize, Option<&[u8]>) -> Result<()>,
     ) -> Result<usize> {
         let CopyStatement { format, delimiter, quote, escape, ref null, .. } = *self.options;
-        let special = if format == Format::Csv { quote } else { b'\\' };
+        let special = if format == CopyFormat::Csv { quote } else { b'\\' };
         for field in 0.. {
             let mut len = find_either(line, delimiter, special);
             let is_plain = line.get(len) != Some(&special);
             if !is_plain {
                 self.spelled.clear();
                 len = match format {
-                    Format::Csv => unquote(line, delimiter, quote, escape, &mut self.spelled)
+                    CopyFormat::Csv => unquote(line, delimiter, quote, escape, &mut self.spelled)
                         .ok_or_else(|| row.malformed(None, "a quoted field never ends"))?,
                     _ => unescape(line, delimiter, &mut self.spelled),
                 };

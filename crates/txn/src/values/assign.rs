@@ -14,26 +14,26 @@ use silt_sql::types::{self, PgType, TimeZone, input};
 
 const DAY_MICROS: i64 = 86_400_000_000;
 
-pub(super) fn is_text(ty: ColumnType) -> bool {
+pub(crate) fn is_text(ty: ColumnType) -> bool {
     matches!(ty, ColumnType::Text | ColumnType::Varchar { .. })
 }
 
-pub(super) fn is_integer(ty: ColumnType) -> bool {
+pub(crate) fn is_integer(ty: ColumnType) -> bool {
     matches!(ty, ColumnType::SmallInt | ColumnType::Int | ColumnType::BigInt)
 }
 
-pub(super) fn is_number(ty: ColumnType) -> bool {
+pub(crate) fn is_number(ty: ColumnType) -> bool {
     is_integer(ty) || matches!(ty.class(), Class::Float | Class::Decimal)
 }
 
-pub(super) fn mismatch(from: impl std::fmt::Display, to: ColumnType) -> Error {
+pub(crate) fn mismatch(from: impl std::fmt::Display, to: ColumnType) -> Error {
     Error::invalid(
         SqlState::DATATYPE_MISMATCH,
         format!("a value of type {from} cannot be stored as {to} without a cast"),
     )
 }
 
-pub(super) fn value<'a>(
+pub(crate) fn value<'a>(
     from: ColumnType,
     datum: Datum<'a>,
     to: ColumnType,
@@ -101,7 +101,7 @@ fn spell_number(from: ColumnType, datum: Datum<'_>, to: ColumnType) -> Result<Ve
 }
 
 /// A number from its digits. Unlike text, it is rounded to fit an integer column.
-pub(super) fn number(digits: &[u8], to: ColumnType, zone: &TimeZone) -> Result<Datum<'static>> {
+pub(crate) fn number(digits: &[u8], to: ColumnType, zone: &TimeZone) -> Result<Datum<'static>> {
     let read_as = if is_integer(to) { ColumnType::Numeric { precision: 38, scale: 0 } } else { to };
     let too_large = || {
         let message = format!("{} is out of range for {to}", String::from_utf8_lossy(&digits[..digits.len().min(64)]));
@@ -118,12 +118,12 @@ pub(super) fn number(digits: &[u8], to: ColumnType, zone: &TimeZone) -> Result<D
 }
 
 /// A column of a query's result.
-pub(super) struct Output {
+pub(crate) struct OutputColumn {
     pub ty: ColumnType,
     pub values: Vector,
 }
 
-pub(super) fn outputs(batch: &RecordBatch, zone: &TimeZone) -> Result<Vec<Output>> {
+pub(crate) fn outputs(batch: &RecordBatch, zone: &TimeZone) -> Result<Vec<OutputColumn>> {
     let output = |array: &ArrayRef| {
         // What no column can hold, such as an interval or an array, can still be stored as text.
         let ty = PgType::of(array.data_type()).as_column().unwrap_or(ColumnType::Text);
@@ -131,7 +131,7 @@ pub(super) fn outputs(batch: &RecordBatch, zone: &TimeZone) -> Result<Vec<Output
             DataType::Null => Vector::constant(ty.class(), Datum::Null, array.len()),
             _ => Vector::from_arrow(&types::convert(array, ty.into(), zone)?)?,
         };
-        Ok(Output { ty, values })
+        Ok(OutputColumn { ty, values })
     };
     batch.columns().iter().map(output).collect()
 }

@@ -1,0 +1,66 @@
+//! The column type that a type's name in SQL stands for.
+
+use datafusion::sql::sqlparser::ast::{CharacterLength, DataType, ExactNumberInfo, TimezoneInfo};
+use silt_core::error::SqlState;
+use silt_core::{ColumnType, Error, Result};
+
+/// PostgreSQL's own limit.
+const MAX_VARCHAR: u64 = 10 << 20;
+/// Any `BIGINT` fits, and so does a quotient, which has 16 places.
+const PLAIN_NUMERIC: ColumnType = ColumnType::Numeric { precision: 38, scale: 16 };
+
+/// The type that a cast to this name gives.
+pub fn column_type(ty: &DataType) -> Result<ColumnType> {
+    use DataType::*;
+    let numeric = |precision: u64, scale: i64| match (precision, scale) {
+        (1..=38, 0..) if scale as u64 <= precision => {
+            Ok(ColumnType::Numeric { precision: precision as u8, scale: scale as u8 })
+        }
+        _ => Err(Error::unsupported(format!("{ty}: the precision must be from 1 to 38, and the scale from 0 to that"))),
+    };
+    Ok(match ty {
+        Bool | Boolean => ColumnType::Boolean,
+        SmallInt(None) | Int2(None) => ColumnType::SmallInt,
+        Int(None) | Integer(None) | Int4(None) => ColumnType::Int,
+        BigInt(None) | Int8(None) => ColumnType::BigInt,
+        Real | Float4 | Float(ExactNumberInfo::Precision(1..=24)) => ColumnType::Real,
+        DoublePrecision | Float8 | Double(ExactNumberInfo::None) => ColumnType::Double,
+        Float(ExactNumberInfo::None | ExactNumberInfo::Precision(25..=53)) => ColumnType::Double,
+        Numeric(digits) | Decimal(digits) | Dec(digits) => match *digits {
+            ExactNumberInfo::None => {
+                return Err(Error::unsupported("NUMERIC needs a precision and scale, such as NUMERIC(18,2)"));
+            }
+            ExactNumberInfo::Precision(precision) => numeric(precision, 0)?,
+            ExactNumberInfo::PrecisionAndScale(precision, scale) => numeric(precision, scale)?,
+        },
+        Text => ColumnType::Text,
+        Varchar(length) | CharacterVarying(length) | CharVarying(length) => match *length {
+            None => ColumnType::Varchar { max_chars: None },
+            Some(CharacterLength::IntegerLength { length: length @ 1..=MAX_VARCHAR, unit: None }) => {
+                ColumnType::Varchar { max_chars: Some(length as u32) }
+            }
+            Some(_) => return Err(Error::invalid(SqlState::INVALID_PARAMETER, format!("{ty} has a bad length"))),
+        },
+        Bytea => ColumnType::Bytea,
+        Uuid => ColumnType::Uuid,
+        Date => ColumnType::Date,
+        Timestamp(None | Some(6), TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => ColumnType::Timestamp,
+        Timestamp(None | Some(6), _) => ColumnType::TimestampTz,
+        JSON => ColumnType::Json,
+        JSONB => ColumnType::Jsonb,
+        _ => return Err(Error::unsupported(format!("the type {ty} is not supported"))),
+    })
+}
+
+/// A column may also be declared with two types that Silt lacks, and gets the nearest that it has. A cast may not.
+pub fn declared_type(ty: &DataType) -> Result<ColumnType> {
+    use DataType::*;
+    match ty {
+        Numeric(ExactNumberInfo::None) | Decimal(ExactNumberInfo::None) | Dec(ExactNumberInfo::None) => {
+            Ok(PLAIN_NUMERIC)
+        }
+        Char(None) | Character(None) => Ok(ColumnType::Varchar { max_chars: Some(1) }),
+        Char(length) | Character(length) => column_type(&Varchar(*length)),
+        _ => column_type(ty),
+    }
+}

@@ -1,0 +1,244 @@
+//! The optimistic commit.
+//!
+//! Nothing is locked while a transaction runs. Its commit carries read sets, which the log validates. If one fails, the
+//! log answers with the *conflicting keys*: those that others may have written since they were read. Only those keys are
+//! [read again](repair), so each round is shorter than the last. If that is not enough, the [next round](retry) runs
+//! under a table lock, during which the log makes the tables' other writers wait.
+//!
+//! Read sets alone keep the commit correct. A lock that expires costs only another round, with a longer lock. So a lone
+//! statement, which can always be run again, commits in the end.
+
+mod repair;
+mod retry;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use futures::{StreamExt, stream};
+use silt_core::{Error, Lsn, Result};
+use silt_host::Reservation;
+use silt_log::{CommitDelay, Ddl, Op, Outcome, ReadSet, SourcePosition, Stager, TableLock, too_busy};
+
+use self::retry::RetryPolicy;
+use crate::buffer;
+use crate::resources::Resources;
+use crate::table_write::{ConflictRepair, KeyFilter, TableWrite};
+use crate::workspace::Workspace;
+use crate::write_set::WriteStep;
+
+/// A write with more void keys than this is staged again without them.
+const MAX_VOID_KEYS: usize = 1 << 20;
+
+pub(crate) enum CommitEnding {
+    /// Some rows of a lone statement may no longer have qualified when they were checked again.
+    Committed {
+        rows_dropped: u64,
+    },
+    StartOver,
+}
+
+pub(crate) struct OptimisticCommit {
+    source: Option<SourcePosition>,
+    /// Used only if the commit has no read set, and so can meet no conflict.
+    commit_delay: CommitDelay,
+    /// True while the log may be committing the transaction.
+    in_flight: Arc<AtomicBool>,
+    retry: RetryPolicy,
+    /// It is kept while a lone statement starts over.
+    lock: Option<TableLock>,
+}
+
+impl OptimisticCommit {
+    pub fn new(
+        workspace: &Workspace,
+        source: Option<SourcePosition>,
+        commit_delay: CommitDelay,
+        in_flight: Arc<AtomicBool>,
+    ) -> Self {
+        let retry = RetryPolicy::new(&workspace.resources().settings, workspace.is_lone());
+        Self { source, commit_delay, in_flight, retry, lock: None }
+    }
+
+    /// Proposes the write set, and repairs it after each conflict, until it commits or cannot be repaired.
+    pub async fn attempt(&mut self, workspace: &mut Workspace) -> Result<CommitEnding> {
+        let ending = self.rounds(workspace).await;
+        if !matches!(ending, Ok(CommitEnding::StartOver))
+            && let Some(lock) = self.lock.take()
+        {
+            workspace.resources().engine.log().unlock_tables(lock).await;
+        }
+        ending
+    }
+
+    async fn rounds(&mut self, workspace: &mut Workspace) -> Result<CommitEnding> {
+        let log = workspace.resources().engine.log().clone();
+        let mut stager = None;
+        let mut rows_dropped = 0;
+        loop {
+            if workspace.writes().is_empty() && self.source.is_none() {
+                return Ok(CommitEnding::Committed { rows_dropped });
+            }
+            let (covered_steps, read_sets) = read_sets(workspace);
+            let outcome = match self.propose(workspace, &mut stager, read_sets.clone()).await {
+                // It joins the lock queue instead. That wait may be longer, and can be cancelled.
+                Err(error) if workspace.is_lone() && !read_sets.is_empty() && error == too_busy() => None,
+                outcome => Some(outcome?),
+            };
+            let is_done = matches!(outcome, Some(Outcome::Committed(_) | Outcome::Resent));
+            self.in_flight.store(is_done, Ordering::Release);
+            let was_too_busy = outcome.is_none();
+            let was_altered = matches!(outcome, Some(Outcome::SchemaChanged(_)));
+            let (mut checked, mut conflicts) = match outcome {
+                Some(Outcome::Committed(_) | Outcome::Resent) => return Ok(CommitEnding::Committed { rows_dropped }),
+                Some(Outcome::Conflict { checked, conflicts }) => (checked, conflicts),
+                Some(Outcome::SchemaChanged(_)) | None => {
+                    stager = None;
+                    workspace.writes_mut().table_writes_mut().for_each(|write| write.staged = None);
+                    (Lsn::ZERO, Vec::new())
+                }
+            };
+            if let Some(duration) = self.retry.lose(was_too_busy)?
+                && !read_sets.is_empty()
+            {
+                let lock = self.lock.insert(Box::pin(log.lock_tables(read_sets, duration)).await?);
+                checked = lock.checked;
+                conflicts = std::mem::take(&mut lock.conflicts);
+            }
+            self.retry.begin_round();
+            let searched = workspace.writes().table_reads().len();
+            if (was_altered && searched > 0) || conflicts.iter().any(|conflict| conflict.read_set < searched) {
+                if workspace.is_lone() {
+                    return Ok(CommitEnding::StartOver);
+                }
+                return Err(Error::retry(
+                    "another transaction changed a table that this one had searched for nulls; nothing was written",
+                ));
+            }
+            match workspace.move_to(log.snapshot().await?).await {
+                // Someone's DDL has left its changes unusable.
+                Err(error) if error.is_retry() && workspace.is_lone() => return Ok(CommitEnding::StartOver),
+                moved => moved?,
+            };
+            // The last step comes first, because a repair puts a new step after the one that it repairs.
+            for &(step, read_set) in covered_steps.iter().rev() {
+                let conflict = conflicts.iter().find(|conflict| conflict.read_set == read_set);
+                match Box::pin(repair::repair(workspace, step, conflict, checked)).await? {
+                    Some(dropped) => rows_dropped += dropped,
+                    None => return Ok(CommitEnding::StartOver),
+                }
+            }
+            workspace.writes_mut().remove_void_steps();
+        }
+    }
+
+    async fn propose(
+        &mut self,
+        workspace: &mut Workspace,
+        stager: &mut Option<Stager>,
+        read_sets: Vec<ReadSet>,
+    ) -> Result<Outcome> {
+        let memory = workspace.resources().budgets.working_memory();
+        let ops = ops(workspace, &self.source, stager, self.lock.as_ref(), &memory).await?;
+        // The leader releases the lock when the commit arrives. Until then this variable keeps renewing it.
+        let lock = self.lock.take();
+        let commit_delay = if read_sets.is_empty() { self.commit_delay } else { CommitDelay::Off };
+        let transaction = silt_log::Transaction {
+            ops,
+            source: self.source.clone(),
+            read_sets,
+            lock: lock.as_ref().map(|lock| lock.id),
+            commit_delay,
+        };
+        self.in_flight.store(true, Ordering::Release);
+        workspace.resources().engine.log().commit(transaction).await
+    }
+}
+
+/// Stages the large writes that are not staged yet, and loads the others.
+async fn ops(
+    workspace: &mut Workspace,
+    source: &Option<SourcePosition>,
+    stager: &mut Option<Stager>,
+    lock: Option<&TableLock>,
+    memory: &Reservation,
+) -> Result<Vec<Op>> {
+    let resources = workspace.resources().clone();
+    let writes = workspace.writes_mut();
+    let total_bytes = writes.table_writes_mut().map(|write| write.size_bytes()).sum();
+    let Resources { engine, host, settings, .. } = &*resources;
+    let mut ops = Vec::with_capacity(writes.len());
+    for step in writes.steps_mut() {
+        let write = match step {
+            WriteStep::Write(write) => write,
+            WriteStep::Ddl(ddl, _) => {
+                ops.push(ddl.clone().into());
+                continue;
+            }
+        };
+        ops.extend(write.rekeys.then_some(Op::Rekey(write.table.id)));
+        if write.size_bytes() <= settings.min_staged_bytes {
+            buffer::reserve(memory, write.size_bytes())?;
+            for buffered in &write.batches {
+                let batch = write.load(buffered, &KeyFilter::All, &host.cores).await?;
+                ops.extend((!batch.is_empty()).then_some(Op::Write(batch)));
+            }
+            continue;
+        }
+        let id = match write.staged {
+            Some(id) if write.void_since_staged.len() <= MAX_VOID_KEYS => id,
+            _ => {
+                let stager = stager.get_or_insert_with(|| engine.log().stager(total_bytes, source.clone()));
+                stager.lock = lock.map(|lock| lock.id);
+                let batches = stream::iter(0..write.batches.len())
+                    .then(|index| write.load(&write.batches[index], &KeyFilter::All, &host.cores))
+                    .boxed();
+                let id = Box::pin(stager.stage(batches)).await?;
+                write.void_since_staged.clear();
+                *write.staged.insert(id)
+            }
+        };
+        ops.push(Op::Staged { id, void: write.void_since_staged.clone() });
+    }
+    Ok(ops)
+}
+
+/// Returns each step that depends on a read, with the index of its read set, and then the read sets. Those of whole
+/// tables come first.
+///
+/// The log searches its recent writes once for each read set. So the statements of a transaction share one for each
+/// table, as of the earliest of them. A key that this wrongly reports as conflicting costs only a comparison.
+fn read_sets(workspace: &Workspace) -> (Vec<(usize, usize)>, Vec<ReadSet>) {
+    let mut read_sets = workspace.writes().table_reads().to_vec();
+    let mut covered_steps = Vec::new();
+    let mut groups = Vec::<Vec<_>>::new();
+    let mut group_of_table = BTreeMap::new();
+    for (index, step) in workspace.writes().steps().iter().enumerate() {
+        // Nobody else can write to a table that does not exist yet.
+        if let WriteStep::Write(write @ TableWrite { basis: Some(basis), .. }) = step
+            && !Ddl::is_alias(write.table.id)
+        {
+            let group = match basis.repair {
+                ConflictRepair::Verify => *group_of_table.entry(write.table.id).or_insert(groups.len()),
+                _ => groups.len(),
+            };
+            groups.resize_with(groups.len().max(group + 1), Vec::new);
+            groups[group].push((write, basis));
+            covered_steps.push((index, read_sets.len() + group));
+        }
+    }
+    let mut keys_left = workspace.resources().settings.max_read_set_keys;
+    for group in groups {
+        let (first, basis) = group[0];
+        let since = group.iter().map(|(_, basis)| basis.since).min().expect("no group is empty");
+        let count: usize = group.iter().map(|(write, _)| write.len()).sum();
+        // A read set that lists no keys covers its whole table.
+        let mut keys = None;
+        if count <= keys_left {
+            keys_left -= count;
+            keys = Some(group.iter().flat_map(|(write, _)| write.live_hashes()).collect());
+        }
+        read_sets.push(ReadSet { table: first.table.id, since, keys, kind: basis.repair.read_set_kind() });
+    }
+    (covered_steps, read_sets)
+}

@@ -1,0 +1,103 @@
+//! Bringing one write up to date with what others have written since it was read.
+
+use silt_core::change::BatchBuilder;
+use silt_core::{Error, Lsn, Result};
+use silt_log::{Conflict, ReadSetKind};
+
+use crate::partial_update::hint;
+use crate::table_write::{self, ConflictRepair, KeyFilter, ReadBasis, TableWrite};
+use crate::workspace::Workspace;
+
+/// Makes a step's basis true as of `checked`. Returns how many rows that cost it, or `None` if it cannot be done.
+pub(super) async fn repair(
+    workspace: &mut Workspace,
+    step: usize,
+    conflict: Option<&Conflict>,
+    checked: Lsn,
+) -> Result<Option<u64>> {
+    let write = workspace.writes_mut().table_write_at(step);
+    let (table, len) = (write.table.clone(), write.len());
+    let basis = write.basis.as_mut().expect("only a step with a basis has a read set");
+    let ReadBasis { snapshot: first_read, since, repair } = basis.clone();
+    // A read set of hints can pass although its keys were written, which says nothing about a later LSN.
+    if conflict.is_some() || repair.read_set_kind() == ReadSetKind::Unchanged {
+        basis.since = since.max(checked);
+    }
+    let resources = workspace.resources().clone();
+    let conflicting_keys = match conflict.map(|conflict| &conflict.conflicting_keys) {
+        None => return Ok(Some(0)),
+        Some(Some(hashes)) => KeyFilter::Only(hashes.iter().collect()),
+        Some(None) if len <= resources.settings.max_read_set_keys => KeyFilter::All,
+        // Reading all its keys again would take so long that the log would have forgotten again.
+        Some(None) => {
+            metrics::counter!("silt_txn_log_searches_total").increment(1);
+            let written = resources.engine.log().keys_written(table.id, first_read.catalog(), since, checked).await?;
+            written.map_or(KeyFilter::All, KeyFilter::Only)
+        }
+    };
+    let conflicting = pick(workspace, step, &conflicting_keys).await?;
+    if conflicting.batches.is_empty() {
+        return Ok(Some(0));
+    }
+
+    let now = workspace.snapshot().await?;
+    let keys_in = |buffered| conflicting.keys_in(buffered, &resources.host.cores);
+    let redone = match &repair {
+        ConflictRepair::Hint { missing } => hint(workspace, &conflicting, &[], *missing, step).await?,
+        ConflictRepair::Redo => {
+            let statement = workspace.redo().expect("a statement that asks to be redone says how");
+            let Some(redone) = statement.redo(workspace, step, &conflicting, &first_read).await? else {
+                return Ok(None);
+            };
+            redone
+        }
+        ConflictRepair::StartOver => return Ok(None),
+        ConflictRepair::Verify => {
+            for buffered in &conflicting.batches {
+                let batch = conflicting.load(buffered, &KeyFilter::All, &resources.host.cores).await?;
+                let keys = table_write::keys_of(&batch)?;
+                let overlay = workspace.overlay();
+                let entries_at = |snapshot| overlay.entries_after(step, &table, snapshot, &keys);
+                let (before, after) = futures::try_join!(entries_at(&first_read), entries_at(&now))?;
+                for ((before, after), change) in before.iter().zip(after).zip(batch.iter()) {
+                    if before.row != after.row || after.outranks(&change?.1) {
+                        let changed = format!("another transaction changed a row of {} that this one used", table.name);
+                        return Err(Error::retry(changed + "; nothing was written"));
+                    }
+                }
+            }
+            return Ok(Some(0));
+        }
+    };
+
+    if let KeyFilter::All = conflicting_keys {
+        workspace.writes_mut().table_write_at(step).batches.clear();
+    } else {
+        for buffered in &conflicting.batches {
+            let keys = keys_in(buffered).await?;
+            workspace.writes_mut().table_write_at(step).make_void(keys);
+        }
+    }
+    let dropped = conflicting.live_hashes().count().saturating_sub(redone.len());
+    workspace.writes_mut().insert_after(step, redone);
+    Ok(Some(dropped as u64))
+}
+
+/// A step's changes to these keys, gathered into full batches so that each can be read again in one request.
+async fn pick(workspace: &mut Workspace, step: usize, keys: &KeyFilter) -> Result<TableWrite> {
+    let (write, resources) = (workspace.writes_mut().table_write_at(step).clone(), workspace.resources().clone());
+    if let KeyFilter::All = keys {
+        return Ok(write);
+    }
+    let (mut picked, mut gathered) = (TableWrite::new(&write.table, None), BatchBuilder::default());
+    for (index, buffered) in write.batches.iter().enumerate() {
+        for change in write.load(buffered, keys, &resources.host.cores).await?.iter() {
+            gathered.push(change?.1);
+        }
+        if gathered.size_bytes() >= resources.settings.batch_bytes || index + 1 == write.batches.len() {
+            let batch = std::mem::take(&mut gathered).finish(write.table.id, write.table.schema.version);
+            workspace.keep(&mut picked, batch).await?;
+        }
+    }
+    Ok(picked)
+}

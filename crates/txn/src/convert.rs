@@ -1,0 +1,78 @@
+//! Changes that were written under one schema, read under a later one. Columns are matched by id.
+//!
+//! A partial update says which columns it sets with a bitmap, `named`, that has one bit for each column of its schema.
+
+use silt_core::catalog::Table;
+use silt_core::change::{Action, Batch, BatchBuilder, Change};
+use silt_core::{Column, Datum, Error, Result, Schema, row};
+
+/// A column's value in a row of an older schema, by the rule that stored parts are read by.
+pub(crate) fn value_in<'a>(column: &'a Column, older: &Schema, value_at: impl FnOnce(usize) -> Datum<'a>) -> Datum<'a> {
+    match older.index_of(column.id) {
+        Some(index) => older.columns[index].ty.widen(value_at(index), column.ty),
+        None => column.backfill.as_datum(),
+    }
+}
+
+pub(crate) fn is_named(named: &[u8], index: usize) -> bool {
+    named[index / 8] & (1 << (index % 8)) != 0
+}
+
+pub(crate) fn named_bits(schema: &Schema, mut is_named: impl FnMut(usize, &Column) -> bool) -> Vec<u8> {
+    let mut named = vec![0; schema.columns.len().div_ceil(8)];
+    for (index, column) in schema.columns.iter().enumerate() {
+        named[index / 8] |= u8::from(is_named(index, column)) << (index % 8);
+    }
+    named
+}
+
+/// Fails if a batch, once converted, has a null in a column that has become `NOT NULL` since it was written.
+pub(crate) fn check_nulls(batch: &Batch, written_in: &Schema, table: &Table) -> Result<()> {
+    let is_stricter = |(_, column): &(usize, &Column)| {
+        !column.nullable && written_in.column(column.id).is_none_or(|old| old.nullable)
+    };
+    let stricter = Vec::from_iter(table.schema.columns.iter().enumerate().filter(is_stricter));
+    if stricter.is_empty() {
+        return Ok(());
+    }
+    let mut values = Vec::new();
+    for change in batch.iter() {
+        let (Action::Upsert { row } | Action::Merge { row, .. }) = change?.1.action else { continue };
+        row::decode(&table.schema, row, &mut values)?;
+        // Not 23502, because a partial update may well succeed when it is sent again.
+        if let Some((_, column)) = stricter.iter().find(|(index, _)| values[*index].is_null()) {
+            let name = format!("{}.{}", table.name, column.name);
+            return Err(Error::retry(format!("{name} was made NOT NULL meanwhile; nothing was written")));
+        }
+    }
+    Ok(())
+}
+
+/// The same changes under a later schema, as if they had been written just before the `ALTER`.
+pub(crate) fn convert(batch: &Batch, from: &Schema, to: &Schema) -> Result<Batch> {
+    let convert_row = |bytes| -> Result<Vec<u8>> {
+        let (mut values, mut converted) = (Vec::new(), Vec::new());
+        row::decode(from, bytes, &mut values)?;
+        row::encode(to.columns.iter().map(|column| value_in(column, from, |index| values[index])), &mut converted);
+        Ok(converted)
+    };
+    let mut converted = BatchBuilder::default();
+    for change in batch.iter() {
+        let (_, change) = change?;
+        match change.action {
+            Action::Delete => converted.push(change),
+            Action::Upsert { row } => {
+                converted.push(Change { action: Action::Upsert { row: &convert_row(row)? }, ..change })
+            }
+            Action::Merge { row, named, hint } => {
+                let named = named_bits(to, |_, column| from.index_of(column.id).is_some_and(|at| is_named(named, at)));
+                let (row, hint) = (convert_row(row)?, hint.map(convert_row).transpose()?);
+                converted.push(Change {
+                    action: Action::Merge { row: &row, named: &named, hint: hint.as_deref() },
+                    ..change
+                });
+            }
+        }
+    }
+    Ok(converted.finish(batch.table, to.version))
+}

@@ -1,0 +1,210 @@
+//! `INSERT`: rows from `VALUES` or a query, as upserts. [`on_conflict`](super::on_conflict) may then turn them into
+//! something else.
+
+use std::sync::Arc;
+
+use datafusion::sql::sqlparser::ast::{self, Expr, Insert, SelectItem, SetExpr, TableObject};
+use futures::TryStreamExt;
+use silt_core::catalog::{Catalog, Table};
+use silt_core::{Column, Error, Result, Value};
+
+use super::Done;
+use super::on_conflict::{self, OnConflict, apply_on_conflict};
+use super::parameters::ParameterPlaces;
+use crate::defaults::{Assigned, assigned, refill};
+use crate::table_write::TableWrite;
+use crate::values::assign::{self, OutputColumn};
+use crate::values::literal::Bindings;
+use crate::values::rows::{self, RowWriter};
+use crate::values::syntax;
+use crate::workspace::Workspace;
+
+/// How many rows of `VALUES` are evaluated together, and how many expressions one query to the engine takes.
+const ROWS_AT_A_TIME: usize = 256;
+const EXPRESSIONS_AT_A_TIME: usize = 256;
+
+struct InsertTarget<'a> {
+    table: Arc<Table>,
+    columns: Vec<usize>,
+    /// Without a column list, there may be fewer values than columns.
+    has_list: bool,
+    source: InsertSource<'a>,
+}
+
+enum InsertSource<'a> {
+    Values(Vec<&'a [Expr]>),
+    Query(Box<ast::Query>),
+}
+
+impl<'a> InsertTarget<'a> {
+    fn read(catalog: &Catalog, insert: &'a Insert, with: Option<&ast::With>) -> Result<Self> {
+        syntax::refuse(insert.output.is_some(), "OUTPUT")?;
+        let is_foreign = insert.or.is_some() || insert.ignore || insert.overwrite || insert.replace_into;
+        syntax::refuse(is_foreign || insert.partitioned.is_some() || !insert.assignments.is_empty(), "this INSERT")?;
+        let TableObject::TableName(name) = &insert.table else { return Err(syntax::unsupported("this INSERT")) };
+        let table = syntax::table(catalog, &syntax::relation(name)?)?;
+        let has_list = !insert.columns.is_empty();
+        let columns = match has_list {
+            true => syntax::columns(&table, insert.columns.iter().map(|name| syntax::parts(name).join(".")))?,
+            false => (0..table.schema.columns.len()).collect(),
+        };
+        let source = match insert.source.as_deref() {
+            None => InsertSource::Values(vec![&[]]),
+            Some(ast::Query { body, with: None, order_by: None, limit_clause: None, fetch: None, .. })
+                if with.is_none()
+                    && let SetExpr::Values(values) = &**body =>
+            {
+                InsertSource::Values(values.rows.iter().map(|row| &row.content[..]).collect())
+            }
+            Some(query) => {
+                syntax::refuse(with.is_some() && query.with.is_some(), "WITH both before and inside an INSERT")?;
+                InsertSource::Query(Box::new(ast::Query {
+                    with: with.or(query.with.as_ref()).cloned(),
+                    ..query.clone()
+                }))
+            }
+        };
+        Ok(Self { table, columns, has_list, source })
+    }
+
+    /// The columns that rows of this many values fill.
+    fn given(&self, values: usize) -> Result<&[usize]> {
+        match self.columns.get(..values) {
+            None => Err(syntax::syntax_error("INSERT has more expressions than target columns")),
+            Some(_) if self.has_list && values < self.columns.len() => {
+                Err(syntax::syntax_error("INSERT has more target columns than expressions"))
+            }
+            Some(given) => Ok(given),
+        }
+    }
+
+    fn schema_columns(&self) -> impl Iterator<Item = &Column> {
+        self.columns.iter().map(|&index| &self.table.schema.columns[index])
+    }
+}
+
+pub(super) fn places(catalog: &Catalog, insert: &Insert, with: Option<&ast::With>) -> Result<ParameterPlaces> {
+    let (target, mut places) = (InsertTarget::read(catalog, insert, with)?, ParameterPlaces::default());
+    match &target.source {
+        InsertSource::Values(rows) => {
+            let positions = rows.iter().flat_map(|row| row.iter().zip(target.schema_columns()));
+            let others =
+                positions.filter(|(expr, column)| !places.take(expr, column) && !syntax::is_default_keyword(expr));
+            let others = others.map(|(expr, _)| expr.clone()).collect();
+            places.queries.push(syntax::select(others, vec![], None));
+        }
+        InsertSource::Query(query) => {
+            let items = query.body.as_select().map_or(&[][..], |select| &select.projection);
+            for (item, column) in items.iter().zip(target.schema_columns()) {
+                let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = item else { break };
+                places.take(expr, column);
+            }
+            places.queries.push((**query).clone());
+        }
+    }
+    if let OnConflict::Update(request) = OnConflict::read(&target.table, insert)? {
+        request.add_places(&mut places)?;
+        places.substitutes.push(on_conflict::no_proposed_rows(&target.table)?);
+    }
+    Ok(places)
+}
+
+pub(super) async fn insert(
+    workspace: &mut Workspace,
+    insert: &Insert,
+    with: Option<&ast::With>,
+    bindings: &Bindings,
+) -> Result<Done> {
+    let mut target = InsertTarget::read(&*workspace.catalog().await?, insert, with)?;
+    let mut on_conflict = OnConflict::read(&target.table, insert)?;
+    if !matches!((&target.source, &on_conflict), (InsertSource::Values(_), OnConflict::Replace)) {
+        target = InsertTarget::read(&*workspace.fresh_catalog().await?, insert, with)?;
+        on_conflict = OnConflict::read(&target.table, insert)?;
+    }
+    let (mut write, resources) = (TableWrite::new(&target.table, None), workspace.resources().clone());
+    let start = |values| -> Result<_> {
+        let given = target.given(values)?;
+        let mut writer = RowWriter::new(&target.table, given, bindings.zone(), &resources.settings);
+        let missing = on_conflict.may_leave_out(&target.table.schema, given);
+        writer.excuse(&missing);
+        Ok((writer, given, missing.first().map(|&index| target.table.schema.columns[index].id)))
+    };
+    let (mut writer, given, missing);
+    match &target.source {
+        InsertSource::Values(rows) => {
+            let width = rows.first().map_or(0, |row| row.len());
+            if rows.iter().any(|row| row.len() != width) {
+                return Err(syntax::syntax_error("VALUES lists must all be the same length"));
+            }
+            (writer, given, missing) = start(width)?;
+            for rows in rows.chunks(ROWS_AT_A_TIME) {
+                let values = evaluate(workspace, rows, given, &writer, bindings).await?;
+                for row in 0..rows.len() {
+                    refill(workspace, &mut writer, &mut write, bindings).await?;
+                    given.iter().zip(&values[row * width..]).for_each(|(&at, value)| writer.set(at, value.as_datum()));
+                    writer.upsert()?;
+                }
+            }
+        }
+        InsertSource::Query(query) => {
+            let mut rows = workspace.query((**query).clone(), bindings).await?;
+            (writer, given, missing) = start(rows.columns().len())?;
+            while let Some(batch) = rows.try_next().await? {
+                let outputs = assign::outputs(&batch, bindings.zone())?;
+                for row in 0..batch.num_rows() {
+                    if writer.needs_refill() {
+                        refill(workspace, &mut writer, &mut write, bindings).await?;
+                    }
+                    for (&column, output) in given.iter().zip(&outputs) {
+                        writer.set_from(column, output.ty, output.values.get(row))?;
+                    }
+                    writer.upsert()?;
+                }
+            }
+        }
+    }
+    workspace.keep(&mut write, writer.take_batch()).await?;
+    let write = apply_on_conflict(workspace, on_conflict, write, missing, bindings).await?;
+    let count = write.len() as u64;
+    workspace.writes_mut().push(write);
+    Ok(Done::counted("INSERT 0", count))
+}
+
+/// The values of these rows, one row after another. Only those that are not literals go to the engine.
+async fn evaluate(
+    workspace: &mut Workspace,
+    rows: &[&[Expr]],
+    given: &[usize],
+    writer: &RowWriter,
+    bindings: &Bindings,
+) -> Result<Vec<Value>> {
+    let column_of = |position: usize| &writer.table.schema.columns[given[position % given.len()]];
+    let at = |position: usize, error| {
+        let row = writer.rows_ended + (position / given.len()) as u64 + 1;
+        rows::locate(&writer.table.name, Some(&column_of(position).name), row, error)
+    };
+    let (mut values, mut computed) = (Vec::with_capacity(rows.len() * given.len()), Vec::new());
+    for (position, expr) in rows.iter().copied().flatten().enumerate() {
+        values.push(match assigned(expr, column_of(position), bindings).map_err(|error| at(position, error))? {
+            Assigned::Value(value) => value,
+            Assigned::Expression(expr) => {
+                computed.push((position, expr));
+                Value::Null
+            }
+        });
+    }
+    for computed in computed.chunks(EXPRESSIONS_AT_A_TIME) {
+        let query = syntax::select(computed.iter().map(|(_, expr)| Expr::clone(expr)).collect(), vec![], None);
+        let batches: Vec<_> = workspace.query(query, bindings).await?.try_collect().await?;
+        let batches: Vec<_> = batches.iter().filter(|batch| batch.num_rows() > 0).collect();
+        let batch = batches.first().filter(|batch| batches.len() == 1 && batch.num_rows() == 1);
+        let batch = batch.ok_or_else(|| Error::unsupported("an expression in VALUES must give exactly one row"))?;
+        for (&(position, _), OutputColumn { ty, values: output }) in
+            computed.iter().zip(assign::outputs(batch, bindings.zone())?)
+        {
+            values[position] =
+                bindings.assign(ty, output.get(0), column_of(position).ty).map_err(|error| at(position, error))?;
+        }
+    }
+    Ok(values)
+}

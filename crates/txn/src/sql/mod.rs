@@ -1,0 +1,226 @@
+//! SQL's write statements, as users of a [`Transaction`]: `INSERT`, `UPDATE`, `DELETE`, `COPY … FROM STDIN` and DDL.
+
+mod cache;
+mod copy;
+mod insert;
+mod on_conflict;
+mod parameters;
+mod point;
+mod request;
+mod returning;
+mod update;
+
+use std::sync::Arc;
+
+use datafusion::sql::sqlparser::ast::{self, SetExpr, Statement};
+use silt_core::Result;
+use silt_query::{QuerySettings, ResultColumn};
+use silt_sql::types::{Parameter, PgType};
+
+use self::cache::ParseCache;
+pub use self::copy::CopyIn;
+use self::parameters::ParameterPlaces;
+use self::request::UpdateRequest;
+pub use self::returning::Returned;
+use self::returning::Returning;
+use crate::commit::CommitEnding;
+use crate::ddl;
+use crate::transaction::Transaction;
+use crate::values::literal::{self, Bindings};
+use crate::workspace::Workspace;
+
+type StatementTypes = (Vec<Option<PgType>>, Option<Vec<ResultColumn>>);
+
+/// What the client is told of a statement.
+pub struct Done {
+    /// Such as `INSERT 0`, which a count may follow.
+    pub verb: &'static str,
+    pub rows: Option<u64>,
+    pub notice: Option<String>,
+    pub returned: Option<Returned>,
+}
+
+impl Done {
+    pub(super) fn counted(verb: &'static str, rows: u64) -> Self {
+        Self { verb, rows: Some(rows), notice: None, returned: None }
+    }
+
+    pub fn tag(&self) -> String {
+        self.rows.map_or_else(|| self.verb.to_owned(), |rows| format!("{} {rows}", self.verb))
+    }
+}
+
+/// Runs write statements from their text. Clones share one parse cache.
+#[derive(Clone)]
+pub struct SqlWriter {
+    cache: Arc<ParseCache>,
+}
+
+impl Default for SqlWriter {
+    fn default() -> Self {
+        Self { cache: Arc::new(ParseCache::new()) }
+    }
+}
+
+impl SqlWriter {
+    /// Runs DDL, `INSERT`, `UPDATE` or `DELETE`. After an error, the transaction must be dropped or rolled back.
+    pub async fn execute(
+        &self,
+        transaction: &mut Transaction,
+        sql: &str,
+        parameters: &[Parameter],
+        settings: &Arc<QuerySettings>,
+    ) -> Result<Done> {
+        let workspace = transaction.workspace();
+        let statement = self.cache.statement(sql, &workspace.resources().host.cores).await?;
+        let bindings = workspace.begin_statement(parameters, settings);
+        let mut done = perform(workspace, &statement, &bindings).await;
+        if workspace.may_be_stale(&done) {
+            workspace.refresh().await?;
+            done = perform(workspace, &statement, &bindings).await;
+        }
+        done
+    }
+
+    /// Runs a last statement, and commits. If it is also the first, other writers cannot make it fail.
+    pub async fn execute_and_commit(
+        &self,
+        mut transaction: Transaction,
+        sql: &str,
+        parameters: &[Parameter],
+        settings: &Arc<QuerySettings>,
+    ) -> Result<Done> {
+        if !transaction.is_empty() {
+            let done = self.execute(&mut transaction, sql, parameters, settings).await?;
+            transaction.commit().await?;
+            return Ok(done);
+        }
+        transaction.workspace().make_lone();
+        let statement = self.cache.statement(sql, &transaction.workspace().resources().host.cores).await?;
+        let (mut workspace, mut commit) = transaction.begin_commit();
+        loop {
+            let bindings = workspace.begin_statement(parameters, settings);
+            workspace.fresh_catalog().await?;
+            let mut done = perform(&mut workspace, &statement, &bindings).await?;
+            match commit.attempt(&mut workspace).await? {
+                CommitEnding::Committed { rows_dropped } => {
+                    done.rows = done.rows.map(|rows| rows.saturating_sub(rows_dropped));
+                    return Ok(done);
+                }
+                CommitEnding::StartOver => workspace.start_over(),
+            }
+        }
+    }
+
+    /// Starts a `COPY … FROM STDIN`.
+    pub async fn copy_in(
+        &self,
+        transaction: &mut Transaction,
+        sql: &str,
+        settings: &Arc<QuerySettings>,
+    ) -> Result<CopyIn> {
+        CopyIn::begin(transaction, &self.cache.copy(sql)?, settings).await
+    }
+
+    /// Whether a `COPY` is binary, and how many columns it names. Its table need not exist.
+    pub fn copy_format(&self, sql: &str) -> Result<(bool, usize)> {
+        let statement = self.cache.copy(sql)?;
+        Ok((statement.format == copy::CopyFormat::Binary, statement.columns.len()))
+    }
+
+    /// The types that a statement's parameters take from their places in it, and the columns that it returns.
+    pub async fn describe(
+        &self,
+        transaction: &mut Transaction,
+        sql: &str,
+        settings: &Arc<QuerySettings>,
+    ) -> Result<StatementTypes> {
+        let workspace = transaction.workspace();
+        let statement = self.cache.statement(sql, &workspace.resources().host.cores).await?;
+        let bindings = workspace.begin_statement(&[], settings);
+        let (with, statement) = split_with(&statement);
+        let catalog = workspace.fresh_catalog().await?;
+        let mut places = match statement {
+            Statement::Insert(insert) => insert::places(&catalog, insert, with)?,
+            Statement::Update(_) | Statement::Delete(_) => {
+                let mut places = ParameterPlaces::default();
+                UpdateRequest::read(&catalog, statement, with)?.add_places(&mut places)?;
+                places
+            }
+            _ => ParameterPlaces::default(),
+        };
+        let mut columns = None;
+        if let Some(returning) = Returning::read(&catalog, statement, with)? {
+            let mut scope = workspace.scope_of(&returning.query).await?;
+            scope.substitutes.push(returning.substitute(&[])?);
+            columns = Some(
+                workspace.resources().engine.describe(bindings.query(returning.query.clone(), &scope)).await?.columns,
+            );
+            places.substitutes.push(returning.substitute(&[])?);
+            places.queries.push(returning.query);
+        }
+        let mut types = Vec::new();
+        let mut learn = |index: usize, ty| {
+            types.resize(types.len().max(index + 1), None);
+            types[index].get_or_insert(ty);
+        };
+        places.parameters.into_iter().for_each(|(index, ty)| learn(index, ty));
+        for query in places.queries {
+            let used = literal::parameters_in(&query);
+            if !used.is_empty() {
+                let mut scope = workspace.scope_of(&query).await?;
+                scope.substitutes.extend(places.substitutes.clone());
+                let inferred = workspace.resources().engine.describe(bindings.query(query, &scope)).await?.parameters;
+                used.into_iter()
+                    .filter_map(|index| Some((index, *inferred.get(index)?)))
+                    .for_each(|(at, ty)| learn(at, ty));
+            }
+        }
+        Ok((types, columns))
+    }
+}
+
+async fn perform(workspace: &mut Workspace, statement: &Statement, bindings: &Bindings) -> Result<Done> {
+    let (with, statement) = split_with(statement);
+    if Returning::is_in(statement)
+        && let Some(returning) = Returning::read(&*workspace.fresh_catalog().await?, statement, with)?
+    {
+        let scope = workspace.scope_of(&returning.query).await?;
+        // The savepoint keeps this statement's changes in steps of their own.
+        workspace.writes_mut().savepoint();
+        let first = workspace.writes().len();
+        let done = add_steps(workspace, statement, with, bindings).await?;
+        let returned = Box::pin(returning::returned(workspace, &returning, first, &scope, bindings)).await?;
+        return Ok(Done { returned: Some(returned), ..done });
+    }
+    add_steps(workspace, statement, with, bindings).await
+}
+
+async fn add_steps(
+    workspace: &mut Workspace,
+    statement: &Statement,
+    with: Option<&ast::With>,
+    bindings: &Bindings,
+) -> Result<Done> {
+    match (with, statement) {
+        (with, Statement::Insert(insert)) => insert::insert(workspace, insert, with, bindings).await,
+        (with, change @ (Statement::Update(_) | Statement::Delete(_))) => {
+            update::update(workspace, change, with, bindings).await
+        }
+        (_, statement) => {
+            let (verb, notice) = ddl::define(workspace, statement, bindings).await?;
+            Ok(Done { verb, rows: None, notice, returned: None })
+        }
+    }
+}
+
+/// `WITH … UPDATE …` is parsed as a query around the statement.
+fn split_with(statement: &Statement) -> (Option<&ast::With>, &Statement) {
+    match statement {
+        Statement::Query(query) => match &*query.body {
+            SetExpr::Insert(inner) | SetExpr::Update(inner) | SetExpr::Delete(inner) => (query.with.as_ref(), inner),
+            _ => (None, statement),
+        },
+        _ => (None, statement),
+    }
+}

@@ -1,0 +1,213 @@
+//! `INSERT … ON CONFLICT`, in the cheapest way that is right.
+//!
+//! | the statement                  | becomes                  | reads                                   |
+//! |--------------------------------|--------------------------|-----------------------------------------|
+//! | every `c = EXCLUDED.c`         | upserts                  | nothing                                 |
+//! | some `c = EXCLUDED.c`          | merges, done by apply    | hints, which a racing write cannot spoil |
+//! | `DO NOTHING`, or anything else | upserts of the final rows | the present rows, in a read set         |
+
+use std::sync::Arc;
+
+use datafusion::sql::sqlparser::ast::{BinaryOperator, ConflictTarget, Expr, Insert, OnConflictAction, OnInsert};
+use futures::future::BoxFuture;
+use itertools::Itertools;
+use silt_core::catalog::Table;
+use silt_core::change::{Action, BatchBuilder};
+use silt_core::error::SqlState;
+use silt_core::{ColumnId, Error, Result, Schema};
+use silt_scan::reader::ReadSnapshot;
+
+use super::request::UpdateRequest;
+use super::update::{PreparedUpdate, prepare, update_rows};
+use crate::buffer::KeySet;
+use crate::partial_update::{self, cannot_insert, hint};
+use crate::table_write::{self, ConflictRepair, KeyFilter, ReadBasis, TableWrite};
+use crate::values::literal::Bindings;
+use crate::values::{rows, syntax};
+use crate::workspace::{Redo, Workspace};
+use crate::{convert, overlay};
+
+/// The relation that `EXCLUDED` stands for.
+const PROPOSED: &str = "proposed rows";
+
+pub(super) enum OnConflict<'a> {
+    Replace,
+    Merge { named: Vec<u8> },
+    Nothing,
+    Update(Box<UpdateRequest<'a>>),
+}
+
+impl<'a> OnConflict<'a> {
+    pub fn read(table: &Arc<Table>, insert: &'a Insert) -> Result<Self> {
+        let clause = match &insert.on {
+            None => return Ok(Self::Replace),
+            Some(OnInsert::OnConflict(clause)) => clause,
+            Some(_) => return Err(syntax::unsupported("ON DUPLICATE KEY")),
+        };
+        clause.conflict_target.as_ref().map_or(Ok(()), |target| check_target(table, target))?;
+        let OnConflictAction::DoUpdate(update) = &clause.action else { return Ok(Self::Nothing) };
+        let schema = &table.schema;
+        let is_key = |index: usize| schema.key.contains(&schema.columns[index].id);
+        let is_copy = |&(index, expr): &(usize, &Expr)| match expr {
+            Expr::CompoundIdentifier(path) => {
+                path.iter().map(syntax::name).eq(["excluded", &schema.columns[index].name])
+            }
+            _ => false,
+        };
+        let mut assignments = syntax::assignments(table, &update.assignments)?;
+        assignments.retain(|pair| !(is_key(pair.0) && is_copy(pair)));
+        syntax::refuse(assignments.iter().any(|&(index, _)| is_key(index)), "changing the key in ON CONFLICT")?;
+
+        if update.selection.is_none() && assignments.iter().all(is_copy) {
+            let named = partial_update::named_columns(schema, |index| {
+                assignments.iter().any(|&(assigned, _)| assigned == index)
+            });
+            let is_whole = (0..schema.columns.len()).all(|index| convert::is_named(&named, index));
+            return Ok(if is_whole { Self::Replace } else { Self::Merge { named } });
+        }
+
+        let alias = insert.table_alias.as_ref().map_or_else(|| table.name.clone(), |alias| syntax::name(&alias.alias));
+        let both = |left, op, right| Expr::BinaryOp { left: Box::new(left), op, right: Box::new(right) };
+        let key = schema.key.iter().filter_map(|&id| schema.column(id));
+        let same_key = key
+            .map(|column| both(syntax::field(&alias, column), BinaryOperator::Eq, syntax::field("excluded", column)));
+        let conditions = same_key.chain(update.selection.clone().map(|filter| Expr::Nested(Box::new(filter))));
+        let filter = conditions.reduce(|left, right| both(left, BinaryOperator::And, right));
+        let (table, others) = (table.clone(), vec![syntax::from(PROPOSED, "excluded")?]);
+        Ok(Self::Update(Box::new(UpdateRequest {
+            table,
+            alias,
+            with: None,
+            assignments: Some(assignments),
+            others,
+            filter,
+            is_given_rows: true,
+        })))
+    }
+
+    /// The `NOT NULL` columns that the rows lack and do not need, so long as their keys exist. PostgreSQL would refuse
+    /// them, but then a feed could not send a partial update without knowing the whole row.
+    pub fn may_leave_out(&self, schema: &Schema, given: &[usize]) -> Vec<usize> {
+        let is_kept = |index: usize| match self {
+            Self::Replace | Self::Nothing => false,
+            Self::Merge { named } => !convert::is_named(named, index),
+            Self::Update(_) => {
+                let id = schema.columns[index].id;
+                !schema.key.contains(&id) && schema.version_column != Some(id)
+            }
+        };
+        let lacks = |index: &usize| partial_update::is_required(&schema.columns[*index]) && !given.contains(index);
+        (0..schema.columns.len()).filter(|&index| is_kept(index)).filter(lacks).collect()
+    }
+}
+
+fn check_target(table: &Table, target: &ConflictTarget) -> Result<()> {
+    let is_key = match target {
+        ConflictTarget::OnConstraint(name) => syntax::parts(name) == [format!("{}_pkey", table.name)],
+        ConflictTarget::Columns(names) => {
+            let indexes = syntax::columns(table, names.iter().map(syntax::name))?;
+            indexes.iter().map(|&index| &table.schema.columns[index].id).sorted().eq(table.schema.key.iter().sorted())
+        }
+    };
+    let message = || format!("ON CONFLICT must name the primary key of {}", table.name);
+    is_key.then_some(()).ok_or_else(|| Error::invalid(SqlState::INVALID_COLUMN_REFERENCE, message()))
+}
+
+/// Enough to decide any of a statement's keys again.
+pub(super) struct Resolution {
+    proposed: TableWrite,
+    /// Absent for `DO NOTHING`.
+    update: Option<PreparedUpdate>,
+    missing: Option<ColumnId>,
+}
+
+/// `missing` is a column for lack of which the proposed rows cannot be inserted.
+pub(super) async fn apply_on_conflict(
+    workspace: &mut Workspace,
+    on_conflict: OnConflict<'_>,
+    proposed: TableWrite,
+    missing: Option<ColumnId>,
+    bindings: &Bindings,
+) -> Result<TableWrite> {
+    let end = workspace.writes().len();
+    let update = match on_conflict {
+        OnConflict::Replace => return Ok(proposed),
+        OnConflict::Merge { named } => return hint(workspace, &proposed, &named, missing, end).await,
+        OnConflict::Nothing => None,
+        OnConflict::Update(request) => Some(prepare(workspace, &request, bindings).await?),
+    };
+    let resolution = Arc::new(Resolution { proposed, update, missing });
+    if workspace.is_lone() {
+        workspace.set_redo(resolution.clone());
+    }
+    resolve(workspace, &resolution, &KeyFilter::All, end).await
+}
+
+/// What comes of the proposed rows that have these keys, after the first `steps`.
+pub(super) async fn resolve(
+    workspace: &mut Workspace,
+    resolution: &Resolution,
+    keys: &KeyFilter,
+    steps: usize,
+) -> Result<TableWrite> {
+    let Resolution { proposed, update, missing } = resolution;
+    let (table, snapshot) = (&proposed.table, workspace.snapshot().await?);
+    let repair = if workspace.is_lone() { ConflictRepair::Redo } else { ConflictRepair::Verify };
+    let mut write = TableWrite::new(table, Some(ReadBasis::new(&snapshot, repair)));
+    let (mut seen, mut row_number) = (KeySet::new(&workspace.resources().budgets), 0);
+    for buffered in &proposed.batches {
+        let batch = proposed.load(buffered, keys, &workspace.resources().host.cores).await?;
+        let present =
+            workspace.overlay().entries_after(steps, table, &snapshot, &table_write::keys_of(&batch)?).await?;
+        let (mut inserts, mut old_rows, mut new_rows) = (BatchBuilder::default(), Vec::new(), Vec::new());
+        for (change, present) in batch.iter().zip(present) {
+            let (_, change) = change?;
+            row_number += 1;
+            if present.row.is_none() && present.outranks(&change) {
+                continue;
+            }
+            match (seen.insert(change.key)?, present.row, change.action) {
+                (false, ..) if update.is_some() => {
+                    let error =
+                        Error::invalid(SqlState::CARDINALITY_VIOLATION, "ON CONFLICT cannot update a key twice");
+                    return Err(rows::locate(&table.name, None, row_number, error));
+                }
+                (true, None, _) => match missing {
+                    Some(missing) => return Err(cannot_insert(table, *missing, row_number)),
+                    None => inserts.push(change),
+                },
+                (true, Some(old), Action::Upsert { row }) => {
+                    old_rows.push(old);
+                    new_rows.push(batch.changes.slice_ref(row));
+                }
+                _ => {}
+            }
+        }
+        workspace.keep(&mut write, inserts.finish(table.id, table.schema.version)).await?;
+        if let Some(update) = update {
+            let proposed = (PROPOSED.to_owned(), overlay::table_of(&table.schema, &new_rows)?);
+            update_rows(workspace, update, &old_rows, Some(proposed), &mut write).await?;
+        }
+    }
+    Ok(write)
+}
+
+/// An empty stand-in for `EXCLUDED`, to plan against.
+pub(super) fn no_proposed_rows(table: &Table) -> Result<overlay::Substitute> {
+    Ok((PROPOSED.to_owned(), overlay::table_of(&table.schema, &[])?))
+}
+
+impl Redo for Resolution {
+    fn redo<'a>(
+        &'a self,
+        workspace: &'a mut Workspace,
+        step: usize,
+        conflicting: &'a TableWrite,
+        _: &'a ReadSnapshot,
+    ) -> BoxFuture<'a, Result<Option<TableWrite>>> {
+        Box::pin(async move {
+            let keys = KeyFilter::Only(conflicting.live_hashes().collect());
+            resolve(workspace, self, &keys, step).await.map(Some)
+        })
+    }
+}

@@ -1,0 +1,158 @@
+//! `RETURNING`: a query of the rows that a statement has just written, or is about to delete.
+//!
+//! It runs before the commit, so that one which fails writes nothing. The rows must then stay as they were told. So a
+//! lone statement starts over where it would have redone some keys, and any other fails if they have changed.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use datafusion::arrow::array::RecordBatch;
+use datafusion::sql::sqlparser::ast::{self, FromTable, SelectItem, Statement, TableFactor, TableObject};
+use futures::TryStreamExt;
+use silt_core::catalog::{Catalog, Table};
+use silt_core::change::Action;
+use silt_core::{Error, Result};
+use silt_host::Reservation;
+use silt_query::{QueryScope, ResultColumn};
+
+use crate::buffer;
+use crate::overlay::{self, Substitute};
+use crate::table_write::{ConflictRepair, KeyFilter};
+use crate::values::literal::Bindings;
+use crate::values::syntax;
+use crate::workspace::Workspace;
+use crate::write_set::WriteStep;
+
+const WRITTEN: &str = "written rows";
+/// As many as a table can have.
+const MAX_COLUMNS: usize = 1600;
+
+pub(super) struct Returning {
+    pub query: ast::Query,
+    table: Arc<Table>,
+    deletes: bool,
+}
+
+pub struct Returned {
+    pub columns: Vec<ResultColumn>,
+    batches: VecDeque<RecordBatch>,
+    memory: Reservation,
+}
+
+impl Returned {
+    pub fn next_batch(&mut self) -> Option<RecordBatch> {
+        self.batches.pop_front()
+    }
+}
+
+impl Returning {
+    pub fn is_in(statement: &Statement) -> bool {
+        items_of(statement).is_some()
+    }
+
+    pub fn read(catalog: &Catalog, statement: &Statement, with: Option<&ast::With>) -> Result<Option<Self>> {
+        let Some(items) = items_of(statement) else { return Ok(None) };
+        let (name, alias) = target_of(statement).ok_or_else(|| syntax::unsupported("RETURNING from this target"))?;
+        let table = syntax::table(catalog, &syntax::relation(name)?)?;
+        let alias = alias.map_or_else(|| table.name.clone(), syntax::name);
+        let mut query = syntax::select(Vec::new(), vec![syntax::from(WRITTEN, &alias)?], None);
+        syntax::select_of(&mut query).projection = items.clone();
+        query.with = with.cloned();
+        Ok(Some(Self { query, table, deletes: matches!(statement, Statement::Delete(_)) }))
+    }
+
+    pub fn substitute(&self, rows: &[Bytes]) -> Result<Substitute> {
+        Ok((WRITTEN.to_owned(), overlay::table_of(&self.table.schema, rows)?))
+    }
+}
+
+fn items_of(statement: &Statement) -> Option<&Vec<SelectItem>> {
+    match statement {
+        Statement::Insert(insert) => insert.returning.as_ref(),
+        Statement::Update(update) => update.returning.as_ref(),
+        Statement::Delete(delete) => delete.returning.as_ref(),
+        _ => None,
+    }
+}
+
+fn target_of(statement: &Statement) -> Option<(&ast::ObjectName, Option<&ast::Ident>)> {
+    let target = match statement {
+        Statement::Insert(ast::Insert { table: TableObject::TableName(name), table_alias, .. }) => {
+            return Some((name, table_alias.as_ref().map(|alias| &alias.alias)));
+        }
+        Statement::Update(update) => &update.table,
+        Statement::Delete(ast::Delete { from: FromTable::WithFromKeyword(from), .. }) => from.first()?,
+        _ => return None,
+    };
+    let TableFactor::Table { name, alias, .. } = &target.relation else { return None };
+    Some((name, alias.as_ref().map(|alias| &alias.name)))
+}
+
+/// For the statement whose steps begin at `first`. Its subqueries read `scope`, which is from before those.
+pub(super) async fn returned(
+    workspace: &mut Workspace,
+    returning: &Returning,
+    first: usize,
+    scope: &QueryScope,
+    bindings: &Bindings,
+) -> Result<Returned> {
+    let (mut writes, repair) =
+        (Vec::new(), if workspace.is_lone() { ConflictRepair::StartOver } else { ConflictRepair::Verify });
+    for step in &mut workspace.writes_mut().steps_mut()[first..] {
+        let WriteStep::Write(write) = step else { return Err(Error::internal("DDL returns no rows")) };
+        write.basis.iter_mut().for_each(|basis| basis.repair = repair.clone());
+        writes.push(write.clone());
+    }
+    let memory = workspace.resources().budgets.working_memory();
+    let mut returned = Returned { columns: Vec::new(), batches: VecDeque::new(), memory };
+    let steps = if returning.deletes { first } else { workspace.writes().len() };
+    for write in &writes {
+        for buffered in &write.batches {
+            let (batch, mut keys) =
+                (write.load(buffered, &KeyFilter::All, &workspace.resources().host.cores).await?, Vec::new());
+            for change in batch.iter() {
+                // An `UPDATE` deletes the keys that its rows move from.
+                let (_, change) = change?;
+                let is_wanted = returning.deletes || !matches!(change.action, Action::Delete);
+                keys.extend(is_wanted.then(|| batch.changes.slice_ref(change.key)));
+            }
+            let rows = workspace.overlay().rows_after(steps, &returning.table, &scope.snapshot, &keys).await?;
+            add_returned(
+                workspace,
+                &mut returned,
+                returning,
+                &Vec::from_iter(rows.into_iter().flatten()),
+                scope,
+                bindings,
+            )
+            .await?;
+        }
+    }
+    if returned.columns.is_empty() {
+        add_returned(workspace, &mut returned, returning, &[], scope, bindings).await?;
+    }
+    Ok(returned)
+}
+
+async fn add_returned(
+    workspace: &Workspace,
+    returned: &mut Returned,
+    returning: &Returning,
+    rows: &[Bytes],
+    scope: &QueryScope,
+    bindings: &Bindings,
+) -> Result<()> {
+    let mut scope = scope.clone();
+    scope.substitutes.push(returning.substitute(rows)?);
+    let mut result = workspace.resources().engine.run(bindings.query(returning.query.clone(), &scope)).await?;
+    returned.columns = result.columns().to_vec();
+    syntax::refuse(returned.columns.len() > MAX_COLUMNS, "so many columns in RETURNING")?;
+    let mut count = 0;
+    while let Some(batch) = result.try_next().await? {
+        buffer::reserve(&returned.memory, batch.get_array_memory_size() as u64)?;
+        count += batch.num_rows();
+        returned.batches.push_back(batch);
+    }
+    syntax::refuse(count != rows.len(), "an aggregate or a set of rows in RETURNING")
+}

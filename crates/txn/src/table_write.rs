@@ -1,0 +1,151 @@
+//! One member of a write set: changes to one table under one schema, in order, that all depend on the same read.
+//!
+//! After a conflict, some of its keys have to be computed again. They are not removed from it, since it may already be
+//! staged in the log. They are made *void*, and their new changes follow in another `TableWrite`.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hashbrown::HashSet;
+use silt_core::catalog::Table;
+use silt_core::change::{Batch, BatchBuilder};
+use silt_core::{ColumnId, KeyHash, Lsn, Result};
+use silt_host::Cores;
+use silt_log::{ReadSetKind, StagingId};
+use silt_scan::reader::ReadSnapshot;
+
+use crate::buffer::BufferedBatch;
+
+#[derive(Clone)]
+pub(crate) struct TableWrite {
+    pub table: Arc<Table>,
+    pub batches: Vec<BufferedBatch>,
+    /// Absent if the changes were made without reading.
+    pub basis: Option<ReadBasis>,
+    pub staged: Option<StagingId>,
+    /// It deletes the keys that rows have moved from.
+    pub rekeys: bool,
+    void: HashSet<KeyHash>,
+    pub void_since_staged: Vec<Bytes>,
+}
+
+/// The read that a write was computed from. The keys that were read are exactly the keys that it changes.
+#[derive(Clone)]
+pub(crate) struct ReadBasis {
+    pub snapshot: ReadSnapshot,
+    /// What was read is known to be still true at this LSN.
+    pub since: Lsn,
+    pub repair: ConflictRepair,
+}
+
+/// What to do about keys that someone else has written since.
+#[derive(Clone)]
+pub(crate) enum ConflictRepair {
+    /// Fetch the hints of these partial updates again. If they lack a column that a new row needs, their keys must
+    /// still exist.
+    Hint { missing: Option<ColumnId> },
+    /// The client has seen the statement's result, so fail if the rows really differ.
+    Verify,
+    /// Have the lone statement compute these keys again.
+    Redo,
+    /// The statement moved keys, so its rows cannot be redone one by one.
+    StartOver,
+}
+
+impl ConflictRepair {
+    pub fn read_set_kind(&self) -> ReadSetKind {
+        if let Self::Hint { missing: None } = self { ReadSetKind::HintsFresh } else { ReadSetKind::Unchanged }
+    }
+
+    pub fn is_bound_to_schema(&self) -> bool {
+        matches!(self, Self::Redo)
+    }
+}
+
+impl ReadBasis {
+    pub fn new(snapshot: &ReadSnapshot, repair: ConflictRepair) -> Self {
+        Self { snapshot: snapshot.clone(), since: snapshot.lsn(), repair }
+    }
+}
+
+/// Some keys, by hash, or all of them.
+pub(crate) enum KeyFilter {
+    All,
+    Only(HashSet<KeyHash>),
+}
+
+impl KeyFilter {
+    pub fn contains(&self, hash: KeyHash) -> bool {
+        match self {
+            Self::All => true,
+            Self::Only(hashes) => hashes.contains(&hash),
+        }
+    }
+}
+
+impl TableWrite {
+    pub fn new(table: &Arc<Table>, basis: Option<ReadBasis>) -> Self {
+        Self {
+            table: table.clone(),
+            batches: vec![],
+            basis,
+            staged: None,
+            rekeys: false,
+            void: HashSet::new(),
+            void_since_staged: vec![],
+        }
+    }
+
+    /// How many changes it holds, void ones included.
+    pub fn len(&self) -> usize {
+        self.batches.iter().map(|buffered| buffered.hashes.len()).sum()
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.batches.iter().map(BufferedBatch::size_bytes).sum()
+    }
+
+    pub fn live_hashes(&self) -> impl Iterator<Item = KeyHash> {
+        self.batches.iter().flat_map(|buffered| buffered.hashes.iter()).filter(|hash| !self.void.contains(hash))
+    }
+
+    /// Whether all its changes are void.
+    pub fn is_void(&self) -> bool {
+        self.live_hashes().next().is_none()
+    }
+
+    /// Reads the changes that one of its batches has for these keys, leaving out the void ones.
+    pub async fn load(&self, buffered: &BufferedBatch, keys: &KeyFilter, cores: &Cores) -> Result<Batch> {
+        let (table, schema) = (self.table.id, self.table.schema.version);
+        let wanted = |hash| keys.contains(hash) && !self.void.contains(&hash);
+        let mut picked = BatchBuilder::default();
+        if buffered.hashes.iter().any(wanted) {
+            let whole =
+                Batch { table, schema, hashes: buffered.hashes.clone(), changes: buffered.changes(cores).await? };
+            if whole.hashes.iter().all(wanted) {
+                return Ok(whole);
+            }
+            for change in whole.iter() {
+                let (hash, change) = change?;
+                if wanted(hash) {
+                    picked.push(change);
+                }
+            }
+        }
+        Ok(picked.finish(table, schema))
+    }
+
+    pub async fn keys_in(&self, buffered: &BufferedBatch, cores: &Cores) -> Result<Vec<Bytes>> {
+        keys_of(&self.load(buffered, &KeyFilter::All, cores).await?)
+    }
+
+    pub fn make_void(&mut self, keys: Vec<Bytes>) {
+        self.void.extend(keys.iter().map(|key| KeyHash::of(key)));
+        // Copied, so as not to keep a spilled batch in memory.
+        self.void_since_staged.extend(keys.iter().map(|key| Bytes::copy_from_slice(key)));
+    }
+}
+
+pub(crate) fn keys_of(batch: &Batch) -> Result<Vec<Bytes>> {
+    batch.iter().map(|change| Ok(batch.changes.slice_ref(change?.1.key))).collect()
+}

@@ -1,0 +1,6 @@
+//! From the values that clients send to encoded rows. Nothing here does I/O.
+
+pub mod assign;
+pub mod literal;
+pub mod rows;
+pub mod syntax;

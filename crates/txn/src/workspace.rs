@@ -1,0 +1,213 @@
+//! A transaction's private workspace: what its statements read from and write to, unseen by anyone else until the commit.
+//!
+//! It joins a [`WriteSet`] to a [`CatalogView`], and keeps them in step: whenever the view moves to a new snapshot, the
+//! write set is rebased on that snapshot first.
+
+use std::sync::Arc;
+
+use datafusion::sql::sqlparser::ast;
+use futures::future::BoxFuture;
+use silt_core::catalog::Catalog;
+use silt_core::change::Batch;
+use silt_core::{Error, ErrorKind, Result};
+use silt_host::Reservation;
+use silt_log::{CommitDelay, Ddl, Snapshot};
+use silt_query::{QueryScope, QuerySettings, RowStream};
+use silt_scan::reader::ReadSnapshot;
+use silt_sql::types::Parameter;
+
+use crate::catalog_view::CatalogView;
+use crate::overlay::{self, Overlay};
+use crate::resources::Resources;
+use crate::table_write::{KeyFilter, TableWrite};
+use crate::values::literal::Bindings;
+use crate::write_set::{Savepoint, WriteSet};
+
+pub(crate) struct Workspace {
+    resources: Arc<Resources>,
+    writes: WriteSet,
+    /// Absent until the first statement, and after a rollback.
+    view: Option<CatalogView>,
+    /// Whether the first snapshot may be delayed, to share a round trip with others.
+    commit_delay: CommitDelay,
+    /// Pays for the overlays that the latest query reads.
+    overlay_memory: Option<Reservation>,
+    is_lone: bool,
+    redo: Option<Arc<dyn Redo>>,
+    began_micros: i64,
+}
+
+/// A lone statement that can compute some of its keys again, after another transaction has written them.
+pub(crate) trait Redo: Send + Sync {
+    /// `conflicting` has the changes to those keys that the statement made in `step`, from what it read at `first_read`.
+    /// Returns the changes to make instead, or `None` if the whole statement must start over.
+    fn redo<'a>(
+        &'a self,
+        workspace: &'a mut Workspace,
+        step: usize,
+        conflicting: &'a TableWrite,
+        first_read: &'a ReadSnapshot,
+    ) -> BoxFuture<'a, Result<Option<TableWrite>>>;
+}
+
+impl Workspace {
+    pub fn new(resources: Arc<Resources>, commit_delay: CommitDelay) -> Self {
+        Self {
+            began_micros: resources.host.clock.now_micros(),
+            writes: WriteSet::new(&resources),
+            resources,
+            view: None,
+            commit_delay,
+            overlay_memory: None,
+            is_lone: false,
+            redo: None,
+        }
+    }
+
+    pub fn resources(&self) -> &Arc<Resources> {
+        &self.resources
+    }
+
+    pub fn writes(&self) -> &WriteSet {
+        &self.writes
+    }
+
+    pub fn writes_mut(&mut self) -> &mut WriteSet {
+        &mut self.writes
+    }
+
+    pub fn overlay(&self) -> Overlay<'_> {
+        Overlay::new(&self.resources, &self.writes)
+    }
+
+    /// Whether the transaction is one statement, whose client has been told nothing yet. A conflict may then still
+    /// change the statement's result, and need not fail it.
+    pub fn is_lone(&self) -> bool {
+        self.is_lone
+    }
+
+    pub fn make_lone(&mut self) {
+        assert!(self.writes.is_empty(), "a lone statement is its transaction's first");
+        self.is_lone = true;
+    }
+
+    pub fn redo(&self) -> Option<Arc<dyn Redo>> {
+        self.redo.clone()
+    }
+
+    pub fn set_redo(&mut self, redo: Arc<dyn Redo>) {
+        assert!(self.is_lone, "a statement whose result the client has seen cannot be redone");
+        self.redo = Some(redo);
+    }
+
+    pub fn roll_back_to(&mut self, savepoint: Savepoint) {
+        self.writes.roll_back_to(savepoint);
+        self.view = None;
+        self.redo = None;
+    }
+
+    /// Forgets every step and gives back its buffer space, so that a lone statement can run again.
+    pub fn start_over(&mut self) {
+        self.roll_back_to(Savepoint::default());
+        self.writes = WriteSet::new(&self.resources);
+    }
+
+    pub fn begin_statement(&mut self, parameters: &[Parameter], settings: &Arc<QuerySettings>) -> Bindings {
+        self.expire_snapshot();
+        Bindings { parameters: parameters.to_vec(), settings: settings.clone(), now_micros: self.began_micros }
+    }
+
+    /// Makes the next read take a new snapshot.
+    pub fn expire_snapshot(&mut self) {
+        if let Some(view) = &mut self.view {
+            view.begin_statement();
+        }
+    }
+
+    fn is_fresh(&self) -> bool {
+        self.view.as_ref().is_some_and(CatalogView::is_fresh)
+    }
+
+    /// Whether a statement may have failed only because it has not heard of someone's DDL.
+    pub fn may_be_stale<T>(&self, result: &Result<T>) -> bool {
+        !self.is_fresh() && matches!(result, Err(Error { kind: ErrorKind::Invalid(_), .. }))
+    }
+
+    /// Looks up the names of a blind write. Only if that fails does it pay for a new snapshot, and try again.
+    pub async fn bind<T>(&mut self, bind: impl Fn(&Catalog) -> Result<T>) -> Result<T> {
+        let bound = bind(&*self.catalog().await?);
+        if self.may_be_stale(&bound) { bind(&*Box::pin(self.refresh()).await?) } else { bound }
+    }
+
+    /// The catalog as of any of the transaction's snapshots, which is enough for a blind write.
+    pub async fn catalog(&mut self) -> Result<Arc<Catalog>> {
+        match &self.view {
+            Some(view) => Ok(view.catalog().clone()),
+            None => Box::pin(self.refresh()).await,
+        }
+    }
+
+    pub async fn fresh_catalog(&mut self) -> Result<Arc<Catalog>> {
+        if self.is_fresh() { self.catalog().await } else { self.refresh().await }
+    }
+
+    /// The present statement's snapshot.
+    pub async fn snapshot(&mut self) -> Result<ReadSnapshot> {
+        self.fresh_catalog().await?;
+        let view = self.view.as_ref().expect("a refresh leaves a view");
+        Ok(self.resources.engine.reader().pin(view.snapshot().clone()))
+    }
+
+    pub async fn refresh(&mut self) -> Result<Arc<Catalog>> {
+        let commit_delay = if self.view.is_none() { self.commit_delay } else { CommitDelay::Off };
+        let snapshot = self.resources.engine.log().snapshot_with_delay(commit_delay).await?;
+        self.move_to(snapshot).await
+    }
+
+    pub async fn move_to(&mut self, snapshot: Snapshot) -> Result<Arc<Catalog>> {
+        let catalog = self.writes.rebase(&self.resources, &snapshot).await?;
+        self.view = Some(CatalogView::fresh(snapshot, catalog.clone()));
+        Ok(catalog)
+    }
+
+    /// Returns false if `IF [NOT] EXISTS` left nothing to do.
+    pub async fn push_ddl(&mut self, ddl: Ddl) -> Result<bool> {
+        self.fresh_catalog().await?;
+        let view = self.view.as_mut().expect("a refresh leaves a view");
+        let has_effect = view.apply(&ddl)?;
+        if has_effect {
+            self.writes.push_ddl(ddl, view.catalog());
+        }
+        Ok(has_effect)
+    }
+
+    /// Adds a batch to a write that is still being built.
+    pub async fn keep(&mut self, write: &mut TableWrite, batch: Batch) -> Result<()> {
+        self.writes.keep(&self.resources.host, write, batch).await
+    }
+
+    /// What a query must read to see the steps so far.
+    pub async fn scope_of(&mut self, query: &(impl ast::Visit + Sync)) -> Result<QueryScope> {
+        self.scope_for(query, &KeyFilter::All).await
+    }
+
+    /// The same for a query that wants only the rows of these keys. It may see others without the transaction's changes.
+    pub async fn scope_for(&mut self, query: &(impl ast::Visit + Sync), keys: &KeyFilter) -> Result<QueryScope> {
+        let catalog = self.fresh_catalog().await?;
+        let snapshot = self.snapshot().await?;
+        self.overlay_memory = None;
+        let memory = self.resources.budgets.working_memory();
+        let mut substitutes = Vec::new();
+        for table in overlay::tables_behind(query, &catalog) {
+            substitutes.extend(self.overlay().substitute(table, &snapshot, keys, &memory).await?);
+        }
+        self.overlay_memory = Some(memory);
+        Ok(QueryScope { snapshot, catalog, substitutes })
+    }
+
+    /// Runs a query that sees the steps so far.
+    pub async fn query(&mut self, query: ast::Query, bindings: &Bindings) -> Result<RowStream> {
+        let scope = self.scope_of(&query).await?;
+        self.resources.engine.run(bindings.query(query, &scope)).await
+    }
+}

@@ -1,0 +1,199 @@
+//! A transaction's write set: its DDL and its changes so far, in order.
+//!
+//! While statements run, steps are only appended. So a savepoint is a length, and rolling back is truncating. Only the
+//! commit edits earlier steps, when it repairs a conflict.
+
+use std::sync::Arc;
+
+use silt_core::catalog::Catalog;
+use silt_core::change::Batch;
+use silt_core::error::SqlState;
+use silt_core::{Error, Result, TableId};
+use silt_host::Host;
+use silt_log::{Ddl, Incoming, ReadSet, Snapshot};
+
+use crate::buffer::Buffer;
+use crate::convert;
+use crate::resources::Resources;
+use crate::table_write::{ConflictRepair, KeyFilter, TableWrite};
+
+pub(crate) struct WriteSet {
+    steps: Vec<WriteStep>,
+    /// Tables that its DDL has searched, and that nobody else may write before it commits.
+    table_reads: Vec<ReadSet>,
+    /// A savepoint follows this many steps, so later writes must not be appended to any of them.
+    saved_steps: usize,
+    buffer: Buffer,
+    incoming: Incoming,
+}
+
+pub(crate) enum WriteStep {
+    /// With the table that it truncates, if it does.
+    Ddl(Ddl, Option<TableId>),
+    Write(TableWrite),
+}
+
+fn truncated_by(ddl: &Ddl, catalog: &Catalog) -> Option<TableId> {
+    let Ddl::Truncate { name } = ddl else { return None };
+    catalog.table_named(name).map(|table| table.id)
+}
+
+/// A point that a transaction can be rolled back to. The default is its start.
+#[derive(Clone, Copy, Default)]
+pub struct Savepoint {
+    steps: usize,
+    table_reads: usize,
+}
+
+impl WriteSet {
+    pub fn new(resources: &Resources) -> Self {
+        Self {
+            steps: Vec::new(),
+            table_reads: Vec::new(),
+            saved_steps: 0,
+            buffer: Buffer::new(&resources.budgets, &resources.settings),
+            incoming: resources.engine.log().incoming(),
+        }
+    }
+
+    /// The number of steps.
+    pub fn len(&self) -> usize {
+        self.steps.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.steps.is_empty()
+    }
+
+    pub fn steps(&self) -> &[WriteStep] {
+        &self.steps
+    }
+
+    pub fn steps_mut(&mut self) -> &mut [WriteStep] {
+        &mut self.steps
+    }
+
+    pub fn table_writes_mut(&mut self) -> impl Iterator<Item = &mut TableWrite> {
+        self.steps.iter_mut().filter_map(|step| if let WriteStep::Write(write) = step { Some(write) } else { None })
+    }
+
+    pub fn table_write_at(&mut self, step: usize) -> &mut TableWrite {
+        match &mut self.steps[step] {
+            WriteStep::Write(write) => write,
+            WriteStep::Ddl(..) => panic!("step {step} is DDL"),
+        }
+    }
+
+    pub fn table_reads(&self) -> &[ReadSet] {
+        &self.table_reads
+    }
+
+    pub fn add_table_read(&mut self, read: ReadSet) {
+        self.table_reads.push(read);
+    }
+
+    pub fn savepoint(&mut self) -> Savepoint {
+        self.saved_steps = self.steps.len();
+        Savepoint { steps: self.steps.len(), table_reads: self.table_reads.len() }
+    }
+
+    pub fn roll_back_to(&mut self, savepoint: Savepoint) {
+        self.steps.truncate(savepoint.steps);
+        self.table_reads.truncate(savepoint.table_reads);
+        self.saved_steps = self.steps.len();
+    }
+
+    /// The id by which later steps will know a table that the next DDL creates, until the log gives it a real one.
+    pub fn next_alias(&self) -> TableId {
+        Ddl::alias(self.steps.iter().filter(|step| matches!(step, WriteStep::Ddl(..))).count() as u32)
+    }
+
+    /// `catalog` is as the DDL leaves it.
+    pub fn push_ddl(&mut self, ddl: Ddl, catalog: &Catalog) {
+        let truncated = truncated_by(&ddl, catalog);
+        self.steps.push(WriteStep::Ddl(ddl, truncated));
+    }
+
+    /// Order matters only within a table, so a blind write is appended to that table's last write if that is blind too.
+    pub fn push(&mut self, mut write: TableWrite) {
+        let since_ddl = self.steps[self.saved_steps..].iter_mut().rev().map_while(|step| match step {
+            WriteStep::Write(write) => Some(write),
+            WriteStep::Ddl(..) => None,
+        });
+        match since_ddl.into_iter().find(|last| last.table.id == write.table.id) {
+            _ if write.batches.is_empty() => {}
+            Some(last)
+                if last.basis.is_none()
+                    && write.basis.is_none()
+                    && last.table.schema.version == write.table.schema.version =>
+            {
+                last.batches.append(&mut write.batches);
+            }
+            _ => self.steps.push(WriteStep::Write(write)),
+        }
+    }
+
+    /// Puts the changes that repair a step straight after it.
+    pub fn insert_after(&mut self, step: usize, write: TableWrite) {
+        self.steps.insert(step + 1, WriteStep::Write(write));
+    }
+
+    pub fn remove_void_steps(&mut self) {
+        self.steps.retain(|step| !matches!(step, WriteStep::Write(write) if write.is_void()));
+    }
+
+    /// Adds a batch to a write that is still being built, and charges it to this transaction's buffer.
+    pub async fn keep(&mut self, host: &Host, write: &mut TableWrite, batch: Batch) -> Result<()> {
+        if !batch.is_empty() {
+            self.incoming.add(write.table.id, batch.hashes.len() as u64);
+            write.batches.push(self.buffer.keep(host, batch).await?);
+        }
+        Ok(())
+    }
+
+    /// Brings the steps in line with the DDL that others have committed by this snapshot. Returns the snapshot's catalog
+    /// with the transaction's own DDL on top.
+    pub async fn rebase(&mut self, resources: &Resources, snapshot: &Snapshot) -> Result<Arc<Catalog>> {
+        let mut catalog = snapshot.catalog.clone();
+        for step in &mut self.steps {
+            let write = match step {
+                WriteStep::Write(write) => write,
+                WriteStep::Ddl(ddl, truncated) => {
+                    *truncated = truncated_by(ddl, &catalog);
+                    ddl.preview(Arc::make_mut(&mut catalog))?;
+                    continue;
+                }
+            };
+            let name = &write.table.name;
+            let Some(table) = catalog.tables.get(&write.table.id) else {
+                let message = format!("{name} was dropped meanwhile; nothing was written");
+                let is_back = catalog.names.contains_key(name);
+                return Err(if is_back {
+                    Error::retry(message)
+                } else {
+                    Error::invalid(SqlState::UNDEFINED_TABLE, message)
+                });
+            };
+            if table.schema.version == write.table.schema.version {
+                continue;
+            }
+            // With an ALTER of its own as well, a column id that it predicted may have gone to another column.
+            if snapshot.catalog.tables.get(&table.id).is_none_or(|committed| committed.schema != table.schema) {
+                return Err(Error::retry(format!("{name} was altered meanwhile; nothing was written")));
+            }
+            let mut converted = TableWrite::new(table, write.basis.clone());
+            converted.rekeys = write.rekeys;
+            if let Some(basis) = converted.basis.as_mut().filter(|basis| basis.repair.is_bound_to_schema()) {
+                basis.repair = ConflictRepair::StartOver;
+            }
+            for buffered in &write.batches {
+                let batch = write.load(buffered, &KeyFilter::All, &resources.host.cores).await?;
+                let batch = convert::convert(&batch, &write.table.schema, &table.schema)?;
+                convert::check_nulls(&batch, &write.table.schema, table)?;
+                converted.batches.push(self.buffer.keep(&resources.host, batch).await?);
+            }
+            *write = converted;
+        }
+        Ok(catalog)
+    }
+}
