@@ -2,14 +2,14 @@
 //!
 //! ```text
 //! cluster                                    the epoch and first voters, put once
-//! {epoch}/jobs/{job}/{run}-{n}.parquet       a base file
-//! {epoch}/jobs/{job}/{run}-{n}.index         its key index
-//! {epoch}/jobs/{job}/{run}-{n}.bitmaps       delete bitmaps of other files
-//! {epoch}/checkpoints/{cut}/{run}-{n}.pack   new rows and tombstones of many tablets
-//! {epoch}/checkpoints/{cut}/{run}-{n}.manifest
+//! {epoch}/jobs/{job}/{attempt}-{n}.parquet       a base file
+//! {epoch}/jobs/{job}/{attempt}-{n}.index         its key index
+//! {epoch}/jobs/{job}/{attempt}-{n}.bitmaps       delete bitmaps of other files
+//! {epoch}/checkpoints/{lsn}/{attempt}-{n}.pack   new rows and tombstones of many tablets
+//! {epoch}/checkpoints/{lsn}/{attempt}-{n}.manifest
 //! ```
 //!
-//! `run` is drawn at random by each attempt, so no name is written twice. Every name says which job or checkpoint
+//! `attempt` is drawn at random by each attempt, so no name is written twice. Every name says which job or checkpoint
 //! may publish it. Once that is closed and nothing refers to the object, it is garbage, however late it landed.
 
 use std::fmt;
@@ -46,12 +46,12 @@ impl ObjectName {
         Self(format!("{}/checkpoints", Self::epoch_prefix(epoch)).into())
     }
 
-    pub fn new(epoch: Epoch, publisher: Publisher, run: u64, serial: u32, extension: &str) -> Self {
+    pub fn new(epoch: Epoch, publisher: Publisher, attempt: u64, serial: u32, extension: &str) -> Self {
         let (folder, number) = match publisher {
             Publisher::Job(job) => ("jobs", job.0),
             Publisher::Checkpoint { lsn } => ("checkpoints", lsn.0),
         };
-        Self(format!("{}/{folder}/{number:016}/{run:016x}-{serial}.{extension}", Self::epoch_prefix(epoch)).into())
+        Self(format!("{}/{folder}/{number:016}/{attempt:016x}-{serial}.{extension}", Self::epoch_prefix(epoch)).into())
     }
 
     pub fn publisher(&self) -> Option<Publisher> {

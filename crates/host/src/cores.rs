@@ -8,7 +8,7 @@ use tokio::runtime::{Builder, Handle};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
-use crate::Urgency;
+use crate::ThreadPriority;
 
 #[derive(Clone)]
 pub struct Cores(Kind);
@@ -26,7 +26,7 @@ impl Cores {
     pub fn threads() -> std::io::Result<Self> {
         let threads = std::thread::available_parallelism()?.get().div_ceil(2);
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "background".into());
-        let pool = pool.start_handler(|_| Urgency::Background.adopt()).build();
+        let pool = pool.start_handler(|_| ThreadPriority::Background.adopt()).build();
         Ok(Self(Kind::Threads { background: Arc::new(pool.map_err(std::io::Error::other)?), foreground: None }))
     }
 

@@ -10,11 +10,11 @@ mod cores;
 pub mod disk;
 mod flight;
 pub mod grpc;
+mod priority;
 mod random;
 pub mod rpc;
 pub mod simulated;
 pub mod stall;
-mod urgency;
 pub mod watch;
 
 use std::path::Path;
@@ -25,9 +25,9 @@ pub use self::clock::Clock;
 pub use self::cores::Cores;
 pub use self::disk::Disk;
 pub use self::flight::{Flight, WeakFlight};
+pub use self::priority::ThreadPriority;
 pub use self::random::Random;
 pub use self::rpc::Rpc;
-pub use self::urgency::Urgency;
 
 /// Cheap to clone.
 #[derive(Clone)]

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use silt_emulator::{BUCKET, Climate, Emulator, KEY, Spread};
+use silt_emulator::{BUCKET, Emulator, FaultModel, KEY, Spread};
 
 use crate::{pid_file, process};
 
@@ -41,11 +41,11 @@ pub async fn run(options: Options) -> Result<()> {
         pid_file::claim(path).await?;
     }
     let listener = process::listen(&options.listen.unwrap_or(format!("127.0.0.1:{}", options.port))).await?;
-    let climate = if options.calm { Climate::calm() } else { Climate::default() };
+    let model = if options.calm { FaultModel::none() } else { FaultModel::default() };
     let place = options.machine.map(|number| number.get() - 1);
     let spread = place.map(|place| Spread::over(&options.machines, place)).transpose()?.unwrap_or_default();
     let seed = options.seed.wrapping_add(place.unwrap_or(0) as u64);
-    let emulator = Emulator::open_share(&options.dir, climate, seed, spread);
+    let emulator = Emulator::open_spread(&options.dir, model, seed, spread);
     let emulator = emulator.with_context(|| options.dir.display().to_string())?;
     println!(
         "S3 at http://{}, with the bucket {BUCKET}; the access key and the secret are {KEY}",

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use object_store::aws::AmazonS3Builder;
 use silt_core::{Extent, Result};
-use silt_emulator::{BUCKET, Climate, Emulator, KEY};
+use silt_emulator::{BUCKET, FaultModel, Emulator, KEY};
 use silt_store::{Cache, Cached, Store, StoreSettings};
 use tokio::time::Instant;
 
@@ -19,7 +19,7 @@ async fn main() -> Result<()> {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
     let builder = AmazonS3Builder::new().with_endpoint(format!("http://{}", listener.local_addr()?));
     let store = Store::s3(builder.with_bucket_name(BUCKET).with_access_key_id(KEY).with_secret_access_key(KEY), "")?;
-    tokio::spawn(Emulator::open(folder.path(), Climate::default(), 1)?.serve(listener));
+    tokio::spawn(Emulator::open(folder.path(), FaultModel::default(), 1)?.serve(listener));
     let megabytes_per_second = |since: Instant| OBJECT_BYTES as f64 / 1e6 / since.elapsed().as_secs_f64();
 
     let start = Instant::now();

@@ -1,4 +1,4 @@
-//! The HTTP front: it counts each request, inflicts its fate on it, and answers `/_emulator/*`.
+//! The HTTP front: it counts each request, inflicts its treatment on it, and answers `/_emulator/*`.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -20,9 +20,9 @@ use tokio::time::Instant;
 use crate::KEY;
 use crate::api::Api;
 use crate::buckets::Buckets;
+use crate::fault_model::{Disposition, Injector, Verb};
 use crate::listing::Listing;
 use crate::spread::Spread;
-use crate::weather::{Outcome, Verb, Weather};
 
 const CONTROL: &str = "/_emulator/";
 /// Room for a thousand of the longest keys.
@@ -48,16 +48,16 @@ struct Stats {
 pub(crate) struct Front {
     s3: S3Service,
     buckets: Arc<Buckets>,
-    weather: Mutex<Weather>,
+    injector: Mutex<Injector>,
     stats: Mutex<Stats>,
     spread: Spread,
 }
 
 impl Front {
-    pub fn new(buckets: Arc<Buckets>, weather: Weather, spread: Spread) -> Self {
+    pub fn new(buckets: Arc<Buckets>, injector: Injector, spread: Spread) -> Self {
         let mut s3 = S3ServiceBuilder::new(Api { buckets: buckets.clone(), spread: spread.clone() });
         s3.set_auth(SimpleAuth::from_single(KEY, KEY));
-        Self { s3: s3.build(), buckets, weather: Mutex::new(weather), stats: Mutex::default(), spread }
+        Self { s3: s3.build(), buckets, injector: Mutex::new(injector), stats: Mutex::default(), spread }
     }
 
     /// An error closes the connection without a reply.
@@ -69,40 +69,41 @@ impl Front {
             return self.spread.pass_on(request, owner).await;
         }
         let (verb, method) = (verb_of(&request), request.method().clone());
-        let fate = self.weather.lock().deal(verb);
-        self.count(verb, fate.outcome);
-        if !fate.latency.is_zero() {
-            tokio::time::sleep(fate.latency).await;
+        let treatment = self.injector.lock().draw(verb);
+        self.count(verb, treatment.outcome);
+        if !treatment.latency.is_zero() {
+            tokio::time::sleep(treatment.latency).await;
         }
-        match fate.outcome {
-            Outcome::Outage => return refuse(request, StatusCode::SERVICE_UNAVAILABLE, "ServiceUnavailable").await,
-            Outcome::Throttled => return refuse(request, StatusCode::SERVICE_UNAVAILABLE, "SlowDown").await,
-            Outcome::Failed => return refuse(request, StatusCode::INTERNAL_SERVER_ERROR, "InternalError").await,
-            Outcome::Served | Outcome::CutShort | Outcome::ReplyLost => {}
+        match treatment.outcome {
+            Disposition::Outage => return refuse(request, StatusCode::SERVICE_UNAVAILABLE, "ServiceUnavailable").await,
+            Disposition::Throttled => return refuse(request, StatusCode::SERVICE_UNAVAILABLE, "SlowDown").await,
+            Disposition::Failed => return refuse(request, StatusCode::INTERNAL_SERVER_ERROR, "InternalError").await,
+            Disposition::Served | Disposition::CutShort | Disposition::ReplyLost => {}
         }
 
         if method == Method::PUT {
-            request = request.map(|body| self.carry(body, fate.bytes_per_second, |stats| &mut stats.bytes_written));
+            request =
+                request.map(|body| self.carry(body, treatment.bytes_per_second, |stats| &mut stats.bytes_written));
         }
         let mut response = self.s3.call(request).await.map_err(StdError::from)?;
-        if fate.outcome == Outcome::ReplyLost {
+        if treatment.outcome == Disposition::ReplyLost {
             return Err("the reply is lost".into());
         }
         if verb == Verb::Get && method == Method::GET && response.status().is_success() {
-            if fate.outcome == Outcome::CutShort {
+            if treatment.outcome == Disposition::CutShort {
                 response = response.map(cut_short);
             }
-            response = response.map(|body| self.carry(body, fate.bytes_per_second, |stats| &mut stats.bytes_read));
+            response = response.map(|body| self.carry(body, treatment.bytes_per_second, |stats| &mut stats.bytes_read));
         }
         Ok(response)
     }
 
-    fn count(&self, verb: Verb, outcome: Outcome) {
+    fn count(&self, verb: Verb, outcome: Disposition) {
         let mut stats = self.stats.lock();
-        stats.faults += u64::from(!matches!(outcome, Outcome::Served | Outcome::Throttled));
+        stats.faults += u64::from(!matches!(outcome, Disposition::Served | Disposition::Throttled));
         match (outcome, verb) {
-            (Outcome::Outage, _) => {}
-            (Outcome::Throttled, _) => stats.throttled += 1,
+            (Disposition::Outage, _) => {}
+            (Disposition::Throttled, _) => stats.throttled += 1,
             (_, Verb::Get) => stats.gets += 1,
             (_, Verb::List) => stats.lists += 1,
             (_, Verb::Put) => stats.puts += 1,
@@ -156,14 +157,14 @@ impl Front {
                 }
                 json!(all)
             }
-            ("GET", "faults") => json!(self.weather.lock().present()),
+            ("GET", "faults") => json!(self.injector.lock().present()),
             ("PUT", "faults") => {
-                self.weather.lock().set_faults(body)?;
+                self.injector.lock().set_faults(body)?;
                 self.spread.ask_others::<()>("faults", &serde_json::from_slice::<Value>(body)?).await?;
-                json!(self.weather.lock().present())
+                json!(self.injector.lock().present())
             }
             ("POST", "own/stats") => json!(self.own_stats()),
-            ("POST", "own/faults") => json!(self.weather.lock().set_faults(body)?),
+            ("POST", "own/faults") => json!(self.injector.lock().set_faults(body)?),
             ("POST", "own/list") => {
                 let listing: Listing = serde_json::from_slice(body)?;
                 json!(self.buckets.inspect(&listing.bucket, |objects| listing.offer(objects))?)

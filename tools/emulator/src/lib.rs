@@ -3,7 +3,7 @@
 //! ```text
 //! HTTP ─▶ front ─▶ s3s (signatures, XML) ─▶ api ─▶ buckets, uploads ─▶ disk
 //!           │
-//!           ├─ weather: how long this request takes, and whether it fails
+//!           ├─ fault_model: how long this request takes, and whether it fails
 //!           └─ spread: the machine that has its object, if the bucket is on several
 //! ```
 //!
@@ -11,11 +11,11 @@
 
 mod api;
 mod buckets;
+mod fault_model;
 mod front;
 mod listing;
 mod spread;
 mod uploads;
-mod weather;
 
 use std::io;
 use std::path::Path;
@@ -28,9 +28,9 @@ use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
+pub use self::fault_model::FaultModel;
 use self::front::Front;
 pub use self::spread::Spread;
-pub use self::weather::Climate;
 
 /// The bucket that always exists.
 pub const BUCKET: &str = "silt";
@@ -40,18 +40,18 @@ pub const KEY: &str = "silt";
 pub struct Emulator(Arc<Front>);
 
 impl Emulator {
-    /// Serves what an earlier run left in `folder`. The same seed deals the same fates, in order of arrival.
-    pub fn open(folder: &Path, climate: Climate, seed: u64) -> io::Result<Self> {
-        Self::open_share(folder, climate, seed, Spread::default())
+    /// Serves what an earlier run left in `folder`. The same seed deals the same treatments, in order of arrival.
+    pub fn open(folder: &Path, model: FaultModel, seed: u64) -> io::Result<Self> {
+        Self::open_spread(folder, model, seed, Spread::default())
     }
 
     /// One of several machines. Each enforces its share of the throttle.
-    pub fn open_share(folder: &Path, climate: Climate, seed: u64, spread: Spread) -> io::Result<Self> {
+    pub fn open_spread(folder: &Path, model: FaultModel, seed: u64, spread: Spread) -> io::Result<Self> {
         let buckets = Arc::new(buckets::Buckets::open(folder)?);
         buckets.create_bucket(BUCKET)?;
         uploads::prepare(&buckets).map_err(io::Error::other)?;
-        let weather = weather::Weather::new(climate, seed, spread.machines());
-        Ok(Self(Arc::new(Front::new(buckets, weather, spread))))
+        let injector = fault_model::Injector::new(model, seed, spread.machines());
+        Ok(Self(Arc::new(Front::new(buckets, injector, spread))))
     }
 
     /// Answers until it is dropped.

@@ -1,4 +1,4 @@
-//! The emulator through a stock S3 client. The weather's own statistics are tested beside it.
+//! The emulator through a stock S3 client. The fault model's own statistics are tested beside it.
 
 use std::path::Path;
 
@@ -9,7 +9,7 @@ use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::multipart::MultipartStore;
 use object_store::{GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion};
 use serde_json::{Value, json};
-use silt_emulator::{BUCKET, Climate, Emulator, KEY, Spread};
+use silt_emulator::{BUCKET, Emulator, FaultModel, KEY, Spread};
 use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
 
@@ -23,7 +23,7 @@ impl Server {
     async fn start(folder: &Path) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
-        let serving = tokio::spawn(Emulator::open(folder, Climate::calm(), 0).unwrap().serve(listener));
+        let serving = tokio::spawn(Emulator::open(folder, FaultModel::none(), 0).unwrap().serve(listener));
         Self { s3: client(&url, KEY), url, serving }
     }
 
@@ -33,7 +33,8 @@ impl Server {
         let machines = Vec::from_iter(listeners.iter().map(|listener| listener.local_addr().unwrap().to_string()));
         let start = |(place, listener)| {
             let (spread, url) = (Spread::over(&machines, place).unwrap(), format!("http://{}", machines[place]));
-            let emulator = Emulator::open_share(&folder.join(place.to_string()), Climate::calm(), 0, spread).unwrap();
+            let emulator =
+                Emulator::open_spread(&folder.join(place.to_string()), FaultModel::none(), 0, spread).unwrap();
             Self { s3: client(&url, KEY), url, serving: tokio::spawn(emulator.serve(listener)) }
         };
         listeners.into_iter().enumerate().map(start).collect()
@@ -72,11 +73,11 @@ async fn objects_and_uploads_outlive_the_server() {
     server.s3.delete(&"kept/below it".into()).await.unwrap();
     let (big, upload) = ("big".into(), server.s3.create_multipart(&"big".into()).await.unwrap());
     let last = server.s3.put_part(&big, &upload, 1, "end".into()).await.unwrap();
-    assert!(Emulator::open(folder.path(), Climate::calm(), 0).is_err(), "two servers share a folder");
+    assert!(Emulator::open(folder.path(), FaultModel::none(), 0).is_err(), "two servers share a folder");
     server.serving.abort();
     server.serving.await.unwrap_err();
     // Its connections are dropped a moment after it.
-    while Emulator::open(folder.path(), Climate::calm(), 0).is_err() {
+    while Emulator::open(folder.path(), FaultModel::none(), 0).is_err() {
         tokio::task::yield_now().await;
     }
 

@@ -18,7 +18,7 @@ use quick_cache::sync::Cache;
 use silt_core::catalog::KeyIndex;
 use silt_core::{Error, ErrorKind, Extent, Result};
 use silt_host::{Host, disk};
-use silt_part::index::{IndexReader, Room, Source};
+use silt_part::index::{IndexReader, PageBudget, Source};
 use silt_store::Store;
 use tokio::sync::{Semaphore, SetOnce};
 use tokio_util::task::AbortOnDropHandle;
@@ -46,7 +46,7 @@ struct IndexContext {
     store: Store,
     retry_interval: Duration,
     download_permits: Semaphore,
-    room: Arc<Room>,
+    room: Arc<PageBudget>,
     /// By the serial number of an [`OnDisk`]. A name would not do, because a damaged file is replaced under its name.
     open_files: Cache<u64, Arc<dyn disk::File>>,
     next_serial: AtomicU64,
@@ -97,7 +97,7 @@ impl Indexes {
             store,
             retry_interval: RETRY_INTERVAL,
             download_permits: Semaphore::new(DOWNLOADS_AT_ONCE),
-            room: Room::new(settings.index_cache_bytes),
+            room: PageBudget::new(settings.index_cache_bytes),
             open_files: Cache::new(settings.max_open_indexes),
             next_serial: AtomicU64::new(0),
             received_bytes: AtomicU64::new(0),

@@ -21,7 +21,7 @@ use silt_core::{Position, UnixMillis};
 
 pub use self::page::head;
 pub use self::reader::{IndexReader, Key, Source};
-pub use self::resident::Room;
+pub use self::resident::PageBudget;
 pub use self::writer::IndexWriter;
 
 /// What an index knows of a key. It has one entry for each.
@@ -72,7 +72,7 @@ mod tests {
     /// With no room for pages, with room but none in memory yet, and with all in memory.
     fn get_all_ways<'a>(bytes: &Bytes, keys: impl Iterator<Item = &'a [u8]> + Clone) -> Vec<Option<Entry>> {
         let entries = get_all(&IndexReader::from_bytes(bytes.clone()).unwrap(), keys.clone());
-        let roomy = IndexReader::open(bytes.clone(), bytes.len() as u64, Room::new(u64::MAX)).unwrap();
+        let roomy = IndexReader::open(bytes.clone(), bytes.len() as u64, PageBudget::new(u64::MAX)).unwrap();
         (0..2).for_each(|_| assert!(get_all(&roomy, keys.clone()) == entries));
         entries
     }
@@ -146,7 +146,7 @@ mod tests {
     #[test]
     fn pages_stay_within_their_room_and_cold_ones_make_way() {
         let key = |n: u32| n.to_be_bytes();
-        let (bytes, room) = (write((0..100_000).map(|n| (key(n).to_vec(), row(n)))), Room::new(60_000));
+        let (bytes, room) = (write((0..100_000).map(|n| (key(n).to_vec(), row(n)))), PageBudget::new(60_000));
         let index = IndexReader::open(bytes.clone(), bytes.len() as u64, room.clone()).unwrap();
         let get = |n| assert_eq!(get_all(&index, [&key(n)[..]]), [Some(row(n))]);
         (0..100_000).step_by(97).for_each(get);

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use silt_core::{Error, KeyHash, Position, Result, UnixMillis};
 
 use super::page::{Page, head};
-use super::resident::{Children, Resident, Room};
+use super::resident::{Children, PageBudget, Resident};
 use super::{DELETED_AT, Entry, MARKER, OFFSET, POSITION, SIZE, VERSION};
 use crate::prefetch;
 
@@ -35,16 +35,16 @@ pub struct IndexReader {
     root: Range<u64>,
     /// The root's place. Probes share the lock, and add pages under it. Only dropping pages excludes them.
     top: RwLock<Children>,
-    room: Arc<Room>,
+    room: Arc<PageBudget>,
 }
 
 impl IndexReader {
     pub fn from_bytes(bytes: Bytes) -> Result<Self> {
         let size_bytes = bytes.len() as u64;
-        Self::open(bytes, size_bytes, Room::new(0))
+        Self::open(bytes, size_bytes, PageBudget::new(0))
     }
 
-    pub fn open(source: impl Source + 'static, size_bytes: u64, room: Arc<Room>) -> Result<Self> {
+    pub fn open(source: impl Source + 'static, size_bytes: u64, room: Arc<PageBudget>) -> Result<Self> {
         let short = || Error::corrupt("a key index is cut short");
         let root_end = size_bytes.checked_sub(4).ok_or_else(short)?;
         let root_bytes = u32::from_le_bytes(*source.read(root_end..size_bytes)?.first_chunk().ok_or_else(short)?);

@@ -1,7 +1,7 @@
 //! The pages of an index that are in memory. Each hangs from its parent, so reaching one takes no look-up and no lock
 //! of its own.
 //!
-//! All of a node's indexes draw on one [`Room`]. A page that does not fit is used and dropped, so the bound always
+//! All of a node's indexes draw on one [`PageBudget`]. A page that does not fit is used and dropped, so the bound always
 //! holds. The owner makes room by the clock algorithm: a use warms a page, and each pass cools it, or drops it if cold.
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,12 +16,12 @@ const HOTTEST: u8 = 3;
 
 /// The memory that some indexes share for their pages.
 #[derive(Debug)]
-pub struct Room {
+pub struct PageBudget {
     limit_bytes: u64,
     used_bytes: AtomicU64,
 }
 
-impl Room {
+impl PageBudget {
     pub fn new(limit_bytes: u64) -> Arc<Self> {
         Arc::new(Self { limit_bytes, used_bytes: AtomicU64::new(0) })
     }
@@ -42,7 +42,7 @@ impl Room {
 }
 
 struct Claim {
-    room: Arc<Room>,
+    room: Arc<PageBudget>,
     bytes: u64,
 }
 
@@ -111,7 +111,7 @@ impl Children {
 
     /// Gives the page back if there is no room for it.
     #[expect(clippy::result_large_err)]
-    pub fn keep(&self, index: usize, page: Page, is_parent: bool, room: &Arc<Room>) -> Result<&Resident, Page> {
+    pub fn keep(&self, index: usize, page: Page, is_parent: bool, room: &Arc<PageBudget>) -> Result<&Resident, Page> {
         let children_bytes = if is_parent { page.len() * size_of::<(Place, u64)>() } else { 0 };
         let bytes = size_of::<Resident>() + page.size_bytes() + children_bytes;
         let Some(_claim) = room.claim(bytes as u64) else { return Err(page) };

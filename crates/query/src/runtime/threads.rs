@@ -16,7 +16,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use silt_core::Result;
 use silt_host::stall::{self, waiting_for};
-use silt_host::{Cores, Urgency};
+use silt_host::{Cores, ThreadPriority};
 use silt_sql::error::from_join;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Semaphore;
@@ -54,7 +54,7 @@ impl Threads {
         set_join_set_tracer(&InheritWaits).ok();
         let count = if count > 0 { count } else { std::thread::available_parallelism()?.get() };
         let small = ThreadPool::start("small-query", count, cores, || {})?;
-        let large = ThreadPool::start("large-query", count, cores, || Urgency::Scan.adopt())?;
+        let large = ThreadPool::start("large-query", count, cores, || ThreadPriority::Scan.adopt())?;
         let (turns, queue) = (Semaphore::new(count * TURNS_PER_THREAD), Mutex::new(QueueLength::new(Instant::now())));
         Ok(Self { count, small, large, turns, queue: Arc::new(queue), running: Arc::default() })
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 
-use silt_emulator::{Climate, Emulator};
+use silt_emulator::{Emulator, FaultModel};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio_postgres::Client;
@@ -53,7 +53,7 @@ async fn nothing_is_lost_on_an_s3_endpoint() {
     cluster.set_variable("AWS_ENDPOINT_URL", &format!("http://{}", listener.local_addr().unwrap()));
     cluster.set_variable("AWS_ACCESS_KEY_ID", "silt");
     cluster.set_variable("AWS_SECRET_ACCESS_KEY", "silt");
-    let emulator = Emulator::open(&cluster.dir.join("elsewhere"), Climate::calm(), 0).unwrap();
+    let emulator = Emulator::open(&cluster.dir.join("elsewhere"), FaultModel::none(), 0).unwrap();
     let _serving = AbortOnDropHandle::new(tokio::spawn(emulator.serve(listener)));
     cluster.up().await;
     survives_stops(&cluster).await;

@@ -10,7 +10,7 @@ use tokio_postgres::Client;
 
 use crate::harness::{Cluster, rows_with_retry};
 
-const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../formats/fixtures");
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/formats/fixtures");
 const LOG_NODES: [&str; 3] = ["log-1", "log-2", "log-3"];
 
 fn archives() -> Vec<PathBuf> {

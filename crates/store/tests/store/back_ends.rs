@@ -8,20 +8,20 @@ use futures::future::{join_all, try_join_all};
 use object_store::aws::AmazonS3Builder;
 use object_store::memory::InMemory;
 use silt_core::{ErrorKind, Extent, ObjectName};
-use silt_emulator::{BUCKET, Climate, Emulator, KEY};
+use silt_emulator::{BUCKET, Emulator, FaultModel, KEY};
 use silt_host::Random;
 use silt_store::{Race, Store, StoreSettings};
 use tokio::net::TcpListener;
 
 /// Serves until the test's runtime ends.
-async fn s3(folder: &std::path::Path, climate: Climate) -> Store {
+async fn s3(folder: &std::path::Path, model: FaultModel) -> Store {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let builder = AmazonS3Builder::new()
         .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
         .with_bucket_name(BUCKET)
         .with_access_key_id(KEY)
         .with_secret_access_key(KEY);
-    tokio::spawn(Emulator::open(folder, climate, 1).unwrap().serve(listener));
+    tokio::spawn(Emulator::open(folder, model, 1).unwrap().serve(listener));
     patient(Store::s3(builder, "a/prefix").unwrap())
 }
 
@@ -85,8 +85,8 @@ async fn a_folder() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn s3_that_fails_cuts_bodies_and_loses_replies() {
     let folder = tempfile::tempdir().unwrap();
-    let stormy = Climate { error_rate: 0.15, cut_body_rate: 0.15, lost_reply_rate: 0.4, ..Climate::calm() };
-    let store = s3(folder.path(), stormy).await;
+    let faulty = FaultModel { error_rate: 0.15, cut_body_rate: 0.15, lost_reply_rate: 0.4, ..FaultModel::none() };
+    let store = s3(folder.path(), faulty).await;
     keeps_the_contract(&store).await;
     // Enough uploads that some lose the reply to their completion.
     let bytes = pattern(9 << 20);
@@ -100,7 +100,7 @@ async fn s3_that_fails_cuts_bodies_and_loses_replies() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn s3_lists_and_deletes_more_than_a_page() {
     let folder = tempfile::tempdir().unwrap();
-    let store = s3(folder.path(), Climate::calm()).await.background();
+    let store = s3(folder.path(), FaultModel::none()).await.background();
     let names = Vec::from_iter((0..1100).map(|number| ObjectName::from(format!("many/{number:04}").as_str())));
     join_all(names.iter().map(|name| async { store.put(name, Bytes::new()).await.unwrap() })).await;
     assert!(store.list(&"many".into()).await.unwrap().iter().map(|it| &it.name).eq(&names));

@@ -17,7 +17,7 @@ const BURST_SECONDS: f64 = 0.25;
 /// `PUT /_emulator/faults` overrides any of these. Rates are shares of requests, from 0 to 1.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Climate {
+pub struct FaultModel {
     /// Multiplies every wait for a first byte.
     pub latency_factor: f64,
     /// Every request is answered `503 ServiceUnavailable`.
@@ -35,7 +35,7 @@ pub struct Climate {
     pub lost_reply_rate: f64,
 }
 
-impl Default for Climate {
+impl Default for FaultModel {
     fn default() -> Self {
         Self {
             latency_factor: 1.0,
@@ -53,9 +53,9 @@ impl Default for Climate {
     }
 }
 
-impl Climate {
+impl FaultModel {
     /// No latency, limits or errors.
-    pub fn calm() -> Self {
+    pub fn none() -> Self {
         Self {
             latency_factor: 0.0,
             outage: false,
@@ -81,7 +81,7 @@ pub(crate) enum Verb {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Outcome {
+pub(crate) enum Disposition {
     Served,
     Outage,
     Throttled,
@@ -91,26 +91,26 @@ pub(crate) enum Outcome {
 }
 
 #[derive(Debug, PartialEq)]
-pub(crate) struct Fate {
-    pub outcome: Outcome,
+pub(crate) struct Treatment {
+    pub outcome: Disposition,
     pub latency: Duration,
     /// Of its body, whichever way that travels.
     pub bytes_per_second: f64,
 }
 
-pub(crate) struct Weather {
-    usual: Climate,
-    present: Climate,
+pub(crate) struct Injector {
+    usual: FaultModel,
+    present: FaultModel,
     random: StdRng,
-    reads: Allowance,
-    writes: Allowance,
+    reads: TokenBucket,
+    writes: TokenBucket,
     /// How many machines share the throttle.
     machines: f64,
 }
 
-impl Weather {
-    pub fn new(usual: Climate, seed: u64, machines: usize) -> Self {
-        let (reads, writes) = (Allowance::full(), Allowance::full());
+impl Injector {
+    pub fn new(usual: FaultModel, seed: u64, machines: usize) -> Self {
+        let (reads, writes) = (TokenBucket::full(), TokenBucket::full());
         Self {
             present: usual.clone(),
             usual,
@@ -121,59 +121,59 @@ impl Weather {
         }
     }
 
-    pub fn present(&self) -> &Climate {
+    pub fn present(&self) -> &FaultModel {
         &self.present
     }
 
-    /// The usual climate, but for the fields of this JSON object. Earlier faults end.
+    /// The usual model, but for the fields of this JSON object. Earlier faults end.
     pub fn set_faults(&mut self, json: &[u8]) -> serde_json::Result<()> {
-        let mut climate = serde_json::to_value(&self.usual)?;
+        let mut model = serde_json::to_value(&self.usual)?;
         for (name, value) in serde_json::from_slice::<serde_json::Map<_, _>>(json)? {
-            climate[name] = value;
+            model[name] = value;
         }
-        self.present = serde_json::from_value(climate)?;
+        self.present = serde_json::from_value(model)?;
         Ok(())
     }
 
-    pub fn deal(&mut self, verb: Verb) -> Fate {
-        let climate = &self.present;
-        // Every request draws alike, so that a fault or the throttle does not change the fates of later ones.
+    pub fn draw(&mut self, verb: Verb) -> Treatment {
+        let model = &self.present;
+        // Every request draws alike, so that a fault or the throttle does not change the treatments of later ones.
         let normal: f64 = self.random.sample(StandardNormal);
-        let [slowness, extra, luck]: [f64; 3] = self.random.random();
+        let [slowness, extra, failure]: [f64; 3] = self.random.random();
 
         let median = if verb == Verb::Get { READ_MEDIAN_SECONDS } else { OTHER_MEDIAN_SECONDS };
         let extra = match slowness {
-            draw if draw < climate.very_slow_rate => 2.0 + 8.0 * extra,
-            draw if draw < climate.very_slow_rate + climate.slow_rate => 0.2 + 0.8 * extra,
+            draw if draw < model.very_slow_rate => 2.0 + 8.0 * extra,
+            draw if draw < model.very_slow_rate + model.slow_rate => 0.2 + 0.8 * extra,
             _ => 0.0,
         };
-        let seconds = (median * (SIGMA * normal).exp() + extra) * climate.latency_factor;
+        let seconds = (median * (SIGMA * normal).exp() + extra) * model.latency_factor;
 
         let (allowance, per_second, bytes_per_second) = match verb {
-            Verb::Get | Verb::List => (&mut self.reads, climate.reads_per_second, climate.download_bytes_per_second),
-            Verb::Put | Verb::Delete => (&mut self.writes, climate.writes_per_second, climate.upload_bytes_per_second),
+            Verb::Get | Verb::List => (&mut self.reads, model.reads_per_second, model.download_bytes_per_second),
+            Verb::Put | Verb::Delete => (&mut self.writes, model.writes_per_second, model.upload_bytes_per_second),
         };
         let outcome = match verb {
-            _ if climate.outage => Outcome::Outage,
-            _ if !allowance.take(per_second / self.machines) => Outcome::Throttled,
-            _ if luck < climate.error_rate => Outcome::Failed,
-            Verb::Get if luck < climate.error_rate + climate.cut_body_rate => Outcome::CutShort,
-            Verb::Put if luck < climate.error_rate + climate.lost_reply_rate => Outcome::ReplyLost,
-            _ => Outcome::Served,
+            _ if model.outage => Disposition::Outage,
+            _ if !allowance.take(per_second / self.machines) => Disposition::Throttled,
+            _ if failure < model.error_rate => Disposition::Failed,
+            Verb::Get if failure < model.error_rate + model.cut_body_rate => Disposition::CutShort,
+            Verb::Put if failure < model.error_rate + model.lost_reply_rate => Disposition::ReplyLost,
+            _ => Disposition::Served,
         };
-        let refused = matches!(outcome, Outcome::Outage | Outcome::Throttled);
+        let refused = matches!(outcome, Disposition::Outage | Disposition::Throttled);
         let latency = Duration::from_secs_f64(if refused { 0.0 } else { seconds.clamp(0.0, 3600.0) });
-        Fate { outcome, latency, bytes_per_second: bytes_per_second.max(1.0) }
+        Treatment { outcome, latency, bytes_per_second: bytes_per_second.max(1.0) }
     }
 }
 
 /// A token bucket.
-struct Allowance {
+struct TokenBucket {
     requests: f64,
     as_of: Instant,
 }
 
-impl Allowance {
+impl TokenBucket {
     fn full() -> Self {
         Self { requests: f64::MAX, as_of: Instant::now() }
     }
@@ -194,46 +194,48 @@ mod tests {
     use super::*;
 
     /// Requests at an even pace, on Tokio's paused clock.
-    async fn deal(seed: u64, verb: Verb, per_millisecond: usize, seconds: usize) -> Vec<Fate> {
-        let (mut weather, mut fates) = (Weather::new(Climate::default(), seed, 1), Vec::new());
+    async fn draw(seed: u64, verb: Verb, per_millisecond: usize, seconds: usize) -> Vec<Treatment> {
+        let (mut injector, mut treatments) = (Injector::new(FaultModel::default(), seed, 1), Vec::new());
         for _ in 0..seconds * 1000 {
             tokio::time::advance(Duration::from_millis(1)).await;
-            fates.extend((0..per_millisecond).map(|_| weather.deal(verb)));
+            treatments.extend((0..per_millisecond).map(|_| injector.draw(verb)));
         }
-        fates
+        treatments
     }
 
-    fn count(fates: &[Fate], outcome: Outcome) -> usize {
-        fates.iter().filter(|fate| fate.outcome == outcome).count()
+    fn count(treatments: &[Treatment], outcome: Disposition) -> usize {
+        treatments.iter().filter(|treatment| treatment.outcome == outcome).count()
     }
 
     #[tokio::test(start_paused = true)]
     async fn the_defaults_are_as_documented() {
-        for (verb, median_ms, mishap) in [(Verb::Get, 50.0, Outcome::CutShort), (Verb::Put, 80.0, Outcome::ReplyLost)] {
-            let fates = deal(1, verb, 2, 500).await;
-            let mut ms = Vec::from_iter(fates.iter().map(|fate| fate.latency.as_secs_f64() * 1000.0));
+        for (verb, median_ms, fault) in
+            [(Verb::Get, 50.0, Disposition::CutShort), (Verb::Put, 80.0, Disposition::ReplyLost)]
+        {
+            let treatments = draw(1, verb, 2, 500).await;
+            let mut ms = Vec::from_iter(treatments.iter().map(|treatment| treatment.latency.as_secs_f64() * 1000.0));
             ms.sort_by(f64::total_cmp);
             assert!((ms[500_000] / median_ms - 1.0).abs() < 0.01);
             assert!(((ms[841_345] / ms[500_000]).ln() - 0.35).abs() < 0.015);
             assert!((3000..4600).contains(&ms.iter().filter(|&&ms| (500.0..2000.0).contains(&ms)).count()));
             assert!((400..600).contains(&ms.iter().filter(|&&ms| ms >= 2000.0).count()));
-            assert!((850..1150).contains(&count(&fates, Outcome::Failed)));
-            assert!((60..140).contains(&count(&fates, mishap)));
-            assert_eq!(count(&fates, Outcome::Throttled), 0);
+            assert!((850..1150).contains(&count(&treatments, Disposition::Failed)));
+            assert!((60..140).contains(&count(&treatments, fault)));
+            assert_eq!(count(&treatments, Disposition::Throttled), 0);
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn the_throttle_admits_its_rate() {
         for (verb, per_second) in [(Verb::Get, 5500), (Verb::Put, 3500)] {
-            let admitted = 100_000 - count(&deal(1, verb, 10, 10).await, Outcome::Throttled);
+            let admitted = 100_000 - count(&draw(1, verb, 10, 10).await, Disposition::Throttled);
             assert!((10 * per_second..11 * per_second).contains(&admitted), "{admitted}");
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_seed_replays() {
-        assert_eq!(deal(7, Verb::Get, 1, 1).await, deal(7, Verb::Get, 1, 1).await);
-        assert_ne!(deal(7, Verb::Get, 1, 1).await, deal(8, Verb::Get, 1, 1).await);
+        assert_eq!(draw(7, Verb::Get, 1, 1).await, draw(7, Verb::Get, 1, 1).await);
+        assert_ne!(draw(7, Verb::Get, 1, 1).await, draw(8, Verb::Get, 1, 1).await);
     }
 }

@@ -6,14 +6,14 @@
 
 /// Threads that never say otherwise come before all of these.
 #[derive(Clone, Copy)]
-pub enum Urgency {
+pub enum ThreadPriority {
     /// Long work that a client is waiting for.
     Scan,
     /// Work that nobody is waiting for.
     Background,
 }
 
-impl Urgency {
+impl ThreadPriority {
     /// For the calling thread, and those that it starts. Only on Linux does each thread have a priority of its own.
     pub fn adopt(self) {
         let steps = match self {
