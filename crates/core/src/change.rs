@@ -65,7 +65,7 @@ impl<'a> Change<'a> {
     fn decode(input: &mut &'a [u8]) -> Result<Self> {
         let [tag] = varint::take_array(input)?;
         let key = varint::take_bytes(input)?;
-        let version = (tag & VERSIONED != 0).then(|| varint::take_signed(input)).transpose()?;
+        let version = if tag & VERSIONED != 0 { Some(varint::take_signed(input)?) } else { None };
         let mut field = || varint::take_bytes(input);
         let action = match tag & !VERSIONED {
             UPSERT => Action::Upsert { row: field()? },
@@ -102,7 +102,7 @@ impl FromIterator<KeyHash> for KeyHashes {
     }
 }
 
-/// Changes to one table, encoded under one version of its schema. Of several to one key, the last wins.
+/// Changes to one table, encoded under one version of its schema. If several change one key, the last wins.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
     pub table: TableId,
@@ -130,9 +130,10 @@ impl Batch {
         self.hashes.iter().map(move |hash| Ok((hash, Change::decode(&mut input)?)))
     }
 
-    /// Where each change starts. With these, a tablet can go straight to its own.
+    /// The byte offset of each change, which lets a tablet decode only the changes to its own keys.
     pub fn starts(&self) -> Result<Vec<u32>> {
-        let (mut input, mut starts) = (&self.changes[..], Vec::with_capacity(self.len()));
+        let mut input = &self.changes[..];
+        let mut starts = Vec::with_capacity(self.len());
         for _ in 0..self.len() {
             starts.push((self.changes.len() - input.len()) as u32);
             Change::decode(&mut input)?;

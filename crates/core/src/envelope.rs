@@ -107,7 +107,7 @@ impl<'a> Payload<'a> {
     }
 }
 
-/// Reads a persistent map. Left to itself, it would allocate for whatever length the bytes claim.
+/// Reads a persistent map. The map's own decoder would allocate for whatever length damaged bytes claim.
 pub fn bounded_map<'de, D, K, V>(from: D) -> Result<imbl::OrdMap<K, V>, D::Error>
 where
     D: Deserializer<'de>,

@@ -1,7 +1,7 @@
 //! Keys as bytes, and their hashes.
 //!
 //! Two keys are equal exactly when their bytes are, and the bytes sort as the keys do. So a file's index can be
-//! ruled out by its key range, and nothing below the gateway needs to know a key's types.
+//! ruled out by its key range, and nothing below the transaction manager needs to know a key's types.
 
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +12,7 @@ pub fn encode<'a>(values: impl ExactSizeIterator<Item = Datum<'a>>, out: &mut Ve
     let count = values.len();
     for (index, value) in values.enumerate() {
         match value {
-            Datum::Null => panic!("the gateway refuses null keys"),
+            Datum::Null => panic!("the transaction manager refuses null keys"),
             Datum::Int(int) => out.extend_from_slice(&(int ^ i64::MIN).to_be_bytes()),
             Datum::Float(float) => out.extend_from_slice(&ordered_bits(float).to_be_bytes()),
             Datum::Decimal(decimal) => out.extend_from_slice(&(decimal ^ i128::MIN).to_be_bytes()),
@@ -63,7 +63,7 @@ fn ordered_bits(float: f64) -> u64 {
     if bits >> 63 == 0 { bits | 1 << 63 } else { !bits }
 }
 
-/// Decides which tablet owns a key. It is stored, so the function can never change.
+/// The hash that decides which tablet owns a key. Hashes are stored, so the hash function can never change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct KeyHash(pub u64);
 
@@ -93,12 +93,12 @@ impl HashRange {
         self.first <= other.first && other.last <= self.last
     }
 
-    /// Cuts the range into `count` nearly equal ones, in order.
+    /// Divides the range into `count` nearly equal ones, in order.
     pub fn divide(self, count: u32) -> Vec<Self> {
         let width = u128::from(self.last.0 - self.first.0) + 1;
         let start = |index: u32| u128::from(self.first.0) + width * u128::from(index) / u128::from(count);
-        let piece = |index| Self { first: KeyHash(start(index) as u64), last: KeyHash((start(index + 1) - 1) as u64) };
-        (0..count).map(piece).collect()
+        let range = |index| Self { first: KeyHash(start(index) as u64), last: KeyHash((start(index + 1) - 1) as u64) };
+        (0..count).map(range).collect()
     }
 }
 
@@ -136,9 +136,9 @@ mod tests {
 
         #[test]
         fn a_divided_range_has_no_gap_or_overlap(count in 1_u32..100) {
-            let pieces = HashRange::ALL.divide(count);
-            prop_assert_eq!((pieces[0].first, pieces[count as usize - 1].last), (KeyHash(0), KeyHash(u64::MAX)));
-            prop_assert!(pieces.windows(2).all(|pair| pair[0].last.0 + 1 == pair[1].first.0));
+            let ranges = HashRange::ALL.divide(count);
+            prop_assert_eq!((ranges[0].first, ranges[count as usize - 1].last), (KeyHash(0), KeyHash(u64::MAX)));
+            prop_assert!(ranges.windows(2).all(|pair| pair[0].last.0 + 1 == pair[1].first.0));
         }
     }
 

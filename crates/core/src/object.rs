@@ -9,8 +9,9 @@
 //! {epoch}/checkpoints/{lsn}/{attempt}-{n}.manifest
 //! ```
 //!
-//! `attempt` is drawn at random by each attempt, so no name is written twice. Every name says which job or checkpoint
-//! may publish it. Once that is closed and nothing refers to the object, it is garbage, however late it landed.
+//! `attempt` is a random number that each attempt draws, so no name is written twice. Every name says which job or
+//! checkpoint may publish the object. Once that job or checkpoint is closed, an object that nothing refers to is garbage,
+//! even if its upload finished later.
 
 use std::fmt;
 use std::ops::Range;
@@ -24,7 +25,7 @@ use crate::{Epoch, JobId, Lsn};
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ObjectName(Arc<str>);
 
-/// Who may publish an object.
+/// The job or checkpoint that may publish an object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Publisher {
     Job(JobId),

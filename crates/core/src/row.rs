@@ -28,7 +28,7 @@ pub fn encode<'a>(values: impl ExactSizeIterator<Item = Datum<'a>>, out: &mut Ve
 /// Replaces `values` with the row's, in schema order.
 pub fn decode<'a>(schema: &Schema, row: &'a [u8], values: &mut Vec<Datum<'a>>) -> Result<()> {
     values.clear();
-    let mut reader = Reader::new(row, schema.columns.len())?;
+    let mut reader = RowReader::new(row, schema.columns.len())?;
     for (index, column) in schema.columns.iter().enumerate() {
         values.push(reader.next(index, column.ty.class())?);
     }
@@ -36,12 +36,12 @@ pub fn decode<'a>(schema: &Schema, row: &'a [u8], values: &mut Vec<Datum<'a>>) -
 }
 
 /// A row that is being read, one column after another.
-pub struct Reader<'a> {
+pub struct RowReader<'a> {
     nulls: &'a [u8],
     rest: &'a [u8],
 }
 
-impl<'a> Reader<'a> {
+impl<'a> RowReader<'a> {
     #[inline]
     pub fn new(mut row: &'a [u8], columns: usize) -> Result<Self> {
         Ok(Self { nulls: varint::take_slice(&mut row, columns.div_ceil(8))?, rest: row })

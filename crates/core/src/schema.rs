@@ -120,7 +120,7 @@ impl fmt::Display for ColumnType {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ColumnDefault {
     Constant(Value),
-    /// SQL such as `now()`, which the gateway evaluates.
+    /// SQL such as `now()`, which the transaction manager evaluates.
     Expression(String),
 }
 

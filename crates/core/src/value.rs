@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-/// How a type is held.
+/// The physical representation of a column type.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Class {
     /// Integers; booleans as 0 and 1; dates in days and timestamps in microseconds, both since 1970.

@@ -24,7 +24,7 @@ pub fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
 
 #[inline]
 pub fn take(input: &mut &[u8]) -> Result<u64> {
-    // All at once, since a loop would have to guess where it ends.
+    // This decodes up to eight bytes at once, because the exit of a loop over bytes is a branch that predicts badly.
     let word = input.first_chunk().map_or(u64::MAX, |&bytes| u64::from_le_bytes(bytes));
     let ends = !word & 0x8080_8080_8080_8080;
     if ends == 0 {

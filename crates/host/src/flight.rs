@@ -28,13 +28,13 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::stall::Wait;
 
-/// A share in one load. Every waiter gets a clone of the result, so `T` should be cheap to clone.
-pub struct Flight<T>(Arc<Load<T>>);
+/// A handle on one load. Every waiter gets a clone of the result, so `T` should be cheap to clone.
+pub struct Flight<T>(Arc<SharedLoad<T>>);
 
 /// Finds a flight again without keeping its load running. A cache keeps one for each key that is being loaded.
-pub struct WeakFlight<T>(Weak<Load<T>>);
+pub struct WeakFlight<T>(Weak<SharedLoad<T>>);
 
-struct Load<T> {
+struct SharedLoad<T> {
     outcome: Arc<SetOnce<Result<T>>>,
     /// The work, until the first waiter takes it.
     unstarted: Mutex<Option<BoxFuture<'static, ()>>>,
@@ -52,7 +52,7 @@ impl<T: Clone + Send + Sync + 'static> Flight<T> {
         let work = AssertUnwindSafe(waits.clone().enclose(load)).catch_unwind().map(move |caught| {
             promise.keep(caught.unwrap_or_else(|_| Err(Error::internal("a shared load panicked"))));
         });
-        Self(Arc::new(Load { outcome, unstarted: Mutex::new(Some(work.boxed())), task: OnceLock::new(), waits }))
+        Self(Arc::new(SharedLoad { outcome, unstarted: Mutex::new(Some(work.boxed())), task: OnceLock::new(), waits }))
     }
 
     pub async fn wait(self) -> Result<T> {

@@ -4,7 +4,7 @@
 //! folds, every query pays that wait a dozen times, and so does every write. So the threads that do long work lower
 //! their own priority. They still get a share, which a fold needs if the delta is not to fill.
 
-/// Threads that never say otherwise come before all of these.
+/// The lowered priorities. A thread that adopts neither keeps the normal priority, which is higher than both.
 #[derive(Clone, Copy)]
 pub enum ThreadPriority {
     /// Long work that a client is waiting for.
@@ -14,7 +14,8 @@ pub enum ThreadPriority {
 }
 
 impl ThreadPriority {
-    /// For the calling thread, and those that it starts. Only on Linux does each thread have a priority of its own.
+    /// Lowers the priority of the calling thread and of those that it starts later. It does nothing except on Linux,
+    /// where each thread has a priority of its own.
     pub fn adopt(self) {
         let steps = match self {
             Self::Scan => 5,

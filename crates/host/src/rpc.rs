@@ -40,7 +40,7 @@ pub struct Versions {
 
 impl Versions {
     pub const OURS: Self = Self { data: DATA_VERSION, protocol: PROTOCOL_VERSION };
-    /// Of the builds that sent no preamble.
+    /// The versions of the builds that sent no preamble.
     pub const FIRST: Self = Self { data: 1, protocol: 1 };
 
     fn of(message: &[u8]) -> Self {
@@ -96,7 +96,7 @@ pub enum CallError {
     Refused(Error),
 }
 
-/// For requests that are safe to repeat.
+/// This conversion is only for idempotent requests, because it tells the caller to retry one that may have taken effect.
 impl From<CallError> for Error {
     fn from(error: CallError) -> Self {
         match error {
@@ -164,15 +164,26 @@ impl Routes {
         R: Request,
         F: Future<Output = Result<R::Reply>> + Send + 'static,
     {
-        let (state, epoch) = (state.clone(), self.epoch.clone());
+        let state = state.clone();
+        let epoch = self.epoch.clone();
         let handler = move |bytes: Bytes| {
-            let reply = decode::<(Option<Epoch>, R)>(&bytes).and_then(|(theirs, request)| {
-                epoch.get().zip(theirs).map_or(Ok(()), |(&ours, theirs)| same_epoch(ours, theirs))?;
+            let handling = decode::<(Option<Epoch>, R)>(&bytes).and_then(|(theirs, request)| {
+                if let (Some(&ours), Some(theirs)) = (epoch.get(), theirs) {
+                    same_epoch(ours, theirs)?;
+                }
                 Ok(handle(state.clone(), request))
             });
-            async move { encode(&async { reply?.await }.await) }.boxed()
+            async move {
+                let reply = match handling {
+                    Ok(handling) => handling.await,
+                    Err(error) => Err(error),
+                };
+                encode(&reply)
+            }
+            .boxed()
         };
-        assert!(self.handlers.insert(R::METHOD, Box::new(handler)).is_none(), "{} has two handlers", R::METHOD);
+        let previous = self.handlers.insert(R::METHOD, Box::new(handler));
+        assert!(previous.is_none(), "{} has two handlers", R::METHOD);
     }
 
     pub async fn answer(&self, method: &str, request: Bytes) -> Bytes {

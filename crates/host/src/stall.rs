@@ -78,7 +78,9 @@ impl Wait {
 
     /// Shows this wait as one of the present statement's too, until the result is dropped.
     pub(crate) fn join(self: &Arc<Self>) -> Option<Arc<Self>> {
-        current().map(|parent| parent.child(String::new())).inspect(|link| link.adopt(self))
+        let link = current()?.child(String::new());
+        link.adopt(self);
+        Some(link)
     }
 
     fn child(&self, what: String) -> Arc<Self> {
@@ -126,7 +128,8 @@ impl StallWatch {
         // The set polls the statement only when it has been woken, so the timer below cannot hide a lost wake-up.
         let mut statement = FuturesUnordered::from_iter([self.0.clone().enclose(statement)]);
         let progress = || self.0.progress.load(Ordering::Relaxed);
-        let (mut seen, mut stalled) = (progress(), Duration::ZERO);
+        let mut seen = progress();
+        let mut stalled = Duration::ZERO;
         loop {
             if let Ok(Some(outcome)) = timeout(CHECK_INTERVAL, statement.next()).await {
                 return outcome;

@@ -11,16 +11,16 @@ use tokio::sync::watch::{self, Ref};
 pub struct Sender<T> {
     // Dropped in this order, so that those who are woken find the channel closed.
     value: watch::Sender<T>,
-    bell: RingsOnDrop,
+    notify: NotifyOnDrop,
 }
 
 pub struct Receiver<T> {
     value: watch::Receiver<T>,
-    bell: Arc<Notify>,
+    notify: Arc<Notify>,
 }
 
 #[derive(Clone, Default)]
-struct RingsOnDrop(Arc<Notify>);
+struct NotifyOnDrop(Arc<Notify>);
 
 /// Every sender has been dropped.
 #[derive(Debug, PartialEq, Eq)]
@@ -28,11 +28,11 @@ pub struct Closed;
 
 impl<T> Sender<T> {
     pub fn new(value: T) -> Self {
-        Self { value: watch::Sender::new(value), bell: RingsOnDrop::default() }
+        Self { value: watch::Sender::new(value), notify: NotifyOnDrop::default() }
     }
 
     pub fn subscribe(&self) -> Receiver<T> {
-        Receiver { value: self.value.subscribe(), bell: self.bell.0.clone() }
+        Receiver { value: self.value.subscribe(), notify: self.notify.0.clone() }
     }
 
     pub fn borrow(&self) -> Ref<'_, T> {
@@ -46,20 +46,20 @@ impl<T> Sender<T> {
 
     pub fn send_replace(&self, value: T) -> T {
         let previous = self.value.send_replace(value);
-        self.bell.0.notify_waiters();
+        self.notify.0.notify_waiters();
         previous
     }
 
     pub fn send_modify(&self, modify: impl FnOnce(&mut T)) {
         self.value.send_modify(modify);
-        self.bell.0.notify_waiters();
+        self.notify.0.notify_waiters();
     }
 
     /// Wakes the waiters only if `modify` returns true.
     pub fn send_if_modified(&self, modify: impl FnOnce(&mut T) -> bool) -> bool {
         let modified = self.value.send_if_modified(modify);
         if modified {
-            self.bell.0.notify_waiters();
+            self.notify.0.notify_waiters();
         }
         modified
     }
@@ -81,14 +81,14 @@ impl<T> Receiver<T> {
     /// Waits for a value that this receiver has not seen.
     pub async fn changed(&mut self) -> Result<(), Closed> {
         loop {
-            let rung = self.bell.notified();
+            let notified = self.notify.notified();
             let closed = self.value.has_changed().is_err();
             if self.value.borrow_and_update().has_changed() {
                 return Ok(());
             } else if closed {
                 return Err(Closed);
             }
-            rung.await;
+            notified.await;
         }
     }
 
@@ -108,17 +108,17 @@ impl<T: Default> Default for Sender<T> {
 
 impl<T> Clone for Sender<T> {
     fn clone(&self) -> Self {
-        Self { value: self.value.clone(), bell: self.bell.clone() }
+        Self { value: self.value.clone(), notify: self.notify.clone() }
     }
 }
 
 impl<T> Clone for Receiver<T> {
     fn clone(&self) -> Self {
-        Self { value: self.value.clone(), bell: self.bell.clone() }
+        Self { value: self.value.clone(), notify: self.notify.clone() }
     }
 }
 
-impl Drop for RingsOnDrop {
+impl Drop for NotifyOnDrop {
     fn drop(&mut self) {
         self.0.notify_waiters();
     }

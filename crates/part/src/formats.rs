@@ -24,7 +24,7 @@ fn vectors() {
         ("few-strings", Class::Bytes, [Datum::Bytes(b"yes"), Datum::Bytes(b"no"), Datum::Null].repeat(4)),
         ("many-strings", Class::Bytes, numbers.iter().map(|number| Datum::Bytes(number.as_bytes())).collect()),
     ];
-    let mut record = Record::stored("vector").envelope::<wire::Header>(wire::FORMAT);
+    let mut record = Record::stored("vector").envelope::<wire::VectorHeader>(wire::FORMAT);
     for (name, class, rows) in columns {
         let vector = Vector::from_datums(class, rows);
         let bytes = vector.to_bytes();
@@ -60,7 +60,7 @@ fn key_indexes() {
     let mut writer = IndexWriter::default();
     entries.iter().for_each(|&(number, entry)| writer.push(keys[number].as_bytes(), entry).unwrap());
     Record::stored("key-index")
-        .envelope::<page::Header>(page::FORMAT)
+        .envelope::<page::PageHeader>(page::FORMAT)
         .sample("index", entries, writer.finish("index".into()).0, move |bytes| {
             let (index, mut found) = (IndexReader::from_bytes(Bytes::copy_from_slice(bytes))?, Vec::new());
             index.get_all(&Vec::from_iter(keys.iter().map(|key| Key::of(key.as_bytes()))), &mut found)?;
@@ -79,7 +79,7 @@ fn base_files() {
     let others = [Boolean, SmallInt, Int, BigInt, Real, Double, Text, Bytea, Uuid, Date, Timestamp, TimestampTz];
     let types = [&decimals[..], &others, &[Varchar { max_chars: Some(5) }, Json, Jsonb]].concat();
     let mut record = Record::stored("base-file")
-        .envelope::<file::Contents>(file::CONTENTS)
+        .envelope::<file::TableOfContents>(file::CONTENTS)
         .constant("contents-key", file::CONTENTS_KEY)
         .constant("block-rows", BLOCK_ROWS);
     for ty in types {

@@ -1,6 +1,6 @@
-//! The forms that a part takes: in memory, in the store, and in the eyes of a key probe.
+//! How a part is represented: as vectors in memory, and as a Parquet file, a key index and a delete bitmap in the store.
 //!
-//! A part is cut into *blocks* of [`BLOCK_ROWS`] rows; only its last may be shorter. A chunk is one block, and a
+//! A part is divided into *blocks* of [`BLOCK_ROWS`] rows; only its last may be shorter. A chunk is one block, and a
 //! file's blocks are its Parquet row groups. One column of one block is a [`Vector`], which is what delta nodes
 //! keep, what crosses the network, and what query nodes cache and scan.
 

@@ -24,11 +24,11 @@ To begin:
 #[command(name = "silt", version, after_help = EXAMPLE)]
 struct Arguments {
     #[command(subcommand)]
-    command: Command,
+    command: Subcommands,
 }
 
 #[derive(Subcommand)]
-enum Command {
+enum Subcommands {
     /// Try Silt: a cluster with live orders streaming in, until Ctrl-C
     Demo(silt_bench::DemoArgs),
     /// Start a cluster on this machine, or whatever of it has stopped, and wait until it answers SQL
@@ -54,7 +54,7 @@ enum Command {
     Bench(Box<silt_bench::Args>),
 }
 
-impl Command {
+impl Subcommands {
     fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Up(up) => process::run(up.run()),

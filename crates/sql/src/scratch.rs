@@ -70,10 +70,10 @@ pub fn follow_spawned_tasks() {
 
 struct Inherit;
 
-type Outcome = Box<dyn Any + Send>;
+type ScratchResult = Box<dyn Any + Send>;
 
 impl JoinSetTracer for Inherit {
-    fn trace_future(&self, task: BoxFuture<'static, Outcome>) -> BoxFuture<'static, Outcome> {
+    fn trace_future(&self, task: BoxFuture<'static, ScratchResult>) -> BoxFuture<'static, ScratchResult> {
         match SCRATCH.try_with(|parent| Scratch::beside(&parent.kept)) {
             Ok(scratch) => SCRATCH.scope(scratch, task).boxed(),
             Err(_) => task,
@@ -81,7 +81,10 @@ impl JoinSetTracer for Inherit {
     }
 
     /// Blocking work only reads and writes spilled files.
-    fn trace_block(&self, work: Box<dyn FnOnce() -> Outcome + Send>) -> Box<dyn FnOnce() -> Outcome + Send> {
+    fn trace_block(
+        &self,
+        work: Box<dyn FnOnce() -> ScratchResult + Send>,
+    ) -> Box<dyn FnOnce() -> ScratchResult + Send> {
         work
     }
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use object_store::aws::AmazonS3Builder;
 use silt_core::{Extent, Result};
-use silt_emulator::{BUCKET, FaultModel, Emulator, KEY};
+use silt_emulator::{BUCKET, Emulator, FaultModel, KEY};
 use silt_store::{Cache, Cached, Store, StoreSettings};
 use tokio::time::Instant;
 

@@ -57,12 +57,12 @@ silt_core::settings! {
 pub struct Cache<K: CacheKey, V: Cached>(Arc<Tiers<K, V>>);
 
 struct Tiers<K: CacheKey, V: Cached> {
-    memory: quick_cache::sync::Cache<K, V, ByBytes, DefaultHashBuilder, ToDisk<V>>,
+    memory: quick_cache::sync::Cache<K, V, ValueWeighter, DefaultHashBuilder, ToDisk<V>>,
     disk: Option<Spill<V>>,
     loading: Mutex<HashMap<K, Loading<K, V>>>,
 }
 
-type Load<V> = Flight<Arc<[V]>>;
+type BatchLoad<V> = Flight<Arc<[V]>>;
 
 /// The load that brings a value.
 struct Loading<K, V> {
@@ -93,7 +93,8 @@ impl<K: CacheKey, V: Cached> Cache<K, V> {
             .shards(1 << (memory_bytes / SMALLEST_SHARD_BYTES).clamp(1, MOST_SHARDS).ilog2())
             .build()
             .expect("both capacities are given");
-        let memory = quick_cache::sync::Cache::with_options(options, ByBytes, <_>::default(), ToDisk(disk.clone()));
+        let memory =
+            quick_cache::sync::Cache::with_options(options, ValueWeighter, <_>::default(), ToDisk(disk.clone()));
         Self(Arc::new(Tiers { memory, disk, loading: Mutex::default() }))
     }
 
@@ -159,11 +160,11 @@ impl<K: CacheKey, V: Cached> Cache<K, V> {
         if let Some(values) = keys.iter().map(|key| self.get(key)).collect() {
             return Ok(values);
         }
-        let (places, loads) = self.find_or_claim(keys, fetch);
+        let (origins, loads) = self.find_or_claim(keys, fetch);
         let loaded = try_join_all(loads.into_iter().map(Flight::wait)).await?;
-        Ok(Vec::from_iter(places.into_iter().map(|place| match place {
-            Place::Memory(value) => value,
-            Place::Load { load, index } => loaded[load][index].clone(),
+        Ok(Vec::from_iter(origins.into_iter().map(|origin| match origin {
+            Origin::Memory(value) => value,
+            Origin::Load { load, index } => loaded[load][index].clone(),
         })))
     }
 
@@ -172,46 +173,46 @@ impl<K: CacheKey, V: Cached> Cache<K, V> {
         &self,
         keys: &[K],
         fetch: impl FnOnce(Vec<K>) -> F + Send + 'static,
-    ) -> (Vec<Place<V>>, Vec<Load<V>>)
+    ) -> (Vec<Origin<V>>, Vec<BatchLoad<V>>)
     where
         F: Future<Output = Result<Vec<V>>> + Send + 'static,
     {
-        let (mut places, mut loads, mut unclaimed) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut origins, mut loads, mut unclaimed) = (Vec::new(), Vec::new(), Vec::new());
         // A load fills memory before it gives up its claim, so under this lock a key cannot slip between the two.
         let mut loading = self.0.loading.lock();
         for key in keys {
-            places.push(if let Some(value) = self.get(key) {
-                Place::Memory(value)
+            origins.push(if let Some(value) = self.get(key) {
+                Origin::Memory(value)
             } else if let Some((load, index)) = loading.get(key).and_then(|it| Some((it.load.upgrade()?, it.index))) {
                 loads.push(load);
-                Place::Load { load: loads.len(), index }
+                Origin::Load { load: loads.len(), index }
             } else {
                 unclaimed.push(key.clone());
-                Place::Load { load: 0, index: unclaimed.len() - 1 }
+                Origin::Load { load: 0, index: unclaimed.len() - 1 }
             });
         }
         let keys: Arc<[K]> = unclaimed.into();
-        let ours = Flight::new(Claim { tiers: self.0.clone(), keys: keys.clone() }.load(fetch));
+        let ours = Flight::new(ClaimedKeys { tiers: self.0.clone(), keys: keys.clone() }.load(fetch));
         for (index, key) in keys.iter().enumerate() {
             loading.insert(key.clone(), Loading { load: ours.downgrade(), keys: keys.clone(), index });
         }
         loads.insert(0, ours);
-        (places, loads)
+        (origins, loads)
     }
 }
 
-enum Place<V> {
+enum Origin<V> {
     Memory(V),
     Load { load: usize, index: usize },
 }
 
 /// Keys that one load has undertaken to bring.
-struct Claim<K: CacheKey, V: Cached> {
+struct ClaimedKeys<K: CacheKey, V: Cached> {
     tiers: Arc<Tiers<K, V>>,
     keys: Arc<[K]>,
 }
 
-impl<K: CacheKey, V: Cached> Claim<K, V> {
+impl<K: CacheKey, V: Cached> ClaimedKeys<K, V> {
     async fn load<F>(self, fetch: impl FnOnce(Vec<K>) -> F) -> Result<Arc<[V]>>
     where
         F: Future<Output = Result<Vec<V>>>,
@@ -241,7 +242,7 @@ impl<K: CacheKey, V: Cached> Claim<K, V> {
 }
 
 /// A cancelled load is dropped a moment after its last waiter, by when another load may have claimed some of its keys.
-impl<K: CacheKey, V: Cached> Drop for Claim<K, V> {
+impl<K: CacheKey, V: Cached> Drop for ClaimedKeys<K, V> {
     fn drop(&mut self) {
         let mut loading = self.tiers.loading.lock();
         for key in self.keys.iter() {
@@ -253,9 +254,9 @@ impl<K: CacheKey, V: Cached> Drop for Claim<K, V> {
 }
 
 #[derive(Clone)]
-struct ByBytes;
+struct ValueWeighter;
 
-impl<K, V: Cached> Weighter<K, V> for ByBytes {
+impl<K, V: Cached> Weighter<K, V> for ValueWeighter {
     fn weight(&self, _: &K, value: &V) -> u64 {
         value.weight_bytes() as u64 + ENTRY_BYTES
     }

@@ -1,7 +1,9 @@
 //! A folder as an object store, for a cluster on one machine.
 //!
-//! The library's own reads and lists well, but syncs nothing. So a put is ours: write a draft, sync it, link it under
-//! its name, and sync every folder above it. `link` fails if the name is taken, which makes a conditional put atomic
+//! The `object_store` crate's local store reads and lists well, but syncs nothing. So this module does puts itself: it
+//! writes a draft, syncs it, links it under its name, and syncs every folder above it.
+//!
+//! `link` fails if the name is taken, which makes a conditional put atomic
 //! across processes, and nobody ever sees half an object.
 #![allow(
     clippy::disallowed_methods,
@@ -30,12 +32,12 @@ const DRAFT_PREFIX: &str = "draft#";
 const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
 
 #[derive(Debug)]
-pub(crate) struct Folder {
+pub(crate) struct FolderStore {
     root: PathBuf,
     files: LocalFileSystem,
 }
 
-impl Folder {
+impl FolderStore {
     pub fn open(root: &std::path::Path) -> io::Result<Self> {
         silt_host::disk::Folder::open(root)?;
         let root = root.canonicalize()?;
@@ -53,7 +55,7 @@ impl Folder {
     }
 }
 
-/// Says whether the name was free.
+/// Creates the object durably, and returns whether its name was free.
 fn create(root: &std::path::Path, target: &std::path::Path, payload: &PutPayload) -> io::Result<bool> {
     let draft = root.join(format!("{DRAFT_PREFIX}{}", Random::from_os().next_u64()));
     let linked = fs::File::create_new(&draft).and_then(|mut file| {
@@ -76,12 +78,13 @@ fn create(root: &std::path::Path, target: &std::path::Path, payload: &PutPayload
 }
 
 #[async_trait]
-impl ObjectStore for Folder {
+impl ObjectStore for FolderStore {
     async fn put_opts(&self, location: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
         if options.mode != PutMode::Create {
             return self.unsupported("overwriting");
         }
-        let (root, target) = (self.root.clone(), self.files.path_to_filesystem(location)?);
+        let root = self.root.clone();
+        let target = self.files.path_to_filesystem(location)?;
         match tokio::task::spawn_blocking(move || create(&root, &target, &payload)).await? {
             Ok(true) => Ok(PutResult { e_tag: None, version: None }),
             Ok(false) => Err(Error::AlreadyExists { path: location.to_string(), source: "the name is taken".into() }),
@@ -114,7 +117,7 @@ impl ObjectStore for Folder {
     }
 }
 
-impl fmt::Display for Folder {
+impl fmt::Display for FolderStore {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.root.display().fmt(f)
     }

@@ -1,12 +1,12 @@
 //! One request, seen through to an answer or a deadline.
 //!
 //! ```text
-//! wait for a slot ─▶ attempt ──slow──▶ and a second, the hedge: the first answer wins
+//! get a permit ────▶ attempt ──slow──▶ and a second, the hedge: the first answer wins
 //!        ▲              │ failed
 //!        └── back off ◀─┘
 //! ```
 //!
-//! So every request must be safe to repeat, even while an earlier attempt is still on its way.
+//! So every request must be idempotent, even while an earlier attempt is still on its way.
 
 use std::time::Duration;
 
@@ -19,7 +19,8 @@ use silt_host::Random;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::StoreSettings;
-use crate::pace::{Class, Hedging, Window};
+use crate::concurrency::ConcurrencyLimit;
+use crate::hedging::{Hedging, LatencyClass};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
@@ -33,7 +34,7 @@ pub(crate) enum Priority {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct Request {
+pub(crate) struct StoreRequest {
     /// Its label in metrics.
     pub kind: &'static str,
     pub size_bytes: u64,
@@ -42,61 +43,61 @@ pub(crate) struct Request {
 }
 
 /// Why an attempt failed, by what to do next.
-pub(crate) enum Failure {
+pub(crate) enum AttemptFailure {
     Throttled(String),
-    Passing(String),
-    Final(Error),
+    Transient(String),
+    Permanent(Error),
 }
 
-impl From<object_store::Error> for Failure {
+impl From<object_store::Error> for AttemptFailure {
     fn from(error: object_store::Error) -> Self {
         use object_store::Error::*;
         // The library keeps HTTP statuses private, so they are read from its message.
         let message = error.to_string();
         match error {
-            NotFound { .. } => Self::Final(Error::corrupt(message)),
+            NotFound { .. } => Self::Permanent(Error::corrupt(message)),
             PermissionDenied { .. } | Unauthenticated { .. } | InvalidPath { .. } | NotImplemented { .. } => {
-                Self::Final(Error::internal(message))
+                Self::Permanent(Error::internal(message))
             }
             _ if message.contains("SlowDown") || message.contains("Too Many Requests") => Self::Throttled(message),
-            _ => Self::Passing(message),
+            _ => Self::Transient(message),
         }
     }
 }
 
 /// What all of a process's requests share.
-pub(crate) struct Sender {
+pub(crate) struct RequestSender {
     pub settings: StoreSettings,
-    all: Window,
+    all: ConcurrencyLimit,
     /// Background work passes through this first, so it can never fill `all`, nor queue far ahead of a query.
-    background: Window,
+    background: ConcurrencyLimit,
     hedging: Mutex<Hedging>,
     random: Random,
 }
 
-impl Sender {
+impl RequestSender {
     pub fn new(settings: StoreSettings, random: Random) -> Self {
         Self {
-            all: Window::new(settings.max_requests),
-            background: Window::new(settings.max_background_requests),
+            all: ConcurrencyLimit::new(settings.max_requests),
+            background: ConcurrencyLimit::new(settings.max_background_requests),
             hedging: Mutex::new(Hedging::new(settings.max_hedge_percent)),
             settings,
             random,
         }
     }
 
-    pub async fn send<T, F>(&self, request: Request, attempt: impl Fn() -> F) -> Result<T>
+    pub async fn send<T, F>(&self, request: StoreRequest, attempt: impl Fn() -> F) -> Result<T>
     where
-        F: Future<Output = Result<T, Failure>>,
+        F: Future<Output = Result<T, AttemptFailure>>,
     {
         let mut last_failure = String::from("no reply");
         let keep_trying = async {
             let mut backoff = FIRST_BACKOFF;
             loop {
-                last_failure = match self.take_turn(request, &attempt).await {
+                last_failure = match self.send_hedged(request, &attempt).await {
                     Ok(answer) => return Ok(answer),
-                    Err(Failure::Final(error)) => return Err(error),
-                    Err(Failure::Throttled(why) | Failure::Passing(why)) => why,
+                    Err(AttemptFailure::Permanent(error)) => return Err(error),
+                    Err(AttemptFailure::Throttled(why) | AttemptFailure::Transient(why)) => why,
                 };
                 counter!("silt_store_retries_total", "kind" => request.kind).increment(1);
                 sleep(self.random.jitter(backoff)).await;
@@ -110,16 +111,19 @@ impl Sender {
         })
     }
 
-    /// An attempt, and its hedges if it needs them. They share a slot.
-    async fn take_turn<T, F>(&self, request: Request, attempt: &impl Fn() -> F) -> Result<T, Failure>
+    /// An attempt, and its hedges if it needs them. They share one permit.
+    async fn send_hedged<T, F>(&self, request: StoreRequest, attempt: &impl Fn() -> F) -> Result<T, AttemptFailure>
     where
-        F: Future<Output = Result<T, Failure>>,
+        F: Future<Output = Result<T, AttemptFailure>>,
     {
-        let _share = if request.priority == Priority::Background { Some(self.background.enter().await) } else { None };
-        let _slot = self.all.enter().await;
-        let (class, started) = (Class::of(request.kind, request.size_bytes), Instant::now());
+        let _background_permit =
+            if request.priority == Priority::Background { Some(self.background.acquire().await) } else { None };
+        let _permit = self.all.acquire().await;
+        let class = LatencyClass::of(request.kind, request.size_bytes);
+        let started = Instant::now();
 
-        let (mut attempts, mut hedges) = (FuturesUnordered::from_iter([self.attempt(request, attempt)]), 0);
+        let mut attempts = FuturesUnordered::from_iter([self.attempt(request, attempt)]);
+        let mut hedges = 0;
         let answer = loop {
             let outcome = tokio::select! {
                 biased;
@@ -127,7 +131,7 @@ impl Sender {
                 () = self.wait_to_hedge(request, class, hedges) => None,
             };
             match outcome {
-                Some(Err(Failure::Throttled(_) | Failure::Passing(_))) if !attempts.is_empty() => {}
+                Some(Err(AttemptFailure::Throttled(_) | AttemptFailure::Transient(_))) if !attempts.is_empty() => {}
                 Some(outcome) => break outcome?,
                 None => {
                     counter!("silt_store_hedges_total", "kind" => request.kind).increment(1);
@@ -144,9 +148,10 @@ impl Sender {
         Ok(answer)
     }
 
-    /// A first hedge is paid for from savings, of which a busy or throttled process has none. But a query waits for
-    /// its slowest read, so a request that is long overdue is hedged regardless, and again if that did not help.
-    async fn wait_to_hedge(&self, request: Request, class: Class, hedges: u32) {
+    /// Returns when the request should be hedged. A slow request gets its first hedge if there is credit for one, and a
+    /// busy or throttled process has none. But a query waits for its slowest read, so a request that is long overdue is
+    /// hedged without credit, and once more if that did not help.
+    async fn wait_to_hedge(&self, request: StoreRequest, class: LatencyClass, hedges: u32) {
         if !request.hedged || hedges == MOST_HEDGES {
             return std::future::pending().await;
         }
@@ -160,15 +165,16 @@ impl Sender {
         timeout(SOONEST_OVERDUE.max(slow_after * 3), afforded).await.ok();
     }
 
-    async fn attempt<T, F>(&self, request: Request, attempt: &impl Fn() -> F) -> Result<T, Failure>
+    async fn attempt<T, F>(&self, request: StoreRequest, attempt: &impl Fn() -> F) -> Result<T, AttemptFailure>
     where
-        F: Future<Output = Result<T, Failure>>,
+        F: Future<Output = Result<T, AttemptFailure>>,
     {
         counter!("silt_store_requests_total", "kind" => request.kind).increment(1);
         let allowed = self.time_allowed(self.settings.attempt_timeout, request);
         let outcome = timeout(allowed, Box::pin(attempt())).await;
-        let outcome = outcome.unwrap_or_else(|_| Err(Failure::Passing(format!("no reply within {allowed:?}"))));
-        if let Err(Failure::Throttled(_)) = outcome {
+        let outcome =
+            outcome.unwrap_or_else(|_| Err(AttemptFailure::Transient(format!("no reply within {allowed:?}"))));
+        if let Err(AttemptFailure::Throttled(_)) = outcome {
             counter!("silt_store_throttled_total").increment(1);
             self.all.throttled();
             self.background.throttled();
@@ -177,7 +183,7 @@ impl Sender {
         outcome
     }
 
-    fn time_allowed(&self, base: Duration, request: Request) -> Duration {
+    fn time_allowed(&self, base: Duration, request: StoreRequest) -> Duration {
         base + Duration::from_millis(request.size_bytes * 1000 / self.settings.min_bytes_per_second.max(1))
     }
 }

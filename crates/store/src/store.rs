@@ -19,8 +19,8 @@ use silt_host::Random;
 use silt_host::stall::waiting_for;
 
 use crate::StoreSettings;
-use crate::folder::Folder;
-use crate::request::{Failure, Priority, Request, Sender};
+use crate::folder::FolderStore;
+use crate::request::{AttemptFailure, Priority, RequestSender, StoreRequest};
 use crate::settings::MAX_REQUESTS_PER_CALL;
 
 /// Extents this close together are read as one, because the gap costs less than another request.
@@ -35,7 +35,7 @@ pub struct Store {
     /// The same store, if it is S3, whose parts and pages can be retried one by one.
     pub(crate) s3: Option<Arc<AmazonS3>>,
     prefix: Path,
-    pub(crate) sender: Arc<Sender>,
+    pub(crate) sender: Arc<RequestSender>,
     random: Random,
     priority: Priority,
 }
@@ -48,7 +48,7 @@ pub struct Listed {
 }
 
 /// Some bytes, and the size of the object that they came from.
-struct Piece {
+struct Fragment {
     bytes: Bytes,
     object_bytes: u64,
 }
@@ -56,14 +56,14 @@ struct Piece {
 impl Store {
     /// Any store, such as one in memory or a simulated one.
     pub fn new(objects: Arc<dyn ObjectStore>, random: Random) -> Self {
-        let sender = Arc::new(Sender::new(StoreSettings::default(), random.clone()));
+        let sender = Arc::new(RequestSender::new(StoreSettings::default(), random.clone()));
         Self { objects, s3: None, prefix: Path::default(), sender, random, priority: Priority::Query }
     }
 
     /// `s3://bucket/prefix`, with the usual `AWS_*` variables, or the path of a folder.
     pub fn open(url: &str) -> Result<Self> {
         match url.split_once("://").unwrap_or(("file", url)) {
-            ("file", path) => Ok(Self::new(Arc::new(Folder::open(path.as_ref())?), Random::from_os())),
+            ("file", path) => Ok(Self::new(Arc::new(FolderStore::open(path.as_ref())?), Random::from_os())),
             ("s3", place) => {
                 let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
                 Self::s3(AmazonS3Builder::from_env().with_bucket_name(bucket), prefix)
@@ -86,10 +86,10 @@ impl Store {
 
     #[must_use]
     pub fn with_settings(self, settings: StoreSettings) -> Self {
-        Self { sender: Arc::new(Sender::new(settings, self.random.clone())), ..self }
+        Self { sender: Arc::new(RequestSender::new(settings, self.random.clone())), ..self }
     }
 
-    /// The same store, for work that no client is waiting for. It gets a smaller share of the requests.
+    /// The same store, for work that no client is waiting for. It may have fewer requests in flight.
     #[must_use]
     pub fn background(&self) -> Self {
         Self { priority: Priority::Background, ..self.clone() }
@@ -101,14 +101,14 @@ impl Store {
     }
 
     pub async fn get_if_present(&self, name: &ObjectName) -> Result<Option<Bytes>> {
-        let Some(first) = self.read_piece(name, 0..self.piece_bytes()).await? else { return Ok(None) };
-        let rest = self.read_pieces(name, first.bytes.len() as u64..first.object_bytes).await?;
+        let Some(first) = self.read_fragment(name, 0..self.fragment_bytes()).await? else { return Ok(None) };
+        let rest = self.read_fragments(name, first.bytes.len() as u64..first.object_bytes).await?;
         Ok(Some(join([vec![first.bytes], rest].concat())))
     }
 
     /// Exactly these bytes.
     pub async fn get_extent(&self, extent: &Extent) -> Result<Bytes> {
-        Ok(join(self.read_pieces(&extent.object, extent.bytes.clone()).await?))
+        Ok(join(self.read_fragments(&extent.object, extent.bytes.clone()).await?))
     }
 
     /// The bytes of each extent, in the order given. Neighbours are read together, and then share a buffer.
@@ -167,28 +167,28 @@ impl Store {
         self.prefix.parts().chain(Path::from(name.as_str()).parts()).collect()
     }
 
-    pub(crate) fn request(&self, kind: &'static str, size_bytes: u64, hedged: bool) -> Request {
-        Request { kind, size_bytes, hedged, priority: self.priority }
+    pub(crate) fn request(&self, kind: &'static str, size_bytes: u64, hedged: bool) -> StoreRequest {
+        StoreRequest { kind, size_bytes, hedged, priority: self.priority }
     }
 
-    fn piece_bytes(&self) -> u64 {
+    fn fragment_bytes(&self) -> u64 {
         self.sender.settings.max_read_bytes.max(1)
     }
 
-    async fn read_pieces(&self, name: &ObjectName, range: Range<u64>) -> Result<Vec<Bytes>> {
-        let (end, piece_bytes) = (range.end, self.piece_bytes());
-        let reads = range.step_by(piece_bytes as usize).map(|start| async move {
-            let wanted = start..end.min(start.saturating_add(piece_bytes));
-            match self.read_piece(name, wanted.clone()).await?.ok_or_else(|| missing(name))? {
-                piece if piece.bytes.len() as u64 == wanted.end - wanted.start => Ok(piece.bytes),
-                piece => Err(Error::corrupt(format!("{name} has {} bytes, not {end}", piece.object_bytes))),
+    async fn read_fragments(&self, name: &ObjectName, range: Range<u64>) -> Result<Vec<Bytes>> {
+        let (end, fragment_bytes) = (range.end, self.fragment_bytes());
+        let reads = range.step_by(fragment_bytes as usize).map(|start| async move {
+            let wanted = start..end.min(start.saturating_add(fragment_bytes));
+            match self.read_fragment(name, wanted.clone()).await?.ok_or_else(|| missing(name))? {
+                fragment if fragment.bytes.len() as u64 == wanted.end - wanted.start => Ok(fragment.bytes),
+                fragment => Err(Error::corrupt(format!("{name} has {} bytes, not {end}", fragment.object_bytes))),
             }
         });
         gather(reads, MAX_REQUESTS_PER_CALL).await
     }
 
     /// As much of `range` as the object has.
-    async fn read_piece(&self, name: &ObjectName, range: Range<u64>) -> Result<Option<Piece>> {
+    async fn read_fragment(&self, name: &ObjectName, range: Range<u64>) -> Result<Option<Fragment>> {
         let path = &self.path(name);
         let read = || async {
             let options = GetOptions { range: Some(range.clone().into()), ..GetOptions::default() };
@@ -196,7 +196,10 @@ impl Store {
                 Ok(Some(reply)) => reply,
                 Ok(None) => return Ok(None),
                 Err(error) if starts_past_the_end(&error) => {
-                    return Ok(Some(Piece { bytes: Bytes::new(), object_bytes: self.objects.head(path).await?.size }));
+                    return Ok(Some(Fragment {
+                        bytes: Bytes::new(),
+                        object_bytes: self.objects.head(path).await?.size,
+                    }));
                 }
                 Err(error) => return Err(error.into()),
             };
@@ -204,13 +207,13 @@ impl Store {
             let bytes = reply.bytes().await?;
             counter!("silt_store_read_bytes_total").increment(bytes.len() as u64);
             if bytes.len() as u64 != promised {
-                return Err(Failure::Passing(format!("got {} bytes of {promised}", bytes.len())));
+                return Err(AttemptFailure::Transient(format!("got {} bytes of {promised}", bytes.len())));
             }
-            Ok(Some(Piece { bytes, object_bytes }))
+            Ok(Some(Fragment { bytes, object_bytes }))
         };
         let request = self.request("get", range.end - range.start, true);
-        let piece = waiting_for(|| format!("object {name}"), self.sender.send(request, read)).await;
-        piece.map_err(|error| error.context(name))
+        let fragment = waiting_for(|| format!("object {name}"), self.sender.send(request, read)).await;
+        fragment.map_err(|error| error.context(name))
     }
 
     async fn list_pages(&self, s3: &AmazonS3, folder: &Path) -> Result<Vec<ObjectMeta>> {
@@ -231,7 +234,8 @@ impl Store {
     }
 }
 
-/// Their results, in order. They may finish in any, so that a slow one does not keep the next from starting.
+/// Runs up to `at_once` requests concurrently, and returns their results in the order given. They may finish in any order,
+/// so a slow one does not keep the next from starting.
 pub(crate) async fn gather<T, F>(requests: impl IntoIterator<Item = F>, at_once: usize) -> Result<Vec<T>>
 where
     F: Future<Output = Result<T>>,
@@ -265,30 +269,30 @@ fn missing(name: &ObjectName) -> Error {
     Error::corrupt(format!("{name} is not in the object store"))
 }
 
-fn join(mut pieces: Vec<Bytes>) -> Bytes {
-    if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() }
+fn join(mut fragments: Vec<Bytes>) -> Bytes {
+    if fragments.len() == 1 { fragments.remove(0) } else { fragments.concat().into() }
 }
 
 /// One read, and the indexes of the extents that lie within it.
-struct Span {
+struct CoalescedRead {
     extent: Extent,
     serves: Vec<usize>,
 }
 
-fn coalesce(extents: &[Extent], gap_bytes: u64) -> Vec<Span> {
+fn coalesce(extents: &[Extent], gap_bytes: u64) -> Vec<CoalescedRead> {
     let mut order = Vec::from_iter((0..extents.len()).filter(|&index| !extents[index].bytes.is_empty()));
     order.sort_by_key(|&index| (&extents[index].object, extents[index].bytes.start));
-    let mut spans: Vec<Span> = Vec::new();
+    let mut spans: Vec<CoalescedRead> = Vec::new();
     for index in order {
         let next = &extents[index];
         match spans.last_mut() {
-            Some(Span { extent, serves })
+            Some(CoalescedRead { extent, serves })
                 if extent.object == next.object && next.bytes.start <= extent.bytes.end.saturating_add(gap_bytes) =>
             {
                 extent.bytes.end = extent.bytes.end.max(next.bytes.end);
                 serves.push(index);
             }
-            _ => spans.push(Span { extent: next.clone(), serves: vec![index] }),
+            _ => spans.push(CoalescedRead { extent: next.clone(), serves: vec![index] }),
         }
     }
     spans

@@ -19,7 +19,7 @@ use object_store::{MultipartId, ObjectStoreExt, PutMode};
 use silt_core::{Error, ObjectName, Result};
 
 use crate::Store;
-use crate::request::Failure;
+use crate::request::AttemptFailure;
 use crate::settings::MAX_REQUESTS_PER_CALL;
 use crate::store::{gather, if_present};
 
@@ -58,7 +58,8 @@ impl Store {
             }
             // S3 also refuses a put while a rival is under way, and the rival may yet fail.
             let existing = if_present(self.objects.get(&path).await)?;
-            let existing = existing.ok_or_else(|| Failure::Passing("another put is under way".into()))?.bytes().await?;
+            let existing =
+                existing.ok_or_else(|| AttemptFailure::Transient("another put is under way".into()))?.bytes().await?;
             let ours = attempts.load(Ordering::Relaxed) > 1 && existing == bytes;
             Ok(if ours { Race::Won } else { Race::Lost(existing) })
         };

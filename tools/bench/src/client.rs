@@ -169,13 +169,13 @@ impl Connection {
         outcome
     }
 
-    /// Runs statements, and returns the cells of their rows.
+    /// Runs statements, and returns the fields of their rows.
     pub async fn query(&mut self, sql: &str) -> Result<Vec<Vec<String>>, Failure> {
         let mut rows = Vec::new();
         self.queue(sql);
-        let cells =
+        let fields =
             |line: &[u8]| String::from_utf8_lossy(&line[..line.len() - 1]).split('\t').map(str::to_owned).collect();
-        self.replies(|_, line| rows.push(cells(line))).await?;
+        self.replies(|_, line| rows.push(fields(line))).await?;
         Ok(rows)
     }
 
@@ -194,9 +194,9 @@ impl Connection {
 
 fn write_line(body: &DataRowBody, line: &mut Vec<u8>) -> io::Result<()> {
     line.clear();
-    let (row, mut cells) = (&mut Row(line), body.ranges());
-    while let Some(cell) = cells.next()? {
-        row.received(cell.map(|range| &body.buffer()[range]));
+    let (row, mut fields) = (&mut Row(line), body.ranges());
+    while let Some(field) = fields.next()? {
+        row.received(field.map(|range| &body.buffer()[range]));
     }
     row.end();
     Ok(())

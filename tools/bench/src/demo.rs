@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use crate::cluster::{Cluster, ClusterArgs};
 use crate::cores::Cores;
-use crate::drive::{Run, preload};
+use crate::drive::{DriverState, preload};
 use crate::fleet::Fleet;
 use crate::history::NEVER;
 use crate::plan::{Driver, Plan, Size};
@@ -43,7 +43,7 @@ async fn show(args: DemoArgs) -> anyhow::Result<()> {
     preload::load(&workload, &fleet, Driver::ONLY, 2).await?;
     println!("{advice}");
 
-    let run = Run::new(plan, workload, fleet, Instant::now(), NEVER);
+    let run = DriverState::new(plan, workload, fleet, Instant::now(), NEVER);
     let report = async {
         loop {
             run.sleep_until(run.now() + 3 * SECOND).await;

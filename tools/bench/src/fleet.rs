@@ -66,7 +66,7 @@ impl Fleet {
         let mut first_failure = None;
         loop {
             let node = self.pick(turn);
-            match node.guard(async { work(Connection::open(&node.address).await?).await }).await {
+            match node.while_reachable(async { work(Connection::open(&node.address).await?).await }).await {
                 Err(failure)
                     if failure.is_transient()
                         && first_failure.get_or_insert_with(Instant::now).elapsed() < PERSISTENCE =>
@@ -87,7 +87,7 @@ impl Fleet {
 
 impl Node {
     /// Gives up on `work` if the node stops answering.
-    pub async fn guard<T>(&self, work: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
+    pub async fn while_reachable<T>(&self, work: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
         let mut answers = self.answers.subscribe();
         tokio::select! {
             outcome = work => outcome,

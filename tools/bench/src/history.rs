@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 
-use crate::check::Ending;
 use crate::workload::tiles::Tile;
 use crate::workload::{Micros, Sequence};
 
@@ -23,7 +22,7 @@ pub struct History {
     pub answers: Vec<Answer>,
     pub waits: Vec<Wait>,
     /// The tables after the stream had stopped.
-    pub ending: Option<Ending>,
+    pub ending: Option<FinalState>,
     /// Failed attempts by what they were and their SQLSTATE, such as `write 53000`.
     pub errors: BTreeMap<String, Errors>,
     /// How late the driver itself was, each time that it had nothing else to wait for.
@@ -104,5 +103,30 @@ impl History {
         self.stream_bytes += other.stream_bytes;
         self.clock_error = self.clock_error.max(other.clock_error);
         Ok(())
+    }
+}
+
+/// What the database held in the end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FinalState {
+    pub claims: Vec<Sequence>,
+    /// By the query that read them.
+    pub digests: BTreeMap<String, Digest>,
+}
+
+/// A set of rows, whatever their order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Digest {
+    pub rows: u64,
+    sum: u64,
+}
+
+impl Digest {
+    pub fn add(&mut self, row: &[u8]) {
+        *self = self.joined(Digest { rows: 1, sum: xxhash_rust::xxh3::xxh3_64(row) });
+    }
+
+    pub fn joined(self, other: Digest) -> Digest {
+        Digest { rows: self.rows + other.rows, sum: self.sum.wrapping_add(other.sum) }
     }
 }

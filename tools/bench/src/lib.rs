@@ -22,6 +22,7 @@ mod drive;
 mod feed;
 mod fleet;
 mod history;
+mod latency;
 mod plan;
 mod report;
 mod search;

@@ -12,7 +12,7 @@ use crate::args::Args;
 use crate::cluster::Cluster;
 use crate::cores::Cores;
 use crate::drive::preload::{self, Loaded};
-use crate::drive::{Run, ending};
+use crate::drive::{DriverState, ending};
 use crate::fleet::Fleet;
 use crate::history::{History, NEVER, Write};
 use crate::plan::{Driver, Plan, Side};
@@ -80,12 +80,12 @@ impl Target {
         Ok(History { writes: (0..).zip(&played).map(own).collect(), ..History::default() })
     }
 
-    fn begin(&self, args: &Args, plan: &Plan, earlier: History) -> anyhow::Result<Arc<Run>> {
+    fn begin(&self, args: &Args, plan: &Plan, earlier: History) -> anyhow::Result<Arc<DriverState>> {
         let from_now = |at| (SystemTime::UNIX_EPOCH + Duration::from_secs(at)).duration_since(SystemTime::now());
         let wait = args.start_at.map_or(Ok(HEAD_START), from_now).context("--start-at has passed")?;
         let began = Instant::now() + wait - Duration::from_micros(plan.resumed_at);
         let end = if side::ends_by_itself(plan) { NEVER } else { plan.measured_period().end };
-        let run = Run::new(plan.clone(), self.workload.clone(), self.fleet.clone(), began, end);
+        let run = DriverState::new(plan.clone(), self.workload.clone(), self.fleet.clone(), began, end);
         *run.history.lock() = earlier;
         Ok(run)
     }
@@ -191,7 +191,7 @@ async fn conclude(
     Ok(tokio::task::spawn_blocking(check).await?)
 }
 
-async fn with_progress<T>(run: &Run, work: impl Future<Output = T>) -> T {
+async fn with_progress<T>(run: &DriverState, work: impl Future<Output = T>) -> T {
     const INTERVAL: Micros = 5 * SECOND;
     let tell = async {
         loop {

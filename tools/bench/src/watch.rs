@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::cluster::Cluster;
-use crate::drive::Run;
+use crate::drive::DriverState;
 use crate::status::{Counters, NodeStatus, Status, by_role};
 use crate::workload::{Micros, SECOND};
 
@@ -59,7 +59,7 @@ pub enum Watched<'a> {
 }
 
 /// Samples from the end of the warm-up to the end of the run.
-pub async fn watch(run: &Run, watched: Watched<'_>) -> Observations {
+pub async fn watch(run: &DriverState, watched: Watched<'_>) -> Observations {
     match watched {
         Watched::Own(cluster) => {
             let mut ticks = BTreeMap::new();
@@ -85,7 +85,7 @@ pub async fn watch(run: &Run, watched: Watched<'_>) -> Observations {
     }
 }
 
-async fn every<T>(run: &Run, interval: Micros, mut sample: impl AsyncFnMut() -> T) -> Vec<T> {
+async fn every<T>(run: &DriverState, interval: Micros, mut sample: impl AsyncFnMut() -> T) -> Vec<T> {
     let (mut samples, mut next) = (Vec::new(), run.plan.warm_up);
     loop {
         run.sleep_until(next).await;
@@ -137,7 +137,12 @@ impl RemoteMeter {
     }
 }
 
-async fn sample_data(run: &Run, at: Micros, status: &Status, metrics: BTreeMap<String, Counters>) -> DataSample {
+async fn sample_data(
+    run: &DriverState,
+    at: Micros,
+    status: &Status,
+    metrics: BTreeMap<String, Counters>,
+) -> DataSample {
     let store = status.store_stats().await.unwrap_or_default();
     let tables = timeout(QUERY_PATIENCE, Tables::read(&run.fleet)).await;
     DataSample { at, tables: tables.ok().and_then(Result::ok), store, metrics }

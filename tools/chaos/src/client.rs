@@ -23,7 +23,7 @@ const MOVE_SHARE: f64 = 0.05;
 
 /// What all clients share.
 #[derive(Clone)]
-pub struct Run {
+pub struct ClientContext {
     pub seed: u64,
     pub history: Arc<History>,
     /// The `host:port` of each query node that a client might try.
@@ -35,7 +35,7 @@ pub struct Run {
 pub struct Client {
     pub random: StdRng,
     name: String,
-    run: Run,
+    run: ClientContext,
     connection: Option<Connection>,
 }
 
@@ -50,7 +50,7 @@ pub type SqlResult<T> = Result<T, tokio_postgres::Error>;
 #[derive(Clone)]
 pub struct Sql(pub Arc<tokio_postgres::Client>);
 
-impl Run {
+impl ClientContext {
     pub fn client(&self, name: String) -> Client {
         let seed = name.bytes().fold(self.seed, |seed, byte| seed.wrapping_mul(257).wrapping_add(byte.into()));
         Client { random: StdRng::seed_from_u64(seed), name, run: self.clone(), connection: None }

@@ -44,11 +44,11 @@ impl<Request, Reply> Call<Request, Reply> {
 pub struct History {
     began: Instant,
     file: Mutex<std::io::BufWriter<std::fs::File>>,
-    tally: Mutex<Tally>,
+    tally: Mutex<CallCounts>,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
-pub struct Tally {
+pub struct CallCounts {
     pub acknowledged: u64,
     pub refused: u64,
     pub unknown: u64,
@@ -88,7 +88,7 @@ impl History {
         }
     }
 
-    pub fn finish(&self) -> Result<Tally> {
+    pub fn finish(&self) -> Result<CallCounts> {
         self.file.lock().flush()?;
         Ok(self.tally.lock().clone())
     }

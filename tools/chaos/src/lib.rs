@@ -27,7 +27,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::client::Run;
+use crate::client::ClientContext;
 use crate::cluster::{Cluster, Node, PATIENCE};
 use crate::faults::Faults;
 use crate::history::History;
@@ -102,7 +102,12 @@ async fn torment(args: &Args, seed: u64, history: &Arc<History>) -> Result<()> {
     let mut options = vec!["--cache-size=256MB".to_owned()];
     options.extend(HURRIED.iter().filter(|_| !args.unhurried).map(|setting| format!("--set={setting}")));
     let cluster = Cluster::start(&args.dir, seed, &options).await?;
-    let run = Run { seed, history: history.clone(), addresses: cluster.sql_addresses().into(), stop: <_>::default() };
+    let run = ClientContext {
+        seed,
+        history: history.clone(),
+        addresses: cluster.sql_addresses().into(),
+        stop: <_>::default(),
+    };
     timeout(PATIENCE, workload::create_tables(&run)).await.context("the tables could not be made")?;
 
     let faults = async {

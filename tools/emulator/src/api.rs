@@ -14,7 +14,7 @@ use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 use tokio::io::AsyncReadExt;
 use tokio_util::io::ReaderStream;
 
-use crate::buckets::{Attributes, Buckets, Condition, Description, failed, hex};
+use crate::buckets::{Attributes, Buckets, Condition, ObjectMetadata, failed, hex};
 use crate::listing::{Listing, Page};
 use crate::spread::Spread;
 use crate::uploads::{UPLOADS, Upload};
@@ -37,7 +37,7 @@ impl Api {
         tokio::task::spawn_blocking(move || work(&buckets)).await.map_err(S3Error::internal_error)?
     }
 
-    async fn open(&self, bucket: String, key: String, condition: Condition) -> S3Result<(Arc<Description>, File)> {
+    async fn open(&self, bucket: String, key: String, condition: Condition) -> S3Result<(Arc<ObjectMetadata>, File)> {
         let (object, file) = self.blocking(move |buckets| buckets.read(&bucket, &key)).await?;
         condition.check(Some(&object), || s3_error!(NotModified))?;
         Ok((object, file))
@@ -73,13 +73,13 @@ impl Api {
             (draft, digest) = self.blocking(append).await?;
         }
         let etag = hex(&digest.finalize());
-        let object = Description { key, size_bytes, etag: etag.clone(), modified: SystemTime::now(), attributes };
+        let object = ObjectMetadata { key, size_bytes, etag: etag.clone(), modified: SystemTime::now(), attributes };
         self.blocking(move |buckets| buckets.commit(&bucket, draft, object, &condition)).await?;
         Ok(ETag::Strong(etag))
     }
 
     /// The object that a copy reads, and those of its bytes.
-    async fn source(&self, source: CopySource, range: Option<Range>) -> S3Result<(Arc<Description>, StreamingBlob)> {
+    async fn source(&self, source: CopySource, range: Option<Range>) -> S3Result<(Arc<ObjectMetadata>, StreamingBlob)> {
         let CopySource::Bucket { bucket, key, .. } = source else { return Err(s3_error!(NotImplemented)) };
         let (object, file) = self.open(bucket.into(), key.into(), Condition::default()).await?;
         let bytes = range.map_or(Ok(0..object.size_bytes), |range| range.check(object.size_bytes))?;

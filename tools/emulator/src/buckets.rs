@@ -33,7 +33,7 @@ pub(crate) struct Attributes {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Description {
+pub(crate) struct ObjectMetadata {
     pub key: String,
     pub size_bytes: u64,
     pub etag: String,
@@ -41,7 +41,7 @@ pub(crate) struct Description {
     pub attributes: Attributes,
 }
 
-pub(crate) type Bucket = BTreeMap<String, Arc<Description>>;
+pub(crate) type Bucket = BTreeMap<String, Arc<ObjectMetadata>>;
 
 #[derive(Clone, Default)]
 pub(crate) struct Condition {
@@ -51,7 +51,7 @@ pub(crate) struct Condition {
 
 impl Condition {
     /// `unwanted` is the error for an object that `If-None-Match` rules out, which differs for reads and writes.
-    pub fn check(&self, object: Option<&Description>, unwanted: fn() -> S3Error) -> S3Result<()> {
+    pub fn check(&self, object: Option<&ObjectMetadata>, unwanted: fn() -> S3Error) -> S3Result<()> {
         let matches = |condition: &ETagCondition| {
             object.is_some_and(|object| condition.as_etag().is_none_or(|etag| etag.value() == object.etag))
         };
@@ -143,7 +143,7 @@ impl Buckets {
     }
 
     /// The file keeps its contents, whatever later happens to the key.
-    pub fn read(&self, bucket: &str, key: &str) -> S3Result<(Arc<Description>, File)> {
+    pub fn read(&self, bucket: &str, key: &str) -> S3Result<(Arc<ObjectMetadata>, File)> {
         let path = self.path(bucket, key);
         self.inspect(bucket, |objects| {
             let object = objects.get(key).ok_or_else(|| s3_error!(NoSuchKey))?;
@@ -156,7 +156,13 @@ impl Buckets {
         Ok(Draft { file: File::create_new(&path).map_err(failed)?, path })
     }
 
-    pub fn commit(&self, bucket: &str, mut draft: Draft, object: Description, condition: &Condition) -> S3Result<()> {
+    pub fn commit(
+        &self,
+        bucket: &str,
+        mut draft: Draft,
+        object: ObjectMetadata,
+        condition: &Condition,
+    ) -> S3Result<()> {
         let mut trailer = serde_json::to_vec(&object).map_err(S3Error::internal_error)?;
         trailer.extend((trailer.len() as u32).to_le_bytes());
         draft.file.write_all(&trailer).and_then(|()| draft.file.sync_all()).map_err(failed)?;
@@ -214,13 +220,13 @@ fn read_bucket(folder: &Path) -> io::Result<Bucket> {
     Ok(bucket)
 }
 
-fn read_description(file: &File) -> Option<Description> {
+fn read_description(file: &File) -> Option<ObjectMetadata> {
     let (end, mut length) = (file.metadata().ok()?.len().checked_sub(4)?, [0; 4]);
     file.read_exact_at(&mut length, end).ok()?;
     let start = end.checked_sub(u32::from_le_bytes(length).into())?;
     let mut json = vec![0; (end - start) as usize];
     file.read_exact_at(&mut json, start).ok()?;
-    serde_json::from_slice(&json).ok().filter(|object: &Description| object.size_bytes == start)
+    serde_json::from_slice(&json).ok().filter(|object: &ObjectMetadata| object.size_bytes == start)
 }
 
 fn sync(folder: &Path) -> io::Result<()> {

@@ -1,4 +1,4 @@
-//! What happens to each request: how long it takes, and whether it fails. This decides; `front` carries it out.
+//! The fault model, which decides how long each request takes and whether it fails. `front` carries the decision out.
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ const SIGMA: f64 = 0.35;
 /// How much of a quiet spell's allowance may be used at once.
 const BURST_SECONDS: f64 = 0.25;
 
-/// `PUT /_emulator/faults` overrides any of these. Rates are shares of requests, from 0 to 1.
+/// `PUT /_emulator/faults` overrides any of these. Rates are fractions of requests, from 0 to 1.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FaultModel {
@@ -22,9 +22,9 @@ pub struct FaultModel {
     pub latency_factor: f64,
     /// Every request is answered `503 ServiceUnavailable`.
     pub outage: bool,
-    /// These take 0.2 to 1 s longer.
+    /// These requests take 0.2 to 1 s longer.
     pub slow_rate: f64,
-    /// And these 2 to 10 s.
+    /// These requests take 2 to 10 s longer.
     pub very_slow_rate: f64,
     pub download_bytes_per_second: f64,
     pub upload_bytes_per_second: f64,
@@ -90,14 +90,16 @@ pub(crate) enum Disposition {
     ReplyLost,
 }
 
+/// What is done to one request.
 #[derive(Debug, PartialEq)]
 pub(crate) struct Treatment {
     pub outcome: Disposition,
     pub latency: Duration,
-    /// Of its body, whichever way that travels.
+    /// The speed at which its body is uploaded or downloaded.
     pub bytes_per_second: f64,
 }
 
+/// Draws the treatment of each request from the fault model.
 pub(crate) struct Injector {
     usual: FaultModel,
     present: FaultModel,
@@ -125,7 +127,7 @@ impl Injector {
         &self.present
     }
 
-    /// The usual model, but for the fields of this JSON object. Earlier faults end.
+    /// Returns to the usual model, and then overrides the fields that this JSON object has.
     pub fn set_faults(&mut self, json: &[u8]) -> serde_json::Result<()> {
         let mut model = serde_json::to_value(&self.usual)?;
         for (name, value) in serde_json::from_slice::<serde_json::Map<_, _>>(json)? {
@@ -137,7 +139,7 @@ impl Injector {
 
     pub fn draw(&mut self, verb: Verb) -> Treatment {
         let model = &self.present;
-        // Every request draws alike, so that a fault or the throttle does not change the treatments of later ones.
+        // Every request draws the same count of numbers, so that a fault or the throttle does not change the treatments of later ones.
         let normal: f64 = self.random.sample(StandardNormal);
         let [slowness, extra, failure]: [f64; 3] = self.random.random();
 
@@ -167,7 +169,6 @@ impl Injector {
     }
 }
 
-/// A token bucket.
 struct TokenBucket {
     requests: f64,
     as_of: Instant,

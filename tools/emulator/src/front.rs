@@ -1,4 +1,4 @@
-//! The HTTP front: it counts each request, inflicts its treatment on it, and answers `/_emulator/*`.
+//! The HTTP front: it counts each request, applies the fault model to it, and answers `/_emulator/*`.
 
 use std::collections::BTreeMap;
 use std::io;

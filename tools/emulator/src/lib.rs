@@ -40,7 +40,7 @@ pub const KEY: &str = "silt";
 pub struct Emulator(Arc<Front>);
 
 impl Emulator {
-    /// Serves what an earlier run left in `folder`. The same seed deals the same treatments, in order of arrival.
+    /// Serves what an earlier run left in `folder`. The same seed gives the same latencies and faults, in order of arrival.
     pub fn open(folder: &Path, model: FaultModel, seed: u64) -> io::Result<Self> {
         Self::open_spread(folder, model, seed, Spread::default())
     }

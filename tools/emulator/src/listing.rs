@@ -8,7 +8,7 @@ use std::sync::Arc;
 use s3s::dto::{CommonPrefix, ETag, Object, ObjectStorageClass};
 use serde::{Deserialize, Serialize};
 
-use crate::buckets::{Bucket, Description};
+use crate::buckets::{Bucket, ObjectMetadata};
 
 const MOST_KEYS: i32 = 1000;
 
@@ -37,11 +37,11 @@ impl Listing {
         Self { bucket: bucket.into(), prefix, delimiter, after, max_keys }
     }
 
-    pub fn offer(&self, bucket: &Bucket) -> Vec<Description> {
+    pub fn offer(&self, bucket: &Bucket) -> Vec<ObjectMetadata> {
         self.entries(bucket).take(self.max_keys as usize + 1).map(|(_, object)| object.clone()).collect()
     }
 
-    pub fn page(&self, offered: impl IntoIterator<Item = Description>) -> Page {
+    pub fn page(&self, offered: impl IntoIterator<Item = ObjectMetadata>) -> Page {
         let bucket = Bucket::from_iter(offered.into_iter().map(|object| (object.key.clone(), Arc::new(object))));
         let (mut page, mut last) = (Page { max_keys: self.max_keys, ..Page::default() }, None);
         for (folder, object) in self.entries(&bucket) {
@@ -66,7 +66,7 @@ impl Listing {
     }
 
     /// What is listed, in order: an object, or a folder with its first object.
-    fn entries<'a>(&'a self, bucket: &'a Bucket) -> impl Iterator<Item = (Option<&'a str>, &'a Description)> {
+    fn entries<'a>(&'a self, bucket: &'a Bucket) -> impl Iterator<Item = (Option<&'a str>, &'a ObjectMetadata)> {
         let (prefix, delimiter, mut last) = (self.prefix.as_str(), self.delimiter.as_str(), self.after.as_str());
         let start = if last < prefix { Bound::Included(prefix) } else { Bound::Excluded(last) };
         let below =

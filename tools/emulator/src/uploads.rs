@@ -13,7 +13,7 @@ use s3s::crypto::{Checksum, Md5};
 use s3s::dto::CompletedPart;
 use s3s::{S3Result, s3_error};
 
-use crate::buckets::{Attributes, Buckets, Condition, Description, failed, hex};
+use crate::buckets::{Attributes, Buckets, Condition, ObjectMetadata, failed, hex};
 
 pub(crate) const UPLOADS: &str = ".uploads";
 const SMALLEST_PART_BYTES: u64 = 5 << 20;
@@ -32,7 +32,7 @@ fn remove_abandoned(buckets: &Buckets) -> S3Result<()> {
     if keys.is_empty() { Ok(()) } else { buckets.delete(UPLOADS, &keys) }
 }
 
-fn below(buckets: &Buckets, prefix: &str) -> S3Result<Vec<Arc<Description>>> {
+fn below(buckets: &Buckets, prefix: &str) -> S3Result<Vec<Arc<ObjectMetadata>>> {
     buckets.inspect(UPLOADS, |objects| {
         let found = objects.range(prefix.to_owned()..).take_while(|(key, _)| key.starts_with(prefix));
         found.map(|(_, object)| object.clone()).collect()
@@ -51,7 +51,7 @@ impl Upload {
         remove_abandoned(buckets)?;
         let upload = Self { id: format!("{:032x}", rand::random::<u128>()), bucket, key };
         let (key, modified) = (upload.marker_key(), SystemTime::now());
-        let marker = Description { key, size_bytes: 0, etag: String::new(), modified, attributes };
+        let marker = ObjectMetadata { key, size_bytes: 0, etag: String::new(), modified, attributes };
         buckets.commit(UPLOADS, buckets.draft()?, marker, &Condition::default())?;
         Ok(upload)
     }
@@ -75,7 +75,7 @@ impl Upload {
         Ok(format!("{}#{number:05}", self.id))
     }
 
-    pub fn parts(&self, buckets: &Buckets) -> S3Result<Vec<(i32, Arc<Description>)>> {
+    pub fn parts(&self, buckets: &Buckets) -> S3Result<Vec<(i32, Arc<ObjectMetadata>)>> {
         self.marker(buckets)?;
         let parts = below(buckets, &format!("{}#", self.id))?.into_iter();
         Ok(parts.filter_map(|part| Some((part.key.rsplit_once('#')?.1.parse().ok()?, part))).collect())
@@ -104,7 +104,7 @@ impl Upload {
         }
         let etag = format!("{}-{}", hex(&digest.finalize()), parts.len());
         let (key, modified) = (self.key.clone(), SystemTime::now());
-        let object = Description { key, size_bytes, etag: etag.clone(), modified, attributes };
+        let object = ObjectMetadata { key, size_bytes, etag: etag.clone(), modified, attributes };
         buckets.commit(&self.bucket, draft, object, condition)?;
         self.end(buckets)?;
         Ok(etag)
@@ -119,7 +119,7 @@ impl Upload {
         format!("{}/{}/{}", self.id, self.bucket, self.key)
     }
 
-    fn marker(&self, buckets: &Buckets) -> S3Result<Arc<Description>> {
+    fn marker(&self, buckets: &Buckets) -> S3Result<Arc<ObjectMetadata>> {
         let marker = buckets.inspect(UPLOADS, |objects| objects.get(&self.marker_key()).cloned())?;
         marker.ok_or_else(|| s3_error!(NoSuchUpload))
     }

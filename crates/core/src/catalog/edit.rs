@@ -31,6 +31,7 @@ pub enum Edit {
     DropTable {
         table: TableId,
     },
+    /// Records that an `UPDATE` has changed primary keys of this table.
     NoteRekeying {
         table: TableId,
     },
@@ -68,7 +69,7 @@ pub enum Edit {
         replicas: Vec<NodeName>,
     },
 
-    /// Opens a checkpoint of everything as of this LSN. It is alone in its entry.
+    /// Opens a checkpoint of the whole database as of this entry's LSN. The entry has no other edit.
     BeginCheckpoint,
     FinishCheckpoint(Checkpoint),
     RaiseHorizon {
@@ -83,7 +84,7 @@ pub enum Edit {
         at: Lsn,
         holder: NodeName,
     },
-    /// For the pins at its cut.
+    /// Makes durable the pins that are at this checkpoint's LSN.
     SavePin(Checkpoint),
     Unpin(Vec<Lsn>),
 
@@ -95,7 +96,7 @@ pub enum Edit {
 }
 
 impl Catalog {
-    /// Applies an edit of the entry at `lsn`.
+    /// Applies one edit of the log entry at `lsn`.
     pub fn apply(&mut self, lsn: Lsn, edit: &Edit) {
         match edit {
             Edit::CreateTable { table, name, schema, replicas } => {
@@ -111,7 +112,8 @@ impl Catalog {
                 let table = Arc::make_mut(&mut self.tables[id]);
                 self.names.remove(&table.name);
                 self.names.insert(name.clone(), Relation::Table(*id));
-                (table.name, table.schema) = (name.clone(), schema.clone());
+                table.name = name.clone();
+                table.schema = schema.clone();
             }
             Edit::TruncateTable { table } => {
                 for old in self.retire_tablets(lsn, *table) {
@@ -124,8 +126,12 @@ impl Catalog {
                 self.tables.remove(table);
             }
             Edit::NoteRekeying { table } => Arc::make_mut(&mut self.tables[table]).rekeyed_at = lsn,
-            Edit::PutView { name, view } => drop(self.names.insert(name.clone(), Relation::View(view.clone()))),
-            Edit::DropView { name } => drop(self.names.remove(name)),
+            Edit::PutView { name, view } => {
+                self.names.insert(name.clone(), Relation::View(view.clone()));
+            }
+            Edit::DropView { name } => {
+                self.names.remove(name);
+            }
 
             Edit::BeginJob(job) => {
                 self.next.job = job.id.next();
@@ -133,7 +139,9 @@ impl Catalog {
             }
             Edit::AnnounceOutput { job, output } => Arc::make_mut(&mut self.jobs[job]).output = Some(output.clone()),
             Edit::Swap { job } => self.swap(lsn, *job),
-            Edit::AbortJob { job } => drop(self.jobs.remove(job)),
+            Edit::AbortJob { job } => {
+                self.jobs.remove(job);
+            }
 
             Edit::BeginSplit { tablet, split_ranges } => {
                 self.tablet_mut(*tablet).split = Some(Split { begun: lsn, split_ranges: split_ranges.clone() });
@@ -143,7 +151,8 @@ impl Catalog {
 
             Edit::BeginCheckpoint => self.open_checkpoint = Some(lsn),
             Edit::FinishCheckpoint(checkpoint) => {
-                (self.checkpoint, self.open_checkpoint) = (Some(checkpoint.clone()), None)
+                self.checkpoint = Some(checkpoint.clone());
+                self.open_checkpoint = None;
             }
             Edit::RaiseHorizon { to } => self.horizon = *to,
             Edit::ForgetRetired { through } => {
@@ -153,17 +162,25 @@ impl Catalog {
             }
 
             Edit::Pin { at, holder } => {
-                drop(self.pins.insert(lsn, Pin { at: *at, holder: holder.clone(), saved: None }))
+                self.pins.insert(lsn, Pin { at: *at, holder: holder.clone(), saved: None });
             }
             Edit::SavePin(saved) => {
                 for (made, _) in self.pins.clone().iter().filter(|(_, pin)| pin.at == saved.lsn) {
                     self.pins[made].saved.get_or_insert_with(|| saved.clone());
                 }
             }
-            Edit::Unpin(pins) => pins.iter().for_each(|made| drop(self.pins.remove(made))),
+            Edit::Unpin(pins) => {
+                for made in pins {
+                    self.pins.remove(made);
+                }
+            }
 
-            Edit::PutMember(member) => drop(self.members.insert(member.name.clone(), member.clone())),
-            Edit::RemoveMember { name } => drop(self.members.remove(name)),
+            Edit::PutMember(member) => {
+                self.members.insert(member.name.clone(), member.clone());
+            }
+            Edit::RemoveMember { name } => {
+                self.members.remove(name);
+            }
             Edit::SetFolding(on) => self.folding = *on,
         }
     }
@@ -172,12 +189,11 @@ impl Catalog {
         Arc::make_mut(&mut self.tablets[&id])
     }
 
-    /// Adds an empty tablet, in place of any that starts at the same hash.
+    /// Adds an empty tablet. In its table, it replaces any tablet that starts at the same hash.
     fn add_tablet(&mut self, lsn: Lsn, table: TableId, hashes: HashRange, replicas: Vec<NodeName>) -> &mut Tablet {
         let id = self.next.tablet;
         self.next.tablet = id.next();
         Arc::make_mut(&mut self.tables[&table]).tablets.insert(hashes.first, id);
-        let files = Default::default();
         let tablet = Tablet {
             id,
             table,
@@ -185,7 +201,7 @@ impl Catalog {
             born: lsn,
             parent: None,
             replicas,
-            files,
+            files: Default::default(),
             folded_through: Lsn::ZERO,
             split: None,
         };
@@ -221,7 +237,8 @@ impl Catalog {
         for (file, bitmap) in &output.bitmaps {
             // Meanwhile another job may have rewritten the file, or published a later bitmap.
             if let Some(file) = tablet.files.get_mut(file).filter(|file| file.published_dead() < bitmap.dead) {
-                retired.extend(Arc::make_mut(file).bitmap.replace(bitmap.clone()).map(|old| old.extent.object));
+                let replaced = Arc::make_mut(file).bitmap.replace(bitmap.clone());
+                retired.extend(replaced.map(|old| old.extent.object));
             }
         }
         if job.folds_delta {

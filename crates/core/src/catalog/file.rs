@@ -10,7 +10,7 @@ pub struct File {
     pub id: FileId,
     /// Every key in it hashes into this range.
     pub hashes: HashRange,
-    /// Live and dead. Zero for an index that holds only the markers of deleted keys.
+    /// The number of rows, live or dead. It is zero if the file is only an index of markers of deleted keys.
     pub rows: u32,
     /// The plain size of its largest block, which is about the memory that it takes to read the file in order.
     pub block_bytes: u64,
@@ -21,7 +21,7 @@ pub struct File {
     pub index: KeyIndex,
     /// The columns that it was written with.
     pub columns: Vec<ColumnStats>,
-    /// Its first tombstones, if a fold has published any. The rest are in the delta.
+    /// The file's oldest tombstones, if a fold has published any. Later tombstones are in the delta.
     pub bitmap: Option<Bitmap>,
 }
 

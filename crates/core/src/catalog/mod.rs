@@ -39,9 +39,9 @@ pub struct Catalog {
     pub jobs: OrdMap<JobId, Arc<Job>>,
     #[serde(deserialize_with = "crate::envelope::bounded_map")]
     pub members: OrdMap<NodeName, Arc<Member>>,
-    /// The oldest LSN that can still be read, but for those of pins.
+    /// The oldest LSN that any snapshot can still be read at. Only a pinned snapshot may be older.
     pub horizon: Lsn,
-    /// By the entry that made each.
+    /// The pinned snapshots, keyed by the LSN of the entry that made each pin.
     #[serde(deserialize_with = "crate::envelope::bounded_map")]
     pub pins: OrdMap<Lsn, Pin>,
     /// The last finished checkpoint. Recovery starts from it.
@@ -50,6 +50,7 @@ pub struct Catalog {
     pub open_checkpoint: Option<Lsn>,
     /// Objects that the catalog stopped referring to, oldest first. Older snapshots and recovery may still need them.
     pub retired: Vector<Retired>,
+    /// Whether the scheduler may start folds.
     pub folding: bool,
     pub next: NextIds,
 }
@@ -65,15 +66,15 @@ pub struct Table {
     pub id: TableId,
     pub name: String,
     pub schema: Arc<Schema>,
-    /// By the first hash of their ranges, which together cover every hash.
+    /// The tablets, keyed by the first hash of their ranges. Together the ranges cover every hash.
     #[serde(deserialize_with = "crate::envelope::bounded_map")]
     pub tablets: OrdMap<KeyHash, TabletId>,
-    /// When an `UPDATE` last changed keys. Across that, a key does not tell which row is which.
+    /// The LSN at which an `UPDATE` last changed primary keys. A key may name different rows before and after it.
     pub rekeyed_at: Lsn,
 }
 
 impl Table {
-    /// Without tablets.
+    /// A table that has no tablets yet.
     pub fn new(id: TableId, name: String, schema: Arc<Schema>) -> Self {
         Self { id, name, schema, tablets: OrdMap::new(), rekeyed_at: Lsn::ZERO }
     }
@@ -91,7 +92,7 @@ pub struct View {
     pub depends_on: Vec<String>,
 }
 
-/// The whole database as of `lsn`, in the bucket.
+/// A copy of the whole database as of `lsn`, in the object store.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
     pub lsn: Lsn,
@@ -100,8 +101,8 @@ pub struct Checkpoint {
 
 /// A snapshot that has been promised to a client, whatever becomes of the nodes that could answer for it.
 ///
-/// Neither the horizon nor a checkpoint passes it until it has been saved, as a checkpoint of its own. From then on it
-/// needs only the bucket.
+/// Neither the horizon nor the last checkpoint may advance past a pin until the pin has been saved as a checkpoint of its
+/// own. From then on the pin is durable: it can be read from the object store alone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pin {
     pub at: Lsn,
@@ -109,7 +110,7 @@ pub struct Pin {
     pub saved: Option<Checkpoint>,
 }
 
-/// One reference to `object` ended at `at`. Bitmaps share objects, so there may be others.
+/// Records that one reference to `object` ended at `at`. Several bitmaps can share an object, so others may remain.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retired {
     pub at: Lsn,
@@ -151,7 +152,7 @@ impl Catalog {
         }
     }
 
-    /// In the order of their hash ranges.
+    /// The table's tablets, in the order of their hash ranges.
     pub fn tablets_of<'a>(&'a self, table: &'a Table) -> impl Iterator<Item = &'a Arc<Tablet>> {
         table.tablets.values().map(|id| &self.tablets[id])
     }
@@ -164,7 +165,7 @@ impl Catalog {
         self.pins.values().filter(|pin| pin.saved.is_none()).map(|pin| pin.at).min()
     }
 
-    /// Every checkpoint that may yet be read: the last, and those of pins.
+    /// Every checkpoint that may still be read: those of durable pins, and the last finished one.
     pub fn checkpoints(&self) -> impl Iterator<Item = &Checkpoint> {
         self.pins.values().filter_map(|pin| pin.saved.as_ref()).chain(&self.checkpoint)
     }

@@ -1,7 +1,7 @@
 //! When the delta seals and compacts chunks.
 //!
 //! That decides the ids and positions of rows, so it is part of what the log means (I3). Two replicas with different
-//! rules would send a reader different rows under one name. So the rules are no node's setting: they enter the catalog
+//! rules would send a reader different rows under one name. So the rules cannot differ by node: they enter the catalog
 //! when the cluster is bootstrapped, and no edit changes them.
 
 use serde::{Deserialize, Serialize};

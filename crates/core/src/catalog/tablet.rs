@@ -21,20 +21,21 @@ pub struct Tablet {
     pub replicas: Vec<NodeName>,
     #[serde(deserialize_with = "crate::envelope::bounded_map")]
     pub files: OrdMap<FileId, Arc<File>>,
-    /// The start of its last finished fold. Every live row written up to here is in a file, and every later one in a
-    /// chunk.
+    /// The LSN at which its last finished fold began. Every live row written up to that LSN is in a file, and every
+    /// later one is in a chunk.
     pub folded_through: Lsn,
     pub split: Option<Split>,
 }
 
 impl Tablet {
-    /// The ranges that no new part may straddle.
+    /// The hash ranges that no new part may straddle: those of the split in progress, or else the tablet's own range.
     pub fn split_ranges(&self) -> &[HashRange] {
         self.split.as_ref().map_or(std::slice::from_ref(&self.hashes), |split| &split.split_ranges)
     }
 }
 
-/// A split in progress. Ordinary jobs drive it: it can finish once they have rewritten every part from before `begun`.
+/// A split in progress. It moves no rows itself: it can finish once ordinary folds and compactions have rewritten every
+/// part from before `begun`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Split {
     pub begun: Lsn,
@@ -53,7 +54,7 @@ pub struct Job {
     pub folds_delta: bool,
     /// No file is the input of two open jobs.
     pub files: Vec<FileId>,
-    /// The table's schema and the tablet's [split_ranges](Tablet::split_ranges) at `begun`, which shape the output.
+    /// The table's schema and the tablet's [split ranges](Tablet::split_ranges) at `begun`, which shape the output.
     pub schema: Arc<Schema>,
     pub split_ranges: Vec<HashRange>,
     /// The node that was asked to run it.

@@ -136,7 +136,7 @@ impl Chunk {
     }
 
     /// Adds the values of encoded rows. Each row adds at most [`Self::most_bytes`].
-    pub fn push_rows(&mut self, rows: &mut [row::Reader<'_>]) -> Result<()> {
+    pub fn push_rows(&mut self, rows: &mut [row::RowReader<'_>]) -> Result<()> {
         let ChunkBody::Open(builders) = &mut self.body else { panic!("chunk {} is sealed", self.id) };
         for (index, builder) in builders.iter_mut().enumerate() {
             self.body_bytes += (VALUE_BYTES * rows.len() + builder.push_from(rows, index)?) as u64;

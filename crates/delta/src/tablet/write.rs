@@ -48,7 +48,7 @@ struct WriteState<'a> {
 
 #[derive(Default)]
 struct PendingRows<'a> {
-    rows: Vec<row::Reader<'a>>,
+    rows: Vec<row::RowReader<'a>>,
     /// An upper bound on how much these rows will add to the chunk.
     most_bytes: u64,
 }
@@ -193,7 +193,7 @@ impl DeltaTablet {
         let place = RowPointer::new(chunk.id.serial, position);
         let pending = &mut writing.pending[range];
         prefetch(&row[..row.len().min(256)]);
-        pending.rows.push(row::Reader::new(row, chunk.shape.len())?);
+        pending.rows.push(row::RowReader::new(row, chunk.shape.len())?);
         pending.most_bytes += chunk.most_bytes(row);
         if pending.rows.len() == ROWS_AT_ONCE || chunk.is_full(rules, pending.most_bytes) {
             pending.flush(chunk)?;

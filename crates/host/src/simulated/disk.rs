@@ -1,4 +1,4 @@
-//! A disk that keeps only its promises: a crash loses a random share of whatever was not synced.
+//! A simulated disk that guarantees no more than a real one: a crash loses a random fraction of what was not synced.
 
 use std::collections::BTreeMap;
 use std::io::{Error, ErrorKind, Result};
@@ -17,7 +17,7 @@ const SECTOR_BYTES: usize = 512;
 #[derive(Clone)]
 pub struct MemoryDisk {
     names: Arc<Mutex<Names>>,
-    faults: Arc<Faults>,
+    faults: Arc<DiskFaults>,
     random: Random,
 }
 
@@ -30,18 +30,18 @@ struct Names {
 }
 
 #[derive(Default)]
-struct Faults {
+struct DiskFaults {
     writes: AtomicBool,
     syncs: AtomicBool,
 }
 
 struct MemoryFile {
-    contents: Mutex<Contents>,
-    faults: Arc<Faults>,
+    contents: Mutex<FileContents>,
+    faults: Arc<DiskFaults>,
 }
 
 #[derive(Default)]
-struct Contents {
+struct FileContents {
     present: Vec<u8>,
     synced: Vec<u8>,
     /// The two agree below this offset.
@@ -71,7 +71,7 @@ impl MemoryDisk {
         self.with_files(names.present.iter().map(|(name, file)| (name.clone(), file.contents.lock().present.clone())))
     }
 
-    /// As if it were full.
+    /// Makes writes fail as they would on a full disk.
     pub fn fail_writes(&self, fail: bool) {
         self.faults.writes.store(fail, Ordering::Relaxed);
     }
@@ -83,7 +83,7 @@ impl MemoryDisk {
     /// Damages a file for good.
     pub fn flip_bit(&self, name: &str, offset: usize) {
         let file = self.names.lock().present[name].clone();
-        let Contents { present, synced, .. } = &mut *file.contents.lock();
+        let FileContents { present, synced, .. } = &mut *file.contents.lock();
         for byte in [present.get_mut(offset), synced.get_mut(offset)].into_iter().flatten() {
             *byte ^= 1;
         }
@@ -92,7 +92,7 @@ impl MemoryDisk {
     fn with_files(&self, files: impl Iterator<Item = (String, Vec<u8>)>) -> Self {
         let disk = Self::new(self.random.clone());
         let file = |bytes: Vec<u8>| {
-            let contents = Contents { clean_bytes: bytes.len(), synced: bytes.clone(), present: bytes };
+            let contents = FileContents { clean_bytes: bytes.len(), synced: bytes.clone(), present: bytes };
             Arc::new(MemoryFile { contents: Mutex::new(contents), faults: disk.faults.clone() })
         };
         let present: Files = files.map(|(name, bytes)| (name, file(bytes))).collect();
@@ -101,7 +101,7 @@ impl MemoryDisk {
     }
 }
 
-impl Contents {
+impl FileContents {
     fn after_crash(&self, survives: impl Fn() -> bool) -> Vec<u8> {
         let mut found = self.synced.clone();
         if survives() {
@@ -167,7 +167,7 @@ impl File for MemoryFile {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         check(&self.faults.writes, ErrorKind::StorageFull)?;
-        let Contents { present, clean_bytes, .. } = &mut *self.contents.lock();
+        let FileContents { present, clean_bytes, .. } = &mut *self.contents.lock();
         let range = offset as usize..offset as usize + bytes.len();
         *clean_bytes = range.start.min(*clean_bytes);
         present.resize(range.end.max(present.len()), 0);
@@ -180,7 +180,7 @@ impl File for MemoryFile {
     }
 
     fn truncate(&self, size_bytes: u64) -> Result<()> {
-        let Contents { present, clean_bytes, .. } = &mut *self.contents.lock();
+        let FileContents { present, clean_bytes, .. } = &mut *self.contents.lock();
         *clean_bytes = (size_bytes as usize).min(*clean_bytes);
         present.resize(size_bytes as usize, 0);
         Ok(())
@@ -188,7 +188,7 @@ impl File for MemoryFile {
 
     fn sync(&self) -> Result<()> {
         check(&self.faults.syncs, ErrorKind::Other)?;
-        let Contents { present, synced, clean_bytes } = &mut *self.contents.lock();
+        let FileContents { present, synced, clean_bytes } = &mut *self.contents.lock();
         synced.truncate(*clean_bytes);
         synced.extend_from_slice(&present[*clean_bytes..]);
         *clean_bytes = present.len();

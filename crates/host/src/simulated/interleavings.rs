@@ -50,7 +50,12 @@ pub fn explore(faults: usize, scenario: impl Fn(&Schedule) -> Vec<BoxFuture<'sta
         let runtime =
             Builder::new_current_thread().enable_time().start_paused(true).build().expect("it has no threads");
         let _entered = runtime.enter();
-        let state = State { choices, faults_left: faults, preemptions_left: MOST_PREEMPTIONS, ..State::default() };
+        let state = ScheduleState {
+            choices,
+            faults_left: faults,
+            preemptions_left: MOST_PREEMPTIONS,
+            ..ScheduleState::default()
+        };
         let schedule = Schedule(Arc::new(Mutex::new(state)));
         let waiters = scenario(&schedule).into_iter().map(Waiter::new).collect();
         schedule.0.lock().waiters = waiters;
@@ -78,10 +83,10 @@ fn run_tasks(runtime: &Runtime) {
 
 /// One run of a scenario.
 #[derive(Clone)]
-pub struct Schedule(Arc<Mutex<State>>);
+pub struct Schedule(Arc<Mutex<ScheduleState>>);
 
 #[derive(Default)]
-struct State {
+struct ScheduleState {
     /// The choices to replay. Past their end, the first option is taken and noted.
     choices: Vec<Choice>,
     steps: Vec<Step>,

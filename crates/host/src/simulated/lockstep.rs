@@ -25,7 +25,7 @@ use tokio::time::{advance, sleep, timeout};
 /// Clones share one set of processes.
 #[derive(Clone, Default)]
 pub struct Lockstep {
-    newborn: Rc<RefCell<Vec<Turn>>>,
+    newly_started: Rc<RefCell<Vec<ProcessRuntime>>>,
     elapsed_ms: Arc<AtomicU64>,
 }
 
@@ -35,7 +35,7 @@ pub struct Process {
     is_paused: Rc<Cell<bool>>,
 }
 
-struct Turn {
+struct ProcessRuntime {
     runtime: Runtime,
     is_paused: Weak<Cell<bool>>,
     missed: Duration,
@@ -44,24 +44,27 @@ struct Turn {
 impl Lockstep {
     /// Runs `test`, and the processes that it starts. A message may take a tick longer than the network says.
     pub fn run<T>(tick: Duration, test: impl AsyncFnOnce(Self) -> T) -> T {
-        let (lockstep, own, mut turns) = (Self::default(), paused_runtime("test"), Vec::new());
+        let lockstep = Self::default();
+        let own = paused_runtime("test");
+        let mut runtimes = Vec::new();
         let mut test = pin!(test(lockstep.clone()));
         loop {
             if let Ok(outcome) = own.block_on(async { timeout(tick, &mut test).await }) {
                 return outcome;
             }
-            turns.append(&mut lockstep.newborn.borrow_mut());
-            turns.retain(|turn| turn.is_paused.strong_count() > 0);
-            turns.iter_mut().for_each(|turn| turn.take(tick));
+            runtimes.append(&mut lockstep.newly_started.borrow_mut());
+            runtimes.retain(|scheduled| scheduled.is_paused.strong_count() > 0);
+            runtimes.iter_mut().for_each(|scheduled| scheduled.run_tick(tick));
             lockstep.elapsed_ms.fetch_add(tick.as_millis() as u64, Ordering::Relaxed);
         }
     }
 
     pub fn process(&self, name: &str) -> Process {
-        let (runtime, is_paused) = (paused_runtime(name), Rc::default());
-        let process = Process { runtime: runtime.handle().clone(), is_paused };
-        let turn = Turn { runtime, is_paused: Rc::downgrade(&process.is_paused), missed: Duration::ZERO };
-        self.newborn.borrow_mut().push(turn);
+        let runtime = paused_runtime(name);
+        let process = Process { runtime: runtime.handle().clone(), is_paused: Rc::default() };
+        let scheduled =
+            ProcessRuntime { runtime, is_paused: Rc::downgrade(&process.is_paused), missed: Duration::ZERO };
+        self.newly_started.borrow_mut().push(scheduled);
         process
     }
 
@@ -78,8 +81,8 @@ impl Process {
     }
 }
 
-impl Turn {
-    fn take(&mut self, tick: Duration) {
+impl ProcessRuntime {
+    fn run_tick(&mut self, tick: Duration) {
         if self.is_paused.upgrade().is_some_and(|is_paused| is_paused.get()) {
             self.missed += tick;
             return;

@@ -30,7 +30,7 @@ pub use self::network::{MemoryNetwork, Serving};
 use crate::{Clock, Cores, Host, Random, Rpc};
 
 /// When every simulation begins.
-const DAWN: UnixMillis = UnixMillis(1_800_000_000_000);
+const START_TIME: UnixMillis = UnixMillis(1_800_000_000_000);
 
 #[derive(Clone)]
 pub struct World {
@@ -47,7 +47,7 @@ impl World {
 
     pub fn clock(&self) -> Clock {
         let began = self.began;
-        Clock::new(move || UnixMillis(DAWN.0 + began.elapsed().as_millis() as u64))
+        Clock::new(move || UnixMillis(START_TIME.0 + began.elapsed().as_millis() as u64))
     }
 
     /// An empty disk.

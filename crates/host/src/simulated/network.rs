@@ -19,21 +19,21 @@ use crate::rpc::{CallError, Lane, Network, Routes};
 
 /// Clones share one network.
 #[derive(Clone)]
-pub struct MemoryNetwork(Arc<Mutex<State>>);
+pub struct MemoryNetwork(Arc<Mutex<NetworkState>>);
 
-struct State {
+struct NetworkState {
     random: Random,
     servers: BTreeMap<String, (Arc<Routes>, Handle, CancellationToken)>,
     cuts: BTreeSet<(String, String)>,
     isolated: BTreeSet<String>,
     max_delay: Duration,
-    far: BTreeMap<String, Duration>,
-    narrow: BTreeMap<String, Arc<NarrowLink>>,
+    extra_delays: BTreeMap<String, Duration>,
+    limited_links: BTreeMap<String, Arc<LimitedLink>>,
     loss: f64,
 }
 
 /// The way in to one machine, which carries one reply at a time.
-struct NarrowLink {
+struct LimitedLink {
     bytes_per_second: u64,
     in_use: tokio::sync::Mutex<()>,
 }
@@ -48,8 +48,17 @@ pub struct Serving {
 
 impl MemoryNetwork {
     pub fn new(random: Random) -> Self {
-        let (servers, cuts, isolated, max_delay, far, narrow) = Default::default();
-        Self(Arc::new(Mutex::new(State { random, servers, cuts, isolated, max_delay, far, narrow, loss: 0.0 })))
+        let (servers, cuts, isolated, max_delay, extra_delays, limited_links) = Default::default();
+        Self(Arc::new(Mutex::new(NetworkState {
+            random,
+            servers,
+            cuts,
+            isolated,
+            max_delay,
+            extra_delays,
+            limited_links,
+            loss: 0.0,
+        })))
     }
 
     /// The network as seen from `address`.
@@ -95,23 +104,23 @@ impl MemoryNetwork {
 
     /// Each message to `address` takes this much longer.
     pub fn set_extra_delay(&self, address: &str, delay: Duration) {
-        self.0.lock().far.insert(address.to_owned(), delay);
+        self.0.lock().extra_delays.insert(address.to_owned(), delay);
     }
 
     /// The replies that `address` receives on the bulk lane share this bandwidth.
     pub fn set_bandwidth(&self, address: &str, bytes_per_second: u64) {
-        let link = NarrowLink { bytes_per_second, in_use: <_>::default() };
-        self.0.lock().narrow.insert(address.to_owned(), Arc::new(link));
+        let link = LimitedLink { bytes_per_second, in_use: <_>::default() };
+        self.0.lock().limited_links.insert(address.to_owned(), Arc::new(link));
     }
 
     /// Takes as long as this many bytes need to reach `to`, behind those that are already on their way.
     async fn transmit(&self, to: &str, size_bytes: usize) {
-        let Some(link) = self.0.lock().narrow.get(to).cloned() else { return };
+        let Some(link) = self.0.lock().limited_links.get(to).cloned() else { return };
         let _in_use = link.in_use.lock().await;
         tokio::time::sleep(Duration::from_secs_f64(size_bytes as f64 / link.bytes_per_second as f64)).await;
     }
 
-    /// This share of requests, and of replies, is lost with a broken connection.
+    /// This fraction of requests, and of replies, is lost with a broken connection.
     pub fn set_loss(&self, loss: f64) {
         self.0.lock().loss = loss;
     }
@@ -120,8 +129,11 @@ impl MemoryNetwork {
     async fn carry(&self, from: &str, to: &str) -> Option<Result<(), CallError>> {
         let (delay, lost) = {
             let state = self.0.lock();
-            let share = || state.random.next_u64() as f64 / u64::MAX as f64;
-            (state.max_delay.mul_f64(share()) + state.far.get(to).copied().unwrap_or_default(), share() < state.loss)
+            let fraction = || state.random.next_u64() as f64 / u64::MAX as f64;
+            (
+                state.max_delay.mul_f64(fraction()) + state.extra_delays.get(to).copied().unwrap_or_default(),
+                fraction() < state.loss,
+            )
         };
         if !delay.is_zero() {
             tokio::time::sleep(delay).await;

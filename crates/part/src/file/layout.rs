@@ -13,13 +13,13 @@ use parquet::file::reader::{ChunkReader, Length};
 use silt_core::error::contain_panics;
 use silt_core::{ColumnId, ColumnType, Error, Result};
 
-use super::{CONTENTS_KEY, Contents, StoredVector};
+use super::{CONTENTS_KEY, StoredVector, TableOfContents};
 use crate::{BLOCK_ROWS, Bounds, Vector, arrow_type};
 
 /// A parsed footer. Columns go by id; one that the file was written without has no type, bytes or bounds.
 #[derive(Debug)]
 pub struct FileLayout {
-    contents: Contents,
+    contents: TableOfContents,
     /// The same footer, set up to read text as plain strings and as dictionaries.
     plain: ArrowReaderMetadata,
     dictionary: ArrowReaderMetadata,
@@ -38,7 +38,7 @@ impl FileLayout {
         let parquet = Arc::new(ParquetMetaDataReader::new().parse_and_finish(footer).map_err(Error::corrupt)?);
         let mut keys = parquet.file_metadata().key_value_metadata().into_iter().flatten();
         let contents = keys.find(|entry| entry.key == CONTENTS_KEY).and_then(|entry| entry.value.as_deref());
-        let contents = Contents::from_text(contents.unwrap_or_default())?;
+        let contents = TableOfContents::from_text(contents.unwrap_or_default())?;
         let columns = contents.columns.len();
         if contents.blocks.len() != parquet.num_row_groups()
             || columns != parquet.file_metadata().schema_descr().num_columns()
@@ -92,8 +92,8 @@ impl FileLayout {
             return Err(corrupt(&"fails its checksum"));
         }
         let metadata = if stored.is_dictionary { &self.dictionary } else { &self.plain };
-        let window = Window { start: stored.bytes.start, bytes };
-        let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(window, metadata.clone())
+        let slice = FileSlice { start: stored.bytes.start, bytes };
+        let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(slice, metadata.clone())
             .with_projection(ProjectionMask::leaves(metadata.parquet_schema(), [index]))
             .with_row_groups(vec![block as usize])
             .with_batch_size(BLOCK_ROWS as usize);
@@ -116,7 +116,7 @@ impl FileLayout {
 
 fn reader_metadata(
     parquet: &Arc<ParquetMetaData>,
-    contents: &Contents,
+    contents: &TableOfContents,
     text: &DataType,
 ) -> Result<ArrowReaderMetadata> {
     let stored = parquet.file_metadata().schema_descr().columns().iter();
@@ -128,25 +128,25 @@ fn reader_metadata(
     ArrowReaderMetadata::try_new(parquet.clone(), options).map_err(Error::corrupt)
 }
 
-/// A few bytes of a file, posing as the whole of it.
-struct Window {
+/// Some bytes of a file, which the Parquet reader addresses by their offsets in the whole file.
+struct FileSlice {
     start: u64,
     bytes: Bytes,
 }
 
-impl Window {
+impl FileSlice {
     fn offset(&self, start: u64) -> Result<u64, ParquetError> {
         start.checked_sub(self.start).ok_or_else(|| ParquetError::EOF("a read before the column's start".into()))
     }
 }
 
-impl Length for Window {
+impl Length for FileSlice {
     fn len(&self) -> u64 {
         self.start + self.bytes.len() as u64
     }
 }
 
-impl ChunkReader for Window {
+impl ChunkReader for FileSlice {
     type T = bytes::buf::Reader<Bytes>;
 
     fn get_read(&self, start: u64) -> Result<Self::T, ParquetError> {
@@ -159,7 +159,7 @@ impl ChunkReader for Window {
     }
 }
 
-/// Both targets mend the checksums, so that the damage reaches the Parquet library.
+/// Both fuzz targets recompute the checksums, so that the damage reaches the Parquet library.
 #[cfg(test)]
 mod tests {
     use silt_core::{Datum, Schema};

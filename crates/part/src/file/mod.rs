@@ -23,7 +23,7 @@ pub(crate) const CONTENTS_KEY: &str = "silt.contents";
 pub(crate) const CONTENTS: Format = Format { name: "a file's table of contents", magic: *b"SFIL" };
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Contents {
+pub(crate) struct TableOfContents {
     columns: Vec<(ColumnId, ColumnType)>,
     /// By block, then by column.
     blocks: Vec<Vec<StoredVector>>,
@@ -38,7 +38,7 @@ struct StoredVector {
     is_dictionary: bool,
 }
 
-impl Contents {
+impl TableOfContents {
     fn to_text(&self) -> String {
         BASE64_STANDARD.encode(CONTENTS.encode(self))
     }

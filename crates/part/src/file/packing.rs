@@ -52,7 +52,8 @@ pub fn put_deltas(ints: &[i64], subtract: impl Fn(i64, i64) -> i64, out: &mut Ve
         }
         deltas[..later.len()].iter_mut().for_each(|delta| *delta = delta.wrapping_sub(least as u64));
         varint::put_signed(out, least);
-        let (miniblocks, widths_at) = (deltas.as_chunks::<DELTAS_PER_MINIBLOCK>().0, out.len());
+        let (miniblocks, _) = deltas.as_chunks::<DELTAS_PER_MINIBLOCK>();
+        let widths_at = out.len();
         out.extend(miniblocks.iter().map(|deltas| width_of(deltas.iter().fold(0, |all, delta| all | delta))));
         // Those past the end are all zero, and so take no bytes.
         for (index, deltas) in miniblocks.iter().enumerate() {
@@ -68,8 +69,9 @@ fn width_of(highest: u64) -> u8 {
 /// Appends `width` bits of each value, lowest first. They must fill whole bytes.
 #[inline]
 fn pack(values: &[u64], width: u8, out: &mut Vec<u8>) {
-    let (start, size_bytes) = (out.len(), values.len() * usize::from(width) / 8);
-    // Each step stores a whole word, and keeps only its finished bytes. So there is no branch to guess.
+    let start = out.len();
+    let size_bytes = values.len() * usize::from(width) / 8;
+    // Each step stores a whole word, and keeps only its finished bytes. So there is no branch to mispredict.
     out.resize(start + size_bytes + 8, 0);
     let (bytes, mut at, mut word, mut bits) = (&mut out[start..], 0, 0_u64, 0);
     let mut put = |value: u64, width: u8| {

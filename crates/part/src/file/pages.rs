@@ -82,7 +82,8 @@ fn put_strings<'a>(strings: impl Iterator<Item = &'a [u8]>, out: &mut Vec<u8>) {
 }
 
 fn data_page(vector: &Vector, rows: std::ops::Range<usize>, encoding: Encoding, put: &dyn Fn(&mut Vec<u8>)) -> Page {
-    let (mut buf, nulls) = (Vec::new(), vector.nulls().map(|nulls| nulls.slice(rows.start, rows.len())));
+    let nulls = vector.nulls().map(|nulls| nulls.slice(rows.start, rows.len()));
+    let mut buf = Vec::new();
     packing::put_definition_levels(nulls.as_ref(), rows.len(), &mut buf);
     put(&mut buf);
     Page::DataPage {
@@ -95,6 +96,7 @@ fn data_page(vector: &Vector, rows: std::ops::Range<usize>, encoding: Encoding, 
     }
 }
 
+/// Writes the pages as one column chunk. Compression is tried on the first pages, and used for all of them or none.
 fn write(
     mut pages: impl Iterator<Item = Page>,
     vector: &Vector,
@@ -106,16 +108,19 @@ fn write(
         && let Some(page) = pages.next()
     {
         let shrunk = compress(&page)?;
-        (plain_bytes, shrunk_bytes) = (plain_bytes + page.buffer().len(), shrunk_bytes + shrunk.data().len());
+        plain_bytes += page.buffer().len();
+        shrunk_bytes += shrunk.data().len();
         tried.push((page, shrunk));
     }
-    let it_pays = shrunk_bytes <= plain_bytes - plain_bytes / 8;
-    let tried = tried.into_iter().map(|(page, shrunk)| Ok(if it_pays { shrunk } else { as_it_is(page) }));
-    let rest = pages.map(|page| if it_pays { compress(&page) } else { Ok(as_it_is(page)) });
+    let should_compress = shrunk_bytes <= plain_bytes - plain_bytes / 8;
+    let tried = tried.into_iter().map(|(page, shrunk)| Ok(if should_compress { shrunk } else { uncompressed(page) }));
+    let rest = pages.map(|page| if should_compress { compress(&page) } else { Ok(uncompressed(page)) });
 
     let mut sink = TrackedWrite::new(Vec::with_capacity(vector.size_bytes() + vector.size_bytes() / 8));
-    let (mut writer, mut encodings) = (SerializedPageWriter::new(&mut sink), vec![Encoding::RLE]);
-    let (mut uncompressed_bytes, mut dictionary_bytes) = (0, None);
+    let mut writer = SerializedPageWriter::new(&mut sink);
+    let mut encodings = vec![Encoding::RLE];
+    let mut uncompressed_bytes = 0;
+    let mut dictionary_bytes = None;
     for page in tried.chain(rest) {
         let page = page?;
         let is_dictionary = page.compressed_page().is_dictionary_page();
@@ -127,7 +132,7 @@ fn write(
     let bytes = Bytes::from(sink.into_inner()?);
     let metadata = ColumnChunkMetaData::builder(column.clone())
         .set_encodings(encodings)
-        .set_compression(if it_pays { Compression::LZ4_RAW } else { Compression::UNCOMPRESSED })
+        .set_compression(if should_compress { Compression::LZ4_RAW } else { Compression::UNCOMPRESSED })
         .set_num_values(vector.len() as i64)
         .set_total_compressed_size(bytes.len() as i64)
         .set_total_uncompressed_size(uncompressed_bytes as i64)
@@ -135,14 +140,18 @@ fn write(
         .set_data_page_offset(dictionary_bytes.unwrap_or(0) as i64)
         .set_statistics(statistics(bounds, column.physical_type()))
         .build()?;
-    let (bytes_written, rows_written) = (bytes.len() as u64, vector.len() as u64);
-    let (bloom_filter, column_index, offset_index) = (None, None, None);
-    let described =
-        ColumnCloseResult { bytes_written, rows_written, metadata, bloom_filter, column_index, offset_index };
+    let described = ColumnCloseResult {
+        bytes_written: bytes.len() as u64,
+        rows_written: vector.len() as u64,
+        metadata,
+        bloom_filter: None,
+        column_index: None,
+        offset_index: None,
+    };
     Ok(Pages { bytes, described })
 }
 
-fn as_it_is(page: Page) -> CompressedPage {
+fn uncompressed(page: Page) -> CompressedPage {
     let size_bytes = page.buffer().len();
     CompressedPage::new(page, size_bytes)
 }
@@ -154,9 +163,11 @@ fn compress(page: &Page) -> Result<CompressedPage> {
     Ok(CompressedPage::new(shrunk, page.buffer().len()))
 }
 
-/// For other engines. A dictionary may hold a word that only null rows use, so the bounds of text are not exact.
+/// Parquet's own statistics, which only other engines read. A dictionary may hold a word that only null rows use, so the
+/// bounds of text are not exact.
 fn statistics(bounds: &Bounds, ty: Type) -> Statistics {
-    let (ends, nulls) = ([&bounds.min, &bounds.max], Some(bounds.nulls.into()));
+    let ends = [&bounds.min, &bounds.max];
+    let nulls = Some(bounds.nulls.into());
     let [min, max] = ends.map(|end| if let Value::Int(int) = end { Some(*int) } else { None });
     match ty {
         Type::INT32 => Statistics::int32(min.map(|min| min as i32), max.map(|max| max as i32), None, nulls, false),

@@ -16,17 +16,17 @@ use silt_core::catalog::ColumnStats;
 use silt_core::{ColumnType, Error, Result, Schema};
 
 use super::pages::{self, Pages};
-use super::{CONTENTS_KEY, Contents, StoredVector};
+use super::{CONTENTS_KEY, StoredVector, TableOfContents};
 use crate::vector::Values;
 use crate::{BLOCK_ROWS, Bounds, Vector, arrow_type};
 
-/// Past this, Parquet gives up on a column's dictionary. Soon is better, since most that get so far never stop.
+/// Parquet abandons a column's dictionary at this size. It is low, because most dictionaries that reach it keep growing.
 const DICTIONARY_PAGE_BYTES: usize = 128 << 10;
 
 pub struct FileWriter {
     parquet: SerializedFileWriter<Vec<u8>>,
     encoder: BlockEncoder,
-    contents: Contents,
+    contents: TableOfContents,
     rows: u32,
     /// How much of the file [`Self::take_bytes`] has handed out.
     taken_bytes: u64,
@@ -77,7 +77,13 @@ impl FileWriter {
         let stored = parquet.schema_descr().clone();
         let encoder = BlockEncoder { columns: Arc::new(columns), schema: arrow_schema, stored, types };
         let columns = schema.columns.iter().map(|column| (column.id, column.ty)).collect();
-        Ok(Self { parquet, encoder, contents: Contents { columns, blocks: Vec::new() }, rows: 0, taken_bytes: 0 })
+        Ok(Self {
+            parquet,
+            encoder,
+            contents: TableOfContents { columns, blocks: Vec::new() },
+            rows: 0,
+            taken_bytes: 0,
+        })
     }
 
     /// Its blocks suit any file of the same schema.
@@ -161,8 +167,10 @@ impl BlockEncoder {
         assert!(vectors.len() == self.types.len() && vectors.iter().all(|vector| vector.len() == rows));
         let writers = self.columns.create_column_writers(0).map_err(Error::internal)?;
         let columns = writers.into_iter().enumerate().map(|(index, mut writer)| {
-            let (vector, ty) = (&vectors[index], self.types[index]);
-            let (bounds, is_dictionary) = (vector.bounds(), matches!(vector.values(), Values::Dictionary { .. }));
+            let vector = &vectors[index];
+            let ty = self.types[index];
+            let bounds = vector.bounds();
+            let is_dictionary = matches!(vector.values(), Values::Dictionary { .. });
             vector.check_text(ty)?;
             if let Some(pages) = pages::encode(vector, &bounds, self.stored.column(index)) {
                 return Ok((EncodedColumn::Ours(pages.map_err(Error::internal)?), bounds, is_dictionary));

@@ -17,7 +17,7 @@ pub fn build(hashes: &[KeyHash]) -> Vec<u8> {
     filter
 }
 
-/// The part of a filter that speaks of one key. Finding it does not read it.
+/// The 32 bytes of a filter that hold one key's bits. Locating them does not read them, so they can be prefetched.
 #[derive(Clone, Copy)]
 pub struct FilterBlock<'a>(&'a [u8; BLOCK_BYTES]);
 

@@ -24,7 +24,7 @@ const ENVELOPE_BYTES: usize = 96;
 
 /// Offsets are from the end of the header.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Header {
+pub(crate) struct PageHeader {
     len: u32,
     prefix: Range<u32>,
     suffixes: Range<u32>,
@@ -110,7 +110,7 @@ impl PageBuilder {
         body.extend_from_slice(filter);
 
         let (prefix, filter) = (0..shared as u32, filter_at..body.len() as u32);
-        let header = Header { len: len as u32, prefix, suffixes, starts, stride: stride as u32, columns, filter };
+        let header = PageHeader { len: len as u32, prefix, suffixes, starts, stride: stride as u32, columns, filter };
         FORMAT.wrap(out, |out| {
             postcard::to_io(&header, &mut *out).expect("writing to memory cannot fail");
             out.extend_from_slice(&body);
@@ -121,7 +121,7 @@ impl PageBuilder {
 /// One checked page of an index.
 #[derive(Debug)]
 pub struct Page {
-    header: Header,
+    header: PageHeader,
     body: Bytes,
     /// The heads of its first and last suffixes, if all have one length.
     even: Option<(u64, u64)>,
@@ -130,7 +130,7 @@ pub struct Page {
 impl Page {
     pub(super) fn decode(envelope: Bytes) -> Result<Self> {
         let malformed = || Error::corrupt(format!("{} is malformed", FORMAT.name));
-        let (header, body): (Header, _) = FORMAT.payload(&envelope)?.take()?;
+        let (header, body): (PageHeader, _) = FORMAT.payload(&envelope)?.take()?;
         let len = header.len as usize;
         let inside = |range: &Range<u32>| range.start <= range.end && range.end as usize <= body.len();
         let sound = [&header.prefix, &header.suffixes, &header.filter].into_iter().all(inside)
@@ -162,7 +162,7 @@ impl Page {
     /// Where the key would be if the keys were evenly spread. Asks for the memory that a search there will read.
     #[inline]
     pub(super) fn guess(&self, key: &[u8]) -> Range<usize> {
-        let Header { prefix, suffixes, stride, columns, .. } = &self.header;
+        let PageHeader { prefix, suffixes, stride, columns, .. } = &self.header;
         let Some((first, last)) = self.even else {
             prefetch(&self.body[..self.body.len().min(1 << 10)]);
             return 0..self.len();
@@ -270,7 +270,7 @@ impl Page {
 
     #[inline]
     fn suffix(&self, index: usize) -> &[u8] {
-        let Header { starts, stride, suffixes, .. } = &self.header;
+        let PageHeader { starts, stride, suffixes, .. } = &self.header;
         let start = |n: usize| (starts.get(&self.body, n) as usize).wrapping_add(n * *stride as usize);
         self.slice(suffixes).get(start(index)..start(index + 1)).unwrap_or_default()
     }

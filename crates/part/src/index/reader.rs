@@ -7,19 +7,19 @@ use bytes::Bytes;
 use silt_core::{Error, KeyHash, Position, Result, UnixMillis};
 
 use super::page::{Page, head};
-use super::resident::{Children, PageBudget, Resident};
+use super::resident::{Children, PageBudget, ResidentPage};
 use super::{DELETED_AT, Entry, MARKER, OFFSET, POSITION, SIZE, VERSION};
 use crate::prefetch;
 
-/// So many keys go down the tree together. What is fetched ahead for them fits the nearest cache.
-const KEYS_ABREAST: usize = 128;
+/// How many keys descend the tree together (group prefetching). What is prefetched for them fits in the L1 cache.
+const KEYS_PER_GROUP: usize = 128;
 
 /// The bytes of one index.
 pub trait Source: Send + Sync {
     /// The range is within the index.
     fn read(&self, bytes: Range<u64>) -> Result<Bytes>;
 
-    /// Hears that a page which a probe needed could not be read.
+    /// Called when a page that a probe needed could not be read.
     fn note_damage(&self) {}
 }
 
@@ -33,9 +33,9 @@ pub struct IndexReader {
     source: Box<dyn Source>,
     size_bytes: u64,
     root: Range<u64>,
-    /// The root's place. Probes share the lock, and add pages under it. Only dropping pages excludes them.
+    /// The link to the root. Probes share the lock, and add pages under it. Only dropping pages excludes them.
     top: RwLock<Children>,
-    room: Arc<PageBudget>,
+    budget: Arc<PageBudget>,
 }
 
 impl IndexReader {
@@ -44,13 +44,13 @@ impl IndexReader {
         Self::open(bytes, size_bytes, PageBudget::new(0))
     }
 
-    pub fn open(source: impl Source + 'static, size_bytes: u64, room: Arc<PageBudget>) -> Result<Self> {
+    pub fn open(source: impl Source + 'static, size_bytes: u64, budget: Arc<PageBudget>) -> Result<Self> {
         let short = || Error::corrupt("a key index is cut short");
         let root_end = size_bytes.checked_sub(4).ok_or_else(short)?;
         let root_bytes = u32::from_le_bytes(*source.read(root_end..size_bytes)?.first_chunk().ok_or_else(short)?);
         let root_start = root_end.checked_sub(root_bytes.into()).ok_or_else(short)?;
         let top = RwLock::new(Children::lone());
-        Ok(Self { source: Box::new(source), size_bytes, root: root_start..root_end, top, room })
+        Ok(Self { source: Box::new(source), size_bytes, root: root_start..root_end, top, budget })
     }
 
     /// Adds to `found` the place in `keys` of each one that the index has, in no particular order.
@@ -58,10 +58,10 @@ impl IndexReader {
         let top = self.top.read().unwrap_or_else(PoisonError::into_inner);
         let root = match top.get(0) {
             Some(root) => Ok(root),
-            None => top.keep(0, self.read_root().inspect_err(|_| self.source.note_damage())?, true, &self.room),
+            None => top.keep(0, self.noting_damage(self.read_root())?, true, &self.budget),
         };
-        let root = root.as_ref().map_or_else(|page| Reached { page, children: None }, |&root| root.into());
-        Cursor { index: self, root, passing: [None, None] }.get_all(keys, found)
+        let root = root.as_ref().map_or_else(|page| VisitedPage { page, children: None }, |&root| root.into());
+        ProbeBatch { index: self, root, uncached: [None, None] }.get_all(keys, found)
     }
 
     /// Drops the pages that have not been used lately. It leaves alone an index that is being probed just now.
@@ -98,6 +98,13 @@ impl IndexReader {
         Ok(())
     }
 
+    fn noting_damage(&self, page: Result<Page>) -> Result<Page> {
+        if page.is_err() {
+            self.source.note_damage();
+        }
+        page
+    }
+
     fn read_root(&self) -> Result<Page> {
         Page::decode(self.source.read(self.root.clone())?)
     }
@@ -112,33 +119,33 @@ impl IndexReader {
     #[inline]
     fn descend<'a>(
         &self,
-        parent: Reached<'a>,
+        parent: VisitedPage<'a>,
         key: &Key<'_>,
-        level: Level,
-        passing: &'a mut Passing,
-    ) -> Result<Option<Reached<'a>>> {
+        level: TreeLevel,
+        uncached: &'a mut UncachedPage,
+    ) -> Result<Option<VisitedPage<'a>>> {
         let Some(index) = parent.child_for(key) else { return Ok(None) };
         match parent.children.and_then(|children| children.get(index)) {
             Some(child) => Ok(Some(child.into())),
-            None => self.load(parent, index, level, passing).map(Some),
+            None => self.load(parent, index, level, uncached).map(Some),
         }
     }
 
     #[cold]
     fn load<'a>(
         &self,
-        parent: Reached<'a>,
+        parent: VisitedPage<'a>,
         index: usize,
-        level: Level,
-        passing: &'a mut Passing,
-    ) -> Result<Reached<'a>> {
+        level: TreeLevel,
+        uncached: &'a mut UncachedPage,
+    ) -> Result<VisitedPage<'a>> {
         let offset = parent.page.value(OFFSET, index);
-        let held = match passing.take().filter(|held| held.0 == offset) {
+        let held = match uncached.take().filter(|held| held.0 == offset) {
             Some(held) => held,
             None => {
-                let mut page = self.read_child(parent.page, index).inspect_err(|_| self.source.note_damage())?;
+                let mut page = self.noting_damage(self.read_child(parent.page, index))?;
                 if let Some(children) = parent.children {
-                    match children.keep(index, page, level == Level::Branch, &self.room) {
+                    match children.keep(index, page, level == TreeLevel::Branch, &self.budget) {
                         Ok(kept) => return Ok(kept.into()),
                         Err(refused) => page = refused,
                     }
@@ -146,24 +153,24 @@ impl IndexReader {
                 Box::new((offset, page))
             }
         };
-        Ok(Reached { page: &passing.insert(held).1, children: None })
+        Ok(VisitedPage { page: &uncached.insert(held).1, children: None })
     }
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Level {
+enum TreeLevel {
     Branch,
     Leaf,
 }
 
-/// A page on the way to a key. It has places for its children only if it is resident.
+/// A page on the way to a key. It has links to its children only if it is resident.
 #[derive(Clone, Copy)]
-struct Reached<'a> {
+struct VisitedPage<'a> {
     page: &'a Page,
     children: Option<&'a Children>,
 }
 
-impl Reached<'_> {
+impl VisitedPage<'_> {
     #[inline]
     fn child_for(self, key: &Key<'_>) -> Option<usize> {
         if let Some(heads) = self.children.map(Children::heads) {
@@ -176,16 +183,16 @@ impl Reached<'_> {
     }
 }
 
-impl<'a> From<&'a Resident> for Reached<'a> {
-    fn from(resident: &'a Resident) -> Self {
+impl<'a> From<&'a ResidentPage> for VisitedPage<'a> {
+    fn from(resident: &'a ResidentPage) -> Self {
         Self { page: &resident.page, children: Some(&resident.children) }
     }
 }
 
 /// The last page of its level for which there was no room, by its offset.
-type Passing = Option<Box<(i64, Page)>>;
+type UncachedPage = Option<Box<(i64, Page)>>;
 
-/// A key to look for, with what every index will want to know of it.
+/// A key to look up. Its hash and [`head`] are computed once, for all the indexes that it is probed in.
 #[derive(Clone, Copy)]
 pub struct Key<'a> {
     pub bytes: &'a [u8],
@@ -205,18 +212,18 @@ impl<'a> Key<'a> {
 }
 
 /// A batch of probes. Even with no room for pages, keys that are near each other share their reads.
-struct Cursor<'a> {
+struct ProbeBatch<'a> {
     index: &'a IndexReader,
-    root: Reached<'a>,
-    passing: [Passing; 2],
+    root: VisitedPage<'a>,
+    uncached: [UncachedPage; 2],
 }
 
-impl Cursor<'_> {
-    /// The keys go down the tree abreast, a cache miss at a time. Those that meet a page which is not in memory go on
-    /// alone.
+impl ProbeBatch<'_> {
+    /// The keys of a group descend one level at a time, so that their cache misses overlap. A key that meets a page
+    /// which is not in memory is looked up alone afterwards.
     fn get_all(&mut self, keys: &[Key<'_>], found: &mut Vec<(usize, Entry)>) -> Result<()> {
         let mut stragglers = Vec::new();
-        for (start, keys) in (0..).step_by(KEYS_ABREAST).zip(keys.chunks(KEYS_ABREAST)) {
+        for (start, keys) in (0..).step_by(KEYS_PER_GROUP).zip(keys.chunks(KEYS_PER_GROUP)) {
             self.get_resident(keys, |at| stragglers.push(start + at), |at, entry| found.push((start + at, entry)));
         }
         stragglers.sort_unstable();
@@ -246,7 +253,7 @@ impl Cursor<'_> {
             block.prefetch();
             (at, branch, block)
         }));
-        // With no branch on the test, which would be a guess.
+        // Keep the keys that pass their Bloom filters. The loop has no branch on the result, which would predict badly.
         let mut passed = 0;
         for index in 0..at_branches.len() {
             let (at, branch, block) = at_branches[index];
@@ -258,14 +265,14 @@ impl Cursor<'_> {
         }
         at_branches[..passed].iter().for_each(|(_, branch, _)| prefetch(branch.children.heads()));
 
-        let mut at_places = Vec::with_capacity(passed);
+        let mut at_links = Vec::with_capacity(passed);
         for &(at, branch, _) in &at_branches[..passed] {
-            let Some(index) = Reached::from(branch).child_for(&keys[at]) else { continue };
+            let Some(index) = VisitedPage::from(branch).child_for(&keys[at]) else { continue };
             branch.children.prefetch(index);
-            at_places.push((at, branch, index));
+            at_links.push((at, branch, index));
         }
         let mut at_leaves = Vec::with_capacity(passed);
-        for (at, branch, index) in at_places {
+        for (at, branch, index) in at_links {
             match branch.children.peek(index) {
                 Some(leaf) => {
                     prefetch(leaf);
@@ -286,11 +293,11 @@ impl Cursor<'_> {
     }
 
     fn get(&mut self, key: &Key<'_>) -> Result<Option<Entry>> {
-        let (root, [branch, leaf]) = (self.root, &mut self.passing);
-        let branch = self.index.descend(root, key, Level::Branch, branch)?;
-        let may_contain = |branch: &Reached<'_>| branch.page.filter_block(key.hash).may_contain(key.hash);
+        let (root, [branch, leaf]) = (self.root, &mut self.uncached);
+        let branch = self.index.descend(root, key, TreeLevel::Branch, branch)?;
+        let may_contain = |branch: &VisitedPage<'_>| branch.page.filter_block(key.hash).may_contain(key.hash);
         let Some(branch) = branch.filter(may_contain) else { return Ok(None) };
-        let Some(leaf) = self.index.descend(branch, key, Level::Leaf, leaf)? else { return Ok(None) };
+        let Some(leaf) = self.index.descend(branch, key, TreeLevel::Leaf, leaf)? else { return Ok(None) };
         Ok(leaf.page.search(key.bytes).ok().map(|index| entry(leaf.page, index)))
     }
 }

@@ -35,31 +35,34 @@ impl PageBudget {
         self.used_bytes() > self.limit_bytes - self.limit_bytes / 8
     }
 
-    fn claim(self: &Arc<Self>, bytes: u64) -> Option<Claim> {
+    fn reserve(self: &Arc<Self>, bytes: u64) -> Option<PageReservation> {
         let grow = |used: u64| used.checked_add(bytes).filter(|&used| used <= self.limit_bytes);
-        self.used_bytes.fetch_update(Relaxed, Relaxed, grow).ok().map(|_| Claim { room: self.clone(), bytes })
+        self.used_bytes
+            .fetch_update(Relaxed, Relaxed, grow)
+            .ok()
+            .map(|_| PageReservation { budget: self.clone(), bytes })
     }
 }
 
-struct Claim {
-    room: Arc<PageBudget>,
+struct PageReservation {
+    budget: Arc<PageBudget>,
     bytes: u64,
 }
 
-impl Drop for Claim {
+impl Drop for PageReservation {
     fn drop(&mut self) {
-        self.room.used_bytes.fetch_sub(self.bytes, Relaxed);
+        self.budget.used_bytes.fetch_sub(self.bytes, Relaxed);
     }
 }
 
-pub struct Resident {
+pub struct ResidentPage {
     pub page: Page,
     pub children: Children,
     heat: AtomicU8,
-    _claim: Claim,
+    _reservation: PageReservation,
 }
 
-impl Resident {
+impl ResidentPage {
     #[inline]
     pub fn warm(&self) {
         let heat = self.heat.load(Relaxed);
@@ -69,23 +72,23 @@ impl Resident {
     }
 }
 
-/// A place for each child of a page.
+/// A link to each child of a page. It is empty while the child is not in memory.
 #[derive(Default)]
 pub struct Children {
-    places: Box<[Place]>,
+    links: Box<[ChildLink]>,
     /// The head of each child's first key, which is nearly always enough to choose among them.
     heads: Box<[u64]>,
 }
-type Place = OnceLock<Box<Resident>>;
+type ChildLink = OnceLock<Box<ResidentPage>>;
 
 impl Children {
-    /// The place of a root.
+    /// A single link, for a root.
     pub fn lone() -> Self {
-        Self { places: Box::new([Place::new()]), heads: Box::default() }
+        Self { links: Box::new([ChildLink::new()]), heads: Box::default() }
     }
 
     fn of(parent: &Page) -> Self {
-        Self { places: (0..parent.len()).map(|_| Place::new()).collect(), heads: parent.heads() }
+        Self { links: (0..parent.len()).map(|_| ChildLink::new()).collect(), heads: parent.heads() }
     }
 
     #[inline]
@@ -95,39 +98,48 @@ impl Children {
 
     #[inline]
     pub fn prefetch(&self, index: usize) {
-        prefetch(&self.places[index]);
+        prefetch(&self.links[index]);
     }
 
     /// Does not read the child, or count as a use of it.
     #[inline]
-    pub fn peek(&self, index: usize) -> Option<&Resident> {
-        self.places[index].get().map(|child| &**child)
+    pub fn peek(&self, index: usize) -> Option<&ResidentPage> {
+        self.links[index].get().map(|child| &**child)
     }
 
     #[inline]
-    pub fn get(&self, index: usize) -> Option<&Resident> {
-        self.peek(index).inspect(|child| child.warm())
+    pub fn get(&self, index: usize) -> Option<&ResidentPage> {
+        let child = self.peek(index)?;
+        child.warm();
+        Some(child)
     }
 
     /// Gives the page back if there is no room for it.
     #[expect(clippy::result_large_err)]
-    pub fn keep(&self, index: usize, page: Page, is_parent: bool, room: &Arc<PageBudget>) -> Result<&Resident, Page> {
-        let children_bytes = if is_parent { page.len() * size_of::<(Place, u64)>() } else { 0 };
-        let bytes = size_of::<Resident>() + page.size_bytes() + children_bytes;
-        let Some(_claim) = room.claim(bytes as u64) else { return Err(page) };
+    pub fn keep(
+        &self,
+        index: usize,
+        page: Page,
+        is_parent: bool,
+        budget: &Arc<PageBudget>,
+    ) -> Result<&ResidentPage, Page> {
+        let children_bytes = if is_parent { page.len() * size_of::<(ChildLink, u64)>() } else { 0 };
+        let bytes = size_of::<ResidentPage>() + page.size_bytes() + children_bytes;
+        let Some(_reservation) = budget.reserve(bytes as u64) else { return Err(page) };
         let children = if is_parent { Children::of(&page) } else { Children::default() };
-        Ok(self.places[index].get_or_init(|| Box::new(Resident { page, children, heat: AtomicU8::new(0), _claim })))
+        Ok(self.links[index]
+            .get_or_init(|| Box::new(ResidentPage { page, children, heat: AtomicU8::new(0), _reservation })))
     }
 
     /// One pass of the clock. A branch is used whenever one of its leaves is, so filters are the last to go.
     pub fn cool(&mut self) {
-        for place in &mut self.places {
-            let Some(child) = place.get_mut() else { continue };
+        for link in &mut self.links {
+            let Some(child) = link.get_mut() else { continue };
             if let Some(heat) = child.heat.get_mut().checked_sub(1) {
                 *child.heat.get_mut() = heat;
                 child.children.cool();
             } else {
-                place.take();
+                link.take();
             }
         }
     }

@@ -11,17 +11,17 @@ use super::{Bounds, Strings, Values, Vector, strings};
 #[derive(Clone, Debug)]
 pub struct VectorBuilder {
     values: Plain,
-    nulls: Nulls,
+    nulls: NullsBuilder,
 }
 
 #[derive(Clone, Debug, Default)]
-struct Nulls {
+struct NullsBuilder {
     /// Ends at the last null, so a column without any pays nothing.
     is_null: Vec<bool>,
     count: u32,
 }
 
-impl Nulls {
+impl NullsBuilder {
     #[inline]
     fn add(&mut self, row: usize) {
         if self.is_null.len() < row {
@@ -57,7 +57,7 @@ impl VectorBuilder {
             Class::Decimal => Plain::Decimals(Vec::new()),
             Class::Bytes => Plain::Words(ShortWords::default()),
         };
-        Self { values, nulls: Nulls::default() }
+        Self { values, nulls: NullsBuilder::default() }
     }
 
     /// Forgets its rows, but keeps its memory.
@@ -113,7 +113,7 @@ impl VectorBuilder {
     ///
     /// Rows become columns several times faster this way than a row at a time: each turn of a loop is like the last, and
     /// none waits for another.
-    pub fn push_from(&mut self, rows: &mut [row::Reader<'_>], index: usize) -> Result<usize> {
+    pub fn push_from(&mut self, rows: &mut [row::RowReader<'_>], index: usize) -> Result<usize> {
         let mut text_bytes = 0;
         match &mut self.values {
             Plain::Ints { ints, min, max } => {
@@ -145,7 +145,7 @@ impl VectorBuilder {
     }
 
     #[inline(always)]
-    fn push_each(&mut self, rows: &mut [row::Reader<'_>], index: usize, class: Class) -> Result<()> {
+    fn push_each(&mut self, rows: &mut [row::RowReader<'_>], index: usize, class: Class) -> Result<()> {
         rows.iter_mut().try_for_each(|row| row.next(index, class).map(|datum| self.push(datum)))
     }
 

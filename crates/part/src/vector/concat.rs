@@ -5,7 +5,7 @@
 use arrow::array::NullBufferBuilder;
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 
-use super::strings::Words;
+use super::strings::WordInterner;
 use super::{Code, Codes, Values, Vector};
 use crate::with_codes;
 
@@ -57,7 +57,7 @@ fn ints(sources: &[&Vector]) -> Option<Values> {
 }
 
 fn dictionary(sources: &[&Vector]) -> Option<Values> {
-    let (mut merged, mut parts) = (Words::default(), Vec::new());
+    let (mut merged, mut parts) = (WordInterner::default(), Vec::new());
     for source in sources {
         let Values::Dictionary { words, codes } = &source.values else { return None };
         let recoded = Vec::from_iter(words.iter().map(|word| merged.code(word)));

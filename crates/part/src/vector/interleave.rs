@@ -5,7 +5,7 @@
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use silt_core::{Class, Datum};
 
-use super::strings::Words;
+use super::strings::WordInterner;
 use super::{Values, Vector};
 
 impl Vector {
@@ -55,7 +55,7 @@ fn merge_dictionaries(sources: &[&Vector], picks: impl ExactSizeIterator<Item = 
     });
     let mut dictionaries = dictionaries.collect::<Option<Vec<_>>>()?;
     let rows = picks.len();
-    let (mut merged, mut merged_codes) = (Words::default(), Vec::with_capacity(rows));
+    let (mut merged, mut merged_codes) = (WordInterner::default(), Vec::with_capacity(rows));
     for (source, row) in picks {
         let (words, codes, recoded) = &mut dictionaries[source];
         if recoded.is_empty() {

@@ -6,7 +6,7 @@
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use silt_core::{Class, Datum};
 
-use super::strings::Words;
+use super::strings::WordInterner;
 use super::{Code, Codes, Values, Vector};
 use crate::with_codes;
 
@@ -59,7 +59,7 @@ fn ints(len: usize, sources: &[Scattered<'_>]) -> Option<Values> {
 }
 
 fn text(len: usize, sources: &[Scattered<'_>]) -> Option<Values> {
-    let (mut merged, mut recodings) = (Words::default(), Vec::new());
+    let (mut merged, mut recodings) = (WordInterner::default(), Vec::new());
     for source in sources {
         recodings.push(match &source.vector.values {
             Values::Dictionary { words, codes } => {

@@ -81,12 +81,12 @@ impl<'a> FromIterator<&'a [u8]> for Strings {
 
 /// Numbers distinct strings in the order of their first appearance.
 #[derive(Default)]
-pub(super) struct Words<'a> {
+pub(super) struct WordInterner<'a> {
     codes: HashMap<&'a [u8], u32>,
     words: Vec<&'a [u8]>,
 }
 
-impl<'a> Words<'a> {
+impl<'a> WordInterner<'a> {
     #[inline]
     pub fn code(&mut self, word: &'a [u8]) -> u32 {
         *self.codes.entry(word).or_insert_with(|| {
@@ -126,7 +126,7 @@ pub(super) fn dictionary<'a>(strings: impl ExactSizeIterator<Item = &'a [u8]>) -
     /// evenly drawn, repeat about as often as the first of these.
     const SAMPLES: [(usize, usize); 2] = [(2048, 1950), (8192, 6300)];
     let rows = strings.len();
-    let (mut words, mut codes) = (Words::default(), Vec::with_capacity(rows));
+    let (mut words, mut codes) = (WordInterner::default(), Vec::with_capacity(rows));
     for (row, string) in strings.enumerate() {
         codes.push(words.code(string));
         if !words.pay_for(rows) || SAMPLES.iter().any(|&(rows, most)| row == rows && words.words.len() > most) {

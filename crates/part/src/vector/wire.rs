@@ -15,7 +15,7 @@ const _: () = assert!(cfg!(target_endian = "little"), "buffers are stored as the
 
 /// Followed by the validity bits, if any, and then the buffers of the values.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Header {
+pub(crate) struct VectorHeader {
     class: Class,
     rows: u32,
     has_nulls: bool,
@@ -41,7 +41,8 @@ impl Vector {
             Values::Dictionary { words, .. } => Coding::Dictionary { words: words.len() as u32 },
             Values::Strings(_) => Coding::Strings,
         };
-        let header = Header { class: self.class, rows: self.len() as u32, has_nulls: self.nulls.is_some(), coding };
+        let header =
+            VectorHeader { class: self.class, rows: self.len() as u32, has_nulls: self.nulls.is_some(), coding };
         out.reserve(self.size_bytes());
         FORMAT.wrap(out, |out| {
             postcard::to_io(&header, &mut *out).expect("writing to memory cannot fail");
@@ -79,7 +80,7 @@ fn put_strings(strings: &Strings, out: &mut Vec<u8>) {
     out.extend_from_slice(&strings.data()[..strings.offsets()[strings.len()] as usize]);
 }
 
-fn parse(header: Header, mut input: &[u8]) -> Option<Vector> {
+fn parse(header: VectorHeader, mut input: &[u8]) -> Option<Vector> {
     let (input, rows) = (&mut input, header.rows as usize);
     let nulls = match header.has_nulls {
         true => Some(NullBuffer::new(BooleanBuffer::new(take::<u8>(input, rows.div_ceil(8))?.into_inner(), 0, rows))),

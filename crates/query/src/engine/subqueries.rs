@@ -13,7 +13,7 @@ use futures::future::{BoxFuture, FutureExt};
 use futures::{StreamExt, TryStreamExt, stream};
 use silt_core::Result;
 use silt_sql::error::from_datafusion;
-use silt_sql::functions::guards::more_than_one_row;
+use silt_sql::functions::limits::more_than_one_row;
 use tokio::sync::mpsc;
 
 use crate::planner::rewrite::each_expr;

@@ -14,10 +14,12 @@ use silt_core::catalog::{MemberState, Role};
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep};
 
-use super::plan::EMULATOR;
 use crate::node::Health;
 use crate::pid_file;
 use crate::process::POLL_INTERVAL;
+
+/// The name of the emulator's process, and of its subcommand.
+pub const EMULATOR: &str = "emulator";
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const START_TIMEOUT: Duration = Duration::from_secs(90);
@@ -50,21 +52,21 @@ pub struct Daemon {
 }
 
 /// A process that is paused, or too stuck to answer, is down but has a pid.
-pub struct Sighting {
+pub struct ProcessStatus {
     pub pid: Option<Pid>,
     pub state: MemberState,
     pub leader: bool,
 }
 
 impl Daemon {
-    pub async fn look(&self) -> Sighting {
+    pub async fn look(&self) -> ProcessStatus {
         let pid = self.pid();
         let answer = match pid {
             Some(pid) if !is_paused(pid) => self.ask(pid).await,
             _ => None,
         };
         let (state, leader) = answer.unwrap_or((MemberState::Down, false));
-        Sighting { pid, state, leader }
+        ProcessStatus { pid, state, leader }
     }
 
     async fn ask(&self, pid: Pid) -> Option<(MemberState, bool)> {

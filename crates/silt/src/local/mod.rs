@@ -13,6 +13,7 @@
 pub mod autoscale;
 mod daemon;
 mod plan;
+mod readiness;
 mod scale;
 mod status;
 mod up;
@@ -23,7 +24,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use silt_core::catalog::Role;
 
-use self::plan::Plan;
+use self::plan::ClusterSpec;
 pub use self::scale::Scale;
 pub use self::status::Status;
 pub use self::up::Up;
@@ -32,7 +33,7 @@ pub use self::up::Up;
 const DOWN_GRACE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
-struct Place {
+struct ClusterDir {
     /// The cluster's folder
     #[arg(long, env = "SILT_DIR", value_name = "FOLDER")]
     dir: PathBuf,
@@ -41,14 +42,14 @@ struct Place {
 #[derive(clap::Args)]
 pub struct Start {
     #[command(flatten)]
-    place: Place,
+    cluster: ClusterDir,
     /// As `silt status` lists it, such as log-2, or emulator
     name: String,
 }
 
 impl Start {
     pub async fn run(self) -> Result<()> {
-        let plan = Plan::load(&self.place.dir)?;
+        let plan = ClusterSpec::load(&self.cluster.dir)?;
         let (named, others): (Vec<_>, Vec<_>) = plan.daemons().into_iter().partition(|daemon| daemon.name == self.name);
         let names = Vec::from_iter(others.iter().map(|daemon| daemon.name.as_str())).join(", ");
         named.first().with_context(|| format!("there is no node {}; there are {names}", self.name))?.start().await
@@ -58,7 +59,7 @@ impl Start {
 #[derive(clap::Args)]
 pub struct Down {
     #[command(flatten)]
-    place: Place,
+    cluster: ClusterDir,
     /// Kill the nodes, without letting queries finish. Nothing acknowledged is lost
     #[arg(long, env = "SILT_NOW")]
     now: bool,
@@ -67,8 +68,8 @@ pub struct Down {
 impl Down {
     pub async fn run(self) -> Result<()> {
         // First, because until then the plan may change.
-        daemon::stop_all(Plan::load(&self.place.dir)?.autoscaler().as_slice(), DOWN_GRACE).await?;
-        let plan = Plan::load(&self.place.dir)?;
+        daemon::stop_all(ClusterSpec::load(&self.cluster.dir)?.autoscaler().as_slice(), DOWN_GRACE).await?;
+        let plan = ClusterSpec::load(&self.cluster.dir)?;
         let grace = if self.now { Duration::ZERO } else { DOWN_GRACE };
         // Each tier needs the later ones in order to finish. The log's leader would have nobody to hand over to.
         for (role, grace) in [(Role::Query, grace), (Role::Delta, grace), (Role::Log, Duration::ZERO)] {

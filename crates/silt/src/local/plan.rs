@@ -5,8 +5,10 @@
 //! query nodes.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -17,8 +19,7 @@ use silt_emulator::{BUCKET, KEY};
 use silt_host::Disk;
 use silt_host::disk::Folder;
 
-use super::autoscale::Bounds;
-use super::daemon::Daemon;
+use super::daemon::{Daemon, EMULATOR};
 use crate::process::POLL_INTERVAL;
 use crate::size;
 
@@ -27,8 +28,7 @@ pub const MOST_DELTA_NODES: u16 = 16;
 pub const MOST_QUERY_NODES: u16 = 230;
 const FIRST_INNER_PORT: u16 = 500;
 
-/// The processes that are not nodes. Each is named for its subcommand.
-pub const EMULATOR: &str = "emulator";
+/// Like the emulator, this process is named for its subcommand.
 const AUTOSCALER: &str = "autoscaler";
 
 const FILE: &str = "cluster.json";
@@ -37,7 +37,7 @@ const LOCK_WAIT: Duration = Duration::from_secs(300);
 const MOST_CACHE_MEMORY_BYTES: u64 = 16 << 30;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct Plan {
+pub struct ClusterSpec {
     #[serde(skip)]
     pub dir: PathBuf,
     pub port: u16,
@@ -45,7 +45,7 @@ pub struct Plan {
     pub delta_nodes: u16,
     /// What the autoscaler keeps `query_nodes` within, if there is one.
     #[serde(default)]
-    pub autoscale: Option<Bounds>,
+    pub autoscale: Option<AutoscaleRange>,
     /// `local`, `emulator` or an `s3://` URL.
     pub store: String,
     /// Where that URL points: the endpoint and region. Secrets are not kept.
@@ -56,7 +56,7 @@ pub struct Plan {
     pub overrides: Vec<String>,
 }
 
-impl Plan {
+impl ClusterSpec {
     pub fn load(dir: &Path) -> Result<Self> {
         Self::find(dir)?.with_context(|| no_cluster(dir))
     }
@@ -90,7 +90,7 @@ impl Plan {
         Ok(version::reading_as(data_version, || Self::deserialize(plan))?)
     }
 
-    /// Commands that change the plan take turns.
+    /// Commands that change the plan hold this lock, so they run one at a time.
     pub async fn lock(dir: &Path) -> Result<File> {
         let file = File::open(dir).with_context(|| no_cluster(dir))?;
         let deadline = tokio::time::Instant::now() + LOCK_WAIT;
@@ -151,14 +151,14 @@ impl Plan {
     }
 
     fn node(&self, role: Role, number: u16) -> Daemon {
-        let slot = match role {
+        let port_pair = match role {
             Role::Log => number,
             Role::Delta => LOG_NODES + number,
             Role::Query => LOG_NODES + MOST_DELTA_NODES + number,
         };
-        let mut daemon = self.daemon(format!("{}-{number}", role.as_str()), Some(role), slot);
+        let mut daemon = self.daemon(format!("{}-{number}", role.as_str()), Some(role), port_pair);
         daemon.sql = (role == Role::Query).then(|| self.address(number - 1));
-        let join = Vec::from_iter((1..=LOG_NODES).map(|slot| self.inner_addresses(slot).0));
+        let join = Vec::from_iter((1..=LOG_NODES).map(|port_pair| self.inner_addresses(port_pair).0));
         let (store, variables) = self.store_and_variables();
         let cache_memory = MOST_CACHE_MEMORY_BYTES.min(size::memory_bytes() / 2) / u64::from(self.query_nodes);
         let flags = [
@@ -181,8 +181,8 @@ impl Plan {
         daemon
     }
 
-    fn daemon(&self, name: String, role: Option<Role>, slot: u16) -> Daemon {
-        let (rpc, http) = self.inner_addresses(slot);
+    fn daemon(&self, name: String, role: Option<Role>, port_pair: u16) -> Daemon {
+        let (rpc, http) = self.inner_addresses(port_pair);
         let pid_file = self.dir.join("run").join(format!("{name}.pid"));
         let command = if role.is_some() { "node" } else { name.as_str() };
         let arguments = vec![command.into(), format!("--pid-file={}", pid_file.display())];
@@ -225,12 +225,42 @@ impl Plan {
     }
 
     /// For RPC and HTTP.
-    fn inner_addresses(&self, slot: u16) -> (String, String) {
-        (self.address(FIRST_INNER_PORT + 2 * slot), self.address(FIRST_INNER_PORT + 2 * slot + 1))
+    fn inner_addresses(&self, port_pair: u16) -> (String, String) {
+        (self.address(FIRST_INNER_PORT + 2 * port_pair), self.address(FIRST_INNER_PORT + 2 * port_pair + 1))
     }
 
     fn address(&self, offset: u16) -> String {
         format!("127.0.0.1:{}", self.port + offset)
+    }
+}
+
+/// The fewest and the most query nodes that the autoscaler may choose.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AutoscaleRange {
+    pub min: u16,
+    pub max: u16,
+}
+
+impl AutoscaleRange {
+    pub fn clamp(self, nodes: u16) -> u16 {
+        nodes.clamp(self.min, self.max)
+    }
+}
+
+impl FromStr for AutoscaleRange {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let parse = |(min, max): (&str, &str)| Some(Self { min: min.parse().ok()?, max: max.parse().ok()? });
+        let bounds = text.split_once("..").and_then(parse);
+        let bounds = bounds.filter(|&Self { min, max }| 1 <= min && min <= max && max <= MOST_QUERY_NODES);
+        bounds.ok_or_else(|| format!("expected MIN..MAX, such as 2..8, from 1 to {MOST_QUERY_NODES}"))
+    }
+}
+
+impl fmt::Display for AutoscaleRange {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}..{}", self.min, self.max)
     }
 }
 
@@ -249,13 +279,13 @@ mod formats {
     fn cluster_json() {
         let first = br#"{"port": 5432, "query_nodes": 2, "delta_nodes": 3, "store": "local", "store_variables": {},
             "calm_emulator": false, "delta_budget_bytes": 7, "cache_bytes": null, "overrides": ["a=1"]}"#;
-        let plan = Plan::from_json(first).unwrap();
+        let plan = ClusterSpec::from_json(first).unwrap();
         let decode = |json: &[u8]| {
-            let plan = Plan::from_json(json).map_err(Error::corrupt)?;
+            let plan = ClusterSpec::from_json(json).map_err(Error::corrupt)?;
             Ok((plan.port, plan.query_nodes, plan.delta_nodes, plan.delta_budget_bytes))
         };
         Record::stored("cluster-json")
-            .json::<Plan>("plan")
+            .json::<ClusterSpec>("plan")
             .sample("file", (5432, 2, 3, Some(7)), plan.to_json().unwrap(), decode)
             .check();
     }

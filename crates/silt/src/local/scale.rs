@@ -10,8 +10,8 @@ use futures::future::try_join_all;
 use silt_core::catalog::Role;
 
 use super::daemon::{self, Daemon};
-use super::plan::{MOST_DELTA_NODES, MOST_QUERY_NODES, Plan};
-use super::{Place, up};
+use super::plan::{ClusterSpec, MOST_DELTA_NODES, MOST_QUERY_NODES};
+use super::{ClusterDir, readiness};
 
 /// How long a query node may take to drain before it is killed.
 const DRAIN_GRACE: Duration = Duration::from_secs(60);
@@ -21,7 +21,7 @@ const REPLICAS: u16 = 2;
 #[derive(clap::Args)]
 pub struct Scale {
     #[command(flatten)]
-    place: Place,
+    cluster: ClusterDir,
     /// Which nodes. Delta nodes hand their tablets to the others before they go
     #[arg(long, value_enum, default_value = "query")]
     role: Tier,
@@ -38,8 +38,8 @@ enum Tier {
 
 impl Scale {
     pub async fn run(self) -> Result<()> {
-        let _turn = Plan::lock(&self.place.dir).await?;
-        let (mut plan, nodes) = (Plan::load(&self.place.dir)?, self.nodes);
+        let _lock = ClusterSpec::lock(&self.cluster.dir).await?;
+        let (mut plan, nodes) = (ClusterSpec::load(&self.cluster.dir)?, self.nodes);
         let role = match self.role {
             Tier::Query => {
                 plan.check_query_nodes(nodes)?;
@@ -52,14 +52,14 @@ impl Scale {
                 Role::Delta
             }
         };
-        up::wait_until_up(&settle_on(&mut plan, role, nodes).await?).await?;
+        readiness::wait_until_up(&set_node_count(&mut plan, role, nodes).await?).await?;
         println!("{nodes} {} nodes", role.as_str());
         Ok(())
     }
 }
 
 /// Records the new number, once any surplus has gone. Starts the nodes that it adds, and returns them.
-pub async fn settle_on(plan: &mut Plan, role: Role, nodes: u16) -> Result<Vec<Daemon>> {
+pub async fn set_node_count(plan: &mut ClusterSpec, role: Role, nodes: u16) -> Result<Vec<Daemon>> {
     let count = if role == Role::Delta { &mut plan.delta_nodes } else { &mut plan.query_nodes };
     let before = std::mem::replace(count, nodes);
     plan.save()?;
@@ -69,21 +69,21 @@ pub async fn settle_on(plan: &mut Plan, role: Role, nodes: u16) -> Result<Vec<Da
 }
 
 /// Stops those after the first `keep`, and frees their caches.
-pub async fn drain_query_nodes(plan: &Plan, keep: u16) -> Result<()> {
+pub async fn drain_query_nodes(plan: &ClusterSpec, keep: u16) -> Result<()> {
     let leaving = nodes_after(plan, Role::Query, keep);
     daemon::stop_all(&leaving, DRAIN_GRACE).await?;
     leaving.iter().for_each(Daemon::remove_files);
     Ok(())
 }
 
-pub fn check_delta_nodes(plan: &Plan, nodes: u16) -> Result<()> {
+pub fn check_delta_nodes(plan: &ClusterSpec, nodes: u16) -> Result<()> {
     ensure!(nodes <= MOST_DELTA_NODES, "there can be at most {MOST_DELTA_NODES} delta nodes");
     ensure!(nodes >= REPLICAS.min(plan.delta_nodes), "{REPLICAS} delta nodes must stay, to hold each tablet twice");
     Ok(())
 }
 
 /// Has those after the first `keep` hand over their tablets and leave.
-pub async fn retire_delta_nodes(plan: &Plan, keep: u16) -> Result<()> {
+pub async fn retire_delta_nodes(plan: &ClusterSpec, keep: u16) -> Result<()> {
     let leaving = nodes_after(plan, Role::Delta, keep);
     if leaving.is_empty() {
         return Ok(());
@@ -100,6 +100,6 @@ pub async fn retire_delta_nodes(plan: &Plan, keep: u16) -> Result<()> {
     Ok(())
 }
 
-fn nodes_after(plan: &Plan, role: Role, first: u16) -> Vec<Daemon> {
+fn nodes_after(plan: &ClusterSpec, role: Role, first: u16) -> Vec<Daemon> {
     plan.nodes(role).into_iter().skip(first.into()).collect()
 }

@@ -7,14 +7,14 @@ use futures::future::join_all;
 use nix::unistd::Pid;
 use serde_json::json;
 
-use super::Place;
-use super::daemon::{Daemon, Sighting};
-use super::plan::{EMULATOR, Plan};
+use super::ClusterDir;
+use super::daemon::{Daemon, EMULATOR, ProcessStatus};
+use super::plan::ClusterSpec;
 
 #[derive(clap::Args)]
 pub struct Status {
     #[command(flatten)]
-    place: Place,
+    cluster: ClusterDir,
     /// Print JSON, for scripts
     #[arg(long, env = "SILT_JSON")]
     json: bool,
@@ -22,7 +22,7 @@ pub struct Status {
 
 impl Status {
     pub async fn run(self) -> Result<()> {
-        let plan = Plan::load(&self.place.dir)?;
+        let plan = ClusterSpec::load(&self.cluster.dir)?;
         let daemons = plan.daemons();
         let seen = Vec::from_iter(daemons.iter().zip(join_all(daemons.iter().map(Daemon::look)).await));
         let text = if self.json { format!("{:#}\n", as_json(&plan, &seen)) } else { as_table(&seen) };
@@ -32,9 +32,9 @@ impl Status {
     }
 }
 
-fn as_json(plan: &Plan, seen: &[(&Daemon, Sighting)]) -> serde_json::Value {
+fn as_json(plan: &ClusterSpec, seen: &[(&Daemon, ProcessStatus)]) -> serde_json::Value {
     let (mut nodes, mut emulator, mut autoscaler) = (Vec::new(), None, None);
-    for (daemon, Sighting { pid, state, leader }) in seen {
+    for (daemon, ProcessStatus { pid, state, leader }) in seen {
         let (pid, dir) = (pid.map(Pid::as_raw), daemon.folder.to_string_lossy());
         match daemon.role {
             Some(role) => nodes.push(json!({
@@ -51,7 +51,7 @@ fn as_json(plan: &Plan, seen: &[(&Daemon, Sighting)]) -> serde_json::Value {
     json!({ "nodes": nodes, "emulator": emulator, "autoscaler": autoscaler, "store": plan.store })
 }
 
-fn as_table(seen: &[(&Daemon, Sighting)]) -> String {
+fn as_table(seen: &[(&Daemon, ProcessStatus)]) -> String {
     let line = |[name, state, pid, http, sql]: [&str; 5]| {
         format!("{}\n", format!("{name:<10} {state:<18} {pid:>8}  {http:<16} {sql}").trim_end())
     };

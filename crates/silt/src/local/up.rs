@@ -1,34 +1,27 @@
 //! `silt up`: make or amend the plan, start whatever of it is not running, and wait for SQL.
 
-use std::time::Duration;
-
-use anyhow::{Context, Result, bail, ensure};
-use futures::future::try_join_all;
+use anyhow::{Context, Result, ensure};
 use silt_core::ObjectName;
-use silt_core::catalog::{MemberState, Role};
+use silt_core::catalog::Role;
 use silt_core::settings::parse_size;
 use silt_store::Store;
-use tokio::time::{Instant, sleep, timeout};
 
-use super::autoscale::Bounds;
-use super::daemon::{self, Daemon};
-use super::plan::{MOST_DELTA_NODES, MOST_QUERY_NODES, Plan};
-use super::{DOWN_GRACE, Place, scale};
-use crate::process::{self, POLL_INTERVAL};
+use super::daemon;
+use super::plan::{AutoscaleRange, ClusterSpec, MOST_DELTA_NODES, MOST_QUERY_NODES};
+use super::readiness::wait_until_up;
+use super::{ClusterDir, DOWN_GRACE, scale};
+use crate::process;
 use crate::settings::{Overrides, Settings};
 
 const USUAL_PORT: u16 = 5432;
 const PORTS: u16 = 1000;
-/// Long enough for delta nodes to rebuild a full delta from a slow store.
-const UP_TIMEOUT: Duration = Duration::from_secs(300);
-const SQL_TIMEOUT: Duration = Duration::from_secs(5);
 const STORE_VARIABLES: [&str; 4] = ["AWS_ENDPOINT_URL", "AWS_ENDPOINT", "AWS_REGION", "AWS_DEFAULT_REGION"];
 
 /// An option that is left out keeps the value that the cluster has.
 #[derive(clap::Args)]
 pub struct Up {
     #[command(flatten)]
-    place: Place,
+    cluster: ClusterDir,
     /// How many nodes answer SQL [default: 2]
     #[arg(long, env = "SILT_QUERY_NODES", value_name = "N", value_parser = count(MOST_QUERY_NODES))]
     query_nodes: Option<u16>,
@@ -61,7 +54,7 @@ fn count(most: u16) -> impl clap::builder::TypedValueParser<Value = u16> {
     clap::value_parser!(u16).range(1..=i64::from(most))
 }
 
-type Autoscale = Option<Bounds>;
+type Autoscale = Option<AutoscaleRange>;
 
 fn parse_autoscale(text: &str) -> Result<Autoscale, String> {
     (text != "off").then(|| text.parse()).transpose()
@@ -74,12 +67,12 @@ fn parse_store(text: &str) -> Result<String, &'static str> {
 
 impl Up {
     pub async fn run(self) -> Result<()> {
-        let dir = &self.place.dir;
+        let dir = &self.cluster.dir;
         let overrides = self.overrides.read()?;
         Settings::default().with(overrides.as_deref().unwrap_or_default())?;
         std::fs::create_dir_all(dir).with_context(|| dir.display().to_string())?;
-        let _turn = Plan::lock(dir).await?;
-        let old = Plan::find(dir)?;
+        let _lock = ClusterSpec::lock(dir).await?;
+        let old = ClusterSpec::find(dir)?;
         let mut plan = match &old {
             Some(old) => self.amend(old, overrides).await?,
             None => self.create(overrides.unwrap_or_default()).await?,
@@ -95,7 +88,7 @@ impl Up {
         plan.save()?;
         if let Some(nodes) = self.delta_nodes.filter(|&nodes| nodes < plan.delta_nodes) {
             scale::retire_delta_nodes(&plan, nodes).await?;
-            scale::settle_on(&mut plan, Role::Delta, nodes).await?;
+            scale::set_node_count(&mut plan, Role::Delta, nodes).await?;
         }
         daemon::start_all(plan.autoscaler().as_slice()).await?;
         println!("Silt is up: 3 log, {} delta and {} query nodes. To connect:\n", plan.delta_nodes, plan.query_nodes);
@@ -103,9 +96,9 @@ impl Up {
         Ok(())
     }
 
-    async fn create(&self, overrides: Vec<String>) -> Result<Plan> {
-        let mut plan = self.applied_to(Plan {
-            dir: std::path::absolute(&self.place.dir)?,
+    async fn create(&self, overrides: Vec<String>) -> Result<ClusterSpec> {
+        let mut plan = self.applied_to(ClusterSpec {
+            dir: std::path::absolute(&self.cluster.dir)?,
             port: USUAL_PORT,
             query_nodes: 2,
             delta_nodes: 2,
@@ -130,7 +123,7 @@ impl Up {
         Ok(plan)
     }
 
-    async fn amend(&self, old: &Plan, overrides: Option<Vec<String>>) -> Result<Plan> {
+    async fn amend(&self, old: &ClusterSpec, overrides: Option<Vec<String>>) -> Result<ClusterSpec> {
         let mut new = self.applied_to(old.clone());
         new.overrides = overrides.unwrap_or(new.overrides);
         let advice = "this cluster has a setting that is no longer valid; replace its settings with --set, or clear them with --set=";
@@ -140,8 +133,8 @@ impl Up {
         scale::check_delta_nodes(old, new.delta_nodes)?;
         // Those that are to go must first run, to hand over their tablets.
         new.delta_nodes = new.delta_nodes.max(old.delta_nodes);
-        let Plan { query_nodes, delta_nodes, autoscale, .. } = new;
-        if new != (Plan { query_nodes, delta_nodes, autoscale, ..old.clone() }) {
+        let ClusterSpec { query_nodes, delta_nodes, autoscale, .. } = new;
+        if new != (ClusterSpec { query_nodes, delta_nodes, autoscale, ..old.clone() }) {
             eprintln!("note: nodes that are already running keep their old options until they are restarted");
         }
         if autoscale.is_none() {
@@ -151,7 +144,7 @@ impl Up {
         Ok(new)
     }
 
-    fn applied_to(&self, mut plan: Plan) -> Plan {
+    fn applied_to(&self, mut plan: ClusterSpec) -> ClusterSpec {
         plan.port = self.port.unwrap_or(plan.port);
         plan.query_nodes = self.query_nodes.unwrap_or(plan.query_nodes);
         plan.autoscale = self.autoscale.unwrap_or(plan.autoscale);
@@ -169,7 +162,7 @@ impl Up {
     }
 }
 
-async fn first_taken(plan: &Plan) -> Option<String> {
+async fn first_taken(plan: &ClusterSpec) -> Option<String> {
     let addresses = plan.daemons().into_iter().flat_map(|daemon| [daemon.sql, Some(daemon.rpc), Some(daemon.http)]);
     for address in addresses.flatten() {
         if process::listen_now(&address).await.is_err() {
@@ -177,37 +170,4 @@ async fn first_taken(plan: &Plan) -> Option<String> {
         }
     }
     None
-}
-
-/// Until each of these is up and, if it is a query node, answers SQL. Fails as soon as one of them dies.
-pub async fn wait_until_up(nodes: &[Daemon]) -> Result<()> {
-    let deadline = Instant::now() + UP_TIMEOUT;
-    let wait = async |node: &Daemon| loop {
-        let seen = node.look().await;
-        if seen.pid.is_none() {
-            bail!(node.failure("has stopped"));
-        } else if seen.state == MemberState::Up && (node.role != Some(Role::Query) || answers_sql(node, nodes).await) {
-            return Ok(());
-        } else if Instant::now() > deadline {
-            bail!(node.failure(&format!("is not ready after {UP_TIMEOUT:?}")));
-        }
-        sleep(POLL_INTERVAL).await;
-    };
-    try_join_all(nodes.iter().map(wait)).await.map(drop)
-}
-
-/// The log learns of a node's state a heartbeat later than we do, and places new tablets by what it knows.
-async fn answers_sql(node: &Daemon, all: &[Daemon]) -> bool {
-    let url = format!("postgresql://silt@{}/silt", node.sql.as_deref().unwrap_or_default());
-    let ask = async {
-        let (client, connection) = tokio_postgres::connect(&url, tokio_postgres::NoTls).await?;
-        tokio::spawn(connection);
-        client.query("SELECT name FROM silt.nodes WHERE state = 'up'", &[]).await
-    };
-    match timeout(SQL_TIMEOUT, ask).await {
-        Ok(Ok(up)) => all.iter().all(|node| up.iter().any(|row| row.get::<_, &str>(0) == node.name)),
-        // This is how the client says that it was asked for a password, which is an answer too.
-        Ok(Err(error)) => error.to_string().contains("invalid configuration"),
-        Err(_) => false,
-    }
 }

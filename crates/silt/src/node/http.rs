@@ -31,13 +31,13 @@ pub struct Health {
 }
 
 /// A node's state, and whether it leads the log.
-type Probe = Box<dyn Fn() -> (MemberState, bool) + Send + Sync>;
+type StateProbe = Box<dyn Fn() -> (MemberState, bool) + Send + Sync>;
 
 /// The node is starting until its role says how to ask.
 #[derive(Clone)]
 pub struct Vitals {
     name: NodeName,
-    probe: Arc<OnceLock<Probe>>,
+    probe: Arc<OnceLock<StateProbe>>,
 }
 
 impl Vitals {

@@ -48,7 +48,7 @@ async fn under_load(cluster: &Cluster, writes: bool, changes: impl Future<Output
     });
 }
 
-/// Waits until the store has had no request for several intervals between cuts, and returns its counters.
+/// Waits until the store has had no request for several intervals between checkpoints, and returns its counters.
 async fn once_quiet(cluster: &Cluster) -> serde_json::Value {
     let quiet = async || {
         let before = cluster.emulator_stats().await;
@@ -99,7 +99,7 @@ async fn twenty_four_query_nodes_move_no_tablet_and_upload_nothing() {
 }
 
 #[tokio::test]
-async fn the_autoscaler_follows_the_queue_and_revives_nothing() {
+async fn the_autoscaler_follows_the_queue_and_restarts_nothing() {
     let hasty = "--set=autoscale.scale_up_after=1s,autoscale.scale_down_after=3s";
     let cluster = cluster_with(&["--autoscale=2..4", hasty]).await;
     let status =
@@ -199,14 +199,14 @@ async fn many_busy_tables_share_objects_and_idle_ones_cost_nothing() {
     let client = cluster.client(0).await;
     let for_all = |sql: &str| String::from_iter((0..TABLES).map(|table| sql.replace('#', &table.to_string())));
     rows(&client, &for_all("CREATE TABLE t# (k BIGINT PRIMARY KEY, v BIGINT);")).await;
-    let cuts = async || cluster.metric(&cluster.leader().await, "silt_checkpoint_seconds_count").await;
+    let checkpoints = async || cluster.metric(&cluster.leader().await, "silt_checkpoint_seconds_count").await;
     let mut rounds = 0;
-    while rounds < 5 || cuts().await < 4.0 {
+    while rounds < 5 || checkpoints().await < 4.0 {
         rounds += 1;
         rows(&client, &for_all(&format!("INSERT INTO t# VALUES ({rounds}, #);"))).await;
     }
     let puts = once_quiet(&cluster).await["puts"].as_f64().unwrap();
-    assert!(puts < 10.0 * cuts().await, "{puts} objects");
+    assert!(puts < 10.0 * checkpoints().await, "{puts} objects");
 
     let bytes_read = async || cluster.metric("query-1", "silt_store_read_bytes_total").await;
     let query = async || assert_eq!(rows(&client, "SELECT count(*), max(v) FROM t7").await, [format!("{rounds}|7")]);

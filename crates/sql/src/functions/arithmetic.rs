@@ -81,14 +81,14 @@ pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
     exact.into_iter().chain(others).map(|function| Arc::clone(function)).collect()
 }
 
-type Kernel = fn(&dyn Datum, &dyn Datum) -> Result<ArrayRef, ArrowError>;
+type ArithmeticKernel = fn(&dyn Datum, &dyn Datum) -> Result<ArrayRef, ArrowError>;
 
-fn checked(name: &'static str, kernel: Kernel) -> Arc<ScalarUDF> {
+fn checked(name: &'static str, kernel: ArithmeticKernel) -> Arc<ScalarUDF> {
     Function::udf(name, Nulls::IfAnyArgumentIs, same_type, move |call| operate(call, kernel))
 }
 
 /// Arrow divides floats by zero without complaint.
-fn float_division(name: &'static str, kernel: Kernel) -> Arc<ScalarUDF> {
+fn float_division(name: &'static str, kernel: ArithmeticKernel) -> Arc<ScalarUDF> {
     Function::udf(name, Nulls::IfAnyArgumentIs, same_type, move |call| {
         let (dividends, divisors) = (call.array_as(0, &DataType::Float64)?, call.array_as(1, &DataType::Float64)?);
         let mut pairs = dividends.as_primitive::<Float64Type>().iter().zip(divisors.as_primitive::<Float64Type>());
@@ -103,7 +103,7 @@ fn same_type(types: &[&DataType]) -> Option<DataType> {
     matches!(types, [left, right] if left == right && left.is_numeric()).then(|| types[0].clone())
 }
 
-fn operate(call: &Call, kernel: Kernel) -> Result<ArrayRef> {
+fn operate(call: &Call, kernel: ArithmeticKernel) -> Result<ArrayRef> {
     let result = apply(&call.arguments.args[0], &call.arguments.args[1], kernel);
     result.and_then(|result| result.into_array(call.rows)).map_err(from_datafusion)
 }

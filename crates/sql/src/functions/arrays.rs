@@ -66,7 +66,7 @@ fn gather<I: IntoIterator<Item = (usize, usize)>>(
         let elements = elements(row);
         is_valid.push(elements.is_some());
         picked.extend(elements.into_iter().flatten());
-        super::guards::check_size(picked.len() * size_of::<(usize, usize)>())?;
+        super::limits::check_size(picked.len() * size_of::<(usize, usize)>())?;
         offsets.push(int(picked.len())?);
     }
     let values = interleave(sources, &picked).map_err(|error| from_arrow(&error))?;
@@ -258,7 +258,7 @@ pub(super) fn join(call: &Call) -> Result<ArrayRef> {
     call.map_arguments_if_first(|row| {
         let text = |index| if texts.is_valid(index) { Some(texts.value(index)) } else { row.optional_text(2) };
         let span = span(&arrays, row.index);
-        super::guards::check_size(span.len().saturating_mul(row.text(1).len() + row.text(2).len()))?;
+        super::limits::check_size(span.len().saturating_mul(row.text(1).len() + row.text(2).len()))?;
         Ok(row.optional_text(1).map(|separator| span.filter_map(text).join(separator)))
     })
 }

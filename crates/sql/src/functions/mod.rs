@@ -10,8 +10,8 @@ pub mod arrays;
 pub mod bitmaps;
 pub mod casts;
 pub mod extremes;
-pub mod guards;
 pub mod json;
+pub mod limits;
 pub mod lists;
 mod numbers;
 pub mod overloads;
@@ -47,13 +47,13 @@ pub struct Function {
     name: &'static str,
     signature: Signature,
     nulls: Nulls,
-    returns: Box<Returns>,
-    body: Box<Body>,
+    returns: Box<ResultTypeFn>,
+    body: Box<KernelFn>,
 }
 
 /// The type of the result, or `None` if the function does not take such arguments.
-type Returns = dyn Fn(&[&DataType]) -> Option<DataType> + Send + Sync;
-type Body = dyn Fn(&Call) -> Result<ArrayRef> + Send + Sync;
+type ResultTypeFn = dyn Fn(&[&DataType]) -> Option<DataType> + Send + Sync;
+type KernelFn = dyn Fn(&Call) -> Result<ArrayRef> + Send + Sync;
 
 /// When a result can be null.
 #[derive(Clone, Copy)]
@@ -87,8 +87,8 @@ impl Function {
         volatility: Volatility,
         name: &'static str,
         nulls: Nulls,
-        returns: Box<Returns>,
-        body: Box<Body>,
+        returns: Box<ResultTypeFn>,
+        body: Box<KernelFn>,
     ) -> Arc<ScalarUDF> {
         let signature = Signature::one_of(vec![TypeSignature::VariadicAny, TypeSignature::Nullary], volatility);
         Arc::new(Self { name, signature, nulls, returns, body }.into())

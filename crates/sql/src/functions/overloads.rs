@@ -21,12 +21,20 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
 use super::arithmetic::QUOTIENT_SCALE;
-use super::lists::Kind;
 use super::signature::{self, Type};
 use super::{Call, Function, Nulls};
 use crate::error::to_datafusion;
 use crate::types::PgType;
 use crate::types::input::Decimal;
+
+/// How a call is written in SQL.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Kind {
+    /// A scalar, aggregate, window or table function.
+    Function,
+    /// One before its operand, or between two.
+    Operator,
+}
 
 pub struct Overload {
     pub parameters: Vec<Type>,

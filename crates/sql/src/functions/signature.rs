@@ -187,14 +187,15 @@ pub(super) fn best<'a>(
     arguments: &[Type],
     is_operator: bool,
 ) -> Vec<usize> {
-    let all: Vec<Candidate> = signatures
+    let all: Vec<CandidateSignature> = signatures
         .enumerate()
         .filter_map(|(place, parameters)| Some((place, spread(parameters, arguments.len())?)))
         .collect();
     let narrowed: Vec<_> = arguments.iter().map(|ty| ty.narrowed()).collect();
-    let fits = |(_, parameters): &&Candidate| count(arguments, parameters, Type::converts_to) == arguments.len();
+    let fits =
+        |(_, parameters): &&CandidateSignature| count(arguments, parameters, Type::converts_to) == arguments.len();
     let fits_if_narrowed =
-        |(_, parameters): &&Candidate| count(&narrowed, parameters, Type::converts_to) == arguments.len();
+        |(_, parameters): &&CandidateSignature| count(&narrowed, parameters, Type::converts_to) == arguments.len();
     let mut left: Vec<_> = all.iter().filter(fits).collect();
     if left.is_empty() {
         left = all.iter().filter(fits_if_narrowed).collect();
@@ -225,13 +226,13 @@ pub(super) fn best<'a>(
 }
 
 /// The place of a signature, and its parameter for each argument.
-type Candidate = (usize, Vec<Type>);
+type CandidateSignature = (usize, Vec<Type>);
 
 fn count(arguments: &[Type], parameters: &[Type], test: impl Fn(Type, Type) -> bool) -> usize {
     arguments.iter().zip(parameters).filter(|&(&from, &to)| test(from, to)).count()
 }
 
-fn keep_greatest(candidates: &mut Vec<&Candidate>, score: impl Fn(&[Type]) -> usize) {
+fn keep_greatest(candidates: &mut Vec<&CandidateSignature>, score: impl Fn(&[Type]) -> usize) {
     let greatest = candidates.iter().map(|(_, parameters)| score(parameters)).max();
     candidates.retain(|(_, parameters)| Some(score(parameters)) == greatest);
 }

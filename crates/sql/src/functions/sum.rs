@@ -54,15 +54,15 @@ impl Exact {
         Arc::new(Self { averages, inexact, signature: Signature::user_defined(Volatility::Immutable) }.into())
     }
 
-    fn totals(&self, arguments: &AccumulatorArgs) -> Option<Totals> {
+    fn totals(&self, arguments: &AccumulatorArgs) -> Option<GroupSums> {
         let scale = exact_scale(arguments.expr_fields[0].data_type())?;
         let result = arguments.return_type().clone();
-        Some(Totals { averages: self.averages, scale, result, sums: Vec::new(), counts: Vec::new() })
+        Some(GroupSums { averages: self.averages, scale, result, sums: Vec::new(), counts: Vec::new() })
     }
 
     fn single(&self, arguments: &AccumulatorArgs) -> Option<Box<dyn Accumulator>> {
         let distinct = arguments.is_distinct.then(HashMap::new);
-        Some(Box::new(Total { totals: self.totals(arguments)?, sum: 0, count: 0, distinct }))
+        Some(Box::new(RunningSum { totals: self.totals(arguments)?, sum: 0, count: 0, distinct }))
     }
 }
 
@@ -142,7 +142,7 @@ impl AggregateUDFImpl for Exact {
 }
 
 /// A total for each group.
-struct Totals {
+struct GroupSums {
     averages: bool,
     scale: i8,
     result: DataType,
@@ -151,7 +151,7 @@ struct Totals {
     counts: Vec<u64>,
 }
 
-impl Totals {
+impl GroupSums {
     fn add<T>(&mut self, values: &PrimitiveArray<T>, groups: &[usize], kept: Option<NullBuffer>) -> Result<()>
     where
         T: ArrowPrimitiveType<Native: Into<i128>>,
@@ -212,7 +212,7 @@ fn for_each_value(values: &ArrayRef, mut visit: impl FnMut(Option<i128>)) {
     }
 }
 
-impl GroupsAccumulator for Totals {
+impl GroupsAccumulator for GroupSums {
     fn update_batch(
         &mut self,
         values: &[ArrayRef],
@@ -262,16 +262,16 @@ impl GroupsAccumulator for Totals {
 }
 
 /// One total: of a whole input, a window's frame, or a group's distinct values.
-struct Total {
+struct RunningSum {
     /// Holds no groups. It knows the types.
-    totals: Totals,
+    totals: GroupSums,
     sum: i128,
     count: u64,
     /// How often each value is present.
     distinct: Option<HashMap<i128, i64>>,
 }
 
-impl Total {
+impl RunningSum {
     /// Adds values if `sign` is 1, and takes them back if it is -1.
     fn change(&mut self, values: &ArrayRef, sign: i64) -> Result<()> {
         let (mut sum, mut count) = (Some(0_i128), 0_i64);
@@ -299,7 +299,7 @@ impl Total {
     }
 }
 
-impl Accumulator for Total {
+impl Accumulator for RunningSum {
     fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
         self.change(&values[0], 1)
     }
@@ -345,7 +345,7 @@ impl Accumulator for Total {
     }
 }
 
-impl std::fmt::Debug for Total {
+impl std::fmt::Debug for RunningSum {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "{} in {} values", self.sum, self.count)
     }

@@ -10,7 +10,6 @@ pub mod input;
 pub mod interval;
 pub mod output;
 mod parameter;
-mod record;
 pub mod unit;
 mod zone;
 
@@ -43,7 +42,7 @@ pub enum BaseType {
 const ANY_NUMERIC: ColumnType = ColumnType::Numeric { precision: 38, scale: 16 };
 
 /// What `pg_type` says of a type.
-struct Entry {
+struct PgTypeRow {
     base: BaseType,
     oid: u32,
     array_oid: u32,
@@ -53,11 +52,17 @@ struct Entry {
     sql_name: &'static str,
 }
 
-static ENTRIES: [Entry; 19] = {
+static ENTRIES: [PgTypeRow; 19] = {
     use BaseType::{Column, Interval, Oid, Time};
     use ColumnType::*;
-    const fn entry(base: BaseType, oids: [u32; 2], size_bytes: i16, name: &'static str, sql: &'static str) -> Entry {
-        Entry { base, oid: oids[0], array_oid: oids[1], size_bytes, name, sql_name: sql }
+    const fn entry(
+        base: BaseType,
+        oids: [u32; 2],
+        size_bytes: i16,
+        name: &'static str,
+        sql: &'static str,
+    ) -> PgTypeRow {
+        PgTypeRow { base, oid: oids[0], array_oid: oids[1], size_bytes, name, sql_name: sql }
     }
     [
         entry(Column(Boolean), [16, 1000], 1, "bool", "boolean"),
@@ -195,7 +200,7 @@ impl PgType {
         }
     }
 
-    fn entry(self) -> &'static Entry {
+    fn entry(self) -> &'static PgTypeRow {
         let base = match self.base {
             BaseType::Column(ColumnType::Numeric { .. }) => BaseType::Column(ANY_NUMERIC),
             BaseType::Column(ColumnType::Varchar { .. }) => BaseType::Column(ColumnType::Varchar { max_chars: None }),

@@ -47,18 +47,18 @@ const ABBREVIATIONS: [(i32, &[&str]); 25] = [
 #[serde(try_from = "String", into = "String")]
 pub struct TimeZone {
     name: Arc<str>,
-    rules: Rules,
+    rules: ZoneRules,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Rules {
+enum ZoneRules {
     Fixed { seconds_east: i32 },
     Tabled(Tz),
 }
 
 impl TimeZone {
     pub fn utc() -> Self {
-        Self { name: "UTC".into(), rules: Rules::Fixed { seconds_east: 0 } }
+        Self { name: "UTC".into(), rules: ZoneRules::Fixed { seconds_east: 0 } }
     }
 
     /// Takes a name such as `Europe/Paris`, or an offset east of Greenwich such as `+05:30`.
@@ -67,11 +67,11 @@ impl TimeZone {
             return Ok(Self::utc());
         }
         if let Some(seconds_east) = offset_seconds(name).filter(|_| name.starts_with(['+', '-'])) {
-            return Ok(Self { name: name.into(), rules: Rules::Fixed { seconds_east } });
+            return Ok(Self { name: name.into(), rules: ZoneRules::Fixed { seconds_east } });
         }
         let in_any_case = || TZ_VARIANTS.iter().copied().find(|zone| zone.name().eq_ignore_ascii_case(name));
         match name.parse().ok().or_else(in_any_case) {
-            Some(zone) => Ok(Self { name: zone.name().into(), rules: Rules::Tabled(zone) }),
+            Some(zone) => Ok(Self { name: zone.name().into(), rules: ZoneRules::Tabled(zone) }),
             None => Err(Error::invalid(SqlState::INVALID_PARAMETER, format!("time zone \"{name}\" not recognized"))),
         }
     }
@@ -98,7 +98,7 @@ impl TimeZone {
     pub fn east(seconds_east: i32) -> Self {
         let (sign, seconds) = (if seconds_east < 0 { '-' } else { '+' }, seconds_east.unsigned_abs());
         let name = format!("{sign}{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60);
-        Self { name: name.into(), rules: Rules::Fixed { seconds_east } }
+        Self { name: name.into(), rules: ZoneRules::Fixed { seconds_east } }
     }
 
     /// A name that [`Self::parse`] takes.
@@ -107,28 +107,28 @@ impl TimeZone {
     }
 
     pub fn is_utc(&self) -> bool {
-        self.rules == Rules::Fixed { seconds_east: 0 }
+        self.rules == ZoneRules::Fixed { seconds_east: 0 }
     }
 
     /// Whether its clocks never change.
     pub fn is_fixed(&self) -> bool {
-        matches!(self.rules, Rules::Fixed { .. })
+        matches!(self.rules, ZoneRules::Fixed { .. })
     }
 
     /// How far its clocks are ahead of UTC at this instant.
     #[inline]
     pub fn offset_seconds(&self, utc_micros: i64) -> i32 {
         match self.rules {
-            Rules::Fixed { seconds_east } => seconds_east,
-            Rules::Tabled(zone) => tabled_offset(zone, utc_micros).fix().local_minus_utc(),
+            ZoneRules::Fixed { seconds_east } => seconds_east,
+            ZoneRules::Tabled(zone) => tabled_offset(zone, utc_micros).fix().local_minus_utc(),
         }
     }
 
     /// What its time is called at this instant, such as `CEST`.
     pub fn abbreviation(&self, utc_micros: i64) -> String {
         match self.rules {
-            Rules::Fixed { .. } => self.name.trim_end_matches(":00").to_owned(),
-            Rules::Tabled(zone) => tabled_offset(zone, utc_micros).to_string(),
+            ZoneRules::Fixed { .. } => self.name.trim_end_matches(":00").to_owned(),
+            ZoneRules::Tabled(zone) => tabled_offset(zone, utc_micros).to_string(),
         }
     }
 

@@ -8,7 +8,7 @@ use std::sync::Mutex;
 
 use rayon::prelude::*;
 
-use super::query::{Query, Share};
+use super::query::{PartialResult, Query};
 use super::replay::{SmallTables, SourceOrders};
 use super::{Fault, Violation, describe};
 use crate::history::Answer;
@@ -36,8 +36,8 @@ pub fn check(workload: &Workload, mut answers: &[&Answer], violations: &mut Vec<
     }
 }
 
-fn add_up(workload: &Workload, batch: &[&Answer], queries: &[Query]) -> Vec<Share> {
-    let totals: Vec<Mutex<Share>> = queries.iter().map(|_| Mutex::default()).collect();
+fn add_up(workload: &Workload, batch: &[&Answer], queries: &[Query]) -> Vec<PartialResult> {
+    let totals: Vec<Mutex<PartialResult>> = queries.iter().map(|_| Mutex::default()).collect();
     // A bridge hands sources out in order, and so the busiest first.
     (0..workload.shape.sources).par_bridge().for_each(|source| {
         let mut orders = SourceOrders::preloaded(workload, source);

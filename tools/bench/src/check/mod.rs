@@ -15,7 +15,6 @@ use serde::Serialize;
 
 use crate::history::{Answer, History};
 use crate::workload::Workload;
-pub use tables::Ending;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]

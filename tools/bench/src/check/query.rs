@@ -41,7 +41,7 @@ impl Group {
 
 /// What some sources add to a tile. Each kind of tile uses one of the fields.
 #[derive(Default)]
-pub struct Share {
+pub struct PartialResult {
     groups: Vec<Group>,
     /// A player and a value for each row, where there are too many groups to give every source its own.
     players: Vec<Vec<(u32, u32)>>,
@@ -49,8 +49,8 @@ pub struct Share {
     listed: Vec<((i64, u64), Vec<u8>)>,
 }
 
-impl Share {
-    pub fn add(&mut self, other: Share) {
+impl PartialResult {
+    pub fn add(&mut self, other: PartialResult) {
         self.groups.resize(self.groups.len().max(other.groups.len()), Group::default());
         for (total, group) in self.groups.iter_mut().zip(other.groups) {
             total.count += group.count;
@@ -94,9 +94,9 @@ impl Query {
         8 * listed + self.labels.len() as u64 + 16_384
     }
 
-    pub fn scan(&self, orders: &SourceOrders) -> Share {
+    pub fn scan(&self, orders: &SourceOrders) -> PartialResult {
         let (tile, workload) = (&self.tile, orders.workload);
-        let mut share = Share::default();
+        let mut share = PartialResult::default();
         let groups = &mut share.groups;
         let mut make_groups = |count: usize| groups.resize(count, Group::default());
         match tile.kind {
@@ -235,7 +235,7 @@ impl Query {
     }
 
     /// The rows that the tile must return, given the shares of all the sources.
-    pub fn finish(self, total: Share) -> String {
+    pub fn finish(self, total: PartialResult) -> String {
         let mut text = Vec::new();
         let row = &mut Row(&mut text);
         let all = if self.tile.kind == Kind::SmallTable { &self.ready } else { &total.groups };

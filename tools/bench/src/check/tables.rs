@@ -3,51 +3,26 @@
 //! Neither side is sorted or kept. Each adds up a hash of every row's text, for each small table and each million
 //! order ids, and the sums must agree.
 
-use std::collections::BTreeMap;
-
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
 
 use super::replay::{SmallTables, SourceOrders};
 use super::{Fault, Violation, claims};
-use crate::history::History;
+use crate::history::{Digest, FinalState, History};
 use crate::workload::text::{ORDER_COLUMNS, Row, small_columns, table_name};
 use crate::workload::{Micros, Sequence, Workload};
 
-const IDS_A_PIECE: u64 = 1_000_000;
-
-/// What the database held in the end.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Ending {
-    pub claims: Vec<Sequence>,
-    /// By the query that read them.
-    pub digests: BTreeMap<String, Digest>,
-}
-
-/// A set of rows, whatever their order.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Digest {
-    rows: u64,
-    sum: u64,
-}
-
-impl Digest {
-    pub fn add(&mut self, row: &[u8]) {
-        *self = self.joined(Digest { rows: 1, sum: xxhash_rust::xxh3::xxh3_64(row) });
-    }
-
-    fn joined(self, other: Digest) -> Digest {
-        Digest { rows: self.rows + other.rows, sum: self.sum.wrapping_add(other.sum) }
-    }
-}
+const IDS_PER_QUERY: u64 = 1_000_000;
 
 /// Queries that together read every row that could exist: the pieces of `orders`, then each smaller table.
 pub fn queries(workload: &Workload, claims: &[Sequence]) -> Vec<String> {
     let pieces = order_pieces(workload, claims);
     let orders = (0..pieces).map(|piece| {
-        let from = if piece == 0 { "TRUE".to_owned() } else { format!("order_id >= {}", piece * IDS_A_PIECE) };
-        let to =
-            if piece + 1 == pieces { String::new() } else { format!(" AND order_id < {}", (piece + 1) * IDS_A_PIECE) };
+        let from = if piece == 0 { "TRUE".to_owned() } else { format!("order_id >= {}", piece * IDS_PER_QUERY) };
+        let to = if piece + 1 == pieces {
+            String::new()
+        } else {
+            format!(" AND order_id < {}", (piece + 1) * IDS_PER_QUERY)
+        };
         format!("SELECT {ORDER_COLUMNS} FROM orders WHERE {from}{to}")
     });
     let small =
@@ -58,11 +33,16 @@ pub fn queries(workload: &Workload, claims: &[Sequence]) -> Vec<String> {
 fn order_pieces(workload: &Workload, claims: &[Sequence]) -> u64 {
     let ends =
         (0..workload.shape.sources).zip(claims).map(|(source, &claim)| workload.moment(workload.due(source, claim)));
-    ends.max().unwrap_or(0) / IDS_A_PIECE + 1
+    ends.max().unwrap_or(0) / IDS_PER_QUERY + 1
 }
 
 /// Returns the number of rows compared.
-pub(super) fn check(workload: &Workload, history: &History, ending: &Ending, violations: &mut Vec<Violation>) -> u64 {
+pub(super) fn check(
+    workload: &Workload,
+    history: &History,
+    ending: &FinalState,
+    violations: &mut Vec<Violation>,
+) -> u64 {
     if let Some(Violation { fault, detail }) =
         claims::outside_bounds(workload, history, &ending.claims, Micros::MAX, Micros::MAX)
     {
@@ -95,7 +75,7 @@ fn order_digests(workload: &Workload, claims: &[Sequence]) -> Vec<Digest> {
                 text.clear();
                 workload.write_order(&mut Row(&mut text), details.id, &details.facts, &version);
                 Row(&mut text).end();
-                digests[(details.id / IDS_A_PIECE) as usize].add(&text);
+                digests[(details.id / IDS_PER_QUERY) as usize].add(&text);
             }
         }
         digests

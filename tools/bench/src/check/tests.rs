@@ -1,12 +1,13 @@
 //! The checker against a toy database with one fault planted in it.
 //!
-//! The toy shares nothing with the replay: it keeps lines of `COPY` text under their first cell.
+//! The toy shares nothing with the replay: it keeps lines of `COPY` text under their first field.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::tables::{self, Digest};
+use super::tables;
 use super::*;
 use crate::history::Write;
+use crate::history::{Digest, FinalState};
 use crate::plan::{Plan, Size};
 use crate::workload::text::Rows;
 use crate::workload::tiles::{Filter, Kind, Tile, Window};
@@ -135,7 +136,7 @@ fn history(workload: &Workload, plant: Plant) -> History {
         (query, digest)
     };
     let digests = tables::queries(workload, &toy.claims()).into_iter().map(digest).collect();
-    History { ending: Some(Ending { claims: toy.claims(), digests }), ..history }
+    History { ending: Some(FinalState { claims: toy.claims(), digests }), ..history }
 }
 
 fn faults(workload: &Workload, history: &History) -> Vec<Fault> {

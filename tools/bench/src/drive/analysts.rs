@@ -7,19 +7,19 @@ use std::time::Duration;
 use futures::FutureExt;
 use tokio::task::JoinSet;
 
-use super::{Run, back_off};
+use super::{DriverState, back_off};
 use crate::client::Failure;
 use crate::fleet::Node;
 use crate::history::{Answer, Wait};
 use crate::plan::{Driver, Side};
 use crate::workload::text::ORDER_COLUMNS;
 use crate::workload::tiles::{Analysts, Load, Tile};
-use crate::workload::{Dice, Micros, Purpose, Sequence};
+use crate::workload::{Micros, Purpose, Sequence, SplitMix};
 
 /// A tile that has taken this long has failed.
 const DEADLINE: Duration = Duration::from_secs(60);
 
-pub async fn run(run: Arc<Run>, driver: Driver) {
+pub async fn run(run: Arc<DriverState>, driver: Driver) {
     let (plan, mut loads) = (&run.plan, JoinSet::new());
     run.sleep_until(plan.resumed_at).await;
     for group in 0..plan.dashboards_at_once {
@@ -28,12 +28,12 @@ pub async fn run(run: Arc<Run>, driver: Driver) {
     // Arrivals at the highest rate are thinned to the present one, which leaves a Poisson process.
     let highest = plan.phases().map(|(_, period)| plan.dashboard_rate(period.start)).reduce(f64::max);
     let highest = highest.unwrap_or(plan.dashboards_per_second);
-    let (rate, mut dice) = (highest / f64::from(driver.of), Dice::new(plan.shape.seed, Purpose::Thinning, 0, 0));
+    let (rate, mut random) = (highest / f64::from(driver.of), SplitMix::new(plan.shape.seed, Purpose::Thinning, 0, 0));
     for mut load in Analysts::new(&run.workload, driver.index).arrivals(rate, plan.bursts && driver.index == 0) {
         if load.due >= run.end() {
             break;
         }
-        if load.due < plan.resumed_at || load.is_dashboard && dice.unit() * highest >= plan.dashboard_rate(load.due) {
+        if load.due < plan.resumed_at || load.is_dashboard && random.unit() * highest >= plan.dashboard_rate(load.due) {
             continue;
         }
         if plan.side == Some(Side::Calm) {
@@ -49,8 +49,8 @@ pub async fn run(run: Arc<Run>, driver: Driver) {
     loads.join_all().await;
 }
 
-impl Run {
-    async fn show_one_after_another(self: Arc<Run>, group: u32) {
+impl DriverState {
+    async fn show_one_after_another(self: Arc<DriverState>, group: u32) {
         let mut analysts = Analysts::new(&self.workload, group);
         while self.now() < self.end() {
             self.clone().show(analysts.dashboard(self.now())).await;
@@ -58,7 +58,7 @@ impl Run {
     }
 
     /// Runs the tiles of a load, and returns whether all of them were answered.
-    pub async fn show(self: Arc<Run>, load: Load) -> bool {
+    pub async fn show(self: Arc<DriverState>, load: Load) -> bool {
         let first_turn = rand::random::<u32>() as usize;
         let (run, due) = (&*self, load.due);
         let ask = |(turn, &tile)| async move {
@@ -80,7 +80,7 @@ impl Run {
         let _connection = self.tile_connections.acquire().await.ok()?;
         for attempt in 0.. {
             let node = self.fleet.pick(turn + attempt);
-            match node.guard(self.ask_node(&node, tile, due)).await {
+            match node.while_reachable(self.ask_node(&node, tile, due)).await {
                 Ok(answer) => {
                     let received = answer.received;
                     self.history.lock().answers.push(answer);

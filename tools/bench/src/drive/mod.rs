@@ -20,15 +20,15 @@ use tokio::time::Instant;
 use crate::client::Failure;
 use crate::fleet::Fleet;
 use crate::history::{Errors, History};
+use crate::latency::Latency;
 use crate::plan::{Driver, Plan};
-use crate::report::Latency;
 use crate::workload::{Micros, Workload};
 
 /// Fifty analysts with eight tiles each, and a burst. Tiles beyond that wait their turn, on the clock.
 const TILE_CONNECTIONS: usize = 450;
 
 /// What the clients of one run share.
-pub struct Run {
+pub struct DriverState {
     pub plan: Plan,
     pub workload: Arc<Workload>,
     pub fleet: Arc<Fleet>,
@@ -54,10 +54,16 @@ struct Recent {
     errors: u64,
 }
 
-impl Run {
-    pub fn new(plan: Plan, workload: Arc<Workload>, fleet: Arc<Fleet>, began: Instant, end: Micros) -> Arc<Run> {
+impl DriverState {
+    pub fn new(
+        plan: Plan,
+        workload: Arc<Workload>,
+        fleet: Arc<Fleet>,
+        began: Instant,
+        end: Micros,
+    ) -> Arc<DriverState> {
         let writes = vec![Vec::new(); plan.shape.sources as usize];
-        Arc::new(Run {
+        Arc::new(DriverState {
             reuse_aggregates: AtomicBool::new(plan.reuse_aggregates),
             recent: Mutex::new(Recent { since: plan.resumed_at, ..Recent::default() }),
             plan,
@@ -73,7 +79,7 @@ impl Run {
     }
 
     /// Runs a driver's sources and analysts until the end, and until what they have in flight is settled.
-    pub async fn drive(self: &Arc<Run>, driver: Driver) {
+    pub async fn drive(self: &Arc<DriverState>, driver: Driver) {
         let mut clients = JoinSet::new();
         for source in (0..self.plan.shape.sources).filter(|&source| driver.takes(source.into())) {
             clients.spawn(stream::run_source(self.clone(), source));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::{Run, back_off};
+use super::{DriverState, back_off};
 use crate::client::{Connection, Failure};
 use crate::fleet::Node;
 use crate::history::Write;
@@ -17,17 +17,18 @@ const CATCH_UP: Micros = 5 * SECOND;
 const SETTLE: Micros = 60 * SECOND;
 
 struct Source {
-    run: Arc<Run>,
+    run: Arc<DriverState>,
     /// Chooses its node.
     turn: usize,
     connection: Option<(Arc<Node>, Connection)>,
 }
 
-pub async fn run_source(run: Arc<Run>, id: u32) {
+pub async fn run_source(run: Arc<DriverState>, id: u32) {
     let mut source = Source { run: run.clone(), turn: id as usize, connection: None };
     // Connecting is no part of the first transaction. If it fails, that will try again.
     let node = run.fleet.pick(source.turn);
-    source.connection = node.guard(Connection::open(&node.address)).await.ok().map(|connection| (node, connection));
+    source.connection =
+        node.while_reachable(Connection::open(&node.address)).await.ok().map(|connection| (node, connection));
 
     let (mut stopped, played) = (false, run.history.lock().writes[id as usize].len());
     for sequence in played as Sequence + 1.. {
@@ -57,7 +58,7 @@ pub async fn run_source(run: Arc<Run>, id: u32) {
     }
 }
 
-fn note_acknowledged(run: &Run, due: Micros, changes: u32, copies: &[Rows]) {
+fn note_acknowledged(run: &DriverState, due: Micros, changes: u32, copies: &[Rows]) {
     let now = run.now();
     run.changes_acknowledged.fetch_add(changes.into(), Relaxed);
     if now - due > ACK_LIMIT {
@@ -103,7 +104,7 @@ impl Source {
         let node = self.run.fleet.pick(self.turn);
         let mut connection = match self.connection.take().filter(|(old, _)| Arc::ptr_eq(old, &node)) {
             Some((_, connection)) => connection,
-            None => node.guard(Connection::open(&node.address)).await?,
+            None => node.while_reachable(Connection::open(&node.address)).await?,
         };
         let Transaction { source, sequence, .. } = transaction;
         connection.queue(&format!("BEGIN; SET LOCAL silt.source = 'db{source}'; SET LOCAL silt.sequence = {sequence}"));
@@ -112,7 +113,7 @@ impl Source {
         }
         copies.iter().for_each(|rows| connection.queue_copy(rows));
         connection.queue("COMMIT");
-        let outcome = node.guard(connection.replies(|_, _| {})).await;
+        let outcome = node.while_reachable(connection.replies(|_, _| {})).await;
         self.connection = Some((node, connection));
         outcome
     }

@@ -12,6 +12,7 @@ use serde::Serialize;
 use crate::check::{Findings, Violation};
 use crate::drive::preload::Loaded;
 use crate::history::{Errors, History, NEVER};
+use crate::latency::Latency;
 use crate::plan::{Plan, Size};
 use crate::status::Counters;
 use crate::watch::Observations;
@@ -78,14 +79,6 @@ pub struct Report {
     pub without_reuse: Option<Box<Report>>,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize)]
-pub struct Latency {
-    pub count: usize,
-    pub p50_ms: f64,
-    pub p99_ms: f64,
-    pub worst_ms: f64,
-}
-
 #[derive(Serialize)]
 pub struct Usage {
     pub cores: f64,
@@ -100,19 +93,6 @@ pub struct StoreUsage {
     pub dollars_an_hour: f64,
     /// Bytes uploaded, for each byte of the stream's text.
     pub write_amplification: f64,
-}
-
-impl Latency {
-    /// Percentiles are by nearest rank, so each is a wait that someone had.
-    pub fn of(waits: impl IntoIterator<Item = Micros>) -> Latency {
-        let mut waits = Vec::from_iter(waits);
-        waits.sort_unstable();
-        let ms = |percent: usize| match waits.get((waits.len() * percent).div_ceil(100).wrapping_sub(1)) {
-            Some(&NEVER) => f64::INFINITY,
-            wait => wait.map_or(0.0, |&wait| wait as f64 / 1e3),
-        };
-        Latency { count: waits.len(), p50_ms: ms(50), p99_ms: ms(99), worst_ms: ms(100) }
-    }
 }
 
 impl Evidence<'_> {

@@ -11,11 +11,12 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::Script;
-use crate::drive::Run;
+use crate::drive::DriverState;
 use crate::fleet::Fleet;
 use crate::history::{Answer, NEVER};
+use crate::latency::Latency;
 use crate::plan::Plan;
-use crate::report::{Evidence, Latency, Verdict};
+use crate::report::{Evidence, Verdict};
 use crate::workload::tiles::{Analysts, Filter, Kind, Load, Window};
 use crate::workload::{Micros, Workload};
 
@@ -38,20 +39,20 @@ pub async fn at_rest(plan: &Plan, workload: &Arc<Workload>, fleet: &Arc<Fleet>) 
         }
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
-    let run = Run::new(plan.clone(), workload.clone(), fleet.clone(), Instant::now(), NEVER);
+    let run = DriverState::new(plan.clone(), workload.clone(), fleet.clone(), Instant::now(), NEVER);
     let warm = (plan.warm_up - plan.resumed_at) / 2;
     ask_in_turn(&run, warm + plan.measured / 2, || plan.resumed_at).await;
     let answers = std::mem::take(&mut run.history.lock().answers).into_iter().filter(|answer| answer.due >= warm);
     Ok(answers.map(|answer| Answer { due: 0, sent: 0, received: answer.received - answer.sent, ..answer }).collect())
 }
 
-pub async fn perform(run: &Arc<Run>) -> Script {
+pub async fn perform(run: &Arc<DriverState>) -> Script {
     run.sleep_until(run.plan.resumed_at + 1).await;
     ask_in_turn(run, run.end(), || run.now()).await;
     Script::judged_by(judge)
 }
 
-async fn ask_in_turn(run: &Arc<Run>, end: Micros, stream_time: impl Fn() -> Micros) {
+async fn ask_in_turn(run: &Arc<DriverState>, end: Micros, stream_time: impl Fn() -> Micros) {
     let mut analysts = Analysts::new(&run.workload, 0);
     for (kind, window, filter) in analysts.every_tile().into_iter().cycle().take_while(|_| run.now() < end) {
         let tiles = vec![analysts.tile(kind, window, filter, stream_time())];

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::ensure;
 
 use super::{Script, announce, set_folding, stream_catches_up};
-use crate::drive::Run;
+use crate::drive::DriverState;
 use crate::plan::Plan;
 use crate::report::{Evidence, Verdict};
 use crate::status::{Status, by_role};
@@ -26,7 +26,7 @@ pub fn budget_bytes(plan: &Plan) -> u64 {
     plan.delta_versions * 300 + (32 << 20)
 }
 
-pub async fn perform(run: &Arc<Run>) -> anyhow::Result<Script> {
+pub async fn perform(run: &Arc<DriverState>) -> anyhow::Result<Script> {
     // The smaller tables were folded after their preload, and jobs read as queries do.
     let sent_to_folds = sent_bytes(run).await?;
     let first_refusal = || run.history.lock().errors.get("write 53000").map(|errors| errors.first_at);
@@ -68,7 +68,7 @@ pub async fn perform(run: &Arc<Run>) -> anyhow::Result<Script> {
         let took = |from: Micros, to: Micros| {
             let spans = evidence.history.all_writes().filter_map(|(.., write)| write.sent.zip(write.acknowledged));
             let within = spans.filter(|(_, acknowledged)| (from..to).contains(acknowledged));
-            crate::report::Latency::of(within.map(|(sent, acknowledged)| acknowledged - sent)).p50_ms
+            crate::latency::Latency::of(within.map(|(sent, acknowledged)| acknowledged - sent)).p50_ms
         };
         let (usual, slowed) = (took(0, scans_began), took(refused.saturating_sub(3 * SECOND), refused));
         let memory = |from, to| evidence.observations.peak_memory("delta", from, to) as f64 / f64::from(1 << 20);
@@ -94,7 +94,7 @@ pub async fn perform(run: &Arc<Run>) -> anyhow::Result<Script> {
     Ok(Script { excused, ..Script::judged_by(judge) })
 }
 
-async fn sent_bytes(run: &Run) -> anyhow::Result<f64> {
+async fn sent_bytes(run: &DriverState) -> anyhow::Result<f64> {
     let metrics = by_role(&Status::of_remote(&run.fleet, None).await?.scrape().await);
     Ok(metrics.get("delta").map_or(0.0, |delta| total(delta, "silt_delta_sent_bytes_total", "")))
 }

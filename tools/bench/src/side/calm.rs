@@ -7,11 +7,11 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::{Script, announce};
-use crate::drive::Run;
+use crate::drive::DriverState;
 use crate::report::{Evidence, Verdict};
 use crate::workload::Micros;
 
-pub async fn perform(run: &Run) -> Script {
+pub async fn perform(run: &DriverState) -> Script {
     let Range { start, end } = run.plan.measured_period();
     let middle = start.midpoint(end);
     run.sleep_until(middle).await;

@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use super::{RELAXED_TARGET_MS, Script, announce, kill_for, pause_for};
 use crate::cluster::Cluster;
-use crate::drive::Run;
+use crate::drive::DriverState;
 use crate::report::{ACK_LIMIT, Evidence, Verdict};
 use crate::status::Status;
 use crate::watch::total;
@@ -25,7 +25,7 @@ const NOISE_FACTOR: f64 = 2.0;
 
 type Placement = BTreeMap<(String, String), BTreeSet<String>>;
 
-pub async fn perform(run: &Run, cluster: Option<&Cluster>) -> anyhow::Result<Script> {
+pub async fn perform(run: &DriverState, cluster: Option<&Cluster>) -> anyhow::Result<Script> {
     let phases = Vec::from_iter(run.plan.phases().map(|(phase, period)| (phase.nodes, period)));
     run.sleep_until(phases[0].1.end.saturating_sub(SECOND)).await;
     let before = placement(run).await?;
@@ -73,7 +73,7 @@ pub async fn perform(run: &Run, cluster: Option<&Cluster>) -> anyhow::Result<Scr
 }
 
 /// Keeps the clients on the nodes that are up for a phase, and says when there were first as many as it wants.
-async fn follow(run: &Run, nodes: u32, phase: &Range<Micros>) -> anyhow::Result<Verdict> {
+async fn follow(run: &DriverState, nodes: u32, phase: &Range<Micros>) -> anyhow::Result<Verdict> {
     let mut reached = None;
     while run.now() < phase.end {
         let up = Status::of_remote(&run.fleet, None).await?.sql_addresses();
@@ -106,7 +106,7 @@ fn judge_phase(evidence: &Evidence, nodes: u32, phase: &Range<Micros>, limit_ms:
     ]
 }
 
-async fn placement(run: &Run) -> anyhow::Result<Placement> {
+async fn placement(run: &DriverState) -> anyhow::Result<Placement> {
     let mut placement = Placement::new();
     for row in run.fleet.query("SELECT table_name, tablet, node FROM silt.tablets").await? {
         let [table, tablet, node] =

@@ -8,9 +8,10 @@ use serde_json::json;
 
 use super::{Script, announce, kill_for, pause_for, stream_catches_up};
 use crate::cluster::Cluster;
-use crate::drive::Run;
+use crate::drive::DriverState;
 use crate::history::NEVER;
-use crate::report::{ACK_LIMIT, Evidence, Latency, Verdict};
+use crate::latency::Latency;
+use crate::report::{ACK_LIMIT, Evidence, Verdict};
 use crate::workload::tiles::Window;
 use crate::workload::{Micros, SECOND};
 
@@ -19,7 +20,7 @@ const ABSENCE: Micros = 8 * SECOND;
 const RECOVERY: Micros = 60 * SECOND;
 const RESUME_LIMIT_MS: f64 = 3000.0;
 
-pub async fn perform(run: &Run, cluster: &Cluster) -> anyhow::Result<Script> {
+pub async fn perform(run: &DriverState, cluster: &Cluster) -> anyhow::Result<Script> {
     run.sleep_until(run.plan.warm_up + 5 * SECOND).await;
     let (mut faults, mut excused) = (Vec::new(), Vec::new());
     let mut recover = async |began: Micros| {

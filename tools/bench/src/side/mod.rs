@@ -14,7 +14,7 @@ use anyhow::Context;
 use nix::sys::signal::Signal;
 
 use crate::cluster::Cluster;
-use crate::drive::Run;
+use crate::drive::DriverState;
 use crate::fleet::Fleet;
 use crate::history::Answer;
 use crate::plan::{Plan, Side};
@@ -80,7 +80,7 @@ pub async fn prepare(
     Ok(Vec::new())
 }
 
-pub async fn perform(run: &Arc<Run>, cluster: Option<&Cluster>) -> anyhow::Result<Script> {
+pub async fn perform(run: &Arc<DriverState>, cluster: Option<&Cluster>) -> anyhow::Result<Script> {
     let cluster = cluster.context("it needs a cluster of its own");
     match run.plan.side {
         None => Ok(Script::default()),
@@ -114,13 +114,13 @@ async fn set_folding(fleet: &Fleet, state: &str) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn announce(run: &Run, event: impl std::fmt::Display) -> Micros {
+fn announce(run: &DriverState, event: impl std::fmt::Display) -> Micros {
     eprintln!("{:5.0} s -- {event}", run.now().saturating_sub(run.plan.resumed_at) as f64 / 1e6);
     run.now()
 }
 
 /// Kills a node, and starts it again after a while. Returns when it was killed.
-async fn kill_for(run: &Run, cluster: &Cluster, node: &NodeStatus, length: Micros) -> anyhow::Result<Micros> {
+async fn kill_for(run: &DriverState, cluster: &Cluster, node: &NodeStatus, length: Micros) -> anyhow::Result<Micros> {
     let began = announce(run, format!("killing {}", node.name));
     node.signal(Signal::SIGKILL)?;
     run.sleep_until(began + length).await;
@@ -131,7 +131,7 @@ async fn kill_for(run: &Run, cluster: &Cluster, node: &NodeStatus, length: Micro
 }
 
 /// Pauses a node for a while. Returns when it was paused.
-async fn pause_for(run: &Run, cluster: &Cluster, node: &NodeStatus, length: Micros) -> anyhow::Result<Micros> {
+async fn pause_for(run: &DriverState, cluster: &Cluster, node: &NodeStatus, length: Micros) -> anyhow::Result<Micros> {
     /// Wakes the node even if the run is interrupted.
     struct Paused<'a>(&'a NodeStatus);
     impl Drop for Paused<'_> {
@@ -149,7 +149,7 @@ async fn pause_for(run: &Run, cluster: &Cluster, node: &NodeStatus, length: Micr
 }
 
 /// Waits until no write has been late for three seconds. False if that has not happened after `patience`.
-async fn stream_catches_up(run: &Run, patience: Micros) -> bool {
+async fn stream_catches_up(run: &DriverState, patience: Micros) -> bool {
     use std::sync::atomic::Ordering::Relaxed;
     const CALM: Micros = 3 * crate::workload::SECOND;
     let deadline = run.now() + patience;

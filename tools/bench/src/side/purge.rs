@@ -7,15 +7,16 @@
 use std::ops::Range;
 
 use super::{Script, announce, set_folding};
-use crate::drive::Run;
+use crate::drive::DriverState;
 use crate::history::NEVER;
-use crate::report::{Evidence, Latency, Verdict};
+use crate::latency::Latency;
+use crate::report::{Evidence, Verdict};
 use crate::watch::total;
 use crate::workload::{Micros, TICK};
 
 const RACES_WANTED: usize = 100;
 
-pub async fn perform(run: &Run) -> anyhow::Result<Script> {
+pub async fn perform(run: &DriverState) -> anyhow::Result<Script> {
     let Range { start, end } = run.plan.measured_period();
     let switch = end - (end - start) / 4;
     let mut jobs: Vec<(Micros, bool)> = Vec::new();

@@ -14,8 +14,8 @@
 //! Slot 1 is paid after 6 moments. So B's transaction for moments 8..12 pays the ids of slot 1 in 2..6: order 5.
 //! ```
 
-mod dice;
 pub mod orders;
+mod random;
 pub mod small;
 pub mod text;
 pub mod tiles;
@@ -25,8 +25,8 @@ use std::ops::Range;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use dice::{Dice, Purpose};
 use orders::{CHANGES_PER_ORDER, LIVE_SHARE, OrderChange, Purge};
+pub(crate) use random::{Purpose, SplitMix};
 use small::{Feed, SmallChange};
 
 /// Microseconds of real time since the stream began.
@@ -119,21 +119,21 @@ impl Transaction {
 
 impl Workload {
     pub fn new(shape: Shape) -> Workload {
-        let mut dice = Dice::new(shape.seed, Purpose::Layout, 0, 0);
+        let mut random = SplitMix::new(shape.seed, Purpose::Layout, 0, 0);
         let orders_per_second = shape.changes_per_second * shape.orders_share / CHANGES_PER_ORDER;
         let step = ((shape.speed * 1e6 / orders_per_second).round() as BusinessTime).max(1);
         let start = (shape.orders as f64 / LIVE_SHARE) as u64;
 
         let mut sources: Vec<Source> =
-            (0..shape.sources).map(|_| Source { phase: 1 + dice.below(TICK), ..Source::default() }).collect();
+            (0..shape.sources).map(|_| Source { phase: 1 + random.below(TICK), ..Source::default() }).collect();
         let mut slots = Vec::new();
-        for source in deal_slots(shape.sources, &mut dice) {
+        for source in deal_slots(shape.sources, &mut random) {
             let owned = &mut sources[source as usize].slots;
-            slots.push(Slot { source, index: owned.len() as u32, delays: orders::delays(&mut dice, step) });
+            slots.push(Slot { source, index: owned.len() as u32, delays: orders::delays(&mut random, step) });
             owned.push(slots.len() as u64 - 1);
         }
         for _ in 0..HOT_ORDERS {
-            let id = dice.below(start.max(HOT_ORDERS));
+            let id = random.below(start.max(HOT_ORDERS));
             sources[slots[id as usize % slots.len()].source as usize].hot_orders.push(id);
         }
         let tables = small::tables(&shape);
@@ -147,7 +147,7 @@ impl Workload {
         let (mut orders, mut small) = (Vec::new(), Vec::new());
         self.order_changes(source, sequence, |change| orders.push(change));
         self.small_changes(source, sequence, |change| small.push(change));
-        let sent_twice = self.dice(Purpose::Resend, source.into(), sequence.into()).one_in(1000);
+        let sent_twice = self.random(Purpose::Resend, source.into(), sequence.into()).one_in(1000);
         Transaction { source, sequence, purge: self.purge(source, sequence), orders, small, sent_twice }
     }
 
@@ -197,13 +197,13 @@ impl Workload {
     }
 
     #[inline]
-    fn dice(&self, purpose: Purpose, a: u64, b: u64) -> Dice {
-        Dice::new(self.shape.seed, purpose, a, b)
+    fn random(&self, purpose: Purpose, a: u64, b: u64) -> SplitMix {
+        SplitMix::new(self.shape.seed, purpose, a, b)
     }
 }
 
 /// The owner of each slot. Shares follow a power law in which the busiest source has ten times the median.
-fn deal_slots(sources: u32, dice: &mut Dice) -> Vec<u32> {
+fn deal_slots(sources: u32, random: &mut SplitMix) -> Vec<u32> {
     let slots = (sources as usize * 64).next_power_of_two();
     let exponent = 10f64.ln() / ((f64::from(sources) + 1.0) / 2.0).max(2.0).ln();
     let weights: Vec<f64> = (1..=sources).map(|rank| f64::from(rank).powf(-exponent)).collect();
@@ -213,7 +213,7 @@ fn deal_slots(sources: u32, dice: &mut Dice) -> Vec<u32> {
         dealt += weight;
         owners.resize((dealt / total * slots as f64).round() as usize, source);
     }
-    owners.shuffle(dice);
+    owners.shuffle(random);
     owners
 }
 

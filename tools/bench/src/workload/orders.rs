@@ -6,9 +6,9 @@
 
 use std::ops::Range;
 
-use super::dice::scatter;
+use super::random::scatter;
 use super::small::{GAMES, ITEMS, PLAYERS};
-use super::{BusinessTime, DAY, Dice, HOT_ORDERS, HOUR, ORIGIN, Purpose, SECOND, Sequence, Slot, TICK, Workload};
+use super::{BusinessTime, DAY, HOT_ORDERS, HOUR, ORIGIN, Purpose, SECOND, Sequence, Slot, SplitMix, TICK, Workload};
 
 pub const STAGES: usize = 5;
 /// Four for most orders, and two and a half on average for those that are deleted.
@@ -84,56 +84,56 @@ pub struct Purge {
 }
 
 /// What is in store for an order from the start.
-struct Fate {
+struct Lifecycle {
     deleted_at_stage: Option<usize>,
     refunded: bool,
     reprices: [bool; STAGES],
 }
 
-impl Fate {
+impl Lifecycle {
     fn last_stage(&self) -> usize {
         self.deleted_at_stage.unwrap_or(STAGES - 1)
     }
 }
 
 /// The moments from creation to each stage, for one slot.
-pub(super) fn delays(dice: &mut Dice, step: BusinessTime) -> [u64; STAGES] {
+pub(super) fn delays(random: &mut SplitMix, step: BusinessTime) -> [u64; STAGES] {
     let mut between =
-        |from: BusinessTime, to: BusinessTime| (from as u64 + dice.below((to - from) as u64)) / step as u64;
+        |from: BusinessTime, to: BusinessTime| (from as u64 + random.below((to - from) as u64)) / step as u64;
     [0, between(HOUR / 60, HOUR), between(HOUR, 20 * HOUR), between(DAY, 4 * DAY), between(4 * DAY, 7 * DAY)]
 }
 
-pub fn any_player(dice: &mut Dice) -> u32 {
-    match dice.one_in(2) {
-        true => scatter(dice.zipf(PLAYERS), PLAYERS),
-        false => dice.below(PLAYERS.into()) as u32,
+pub fn any_player(random: &mut SplitMix) -> u32 {
+    match random.one_in(2) {
+        true => scatter(random.zipf(PLAYERS), PLAYERS),
+        false => random.below(PLAYERS.into()) as u32,
     }
 }
 
-pub fn any_game(dice: &mut Dice) -> u8 {
-    scatter(dice.zipf(GAMES), GAMES) as u8
+pub fn any_game(random: &mut SplitMix) -> u8 {
+    scatter(random.zipf(GAMES), GAMES) as u8
 }
 
 impl Workload {
     pub fn facts(&self, id: u64) -> Facts {
-        let dice = &mut self.dice(Purpose::Facts, id, 0);
-        let coupon = dice.one_in(5).then(|| dice.below(COUPONS.into()) as u16);
+        let random = &mut self.random(Purpose::Facts, id, 0);
+        let coupon = random.one_in(5).then(|| random.below(COUPONS.into()) as u16);
         let percent_off = |code: u16| 5 + 5 * u32::from(code % 6);
         Facts {
-            player: any_player(dice),
+            player: any_player(random),
             discount_cents: coupon.map_or(0, |code| self.price(id, 0) * percent_off(code) / 100),
-            item: scatter(dice.zipf(ITEMS), ITEMS) as u16,
+            item: scatter(random.zipf(ITEMS), ITEMS) as u16,
             coupon,
-            game: any_game(dice),
-            country: dice.zipf(COUNTRIES) as u8,
-            platform: dice.below(PLATFORMS.into()) as u8,
-            payment_method: dice.below(8) as u8,
-            quantity: 1 + dice.below(10) as u8,
+            game: any_game(random),
+            country: random.zipf(COUNTRIES) as u8,
+            platform: random.below(PLATFORMS.into()) as u8,
+            payment_method: random.below(8) as u8,
+            quantity: 1 + random.below(10) as u8,
         }
     }
 
     pub fn created_at(&self, id: u64) -> BusinessTime {
-        self.moment_begins(id) + self.dice(Purpose::Instant, id, 0).below(self.step as u64) as BusinessTime
+        self.moment_begins(id) + self.random(Purpose::Instant, id, 0).below(self.step as u64) as BusinessTime
     }
 
     /// The first id that is created at or after `time`.
@@ -166,17 +166,17 @@ impl Workload {
 
     /// An order as it stands when the stream begins.
     pub fn preloaded(&self, id: u64) -> Option<Version> {
-        let fate = self.fate(id);
-        let stage = self.stage_at(id, &fate, self.start - 1);
+        let lifecycle = self.lifecycle(id);
+        let stage = self.stage_at(id, &lifecycle, self.start - 1);
         // Touches cannot be found from their target, so those of the past are drawn at the rate that they have.
-        let dice = &mut self.dice(Purpose::OldTouch, id, 0);
-        if dice.unit() < 0.02 * UPDATES_PER_ORDER {
-            let moment = id + dice.below(self.start - id);
+        let random = &mut self.random(Purpose::OldTouch, id, 0);
+        if random.unit() < 0.02 * UPDATES_PER_ORDER {
+            let moment = id + random.below(self.start - id);
             if moment >= id + self.slot(id).delays[stage] {
-                return Some(self.touched(id, moment, dice));
+                return Some(self.touched(id, moment, random));
             }
         }
-        self.at_stage(id, &fate, stage)
+        self.at_stage(id, &lifecycle, stage)
     }
 
     /// The changes to `orders` in one transaction, in order.
@@ -186,9 +186,9 @@ impl Workload {
         for stage in 0..STAGES {
             for &slot in &owner.slots {
                 for id in self.ids_reaching(slot, stage, &moments) {
-                    let fate = self.fate(id);
-                    if stage <= fate.last_stage() {
-                        emit(OrderChange { id, version: self.at_stage(id, &fate, stage) });
+                    let lifecycle = self.lifecycle(id);
+                    if stage <= lifecycle.last_stage() {
+                        emit(OrderChange { id, version: self.at_stage(id, &lifecycle, stage) });
                     }
                 }
             }
@@ -199,18 +199,18 @@ impl Workload {
             return;
         }
         let now = moments.end - 1;
-        let dice = &mut self.dice(Purpose::Touches, source.into(), sequence.into());
+        let random = &mut self.random(Purpose::Touches, source.into(), sequence.into());
         let updates_per_second = self.orders_per_second * UPDATES_PER_ORDER;
         for _ in 0..self.events_due(source, sequence, 0.02 * updates_per_second * self.share_of(source)) {
-            let id = self.nth_id(source, dice.below(existing as u64) as usize);
-            emit(OrderChange { id, version: Some(self.touched(id, now, dice)) });
+            let id = self.nth_id(source, random.below(existing as u64) as usize);
+            emit(OrderChange { id, version: Some(self.touched(id, now, random)) });
         }
         let hot_share = owner.hot_orders.len() as f64 / HOT_ORDERS as f64;
         for _ in 0..self.events_due(source, sequence, 0.01 * updates_per_second * hot_share) {
-            let id = dice.pick(&owner.hot_orders);
+            let id = random.pick(&owner.hot_orders);
             if id <= now {
                 // Now and then a hot key is deleted, to come back within a second.
-                emit(OrderChange { id, version: (!dice.one_in(100)).then(|| self.touched(id, now, dice)) });
+                emit(OrderChange { id, version: (!random.one_in(100)).then(|| self.touched(id, now, random)) });
             }
         }
     }
@@ -221,14 +221,20 @@ impl Workload {
         if !self.shape.purges || !sequence.is_multiple_of(TICKS_A_SECOND) {
             return None;
         }
-        let dice = &mut self.dice(Purpose::Purge, sequence.into(), 0);
-        if dice.below(self.shape.sources.into()) != u64::from(source) {
+        let random = &mut self.random(Purpose::Purge, sequence.into(), 0);
+        if random.below(self.shape.sources.into()) != u64::from(source) {
             return None;
         }
         let rows_a_day = (DAY / self.step) as f64 * self.share_of(source);
         let modulus = ((rows_a_day / 1000.0).round() as u32).max(1);
         let since = self.business_time(self.due(source, sequence)) - DAY;
-        Some(Purge { source, since, modulus, remainder: dice.below(modulus.into()) as u32, deletes: dice.one_in(2) })
+        Some(Purge {
+            source,
+            since,
+            modulus,
+            remainder: random.below(modulus.into()) as u32,
+            deletes: random.one_in(2),
+        })
     }
 
     /// The ids of a slot that reach a stage during some moments.
@@ -239,47 +245,47 @@ impl Workload {
         (0..).map(move |n| first + n * cycle).take_while(move |&id| id < to)
     }
 
-    fn fate(&self, id: u64) -> Fate {
-        let dice = &mut self.dice(Purpose::Fate, id, 0);
-        let ending = dice.below(80) as usize;
-        Fate {
+    fn lifecycle(&self, id: u64) -> Lifecycle {
+        let random = &mut self.random(Purpose::Lifecycle, id, 0);
+        let ending = random.below(80) as usize;
+        Lifecycle {
             deleted_at_stage: (ending < 4).then_some(1 + ending),
             refunded: (4..12).contains(&ending),
-            reprices: std::array::from_fn(|stage| stage == 0 || dice.one_in(10)),
+            reprices: std::array::from_fn(|stage| stage == 0 || random.one_in(10)),
         }
     }
 
-    fn stage_at(&self, id: u64, fate: &Fate, moment: u64) -> usize {
+    fn stage_at(&self, id: u64, lifecycle: &Lifecycle, moment: u64) -> usize {
         let reached = self.slot(id).delays.iter().filter(|&&delay| id + delay <= moment).count();
-        (reached - 1).min(fate.last_stage())
+        (reached - 1).min(lifecycle.last_stage())
     }
 
-    fn at_stage(&self, id: u64, fate: &Fate, stage: usize) -> Option<Version> {
-        (fate.deleted_at_stage != Some(stage)).then(|| Version {
-            status: if stage == STAGES - 1 && fate.refunded { Status::Refunded } else { Status::ALL[stage] },
-            amount_cents: self.price(id, fate.reprices[..=stage].iter().rposition(|&anew| anew).unwrap_or(0)),
+    fn at_stage(&self, id: u64, lifecycle: &Lifecycle, stage: usize) -> Option<Version> {
+        (lifecycle.deleted_at_stage != Some(stage)).then(|| Version {
+            status: if stage == STAGES - 1 && lifecycle.refunded { Status::Refunded } else { Status::ALL[stage] },
+            amount_cents: self.price(id, lifecycle.reprices[..=stage].iter().rposition(|&anew| anew).unwrap_or(0)),
             updated_at: self.created_at(id) + self.slot(id).delays[stage] as BusinessTime * self.step,
-            tag: self.dice(Purpose::Tag, id, stage as u64).tag(),
+            tag: self.random(Purpose::Tag, id, stage as u64).tag(),
         })
     }
 
     /// The order as a touch leaves it: at the stage that it had reached, or closed if it had been deleted.
-    fn touched(&self, id: u64, moment: u64, dice: &mut Dice) -> Version {
-        let fate = self.fate(id);
-        let (status, amount_cents) = match self.at_stage(id, &fate, self.stage_at(id, &fate, moment)) {
+    fn touched(&self, id: u64, moment: u64, random: &mut SplitMix) -> Version {
+        let lifecycle = self.lifecycle(id);
+        let (status, amount_cents) = match self.at_stage(id, &lifecycle, self.stage_at(id, &lifecycle, moment)) {
             Some(version) => (version.status, version.amount_cents),
             None => (Status::Closed, self.price(id, 0)),
         };
         Version {
             status,
-            amount_cents: if dice.one_in(10) { dice.cents() } else { amount_cents },
+            amount_cents: if random.one_in(10) { random.cents() } else { amount_cents },
             updated_at: self.created_at(id) + (moment - id) as BusinessTime * self.step,
-            tag: dice.tag(),
+            tag: random.tag(),
         }
     }
 
     fn price(&self, id: u64, stage: usize) -> u32 {
-        self.dice(Purpose::Price, id, stage as u64).cents()
+        self.random(Purpose::Price, id, stage as u64).cents()
     }
 
     fn share_of(&self, source: u32) -> f64 {

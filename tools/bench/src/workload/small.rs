@@ -3,8 +3,8 @@
 //! A row is its key and a [`Stamp`]; every other column follows from the stamp's tag. So each change rewrites the
 //! whole row, the joined column included.
 
-use super::dice::{harmonic, scatter};
-use super::{BusinessTime, Dice, Purpose, Sequence, Shape, Workload};
+use super::random::{harmonic, scatter};
+use super::{BusinessTime, Purpose, Sequence, Shape, SplitMix, Workload};
 
 pub const GAMES: u32 = 200;
 pub const ITEMS: u32 = 20_000;
@@ -63,7 +63,7 @@ pub(super) fn tables(shape: &Shape) -> Vec<Table> {
     let floor = (total / f64::from(shape.tables)).min(1.0);
     let first = (total - floor * f64::from(shape.tables)) / harmonic(shape.tables);
     let table = |number: TableNumber| {
-        let drawn = 100.0 * 1000f64.powf(Dice::new(shape.seed, Purpose::Table, number.into(), 0).unit());
+        let drawn = 100.0 * 1000f64.powf(SplitMix::new(shape.seed, Purpose::Table, number.into(), 0).unit());
         Table {
             keys: JOINED_KEYS.get(number as usize).copied().unwrap_or(drawn as u32),
             changes_per_second: floor + first / f64::from(number + 1),
@@ -103,30 +103,30 @@ impl Workload {
         let history_seconds = self.start as f64 / self.orders_per_second;
         let hits_on_first = changes_per_second * history_seconds / harmonic(keys);
         (0..keys).filter_map(move |rank| {
-            let dice = &mut self.dice(Purpose::SmallPreload, table.into(), rank.into());
+            let random = &mut self.random(Purpose::SmallPreload, table.into(), rank.into());
             let reached = 1.0 - (-hits_on_first / f64::from(rank + 1)).exp();
-            let alive = table < FIRST_NUMBERED || dice.unit() < 0.95 * reached;
-            let stamp = Stamp { tag: dice.tag(), at: self.created_at(dice.below(self.start)) };
+            let alive = table < FIRST_NUMBERED || random.unit() < 0.95 * reached;
+            let stamp = Stamp { tag: random.tag(), at: self.created_at(random.below(self.start)) };
             alive.then(|| (scatter(rank, keys), stamp))
         })
     }
 
     /// The changes to smaller tables in one transaction, in order. In a numbered table a twentieth are deletes.
     pub fn small_changes(&self, source: u32, sequence: Sequence, mut emit: impl FnMut(SmallChange)) {
-        let dice = &mut self.dice(Purpose::SmallChanges, source.into(), sequence.into());
+        let random = &mut self.random(Purpose::SmallChanges, source.into(), sequence.into());
         let at = self.business_time(self.due(source, sequence));
         for &Feed { table, changes_per_second, ref ranks } in &self.sources[source as usize].feeds {
             let keys = self.tables[table as usize].keys;
             for _ in 0..self.events_due(source, sequence, changes_per_second) {
                 let rank = match ranks {
-                    None => dice.zipf(keys),
+                    None => random.zipf(keys),
                     Some(ranks) => {
-                        let drawn = dice.unit() * ranks[ranks.len() - 1].1;
+                        let drawn = random.unit() * ranks[ranks.len() - 1].1;
                         ranks[ranks.partition_point(|&(_, weight)| weight < drawn)].0
                     }
                 };
-                let deletes = table >= FIRST_NUMBERED && dice.one_in(20);
-                let stamp = (!deletes).then(|| Stamp { tag: dice.tag(), at });
+                let deletes = table >= FIRST_NUMBERED && random.one_in(20);
+                let stamp = (!deletes).then(|| Stamp { tag: random.tag(), at });
                 emit(SmallChange { table, key: scatter(rank, keys), stamp });
             }
         }

@@ -68,7 +68,7 @@ fn the_preload_has_the_defined_size_and_values() {
     assert_near("cheap orders", share(live.iter().filter(|(_, v)| v.amount_cents < 1500).count()), 0.5, 0.02);
     assert_near("coupons", share(live.iter().filter(|(f, _)| f.coupon.is_some()).count()), 0.2, 0.03);
     let first_country = share(live.iter().filter(|(facts, _)| facts.country == 0).count());
-    assert_near("the first country", first_country, 1.0 / dice::harmonic(60), 0.05);
+    assert_near("the first country", first_country, 1.0 / random::harmonic(60), 0.05);
     assert!(ids.iter().all(|&id| workload.created_at(id) < workload.created_at(id + 1)));
 
     let (rows, count) = workload.preloaded_orders_text(90_000_000..90_001_000);

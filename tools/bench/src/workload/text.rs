@@ -1,6 +1,6 @@
 //! The workload as SQL and as rows of text.
 //!
-//! One rendering serves both ways: a row is written exactly as PostgreSQL would print it, cells apart by tabs and
+//! One rendering serves both ways: a row is written exactly as PostgreSQL would print it, fields apart by tabs and
 //! null as `\N`. So it is what `COPY` takes, and what a `SELECT *` must give back. No value needs escaping.
 
 use chrono::{Datelike, NaiveDate};
@@ -8,7 +8,7 @@ use rand::RngCore;
 
 use super::orders::{Facts, Purge, Version};
 use super::small::{FIRST_NUMBERED, GAMES_TABLE, ITEMS_TABLE, PLAYERS_TABLE, Stamp, TableNumber};
-use super::{BusinessTime, DAY, Dice, Purpose, Transaction, Workload};
+use super::{BusinessTime, DAY, Purpose, SplitMix, Transaction, Workload};
 
 const SCHEMA: &str = include_str!("schema.sql");
 
@@ -36,7 +36,7 @@ const NOUNS: [&str; 12] = [
     "Orchard",
 ];
 
-/// Appends cells to a buffer of rows.
+/// Appends fields to a buffer of rows.
 pub struct Row<'a>(pub &'a mut Vec<u8>);
 
 impl Row<'_> {
@@ -61,11 +61,11 @@ impl Row<'_> {
         self.part("\t")
     }
 
-    /// A cell as a server printed it. Zeros that pad a timestamp are a matter of style, not a wrong answer.
-    pub fn received(&mut self, cell: Option<&[u8]>) -> &mut Self {
-        let cell = cell.unwrap_or(NULL.as_bytes());
-        self.0.extend_from_slice(cell);
-        if matches!(cell, [_, _, _, _, b'-', _, _, b'-', _, _, b' ', _, _, b':', _, _, b':', _, _, b'.', ..]) {
+    /// A field as a server printed it. Zeros that pad a timestamp are a matter of style, not a wrong answer.
+    pub fn received(&mut self, field: Option<&[u8]>) -> &mut Self {
+        let field = field.unwrap_or(NULL.as_bytes());
+        self.0.extend_from_slice(field);
+        if matches!(field, [_, _, _, _, b'-', _, _, b'-', _, _, b' ', _, _, b':', _, _, b':', _, _, b'.', ..]) {
             trim_fraction(self.0);
         }
         self.part("\t")
@@ -97,8 +97,8 @@ impl Row<'_> {
         self
     }
 
-    fn place(&mut self, dice: &mut Dice) -> &mut Self {
-        self.part(dice.pick(&ADJECTIVES)).part(" ").part(dice.pick(&NOUNS))
+    fn place(&mut self, random: &mut SplitMix) -> &mut Self {
+        self.part(random.pick(&ADJECTIVES)).part(" ").part(random.pick(&NOUNS))
     }
 
     /// The rest of a row that deletes its key.
@@ -116,9 +116,9 @@ fn trim_fraction(text: &mut Vec<u8>) {
 }
 
 pub fn timestamp_literal(time: BusinessTime) -> String {
-    let mut cell = Vec::new();
-    Row(&mut cell).time(time);
-    format!("TIMESTAMP '{}'", String::from_utf8_lossy(&cell).trim_end())
+    let mut field = Vec::new();
+    Row(&mut field).time(time);
+    format!("TIMESTAMP '{}'", String::from_utf8_lossy(&field).trim_end())
 }
 
 pub fn country(country: u8) -> &'static str {
@@ -168,7 +168,7 @@ impl Purge {
 pub struct Rows {
     pub table: String,
     pub columns: &'static str,
-    /// Whether each row has one more cell, for `_deleted`.
+    /// Whether each row has one more field, for `_deleted`.
     pub with_deletes: bool,
     pub text: Vec<u8>,
 }
@@ -218,11 +218,11 @@ impl Workload {
         Rows::new("orders", columns, with_deletes, changes * 300)
     }
 
-    /// The cell that comes before an order's own, if keys are random.
+    /// The field that comes before an order's own, if keys are random.
     fn write_random_key(&self, row: &mut Row, id: u64) {
         if self.shape.random_keys {
-            let dice = &mut self.dice(Purpose::Key, id, 0);
-            row.hex(dice.next_u64()).hex(dice.next_u64()).text("");
+            let random = &mut self.random(Purpose::Key, id, 0);
+            row.hex(random.next_u64()).hex(random.next_u64()).text("");
         }
     }
 
@@ -236,25 +236,25 @@ impl Workload {
             Some(code) => row.text(&coupon(code)),
             None => row.text(NULL),
         };
-        let home = &mut self.dice(Purpose::Address, facts.player.into(), 0);
+        let home = &mut self.random(Purpose::Address, facts.player.into(), 0);
         row.part("Apartment ").digits::<3>(home.tag()).part(", ").digits::<4>(home.tag()).part(" ").place(home);
         row.part(home.pick(&[" Road, ", " Street, ", " Lane, ", " Avenue, "])).place(home);
         row.part(" ").digits::<6>(home.tag()).text("");
-        let receipt = &mut self.dice(Purpose::Receipt, id, 0);
+        let receipt = &mut self.random(Purpose::Receipt, id, 0);
         row.hex(receipt.next_u64()).hex(receipt.next_u64()).text("");
         row.time(self.created_at(id)).time(version.updated_at).number(version.tag);
     }
 
     pub fn write_small(&self, row: &mut Row, table: TableNumber, key: u32, stamp: Stamp) {
         let label = stamp.label(table);
-        let dice = &mut self.dice(Purpose::SmallRow, key.into(), stamp.tag.into());
+        let random = &mut self.random(Purpose::SmallRow, key.into(), stamp.tag.into());
         row.number(key);
         match table {
-            GAMES_TABLE => row.text(&title(key, label)).text(dice.pick(&["action", "puzzle", "racing", "strategy"])),
-            ITEMS_TABLE => row.place(dice).part(" ").number(key).text(&category(label)).number(dice.cents()),
-            PLAYERS_TABLE => row.part(dice.pick(&NOUNS)).number(key).text(TIERS[usize::from(label)]).time(stamp.at),
-            _ if dice.one_in(2) => row.number(label).number(stamp.value()).text(NULL).time(stamp.at),
-            _ => row.number(label).number(stamp.value()).place(dice).text("").time(stamp.at),
+            GAMES_TABLE => row.text(&title(key, label)).text(random.pick(&["action", "puzzle", "racing", "strategy"])),
+            ITEMS_TABLE => row.place(random).part(" ").number(key).text(&category(label)).number(random.cents()),
+            PLAYERS_TABLE => row.part(random.pick(&NOUNS)).number(key).text(TIERS[usize::from(label)]).time(stamp.at),
+            _ if random.one_in(2) => row.number(label).number(stamp.value()).text(NULL).time(stamp.at),
+            _ => row.number(label).number(stamp.value()).place(random).text("").time(stamp.at),
         };
         row.number(stamp.tag);
     }

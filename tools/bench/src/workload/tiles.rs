@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::orders::{COUNTRIES, PLATFORMS, any_game, any_player};
 use super::small::FIRST_NUMBERED;
 use super::text::{self, table_name, timestamp_literal};
-use super::{BusinessTime, DAY, Dice, HOUR, Micros, Purpose, SECOND, Workload};
+use super::{BusinessTime, DAY, HOUR, Micros, Purpose, SECOND, SplitMix, Workload};
 
 const ANALYSTS: usize = 50;
 const BURST_TILES: usize = 50;
@@ -99,16 +99,16 @@ static CATALOGUE: LazyLock<Catalogue> = LazyLock::new(|| {
 });
 
 impl Filter {
-    fn draw(dice: &mut Dice) -> Filter {
-        Filter::of_kind(dice.below(FILTER_KINDS), dice)
+    fn draw(random: &mut SplitMix) -> Filter {
+        Filter::of_kind(random.below(FILTER_KINDS), random)
     }
 
-    fn of_kind(kind: u64, dice: &mut Dice) -> Filter {
+    fn of_kind(kind: u64, random: &mut SplitMix) -> Filter {
         match kind {
             0 => Filter::Everything,
-            1 => Filter::Game(any_game(dice)),
-            2 => Filter::Countries(std::array::from_fn(|_| dice.zipf(COUNTRIES) as u8)),
-            _ => Filter::Platform { platform: dice.below(PLATFORMS.into()) as u8, least_cents: dice.cents() },
+            1 => Filter::Game(any_game(random)),
+            2 => Filter::Countries(std::array::from_fn(|_| random.zipf(COUNTRIES) as u8)),
+            _ => Filter::Platform { platform: random.below(PLATFORMS.into()) as u8, least_cents: random.cents() },
         }
     }
 
@@ -158,25 +158,26 @@ impl Tile {
 /// The analysts, and the filter that each last used.
 pub struct Analysts<'a> {
     workload: &'a Workload,
-    dice: Dice,
+    random: SplitMix,
     last_filters: [Filter; ANALYSTS],
 }
 
 impl<'a> Analysts<'a> {
     /// Each driver has a `group` of its own.
     pub fn new(workload: &Workload, group: u32) -> Analysts<'_> {
-        let mut dice = workload.dice(Purpose::Analysts, group.into(), 0);
-        Analysts { workload, last_filters: std::array::from_fn(|_| Filter::draw(&mut dice)), dice }
+        let mut random = workload.random(Purpose::Analysts, group.into(), 0);
+        Analysts { workload, last_filters: std::array::from_fn(|_| Filter::draw(&mut random)), random }
     }
 
     /// Dashboards as a Poisson process, and a burst in the middle of each minute.
     pub fn arrivals(mut self, per_second: f64, bursts: bool) -> impl Iterator<Item = Load> + use<'a> {
-        let gap =
-            move |dice: &mut Dice| (per_second > 0.0).then(|| (-(1.0 - dice.unit()).ln() / per_second * 1e6) as Micros);
-        let (mut dashboard, mut burst) = (gap(&mut self.dice), bursts.then_some(30 * SECOND));
+        let gap = move |random: &mut SplitMix| {
+            (per_second > 0.0).then(|| (-(1.0 - random.unit()).ln() / per_second * 1e6) as Micros)
+        };
+        let (mut dashboard, mut burst) = (gap(&mut self.random), bursts.then_some(30 * SECOND));
         std::iter::from_fn(move || match (dashboard, burst) {
             (Some(due), _) if burst.is_none_or(|burst| due < burst) => {
-                dashboard = gap(&mut self.dice).map(|gap| due + gap);
+                dashboard = gap(&mut self.random).map(|gap| due + gap);
                 Some(self.dashboard(due))
             }
             _ => burst.replace(burst? + 60 * SECOND).map(|due| self.burst(due)),
@@ -184,12 +185,12 @@ impl<'a> Analysts<'a> {
     }
 
     pub fn dashboard(&mut self, due: Micros) -> Load {
-        let analyst = self.dice.below(ANALYSTS as u64) as usize;
-        if self.dice.one_in(2) {
-            self.last_filters[analyst] = Filter::draw(&mut self.dice);
+        let analyst = self.random.below(ANALYSTS as u64) as usize;
+        if self.random.one_in(2) {
+            self.last_filters[analyst] = Filter::draw(&mut self.random);
         }
         let filter = self.last_filters[analyst];
-        let layout = &CATALOGUE.dashboards[self.dice.below(CATALOGUE.dashboards.len() as u64) as usize];
+        let layout = &CATALOGUE.dashboards[self.random.below(CATALOGUE.dashboards.len() as u64) as usize];
         let tiles = layout.iter().map(|&(kind, window)| self.tile(kind, window, filter, due)).collect();
         Load { due, is_dashboard: true, tiles }
     }
@@ -198,7 +199,7 @@ impl<'a> Analysts<'a> {
     fn burst(&mut self, due: Micros) -> Load {
         let all = CATALOGUE.dashboards.concat();
         let tile = |_| {
-            let ((kind, window), filter) = (self.dice.pick(&all), Filter::draw(&mut self.dice));
+            let ((kind, window), filter) = (self.random.pick(&all), Filter::draw(&mut self.random));
             self.tile(kind, window, filter, due)
         };
         Load { due, is_dashboard: false, tiles: (0..BURST_TILES).map(tile).collect() }
@@ -207,16 +208,16 @@ impl<'a> Analysts<'a> {
     /// Each tile that any dashboard has, under one filter of each kind.
     pub fn every_tile(&mut self) -> Vec<(Kind, Window, Filter)> {
         let tiles = BTreeSet::from_iter(CATALOGUE.dashboards.concat());
-        let filters = (0..FILTER_KINDS).map(|kind| Filter::of_kind(kind, &mut self.dice));
+        let filters = (0..FILTER_KINDS).map(|kind| Filter::of_kind(kind, &mut self.random));
         filters.flat_map(|filter| tiles.iter().map(move |&(kind, window)| (kind, window, filter))).collect()
     }
 
     pub fn tile(&mut self, kind: Kind, window: Window, filter: Filter, due: Micros) -> Tile {
         let subject = match kind {
-            Kind::OnePlayer => any_player(&mut self.dice).into(),
-            Kind::OneOrder => self.dice.below(self.workload.moment(due)),
+            Kind::OnePlayer => any_player(&mut self.random).into(),
+            Kind::OneOrder => self.random.below(self.workload.moment(due)),
             Kind::SmallTable => {
-                u64::from(FIRST_NUMBERED) + self.dice.below((self.workload.shape.tables - FIRST_NUMBERED).into())
+                u64::from(FIRST_NUMBERED) + self.random.below((self.workload.shape.tables - FIRST_NUMBERED).into())
             }
             _ => 0,
         };

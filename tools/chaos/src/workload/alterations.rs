@@ -1,9 +1,9 @@
 //! Schema changes and forced folds, under the feeds' feet. A column that is added shows its default in every row,
 //! wherever that row lies and whatever rewrites it.
 
-use crate::client::Run;
+use crate::client::ClientContext;
 
-pub async fn run(run: &Run) -> Vec<String> {
+pub async fn run(run: &ClientContext) -> Vec<String> {
     let mut client = run.client("alterer".into());
     let mut violations = Vec::new();
     for round in 0.. {

@@ -6,13 +6,13 @@ use rand::Rng;
 
 use super::feed_check::{Read, Send, check};
 use super::feed_model::{ALL_ROWS, ROW_DIGEST, Source, Statement};
-use crate::client::{Client, Run, Sql, SqlResult};
+use crate::client::{Client, ClientContext, Sql, SqlResult};
 use crate::history::Outcome;
 
 const SOURCES: usize = 6;
 const READERS: usize = 3;
 
-pub async fn run(run: &Run) -> Vec<String> {
+pub async fn run(run: &ClientContext) -> Vec<String> {
     let (mut fed, reads) = tokio::join!(
         super::clients(run, "source", SOURCES, |id, client| feed(Source::new(id), client)),
         super::clients(run, "reader", READERS, |_, client| watch(client)),

@@ -8,16 +8,16 @@ mod feeds;
 mod registers;
 mod transfers;
 
-use crate::client::Run;
+use crate::client::ClientContext;
 
-pub async fn create_tables(run: &Run) {
+pub async fn create_tables(run: &ClientContext) {
     let mut client = run.client("setup".into());
     for statements in [registers::TABLES, feed_model::TABLES, &transfers::tables()] {
         client.insist(statements).await;
     }
 }
 
-pub async fn run_all(run: &Run) -> Vec<String> {
+pub async fn run_all(run: &ClientContext) -> Vec<String> {
     let (registers, transfers, feeds, alterations) =
         tokio::join!(registers::run(run), transfers::run(run), feeds::run(run), alterations::run(run));
     [registers, transfers, feeds, alterations].concat()
@@ -25,7 +25,7 @@ pub async fn run_all(run: &Run) -> Vec<String> {
 
 /// Runs clients in parallel, and gathers what they return.
 async fn clients<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
-    run: &Run,
+    run: &ClientContext,
     role: &str,
     count: usize,
     client: impl Fn(usize, crate::client::Client) -> F,

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use rand::Rng;
 use serde::Serialize;
 
-use crate::client::{Client, Run};
+use crate::client::{Client, ClientContext};
 use crate::history::Call;
 use crate::linearizable::{MOST_CALLS, Model, is_linearizable};
 
@@ -71,7 +71,7 @@ fn statement(key: i64, op: Op) -> String {
     }
 }
 
-pub async fn run(run: &Run) -> Vec<String> {
+pub async fn run(run: &ClientContext) -> Vec<String> {
     let tickets = Arc::new(AtomicI64::new(0));
     let calls = super::clients(run, "register", CLIENTS, |_, client| contend(client, tickets.clone())).await;
     let mut by_key = BTreeMap::<_, Vec<_>>::new();

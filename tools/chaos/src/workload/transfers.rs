@@ -2,7 +2,7 @@
 
 use rand::Rng;
 
-use crate::client::{Client, Run};
+use crate::client::{Client, ClientContext};
 
 const ACCOUNTS: i64 = 20;
 const OPENING_BALANCE: i64 = 1000;
@@ -20,7 +20,7 @@ pub fn tables() -> String {
     table("checking") + &table("savings")
 }
 
-pub async fn run(run: &Run) -> Vec<String> {
+pub async fn run(run: &ClientContext) -> Vec<String> {
     let tellers = super::clients(run, "teller", 3, |_, client| transfer(client));
     let auditors = super::clients(run, "auditor", 2, |_, client| audit(client));
     tokio::join!(tellers, auditors).1.concat()

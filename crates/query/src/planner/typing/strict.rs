@@ -16,7 +16,7 @@ use silt_sql::functions::arithmetic::{
     CHECKED_ADD, CHECKED_MUL, CHECKED_SUB, FLOAT_DIV, FLOAT_NULLIF, FLOAT_REM, ONE_NAN,
 };
 use silt_sql::functions::casts::{NAMED_CAST, PG_CAST, TYPED_CASE};
-use silt_sql::functions::guards::WITHIN_MEMORY;
+use silt_sql::functions::limits::WITHIN_MEMORY;
 use silt_sql::types::{TimeZone, convert};
 
 use crate::planner::rewrite;

@@ -24,7 +24,7 @@ use datafusion::logical_expr::{
     binary_expr, cast, lit, not, when,
 };
 
-use silt_sql::functions::guards::ONLY_ROW;
+use silt_sql::functions::limits::ONLY_ROW;
 
 const ITEM: &str = "__item";
 

@@ -24,7 +24,7 @@ use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 use silt_sql::functions::casts::NAMED_CAST;
-use silt_sql::functions::guards::ROOM_TO_REPEAT;
+use silt_sql::functions::limits::ROOM_TO_REPEAT;
 
 use crate::joins::ChooseSides;
 

@@ -13,10 +13,10 @@ use silt_core::catalog::{MemberState, Role};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
+pub use self::policy::AutoscaleSettings;
 use self::policy::Policy;
-pub use self::policy::{AutoscaleSettings, Bounds};
-use super::plan::Plan;
-use super::{Place, scale, up};
+use super::plan::ClusterSpec;
+use super::{ClusterDir, readiness, scale};
 use crate::node::{self, Vitals};
 use crate::{pid_file, process};
 
@@ -26,7 +26,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 #[derive(clap::Args)]
 pub struct Autoscaler {
     #[command(flatten)]
-    place: Place,
+    cluster: ClusterDir,
     #[arg(long)]
     pid_file: PathBuf,
 }
@@ -35,7 +35,7 @@ impl Autoscaler {
     pub async fn run(self) -> Result<()> {
         let stop = process::stop_signal()?;
         pid_file::claim(&self.pid_file).await?;
-        let plan = Plan::load(&self.place.dir)?;
+        let plan = ClusterSpec::load(&self.cluster.dir)?;
         let me = plan.autoscaler().context("this cluster has no --autoscale")?;
         let vitals = Vitals::new(me.name.as_str().into());
         vitals.follow(|| (MemberState::Up, false));
@@ -57,7 +57,7 @@ impl Autoscaler {
     }
 
     async fn look(&self, policy: &mut Policy, now: Duration, stop: &CancellationToken) -> Result<()> {
-        let mut plan = Plan::load(&self.place.dir)?;
+        let mut plan = ClusterSpec::load(&self.cluster.dir)?;
         let Some(bounds) = plan.autoscale else { return Ok(()) };
         let answers = join_all(plan.nodes(Role::Query).iter().map(|node| node.metric(SIGNAL))).await;
         let answers = Vec::from_iter(answers.into_iter().flatten());
@@ -67,8 +67,10 @@ impl Autoscaler {
             return Ok(());
         }
 
-        let Some(turn) = stop.run_until_cancelled(Plan::lock(&plan.dir)).await.transpose()? else { return Ok(()) };
-        if Plan::load(&plan.dir)? != plan {
+        let Some(lock) = stop.run_until_cancelled(ClusterSpec::lock(&plan.dir)).await.transpose()? else {
+            return Ok(());
+        };
+        if ClusterSpec::load(&plan.dir)? != plan {
             return Ok(());
         }
         tracing::info!(from = plan.query_nodes, to = wanted, waiting, "scaling the query nodes");
@@ -76,9 +78,9 @@ impl Autoscaler {
             return Ok(());
         };
         // This is seen through, or `silt down` could miss a node that had yet to claim its pid file.
-        let added = scale::settle_on(&mut plan, Role::Query, wanted).await?;
+        let added = scale::set_node_count(&mut plan, Role::Query, wanted).await?;
         // They may be waiting for a log that only `silt up` can bring back.
-        drop(turn);
-        stop.run_until_cancelled(up::wait_until_up(&added)).await.unwrap_or(Ok(()))
+        drop(lock);
+        stop.run_until_cancelled(readiness::wait_until_up(&added)).await.unwrap_or(Ok(()))
     }
 }

@@ -6,47 +6,14 @@
 //! ```
 //!
 //! A queue says how many nodes are lacking, but an empty one cannot say how many are spare. So it grows in one or two
-//! leaps, and shrinks by trying. A try that brings the queue back doubles the calm that the next must wait for.
+//! large steps, and shrinks by trial. If a trial brings the queue back, the next waits for twice as long a quiet period.
 
-use std::fmt;
-use std::str::FromStr;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
-use crate::local::plan::MOST_QUERY_NODES;
+use crate::local::plan::AutoscaleRange;
 
 /// The calm that is waited for doubles at most this many times.
 const MOST_REGRETS: u32 = 5;
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Bounds {
-    pub min: u16,
-    pub max: u16,
-}
-
-impl Bounds {
-    pub fn clamp(self, nodes: u16) -> u16 {
-        nodes.clamp(self.min, self.max)
-    }
-}
-
-impl FromStr for Bounds {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        let parse = |(min, max): (&str, &str)| Some(Self { min: min.parse().ok()?, max: max.parse().ok()? });
-        let bounds = text.split_once("..").and_then(parse);
-        let bounds = bounds.filter(|&Self { min, max }| 1 <= min && min <= max && max <= MOST_QUERY_NODES);
-        bounds.ok_or_else(|| format!("expected MIN..MAX, such as 2..8, from 1 to {MOST_QUERY_NODES}"))
-    }
-}
-
-impl fmt::Display for Bounds {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}..{}", self.min, self.max)
-    }
-}
 
 silt_core::settings! {
     pub struct AutoscaleSettings {
@@ -88,7 +55,7 @@ impl Policy {
     }
 
     /// `waiting` is the mean over the nodes that answered, if any did. `now` counts from any fixed moment.
-    pub fn wanted(&mut self, now: Duration, nodes: u16, waiting: Option<f64>, bounds: Bounds) -> u16 {
+    pub fn wanted(&mut self, now: Duration, nodes: u16, waiting: Option<f64>, bounds: AutoscaleRange) -> u16 {
         let AutoscaleSettings { scale_up_queue, scale_up_after, scale_down_queue, scale_down_after } = self.settings;
         let mood = match waiting {
             Some(waiting) if waiting > scale_up_queue => Mood::Crowded,
@@ -129,7 +96,7 @@ mod tests {
     fn changes(seconds: u64, waiting: impl Fn(u64, u16) -> Option<f64>) -> Vec<(u64, u16)> {
         let (mut policy, mut nodes) = (Policy::default(), 2);
         let look = |second| {
-            let bounds = Bounds { min: 2, max: 24 };
+            let bounds = AutoscaleRange { min: 2, max: 24 };
             let wanted = policy.wanted(Duration::from_secs(second), nodes, waiting(second, nodes), bounds);
             (wanted != std::mem::replace(&mut nodes, wanted)).then_some((second, wanted))
         };
@@ -160,7 +127,7 @@ mod tests {
 
     #[test]
     fn bounds_are_checked() {
-        assert_eq!("2..8".parse(), Ok(Bounds { min: 2, max: 8 }));
-        assert!(["", "4", "0..2", "3..2", "2..999", "a..b"].iter().all(|text| text.parse::<Bounds>().is_err()));
+        assert_eq!("2..8".parse(), Ok(AutoscaleRange { min: 2, max: 8 }));
+        assert!(["", "4", "0..2", "3..2", "2..999", "a..b"].iter().all(|text| text.parse::<AutoscaleRange>().is_err()));
     }
 }

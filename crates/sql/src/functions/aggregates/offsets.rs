@@ -25,15 +25,15 @@ use silt_core::error::SqlState;
 use crate::error::to_datafusion;
 
 pub fn all() -> impl Iterator<Item = Arc<WindowUDF>> {
-    [(Kind::Lag, lag_udwf()), (Kind::Lead, lead_udwf()), (Kind::Nth, nth_value_udwf())].into_iter().map(
-        |(kind, streaming)| {
+    [(OffsetKind::Lag, lag_udwf()), (OffsetKind::Lead, lead_udwf()), (OffsetKind::Nth, nth_value_udwf())]
+        .into_iter()
+        .map(|(kind, streaming)| {
             Arc::new(Offset { kind, streaming, signature: Signature::user_defined(Volatility::Immutable) }.into())
-        },
-    )
+        })
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Kind {
+enum OffsetKind {
     Lag,
     Lead,
     Nth,
@@ -41,7 +41,7 @@ enum Kind {
 
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Offset {
-    kind: Kind,
+    kind: OffsetKind,
     /// DataFusion's function of the same name.
     streaming: Arc<WindowUDF>,
     signature: Signature,
@@ -77,9 +77,9 @@ impl WindowUDFImpl for Offset {
     fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
         let is_offset = |ty: &DataType| ty.is_integer() || matches!(ty, DataType::Null | DataType::Utf8);
         match (self.kind, types) {
-            (Kind::Lag | Kind::Lead, [value]) => Ok(vec![value.clone()]),
+            (OffsetKind::Lag | OffsetKind::Lead, [value]) => Ok(vec![value.clone()]),
             (_, [value, offset]) if is_offset(offset) => Ok(vec![value.clone(), DataType::Int64]),
-            (Kind::Lag | Kind::Lead, [value, offset, default])
+            (OffsetKind::Lag | OffsetKind::Lead, [value, offset, default])
                 if is_offset(offset)
                     && let Some(common) = common_type(value, default) =>
             {
@@ -101,9 +101,9 @@ impl WindowUDFImpl for Offset {
             return Err(to_datafusion(Error::unsupported("IGNORE NULLS needs a constant offset and default")));
         }
         Ok(match self.kind {
-            Kind::Lag => Box::new(Shift { direction: -1 }),
-            Kind::Lead => Box::new(Shift { direction: 1 }),
-            Kind::Nth => Box::new(NthInFrame { row: 0 }),
+            OffsetKind::Lag => Box::new(Shift { direction: -1 }),
+            OffsetKind::Lead => Box::new(Shift { direction: 1 }),
+            OffsetKind::Nth => Box::new(NthInFrame { row: 0 }),
         })
     }
 

@@ -21,12 +21,12 @@ use super::moments::{ENCODED_BYTES, Moments};
 use crate::functions::arithmetic::exact_scale;
 
 /// The result for a set of at least one point.
-type Formula = fn(&Moments) -> Option<f64>;
+type StatisticFormula = fn(&Moments) -> Option<f64>;
 
 const COUNT: &str = "regr_count";
 
 /// The name of each function, how many arguments it takes, and its formula. Two arguments are `y` and then `x`.
-const STATISTICS: [(&str, usize, Formula); 18] = [
+const STATISTICS: [(&str, usize, StatisticFormula); 18] = [
     ("var_pop", 1, |set| Some(set.x.squares / set.count)),
     ("var_samp", 1, sample_variance),
     ("variance", 1, sample_variance),
@@ -130,7 +130,7 @@ impl AggregateUDFImpl for Statistic {
     }
 
     fn create_groups_accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
-        Ok(Box::new(Groups { finisher: self.finisher(&arguments), sets: Vec::new() }))
+        Ok(Box::new(GroupedMoments { finisher: self.finisher(&arguments), sets: Vec::new() }))
     }
 
     fn order_sensitivity(&self) -> AggregateOrderSensitivity {
@@ -141,7 +141,7 @@ impl AggregateUDFImpl for Statistic {
 /// Turns moments into results.
 #[derive(Debug)]
 struct Finisher {
-    formula: Formula,
+    formula: StatisticFormula,
     is_count: bool,
     /// Decimals are added up unscaled, so their squares are too large by this factor.
     squared_unit: f64,
@@ -197,12 +197,12 @@ fn states_of(sets: &[Moments]) -> Vec<ArrayRef> {
     vec![Arc::new(BinaryArray::from_iter_values(sets.iter().map(Moments::encode)))]
 }
 
-struct Groups {
+struct GroupedMoments {
     finisher: Finisher,
     sets: Vec<Moments>,
 }
 
-impl GroupsAccumulator for Groups {
+impl GroupsAccumulator for GroupedMoments {
     fn update_batch(
         &mut self,
         arguments: &[ArrayRef],

@@ -197,25 +197,25 @@ pub(super) fn without_nulls(json: &str) -> Result<String> {
 
 /// What to do at the end of a path.
 #[derive(Clone, Copy)]
-pub(super) enum Edit<'a> {
+pub(super) enum PathEdit<'a> {
     Delete,
     Set { value: &'a str, creates: bool },
     Insert { value: &'a str, is_after: bool },
 }
 
 /// `#-`, `jsonb_set` and `jsonb_insert`. A path that leads nowhere changes nothing.
-pub(super) fn edit(json: &str, path: &[Option<&str>], edit: Edit) -> Result<String> {
+pub(super) fn edit(json: &str, path: &[Option<&str>], edit: PathEdit) -> Result<String> {
     if !json.starts_with(['[', '{']) {
         return Err(invalid_argument("cannot change a path in a scalar"));
     }
-    if matches!(json, "[]" | "{}") && matches!(edit, Edit::Delete | Edit::Set { creates: false, .. }) {
+    if matches!(json, "[]" | "{}") && matches!(edit, PathEdit::Delete | PathEdit::Set { creates: false, .. }) {
         return Ok(json.to_owned());
     }
     // A new value can make the whole too deep, and the normal form bounds that.
     build::normalised(&edit_within(json, path, edit)?)
 }
 
-fn edit_within(json: &str, path: &[Option<&str>], edit: Edit) -> Result<String> {
+fn edit_within(json: &str, path: &[Option<&str>], edit: PathEdit) -> Result<String> {
     let [step, rest @ ..] = path else { return Ok(json.to_owned()) };
     let step = step.ok_or_else(|| Error::invalid(SqlState::NULL_NOT_ALLOWED, "an element of the path is null"))?;
     let changed;
@@ -227,10 +227,10 @@ fn edit_within(json: &str, path: &[Option<&str>], edit: Edit) -> Result<String> 
                 changed = edit_within(member, rest, edit)?;
                 *member = &changed;
             }
-            (Some(_), Edit::Delete) => _ = members.remove(step),
-            (Some(member), Edit::Set { value, .. }) => *member = value,
-            (Some(_), Edit::Insert { .. }) => return Err(invalid_argument("cannot replace an existing key")),
-            (None, Edit::Set { value, creates: true } | Edit::Insert { value, .. }) if rest.is_empty() => {
+            (Some(_), PathEdit::Delete) => _ = members.remove(step),
+            (Some(member), PathEdit::Set { value, .. }) => *member = value,
+            (Some(_), PathEdit::Insert { .. }) => return Err(invalid_argument("cannot replace an existing key")),
+            (None, PathEdit::Set { value, creates: true } | PathEdit::Insert { value, .. }) if rest.is_empty() => {
                 members.insert(step.to_owned(), value);
             }
             (None, _) => {}
@@ -243,12 +243,12 @@ fn edit_within(json: &str, path: &[Option<&str>], edit: Edit) -> Result<String> 
                     changed = edit_within(elements[place], rest, edit)?;
                     elements[place] = &changed;
                 }
-                (Some(place), Edit::Delete) => _ = elements.remove(place),
-                (Some(place), Edit::Set { value, .. }) => elements[place] = value,
-                (Some(place), Edit::Insert { value, is_after }) => {
+                (Some(place), PathEdit::Delete) => _ = elements.remove(place),
+                (Some(place), PathEdit::Set { value, .. }) => elements[place] = value,
+                (Some(place), PathEdit::Insert { value, is_after }) => {
                     elements.insert(place + usize::from(is_after), value)
                 }
-                (None, Edit::Set { value, creates: true } | Edit::Insert { value, .. }) if rest.is_empty() => {
+                (None, PathEdit::Set { value, creates: true } | PathEdit::Insert { value, .. }) if rest.is_empty() => {
                     elements.insert(if index < 0 { 0 } else { elements.len() }, value);
                 }
                 (None, _) => {}

@@ -8,7 +8,7 @@ use itertools::{Itertools, iproduct};
 use silt_core::Result;
 
 use crate::functions::Call;
-use crate::functions::overloads::{Body, Overload, Returns};
+use crate::functions::overloads::{Body, Kind, Overload, Returns};
 use crate::functions::signature::Type;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,14 +23,6 @@ pub enum Standing {
     Refused,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Kind {
-    /// A scalar, aggregate, window or table function.
-    Function,
-    /// One before its operand, or between two.
-    Operator,
-}
-
 /// One of Silt's own functions, which a worker finds by its name.
 pub enum Registered {
     Scalar(Arc<ScalarUDF>),
@@ -41,7 +33,7 @@ pub enum Registered {
 /// One family's entries.
 pub struct List {
     pub family: &'static str,
-    pub entries: Vec<Entry>,
+    pub entries: Vec<ListEntry>,
     /// Pairs of source and target.
     pub casts: Vec<(Type, Type)>,
     pub type_names: Vec<&'static str>,
@@ -55,15 +47,15 @@ impl List {
         list
     }
 
-    pub(super) fn postgres(&mut self, names: &'static str) -> &mut Entry {
+    pub(super) fn postgres(&mut self, names: &'static str) -> &mut ListEntry {
         self.add(Kind::Function, Standing::Postgres, names)
     }
 
-    pub(super) fn extension(&mut self, names: &'static str, description: &'static str) -> &mut Entry {
+    pub(super) fn extension(&mut self, names: &'static str, description: &'static str) -> &mut ListEntry {
         self.add(Kind::Function, Standing::Extension(description), names)
     }
 
-    pub(super) fn internal(&mut self, names: &'static str) -> &mut Entry {
+    pub(super) fn internal(&mut self, names: &'static str) -> &mut ListEntry {
         self.add(Kind::Function, Standing::Internal, names)
     }
 
@@ -72,7 +64,7 @@ impl List {
     }
 
     /// One of PostgreSQL's operators. It takes only the operands that its overloads name.
-    pub(super) fn operator(&mut self, names: &'static str) -> &mut Entry {
+    pub(super) fn operator(&mut self, names: &'static str) -> &mut ListEntry {
         self.add(Kind::Operator, Standing::Postgres, names)
     }
 
@@ -93,9 +85,9 @@ impl List {
         self.type_names.extend(names);
     }
 
-    fn add(&mut self, kind: Kind, standing: Standing, names: &'static str) -> &mut Entry {
+    fn add(&mut self, kind: Kind, standing: Standing, names: &'static str) -> &mut ListEntry {
         let names = names.split_whitespace().collect();
-        self.entries.push(Entry {
+        self.entries.push(ListEntry {
             kind,
             standing,
             names,
@@ -108,7 +100,7 @@ impl List {
     }
 }
 
-pub struct Entry {
+pub struct ListEntry {
     pub kind: Kind,
     pub standing: Standing,
     pub names: Vec<&'static str>,
@@ -119,7 +111,7 @@ pub struct Entry {
     pub(super) registered: Vec<Registered>,
 }
 
-impl Entry {
+impl ListEntry {
     /// It is the function that the registry has under another name.
     pub(super) fn calls(&mut self, target: &'static str) -> &mut Self {
         self.target = Some(target);

@@ -5,12 +5,12 @@ use silt_core::Result;
 
 use super::List;
 use crate::functions::Call;
-use crate::functions::json::{self, Edit, build, text_of};
+use crate::functions::json::{self, PathEdit, build, text_of};
 use crate::functions::overloads::Returns;
 use crate::functions::rowwise::{TEXT_ARRAY, text_array_type};
 use crate::functions::signature::Type::*;
 
-type Body = fn(&Call) -> Result<ArrayRef>;
+type JsonKernel = fn(&Call) -> Result<ArrayRef>;
 
 pub(super) fn list(list: &mut List) {
     list.type_names(&["json", "jsonb"]);
@@ -44,7 +44,7 @@ fn reading(list: &mut List) {
         .kernel(&[Jsonb, TextArray], Bool, |call| call.map2(|value, keys| json::has_keys(value, keys, false)));
 
     // Each function is listed twice, and the first name takes `JSON`.
-    let mut both = |names: [&'static str; 2], more: &[_], returns: fn(_) -> Returns, body: Body| {
+    let mut both = |names: [&'static str; 2], more: &[_], returns: fn(_) -> Returns, body: JsonKernel| {
         for (name, ty) in names.into_iter().zip([Json, Jsonb]) {
             list.postgres(name).kernel(&[&[ty], more].concat(), returns(ty), body);
         }
@@ -82,17 +82,17 @@ fn changing(list: &mut List) {
         .kernel(&[Jsonb, TextArray], Jsonb, |call| call.map2(json::without_keys))
         .kernel(&[Jsonb, Int4], Jsonb, |call| call.map2(json::without_element));
     list.operator("#-").kernel(&[Jsonb, TextArray], Jsonb, |call| {
-        call.map_arguments(|row| json::edit(row.text(0), &row.text_array(1), Edit::Delete))
+        call.map_arguments(|row| json::edit(row.text(0), &row.text_array(1), PathEdit::Delete))
     });
     list.postgres("jsonb_set").kernels(&[Jsonb, TextArray, Jsonb], &[Bool], Jsonb, |call| {
         call.map_arguments(|row| {
-            let edit = Edit::Set { value: row.text(2), creates: row.optional_bool(3).unwrap_or(true) };
+            let edit = PathEdit::Set { value: row.text(2), creates: row.optional_bool(3).unwrap_or(true) };
             json::edit(row.text(0), &row.text_array(1), edit)
         })
     });
     list.postgres("jsonb_insert").kernels(&[Jsonb, TextArray, Jsonb], &[Bool], Jsonb, |call| {
         call.map_arguments(|row| {
-            let edit = Edit::Insert { value: row.text(2), is_after: row.optional_bool(3).unwrap_or(false) };
+            let edit = PathEdit::Insert { value: row.text(2), is_after: row.optional_bool(3).unwrap_or(false) };
             json::edit(row.text(0), &row.text_array(1), edit)
         })
     });
@@ -102,7 +102,7 @@ fn changing(list: &mut List) {
 fn building(list: &mut List) {
     list.postgres("to_json").kernel(&[Any], Json, build::to_json);
     list.postgres("to_jsonb").kernel(&[Any], Jsonb, |call| build::as_jsonb(build::to_json(call)));
-    let builders: [(_, _, Body); 2] = [
+    let builders: [(_, _, JsonKernel); 2] = [
         ("json_build_array", "jsonb_build_array", build::array),
         ("json_build_object", "jsonb_build_object", build::object),
     ];

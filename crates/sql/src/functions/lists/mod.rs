@@ -34,7 +34,8 @@ use std::sync::{Arc, LazyLock};
 
 use datafusion::logical_expr::ScalarUDF;
 
-pub use self::entry::{Entry, Kind, List, Registered, Standing};
+pub use self::entry::{List, ListEntry, Registered, Standing};
+pub use super::overloads::Kind;
 use super::overloads::Overloads;
 use super::signature::Type;
 
@@ -81,12 +82,12 @@ impl Lists {
         Self { families, functions, overloaded: overloaded.collect() }
     }
 
-    pub fn entries(&self) -> impl Iterator<Item = &Entry> {
+    pub fn entries(&self) -> impl Iterator<Item = &ListEntry> {
         self.families.iter().flat_map(|list| &list.entries)
     }
 
     /// The entry of a function, if the planner may call it.
-    pub fn function(&self, name: &str) -> Option<&Entry> {
+    pub fn function(&self, name: &str) -> Option<&ListEntry> {
         let &(family, index) = self.functions.get(name)?;
         Some(&self.families[family].entries[index]).filter(|entry| entry.standing != Standing::Refused)
     }

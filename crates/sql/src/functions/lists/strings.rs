@@ -6,7 +6,7 @@ use datafusion::common::ScalarValue;
 use datafusion::functions::{crypto, string, unicode};
 use datafusion::logical_expr::{Expr, Like, lit};
 
-use super::{Entry, LISTS, List};
+use super::{LISTS, List, ListEntry};
 use crate::functions::rowwise::{Row, TEXT_ARRAY, TEXT_ARRAYS};
 use crate::functions::signature::Type::{self, *};
 use crate::functions::text::{self, encodings, format, int};
@@ -58,7 +58,7 @@ fn measuring(list: &mut List) {
 type Trim = for<'a> fn(&'a [u8], &[u8]) -> &'a [u8];
 
 fn cutting(list: &mut List) {
-    fn by_position(entry: &mut Entry) -> &mut Entry {
+    fn by_position(entry: &mut ListEntry) -> &mut ListEntry {
         entry.kernels(&[Text, Int4], &[Int4], Text, |call| call.map_arguments(text::substring)).kernels(
             &[Bytea, Int4],
             &[Int4],

@@ -2,7 +2,7 @@
 
 use super::List;
 use crate::functions::signature::Type::*;
-use crate::functions::{casts, guards};
+use crate::functions::{casts, limits};
 
 pub(super) fn list(list: &mut List) {
     list.type_names(&["oid", "regclass", "regtype", "regproc", "regnamespace", "regrole"]);
@@ -26,7 +26,7 @@ pub(super) fn list(list: &mut List) {
     list.extension("range", "Like `generate_series`, without its last value.");
     list.internal("regclass regtype").planned();
     list.internal("pg_cast named_cast typed_case numeric").scalars(casts::all());
-    list.internal("within_memory room_to_repeat only_row").scalars(guards::all());
+    list.internal("within_memory room_to_repeat only_row").scalars(limits::all());
     list.internal("struct named_struct get_field");
     list.refused("arrow_cast arrow_try_cast arrow_field arrow_metadata arrow_typeof cast_to_type try_cast_to_type");
     list.refused("with_metadata file_row_index input_file_name union_extract union_tag nvl2");

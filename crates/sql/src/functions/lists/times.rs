@@ -2,9 +2,9 @@
 
 use itertools::Itertools;
 
-use super::{Entry, List};
+use super::{List, ListEntry};
+use crate::functions::rowwise::typed::{Kernels, TypedKernel};
 use crate::functions::signature::Type::{self, *};
-use crate::functions::time::kernels::{Kernel, Kernels};
 use crate::functions::time::{constructors, fields, operators, series, templates, truncation, years};
 
 pub(super) fn list(list: &mut List) {
@@ -62,16 +62,16 @@ pub(super) fn list(list: &mut List) {
     list.refused("to_timestamp_nanos current_time");
 }
 
-impl Entry {
+impl ListEntry {
     fn typed(&mut self, kernels: Kernels) -> &mut Self {
-        for Kernel { parameters, returns, body } in kernels.0 {
+        for TypedKernel { parameters, returns, body } in kernels.0 {
             self.kernel(&parameters, returns, body);
         }
         self
     }
 
     fn with_year_ranges(&mut self, kernels: Kernels) {
-        for Kernel { parameters, returns, body } in kernels.0 {
+        for TypedKernel { parameters, returns, body } in kernels.0 {
             let name = format!("{}({})", self.names[0], parameters.iter().join(", "));
             let function = years::with_year_ranges(returns.kernel(name, body));
             self.scalars([function.clone()]).delegate(&parameters, returns, function);

@@ -27,25 +27,25 @@ pub(super) enum Preference {
 }
 
 /// A part of a pattern.
-pub(super) struct Node {
+pub(super) struct PatternNode {
     /// What it matches, in the syntax of `regex-automata` and without groups.
     pub source: String,
     /// `None` if it has no quantifier or alternative.
     pub preference: Option<Preference>,
-    pub shape: Shape,
+    pub shape: PatternShape,
     automaton: OnceCell<meta::Regex>,
 }
 
-pub(super) enum Shape {
+pub(super) enum PatternShape {
     /// It has no groups, so it need not be divided.
     Plain,
-    Group(usize, Rc<Node>),
-    Sequence(Rc<Node>, Rc<Node>),
-    Alternatives(Vec<Rc<Node>>),
+    Group(usize, Rc<PatternNode>),
+    Sequence(Rc<PatternNode>, Rc<PatternNode>),
+    Alternatives(Vec<Rc<PatternNode>>),
     /// Zero or more times. `tails[n]` matches what may follow repetition `n`; the last one serves all later ones.
     Repetition {
-        item: Rc<Node>,
-        tails: Vec<Rc<Node>>,
+        item: Rc<PatternNode>,
+        tails: Vec<Rc<PatternNode>>,
     },
 }
 
@@ -53,14 +53,14 @@ pub(super) enum Shape {
 pub(super) type Groups = Vec<Option<Range<usize>>>;
 
 pub(super) struct Regex {
-    root: Rc<Node>,
+    root: Rc<PatternNode>,
     group_count: usize,
     /// Finds where the earliest match starts, which is the same under Perl's rules.
     searcher: meta::Regex,
 }
 
 impl Regex {
-    pub(super) fn new(root: Rc<Node>, group_count: usize) -> Result<Self> {
+    pub(super) fn new(root: Rc<PatternNode>, group_count: usize) -> Result<Self> {
         Ok(Self { searcher: compile(&root.source, MatchKind::LeftmostFirst)?, root, group_count })
     }
 
@@ -120,13 +120,13 @@ pub(super) fn too_complex() -> Error {
     Error::invalid(SqlState::INVALID_REGEX, "the regular expression is too complex")
 }
 
-impl Node {
-    pub(super) fn new(source: String, preference: Option<Preference>, shape: Shape) -> Rc<Self> {
+impl PatternNode {
+    pub(super) fn new(source: String, preference: Option<Preference>, shape: PatternShape) -> Rc<Self> {
         Rc::new(Self { source, preference, shape, automaton: OnceCell::new() })
     }
 
     pub(super) fn has_groups(&self) -> bool {
-        !matches!(self.shape, Shape::Plain)
+        !matches!(self.shape, PatternShape::Plain)
     }
 
     /// The end of the longest match that starts where `within` does.
@@ -146,7 +146,7 @@ impl Node {
     }
 
     /// Where this node prefers to end, not before `least`, so that `rest` matches the remainder of the span.
-    fn split(&self, rest: &Node, text: &str, span: Range<usize>, least: usize) -> Result<usize> {
+    fn split(&self, rest: &PatternNode, text: &str, span: Range<usize>, least: usize) -> Result<usize> {
         if self.preference == Some(Preference::Shortest) {
             for middle in (least..=span.end).filter(|&middle| text.is_char_boundary(middle)) {
                 if rest.matches_all_of(text, middle..span.end)? && self.matches_all_of(text, span.start..middle)? {
@@ -171,17 +171,17 @@ impl Node {
     /// Finds the groups within a span that this node is known to match.
     fn divide(&self, text: &str, span: Range<usize>, groups: &mut Groups) -> Result<()> {
         match &self.shape {
-            Shape::Plain => Ok(()),
-            Shape::Group(number, inner) => {
+            PatternShape::Plain => Ok(()),
+            PatternShape::Group(number, inner) => {
                 groups[*number] = Some(span.clone());
                 inner.divide(text, span, groups)
             }
-            Shape::Sequence(first, rest) => {
+            PatternShape::Sequence(first, rest) => {
                 let middle = first.split(rest, text, span.clone(), span.start)?;
                 first.divide(text, span.start..middle, groups)?;
                 rest.divide(text, middle..span.end, groups)
             }
-            Shape::Alternatives(branches) => {
+            PatternShape::Alternatives(branches) => {
                 for branch in branches {
                     if branch.matches_all_of(text, span.clone())? {
                         return branch.divide(text, span, groups);
@@ -189,13 +189,13 @@ impl Node {
                 }
                 Err(Error::internal("no alternative matches the span of their match"))
             }
-            Shape::Repetition { item, .. } if span.is_empty() => {
+            PatternShape::Repetition { item, .. } if span.is_empty() => {
                 let is_used =
                     item.preference != Some(Preference::Shortest) && item.matches_all_of(text, span.clone())?;
                 if is_used { item.divide(text, span, groups) } else { Ok(()) }
             }
             // The groups are those of the last repetition.
-            Shape::Repetition { item, tails } => {
+            PatternShape::Repetition { item, tails } => {
                 let mut last = span.start..span.start;
                 let mut count = 0;
                 while last.end < span.end {

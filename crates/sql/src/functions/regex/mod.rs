@@ -14,7 +14,7 @@ use silt_core::{Error, Result};
 
 use self::matcher::Regex;
 use self::syntax::Flags;
-use super::guards::check_size;
+use super::limits::check_size;
 use super::rowwise::{Row, TextArray};
 use super::text::{escape_character, int, invalid_argument};
 

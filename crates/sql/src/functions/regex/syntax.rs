@@ -10,7 +10,7 @@ use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
-use super::matcher::{Node, Preference, Regex, Shape, too_complex};
+use super::matcher::{PatternNode, PatternShape, Preference, Regex, too_complex};
 use crate::functions::text::invalid_argument;
 
 /// These bound the stack and the memory that a pattern can take.
@@ -75,8 +75,8 @@ fn invalid(reason: &str) -> Error {
     Error::invalid(SqlState::INVALID_REGEX, format!("invalid regular expression: {reason}"))
 }
 
-fn plain(source: impl Into<String>) -> Rc<Node> {
-    Node::new(source.into(), None, Shape::Plain)
+fn plain(source: impl Into<String>) -> Rc<PatternNode> {
+    PatternNode::new(source.into(), None, PatternShape::Plain)
 }
 
 fn literal(letter: char) -> String {
@@ -118,9 +118,13 @@ impl Parser<'_> {
         u32::from_str_radix(digits, radix).ok()
     }
 
-    fn node(&mut self, source: String, preference: Option<Preference>, shape: Shape) -> Result<Rc<Node>> {
+    fn node(&mut self, source: String, preference: Option<Preference>, shape: PatternShape) -> Result<Rc<PatternNode>> {
         self.source_bytes += source.len();
-        if self.source_bytes > MAX_SOURCE_BYTES { Err(too_complex()) } else { Ok(Node::new(source, preference, shape)) }
+        if self.source_bytes > MAX_SOURCE_BYTES {
+            Err(too_complex())
+        } else {
+            Ok(PatternNode::new(source, preference, shape))
+        }
     }
 
     fn cased(&self, source: &str) -> String {
@@ -160,7 +164,7 @@ impl Parser<'_> {
         }
     }
 
-    fn alternatives(&mut self, nesting: usize) -> Result<Rc<Node>> {
+    fn alternatives(&mut self, nesting: usize) -> Result<Rc<PatternNode>> {
         if nesting > MAX_NESTING || self.group_count > MAX_GROUPS {
             return Err(too_complex());
         }
@@ -173,14 +177,14 @@ impl Parser<'_> {
         }
         let source = format!("(?:{})", branches.iter().map(|branch| &branch.source).join("|"));
         let shape = if branches.iter().any(|branch| branch.has_groups()) {
-            Shape::Alternatives(branches)
+            PatternShape::Alternatives(branches)
         } else {
-            Shape::Plain
+            PatternShape::Plain
         };
         self.node(source, Some(Preference::Longest), shape)
     }
 
-    fn branch(&mut self, nesting: usize) -> Result<Rc<Node>> {
+    fn branch(&mut self, nesting: usize) -> Result<Rc<PatternNode>> {
         // Neighbours without groups choose their span together, unless their preferences clash.
         let mut parts = Vec::new();
         let mut joined = String::new();
@@ -194,7 +198,7 @@ impl Parser<'_> {
             let clashes = preference.zip(piece.preference).is_some_and(|(ours, its)| ours != its);
             if piece.has_groups() || clashes {
                 if !joined.is_empty() {
-                    parts.push(self.node(std::mem::take(&mut joined), preference.take(), Shape::Plain)?);
+                    parts.push(self.node(std::mem::take(&mut joined), preference.take(), PatternShape::Plain)?);
                 }
                 parts.push(piece);
             } else {
@@ -204,7 +208,7 @@ impl Parser<'_> {
         }
         let mut branch = match parts.pop_if(|_| joined.is_empty()) {
             Some(last) => last,
-            None => self.node(joined, preference, Shape::Plain)?,
+            None => self.node(joined, preference, PatternShape::Plain)?,
         };
         for part in parts.into_iter().rev() {
             branch = self.sequence(part, branch)?;
@@ -212,10 +216,14 @@ impl Parser<'_> {
         Ok(branch)
     }
 
-    fn sequence(&mut self, first: Rc<Node>, rest: Rc<Node>) -> Result<Rc<Node>> {
+    fn sequence(&mut self, first: Rc<PatternNode>, rest: Rc<PatternNode>) -> Result<Rc<PatternNode>> {
         let source = format!("{}{}", first.source, rest.source);
         let preference = first.preference.or(rest.preference);
-        let shape = if first.has_groups() || rest.has_groups() { Shape::Sequence(first, rest) } else { Shape::Plain };
+        let shape = if first.has_groups() || rest.has_groups() {
+            PatternShape::Sequence(first, rest)
+        } else {
+            PatternShape::Plain
+        };
         self.node(source, preference, shape)
     }
 
@@ -224,7 +232,7 @@ impl Parser<'_> {
     }
 
     /// A constraint, or an atom and its quantifier.
-    fn piece(&mut self, nesting: usize) -> Result<Rc<Node>> {
+    fn piece(&mut self, nesting: usize) -> Result<Rc<PatternNode>> {
         if self.starts_quantifier() {
             return Err(invalid("quantifier operand invalid"));
         }
@@ -250,7 +258,7 @@ impl Parser<'_> {
         if self.starts_quantifier() { self.quantified(atom) } else { Ok(atom) }
     }
 
-    fn parentheses(&mut self, nesting: usize) -> Result<Rc<Node>> {
+    fn parentheses(&mut self, nesting: usize) -> Result<Rc<PatternNode>> {
         let captures = !self.skip("?:");
         self.group_count += usize::from(captures);
         let number = self.group_count;
@@ -259,13 +267,13 @@ impl Parser<'_> {
             return Err(invalid("parentheses () not balanced"));
         }
         if captures {
-            self.node(inner.source.clone(), inner.preference, Shape::Group(number, inner))
+            self.node(inner.source.clone(), inner.preference, PatternShape::Group(number, inner))
         } else {
             Ok(inner)
         }
     }
 
-    fn quantified(&mut self, atom: Rc<Node>) -> Result<Rc<Node>> {
+    fn quantified(&mut self, atom: Rc<PatternNode>) -> Result<Rc<PatternNode>> {
         self.quantifier_count += 1;
         if self.quantifier_count > MAX_QUANTIFIERS {
             return Err(too_complex());
@@ -299,17 +307,18 @@ impl Parser<'_> {
         };
         match (least, most) {
             (_, Some(0)) => Ok(plain("")),
-            _ if !atom.has_groups() => self.node(repeated(least, most), preference, Shape::Plain),
+            _ if !atom.has_groups() => self.node(repeated(least, most), preference, PatternShape::Plain),
             // The groups are those of the last repetition, so the earlier ones need not be told apart.
             (1.., _) => {
-                let earlier = self.node(repeated(least - 1, most.map(|most| most - 1)), preference, Shape::Plain)?;
-                self.node(repeated(least, most), preference, Shape::Sequence(earlier, Rc::clone(&atom)))
+                let earlier =
+                    self.node(repeated(least - 1, most.map(|most| most - 1)), preference, PatternShape::Plain)?;
+                self.node(repeated(least, most), preference, PatternShape::Sequence(earlier, Rc::clone(&atom)))
             }
             (0, _) => {
                 let limits = most.map_or(vec![None], |most| (0..most).rev().map(Some).collect());
-                let tails = limits.into_iter().map(|most| self.node(repeated(0, most), None, Shape::Plain));
+                let tails = limits.into_iter().map(|most| self.node(repeated(0, most), None, PatternShape::Plain));
                 let tails = tails.collect::<Result<_>>()?;
-                self.node(repeated(0, most), preference, Shape::Repetition { item: Rc::clone(&atom), tails })
+                self.node(repeated(0, most), preference, PatternShape::Repetition { item: Rc::clone(&atom), tails })
             }
         }
     }

@@ -13,7 +13,7 @@ use silt_core::{Error, Result};
 
 use super::invalid_argument;
 use crate::functions::Call;
-use crate::functions::guards::check_size;
+use crate::functions::limits::check_size;
 use crate::types::convert::output_text;
 
 /// The words that PostgreSQL 15 does not allow as a name in every place.

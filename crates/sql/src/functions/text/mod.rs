@@ -13,7 +13,7 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
 use super::Call;
-use super::guards::check_size;
+use super::limits::check_size;
 use super::rowwise::{Row, TextArray};
 
 pub(super) fn invalid_argument(message: impl std::fmt::Display) -> Error {

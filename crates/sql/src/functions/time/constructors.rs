@@ -5,8 +5,8 @@ use std::rc::Rc;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
-use super::kernels::Kernels;
 use super::values::{Date, Instant, Time, Timestamp};
+use crate::functions::rowwise::typed::Kernels;
 use crate::types::TimeZone;
 use crate::types::calendar::{
     DAY_MICROS, MINUTE_MICROS, POSTGRES_EPOCH_DAYS, astronomical_year, days_of, overflow, time_of,

@@ -8,8 +8,8 @@ use chrono::Datelike;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
-use super::kernels::Kernels;
-use super::values::{Date, FromText, Instant, Output, Time, Timestamp};
+use super::values::{Date, FromText, Instant, Time, Timestamp};
+use crate::functions::rowwise::typed::{Kernels, TypedOutput};
 use crate::types::TimeZone;
 use crate::types::calendar::{
     DAY_MICROS, EPOCH_JULIAN_DAY, HOUR_MICROS, MINUTE_MICROS, date_of, monday_of, period_of, sql_year,
@@ -66,11 +66,11 @@ pub fn is_whole_field(name: &str) -> bool {
     Field::from_text(name).is_ok_and(|field| !matches!(field, Of(Unit::Second | Unit::Millisecond) | Julian | Epoch))
 }
 
-pub fn extract<R: Output>(result: impl Fn(f64) -> R + Copy + Send + Sync + 'static) -> Kernels {
+pub fn extract<R: TypedOutput>(result: impl Fn(f64) -> R + Copy + Send + Sync + 'static) -> Kernels {
     kernels(of_date, result)
 }
 
-pub fn date_part<R: Output>(result: impl Fn(f64) -> R + Copy + Send + Sync + 'static) -> Kernels {
+pub fn date_part<R: TypedOutput>(result: impl Fn(f64) -> R + Copy + Send + Sync + 'static) -> Kernels {
     kernels(|field, date| of_timestamp(field, date.midnight()), result)
 }
 
@@ -83,7 +83,7 @@ pub fn is_finite() -> Kernels {
     Kernels::default().of1(|_, _: Instant| Ok(true)).of1(|_, _: Interval| Ok(true))
 }
 
-fn kernels<R: Output>(
+fn kernels<R: TypedOutput>(
     of_date: impl Fn(Field, Date) -> Result<f64> + Send + Sync + 'static,
     result: impl Fn(f64) -> R + Copy + Send + Sync + 'static,
 ) -> Kernels {

@@ -8,8 +8,8 @@ use chrono::Datelike;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
-use super::kernels::Kernels;
 use super::values::{Date, Instant, Time, Timestamp};
+use crate::functions::rowwise::typed::Kernels;
 use crate::types::TimeZone;
 use crate::types::calendar::{DAY_MICROS, SECOND_MICROS, date_of, overflow};
 use crate::types::interval::{Interval, MONTH_DAYS};

@@ -10,9 +10,9 @@ use datafusion::arrow::datatypes::{DataType, Field};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
-use super::kernels::Kernels;
-use super::values::{Instant, Output, Timestamp, Value, arrow_type};
+use super::values::{Instant, Timestamp, arrow_type};
 use crate::functions::overloads::Returns;
+use crate::functions::rowwise::typed::{Kernels, SqlTyped, TypedOutput};
 use crate::functions::signature::Type;
 use crate::types::interval::Interval;
 
@@ -72,11 +72,11 @@ impl<T: 'static> Default for Series<T> {
     }
 }
 
-impl<T: Output> Value for Series<T> {
+impl<T: TypedOutput> SqlTyped for Series<T> {
     const TYPE: Type = Type::Array;
 }
 
-impl<T: Output> Output for Series<T> {
+impl<T: TypedOutput> TypedOutput for Series<T> {
     fn returns() -> Returns {
         Returns::computed(Self::TYPE, |_| DataType::new_list(arrow_type::<T>(), true))
     }

@@ -7,8 +7,8 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
 use super::fields::Field;
-use super::kernels::Kernels;
 use super::values::{Instant, Time, Timestamp};
+use crate::functions::rowwise::typed::Kernels;
 use crate::types::TimeZone;
 use crate::types::calendar::{
     DAY_MICROS, HOUR_MICROS, MINUTE_MICROS, SECOND_MICROS, date_of, days_of, monday_of, overflow, round_micros,

@@ -12,7 +12,7 @@ use datafusion::arrow::datatypes::{
 };
 use silt_core::Result;
 
-use crate::functions::overloads::Returns;
+use crate::functions::rowwise::typed::{SqlTyped, TypedInput, TypedOutput};
 use crate::functions::signature::Type;
 use crate::types::TimeZone;
 use crate::types::calendar::{check_date, check_timestamp};
@@ -64,37 +64,19 @@ impl Instant {
     }
 }
 
-/// The default value fills the rows that are null, and is never computed with.
-pub trait Value: Default + 'static {
-    const TYPE: Type;
-}
-
-pub(super) trait Argument: Value + Clone {
-    /// The rows in `nulls` will not be computed, so nothing in them is an error.
-    fn read(array: &ArrayRef, nulls: Option<&NullBuffer>) -> Result<Vec<Self>>;
-}
-
-pub trait Output: Value {
-    fn returns() -> Returns {
-        Self::TYPE.into()
-    }
-
-    fn write(values: Vec<Self>, nulls: Option<NullBuffer>) -> Result<ArrayRef>;
-}
-
 macro_rules! primitive {
     ($ty:ty, $sql:ident, $primitive:ty, $read:expr, $write:expr) => {
-        impl Value for $ty {
+        impl SqlTyped for $ty {
             const TYPE: Type = Type::$sql;
         }
 
-        impl Argument for $ty {
+        impl TypedInput for $ty {
             fn read(array: &ArrayRef, _: Option<&NullBuffer>) -> Result<Vec<Self>> {
                 Ok(array.as_primitive::<$primitive>().values().iter().copied().map($read).collect())
             }
         }
 
-        impl Output for $ty {
+        impl TypedOutput for $ty {
             fn write(values: Vec<Self>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
                 let values: Vec<_> = values.into_iter().map($write).collect();
                 Ok(Arc::new(
@@ -114,25 +96,25 @@ primitive!(i32, Int4, Int32Type, identity, identity);
 primitive!(i64, Int8, Int64Type, identity, identity);
 primitive!(f64, Float8, Float64Type, identity, identity);
 
-pub(super) fn arrow_type<T: Value>() -> DataType {
+pub(super) fn arrow_type<T: SqlTyped>() -> DataType {
     T::TYPE.concrete().expect("a value has one type").arrow()
 }
 
-impl Value for bool {
+impl SqlTyped for bool {
     const TYPE: Type = Type::Bool;
 }
 
-impl Output for bool {
+impl TypedOutput for bool {
     fn write(values: Vec<Self>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
         Ok(Arc::new(BooleanArray::new(values.into(), nulls)))
     }
 }
 
-impl Value for Option<String> {
+impl SqlTyped for Option<String> {
     const TYPE: Type = Type::Text;
 }
 
-impl Output for Option<String> {
+impl TypedOutput for Option<String> {
     fn write(values: Vec<Self>, _: Option<NullBuffer>) -> Result<ArrayRef> {
         Ok(Arc::new(StringViewArray::from_iter(values)))
     }
@@ -143,11 +125,11 @@ pub(super) trait FromText: Clone + Default + 'static {
     fn from_text(text: &str) -> Result<Self>;
 }
 
-impl<T: FromText> Value for T {
+impl<T: FromText> SqlTyped for T {
     const TYPE: Type = Type::Text;
 }
 
-impl<T: FromText> Argument for T {
+impl<T: FromText> TypedInput for T {
     fn read(array: &ArrayRef, nulls: Option<&NullBuffer>) -> Result<Vec<Self>> {
         let mut last = (None, Self::default());
         let read = |(row, text)| {

@@ -14,8 +14,8 @@ use std::rc::Rc;
 
 use silt_core::Result;
 
-use super::kernels::Kernels;
 use super::values::{FromText, Instant, Timestamp};
+use crate::functions::rowwise::typed::Kernels;
 use crate::types::interval::Interval;
 
 pub fn to_char() -> Kernels {

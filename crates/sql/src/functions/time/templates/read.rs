@@ -16,11 +16,11 @@ use crate::types::calendar::{
 };
 
 pub(super) fn date(text: &str, template: &Template) -> Result<Date> {
-    Ok(Reader::read(text, template)?.date_and_time(text)?.0)
+    Ok(TemplateReader::read(text, template)?.date_and_time(text)?.0)
 }
 
 pub(super) fn instant(text: &str, template: &Template, zone: &TimeZone) -> Result<Instant> {
-    let fields = Reader::read(text, template)?;
+    let fields = TemplateReader::read(text, template)?;
     let (date, time) = fields.date_and_time(text)?;
     let local = Timestamp(date.midnight().0 + time);
     let micros = match fields.offset_sign {
@@ -42,7 +42,7 @@ fn invalid(message: impl std::fmt::Display) -> Error {
 
 /// A field that is zero has not been given.
 #[derive(Default)]
-struct Fields {
+struct TemplateFields {
     /// Whether the date is by ISO weeks. A template may not mix those with months.
     is_iso: Option<bool>,
     year: i64,
@@ -71,17 +71,17 @@ struct Fields {
     offset_minutes: i64,
 }
 
-struct Reader<'a> {
+struct TemplateReader<'a> {
     text: &'a str,
     rest: &'a str,
     /// How many more characters have been skipped than the template has asked for since its last field.
     surplus: i32,
-    fields: Fields,
+    fields: TemplateFields,
 }
 
-impl<'a> Reader<'a> {
-    fn read(text: &'a str, template: &Template) -> Result<Fields> {
-        let mut reader = Self { text, rest: text, surplus: 0, fields: Fields::default() };
+impl<'a> TemplateReader<'a> {
+    fn read(text: &'a str, template: &Template) -> Result<TemplateFields> {
+        let mut reader = Self { text, rest: text, surplus: 0, fields: TemplateFields::default() };
         let mut is_exact = false;
         for (index, item) in template.0.iter().enumerate() {
             if reader.rest.is_empty() {
@@ -249,7 +249,7 @@ fn nearest_2020(year: i64) -> i64 {
     }
 }
 
-impl Fields {
+impl TemplateFields {
     fn set(&mut self, pattern: &Pattern, value: i64) -> Result<()> {
         use Field::*;
         match pattern.field {

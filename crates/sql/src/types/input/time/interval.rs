@@ -6,7 +6,7 @@
 use silt_core::Result;
 
 use super::Fault;
-use super::tokens::{Clock, Token, lower_case, split, split_fraction, whole};
+use super::tokens::{ClockReading, Token, lower_case, split, split_fraction, whole};
 use crate::types::calendar::DAY_MICROS;
 use crate::types::interval::{Interval, MONTH_DAYS};
 use crate::types::unit::{Length, Unit};
@@ -110,7 +110,7 @@ fn in_words(text: &str, qualifier: Qualifier) -> Result<Sum, Fault> {
             Token::Number(digits) | Token::Clock(digits) | Token::Compound(digits) => (1, digits),
         };
         if digits.contains(':') {
-            let clock = Clock::read(digits, qualifier == Qualifier { first: Minute, last: Second })?;
+            let clock = ClockReading::read(digits, qualifier == Qualifier { first: Minute, last: Second })?;
             given.note(&[Hour, Minute, Second, Millisecond, Microsecond])?;
             // As in PostgreSQL, a clock replaces what has spilled from the fractions to its right.
             sum.micros = 0;

@@ -8,7 +8,7 @@ use crate::types::calendar::{SECOND_MICROS, days_of, time_of};
 
 #[inline]
 pub(super) fn moment(input: &[u8]) -> Option<Moment> {
-    let mut text = Cursor(input);
+    let mut text = Unparsed(input);
     let year = text.digits::<4>().filter(|&year| year > 0)?;
     let days = days_of(year, text.pair_after(b'-')?, text.pair_after(b'-')?)?;
     if text.0.is_empty() {
@@ -25,9 +25,9 @@ pub(super) fn moment(input: &[u8]) -> Option<Moment> {
 }
 
 /// The text that is left. A method that finds nothing leaves it as it was.
-struct Cursor<'a>(&'a [u8]);
+struct Unparsed<'a>(&'a [u8]);
 
-impl Cursor<'_> {
+impl Unparsed<'_> {
     #[inline]
     fn digits<const COUNT: usize>(&mut self) -> Option<i64> {
         let (digits, rest) = self.0.split_first_chunk::<COUNT>()?;
@@ -39,7 +39,7 @@ impl Cursor<'_> {
     /// Two digits after a separator.
     #[inline]
     fn pair_after(&mut self, separator: u8) -> Option<i64> {
-        let mut rest = Cursor(self.0.strip_prefix(&[separator])?);
+        let mut rest = Unparsed(self.0.strip_prefix(&[separator])?);
         let value = rest.digits::<2>()?;
         self.0 = rest.0;
         Some(value)

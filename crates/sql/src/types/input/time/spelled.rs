@@ -3,7 +3,9 @@
 //! The tokens are read from left to right, and each fills fields that are still empty. What a bare number means
 //! depends on its length and on which fields are known by then. To fill a field twice is an error.
 
-use super::tokens::{Clock, Token, is_weekday, lower_case, month_named, offset_seconds, split, split_fraction, whole};
+use super::tokens::{
+    ClockReading, Token, is_weekday, lower_case, month_named, offset_seconds, split, split_fraction, whole,
+};
 use super::{Fault, Moment, Zone, fraction_micros};
 use crate::types::TimeZone;
 use crate::types::calendar::{DAY_MICROS, EPOCH_JULIAN_DAY, SECOND_MICROS, check_date, days_of, time_of};
@@ -51,7 +53,7 @@ struct Fields {
     /// It is not checked against the date.
     weekday: Option<()>,
     is_before_christ: Option<bool>,
-    clock: Option<Clock>,
+    clock: Option<ClockReading>,
     is_afternoon: Option<bool>,
     zone: Option<Zone>,
 }
@@ -151,14 +153,14 @@ impl Fields {
         if let Some(fraction) = fraction {
             let micros = (fraction * DAY_MICROS as f64) as i64;
             let (minutes, micros) = (micros / (60 * SECOND_MICROS), micros % (60 * SECOND_MICROS));
-            fill(&mut self.clock, Clock { hours: minutes / 60, minutes: minutes % 60, micros })?;
+            fill(&mut self.clock, ClockReading { hours: minutes / 60, minutes: minutes % 60, micros })?;
         }
         fill(&mut self.whole_date, whole(digits)? - EPOCH_JULIAN_DAY)
     }
 
     fn time(&mut self, token: Token<'_>) -> Result<(), Fault> {
         match token {
-            Token::Clock(text) => fill(&mut self.clock, Clock::read(text, false)?),
+            Token::Clock(text) => fill(&mut self.clock, ClockReading::read(text, false)?),
             Token::Number(text) => self.packed_time(text),
             Token::Compound(text) if text.contains('-') => {
                 let time = self.without_offset(text)?;
@@ -180,7 +182,7 @@ impl Fields {
             return Err(Fault::FieldOutOfRange);
         }
         let micros = packed % 100 * SECOND_MICROS + fraction.map_or(0, fraction_micros);
-        fill(&mut self.clock, Clock { hours: packed / 10_000, minutes: packed / 100 % 100, micros })
+        fill(&mut self.clock, ClockReading { hours: packed / 10_000, minutes: packed / 100 % 100, micros })
     }
 
     fn number(&mut self, text: &str) -> Result<(), Fault> {
@@ -251,7 +253,7 @@ impl Fields {
     }
 
     fn micros(&self) -> Result<i64, Fault> {
-        let Clock { hours, minutes, micros } = self.clock.unwrap_or_default();
+        let ClockReading { hours, minutes, micros } = self.clock.unwrap_or_default();
         let hours = match self.is_afternoon {
             Some(_) if hours > 12 => return Err(Fault::FieldOutOfRange),
             Some(is_afternoon) => hours % 12 + if is_afternoon { 12 } else { 0 },

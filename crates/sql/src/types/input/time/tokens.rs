@@ -145,13 +145,13 @@ pub(super) fn split_fraction(number: &str) -> Result<(&str, Option<f64>), Fault>
 
 /// A reading of a clock. Its hours have no limit, because an interval may have any number.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Clock {
+pub(super) struct ClockReading {
     pub hours: i64,
     pub minutes: i64,
     pub micros: i64,
 }
 
-impl Clock {
+impl ClockReading {
     /// Two numbers are hours and minutes, unless the second has a fraction or `prefers_seconds` is set.
     pub(super) fn read(text: &str, prefers_seconds: bool) -> Result<Self, Fault> {
         let (text, fraction) = split_fraction(text)?;

@@ -1,16 +1,16 @@
-//! Random numbers that can be thrown again.
+//! Random numbers that can be drawn again from the seed alone.
 //!
-//! Nothing in the workload keeps a generator running. Each order, transaction and row gets dice of its own, named
-//! by the seed, a purpose and two numbers, so any one of them can be made alone, in any order, on any machine.
+//! Nothing in the workload keeps a generator running. Each order, transaction and row gets its own, derived
+//! from the seed, a purpose and two numbers, so any one of them can be made alone, in any order, on any machine.
 
 use rand::{Rng, RngCore};
 
-/// Keeps the dice of different decisions about the same thing apart.
+/// Keeps the random numbers of different decisions about the same thing independent.
 #[derive(Clone, Copy)]
 pub enum Purpose {
     Layout = 1,
     Facts,
-    Fate,
+    Lifecycle,
     Price,
     Tag,
     Instant,
@@ -30,7 +30,7 @@ pub enum Purpose {
 }
 
 /// A SplitMix64 sequence.
-pub struct Dice(u64);
+pub struct SplitMix(u64);
 
 const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
 
@@ -40,11 +40,11 @@ fn mix(mut x: u64) -> u64 {
     x ^ (x >> 31)
 }
 
-impl Dice {
+impl SplitMix {
     #[inline]
-    pub fn new(seed: u64, purpose: Purpose, a: u64, b: u64) -> Dice {
+    pub fn new(seed: u64, purpose: Purpose, a: u64, b: u64) -> SplitMix {
         let family = mix(seed.wrapping_add(GOLDEN.wrapping_mul(purpose as u64)));
-        Dice(mix(mix(family ^ a) ^ b))
+        SplitMix(mix(mix(family ^ a) ^ b))
     }
 
     pub fn below(&mut self, bound: u64) -> u64 {
@@ -85,7 +85,7 @@ impl Dice {
     }
 }
 
-impl RngCore for Dice {
+impl RngCore for SplitMix {
     fn next_u64(&mut self) -> u64 {
         self.0 = self.0.wrapping_add(GOLDEN);
         mix(self.0)

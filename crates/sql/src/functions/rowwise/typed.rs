@@ -7,35 +7,51 @@
 //! ```
 //!
 //! The closure's types are the overload's signature, and its first parameter is the session's time zone. Unlike in
-//! [`crate::functions::rowwise`], a constant argument is read once for the batch, which matters when it is a unit, a
+//! [`Call::map1`] and its like, a constant argument is read once for the batch, which matters when it is a unit, a
 //! zone or a template that must be parsed. If any argument is null, so is the result.
 
-use datafusion::arrow::array::{Array, ArrayRef, new_null_array};
+use datafusion::arrow::array::{ArrayRef, new_null_array};
 use datafusion::arrow::buffer::NullBuffer;
 use datafusion::logical_expr::ColumnarValue;
 use silt_core::Result;
 
-use super::values::{Argument, Output};
+use super::any_null;
 use crate::error::from_datafusion;
-use crate::functions::Call;
 use crate::functions::overloads::Returns;
 use crate::functions::signature::Type;
+use crate::functions::{Call, KernelFn};
 use crate::types::TimeZone;
 
-#[derive(Default)]
-pub struct Kernels(pub Vec<Kernel>);
-
-pub struct Kernel {
-    pub parameters: Vec<Type>,
-    pub returns: Returns,
-    pub body: Box<Body>,
+/// The default value fills the rows that are null, and is never computed with.
+pub trait SqlTyped: Default + 'static {
+    const TYPE: Type;
 }
 
-type Body = dyn Fn(&Call) -> Result<ArrayRef> + Send + Sync;
+pub trait TypedInput: SqlTyped + Clone {
+    /// The rows in `nulls` will not be computed, so nothing in them is an error.
+    fn read(array: &ArrayRef, nulls: Option<&NullBuffer>) -> Result<Vec<Self>>;
+}
+
+pub trait TypedOutput: SqlTyped {
+    fn returns() -> Returns {
+        Self::TYPE.into()
+    }
+
+    fn write(values: Vec<Self>, nulls: Option<NullBuffer>) -> Result<ArrayRef>;
+}
+
+#[derive(Default)]
+pub struct Kernels(pub Vec<TypedKernel>);
+
+pub struct TypedKernel {
+    pub parameters: Vec<Type>,
+    pub returns: Returns,
+    pub body: Box<KernelFn>,
+}
 
 macro_rules! with_arity {
     ($method:ident: $($index:tt $ty:ident)+) => {
-        pub(super) fn $method<$($ty: Argument,)+ R: Output>(
+        pub fn $method<$($ty: TypedInput,)+ R: TypedOutput>(
             mut self,
             row: impl Fn(&TimeZone, $($ty),+) -> Result<R> + Send + Sync + 'static,
         ) -> Self {
@@ -45,10 +61,10 @@ macro_rules! with_arity {
                     return Ok(new_null_array(call.result_type(), call.rows));
                 }
                 let zone = call.zone()?;
-                let columns = ($(Column::<$ty>::read(&call.arguments.args[$index], nulls.as_ref())?,)+);
+                let columns = ($(ArgumentColumn::<$ty>::read(&call.arguments.args[$index], nulls.as_ref())?,)+);
                 map_rows(call.rows, nulls, |at| row(&zone, $(columns.$index.get(at)),+))
             };
-            self.0.push(Kernel { parameters: vec![$($ty::TYPE),+], returns: R::returns(), body: Box::new(body) });
+            self.0.push(TypedKernel { parameters: vec![$($ty::TYPE),+], returns: R::returns(), body: Box::new(body) });
             self
         }
     };
@@ -62,17 +78,25 @@ impl Kernels {
     with_arity!(of7: 0 A 1 B 2 C 3 D 4 E 5 F 6 G);
 }
 
-/// The rows in which some argument is null.
+/// The rows in which some argument is null. Constants are not expanded to arrays for this.
 fn null_rows(call: &Call) -> Option<NullBuffer> {
-    call.arguments.args.iter().fold(None, |nulls, argument| match argument {
-        ColumnarValue::Scalar(value) if value.is_null() => Some(NullBuffer::new_null(call.rows)),
-        ColumnarValue::Scalar(_) => nulls,
-        ColumnarValue::Array(values) => NullBuffer::union(nulls.as_ref(), values.nulls()),
-    })
+    let mut arrays = Vec::new();
+    for argument in &call.arguments.args {
+        match argument {
+            ColumnarValue::Scalar(value) if value.is_null() => return Some(NullBuffer::new_null(call.rows)),
+            ColumnarValue::Scalar(_) => {}
+            ColumnarValue::Array(array) => arrays.push(array),
+        }
+    }
+    any_null(&arrays)
 }
 
 #[inline]
-fn map_rows<R: Output>(rows: usize, nulls: Option<NullBuffer>, row: impl Fn(usize) -> Result<R>) -> Result<ArrayRef> {
+fn map_rows<R: TypedOutput>(
+    rows: usize,
+    nulls: Option<NullBuffer>,
+    row: impl Fn(usize) -> Result<R>,
+) -> Result<ArrayRef> {
     let mut results = Vec::with_capacity(rows);
     for at in 0..rows {
         let is_null = nulls.as_ref().is_some_and(|nulls| nulls.is_null(at));
@@ -81,13 +105,13 @@ fn map_rows<R: Output>(rows: usize, nulls: Option<NullBuffer>, row: impl Fn(usiz
     R::write(results, nulls)
 }
 
-struct Column<T> {
+struct ArgumentColumn<T> {
     values: Vec<T>,
     /// Zero for a constant, which has one value for all rows.
     row_mask: usize,
 }
 
-impl<T: Argument> Column<T> {
+impl<T: TypedInput> ArgumentColumn<T> {
     fn read(argument: &ColumnarValue, nulls: Option<&NullBuffer>) -> Result<Self> {
         Ok(match argument {
             ColumnarValue::Array(array) => Self { values: T::read(array, nulls)?, row_mask: usize::MAX },

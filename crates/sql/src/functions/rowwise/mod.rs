@@ -2,6 +2,11 @@
 //!
 //! A row in which any argument is null gives null, and the function is not called for it. The function may return an
 //! `Option` to give null itself.
+//!
+//! The `map` methods here borrow their arguments from the arrays. [`typed`] is for functions whose arguments are parsed
+//! or converted first, and derives their SQL signatures from their Rust types.
+
+pub mod typed;
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -18,7 +23,7 @@ use datafusion::arrow::datatypes::{
 use silt_core::Result;
 
 use super::Call;
-use super::guards::check_size;
+use super::limits::check_size;
 use super::overloads::{Argument, Returns};
 use super::signature::Type;
 use crate::error::from_arrow;
@@ -197,6 +202,11 @@ impl<T: Output> Output for Option<T> {
     }
 }
 
+/// The rows in which any of the arrays is null.
+fn any_null(arrays: &[&ArrayRef]) -> Option<NullBuffer> {
+    arrays.iter().fold(None, |nulls, array| NullBuffer::union(nulls.as_ref(), array.logical_nulls().as_ref()))
+}
+
 macro_rules! maps {
     ($($name:ident($($index:tt $reader:ident: $input:ident),*);)*) => {$(
         pub fn $name<'a, $($input: Input<'a>,)* R: Output>(
@@ -246,8 +256,7 @@ impl Call {
         arrays: &[&ArrayRef],
         mut function: impl FnMut(usize) -> Result<R>,
     ) -> Result<ArrayRef> {
-        let nulls =
-            arrays.iter().fold(None, |nulls, array| NullBuffer::union(nulls.as_ref(), array.logical_nulls().as_ref()));
+        let nulls = any_null(arrays);
         let is_valid = |row| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row));
         R::collect((0..self.rows()).map(|row| is_valid(row).then(|| function(row)).transpose()), self.result_type())
     }

@@ -3,6 +3,8 @@
 //! A [`Printer`] casts a column to the Arrow type of its [`PgType`] once. After that, writing a value cannot fail, so
 //! a row is never left half written.
 
+mod record;
+
 use std::io::Write;
 
 use bytes::BufMut;
@@ -36,7 +38,7 @@ pub struct Printer {
 
 impl Printer {
     pub fn new(ty: PgType, values: &ArrayRef, zone: &TimeZone) -> Result<Self> {
-        let values = &super::record::rows_as_text(values, zone)?;
+        let values = &record::rows_as_text(values, zone)?;
         let values = conform(values, ty).map_err(|error| Error::invalid(SqlState::OUT_OF_RANGE, error))?;
         let items = match ty.is_array {
             true => {

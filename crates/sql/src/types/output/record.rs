@@ -7,8 +7,8 @@ use datafusion::arrow::datatypes::{DataType, Field};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
-use super::output::Printer;
-use super::{PgType, TimeZone};
+use super::Printer;
+use crate::types::{PgType, TimeZone};
 
 /// Each level of nesting doubles the quotes inside it, so a short query could ask for any amount of text.
 const MAX_TEXT_BYTES: usize = 64 << 20;

@@ -1,0 +1,48 @@
+//! Waits until nodes that have been started are ready for work.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use futures::future::try_join_all;
+use silt_core::catalog::{MemberState, Role};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::daemon::Daemon;
+use crate::process::POLL_INTERVAL;
+
+/// Long enough for delta nodes to rebuild a full delta from a slow store.
+const UP_TIMEOUT: Duration = Duration::from_secs(300);
+const SQL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Waits until each of these is up and, if it is a query node, answers SQL. Fails as soon as one of them dies.
+pub async fn wait_until_up(nodes: &[Daemon]) -> Result<()> {
+    let deadline = Instant::now() + UP_TIMEOUT;
+    let wait = async |node: &Daemon| loop {
+        let seen = node.look().await;
+        if seen.pid.is_none() {
+            bail!(node.failure("has stopped"));
+        } else if seen.state == MemberState::Up && (node.role != Some(Role::Query) || answers_sql(node, nodes).await) {
+            return Ok(());
+        } else if Instant::now() > deadline {
+            bail!(node.failure(&format!("is not ready after {UP_TIMEOUT:?}")));
+        }
+        sleep(POLL_INTERVAL).await;
+    };
+    try_join_all(nodes.iter().map(wait)).await.map(drop)
+}
+
+/// The log learns of a node's state a heartbeat later than we do, and places new tablets by what it knows.
+async fn answers_sql(node: &Daemon, all: &[Daemon]) -> bool {
+    let url = format!("postgresql://silt@{}/silt", node.sql.as_deref().unwrap_or_default());
+    let ask = async {
+        let (client, connection) = tokio_postgres::connect(&url, tokio_postgres::NoTls).await?;
+        tokio::spawn(connection);
+        client.query("SELECT name FROM silt.nodes WHERE state = 'up'", &[]).await
+    };
+    match timeout(SQL_TIMEOUT, ask).await {
+        Ok(Ok(up)) => all.iter().all(|node| up.iter().any(|row| row.get::<_, &str>(0) == node.name)),
+        // This is how the client says that it was asked for a password, which is an answer too.
+        Ok(Err(error)) => error.to_string().contains("invalid configuration"),
+        Err(_) => false,
+    }
+}
