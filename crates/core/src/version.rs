@@ -52,15 +52,15 @@ pub fn being_read() -> u16 {
 /// Runs `decode` on data of this version.
 pub fn reading_as<T>(version: u16, decode: impl FnOnce() -> T) -> T {
     /// Restores the version after a panic too, since query threads outlive those.
-    struct Restore(u16);
+    struct RestoreVersion(u16);
 
-    impl Drop for Restore {
+    impl Drop for RestoreVersion {
         fn drop(&mut self) {
             BEING_READ.set(self.0);
         }
     }
 
-    let _restore = Restore(BEING_READ.replace(version));
+    let _restore = RestoreVersion(BEING_READ.replace(version));
     decode()
 }
 

@@ -1,6 +1,6 @@
 //! A node's local files. Every call blocks, so make it from [`Cores`](crate::Cores).
 //!
-//! A crash may lose any write since its file's [`File::sync`], and any creation, rename or removal since
+//! A crash may lose any write since its file's [`DiskFile::sync`], and any creation, rename or removal since
 //! [`Disk::sync_names`].
 
 use std::fs;
@@ -12,8 +12,8 @@ use std::sync::Arc;
 /// One flat folder.
 pub trait Disk: Send + Sync {
     /// Makes an empty file, in place of any of that name.
-    fn create(&self, name: &str) -> Result<Arc<dyn File>>;
-    fn open(&self, name: &str) -> Result<Option<Arc<dyn File>>>;
+    fn create(&self, name: &str) -> Result<Arc<dyn DiskFile>>;
+    fn open(&self, name: &str) -> Result<Option<Arc<dyn DiskFile>>>;
     fn rename(&self, from: &str, to: &str) -> Result<()>;
     /// A file that is still open stays readable. Removing one that is absent is not an error.
     fn remove(&self, name: &str) -> Result<()>;
@@ -36,7 +36,7 @@ pub trait Disk: Send + Sync {
     }
 }
 
-pub trait File: Send + Sync {
+pub trait DiskFile: Send + Sync {
     /// Exactly `len` bytes, or an error.
     fn read_at(&self, offset: u64, len: usize) -> Result<Vec<u8>>;
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()>;
@@ -61,12 +61,12 @@ impl Folder {
 }
 
 impl Disk for Folder {
-    fn create(&self, name: &str) -> Result<Arc<dyn File>> {
+    fn create(&self, name: &str) -> Result<Arc<dyn DiskFile>> {
         self.remove(name)?;
         Ok(Arc::new(fs::File::create_new(self.0.join(name))?))
     }
 
-    fn open(&self, name: &str) -> Result<Option<Arc<dyn File>>> {
+    fn open(&self, name: &str) -> Result<Option<Arc<dyn DiskFile>>> {
         match fs::File::options().read(true).write(true).open(self.0.join(name)) {
             Ok(file) => Ok(Some(Arc::new(file))),
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
@@ -97,7 +97,7 @@ impl Disk for Folder {
     }
 }
 
-impl File for fs::File {
+impl DiskFile for fs::File {
     fn read_at(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
         let mut bytes = vec![0; len];
         self.read_exact_at(&mut bytes, offset)?;

@@ -8,7 +8,7 @@ use silt_emulator::{BUCKET, Emulator, FaultModel, KEY, Spread};
 use crate::{pid_file, process};
 
 #[derive(clap::Args)]
-pub struct Options {
+pub struct EmulatorOptions {
     /// The folder that holds its buckets
     #[arg(long, env = "SILT_DIR", visible_alias = "data-dir", default_value = "silt-emulator")]
     dir: PathBuf,
@@ -35,7 +35,7 @@ pub struct Options {
     pid_file: Option<PathBuf>,
 }
 
-pub async fn run(options: Options) -> Result<()> {
+pub async fn run(options: EmulatorOptions) -> Result<()> {
     let stop = process::stop_signal()?;
     if let Some(path) = &options.pid_file {
         pid_file::claim(path).await?;

@@ -36,18 +36,18 @@ enum Subcommands {
     /// List a cluster's nodes
     Status(local::Status),
     /// Grow or drain a cluster to so many query nodes, or delta nodes
-    Scale(local::Scale),
+    Scale(local::ScaleCommand),
     /// Start one stopped node again, whatever is left in its folder
     Start(local::Start),
     /// Stop a cluster, and keep its data
     Down(local::Down),
     /// Run one node in the foreground, for a cluster on many machines
-    Node(node::Options),
+    Node(node::NodeOptions),
     /// What `silt up --autoscale` leaves running
     #[command(hide = true)]
     Autoscaler(local::autoscale::Autoscaler),
     /// Run an S3 server with the latency, throttling and faults of the real thing
-    Emulator(emulator::Options),
+    Emulator(emulator::EmulatorOptions),
     /// Break a private cluster under load, and check what its clients saw against each promise
     Chaos(silt_chaos::Args),
     /// Run the Lanternfall benchmark, and check every answer

@@ -1,7 +1,7 @@
 //! Lets a function or an aggregate count what it builds against its query's memory.
 //!
 //! DataFusion gives a function no access to the query's pool, so the pool travels with the task instead. Each task of
-//! a query has a [`Scratch`] in that pool, which is freed when the task ends.
+//! a query has a [`TaskMemory`] in that pool, which is freed when the task ends.
 
 use std::any::Any;
 use std::sync::Arc;
@@ -15,16 +15,16 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
 
 tokio::task_local! {
-    static SCRATCH: Arc<Scratch>;
+    static SCRATCH: Arc<TaskMemory>;
 }
 
-struct Scratch {
+struct TaskMemory {
     /// The largest result that a function has built. A task works on one batch at a time, so they are not added up.
     largest_result: MemoryReservation,
     kept: MemoryReservation,
 }
 
-impl Scratch {
+impl TaskMemory {
     fn beside(reservation: &MemoryReservation) -> Arc<Self> {
         Arc::new(Self { largest_result: reservation.new_empty(), kept: reservation.new_empty() })
     }
@@ -32,7 +32,7 @@ impl Scratch {
 
 /// Makes room for a function to build this many bytes. While a query is being planned there is no pool to ask.
 pub fn reserve(bytes: usize) -> Result<()> {
-    let grow = |scratch: &Arc<Scratch>| match bytes > scratch.largest_result.size() {
+    let grow = |scratch: &Arc<TaskMemory>| match bytes > scratch.largest_result.size() {
         true => scratch.largest_result.try_resize(bytes),
         false => Ok(()),
     };
@@ -49,7 +49,7 @@ pub fn counted_in(
     pool: &Arc<dyn MemoryPool>,
     start: impl FnOnce() -> Result<SendableRecordBatchStream>,
 ) -> Result<SendableRecordBatchStream> {
-    let scratch = Scratch::beside(&MemoryConsumer::new("a function's result").register(pool));
+    let scratch = TaskMemory::beside(&MemoryConsumer::new("a function's result").register(pool));
     let mut batches = SCRATCH.sync_scope(scratch.clone(), start)?;
     let schema = batches.schema();
     let counted = stream::poll_fn(move |waker| {
@@ -63,7 +63,7 @@ pub fn counted_in(
     Ok(Box::pin(RecordBatchStreamAdapter::new(schema, counted)))
 }
 
-/// Has DataFusion give each task that it spawns a [`Scratch`] in its parent's pool. It may be called more than once.
+/// Has DataFusion give each task that it spawns a [`TaskMemory`] in its parent's pool. It may be called more than once.
 pub fn follow_spawned_tasks() {
     set_join_set_tracer(&Inherit).ok();
 }
@@ -74,7 +74,7 @@ type ScratchResult = Box<dyn Any + Send>;
 
 impl JoinSetTracer for Inherit {
     fn trace_future(&self, task: BoxFuture<'static, ScratchResult>) -> BoxFuture<'static, ScratchResult> {
-        match SCRATCH.try_with(|parent| Scratch::beside(&parent.kept)) {
+        match SCRATCH.try_with(|parent| TaskMemory::beside(&parent.kept)) {
             Ok(scratch) => SCRATCH.scope(scratch, task).boxed(),
             Err(_) => task,
         }

@@ -163,8 +163,8 @@ impl<K: CacheKey, V: Cached> Cache<K, V> {
         let (origins, loads) = self.find_or_claim(keys, fetch);
         let loaded = try_join_all(loads.into_iter().map(Flight::wait)).await?;
         Ok(Vec::from_iter(origins.into_iter().map(|origin| match origin {
-            Origin::Memory(value) => value,
-            Origin::Load { load, index } => loaded[load][index].clone(),
+            ValueOrigin::Memory(value) => value,
+            ValueOrigin::Load { load, index } => loaded[load][index].clone(),
         })))
     }
 
@@ -173,7 +173,7 @@ impl<K: CacheKey, V: Cached> Cache<K, V> {
         &self,
         keys: &[K],
         fetch: impl FnOnce(Vec<K>) -> F + Send + 'static,
-    ) -> (Vec<Origin<V>>, Vec<BatchLoad<V>>)
+    ) -> (Vec<ValueOrigin<V>>, Vec<BatchLoad<V>>)
     where
         F: Future<Output = Result<Vec<V>>> + Send + 'static,
     {
@@ -182,13 +182,13 @@ impl<K: CacheKey, V: Cached> Cache<K, V> {
         let mut loading = self.0.loading.lock();
         for key in keys {
             origins.push(if let Some(value) = self.get(key) {
-                Origin::Memory(value)
+                ValueOrigin::Memory(value)
             } else if let Some((load, index)) = loading.get(key).and_then(|it| Some((it.load.upgrade()?, it.index))) {
                 loads.push(load);
-                Origin::Load { load: loads.len(), index }
+                ValueOrigin::Load { load: loads.len(), index }
             } else {
                 unclaimed.push(key.clone());
-                Origin::Load { load: 0, index: unclaimed.len() - 1 }
+                ValueOrigin::Load { load: 0, index: unclaimed.len() - 1 }
             });
         }
         let keys: Arc<[K]> = unclaimed.into();
@@ -201,7 +201,7 @@ impl<K: CacheKey, V: Cached> Cache<K, V> {
     }
 }
 
-enum Origin<V> {
+enum ValueOrigin<V> {
     Memory(V),
     Load { load: usize, index: usize },
 }

@@ -9,7 +9,7 @@ use hashbrown::HashSet;
 use silt_core::change::{Batch, KeyHashes};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
-use silt_host::disk::File;
+use silt_host::disk::DiskFile;
 use silt_host::{Budget, Cores, Host, Reservation};
 
 use super::TxnSettings;
@@ -83,7 +83,7 @@ pub(crate) struct Buffer {
     memory: Reservation,
     disk: Reservation,
     hashes: Reservation,
-    file: Option<Arc<dyn File>>,
+    file: Option<Arc<dyn DiskFile>>,
     max_bytes: u64,
 }
 
@@ -140,7 +140,7 @@ pub(crate) struct BufferedBatch {
 #[derive(Clone)]
 enum BatchLocation {
     InMemory(Bytes),
-    OnDisk { file: Arc<dyn File>, offset: u64, len: usize, checksum: u32 },
+    OnDisk { file: Arc<dyn DiskFile>, offset: u64, len: usize, checksum: u32 },
 }
 
 impl BufferedBatch {

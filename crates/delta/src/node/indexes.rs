@@ -48,7 +48,7 @@ struct IndexContext {
     download_permits: Semaphore,
     room: Arc<PageBudget>,
     /// By the serial number of an [`OnDisk`]. A name would not do, because a damaged file is replaced under its name.
-    open_files: Cache<u64, Arc<dyn disk::File>>,
+    open_files: Cache<u64, Arc<dyn disk::DiskFile>>,
     next_serial: AtomicU64,
     received_bytes: AtomicU64,
 }
@@ -244,7 +244,7 @@ impl LocalCopy {
         host.cores.foreground(move || this.open(file)).await
     }
 
-    fn open(&self, file: Arc<dyn disk::File>) -> Result<IndexReader> {
+    fn open(&self, file: Arc<dyn disk::DiskFile>) -> Result<IndexReader> {
         let serial = self.shared.next_serial.fetch_add(1, Ordering::Relaxed);
         self.shared.open_files.insert(serial, file);
         let source =
@@ -262,7 +262,7 @@ struct OnDisk {
 }
 
 impl OnDisk {
-    fn file(&self) -> Result<Arc<dyn disk::File>> {
+    fn file(&self) -> Result<Arc<dyn disk::DiskFile>> {
         self.shared.open_files.get_or_insert_with(&self.serial, || {
             metrics::counter!("silt_delta_index_reopens_total").increment(1);
             let file = self.shared.host.disk.open(&self.name).map_err(Error::corrupt)?;

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::Mutex;
 
 use crate::Random;
-use crate::disk::{Disk, File};
+use crate::disk::{Disk, DiskFile};
 
 /// Each sector of an unsynced write survives a crash, or not, by itself.
 const SECTOR_BYTES: usize = 512;
@@ -123,15 +123,15 @@ fn check(fault: &AtomicBool, kind: ErrorKind) -> Result<()> {
 }
 
 impl Disk for MemoryDisk {
-    fn create(&self, name: &str) -> Result<Arc<dyn File>> {
+    fn create(&self, name: &str) -> Result<Arc<dyn DiskFile>> {
         check(&self.faults.writes, ErrorKind::StorageFull)?;
         let file = Arc::new(MemoryFile { contents: Mutex::default(), faults: self.faults.clone() });
         self.names.lock().present.insert(name.to_owned(), file.clone());
         Ok(file)
     }
 
-    fn open(&self, name: &str) -> Result<Option<Arc<dyn File>>> {
-        Ok(self.names.lock().present.get(name).map(|file| file.clone() as Arc<dyn File>))
+    fn open(&self, name: &str) -> Result<Option<Arc<dyn DiskFile>>> {
+        Ok(self.names.lock().present.get(name).map(|file| file.clone() as Arc<dyn DiskFile>))
     }
 
     fn rename(&self, from: &str, to: &str) -> Result<()> {
@@ -158,7 +158,7 @@ impl Disk for MemoryDisk {
     }
 }
 
-impl File for MemoryFile {
+impl DiskFile for MemoryFile {
     fn read_at(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
         let contents = self.contents.lock();
         let bytes = contents.present.get(offset as usize..).and_then(|rest| rest.get(..len));

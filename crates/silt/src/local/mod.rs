@@ -25,7 +25,7 @@ use anyhow::{Context, Result};
 use silt_core::catalog::Role;
 
 use self::plan::ClusterSpec;
-pub use self::scale::Scale;
+pub use self::scale::ScaleCommand;
 pub use self::status::Status;
 pub use self::up::Up;
 

@@ -19,7 +19,7 @@ const DRAIN_GRACE: Duration = Duration::from_secs(60);
 const REPLICAS: u16 = 2;
 
 #[derive(clap::Args)]
-pub struct Scale {
+pub struct ScaleCommand {
     #[command(flatten)]
     cluster: ClusterDir,
     /// Which nodes. Delta nodes hand their tablets to the others before they go
@@ -36,7 +36,7 @@ enum Tier {
     Delta,
 }
 
-impl Scale {
+impl ScaleCommand {
     pub async fn run(self) -> Result<()> {
         let _lock = ClusterSpec::lock(&self.cluster.dir).await?;
         let (mut plan, nodes) = (ClusterSpec::load(&self.cluster.dir)?, self.nodes);

@@ -13,17 +13,17 @@ use silt_host::Host;
 use silt_store::Store;
 
 pub use self::http::{Health, Vitals, serve as serve_http};
-pub use self::options::Options;
-use self::roles::Node;
+pub use self::options::NodeOptions;
+use self::roles::RunningNode;
 use crate::{pid_file, process};
 
 /// A delta node's async threads only carry messages. More would wake one another, and each would keep memory.
-pub fn async_threads(options: &Options) -> Option<usize> {
+pub fn async_threads(options: &NodeOptions) -> Option<usize> {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     (options.role == Role::Delta).then(|| (cores / 8).max(4).min(cores))
 }
 
-pub async fn run(options: Options) -> Result<()> {
+pub async fn run(options: NodeOptions) -> Result<()> {
     let (stop, retire) = (process::stop_signal()?, process::retire_signal()?);
     if options.role != Role::Query {
         process::exit_on_panic();
@@ -43,7 +43,7 @@ pub async fn run(options: Options) -> Result<()> {
     if options.role == Role::Delta {
         host.cores = host.cores.with_foreground_threads(silt_delta::FOREGROUND_THREADS)?;
     }
-    let node = Node {
+    let node = RunningNode {
         host,
         store: Store::open(&options.store)
             .with_context(|| options.store.clone())?

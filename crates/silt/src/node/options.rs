@@ -18,7 +18,7 @@ const HTTP_OFFSET: u16 = 100;
 const SQL_OFFSET: u16 = 200;
 
 #[derive(clap::Args)]
-pub struct Options {
+pub struct NodeOptions {
     /// Log nodes order writes, delta nodes hold recent ones, and query nodes answer SQL
     #[arg(long, env = "SILT_ROLE", value_parser = role_parser())]
     pub role: Role,
@@ -73,7 +73,7 @@ pub struct Sockets {
     pub sql: Option<TcpListener>,
 }
 
-impl Options {
+impl NodeOptions {
     pub fn settings(&self) -> Result<Settings> {
         let mut settings = Settings::default();
         settings.delta.budget_bytes = self.delta_budget.unwrap_or(settings.delta.budget_bytes);

@@ -33,7 +33,7 @@ use crate::settings::Settings;
 
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(2);
 
-pub struct Node {
+pub struct RunningNode {
     pub host: Host,
     pub store: Store,
     pub member: Member,
@@ -45,7 +45,7 @@ pub struct Node {
     pub retire: CancellationToken,
 }
 
-impl Node {
+impl RunningNode {
     pub async fn run(self, rpc: TcpListener, sql: Option<TcpListener>) -> Result<()> {
         match (self.member.role, sql) {
             (_, Some(sql)) => self.query(rpc, sql).await,

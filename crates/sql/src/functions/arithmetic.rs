@@ -14,22 +14,22 @@ use datafusion::physical_expr_common::datum::apply;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
-use super::{Call, Function, Nulls, Shared};
+use super::{Call, Function, LazyUdf, Nulls};
 use crate::error::from_datafusion;
 use crate::types::convert::plain;
 
 /// The places that a quotient or an average gets, which is what PostgreSQL gives to one of ordinary size.
 pub const QUOTIENT_SCALE: i8 = 16;
 
-pub static CHECKED_ADD: Shared = Shared::new(|| checked("checked_add", numeric::add));
-pub static CHECKED_SUB: Shared = Shared::new(|| checked("checked_sub", numeric::sub));
-pub static CHECKED_MUL: Shared = Shared::new(|| checked("checked_mul", numeric::mul));
+pub static CHECKED_ADD: LazyUdf = LazyUdf::new(|| checked("checked_add", numeric::add));
+pub static CHECKED_SUB: LazyUdf = LazyUdf::new(|| checked("checked_sub", numeric::sub));
+pub static CHECKED_MUL: LazyUdf = LazyUdf::new(|| checked("checked_mul", numeric::mul));
 
-pub static FLOAT_DIV: Shared = Shared::new(|| float_division("float_div", numeric::div));
-pub static FLOAT_REM: Shared = Shared::new(|| float_division("float_rem", numeric::rem));
+pub static FLOAT_DIV: LazyUdf = LazyUdf::new(|| float_division("float_div", numeric::div));
+pub static FLOAT_REM: LazyUdf = LazyUdf::new(|| float_division("float_rem", numeric::rem));
 
 /// Arrow orders a NaN by its sign, which for `Infinity * 0` is negative. PostgreSQL's are all the greatest.
-pub static ONE_NAN: Shared = Shared::new(|| {
+pub static ONE_NAN: LazyUdf = LazyUdf::new(|| {
     Function::udf(
         "one_nan",
         Nulls::IfAnyArgumentIs,
@@ -47,7 +47,7 @@ pub static ONE_NAN: Shared = Shared::new(|| {
 });
 
 /// DataFusion's `nullif` compares the bits of floats, and so tells `-0` from `0`.
-pub static FLOAT_NULLIF: Shared = Shared::new(|| {
+pub static FLOAT_NULLIF: LazyUdf = LazyUdf::new(|| {
     Function::udf("float_nullif", Nulls::Whenever, same_type, |call| {
         let (values, others) = (call.array_as(0, &DataType::Float64)?, call.array_as(1, &DataType::Float64)?);
         let pairs = values.as_primitive::<Float64Type>().iter().zip(others.as_primitive::<Float64Type>());
@@ -58,7 +58,7 @@ pub static FLOAT_NULLIF: Shared = Shared::new(|| {
 });
 
 /// Arrow keeps only four more places than the dividend has, and truncates.
-pub static NUMERIC_DIV: Shared = Shared::new(|| {
+pub static NUMERIC_DIV: LazyUdf = LazyUdf::new(|| {
     let returns = |types: &[&DataType]| rounded_type(types, |dividend, _| dividend);
     Function::udf("numeric_div", Nulls::IfAnyArgumentIs, returns, |call| {
         decimals(call, |[dividend, divisor], [left, right, result]| quotient(dividend, divisor, result + right - left))
@@ -66,7 +66,7 @@ pub static NUMERIC_DIV: Shared = Shared::new(|| {
 });
 
 /// For products whose exact scale would leave little room before the point, such as that of two quotients.
-pub static NUMERIC_MUL: Shared = Shared::new(|| {
+pub static NUMERIC_MUL: LazyUdf = LazyUdf::new(|| {
     let returns = |types: &[&DataType]| rounded_type(types, i8::max);
     Function::udf("numeric_mul", Nulls::IfAnyArgumentIs, returns, |call| {
         decimals(call, |[a, b], [left, right, result]| {

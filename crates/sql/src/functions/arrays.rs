@@ -20,7 +20,7 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
 use super::text::int;
-use super::{Call, Function, Nulls, Shared};
+use super::{Call, Function, LazyUdf, Nulls};
 use crate::error::from_arrow;
 use crate::types::convert::output_text;
 
@@ -97,7 +97,7 @@ fn dimensions(arrays: &ListArray, row: usize) -> Vec<usize> {
 
 /// Arrow lets the rows of a matrix differ in length, and PostgreSQL does not. A second argument marks the result of
 /// `array_agg`, whose rows may not be empty either.
-pub static RECTANGULAR: Shared = Shared::new(|| {
+pub static RECTANGULAR: LazyUdf = LazyUdf::new(|| {
     Function::udf("rectangular", Nulls::IfFirstArgumentIs, |types| types.first().copied().cloned(), check_rectangular)
 });
 

@@ -6,13 +6,13 @@ use datafusion::arrow::array::AsArray;
 use datafusion::arrow::datatypes::{DataType, Int64Type};
 use datafusion::logical_expr::ScalarUDF;
 
-use super::{Function, Nulls, Shared};
+use super::{Function, LazyUdf, Nulls};
 
 pub const WORD_BITS: i64 = 64;
 
-pub static BITMAP_WORD: Shared = Shared::new(|| of_integer("bitmap_word", |value| value.div_euclid(WORD_BITS)));
-pub static BITMAP_BIT: Shared = Shared::new(|| of_integer("bitmap_bit", bit_of));
-pub static BITMAP_COUNT: Shared = Shared::new(|| of_integer("bitmap_count", |word| word.count_ones().into()));
+pub static BITMAP_WORD: LazyUdf = LazyUdf::new(|| of_integer("bitmap_word", |value| value.div_euclid(WORD_BITS)));
+pub static BITMAP_BIT: LazyUdf = LazyUdf::new(|| of_integer("bitmap_bit", bit_of));
+pub static BITMAP_COUNT: LazyUdf = LazyUdf::new(|| of_integer("bitmap_count", |word| word.count_ones().into()));
 
 pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
     [&BITMAP_WORD, &BITMAP_BIT, &BITMAP_COUNT].map(|function| Arc::clone(function)).into()

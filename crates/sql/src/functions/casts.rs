@@ -8,11 +8,11 @@ use datafusion::logical_expr::ScalarUDF;
 use silt_core::{ColumnType, Result};
 
 use super::arithmetic::QUOTIENT_SCALE;
-use super::{Call, Function, Nulls, Shared};
+use super::{Call, Function, LazyUdf, Nulls};
 use crate::types::{PgType, convert};
 
 /// `pg_cast(value, NULL::target)`.
-pub static PG_CAST: Shared = Shared::new(|| {
+pub static PG_CAST: LazyUdf = LazyUdf::new(|| {
     let returns = |types: &[&DataType]| (types.len() == 2).then(|| types[1].clone());
     Function::udf("pg_cast", Nulls::IfFirstArgumentIs, returns, cast_to_result)
 });
@@ -20,18 +20,18 @@ pub static PG_CAST: Shared = Shared::new(|| {
 /// `named_cast(CAST(value AS type), 'type')`. DataFusion leaves casts out of an expression's name, and so takes
 /// `max(t::date)` and `max(t)` for one column. This tells them apart, and is removed before the plan is optimised.
 /// It then serves to hide from the optimiser what it would misjudge.
-pub static NAMED_CAST: Shared = Shared::new(|| {
+pub static NAMED_CAST: LazyUdf = LazyUdf::new(|| {
     Function::udf("named_cast", Nulls::IfFirstArgumentIs, |types| types.first().copied().cloned(), |call| call.array(0))
 });
 
 /// `typed_case(CASE … END, NULL::type)` tells DataFusion the type of a `CASE` while the plan is built.
-pub static TYPED_CASE: Shared = Shared::new(|| {
+pub static TYPED_CASE: LazyUdf = LazyUdf::new(|| {
     let returns = |types: &[&DataType]| (types.len() == 2).then(|| types[1].clone());
     Function::udf("typed_case", Nulls::IfFirstArgumentIs, returns, cast_to_result)
 });
 
-pub static TO_JSON: Shared = Shared::new(|| to_json("json", ColumnType::Json));
-pub static TO_JSONB: Shared = Shared::new(|| to_json("jsonb", ColumnType::Jsonb));
+pub static TO_JSON: LazyUdf = LazyUdf::new(|| to_json("json", ColumnType::Json));
+pub static TO_JSONB: LazyUdf = LazyUdf::new(|| to_json("jsonb", ColumnType::Jsonb));
 
 fn to_json(name: &'static str, ty: ColumnType) -> Arc<ScalarUDF> {
     let returns =

@@ -8,7 +8,7 @@ use datafusion::logical_expr::ScalarUDF;
 use silt_core::Error;
 use silt_core::error::SqlState;
 
-use super::{Function, Nulls, Shared};
+use super::{Function, LazyUdf, Nulls};
 use crate::error::from_datafusion;
 use crate::scratch;
 
@@ -28,7 +28,7 @@ pub(super) fn check_size(bytes: usize) -> silt_core::Result<()> {
 
 /// `within_memory(value, bytes)`: the value, unless the bytes of the batch's rows add up to too many, or do not fit in
 /// the query's memory.
-pub static WITHIN_MEMORY: Shared = Shared::new(|| {
+pub static WITHIN_MEMORY: LazyUdf = LazyUdf::new(|| {
     Function::udf("within_memory", Nulls::IfFirstArgumentIs, first_of_two, |call| {
         let bytes = call.array_as(1, &DataType::Float64)?;
         let bytes: f64 = bytes.as_primitive::<Float64Type>().iter().flatten().map(|bytes| bytes.max(0.0)).sum();
@@ -39,7 +39,7 @@ pub static WITHIN_MEMORY: Shared = Shared::new(|| {
 
 /// `room_to_repeat(array, columns…)`: the array, unless the query has no memory for `unnest` to copy the columns once
 /// for each of its elements.
-pub static ROOM_TO_REPEAT: Shared = Shared::new(|| {
+pub static ROOM_TO_REPEAT: LazyUdf = LazyUdf::new(|| {
     let returns = |types: &[&DataType]| matches!(types, [DataType::List(_), ..]).then(|| types[0].clone());
     Function::udf("room_to_repeat", Nulls::IfFirstArgumentIs, returns, |call| {
         let arrays = call.array(0)?;
@@ -56,7 +56,7 @@ pub static ROOM_TO_REPEAT: Shared = Shared::new(|| {
 });
 
 /// `only_row(value, rows)`: the value of a subquery that gave that many rows.
-pub static ONLY_ROW: Shared = Shared::new(|| {
+pub static ONLY_ROW: LazyUdf = LazyUdf::new(|| {
     Function::udf("only_row", Nulls::IfFirstArgumentIs, first_of_two, |call| {
         let rows = call.array_as(1, &DataType::Int64)?;
         if rows.as_primitive::<Int64Type>().iter().flatten().any(|rows| rows > 1) {

@@ -117,7 +117,7 @@ impl Call {
     }
 
     /// Like [`Self::array`], for values that borrow from the array.
-    pub fn borrowed_array(&self, index: usize) -> Result<&ArrayRef> {
+    pub(crate) fn borrowed_array(&self, index: usize) -> Result<&ArrayRef> {
         if let Some(array) = self.arrays[index].get() {
             return Ok(array);
         }
@@ -229,4 +229,4 @@ impl fmt::Debug for Function {
 }
 
 /// A function that the planner calls directly, built once.
-pub type Shared = std::sync::LazyLock<Arc<ScalarUDF>>;
+pub type LazyUdf = std::sync::LazyLock<Arc<ScalarUDF>>;

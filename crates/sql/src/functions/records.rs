@@ -8,11 +8,11 @@ use datafusion::arrow::datatypes::{DataType, Field, Fields, Float64Type};
 use datafusion::logical_expr::ScalarUDF;
 use silt_core::Result;
 
-use super::{Call, Function, Nulls, Shared};
+use super::{Call, Function, LazyUdf, Nulls};
 use crate::types::convert::plain;
 
 /// `record(a, b, …)` is `ROW(a, b, …)`.
-pub static RECORD: Shared = Shared::new(|| {
+pub static RECORD: LazyUdf = LazyUdf::new(|| {
     let returns = |types: &[&DataType]| (!types.is_empty()).then(|| DataType::Struct(fields(types.iter().copied())));
     Function::udf("record", Nulls::Whenever, returns, |call| {
         let columns =
@@ -22,15 +22,15 @@ pub static RECORD: Shared = Shared::new(|| {
 });
 
 /// A row `IS NULL` if it is null itself, or if all its fields are.
-pub static RECORD_IS_NULL: Shared = Shared::new(|| {
+pub static RECORD_IS_NULL: LazyUdf = LazyUdf::new(|| {
     null_test("record_is_null", |row, fields| {
         !&(&row & &fields.into_iter().reduce(|a, b| &a | &b).unwrap_or(row.clone()))
     })
 });
 
 /// A row `IS NOT NULL` only if none of its fields is null. So a row can fail both tests.
-pub static RECORD_IS_NOT_NULL: Shared =
-    Shared::new(|| null_test("record_is_not_null", |row, fields| fields.iter().fold(row, |all, field| &all & field)));
+pub static RECORD_IS_NOT_NULL: LazyUdf =
+    LazyUdf::new(|| null_test("record_is_not_null", |row, fields| fields.iter().fold(row, |all, field| &all & field)));
 
 pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
     [&RECORD, &RECORD_IS_NULL, &RECORD_IS_NOT_NULL].map(|function| Arc::clone(function)).into()

@@ -64,10 +64,10 @@ enum Category {
 
 impl Type {
     pub const NUMBERS: &[Self] = &[Self::Int2, Self::Int4, Self::Int8, Self::Numeric, Self::Float4, Self::Float8];
-    pub const INSTANTS: &[Self] = &[Self::Date, Self::Timestamp, Self::TimestampTz];
+    pub(crate) const INSTANTS: &[Self] = &[Self::Date, Self::Timestamp, Self::TimestampTz];
 
     /// The type of an argument. DataFusion reads `1` as a `BIGINT` and `'a'` as text, so it matters what is a literal.
-    pub fn of_argument(ty: &DataType, literal: Option<&ScalarValue>) -> Self {
+    pub(crate) fn of_argument(ty: &DataType, literal: Option<&ScalarValue>) -> Self {
         match literal {
             Some(ScalarValue::Utf8(_)) => Self::Unknown,
             Some(ScalarValue::Int64(Some(value))) if i32::try_from(*value).is_ok() => Self::Int4,

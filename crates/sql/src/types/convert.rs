@@ -205,7 +205,7 @@ fn print(values: &ArrayRef, zone: &TimeZone) -> Result<ArrayRef> {
 }
 
 /// Each value as a result would show it.
-pub fn output_text(values: &ArrayRef, zone: &TimeZone) -> Result<StringViewArray> {
+pub(crate) fn output_text(values: &ArrayRef, zone: &TimeZone) -> Result<StringViewArray> {
     if let Some(texts) = values.as_string_view_opt() {
         return Ok(texts.clone());
     }

@@ -10,7 +10,7 @@ use super::calendar::{DAY_MICROS, overflow, round_micros};
 use super::unit::{Length, Unit};
 
 /// Where a month must have a length, it has this many days.
-pub const MONTH_DAYS: i64 = 30;
+pub(crate) const MONTH_DAYS: i64 = 30;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Interval {
@@ -27,7 +27,7 @@ impl Interval {
     }
 
     /// The difference of two timestamps, which is whole days and a rest.
-    pub fn of_elapsed(micros: i64) -> Self {
+    pub(crate) fn of_elapsed(micros: i64) -> Self {
         Self { months: 0, days: micros / DAY_MICROS, micros: micros % DAY_MICROS }
     }
 

@@ -3,7 +3,7 @@
 //! A table holds only [`ColumnType`]s, but a query can also take and return intervals, times and arrays. Each
 //! [`PgType`] has one Arrow type that stands for it, and any other Arrow type is cast to the nearest of those.
 
-pub mod calendar;
+pub(crate) mod calendar;
 pub mod convert;
 pub mod declared;
 pub mod input;

@@ -83,7 +83,7 @@ impl TimeZone {
 
     /// A zone as a value or `AT TIME ZONE` names it. An abbreviation comes before a zone of the same name, so `CET`
     /// has no summer time here. `UTC+3` and `+03:00` are POSIX's notation, and count west.
-    pub fn in_query(name: &str) -> Result<Self> {
+    pub(crate) fn in_query(name: &str) -> Result<Self> {
         let is_name = |abbreviation: &&str| abbreviation.eq_ignore_ascii_case(name);
         if let Some((minutes, _)) = ABBREVIATIONS.iter().find(|(_, names)| names.iter().any(is_name)) {
             return Ok(Self::east(minutes * 60));
@@ -117,7 +117,7 @@ impl TimeZone {
 
     /// How far its clocks are ahead of UTC at this instant.
     #[inline]
-    pub fn offset_seconds(&self, utc_micros: i64) -> i32 {
+    pub(crate) fn offset_seconds(&self, utc_micros: i64) -> i32 {
         match self.rules {
             ZoneRules::Fixed { seconds_east } => seconds_east,
             ZoneRules::Tabled(zone) => tabled_offset(zone, utc_micros).fix().local_minus_utc(),
@@ -125,7 +125,7 @@ impl TimeZone {
     }
 
     /// What its time is called at this instant, such as `CEST`.
-    pub fn abbreviation(&self, utc_micros: i64) -> String {
+    pub(crate) fn abbreviation(&self, utc_micros: i64) -> String {
         match self.rules {
             ZoneRules::Fixed { .. } => self.name.trim_end_matches(":00").to_owned(),
             ZoneRules::Tabled(zone) => tabled_offset(zone, utc_micros).to_string(),

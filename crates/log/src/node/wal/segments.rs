@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use silt_core::envelope::Format;
 use silt_core::{Error, Result};
-use silt_host::disk::File;
+use silt_host::disk::DiskFile;
 use silt_host::{Disk, Host, Random};
 
 use super::spares::{self, Spares};
@@ -46,7 +46,7 @@ pub(super) struct Segment {
     pub first: u64,
     /// Zero for a file that was new.
     mask: u32,
-    file: Arc<dyn File>,
+    file: Arc<dyn DiskFile>,
 }
 
 /// Where an entry lies, its length included.

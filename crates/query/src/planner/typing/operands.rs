@@ -95,7 +95,7 @@ fn arithmetic(
     left: &mut Expr,
     right: &mut Expr,
     schema: &DFSchema,
-) -> Result<Option<&'static silt_sql::functions::Shared>> {
+) -> Result<Option<&'static silt_sql::functions::LazyUdf>> {
     use BinaryOperator::*;
     align(vec![left, right], schema, Use::Computed)?;
     let (Ok(a), Ok(b)) = (left.get_type(schema), right.get_type(schema)) else { return Ok(None) };

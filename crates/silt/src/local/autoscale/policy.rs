@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use crate::local::plan::AutoscaleRange;
 
-/// The calm that is waited for doubles at most this many times.
-const MOST_REGRETS: u32 = 5;
+/// The quiet period before a trial doubles at most this many times.
+const MOST_BACKOFFS: u32 = 5;
 
 silt_core::settings! {
     pub struct AutoscaleSettings {
@@ -30,23 +30,23 @@ silt_core::settings! {
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
-enum Mood {
-    Crowded,
+enum Pressure {
+    High,
     #[default]
-    Fair,
-    Calm,
+    Normal,
+    Low,
 }
 
 #[derive(Default)]
 pub struct Policy {
     settings: AutoscaleSettings,
-    mood: Mood,
-    /// When the mood, or the number of nodes, last changed.
+    pressure: Pressure,
+    /// When the pressure, or the number of nodes, last changed.
     since: Duration,
     nodes: u16,
     /// When it last shrank, unless it has grown since.
     shrank: Option<Duration>,
-    regrets: u32,
+    backoffs: u32,
 }
 
 impl Policy {
@@ -57,29 +57,29 @@ impl Policy {
     /// `waiting` is the mean over the nodes that answered, if any did. `now` counts from any fixed moment.
     pub fn wanted(&mut self, now: Duration, nodes: u16, waiting: Option<f64>, bounds: AutoscaleRange) -> u16 {
         let AutoscaleSettings { scale_up_queue, scale_up_after, scale_down_queue, scale_down_after } = self.settings;
-        let mood = match waiting {
-            Some(waiting) if waiting > scale_up_queue => Mood::Crowded,
-            Some(waiting) if waiting < scale_down_queue => Mood::Calm,
-            _ => Mood::Fair,
+        let pressure = match waiting {
+            Some(waiting) if waiting > scale_up_queue => Pressure::High,
+            Some(waiting) if waiting < scale_down_queue => Pressure::Low,
+            _ => Pressure::Normal,
         };
-        let is_shrinking = self.shrank == Some(self.since) && mood == Mood::Calm;
-        if mood != self.mood || nodes != self.nodes {
-            (self.mood, self.nodes, self.since) = (mood, nodes, now);
+        let is_shrinking = self.shrank == Some(self.since) && pressure == Pressure::Low;
+        if pressure != self.pressure || nodes != self.nodes {
+            (self.pressure, self.nodes, self.since) = (pressure, nodes, now);
             self.shrank = if is_shrinking { Some(now) } else { self.shrank };
         }
-        let calm_for = scale_down_after * (1 << self.regrets);
+        let calm_for = scale_down_after * (1 << self.backoffs);
         let lasted = now - self.since;
-        let wanted = bounds.clamp(match mood {
-            Mood::Crowded if lasted >= scale_up_after => {
+        let wanted = bounds.clamp(match pressure {
+            Pressure::High if lasted >= scale_up_after => {
                 let lacking = waiting.unwrap_or(scale_up_queue) / scale_up_queue;
                 (f64::from(nodes) * lacking.min(2.0)).ceil() as u16
             }
-            Mood::Calm if lasted >= calm_for / if is_shrinking { 3 } else { 1 } => nodes - (nodes / 3).max(1),
+            Pressure::Low if lasted >= calm_for / if is_shrinking { 3 } else { 1 } => nodes - (nodes / 3).max(1),
             _ => nodes,
         });
         if wanted > nodes {
             let is_regret = self.shrank.take().is_some_and(|at| now - at < calm_for);
-            self.regrets = if is_regret { (self.regrets + 1).min(MOST_REGRETS) } else { 0 };
+            self.backoffs = if is_regret { (self.backoffs + 1).min(MOST_BACKOFFS) } else { 0 };
             self.since = now;
         } else if wanted < nodes {
             (self.shrank, self.since) = (Some(now), now);

@@ -12,14 +12,14 @@ use silt_core::{Error, Result};
 
 use crate::error::from_arrow;
 use crate::functions::records::with_one_zero;
-use crate::functions::{Call, Function, Nulls, Shared};
+use crate::functions::{Call, Function, LazyUdf, Nulls};
 use crate::types::convert::plain;
 
 /// The most that the results of one batch may hold. It is PostgreSQL's limit for one value.
 const MAX_JOINED_BYTES: usize = 1 << 30;
 
 /// `joined(values, separator)`, or `joined(pairs)` of rows that hold a value and the separator that goes before it.
-pub static JOINED: Shared = Shared::new(|| {
+pub static JOINED: LazyUdf = LazyUdf::new(|| {
     let returns = |types: &[&DataType]| {
         let value = match (item_type(types)?, types.len()) {
             (DataType::Struct(pair), 1) if pair.len() == 2 => pair[0].data_type().clone(),

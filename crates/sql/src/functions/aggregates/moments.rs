@@ -27,14 +27,14 @@ const FLOATS: usize = 6;
 pub(super) const ENCODED_BYTES: usize = size_of::<i128>() + FLOATS * size_of::<f64>();
 
 impl Moments {
-    pub fn of_point(x: f64, y: f64) -> Self {
+    pub(crate) fn of_point(x: f64, y: f64) -> Self {
         // Adding zero turns -0 into 0, so that equal points have equal encodings.
         let axis = |value: f64| Axis { sum: value + 0.0, squares: if value.is_finite() { 0.0 } else { f64::NAN } };
         let (x, y) = (axis(x), axis(y));
         Self { count: 1.0, origin: 0, x, y, products: x.squares + y.squares }
     }
 
-    pub fn of_exact(unscaled: i128) -> Self {
+    pub(crate) fn of_exact(unscaled: i128) -> Self {
         Self { count: 1.0, origin: unscaled, ..Self::default() }
     }
 

@@ -117,7 +117,11 @@ impl AggregateUDFImpl for Statistic {
     }
 
     fn accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        let rows = if arguments.is_distinct { Rows::Distinct(BTreeSet::new()) } else { Rows::All(Moments::default()) };
+        let rows = if arguments.is_distinct {
+            AccumulatedRows::Distinct(BTreeSet::new())
+        } else {
+            AccumulatedRows::All(Moments::default())
+        };
         Ok(Box::new(OneGroup { finisher: self.finisher(&arguments), rows }))
     }
 
@@ -243,17 +247,17 @@ impl GroupsAccumulator for GroupedMoments {
 #[derive(Debug)]
 struct OneGroup {
     finisher: Finisher,
-    rows: Rows,
+    rows: AccumulatedRows,
 }
 
 #[derive(Debug)]
-enum Rows {
+enum AccumulatedRows {
     All(Moments),
     /// The encoding of each distinct point.
     Distinct(BTreeSet<[u8; ENCODED_BYTES]>),
 }
 
-impl Rows {
+impl AccumulatedRows {
     fn add(&mut self, set: Moments) {
         match self {
             Self::All(all) => all.merge(set),
@@ -275,21 +279,22 @@ impl Accumulator for OneGroup {
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
         Ok(vec![ScalarValue::Binary(Some(match &self.rows {
-            Rows::All(all) => all.encode().to_vec(),
-            Rows::Distinct(points) => points.iter().flatten().copied().collect(),
+            AccumulatedRows::All(all) => all.encode().to_vec(),
+            AccumulatedRows::Distinct(points) => points.iter().flatten().copied().collect(),
         }))])
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
         self.finisher.result(match &self.rows {
-            Rows::All(all) => *all,
-            Rows::Distinct(points) => points.iter().map(Moments::decode).collect(),
+            AccumulatedRows::All(all) => *all,
+            AccumulatedRows::Distinct(points) => points.iter().map(Moments::decode).collect(),
         })
     }
 
     fn size(&self) -> usize {
         // The nodes of a B-tree are at least half full.
-        size_of::<Self>() + if let Rows::Distinct(points) = &self.rows { 2 * points.len() * ENCODED_BYTES } else { 0 }
+        size_of::<Self>()
+            + if let AccumulatedRows::Distinct(points) = &self.rows { 2 * points.len() * ENCODED_BYTES } else { 0 }
     }
 }
 

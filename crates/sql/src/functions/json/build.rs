@@ -26,7 +26,7 @@ pub(super) fn normalised(json: &str) -> Result<String> {
     String::from_utf8(normal).map_err(Error::internal)
 }
 
-pub fn as_jsonb(json: Result<ArrayRef>) -> Result<ArrayRef> {
+pub(crate) fn as_jsonb(json: Result<ArrayRef>) -> Result<ArrayRef> {
     convert(&json?, ColumnType::Jsonb.into(), &TimeZone::utc())
 }
 
@@ -35,7 +35,7 @@ pub fn to_json(call: &Call) -> Result<ArrayRef> {
 }
 
 /// The result of `json_agg`, from that of `array_agg`.
-pub fn from_collected(call: &Call) -> Result<ArrayRef> {
+pub(crate) fn from_collected(call: &Call) -> Result<ArrayRef> {
     Ok(Arc::new(encode(&call.array(0)?, ", ", &call.zone()?)?))
 }
 

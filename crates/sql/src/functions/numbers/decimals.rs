@@ -18,10 +18,10 @@ pub(super) const MAX_DIGITS: i8 = 38;
 /// `round(x, 30)` adds no zeros beyond this many places, because they would leave no room before the point.
 const MAX_PADDED_SCALE: i8 = 20;
 
-pub const LIKE_ARGUMENT: Returns = Returns::computed(Type::Numeric, |arguments| arguments[0].ty.clone());
-pub const WHOLE: Returns = Returns::computed(Type::Numeric, |_| DataType::Decimal128(38, 0));
-pub const ROUNDED: Returns = Returns::computed(Type::Numeric, rounded_type);
-pub const COMMON_SCALE: Returns =
+pub(crate) const LIKE_ARGUMENT: Returns = Returns::computed(Type::Numeric, |arguments| arguments[0].ty.clone());
+pub(crate) const WHOLE: Returns = Returns::computed(Type::Numeric, |_| DataType::Decimal128(38, 0));
+pub(crate) const ROUNDED: Returns = Returns::computed(Type::Numeric, rounded_type);
+pub(crate) const COMMON_SCALE: Returns =
     Returns::computed(Type::Numeric, |arguments| DataType::Decimal128(38, greatest_scale(arguments)));
 
 pub(super) fn scale_of(ty: &DataType) -> i8 {
@@ -80,7 +80,7 @@ pub fn round(call: &Call, rounding: Rounding) -> Result<ArrayRef> {
 }
 
 /// Applies a function of two integers to two decimals, once they have the scale of the result.
-pub fn at_common_scale(call: &Call, function: fn(i128, i128) -> Result<i128>) -> Result<ArrayRef> {
+pub(crate) fn at_common_scale(call: &Call, function: fn(i128, i128) -> Result<i128>) -> Result<ArrayRef> {
     let ([left, right], scale) = (scales(call), scale_of(call.result_type()));
     call.map2(|a, b| {
         let (a, b) = (widened(a, scale - left).to_i128(), widened(b, scale - right).to_i128());
@@ -89,7 +89,7 @@ pub fn at_common_scale(call: &Call, function: fn(i128, i128) -> Result<i128>) ->
 }
 
 /// The quotient, without its fraction.
-pub fn div(call: &Call) -> Result<ArrayRef> {
+pub(crate) fn div(call: &Call) -> Result<ArrayRef> {
     let [left, right] = scales(call);
     call.map2(|dividend, divisor| {
         let quotient = widened(dividend, right).checked_div(widened(divisor, left)).ok_or_else(division_by_zero)?;
@@ -98,7 +98,7 @@ pub fn div(call: &Call) -> Result<ArrayRef> {
 }
 
 /// The fewest places that hold the value.
-pub fn min_scale(call: &Call) -> Result<ArrayRef> {
+pub(crate) fn min_scale(call: &Call) -> Result<ArrayRef> {
     let [scale] = scales(call).map(i32::from);
     call.map1(|value: i128| {
         let zeros = (1..=scale).take_while(|&zeros| ten_to(zeros).is_ok_and(|unit| value % unit == 0)).count();
@@ -106,7 +106,7 @@ pub fn min_scale(call: &Call) -> Result<ArrayRef> {
     })
 }
 
-pub fn width_bucket(call: &Call) -> Result<ArrayRef> {
+pub(crate) fn width_bucket(call: &Call) -> Result<ArrayRef> {
     let scales: [_; 3] = scales(call);
     let scale = scales.into_iter().max().unwrap_or(0);
     call.map4(|value: i128, first: i128, last: i128, count: i32| {

@@ -10,12 +10,12 @@ use super::{bucket, check_logarithm, check_power, check_square_root, out_of_rang
 const RADIANS_PER_DEGREE: f64 = PI / 180.0;
 
 /// Arrow orders a NaN by its sign, and PostgreSQL's are all the greatest.
-pub fn one_nan(value: f64) -> f64 {
+pub(crate) fn one_nan(value: f64) -> f64 {
     if value.is_nan() { f64::NAN.abs() } else { value }
 }
 
 /// Applies a function that is defined wherever it does not give NaN.
-pub fn within_domain(function: fn(f64) -> f64, value: f64) -> Result<f64> {
+pub(crate) fn within_domain(function: fn(f64) -> f64, value: f64) -> Result<f64> {
     match function(value) {
         result if result.is_nan() && !value.is_nan() => Err(out_of_range("input is")),
         result => Ok(one_nan(result)),
@@ -44,11 +44,11 @@ pub fn exp(value: f64) -> Result<f64> {
     representable(value.exp(), &[value])
 }
 
-pub fn ln(value: f64) -> Result<f64> {
+pub(crate) fn ln(value: f64) -> Result<f64> {
     check_logarithm(value).map(|()| value.ln())
 }
 
-pub fn log10(value: f64) -> Result<f64> {
+pub(crate) fn log10(value: f64) -> Result<f64> {
     check_logarithm(value).map(|()| value.log10())
 }
 
@@ -57,15 +57,15 @@ pub fn power(base: f64, exponent: f64) -> Result<f64> {
     representable(base.powf(exponent), &[base, exponent])
 }
 
-pub fn degrees(radians: f64) -> Result<f64> {
+pub(crate) fn degrees(radians: f64) -> Result<f64> {
     representable(radians / RADIANS_PER_DEGREE, &[radians])
 }
 
-pub fn radians(degrees: f64) -> Result<f64> {
+pub(crate) fn radians(degrees: f64) -> Result<f64> {
     representable(degrees * RADIANS_PER_DEGREE, &[degrees])
 }
 
-pub fn width_bucket(value: f64, first: f64, last: f64, count: i32) -> Result<i32> {
+pub(crate) fn width_bucket(value: f64, first: f64, last: f64, count: i32) -> Result<i32> {
     if value.is_nan() || !first.is_finite() || !last.is_finite() {
         return Err(Error::invalid(
             SqlState::INVALID_BUCKET,

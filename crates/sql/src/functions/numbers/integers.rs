@@ -5,11 +5,11 @@ use silt_core::Result;
 use super::out_of_range;
 use crate::functions::arithmetic::overflow;
 
-pub fn gcd<T: Into<i128> + TryFrom<u128>>(a: T, b: T) -> Result<T> {
+pub(crate) fn gcd<T: Into<i128> + TryFrom<u128>>(a: T, b: T) -> Result<T> {
     narrow(euclid(a.into().unsigned_abs(), b.into().unsigned_abs()))
 }
 
-pub fn lcm<T: Into<i128> + TryFrom<u128>>(a: T, b: T) -> Result<T> {
+pub(crate) fn lcm<T: Into<i128> + TryFrom<u128>>(a: T, b: T) -> Result<T> {
     let (a, b) = (a.into().unsigned_abs(), b.into().unsigned_abs());
     narrow((a / euclid(a, b).max(1)).checked_mul(b).ok_or_else(overflow)?)
 }
@@ -25,7 +25,7 @@ fn narrow<T: TryFrom<u128>>(value: u128) -> Result<T> {
     T::try_from(value).map_err(|_| out_of_range("integer"))
 }
 
-pub fn factorial(n: i64) -> Result<i128> {
+pub(crate) fn factorial(n: i64) -> Result<i128> {
     if n < 0 {
         return Err(out_of_range("the argument of factorial is"));
     }

@@ -25,7 +25,7 @@ const PRECISION_BITS: usize = 192;
 const MAX_EXPONENT: f64 = 100.0;
 
 /// A function of one or two numbers.
-pub type Formula = fn(&[Real]) -> Result<Real>;
+pub type NumericFormula = fn(&[Real]) -> Result<Real>;
 
 pub fn sqrt(arguments: &[Real]) -> Result<Real> {
     check_square_root(roughly(&arguments[0]))?;
@@ -36,7 +36,7 @@ pub fn exp(arguments: &[Real]) -> Result<Real> {
     within_reach(roughly(&arguments[0]), || arguments[0].exp())
 }
 
-pub fn ln(arguments: &[Real]) -> Result<Real> {
+pub(crate) fn ln(arguments: &[Real]) -> Result<Real> {
     check_logarithm(roughly(&arguments[0]))?;
     Ok(arguments[0].ln())
 }
@@ -73,7 +73,7 @@ fn within_reach(logarithm: f64, compute: impl FnOnce() -> Real) -> Result<Real> 
     Ok(if logarithm < -MAX_EXPONENT { real(1, MAX_DIGITS)?.sqr() } else { compute() })
 }
 
-pub fn result_type(formula: Formula, arguments: &[Argument<'_>]) -> DataType {
+pub fn result_type(formula: NumericFormula, arguments: &[Argument<'_>]) -> DataType {
     let literal = |argument: &Argument<'_>| match *argument.literal? {
         ScalarValue::Decimal128(value, _, scale) => real(value?, scale).ok(),
         ScalarValue::Int64(value) => real(value?.into(), 0).ok(),
@@ -89,7 +89,7 @@ pub fn result_type(formula: Formula, arguments: &[Argument<'_>]) -> DataType {
     DataType::Decimal128(MAX_DIGITS as u8, scale)
 }
 
-pub fn compute(formula: Formula, call: &Call) -> Result<ArrayRef> {
+pub fn compute(formula: NumericFormula, call: &Call) -> Result<ArrayRef> {
     let scale = scale_of(call.result_type());
     let unit = real(ten_to(scale.into())?, 0)?;
     let rounded = |arguments: &[Real]| {

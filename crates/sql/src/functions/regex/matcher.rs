@@ -50,7 +50,7 @@ pub(super) enum PatternShape {
 }
 
 /// The span of the whole match, and then that of each group.
-pub(super) type Groups = Vec<Option<Range<usize>>>;
+pub(super) type CapturedGroups = Vec<Option<Range<usize>>>;
 
 pub(super) struct Regex {
     root: Rc<PatternNode>,
@@ -104,7 +104,7 @@ impl Regex {
         Ok(span)
     }
 
-    pub(super) fn groups(&self, text: &str, span: Range<usize>) -> Result<Groups> {
+    pub(super) fn groups(&self, text: &str, span: Range<usize>) -> Result<CapturedGroups> {
         let mut groups = vec![None; self.group_count + 1];
         groups[0] = Some(span.clone());
         self.root.divide(text, span, &mut groups)?;
@@ -169,7 +169,7 @@ impl PatternNode {
     }
 
     /// Finds the groups within a span that this node is known to match.
-    fn divide(&self, text: &str, span: Range<usize>, groups: &mut Groups) -> Result<()> {
+    fn divide(&self, text: &str, span: Range<usize>, groups: &mut CapturedGroups) -> Result<()> {
         match &self.shape {
             PatternShape::Plain => Ok(()),
             PatternShape::Group(number, inner) => {

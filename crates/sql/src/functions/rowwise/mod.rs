@@ -229,12 +229,15 @@ impl Call {
     }
 
     /// Calls `function` for each row in which no argument is null.
-    pub fn map_arguments<'a, R: Output>(&'a self, function: impl FnMut(Row<'a>) -> Result<R>) -> Result<ArrayRef> {
+    pub(crate) fn map_arguments<'a, R: Output>(
+        &'a self,
+        function: impl FnMut(Row<'a>) -> Result<R>,
+    ) -> Result<ArrayRef> {
         self.map_if_present(self.argument_count(), function)
     }
 
     /// Calls `function` for each row in which the first argument is not null.
-    pub fn map_arguments_if_first<'a, R: Output>(
+    pub(crate) fn map_arguments_if_first<'a, R: Output>(
         &'a self,
         function: impl FnMut(Row<'a>) -> Result<R>,
     ) -> Result<ArrayRef> {
@@ -251,7 +254,7 @@ impl Call {
     }
 
     /// Calls `function` with the number of each row in which none of the arrays is null.
-    pub fn map_rows<R: Output>(
+    pub(crate) fn map_rows<R: Output>(
         &self,
         arrays: &[&ArrayRef],
         mut function: impl FnMut(usize) -> Result<R>,

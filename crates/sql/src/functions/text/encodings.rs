@@ -15,12 +15,12 @@ const BASE64: GeneralPurpose =
 /// So many bytes fill a line of 76 characters.
 const BASE64_LINE_BYTES: usize = 57;
 
-pub fn convert_to<'a>(text: &'a str, encoding: &str) -> Result<&'a [u8]> {
+pub(crate) fn convert_to<'a>(text: &'a str, encoding: &str) -> Result<&'a [u8]> {
     require_utf8(encoding)?;
     Ok(text.as_bytes())
 }
 
-pub fn convert_from(bytes: &[u8], encoding: &str) -> Result<String> {
+pub(crate) fn convert_from(bytes: &[u8], encoding: &str) -> Result<String> {
     require_utf8(encoding)?;
     String::from_utf8(read(ColumnType::Text, bytes)?).map_err(Error::internal)
 }

@@ -34,7 +34,7 @@ pub fn concat(call: &Call) -> Result<ArrayRef> {
     build_each(call, |values| Ok(Some(values.iter().flatten().copied().collect())))
 }
 
-pub fn concat_with_separator(call: &Call) -> Result<ArrayRef> {
+pub(crate) fn concat_with_separator(call: &Call) -> Result<ArrayRef> {
     build_each(call, |values| Ok(values[0].map(|separator| values[1..].iter().flatten().join(separator))))
 }
 
@@ -67,7 +67,7 @@ fn build_each(call: &Call, build: fn(&[Option<&str>]) -> Result<Option<String>>)
     Ok(Arc::new(texts.collect::<Result<StringViewArray>>()?))
 }
 
-pub fn quote_identifier(name: &str) -> Cow<'_, str> {
+pub(crate) fn quote_identifier(name: &str) -> Cow<'_, str> {
     let is_plain = name.starts_with(|first: char| !first.is_ascii_digit())
         && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
         && !KEYWORDS.split(' ').contains(&name);

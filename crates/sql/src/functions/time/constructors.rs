@@ -14,21 +14,21 @@ use crate::types::calendar::{
 use crate::types::input::time::offset_seconds;
 use crate::types::interval::Interval;
 
-pub fn make_date() -> Kernels {
+pub(crate) fn make_date() -> Kernels {
     Kernels::default().of3(|_, year, month, day| date(year, month, day))
 }
 
-pub fn make_time() -> Kernels {
+pub(crate) fn make_time() -> Kernels {
     Kernels::default().of3(|_, hour, minute, seconds| time(hour, minute, seconds))
 }
 
-pub fn make_timestamp() -> Kernels {
+pub(crate) fn make_timestamp() -> Kernels {
     Kernels::default().of6(|_, year, month, day, hour, minute, seconds| {
         timestamp(date(year, month, day)?, time(hour, minute, seconds)?)
     })
 }
 
-pub fn make_timestamptz() -> Kernels {
+pub(crate) fn make_timestamptz() -> Kernels {
     Kernels::default()
         .of6(|zone, year, month, day, hour, minute, seconds| {
             timestamp(date(year, month, day)?, time(hour, minute, seconds)?)?.in_zone(zone)
@@ -48,7 +48,7 @@ pub fn make_interval() -> Kernels {
 }
 
 /// Takes seconds since 1970. They are rounded as a distance from PostgreSQL's epoch, which gives the same last digit.
-pub fn from_epoch() -> Kernels {
+pub(crate) fn from_epoch() -> Kernels {
     Kernels::default().of1(|_, seconds: f64| {
         let micros = micros_of(seconds - (POSTGRES_EPOCH_DAYS * 86_400) as f64)?;
         Instant::new(micros.saturating_add(POSTGRES_EPOCH_DAYS * DAY_MICROS))
@@ -56,7 +56,7 @@ pub fn from_epoch() -> Kernels {
 }
 
 /// Takes a whole number of units since 1970.
-pub fn from_count(unit_micros: i64) -> Kernels {
+pub(crate) fn from_count(unit_micros: i64) -> Kernels {
     Kernels::default().of1(move |_, count: i64| Timestamp::new(count.saturating_mul(unit_micros)))
 }
 

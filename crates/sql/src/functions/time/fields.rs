@@ -18,7 +18,7 @@ use crate::types::interval::{Interval, MONTH_DAYS};
 use crate::types::unit::Unit;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub(super) enum Field {
+pub(super) enum TimeField {
     Of(Unit),
     /// Sunday is 0.
     DayOfWeek,
@@ -34,7 +34,7 @@ pub(super) enum Field {
     OffsetMinute,
 }
 
-impl FromText for Field {
+impl FromText for TimeField {
     fn from_text(text: &str) -> Result<Self> {
         Ok(match &*text.to_ascii_lowercase() {
             name if let Some(unit) = Unit::named(name) => Self::Of(unit),
@@ -52,7 +52,7 @@ impl FromText for Field {
     }
 }
 
-impl Field {
+impl TimeField {
     #[cold]
     pub(super) fn unsupported(self, ty: &str) -> Error {
         let name = if let Self::Of(unit) = self { format!("{unit:?}") } else { format!("{self:?}") };
@@ -62,8 +62,9 @@ impl Field {
 
 /// Whether a field of this name exists, and never has a fraction.
 pub fn is_whole_field(name: &str) -> bool {
-    use Field::*;
-    Field::from_text(name).is_ok_and(|field| !matches!(field, Of(Unit::Second | Unit::Millisecond) | Julian | Epoch))
+    use TimeField::*;
+    TimeField::from_text(name)
+        .is_ok_and(|field| !matches!(field, Of(Unit::Second | Unit::Millisecond) | Julian | Epoch))
 }
 
 pub fn extract<R: TypedOutput>(result: impl Fn(f64) -> R + Copy + Send + Sync + 'static) -> Kernels {
@@ -84,7 +85,7 @@ pub fn is_finite() -> Kernels {
 }
 
 fn kernels<R: TypedOutput>(
-    of_date: impl Fn(Field, Date) -> Result<f64> + Send + Sync + 'static,
+    of_date: impl Fn(TimeField, Date) -> Result<f64> + Send + Sync + 'static,
     result: impl Fn(f64) -> R + Copy + Send + Sync + 'static,
 ) -> Kernels {
     Kernels::default()
@@ -96,47 +97,47 @@ fn kernels<R: TypedOutput>(
 }
 
 #[inline]
-fn of_instant(field: Field, instant: Instant, zone: &TimeZone) -> Result<f64> {
+fn of_instant(field: TimeField, instant: Instant, zone: &TimeZone) -> Result<f64> {
     Ok(match field {
-        Field::Epoch => instant.0 as f64 / 1e6,
-        Field::Offset => zone.offset_seconds(instant.0).into(),
-        Field::OffsetHour => (zone.offset_seconds(instant.0) / 3600).into(),
-        Field::OffsetMinute => (zone.offset_seconds(instant.0) / 60 % 60).into(),
+        TimeField::Epoch => instant.0 as f64 / 1e6,
+        TimeField::Offset => zone.offset_seconds(instant.0).into(),
+        TimeField::OffsetHour => (zone.offset_seconds(instant.0) / 3600).into(),
+        TimeField::OffsetMinute => (zone.offset_seconds(instant.0) / 60 % 60).into(),
         _ => of_timestamp(field, instant.local(zone))?,
     })
 }
 
 #[inline]
-fn of_timestamp(field: Field, Timestamp(micros): Timestamp) -> Result<f64> {
+fn of_timestamp(field: TimeField, Timestamp(micros): Timestamp) -> Result<f64> {
     let (days, time) = (micros.div_euclid(DAY_MICROS), micros.rem_euclid(DAY_MICROS));
     match field {
-        Field::Epoch => Ok(micros as f64 / 1e6),
-        Field::Julian => Ok((days + EPOCH_JULIAN_DAY) as f64 + time as f64 / 1e6 / 86_400.0),
-        Field::Of(unit) if unit < Unit::Day => of_time(field, Time(time)),
-        Field::Offset | Field::OffsetHour | Field::OffsetMinute => Err(field.unsupported("timestamp")),
+        TimeField::Epoch => Ok(micros as f64 / 1e6),
+        TimeField::Julian => Ok((days + EPOCH_JULIAN_DAY) as f64 + time as f64 / 1e6 / 86_400.0),
+        TimeField::Of(unit) if unit < Unit::Day => of_time(field, Time(time)),
+        TimeField::Offset | TimeField::OffsetHour | TimeField::OffsetMinute => Err(field.unsupported("timestamp")),
         _ => of_date(field, Date(days)),
     }
 }
 
 #[inline]
-fn of_date(field: Field, Date(days): Date) -> Result<f64> {
+fn of_date(field: TimeField, Date(days): Date) -> Result<f64> {
     let date = date_of(days)?;
     let year = i64::from(date.year());
     let value = match field {
-        Field::Of(Unit::Day) => date.day().into(),
-        Field::Of(Unit::Week) => date.iso_week().week().into(),
-        Field::Of(Unit::Month) => date.month().into(),
-        Field::Of(Unit::Quarter) => date.quarter().into(),
-        Field::Of(Unit::Year) => sql_year(year),
-        Field::Of(Unit::Decade) => year.div_euclid(10),
-        Field::Of(Unit::Century) => period_of(year, 100),
-        Field::Of(Unit::Millennium) => period_of(year, 1000),
-        Field::DayOfWeek => (days - monday_of(days) + 1) % 7,
-        Field::IsoDayOfWeek => days - monday_of(days) + 1,
-        Field::DayOfYear => date.ordinal().into(),
-        Field::IsoYear => sql_year(date.iso_week().year().into()),
-        Field::Julian => days + EPOCH_JULIAN_DAY,
-        Field::Epoch => days * 86_400,
+        TimeField::Of(Unit::Day) => date.day().into(),
+        TimeField::Of(Unit::Week) => date.iso_week().week().into(),
+        TimeField::Of(Unit::Month) => date.month().into(),
+        TimeField::Of(Unit::Quarter) => date.quarter().into(),
+        TimeField::Of(Unit::Year) => sql_year(year),
+        TimeField::Of(Unit::Decade) => year.div_euclid(10),
+        TimeField::Of(Unit::Century) => period_of(year, 100),
+        TimeField::Of(Unit::Millennium) => period_of(year, 1000),
+        TimeField::DayOfWeek => (days - monday_of(days) + 1) % 7,
+        TimeField::IsoDayOfWeek => days - monday_of(days) + 1,
+        TimeField::DayOfYear => date.ordinal().into(),
+        TimeField::IsoYear => sql_year(date.iso_week().year().into()),
+        TimeField::Julian => days + EPOCH_JULIAN_DAY,
+        TimeField::Epoch => days * 86_400,
         _ => return Err(field.unsupported("date")),
     };
     Ok(value as f64)
@@ -144,31 +145,31 @@ fn of_date(field: Field, Date(days): Date) -> Result<f64> {
 
 /// The time may be that of an interval, and so be negative or longer than a day.
 #[inline]
-fn of_time(field: Field, Time(micros): Time) -> Result<f64> {
+fn of_time(field: TimeField, Time(micros): Time) -> Result<f64> {
     let past_minute = micros % MINUTE_MICROS;
     Ok(match field {
-        Field::Of(Unit::Microsecond) => past_minute as f64,
-        Field::Of(Unit::Millisecond) => past_minute as f64 / 1e3,
-        Field::Of(Unit::Second) => past_minute as f64 / 1e6,
-        Field::Of(Unit::Minute) => (micros / MINUTE_MICROS % 60) as f64,
-        Field::Of(Unit::Hour) => (micros / HOUR_MICROS) as f64,
-        Field::Epoch => micros as f64 / 1e6,
+        TimeField::Of(Unit::Microsecond) => past_minute as f64,
+        TimeField::Of(Unit::Millisecond) => past_minute as f64 / 1e3,
+        TimeField::Of(Unit::Second) => past_minute as f64 / 1e6,
+        TimeField::Of(Unit::Minute) => (micros / MINUTE_MICROS % 60) as f64,
+        TimeField::Of(Unit::Hour) => (micros / HOUR_MICROS) as f64,
+        TimeField::Epoch => micros as f64 / 1e6,
         _ => return Err(field.unsupported("time")),
     })
 }
 
-fn of_interval(field: Field, Interval { months, days, micros }: Interval) -> Result<f64> {
+fn of_interval(field: TimeField, Interval { months, days, micros }: Interval) -> Result<f64> {
     let value = match field {
-        Field::Of(unit) if unit < Unit::Day => return of_time(field, Time(micros)),
-        Field::Of(Unit::Day) => days,
-        Field::Of(Unit::Month) => months % 12,
-        Field::Of(Unit::Quarter) => months % 12 / 3 + 1,
-        Field::Of(Unit::Year) => months / 12,
-        Field::Of(Unit::Decade) => months / 120,
-        Field::Of(Unit::Century) => months / 1_200,
-        Field::Of(Unit::Millennium) => months / 12_000,
+        TimeField::Of(unit) if unit < Unit::Day => return of_time(field, Time(micros)),
+        TimeField::Of(Unit::Day) => days,
+        TimeField::Of(Unit::Month) => months % 12,
+        TimeField::Of(Unit::Quarter) => months % 12 / 3 + 1,
+        TimeField::Of(Unit::Year) => months / 12,
+        TimeField::Of(Unit::Decade) => months / 120,
+        TimeField::Of(Unit::Century) => months / 1_200,
+        TimeField::Of(Unit::Millennium) => months / 12_000,
         // A year has 365¼ days, and a month that is left over has 30.
-        Field::Epoch => {
+        TimeField::Epoch => {
             let days = (months / 12) as f64 * 365.25 + (months % 12 * MONTH_DAYS + days) as f64;
             return Ok((days * DAY_MICROS as f64 + micros as f64) / 1e6);
         }

@@ -4,11 +4,11 @@
 //! the time zone from a value's type where PostgreSQL takes it from the session. Each function here is a set of
 //! [kernels](super::rowwise::typed) over the plain Rust types of [`values`], and `lists/times.rs` gives it its name in SQL.
 
-pub mod constructors;
+pub(crate) mod constructors;
 pub mod fields;
 pub mod operators;
 pub mod series;
 pub mod templates;
-pub mod truncation;
+pub(crate) mod truncation;
 mod values;
 pub mod years;

@@ -57,7 +57,7 @@ pub fn divide() -> Kernels {
 }
 
 /// Turns an instant into a local time, and a local time into an instant.
-pub fn at_time_zone() -> Kernels {
+pub(crate) fn at_time_zone() -> Kernels {
     Kernels::default()
         .of2(|_, zone: Rc<TimeZone>, instant: Instant| Timestamp::new(instant.local(&zone).0))
         .of2(|_, zone: Rc<TimeZone>, timestamp: Timestamp| timestamp.in_zone(&zone))
@@ -71,21 +71,21 @@ pub fn age() -> Kernels {
         .of2(|_, a: Timestamp, b: Timestamp| by_fields(a, b, a.0 < b.0))
 }
 
-pub fn justify_hours() -> Kernels {
+pub(crate) fn justify_hours() -> Kernels {
     Kernels::default().of1(|_, Interval { months, days, micros }| {
         let (days, micros) = carry(days, micros, DAY_MICROS);
         Interval::new(months, days, micros)
     })
 }
 
-pub fn justify_days() -> Kernels {
+pub(crate) fn justify_days() -> Kernels {
     Kernels::default().of1(|_, Interval { months, days, micros }| {
         let (months, days) = carry(months, days, MONTH_DAYS);
         Interval::new(months, days, micros)
     })
 }
 
-pub fn justify_interval() -> Kernels {
+pub(crate) fn justify_interval() -> Kernels {
     Kernels::default().of1(|_, Interval { months, days, micros }| {
         let (days, micros) = carry(months * MONTH_DAYS + days, micros, DAY_MICROS);
         Interval::new(days / MONTH_DAYS, days % MONTH_DAYS, micros)

@@ -6,7 +6,7 @@ use chrono::Datelike;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
-use super::fields::Field;
+use super::fields::TimeField;
 use super::values::{Instant, Time, Timestamp};
 use crate::functions::rowwise::typed::Kernels;
 use crate::types::TimeZone;
@@ -28,7 +28,7 @@ pub fn date_trunc() -> Kernels {
         .of3(|_, field, instant, zone: Rc<TimeZone>| truncate_instant(unit_of(field)?, instant, &zone))
 }
 
-pub fn date_bin() -> Kernels {
+pub(crate) fn date_bin() -> Kernels {
     Kernels::default()
         .of3(|_, stride, Instant(micros), Instant(origin)| Instant::new(bin(stride, micros, origin)?))
         .of3(|_, stride, Timestamp(micros), Timestamp(origin)| Timestamp::new(bin(stride, micros, origin)?))
@@ -44,10 +44,10 @@ pub fn round_time() -> Kernels {
 }
 
 #[inline]
-fn unit_of(field: Field) -> Result<Unit> {
+fn unit_of(field: TimeField) -> Result<Unit> {
     match field {
-        Field::Of(unit) => Ok(unit),
-        Field::Offset | Field::OffsetHour | Field::OffsetMinute => Err(field.unsupported("timestamp")),
+        TimeField::Of(unit) => Ok(unit),
+        TimeField::Offset | TimeField::OffsetHour | TimeField::OffsetMinute => Err(field.unsupported("timestamp")),
         _ => Err(Error::invalid(SqlState::INVALID_PARAMETER, "a time can only be truncated to a unit of time")),
     }
 }

@@ -16,7 +16,7 @@ use crate::types::calendar::{DAY_MICROS, astronomical_year, days_of};
 use crate::types::unit::Unit;
 
 /// Takes a function of a field's name and a time, and returns one that also knows the range of each year.
-pub fn with_year_ranges(extract: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
+pub(crate) fn with_year_ranges(extract: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
     Arc::new(WithYearRanges(extract).into())
 }
 

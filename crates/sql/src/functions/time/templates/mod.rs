@@ -18,14 +18,14 @@ use super::values::{FromText, Instant, Timestamp};
 use crate::functions::rowwise::typed::Kernels;
 use crate::types::interval::Interval;
 
-pub fn to_char() -> Kernels {
+pub(crate) fn to_char() -> Kernels {
     Kernels::default()
         .of2(|zone, instant: Instant, template: Template| print::instant(instant, zone, &template))
         .of2(|_, timestamp: Timestamp, template: Template| print::timestamp(timestamp, &template))
         .of2(|_, interval: Interval, template: Template| print::interval(interval, &template))
 }
 
-pub fn to_date() -> Kernels {
+pub(crate) fn to_date() -> Kernels {
     Kernels::default().of2(|_, text: Rc<str>, template: Template| read::date(&text, &template))
 }
 
@@ -48,7 +48,7 @@ enum Item {
 /// A field, as the template writes it.
 #[derive(Clone, Copy)]
 struct Pattern {
-    field: Field,
+    field: TemplateField,
     keyword: &'static str,
     case: Case,
     /// The prefix `FM` drops padding.
@@ -65,7 +65,7 @@ enum Case {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Field {
+enum TemplateField {
     Hour12,
     Hour24,
     Minute,
@@ -110,8 +110,8 @@ enum Field {
 
 /// A keyword comes before those that it begins with.
 #[rustfmt::skip]
-const KEYWORDS: [(&str, Field); 54] = {
-    use Field::*;
+const KEYWORDS: [(&str, TemplateField); 54] = {
+    use TemplateField::*;
     [
         ("HH24", Hour24), ("HH12", Hour12), ("HH", Hour12), ("MI", Minute),
         ("SSSSS", SecondOfDay), ("SSSS", SecondOfDay), ("SS", Second), ("MS", Fraction(3)), ("US", Fraction(6)),
@@ -150,7 +150,8 @@ impl FromText for Template {
             };
             // `SP` would spell a number out, and PostgreSQL ignores it too.
             skip(&mut text, &["TH", "th", "SP"]);
-            let is_trimmed = is_trimmed || (is_translated && matches!(field, Field::MonthName | Field::DayName));
+            let is_trimmed =
+                is_trimmed || (is_translated && matches!(field, TemplateField::MonthName | TemplateField::DayName));
             items.push(Item::Field(Pattern { field, keyword, case, is_trimmed, ordinal }));
         }
         Ok(Self(items.into()))
@@ -164,8 +165,8 @@ fn skip(text: &mut &str, words: &[&str]) -> bool {
 }
 
 /// A keyword is all in one case, except that the name of a month or a day may be capitalised.
-fn keyword_at(text: &str) -> Option<(&'static str, Field, Case)> {
-    use Field::*;
+fn keyword_at(text: &str) -> Option<(&'static str, TemplateField, Case)> {
+    use TemplateField::*;
     KEYWORDS.into_iter().find_map(|(keyword, field)| {
         let written = text.get(..keyword.len()).filter(|written| written.eq_ignore_ascii_case(keyword))?;
         let is_name = matches!(field, MonthName | ShortMonthName | DayName | ShortDayName);

@@ -7,7 +7,7 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
 use super::super::values::{Instant, Timestamp};
-use super::{Case, Field, Item, Pattern, ROMAN_MONTHS, Template};
+use super::{Case, Item, Pattern, ROMAN_MONTHS, Template, TemplateField};
 use crate::types::TimeZone;
 use crate::types::calendar::{
     DAY_MICROS, EPOCH_JULIAN_DAY, HOUR_MICROS, MINUTE_MICROS, MONTHS, SECOND_MICROS, WEEKDAYS, date_of, period_of,
@@ -69,7 +69,7 @@ impl Parts<'_> {
     }
 
     fn field(&self, pattern: &Pattern, out: &mut Writer<'_>) -> Result<()> {
-        use Field::*;
+        use TemplateField::*;
         let date = || {
             self.date.ok_or_else(|| {
                 let message = format!("an interval has no place in the calendar, and so no {}", pattern.keyword);

@@ -8,7 +8,7 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
 use super::super::values::{Date, Instant, Timestamp};
-use super::{Field, Item, Pattern, ROMAN_MONTHS, Template, is_separator};
+use super::{Item, Pattern, ROMAN_MONTHS, Template, TemplateField, is_separator};
 use crate::types::TimeZone;
 use crate::types::calendar::{
     EPOCH_JULIAN_DAY, MINUTE_MICROS, MONTHS, SECOND_MICROS, WEEKDAYS, astronomical_year, date_of, days_of, overflow,
@@ -87,7 +87,7 @@ impl<'a> TemplateReader<'a> {
             if reader.rest.is_empty() {
                 break;
             }
-            is_exact |= matches!(item, Item::Field(Pattern { field: Field::Exact, .. }));
+            is_exact |= matches!(item, Item::Field(Pattern { field: TemplateField::Exact, .. }));
             if !is_exact && (index == 0 || matches!(item, Item::Field(_))) {
                 reader.skip_spaces();
             }
@@ -120,7 +120,7 @@ impl<'a> TemplateReader<'a> {
     }
 
     fn field(&mut self, pattern: &Pattern, next: Option<&Item>) -> Result<()> {
-        use Field::*;
+        use TemplateField::*;
         self.note_calendar(pattern.field)?;
         // Only where more digits follow at once does a number have a fixed width.
         let is_packed = !pattern.is_trimmed && pattern.ordinal.is_none() && next.is_some_and(begins_with_digit);
@@ -170,8 +170,8 @@ impl<'a> TemplateReader<'a> {
         self.fields.set(pattern, value)
     }
 
-    fn note_calendar(&mut self, field: Field) -> Result<()> {
-        use Field::*;
+    fn note_calendar(&mut self, field: TemplateField) -> Result<()> {
+        use TemplateField::*;
         let is_iso = match field {
             IsoYear(_) | IsoWeek | IsoDayOfYear | IsoDayOfWeek => true,
             Year(_) | YearWithComma | Month | MonthName | ShortMonthName | RomanMonth => false,
@@ -225,7 +225,7 @@ impl<'a> TemplateReader<'a> {
 }
 
 fn begins_with_digit(item: &Item) -> bool {
-    use Field::*;
+    use TemplateField::*;
     match item {
         Item::Separator(letter) | Item::Literal(letter) => letter.is_ascii_digit(),
         Item::Field(Pattern { field, .. }) => {
@@ -251,7 +251,7 @@ fn nearest_2020(year: i64) -> i64 {
 
 impl TemplateFields {
     fn set(&mut self, pattern: &Pattern, value: i64) -> Result<()> {
-        use Field::*;
+        use TemplateField::*;
         match pattern.field {
             Hour12 | Meridiem => self.has_12_hour_clock = true,
             RoundedFraction(places) => self.places = Some(places),

@@ -13,7 +13,7 @@ use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result};
 
 pub use self::interval::{Qualifier, interval};
-pub use self::tokens::offset_seconds;
+pub(crate) use self::tokens::offset_seconds;
 use super::quoted;
 use crate::types::TimeZone;
 use crate::types::calendar::{DAY_MICROS, SECOND_MICROS, check_timestamp};
@@ -85,7 +85,7 @@ pub(super) fn timestamp(ty: ColumnType, input: &[u8], session_zone: &TimeZone) -
 }
 
 /// A time of day, in microseconds since midnight.
-pub fn time_of_day(input: &str) -> Result<i64> {
+pub(crate) fn time_of_day(input: &str) -> Result<i64> {
     spelled::time_of_day(input.as_bytes()).map_err(|fault| fault.of(input.as_bytes(), "a TIME"))
 }
 

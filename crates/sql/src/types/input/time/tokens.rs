@@ -169,7 +169,7 @@ impl ClockReading {
 }
 
 /// Reads the `8`, `0530` or `05:30:15` that follows the sign of an offset from UTC.
-pub fn offset_seconds(is_negative: bool, digits: &str) -> Result<i64, Fault> {
+pub(crate) fn offset_seconds(is_negative: bool, digits: &str) -> Result<i64, Fault> {
     let (hours, minutes, seconds) = match digits.split(':').map(whole).collect::<Result<Vec<_>, _>>()?[..] {
         [both] if digits.len() > 2 => (both / 100, both % 100, 0),
         [hours] => (hours, 0, 0),
