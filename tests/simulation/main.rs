@@ -1,11 +1,12 @@
-//! The real log, delta, fold, reader and transaction manager, all on one thread, with a simulated network, disks, clock and store.
+//! Deterministic simulation: the real log, delta, fold, reader and transaction manager run on one thread, with a
+//! simulated network, disks, clock and object store.
 //!
-//! - [`stories`] are races, staged one step at a time.
+//! - [`stories`] are races, scripted one step at a time.
 //! - [`histories`] run one random history under many settings and faults.
-//! - [`scheduling`] is what a cluster does when it is left to itself.
-//! - [`random_faults`] is everything at once: many clients, and every fault that we know of.
-//! - [`slow_links`] are delta nodes that cannot read the log as fast as it is written.
-//! - [`single_faults`] are single faults, staged by hand.
+//! - [`scheduling`] checks what a cluster does when it is left to itself.
+//! - [`random_faults`] runs many clients at once under every fault that we know of.
+//! - [`slow_links`] has delta nodes that cannot read the log as fast as it is written.
+//! - [`single_faults`] are faults that are scripted by hand, one at a time.
 //! - [`stalls`] are statements that are stuck, and must say why.
 //! - [`typed_writes`] are transactions without SQL text, as a feed makes them.
 

@@ -167,7 +167,7 @@ fn a_checkpoint_whose_request_vanishes_is_soon_tried_again() {
         cluster.machines.set_store_latency(SECOND / 2);
         let mut table = Table::create(&cluster, "t", false).await;
         table.write(&cluster, &upserts(0..10)).await;
-        cluster.until("a cut opens", |catalog| catalog.open_checkpoint.is_some()).await;
+        cluster.until("a checkpoint begins", |catalog| catalog.open_checkpoint.is_some()).await;
 
         // The replies are lost as the packs land, but each node is heard from again before anyone doubts it.
         let (network, leader, began) = (&cluster.machines.world.network, cluster.leader().await, Instant::now());
@@ -206,7 +206,7 @@ fn a_pinned_snapshot_lasts_through_folds_and_a_new_leader() {
 
 /// The delta could hold a tenth of what is written meanwhile.
 #[test]
-fn a_lasting_snapshot_survives_a_full_delta_and_the_loss_of_its_replicas() {
+fn a_durable_pin_survives_a_full_delta_and_the_loss_of_its_replicas() {
     simulate(async {
         let mut settings = Settings::default();
         settings.delta.budget_bytes = 1 << 20;
@@ -290,8 +290,8 @@ fn a_slow_checkpoint_finishes_and_writes_its_packs_once() {
         Table::create(&cluster, "t", false).await.write(&cluster, &upserts(0..2000)).await;
         cluster.machines.set_store_latency(SECOND);
         let (silt_fold::Context { log, delta, store, .. }, began) = (&cluster.client, Instant::now());
-        let ledger = log.checkpoint_state(log.propose(Maintenance::BeginCheckpoint).await.unwrap().lsn).await.unwrap();
-        silt_delta::checkpoint::write(delta, store, ledger).await.unwrap();
+        let state = log.checkpoint_state(log.propose(Maintenance::BeginCheckpoint).await.unwrap().lsn).await.unwrap();
+        silt_delta::checkpoint::write(delta, store, state).await.unwrap();
         assert!(began.elapsed() > 120 * SECOND);
         assert_eq!(cluster.objects().await.len(), 2001);
     });
@@ -328,7 +328,8 @@ fn a_slow_checkpoint_gives_way_once_to_a_load_that_has_overtaken_it() {
         }
         let mut table = Table::create(&cluster, "load", false).await;
         cluster.machines.set_store_latency(SECOND);
-        let first = cluster.until("a cut opens", |catalog| catalog.open_checkpoint.is_some()).await.open_checkpoint;
+        let first =
+            cluster.until("a checkpoint begins", |catalog| catalog.open_checkpoint.is_some()).await.open_checkpoint;
         let mut cuts = BTreeSet::new();
         for batch in 0..1000 {
             table.write(&cluster, &upserts(batch * 500..batch * 500 + 500)).await;

@@ -1,4 +1,4 @@
-//! Faults staged by hand: those that the storm found, and those too rare to leave to it.
+//! Faults staged by hand: those that random faults found, and those too rare to leave to chance.
 
 use std::time::Duration;
 
@@ -101,7 +101,7 @@ fn refusals_do_not_lengthen_the_wait_for_a_checkpoint_request_that_vanishes() {
         assert!(cluster.snapshot().await.catalog.checkpoint.is_none());
         network.heal();
         let finished = cluster.until("a checkpoint", |catalog| catalog.checkpoint.is_some());
-        timeout(15 * SECOND, finished).await.expect("the cut is still open");
+        timeout(15 * SECOND, finished).await.expect("the checkpoint is still open");
     });
 }
 

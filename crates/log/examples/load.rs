@@ -7,7 +7,7 @@
 //! load ADDRESS,… SECONDS follow NODES     takes the feed, as so many delta nodes would
 //! ```
 //!
-//! Each prints a line every few seconds. The nodes need `--set fold.checkpoint_interval=1h`, to leave the cuts to it.
+//! Each prints a line every few seconds. The nodes need `--set fold.checkpoint_interval=1h`, to leave the checkpoints to it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -160,7 +160,7 @@ async fn keep(client: LogClient) {
     loop {
         sleep(Duration::from_secs(3)).await;
         let cut = client.propose(Maintenance::BeginCheckpoint).await.unwrap().lsn;
-        // The scheduler may have seen the open cut, and replaced it.
+        // The scheduler may have seen the open checkpoint, and replaced it.
         client.propose(Maintenance::FinishCheckpoint(Checkpoint { lsn: cut, manifest: "none".into() })).await.ok();
     }
 }

@@ -1,12 +1,13 @@
-//! Letting requests gather, when nobody is in a hurry.
+//! The commit delay: a request may wait a few milliseconds, so that more requests share one round trip.
 //!
-//! A round of replication, or a confirmed read, costs about the same for one request as for a hundred. Left to
-//! themselves, rounds follow one another as fast as the machines allow, so the log takes whatever cores are idle. But to
-//! delay a writer whose next transaction waits for this one would cut its throughput. So each request has a [`CommitDelay`]:
+//! A round of replication, or a linearizable read, costs about the same for one request as for a hundred. With no
+//! delay, rounds follow one another as fast as the machines allow, and the log uses whatever cores are idle. But a
+//! delay lowers the throughput of a writer whose next transaction waits for this one. So each request says whether it
+//! may be delayed, and one request that may not starts the round at once:
 //!
 //! ```text
-//! arrivals   p    p  p p      p h        p         p is patient, and h is hurried
-//! rounds     |───────────|──────|           |      no sooner than a beat after the last, unless for an h
+//! arrivals   d    d  d d      d n        d         d allows the delay, and n does not
+//! rounds     |───────────|──────|           |      one interval after the last round, or at once for an n
 //! ```
 
 use std::time::Duration;
@@ -15,17 +16,19 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
-/// Senders past this many wait to join the queue.
+/// When this many requests are queued, further senders wait.
 const QUEUE_LENGTH: usize = 4096;
 
+/// Whether a commit, or a request for a snapshot, may wait for others to share its round.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CommitDelay {
     #[default]
     Off,
-    /// It may wait a few milliseconds for company.
+    /// It may wait a few milliseconds.
     On,
 }
 
+/// A queue whose requests are taken a group at a time.
 pub(crate) struct GroupQueue<T> {
     queue: mpsc::Receiver<(T, CommitDelay)>,
     interval: Duration,
@@ -38,14 +41,15 @@ impl<T> GroupQueue<T> {
         (sender, Self { queue, interval, due: Instant::now() })
     }
 
-    /// The requests of the next round, in order. `None` once there are no senders.
+    /// Returns the requests of the next round in order of arrival, or `None` once there are no senders.
     pub async fn next(&mut self) -> Option<Vec<T>> {
         let (first, mut commit_delay) = self.queue.recv().await?;
         let mut round = vec![first];
         while round.len() < QUEUE_LENGTH {
-            let another = match commit_delay == CommitDelay::On && Instant::now() < self.due {
-                true => timeout_at(self.due, self.queue.recv()).await.ok().flatten(),
-                false => self.queue.try_recv().ok(),
+            let another = if commit_delay == CommitDelay::On && Instant::now() < self.due {
+                timeout_at(self.due, self.queue.recv()).await.ok().flatten()
+            } else {
+                self.queue.try_recv().ok()
             };
             let Some((request, its_delay)) = another else { break };
             round.push(request);
@@ -57,7 +61,7 @@ impl<T> GroupQueue<T> {
 }
 
 impl CommitDelay {
-    /// Of two that go together.
+    /// The delay of a group that has both requests. It is delayed only if both allow that.
     pub(crate) fn with(self, other: Self) -> Self {
         if self == other { self } else { Self::Off }
     }
@@ -71,8 +75,9 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn only_the_patient_wait_and_only_for_the_rest_of_a_beat() {
-        let ((sender, mut queue), began) = (GroupQueue::new(Duration::from_millis(10)), Instant::now());
+    async fn only_requests_that_allow_a_delay_wait_and_only_for_the_rest_of_the_interval() {
+        let (sender, mut queue) = GroupQueue::new(Duration::from_millis(10));
+        let began = Instant::now();
         tokio::spawn(async move {
             for (at, commit_delay) in [(0, On), (2, On), (7, On), (12, On), (14, Off), (30, On)] {
                 sleep_until(began + Duration::from_millis(at)).await;

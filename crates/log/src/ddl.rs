@@ -84,7 +84,7 @@ pub enum Alteration {
     RenameTable {
         to: String,
     },
-    /// The sender has found no null in the column with these ids, and guards the whole table.
+    /// The sender has found no null in the column with these ids, and has the whole table in its read set.
     SetNotNull {
         name: String,
         table: TableId,
@@ -112,7 +112,8 @@ impl Ddl {
 
     /// A plain `CREATE TABLE`.
     pub fn create_table(name: &str, schema: Schema, tablets: u32) -> Self {
-        let (name, tablets) = (name.to_owned(), Some(tablets));
+        let name = name.to_owned();
+        let tablets = Some(tablets);
         Self::CreateTable { name, schema, tablets, if_not_exists: false, alias: Self::alias(0) }
     }
 
@@ -190,7 +191,8 @@ fn check_free(catalog: &Catalog, name: &str) -> Result<()> {
 
 /// The views that depend on a relation, however indirectly.
 fn views_over<'a>(catalog: &'a Catalog, name: &'a str) -> BTreeSet<&'a str> {
-    let (mut found, mut unexplored) = (BTreeSet::new(), vec![name]);
+    let mut found = BTreeSet::new();
+    let mut unexplored = vec![name];
     while let Some(below) = unexplored.pop() {
         for (name, relation) in &catalog.names {
             let uses = matches!(relation, Relation::View(view) if view.depends_on.iter().any(|used| used == below));
@@ -237,7 +239,8 @@ fn place(catalog: &Catalog, tablets: u32) -> Result<Vec<Vec<NodeName>>> {
 }
 
 fn alter(catalog: &Catalog, table: &Table, alterations: &[Alteration]) -> Result<Edit> {
-    let (mut name, mut schema) = (table.name.clone(), Schema::clone(&table.schema));
+    let mut name = table.name.clone();
+    let mut schema = Schema::clone(&table.schema);
     for alteration in alterations {
         if let Alteration::RenameTable { to } = alteration {
             check_free(catalog, to)?;
@@ -288,7 +291,8 @@ fn alter_column(altered: &Table, schema: &mut Schema, alteration: &Alteration) -
         }
         Alteration::WidenColumn { name, to } => {
             let index = find(schema, name)?;
-            let (column, to) = (&mut schema.columns[index], *to);
+            let column = &mut schema.columns[index];
+            let to = *to;
             let from = column.ty;
             let compared = schema.key.contains(&column.id) || schema.version_column == Some(column.id);
             if !is_sound(to) || !from.widens_to(to) || (compared && !from.is_held_like(to)) {
@@ -326,7 +330,8 @@ fn check_schema(table: &str, schema: &Schema) -> Result<()> {
         let message = format!("{table}: a table can have at most {MAX_COLUMNS} columns");
         return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, message));
     }
-    let (mut names, mut ids) = (BTreeSet::new(), BTreeSet::new());
+    let mut names = BTreeSet::new();
+    let mut ids = BTreeSet::new();
     for column in &schema.columns {
         let name = &column.name;
         if !names.insert(name) {

@@ -1,12 +1,15 @@
-//! The one replicated log that orders everything.
+//! The replicated log that orders every write, schema change and file swap.
 //!
 //! ```text
-//! LogClient ──proposal──▶ leader ──Raft──▶ every log node's Ledger ──▶ outcome, back to the client
-//!                                                                  └─▶ Record, to whoever follows
+//! LogClient ──proposal──▶ leader ──Raft──▶ every log node's StateMachine ──▶ outcome, back to the client
+//!                                                                         └─▶ Record, to the delta nodes
 //! ```
 //!
-//! Read [`transaction`] and [`maintenance`] for what can be asked, [`StateMachine`] for how it is decided, [`record`] for
-//! what followers see, and then [`LogClient`] and [`LogNode`].
+//! Concurrency control is optimistic. A transaction arrives with its writes and its read sets, and the state machine
+//! validates it when its entry is applied. Every log node applies the same entries, so all reach the same decision.
+//!
+//! Read [`transaction`] and [`maintenance`] for what can be asked, [`StateMachine`] for how it is decided, [`record`]
+//! for what consumers of the log see, and then [`LogClient`] and [`LogNode`].
 
 mod client;
 mod commit_delay;

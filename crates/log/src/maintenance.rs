@@ -1,7 +1,7 @@
 //! What the scheduler, the runners and the leader itself ask of the log.
 //!
-//! The ledger checks every command against the catalog of the moment, so a proposer that is stale, duplicated or long
-//! paused can do no harm. One that is refused fails with `55000`.
+//! The state machine checks every command against the current catalog, so a proposer that is stale, duplicated or long
+//! paused can do no harm. A command that is refused fails with SQLSTATE `55000`.
 
 use std::sync::Arc;
 
@@ -14,9 +14,9 @@ use crate::StagingId;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Maintenance {
-    /// Begins those that are still possible, and skips the rest.
+    /// Begins those of the jobs that are still possible, and skips the rest.
     BeginJobs(Vec<JobPlan>),
-    /// Once for each job. Bitmaps must have been cut at the job's start.
+    /// Records the files that a job has written. A job announces once, and its delete bitmaps must be as of its start.
     AnnounceOutput {
         job: JobId,
         output: Arc<JobOutput>,
@@ -38,28 +38,29 @@ pub enum Maintenance {
         tablet: TabletId,
         replicas: Vec<NodeName>,
     },
-    /// The cut is the LSN at which this is accepted. The leader first lets open stagings end.
+    /// Begins a checkpoint, whose LSN is that of this entry. The leader first waits for the open stagings to end.
     BeginCheckpoint,
-    /// Only once the pins before its cut are saved.
+    /// Publishes the open checkpoint. It is refused until every pin that is older than the checkpoint has been saved.
     FinishCheckpoint(Checkpoint),
-    /// Raises it as far towards `to` as the open jobs and unsaved pins allow.
+    /// Raises the horizon as far towards `to` as the open jobs and unsaved pins allow.
     RaiseHorizon {
         to: Lsn,
     },
     ForgetRetired {
         through: Lsn,
     },
-    /// Refused if the horizon or the last checkpoint has passed `at`.
+    /// Makes a durable pin. It is refused if the horizon or the last checkpoint has passed `at`.
     Pin {
         at: Lsn,
         holder: NodeName,
     },
-    /// Its objects are named for `open_checkpoint`, and are garbage unless they are published while that is open.
+    /// Publishes a checkpoint at a pinned LSN. Its objects are named for `open_checkpoint`, and become garbage unless
+    /// they are published while that checkpoint is open.
     SavePin {
         saved: Checkpoint,
         open_checkpoint: Lsn,
     },
-    /// By the entries that made them.
+    /// Removes durable pins, each named by the LSN of the entry that made it.
     Unpin(Vec<Lsn>),
     PutMember(Member),
     RemoveMember {
@@ -70,7 +71,7 @@ pub enum Maintenance {
 }
 
 impl Maintenance {
-    /// Whether the bucket is as good without it. So nodes can come and go, and nothing is uploaded.
+    /// Whether the command is not worth a checkpoint. An idle cluster uploads nothing, even while nodes come and go.
     pub(crate) fn is_routine(&self) -> bool {
         use Maintenance::*;
         matches!(
@@ -109,7 +110,7 @@ impl Accepted {
 
 /// `CHECKPOINT`: asks the scheduler, in the leader's process, to fold every write up to `through`.
 ///
-/// It replies within [`Self::MAX_WAIT`] whether that is done, and is asked again until it is.
+/// The reply comes within [`Self::MAX_WAIT`] and says whether the fold is done. The client asks again until it is.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct FoldEverything {
     pub through: Lsn,
@@ -124,7 +125,8 @@ impl Request for FoldEverything {
     type Reply = bool;
 }
 
-/// Asks a query node to fetch its share of a job's output. It replies once its usual queries would find it cached.
+/// Asks a query node to fetch the blocks of a job's output that are routed to it. It replies once its usual queries
+/// would find them cached.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WarmOutput {
     pub job: Arc<Job>,

@@ -1,4 +1,5 @@
-//! What clients ask of log nodes. Any node answers [`Watch`] and [`Follow`], and only the leader the rest.
+//! The requests that clients send to log nodes. Any node answers [`Watch`] and [`Follow`], and only the leader answers
+//! the rest.
 //!
 //! A `Retry` error means that the request did nothing, and may be sent again, perhaps to another leader.
 
@@ -46,7 +47,7 @@ requests! {
     GetCatalog: "log.catalog" on Bulk -> Arc<Catalog>;
 }
 
-/// A long poll, which ends early once the node knows a later leader or catalog.
+/// A long poll, which ends early once the node knows of a later leader or a later catalog.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Watch {
     pub term: u64,
@@ -59,9 +60,9 @@ pub(crate) struct Watch {
 pub(crate) struct ClusterView {
     pub epoch: Epoch,
     pub leader: Option<Leader>,
-    /// Of all the log nodes.
+    /// The addresses of all the log nodes.
     pub addresses: Vec<String>,
-    pub news: SnapshotUpdate,
+    pub update: SnapshotUpdate,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,12 +72,13 @@ pub(crate) struct Leader {
     pub address: String,
 }
 
-/// A long poll for entries. The reply is `None` if they have left the log.
+/// A long poll for committed entries. The reply is `None` if they have been truncated.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Follow {
     pub after: Lsn,
 }
 
+/// The entries up to `through` that had any effect. The log itself has reached `committed`.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FeedPage {
     pub entries: Vec<Decided>,
@@ -102,31 +104,33 @@ pub(crate) struct GetSnapshot {
 pub(crate) struct Propose {
     pub proposal: Proposal,
     pub options: AdmissionOptions,
-    /// An earlier copy may be in the log, or on its way there. Only the ledger can tell, so this one must reach it.
+    /// Whether an earlier copy may be in the log, or on its way there. Only the state machine can tell, so admission
+    /// control must let this copy through.
     pub in_doubt: bool,
 }
 
-/// How a proposal is to get past admission.
+/// What the leader needs to know to admit a proposal.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct AdmissionOptions {
-    /// It holds the transactions of several writers, so one that has to wait must not hold up the others.
+    /// Whether the proposal is a group commit. If one of its transactions has to wait, the others must not wait with
+    /// it.
     pub grouped: bool,
     pub lock: Option<LockId>,
     pub commit_delay: CommitDelay,
-    /// For a piece: its transaction's source.
+    /// For a piece of a staging, the position of its transaction in its source.
     pub source: Option<SourcePosition>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Proposed {
     Decided(Reply),
-    /// A joined proposal was not logged, because writes to these tables must wait.
+    /// A group commit was not logged, because writes to these tables must wait.
     Blocked(Vec<TableId>),
-    /// It was not logged, but the leader is well and its turn will come.
+    /// The proposal was not logged, but the leader is healthy, so the sender should try again.
     Later,
 }
 
-/// The reply is `None` if others are still ahead.
+/// Locks the tables of these read sets. The reply is `None` if others are still ahead in the lock queue.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct LockTables {
     pub read_sets: Vec<ReadSet>,

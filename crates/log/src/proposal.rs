@@ -1,11 +1,12 @@
-//! What one entry holds, what the ledger makes of it, and how the two together become a [`Record`].
+//! What one log entry contains, what the state machine decides about it, and how the two together become a [`Record`].
 //!
 //! ```text
-//! header   id, and transactions whose batches are only (table, schema, key hashes, size)
+//! header   an id, and transactions whose batches are reduced to (table, schema, key hashes, size)
 //! body     the changes of all those batches, end to end, in one LZ4 block
 //! ```
 //!
-//! The client packs it and the follower unpacks it. Log nodes read only the header, and pass the body on untouched.
+//! The client encodes a proposal and a delta node decodes it. Log nodes read only the header and pass the body on
+//! untouched, so they do no work for each row.
 
 use std::ops::Range;
 
@@ -35,7 +36,7 @@ pub(crate) struct Proposal {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ProposalHeader {
-    /// Drawn at random, and the same in every resend.
+    /// The idempotency key. It is drawn at random, and is the same in every resend.
     pub id: u128,
     /// An LSN that had passed before the proposal was first sent. No copy of it lies at or before this.
     pub after: Lsn,
@@ -57,6 +58,7 @@ pub(crate) struct Commit {
     pub read_sets: Vec<ReadSet>,
 }
 
+/// One entry's worth of a staging's batches.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct StagingPiece {
     pub staging: StagingId,
@@ -64,7 +66,8 @@ pub(crate) struct StagingPiece {
     pub number: u32,
     /// The transaction's first staging, which may be this one.
     pub first: StagingId,
-    /// Of all the transaction's stagings. Room is found for them at once, so that none is refused half way.
+    /// The size of all the transaction's stagings. Admission control reserves all of it at the first piece, so that no
+    /// transaction is refused half way.
     pub total_bytes: u64,
     pub batches: Vec<BatchHeader>,
 }
@@ -78,13 +81,14 @@ pub(crate) struct BatchHeader {
     changes_bytes: u32,
 }
 
-/// The ledger's answer to the proposer.
+/// The state machine's answer to the proposer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Reply {
     Commit(Vec<Result<Outcome>>),
     Stage(Result<()>),
     Maintain(Result<Accepted>),
-    /// This copy did nothing. It is so old that the ledger cannot tell whether an earlier one did.
+    /// This copy of the proposal did nothing. It is so old that the state machine cannot tell whether an earlier copy
+    /// took effect.
     Expired,
 }
 
@@ -98,7 +102,7 @@ pub(crate) enum Decision {
         batch: u32,
         table: TableId,
     },
-    /// All of the batches.
+    /// Adds all of the entry's batches to this staging.
     Stage(StagingId),
     CommitStaged {
         id: StagingId,
@@ -169,8 +173,8 @@ impl Proposal {
                 Decision::Edit(edit) => steps.push(Step::Edit(edit)),
                 Decision::Write(range) => steps.extend(numbered(range)?.iter().cloned().map(Step::Write)),
                 Decision::WriteTo { batch, table } => {
-                    steps
-                        .push(Step::Write(Batch { table, ..batches.get(batch as usize).ok_or_else(missing)?.clone() }));
+                    let batch = batches.get(batch as usize).ok_or_else(missing)?;
+                    steps.push(Step::Write(Batch { table, ..batch.clone() }));
                 }
                 Decision::Stage(id) => steps.extend(batches.iter().cloned().map(|batch| Step::Stage { id, batch })),
                 Decision::CommitStaged { id, table, void } => steps.push(Step::CommitStaged { id, table, void }),
@@ -201,7 +205,7 @@ impl Proposal {
 }
 
 impl Command {
-    /// In the order of their numbers.
+    /// The headers of the command's batches, in the order in which their changes lie in the body.
     pub fn batch_headers(&self) -> impl Iterator<Item = &BatchHeader> {
         let (commits, staged): (&[Commit], &[BatchHeader]) = match self {
             Self::Commit(commits) => (commits, &[]),
@@ -228,7 +232,8 @@ impl BatchHeader {
         u64::from(self.changes_bytes) + (self.hashes.len() * size_of::<KeyHash>()) as u64
     }
 
-    /// A guess at what it will add to a delta node, until that node can say.
+    /// An estimate of the memory that the batch will take on a delta node, for use until that node reports the true
+    /// figure.
     pub fn cost_bytes(&self) -> u64 {
         self.size_bytes() + self.hashes.len() as u64 * ROW_OVERHEAD_BYTES
     }

@@ -1,4 +1,5 @@
-//! What followers see of the log: only what was accepted, in order. They never decide anything.
+//! What consumers of the log, such as delta nodes, see of it: only what was accepted, in order. They apply it, and
+//! never have to decide anything.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -10,7 +11,8 @@ use crate::StagingId;
 
 /// One entry. A snapshot at `lsn` sees all of its steps.
 ///
-/// A record that begins a job, swaps, splits or cuts has no writes. One transaction's DDL and writes do share one.
+/// A record that begins a job, a split or a checkpoint, or that swaps files, has no writes. A transaction's DDL and its
+/// writes do share one record.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Record {
     pub lsn: Lsn,
@@ -24,7 +26,8 @@ pub enum Step {
     Edit(Edit),
     /// Its table exists, at exactly its schema version, in the catalog as the steps before it left it.
     Write(Batch),
-    /// Keep this batch until its staging ends, which is before the next cut. Its table may not exist yet.
+    /// Keep this batch until its staging ends, which happens before the next checkpoint begins. Its table may not exist
+    /// yet.
     Stage {
         id: StagingId,
         batch: Batch,
@@ -44,6 +47,6 @@ pub enum Step {
 pub enum Feed {
     /// Every record up to `through`, leaving out those with no steps. `committed` is how far the log itself has got.
     Records { records: Vec<Record>, through: Lsn, committed: Lsn },
-    /// What was asked for has left the log. Start again from the catalog's checkpoint.
+    /// The entries that were asked for have been truncated. The consumer must start again from the last checkpoint.
     Truncated,
 }

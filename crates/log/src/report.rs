@@ -1,4 +1,5 @@
-//! What nodes tell the leader in their heartbeats. It steers admission and planning; no answer depends on it.
+//! What nodes tell the leader in their heartbeats. It steers admission control and scheduling, but no query's answer
+//! depends on it.
 
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::Member;
@@ -73,16 +74,17 @@ pub struct Reports {
     /// False while a new leader has yet to hear from some member that is not down, and so may be missing a pin.
     pub complete: bool,
     pub lsn: Lsn,
-    /// Whatever came after this only tidied up, or changed the list of members.
+    /// The last entry that is worth a checkpoint. Later ones only tidied up, or changed the list of members.
     pub last_change: Lsn,
-    /// The share of its budget that the fullest delta node has used, or soon will. Writers are slowed from 0.7.
+    /// The fraction of its budget that the fullest delta node has used, or soon will. Backpressure begins at 0.7.
     pub delta_pressure: f64,
-    /// The same for the log. Only a finished checkpoint lowers it: cut early, from about 0.25.
+    /// The same fraction for the log's own budget. Only a finished checkpoint lowers it, so the scheduler begins one
+    /// early, from about 0.25.
     pub log_pressure: f64,
-    /// The log since the last finished checkpoint's cut.
+    /// The size of the log after the last finished checkpoint.
     pub untruncated_bytes: u64,
-    /// The oldest [`Progress::needs_after`] of the delta nodes that are worth waiting for. A checkpoint that finished
-    /// with a later cut would make that node start again.
+    /// The oldest [`Progress::needs_after`] of the delta nodes that are worth waiting for. Finishing a checkpoint at a
+    /// later LSN would make that node start its rebuild again.
     pub awaited: Option<Lsn>,
 }
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Catalog, Edit};
 use silt_core::{Lsn, TableId, TabletId};
 
-/// Cheap to clone.
+/// An MVCC snapshot: one LSN for all tables, with the catalog as of that LSN. It is cheap to clone.
 #[derive(Clone, Debug)]
 pub struct Snapshot {
     pub lsn: Lsn,
@@ -37,13 +37,13 @@ impl Snapshot {
         Self { lsn, catalog, last_writes: last_writes.into_iter().collect() }
     }
 
-    /// The news must have been asked for at or before this snapshot's LSN.
-    pub(crate) fn advance(&mut self, news: SnapshotUpdate) {
-        if news.lsn <= self.lsn {
+    /// Moves this snapshot forward. The update must have been requested at or before this snapshot's LSN.
+    pub(crate) fn advance(&mut self, update: SnapshotUpdate) {
+        if update.lsn <= self.lsn {
             return;
         }
-        match news.catalog {
-            CatalogUpdate::Whole(catalog) => *self = Self::new(news.lsn, catalog, news.last_writes),
+        match update.catalog {
+            CatalogUpdate::Whole(catalog) => *self = Self::new(update.lsn, catalog, update.last_writes),
             CatalogUpdate::Edits(edits) => {
                 for (lsn, edit) in edits.iter().filter(|(lsn, _)| *lsn > self.lsn) {
                     Arc::make_mut(&mut self.catalog).apply(*lsn, edit);
@@ -51,8 +51,8 @@ impl Snapshot {
                         self.last_writes.remove(table);
                     }
                 }
-                self.last_writes.extend(news.last_writes);
-                self.lsn = news.lsn;
+                self.last_writes.extend(update.last_writes);
+                self.lsn = update.lsn;
             }
         }
     }
@@ -75,6 +75,6 @@ pub(crate) struct SnapshotUpdate {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum CatalogUpdate {
     Edits(Vec<(Lsn, Edit)>),
-    /// For an asker that knows nothing, or too little.
+    /// The whole catalog, for a client that has none, or is too far behind to be sent edits.
     Whole(Arc<Catalog>),
 }

@@ -1,8 +1,11 @@
 //! What a writer asks of the log, and what it is told.
 //!
-//! A transaction is accepted whole at one LSN, or leaves no trace. It is checked in this order: its source's sequence
-//! (so a resend is acknowledged whatever has changed since), its guards, then each op against the catalog as the ops
-//! before it left it.
+//! A transaction is accepted whole at one LSN, or leaves no trace. The state machine checks three things, in this
+//! order:
+//!
+//! 1. its source's sequence number, first so that a resend is acknowledged whatever has changed since;
+//! 2. its read sets, against the keys that have been written since they were read;
+//! 3. each operation, against the catalog as the earlier operations left it.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -16,7 +19,7 @@ pub struct Transaction {
     pub ops: Vec<Op>,
     pub source: Option<SourcePosition>,
     pub read_sets: Vec<ReadSet>,
-    /// Lets it past this hold, and ends the hold.
+    /// The table lock that the transaction has taken, if any. The commit is let past that lock, and releases it.
     pub lock: Option<LockId>,
     pub commit_delay: CommitDelay,
 }
@@ -27,17 +30,18 @@ impl Transaction {
     }
 }
 
-/// `B` is how a batch is held. Only the log itself uses anything but the default.
+/// One operation of a transaction. `B` is how a batch is represented: only the log itself uses anything but the
+/// default.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Op<B = Batch> {
     Ddl(Box<Ddl>),
     Write(B),
-    /// Writes the batches that were [staged](crate::Stager), but for their changes to the `void` keys.
+    /// Writes the batches that were [staged](crate::Stager), except for their changes to the `void` keys.
     Staged {
         id: StagingId,
         void: Vec<Bytes>,
     },
-    /// Its writes to this table give rows new keys.
+    /// Declares that the transaction's writes to this table change the primary keys of rows.
     Rekey(TableId),
 }
 
@@ -47,66 +51,75 @@ impl From<Ddl> for Op {
     }
 }
 
-/// A transaction's place in its source's stream.
+/// A transaction's position in the stream of a named source. The log commits each position once, in order, so a
+/// source's writes are idempotent.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SourcePosition {
     pub name: String,
     pub sequence: u64,
-    /// For a stream with gaps: the sequence before this one, 0 at first.
+    /// The sequence number before this one, for a stream whose numbers have gaps. It is 0 for the first transaction.
     pub previous: Option<u64>,
 }
 
-/// A condition that makes a read at `since`, followed by a write, atomic. Folds never break one that is `Unchanged`.
+/// The keys of one table that a transaction read at the snapshot `since`. The commit is refused if they have been
+/// written since, which makes the read and the write atomic. A fold never invalidates a read set whose kind is
+/// `Unchanged`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadSet {
     pub table: TableId,
     pub since: Lsn,
-    /// `None` is every key of the table.
+    /// `None` stands for every key of the table.
     pub keys: Option<KeyHashes>,
     pub kind: ReadSetKind,
 }
 
+/// What must be true of a read set's keys at commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReadSetKind {
     /// None of the keys has been written since.
     Unchanged,
-    /// Either that, or whatever has been written since is still in the delta, where a merge will find it.
+    /// Either none of the keys has been written since, or all later writes are still in the delta. A partial update
+    /// needs no more than that, because it is merged with the delta's version of the row if there is one.
     HintsFresh,
 }
 
-/// A guard that failed.
+/// A read set that failed validation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Conflict {
-    /// Its index among the guards.
+    /// Its index among the transaction's read sets.
     pub read_set: usize,
     pub table: TableId,
-    /// Those of its keys that may have been written since. `None` if the log cannot tell which: suspect them all.
+    /// Those of its keys that may have been written since. `None` if the log cannot tell which, so that all must be
+    /// treated as conflicting.
     pub conflicting_keys: Option<KeyHashes>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     Committed(Lsn),
-    /// Its source has already committed this sequence. Acknowledge it.
+    /// The source has already committed this sequence number, so the caller should acknowledge the transaction.
     Resent,
-    /// Nothing was written, and its stagings are still open. Every guarded key but the suspects was as the guards
-    /// require up to, and not including, the entry after `checked`.
+    /// Nothing was written, and the transaction's stagings are still open, so it can be retried. Apart from the
+    /// conflicting keys, every read set was valid as of `checked`.
     Conflict {
         checked: Lsn,
         conflicts: Vec<Conflict>,
     },
-    /// Nothing was written, and its stagings are gone: this table was altered or dropped. Take a new snapshot.
+    /// This table was altered or dropped. Nothing was written and the stagings are gone, so the caller must start again
+    /// from a new snapshot.
     SchemaChanged(TableId),
 }
 
-/// Batches of one table and schema version that are in the log, but not yet committed. Drawn at random.
+/// Names a staging: batches of one table and schema version that are in the log, but not yet committed. It is drawn at
+/// random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StagingId(pub u64);
 
+/// Names a [`TableLock`](crate::TableLock) that the leader has granted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LockId(pub u64);
 
-/// The error of a write that waited too long for its turn, though the log is well.
+/// The error of a write that was queued for too long, although the log is healthy.
 pub fn too_busy() -> Error {
     Error::retry("other writers have kept the log or the table busy for too long; nothing was written")
 }

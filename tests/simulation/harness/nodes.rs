@@ -23,12 +23,12 @@ pub struct Settings {
     pub log: silt_log::LogSettings,
     pub delta: silt_delta::DeltaSettings,
     pub fold: silt_fold::FoldSettings,
-    /// Leaves every job, cut and collection to the test.
+    /// Leaves every job, checkpoint and collection to the test.
     pub has_no_scheduler: bool,
     pub tap: Option<Tap>,
 }
 
-/// What one run of one node is given.
+/// What one incarnation of a node is given.
 pub struct Equipment {
     pub name: String,
     pub host: Host,

@@ -1,4 +1,5 @@
-//! A query node, and its clients that do without SQL: they use the log and the delta as the gateway and the scan do.
+//! A query node, and its clients that do without SQL: they use the log and the delta as the transaction manager and the
+//! scan do.
 //!
 //! They all work on the same few keys. They learn what a table holds only by reading it, never from the oracle.
 
@@ -35,7 +36,7 @@ pub struct Workload {
     pub keys: i64,
     /// The longest that a client rests between statements.
     pub rest: Duration,
-    /// Whether each query node also runs a real engine and gateway, for the [`sql`] clients.
+    /// Whether each query node also runs a real engine and transaction manager, for the [`sql`] clients.
     pub has_sql: bool,
 }
 
@@ -208,7 +209,7 @@ impl Client {
         Ok(draft)
     }
 
-    /// After a conflict it holds the table, as the gateway does, and tries once more.
+    /// After a conflict it locks the table, as the transaction manager does, and tries once more.
     async fn read_modify_write(&mut self, writer: usize) -> Result<()> {
         let mut lock: Option<LockId> = None;
         let name = TABLES.choose(&mut self.random).unwrap().0;

@@ -1,4 +1,4 @@
-//! Snapshots that are pinned in the log while the storm blows, and read when it is over.
+//! Snapshots that are pinned in the log while faults are injected, and read when they have ended.
 
 use std::convert::Infallible;
 use std::sync::Arc;

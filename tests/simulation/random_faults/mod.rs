@@ -1,4 +1,4 @@
-//! The whole system in a storm: many clients, every fault that we know of, and every answer checked.
+//! The whole system under random faults: many clients, every fault that we know of, and every answer checked.
 //!
 //! A seed draws the settings, and then:
 //!
@@ -8,7 +8,8 @@
 //! 4. every node loses power, and both replicas of every tablet must come back with the right rows,
 //!    for the [`durable_pins`] snapshots too.
 //!
-//! With `SILT_SQL=1`, each query node also has a real reader, engine and gateway, and [`sql`] clients for them.
+//! With `SILT_SQL=1`, each query node also has a real reader, engine and transaction manager, and [`sql`] clients for
+//! them.
 //!
 //! `SILT_SEEDS=1000..2000` runs other seeds. This replays one, and tells its story:
 //!
@@ -49,7 +50,7 @@ use crate::scheduling::assert_comes_to_rest;
 const RESUMES_WITHIN: Duration = Duration::from_secs(60);
 
 /// How often each thing happened.
-type Tally = BTreeMap<&'static str, u64>;
+type Counts = BTreeMap<&'static str, u64>;
 
 /// Runs seeds that must all pass, and adds up their tallies.
 fn total_of(seeds: Range<u64>, has_sql: bool) -> BTreeMap<String, u64> {
@@ -70,7 +71,7 @@ fn total_of(seeds: Range<u64>, has_sql: bool) -> BTreeMap<String, u64> {
 #[test]
 fn every_promise_is_kept() {
     let total = total_of(seeds("0..200"), false);
-    // A storm in which nothing gets done proves nothing.
+    // A seed in which nothing gets done proves nothing.
     if total["seeds"] >= 200 {
         let rare = ["resent", "conflict", "unknown", "refused", "over budget", "schema changed", "splits", "moves"];
         let common = ["committed", "reads", "stagings", "swaps", "checkpoints", "collections", "pinned reads"];
@@ -105,20 +106,20 @@ fn one_seed() {
     let Ok(seed) = std::env::var("SILT_SEED").map(|seed| seed.parse().unwrap()) else { return };
     let has_sql = std::env::var("SILT_SQL").is_ok_and(|value| value == "1");
     let mut random = StdRng::seed_from_u64(seed);
-    let tally = on_a_large_stack(move || {
+    let counts = on_a_large_stack(move || {
         Lockstep::run(ms(&mut random, &[4, 7, 10]), async |lockstep| {
             exit_on_trouble(lockstep.stopwatch());
             timeout(Duration::from_secs(3600), live(seed, has_sql, random, lockstep)).await.expect("the seed hangs")
         })
     });
-    tally.into_iter().for_each(|(what, count)| println!("\n{what} = {count}"));
+    counts.into_iter().for_each(|(what, count)| println!("\n{what} = {count}"));
 }
 
 fn tally_in(output: &str) -> impl Iterator<Item = (&str, u64)> {
     output.lines().filter_map(|line| line.split_once(" = ").and_then(|(what, it)| Some((what, it.parse().ok()?))))
 }
 
-async fn live(seed: u64, has_sql: bool, mut random: StdRng, lockstep: Lockstep) -> Tally {
+async fn live(seed: u64, has_sql: bool, mut random: StdRng, lockstep: Lockstep) -> Counts {
     let (oracle, stopwatch) = (Arc::new(Mutex::new(Oracle::new())), lockstep.stopwatch());
     let listener = oracle.clone();
     let mut settings = settings(&mut random);
@@ -188,7 +189,7 @@ async fn live(seed: u64, has_sql: bool, mut random: StdRng, lockstep: Lockstep) 
 
     let mut oracle = oracle.lock();
     oracle.note("seeds", stopwatch());
-    oracle.tally.insert("simulated seconds", stopwatch().as_secs());
+    oracle.counts.insert("simulated seconds", stopwatch().as_secs());
     oracle.end()
 }
 
@@ -197,7 +198,7 @@ async fn progress(oracle: &Mutex<Oracle>) {
     let counts = || {
         let oracle = oracle.lock();
         let [one, other] = QUERY_NODES.map(|node| oracle.sequence_of(&source_of(node)));
-        [one, other, oracle.tally.get("queries").map_or(0, |queries| queries / 3)]
+        [one, other, oracle.counts.get("queries").map_or(0, |queries| queries / 3)]
     };
     let before = counts();
     while counts().into_iter().zip(before).any(|(now, before)| now < before + 2) {

@@ -8,7 +8,7 @@
 //!    └── commit(k=1, receipt 7) ─▶ log ─▶ delta ────┘ receipt 7 is at LSN 38
 //! ```
 //!
-//! No checkpoint finishes until delta nodes have read the log up to its cut, so nothing goes unheard. Everything runs
+//! No checkpoint finishes until delta nodes have read the log up to its LSN, so nothing goes unheard. Everything runs
 //! on one thread, so the order of calls here is the order of real time.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,7 +20,7 @@ use silt_core::change::{Action, Batch};
 use silt_core::{Datum, ErrorKind, Lsn, Result, TableId, row};
 use silt_log::{Feed, Outcome, Record, Snapshot, SourcePosition, Step};
 
-use super::Tally;
+use super::Counts;
 use crate::harness::{Model, Row, Rows, Write, is_passing};
 
 /// The first table. A row's key is a writer, and its next column is the number of that writer's last transaction.
@@ -30,7 +30,7 @@ pub const RECEIPTS: TableId = TableId(1);
 #[derive(Default)]
 pub struct Intent {
     pub source: Option<SourcePosition>,
-    /// What it read, and guarded. It must all still be so when it commits.
+    /// Its read set. It must all still be so when it commits.
     pub premises: Vec<Premise>,
     /// By the table's name.
     pub writes: Vec<(String, Vec<Write>)>,
@@ -50,7 +50,7 @@ pub enum Premise {
 pub struct Known {
     pub lsn: Lsn,
     sequences: BTreeMap<String, u64>,
-    /// Transactions that a gateway has acknowledged, and whose LSNs have yet to be heard of.
+    /// Transactions that a transaction manager has acknowledged, and whose LSNs have yet to be heard of.
     unplaced: BTreeSet<usize>,
 }
 
@@ -70,7 +70,7 @@ struct Attempt {
 type Check = Box<dyn FnOnce(&Oracle, &State) + Send>;
 
 pub struct Oracle {
-    pub tally: Tally,
+    pub counts: Counts,
     pub known: Known,
     /// How many statements each SQL client has seen through without an error.
     pub finished: BTreeMap<String, u64>,
@@ -87,9 +87,9 @@ pub struct Oracle {
 
 impl Oracle {
     pub fn new() -> Self {
-        let (tally, sequences, attempts, records, states, waiting, digest) = Default::default();
+        let (counts, sequences, attempts, records, states, waiting, digest) = Default::default();
         let known = Known { lsn: Lsn::ZERO, sequences, unplaced: BTreeSet::new() };
-        Self { tally, known, finished: BTreeMap::new(), attempts, records, states, heard: Lsn::ZERO, waiting, digest }
+        Self { counts, known, finished: BTreeMap::new(), attempts, records, states, heard: Lsn::ZERO, waiting, digest }
     }
 
     /// The snapshot's tables must be empty.
@@ -152,7 +152,8 @@ impl Oracle {
         self.note(what, number);
     }
 
-    /// A gateway has reported success. For a source, that may mean that an earlier transaction had the same sequence.
+    /// A transaction manager has reported success. For a source, that may mean that an earlier transaction had the same
+    /// sequence.
     pub fn acknowledged(&mut self, number: usize) {
         match &self.attempts[number] {
             Attempt { intent: Intent { source: Some(source), .. }, .. } => {
@@ -164,10 +165,13 @@ impl Oracle {
         self.note("SQL commits", number);
     }
 
-    /// A gateway has reported that nothing was written.
+    /// A transaction manager has reported that nothing was written.
     pub fn refused(&mut self, number: usize) {
         let attempt = &mut self.attempts[number];
-        assert_eq!(attempt.landed, None, "transaction {number} landed, but its gateway said that it had not");
+        assert_eq!(
+            attempt.landed, None,
+            "transaction {number} landed, but its transaction manager said that it had not"
+        );
         attempt.is_refused = true;
         self.note("SQL refusals", number);
     }
@@ -214,14 +218,14 @@ impl Oracle {
 
     pub fn note(&mut self, what: &'static str, detail: impl Hash) {
         (what, detail).hash(&mut self.digest);
-        *self.tally.entry(what).or_default() += 1;
+        *self.counts.entry(what).or_default() += 1;
     }
 
-    /// The tally, with a digest of the whole run.
-    pub fn end(&mut self) -> Tally {
+    /// The counts, with a digest of the whole run.
+    pub fn end(&mut self) -> Counts {
         assert!(self.waiting.is_empty(), "LSN {} was acknowledged or read, and then lost", self.known.lsn);
-        self.tally.insert("digest", self.digest.finish() >> 24);
-        self.tally.clone()
+        self.counts.insert("digest", self.digest.finish() >> 24);
+        self.counts.clone()
     }
 
     fn state_at(&self, lsn: Lsn) -> &State {

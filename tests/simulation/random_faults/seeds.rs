@@ -3,8 +3,8 @@
 //! Seeds cannot share a process. Tokio numbers the tasks of all runtimes from one counter, and the order in which a
 //! killed node's tasks are dropped depends on their numbers.
 //!
-//! Tokio also swallows a task's panic, and a delta node that finds a tablet inconsistent only logs an error and rebuilds
-//! it. Here either ends the process.
+//! Tokio also swallows a task's panic, and a delta node that finds a tablet inconsistent only logs an error and
+//! rebuilds it. Here either ends the process.
 
 #![expect(clippy::disallowed_methods, reason = "the threads are outside the simulation")]
 

@@ -1,10 +1,11 @@
-//! Clients that speak SQL to a real query node: they write through its transaction manager, and read through its engine and caches.
+//! Clients that speak SQL to a real query node: they write through its transaction manager, and read through its engine
+//! and caches.
 //!
-//! They write to one table, `accounts`, and read every table. Any statement may be cancelled at any moment, and a reader
-//! may stop polling for a while, as one under backpressure does.
+//! They write to one table, `accounts`, and read every table. Any statement may be cancelled at any moment, and a
+//! reader may stop polling for a while, as one under backpressure does.
 //!
-//! The transaction manager does not say at which LSN it committed, so every transaction writes a receipt for the oracle. A statement
-//! that commits by itself cannot write a second row, so it updates a receipt and nothing else.
+//! The transaction manager does not say at which LSN it committed, so every transaction writes a receipt for the
+//! oracle. A statement that commits by itself cannot write a second row, so it updates a receipt and nothing else.
 
 use std::ops::Range;
 use std::path::Path;
@@ -178,7 +179,8 @@ impl Client {
         self.commit(transaction, number, &format!("INSERT INTO receipts VALUES ({key}, {number}, '{number}')")).await
     }
 
-    /// Adds one to a counter in a statement that commits by itself, and that the transaction manager must repair after a conflict.
+    /// Adds one to a counter in a statement that commits by itself, and that the transaction manager must repair after
+    /// a conflict.
     async fn count(&mut self) -> Result<()> {
         let number = self.oracle().next_number();
         let set = format!("SET a = {number}, b = CAST(CAST(receipts.b AS BIGINT) + 1 AS TEXT)");

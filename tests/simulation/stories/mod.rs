@@ -137,8 +137,8 @@ impl Story {
 
             ["cut"] => {
                 let silt_fold::Context { log, delta, store, .. } = &cluster.client;
-                let ledger = log.checkpoint_state(log.propose(Maintenance::BeginCheckpoint).await?.lsn).await?;
-                let (checkpoint, mut saved) = (silt_delta::checkpoint::write(delta, store, ledger).await?, None);
+                let state = log.checkpoint_state(log.propose(Maintenance::BeginCheckpoint).await?.lsn).await?;
+                let (checkpoint, mut saved) = (silt_delta::checkpoint::write(delta, store, state).await?, None);
                 while let Some(at) = log.snapshot().await?.catalog.oldest_unsaved_pin() {
                     saved = Some(save_pin(&cluster.client, at, &checkpoint, saved).await?);
                 }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! struct format: SLDG Image
-//! struct Image: last LogId, ledger Ledger
+//! struct Image: last LogId, state StateMachine
 //! enum Relation: Table u32, View View
 //! ```
 //!

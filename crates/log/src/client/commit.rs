@@ -1,7 +1,7 @@
-//! Committing: transactions that arrive while a proposal is in flight go together in the next.
+//! Group commit: the transactions that arrive while a proposal is in flight go together in the next proposal.
 //!
-//! Joining must not make one writer wait for another's table. So the leader never parks a joined proposal: it hands it
-//! back, naming the tables at fault, and for a moment transactions on those travel alone.
+//! Grouping must not make one writer wait for another writer's table. So the leader never queues a group. It hands the
+//! group back, naming the tables that must wait, and for a moment the transactions on those tables are sent alone.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,16 +16,17 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-use super::link::{LeaderLink, unexpected};
+use super::link::{Delivery, LeaderLink, unexpected};
 use super::{LogClient, Stager};
 use crate::messages::AdmissionOptions;
 use crate::proposal::{Command, ProposalBuilder, Reply};
 use crate::{CommitDelay, Op, Outcome, Transaction};
 
 const ALONE_AFTER_BLOCKING: Duration = Duration::from_millis(100);
+/// The next group is sent without waiting for the one in flight, once that has taken this long.
 const OVERLAP_AFTER: Duration = Duration::from_millis(4);
 const MAX_IN_FLIGHT: usize = 4;
-/// Callers past this many wait to join the queue.
+/// When this many transactions are queued, further callers wait.
 const QUEUE_LENGTH: usize = 4096;
 const MAX_GROUP_SIZE: usize = 1024;
 
@@ -46,11 +47,12 @@ enum GroupResult {
 }
 
 impl LogClient {
-    /// Stages by itself whatever is too large for one entry.
+    /// Commits a transaction. Writes that are too large for one entry are staged first.
     pub async fn commit(&self, mut transaction: Transaction) -> Result<Outcome> {
         let proposal_bytes = self.link().settings.proposal_bytes;
         let size_bytes = size_bytes(&transaction);
         let describe = || format!("a commit by {}", self.describe_leader());
+        // The stager keeps its stagings open until the commit is decided.
         let _stager = if size_bytes > proposal_bytes { Some(self.stage_writes(&mut transaction).await?) } else { None };
         if size_bytes <= proposal_bytes / 4 && self.0.group_committer.may_group(&transaction) {
             match waiting_for(describe, self.0.group_committer.join(transaction)).await {
@@ -63,7 +65,7 @@ impl LogClient {
         }
         let options = AdmissionOptions { lock: transaction.lock, ..AdmissionOptions::default() };
         match waiting_for(describe, send(self.link(), [&transaction], options)).await? {
-            Ok(Reply::Commit(mut outcomes)) if outcomes.len() == 1 => outcomes.remove(0),
+            Delivery::Decided(Reply::Commit(mut outcomes)) if outcomes.len() == 1 => outcomes.remove(0),
             other => Err(unexpected(&other)),
         }
     }
@@ -78,16 +80,16 @@ impl LogClient {
         let mut ops = std::mem::take(&mut transaction.ops).into_iter().peekable();
         while ops.peek().is_some() {
             // Between two other ops, only the order within each table matters.
-            let mut runs = BTreeMap::<(TableId, SchemaVersion), Vec<Batch>>::new();
+            let mut by_table = BTreeMap::<(TableId, SchemaVersion), Vec<Batch>>::new();
             while let Some(Op::Write(batch)) = ops.next_if(|op| matches!(op, Op::Write(_))) {
-                runs.entry((batch.table, batch.schema)).or_default().push(batch);
+                by_table.entry((batch.table, batch.schema)).or_default().push(batch);
             }
-            for run in runs.into_values() {
-                if let Some(left) = room_bytes.checked_sub(run.iter().map(Batch::size_bytes).sum()) {
+            for batches in by_table.into_values() {
+                if let Some(left) = room_bytes.checked_sub(batches.iter().map(Batch::size_bytes).sum()) {
                     room_bytes = left;
-                    transaction.ops.extend(run.into_iter().map(Op::Write));
+                    transaction.ops.extend(batches.into_iter().map(Op::Write));
                 } else {
-                    let id = stager.stage(stream::iter(run.into_iter().map(Ok))).await?;
+                    let id = stager.stage(stream::iter(batches.into_iter().map(Ok))).await?;
                     transaction.ops.push(Op::Staged { id, void: Vec::new() });
                 }
             }
@@ -104,7 +106,8 @@ impl GroupCommitter {
             let mut in_flight = JoinSet::new();
             while let Some(first) = waiting.recv().await {
                 while in_flight.try_join_next().is_some() {}
-                // Every entry costs each log node some calls and a sync, so overlap only with one that is slow.
+                // Every entry costs each log node some calls and a sync, so wait for the group in flight unless it is
+                // slow.
                 let commit_delay = if first.transaction.commit_delay == CommitDelay::On {
                     link.settings.commit_delay
                 } else {
@@ -114,7 +117,8 @@ impl GroupCommitter {
                 while in_flight.len() >= MAX_IN_FLIGHT {
                     in_flight.join_next().await;
                 }
-                let (mut group_bytes, mut grouped) = (size_bytes(&first.transaction), vec![first]);
+                let mut group_bytes = size_bytes(&first.transaction);
+                let mut grouped = vec![first];
                 while group_bytes < link.settings.proposal_bytes
                     && grouped.len() < MAX_GROUP_SIZE
                     && let Ok(next) = waiting.try_recv()
@@ -152,8 +156,9 @@ impl GroupCommitter {
 }
 
 async fn send_group(link: Arc<LeaderLink>, mut grouped: Vec<Waiting>) {
-    // With no leader, each proposal ahead takes all of its patience. Those behind must not add theirs up.
-    for late in grouped.extract_if(.., |waiting| waiting.since.elapsed() > link.patience()) {
+    // While there is no leader, each proposal ahead uses up a whole timeout. The transactions behind them fail after
+    // one timeout of their own, and not after the sum.
+    for late in grouped.extract_if(.., |waiting| waiting.since.elapsed() > link.request_timeout()) {
         late.reply.send(GroupResult::Decided(Err(Error::retry("the log has no leader")))).ok();
     }
     let Some(oldest) = grouped.first() else { return };
@@ -163,8 +168,8 @@ async fn send_group(link: Arc<LeaderLink>, mut grouped: Vec<Waiting>) {
     let options = AdmissionOptions { grouped: true, commit_delay, ..AdmissionOptions::default() };
     let transactions: Vec<_> = grouped.iter().map(|waiting| &waiting.transaction).collect();
     let outcomes = match send(&link, transactions, options).await {
-        Ok(Ok(Reply::Commit(outcomes))) => outcomes,
-        Ok(Err(tables)) => {
+        Ok(Delivery::Decided(Reply::Commit(outcomes))) => outcomes,
+        Ok(Delivery::Blocked(tables)) => {
             let tables = Arc::<[TableId]>::from(tables);
             for Waiting { transaction, reply, .. } in grouped {
                 reply.send(GroupResult::Blocked(transaction, tables.clone())).ok();
@@ -183,7 +188,7 @@ async fn send(
     link: &LeaderLink,
     transactions: impl IntoIterator<Item = &Transaction>,
     options: AdmissionOptions,
-) -> Result<Result<Reply, Vec<TableId>>> {
+) -> Result<Delivery> {
     let mut builder = ProposalBuilder::default();
     let commits = transactions.into_iter().map(|transaction| builder.commit(transaction)).collect();
     let body = link.compute(builder.size_bytes(), || builder.body()).await;

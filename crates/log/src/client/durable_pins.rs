@@ -1,7 +1,8 @@
-//! Snapshots that are pinned in the log, and so outlast the loss of any node's memory.
+//! Durable pins: snapshots that are pinned in the log, and so outlast the loss of any node's memory.
 //!
-//! Nothing is proposed to end one. Each heartbeat lists those no longer held, and the scheduler ends them. That one rule
-//! also covers a proposal that lands after its sender gave up, and the pins of an earlier run of the node.
+//! A client proposes nothing to end a pin. Each of its heartbeats lists the pins that it no longer holds, and the
+//! scheduler removes them. That one rule also covers a proposal that lands after its sender gave up, and the pins that
+//! the node made before it was restarted.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -21,7 +22,8 @@ pub(super) struct HeldPins {
 }
 
 impl HeldPins {
-    /// A pin is counted before it is proposed, so one that is in the catalog and not counted is over.
+    /// The holder's pins that are in the catalog but no longer held. A pin is counted before it is proposed, so this
+    /// never includes a new one.
     pub fn ended(&self, holder: &NodeName, catalog: &Catalog) -> Vec<Lsn> {
         self.holder.get_or_init(|| holder.clone());
         let counts = self.counts.lock();
@@ -45,7 +47,8 @@ impl Drop for DurablePin {
 }
 
 impl LogClient {
-    /// For a snapshot that was taken in the last second or so, by a client that [keeps reporting](Self::keep_reporting).
+    /// Pins a snapshot that was taken in the last second or so. The client must be [sending
+    /// heartbeats](Self::keep_reporting).
     pub async fn pin(&self, at: Lsn) -> Result<DurablePin> {
         let held = &self.0.durable_pins;
         let holder =

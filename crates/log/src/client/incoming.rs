@@ -1,7 +1,7 @@
 //! The changes that this node's open transactions hold, by table.
 //!
-//! A bulk load is seconds in the gateway before it reaches the log. Heartbeats tell of it meanwhile, so that its table
-//! can be split while that is still free.
+//! A bulk load spends seconds in the transaction manager before it reaches the log. Heartbeats report it meanwhile, so
+//! that its table can be split while it is still empty and a split costs nothing.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,7 +1,8 @@
 //! Knowing the leader, and getting a request to it.
 //!
-//! A paused leader breaks no connection, so waiting for it to fail would take a timeout. Instead a client keeps a long
-//! poll open to every log node. The moment that any of them knows a later leader, calls to the old one are abandoned.
+//! A paused leader breaks no connection, so noticing that it has failed would take a timeout. Instead a client keeps a
+//! long poll open to every log node. As soon as any of them knows of a later leader, calls to the old one are
+//! abandoned.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -27,8 +28,16 @@ pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// Time for an answer to arrive, beyond what the node may take on purpose.
 const CALL_MARGIN: Duration = Duration::from_secs(3);
 const FAILURE_REMEMBERED: Duration = Duration::from_secs(5);
-/// A request that the leader keeps putting off is given this many times the usual patience.
-const PATIENCE_WHEN_QUEUED: u32 = 6;
+/// A request that the leader keeps queueing is given this many times the usual timeout.
+const TIMEOUTS_WHEN_QUEUED: u32 = 6;
+
+/// What became of a proposal that reached the leader.
+#[derive(Debug)]
+pub(super) enum Delivery {
+    Decided(Reply),
+    /// A group commit was not logged, because writes to these tables must wait.
+    Blocked(Vec<TableId>),
+}
 
 pub(super) struct LeaderLink {
     pub host: Host,
@@ -44,11 +53,12 @@ pub(super) struct LeaderLink {
     feed_routing: Mutex<FeedRouting>,
 }
 
+/// What decides whether the feed is read from the leader or from a follower.
 #[derive(Clone, Copy, Default)]
 struct FeedRouting {
-    /// When a stretch last had an entry as big as a compressed piece of a load. Small entries come between those.
+    /// When a page of the feed last had an entry as large as a compressed piece of a bulk load.
     last_piece: Option<Instant>,
-    /// When a follower last failed to give one.
+    /// When a follower last failed to supply a page.
     last_failure: Option<Instant>,
 }
 
@@ -67,9 +77,9 @@ impl LeaderLink {
             sleep(host.random.jitter(5 * RETRY_PAUSE)).await;
         };
         let first = join.iter().map(greet).collect::<FuturesUnordered<_>>().next().await;
-        let ClusterView { leader, addresses, news, .. } = first.expect("there is a log node to join");
-        let CatalogUpdate::Whole(catalog) = news.catalog else { unreachable!("it asked for the whole catalog") };
-        let known = Snapshot::new(news.lsn, catalog, news.last_writes);
+        let ClusterView { leader, addresses, update, .. } = first.expect("there is a log node to join");
+        let CatalogUpdate::Whole(catalog) = update.catalog else { unreachable!("it asked for the whole catalog") };
+        let known = Snapshot::new(update.lsn, catalog, update.last_writes);
         Self {
             host,
             settings,
@@ -91,25 +101,31 @@ impl LeaderLink {
         self.known.lock().lsn
     }
 
-    pub fn patience(&self) -> Duration {
+    pub fn request_timeout(&self) -> Duration {
         self.settings.request_timeout
     }
 
-    pub fn learn(&self, news: SnapshotUpdate) {
+    pub fn learn(&self, update: SnapshotUpdate) {
         let mut known = self.known.lock();
-        known.advance(news);
+        known.advance(update);
         self.catalog.send_if_modified(|catalog| {
-            !Arc::ptr_eq(&std::mem::replace(catalog, known.catalog.clone()), &known.catalog)
+            let has_changed = !Arc::ptr_eq(catalog, &known.catalog);
+            *catalog = known.catalog.clone();
+            has_changed
         });
     }
 
     /// Keeps one poll open to each log node, wherever it moves.
     pub async fn watch_all(self: Arc<Self>, join: Vec<String>) {
-        let (mut polled, mut polls) = (BTreeSet::new(), FuturesUnordered::new());
+        let mut polled = BTreeSet::new();
+        let mut polls = FuturesUnordered::new();
         loop {
             let addresses = self.addresses.lock().clone();
-            let unpolled = addresses.into_iter().chain(join.iter().cloned()).filter(|it| polled.insert(it.clone()));
-            polls.extend(unpolled.map(|address| self.poll(address)));
+            for address in addresses.into_iter().chain(join.iter().cloned()) {
+                if polled.insert(address.clone()) {
+                    polls.push(self.poll(address));
+                }
+            }
             polled.remove(&polls.next().await.expect("there is a log node to join"));
         }
     }
@@ -124,14 +140,18 @@ impl LeaderLink {
         let watch = Watch { term, known: Some(self.known_lsn()), is_stranded };
         match self.host.rpc.call(&address, &watch, POLL_WAIT + CALL_MARGIN).await {
             Ok(view) => {
-                self.in_touch.lock().insert(address.clone(), (Instant::now(), view.news.lsn));
-                self.learn(view.news);
+                self.in_touch.lock().insert(address.clone(), (Instant::now(), view.update.lsn));
+                self.learn(view.update);
                 if view.leader.as_ref().is_some_and(|leader| leader.term >= term) {
                     *self.addresses.lock() = view.addresses;
                 }
                 self.leader.send_if_modified(|known| {
                     let term = |leader: &Option<Leader>| leader.as_ref().map(|leader| leader.term);
-                    (term(&view.leader) > term(known)).then(|| *known = view.leader).is_some()
+                    let is_later = term(&view.leader) > term(known);
+                    if is_later {
+                        *known = view.leader;
+                    }
+                    is_later
                 });
             }
             Err(_) => {
@@ -163,51 +183,49 @@ impl LeaderLink {
         timeout(self.host.random.jitter(RETRY_PAUSE), self.leader.subscribe().changed()).await.ok();
     }
 
-    /// For requests that are safe to repeat.
+    /// Sends an idempotent request to the leader, and retries it until the timeout.
     pub async fn ask<R: Request>(&self, request: &R) -> Result<R::Reply> {
         let began = Instant::now();
         loop {
             match self.try_leader(request).await.map_err(Error::from) {
-                Err(error) if error.is_retry() && began.elapsed() < self.patience() => self.pause().await,
+                Err(error) if error.is_retry() && began.elapsed() < self.request_timeout() => self.pause().await,
                 result => return result,
             }
         }
     }
 
-    /// Gets a command into the log at most once. The inner error has the tables that blocked a joined proposal.
-    pub async fn propose(
-        &self,
-        command: Command,
-        body: bytes::Bytes,
-        options: AdmissionOptions,
-    ) -> Result<Result<Reply, Vec<TableId>>> {
+    /// Gets a command into the log at most once. If a reply is lost the proposal is in doubt, and from then on only a
+    /// decision of the state machine, or `OutcomeUnknown`, may be returned.
+    pub async fn propose(&self, command: Command, body: bytes::Bytes, options: AdmissionOptions) -> Result<Delivery> {
         let id = u128::from(self.host.random.next_u64()) << 64 | u128::from(self.host.random.next_u64());
         let mut header = ProposalHeader { id, after: self.known_lsn(), command };
         let mut request = Propose { proposal: Proposal::new(&header, body), options, in_doubt: false };
-        let (began, mut patience) = (Instant::now(), self.patience());
+        let began = Instant::now();
+        let mut time_limit = self.request_timeout();
         loop {
             let error = match self.try_leader(&request).await {
                 Ok(Proposed::Decided(Reply::Expired)) if request.in_doubt => {
                     return Err(Error::outcome_unknown("the log was away for too long to tell whether this committed"));
                 }
                 Ok(Proposed::Decided(Reply::Expired)) => {
-                    // No other copy exists, so this one can be made young again.
+                    // No other copy exists, so this one can safely be given a later `after`.
                     self.learn(self.ask(&GetSnapshot { known: self.known_lsn() }).await?);
                     header.after = self.known_lsn();
                     request.proposal = Proposal::new(&header, request.proposal.body);
                     Error::retry("this node has fallen behind the log")
                 }
-                Ok(Proposed::Decided(reply)) => return Ok(Ok(reply)),
-                Ok(Proposed::Blocked(tables)) if !request.in_doubt => return Ok(Err(tables)),
+                Ok(Proposed::Decided(reply)) => return Ok(Delivery::Decided(reply)),
+                Ok(Proposed::Blocked(tables)) if !request.in_doubt => return Ok(Delivery::Blocked(tables)),
                 Ok(Proposed::Blocked(_) | Proposed::Later) => {
-                    patience = (began.elapsed() + self.patience()).min(PATIENCE_WHEN_QUEUED * self.patience());
+                    time_limit =
+                        (began.elapsed() + self.request_timeout()).min(TIMEOUTS_WHEN_QUEUED * self.request_timeout());
                     too_busy()
                 }
                 Err(CallError::Lost(why)) => Error::outcome_unknown(why),
                 Err(error) => error.into(),
             };
             request.in_doubt |= error.kind == ErrorKind::OutcomeUnknown;
-            if began.elapsed() > patience || !(error.is_retry() || request.in_doubt) {
+            if began.elapsed() > time_limit || !(error.is_retry() || request.in_doubt) {
                 return Err(if request.in_doubt { Error::outcome_unknown(error) } else { error });
             }
             self.pause().await;
@@ -216,13 +234,14 @@ impl LeaderLink {
 
     pub async fn maintain(&self, command: Maintenance) -> Result<Accepted> {
         match self.propose(Command::Maintain(command), bytes::Bytes::new(), AdmissionOptions::default()).await? {
-            Ok(Reply::Maintain(result)) => result,
+            Delivery::Decided(Reply::Maintain(result)) => result,
             other => Err(unexpected(&other)),
         }
     }
 
-    /// A load goes as fast as the leader can send it, and the leader already sends it twice. So while there is one,
-    /// the feed comes from the followers. That is a few milliseconds later, which a stream is spared.
+    /// Fetches the next page of the feed. A bulk load is limited by the leader's network, and the leader already sends
+    /// it to two followers. So during a load the feed is read from a follower. At other times it is read from the
+    /// leader, which has each entry a few milliseconds sooner.
     pub async fn follow(&self, after: Lsn) -> Result<Option<FeedPage>> {
         let page = match self.follow_a_follower(after).await {
             Some(page) => Some(page),
@@ -236,15 +255,15 @@ impl LeaderLink {
     }
 
     async fn follow_a_follower(&self, after: Lsn) -> Option<FeedPage> {
-        let (FeedRouting { last_piece, last_failure }, wait) = (*self.feed_routing.lock(), POLL_WAIT);
-        if last_piece?.elapsed() > wait || last_failure.is_some_and(|at| at.elapsed() < FAILURE_REMEMBERED) {
+        let FeedRouting { last_piece, last_failure } = *self.feed_routing.lock();
+        if last_piece?.elapsed() > POLL_WAIT || last_failure.is_some_and(|at| at.elapsed() < FAILURE_REMEMBERED) {
             return None;
         }
         let leader = self.leader.borrow().as_ref()?.address.clone();
         // Commits wait only for the quicker of the two, so under a load the other falls ever further behind.
         let follower = self.furthest_ahead(Some(&leader))?;
-        // It holds a request for this long when it has nothing new, so one that is behind runs out of time too.
-        let reply = self.host.rpc.call(&follower, &Follow { after }, wait).await;
+        // A follower with nothing new keeps the request for this same time, so one that is behind also times out.
+        let reply = self.host.rpc.call(&follower, &Follow { after }, POLL_WAIT).await;
         let page = reply.ok().flatten();
         if page.is_none() {
             self.feed_routing.lock().last_failure = Some(Instant::now());
@@ -252,9 +271,10 @@ impl LeaderLink {
         page
     }
 
-    /// It learns of commits first. Another stands in if it is out of touch.
+    /// The leader learns of commits first. Another node stands in for it while it is out of touch.
     async fn follow_the_leader(&self, after: Lsn) -> Result<Option<FeedPage>> {
-        let (request, began) = (Follow { after }, Instant::now());
+        let request = Follow { after };
+        let began = Instant::now();
         let wait = POLL_WAIT + CALL_MARGIN;
         loop {
             let leader = self.leader.borrow().as_ref().map(|leader| leader.address.clone());
@@ -264,8 +284,8 @@ impl LeaderLink {
                 None => self.try_leader_within(&request, wait).await,
             };
             match result {
-                Err(_) if began.elapsed() < self.patience() => {
-                    // It may well answer polls and yet be unable to read its disk, so give another a turn.
+                Err(_) if began.elapsed() < self.request_timeout() => {
+                    // A node may answer polls and yet be unable to read its disk, so try another next.
                     let failed = stand_in.or(leader);
                     self.in_touch.lock().retain(|address, _| Some(address) != failed.as_ref());
                     self.pause().await;
@@ -280,7 +300,7 @@ impl LeaderLink {
         self.furthest_ahead(leader).filter(|_| !leader.is_some_and(|leader| self.in_touch.lock().contains_key(leader)))
     }
 
-    /// Of the other nodes that are in touch. Those that no longer are, are forgotten.
+    /// The node with the longest log among the others that are in touch. It also forgets those that no longer are.
     fn furthest_ahead(&self, except: Option<&String>) -> Option<String> {
         let mut in_touch = self.in_touch.lock();
         in_touch.retain(|_, (at, _)| at.elapsed() < 3 * POLL_WAIT);
@@ -294,6 +314,6 @@ impl LeaderLink {
     }
 }
 
-pub(super) fn unexpected(reply: &Result<Reply, Vec<TableId>>) -> Error {
+pub(super) fn unexpected(reply: &Delivery) -> Error {
     Error::outcome_unknown(format!("the log gave a reply of the wrong kind: {reply:?}"))
 }

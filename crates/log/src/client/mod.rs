@@ -1,14 +1,14 @@
 //! How every other part of Silt talks to the log.
 //!
 //! A client finds the leader, follows it when it changes, and resends what may have been lost. Its callers share round
-//! trips: concurrent snapshots share one read, and concurrent transactions one proposal.
+//! trips: concurrent snapshots share one read, and concurrent transactions share one proposal.
 //!
-//! - [`link`]: knowing the leader, and getting one request to it
-//! - [`commit`]: joining transactions
-//! - [`stager`]: transactions too large for one entry
-//! - [`table_locks`]: parking a table's other writers
-//! - [`durable_pins`]: snapshots that are pinned in the log
-//! - [`search`]: the keys that were written, when the ledger has forgotten
+//! - [`link`] knows the leader, and gets one request to it.
+//! - [`commit`] does group commit.
+//! - [`stager`] sends ahead the transactions that are too large for one entry.
+//! - [`table_locks`] makes a table's other writers wait.
+//! - [`durable_pins`] records pinned snapshots in the log.
+//! - [`search`] finds the keys that were written, once the state machine has forgotten them.
 
 mod commit;
 mod durable_pins;
@@ -50,7 +50,7 @@ use crate::{
 };
 
 const MAX_FOLD_WAIT: Duration = Duration::from_secs(30 * 60);
-/// Packing or unpacking more than this would stall an async thread.
+/// Compressing or decompressing more than this would stall an async thread.
 const INLINE_BYTES: u64 = 256 << 10;
 
 /// Cheap to clone. Its tasks end with the last clone.
@@ -70,7 +70,7 @@ struct ClientState {
     _tasks: JoinSet<()>,
 }
 
-/// The stretch of the feed after an LSN, on its way.
+/// A request in flight for the page of the feed after an LSN.
 type ReadAhead = (Lsn, AbortOnDropHandle<Result<Option<FeedPage>>>);
 
 impl LogClient {
@@ -84,16 +84,16 @@ impl LogClient {
         tasks.spawn(link.clone().watch_all(join.to_vec()));
         tasks.spawn(share_reads(link.clone(), waiting));
         tasks.spawn(committing);
-        tasks.spawn(stagings.clone().tend(link.clone()));
-        let (incoming, durable_pins, read_ahead) = Default::default();
+        tasks.spawn(stagings.clone().renew_stagings(link.clone()));
+
         Self(Arc::new(ClientState {
             link,
             readers,
             group_committer,
             stagings,
-            incoming,
-            durable_pins,
-            read_ahead,
+            incoming: Arc::default(),
+            durable_pins: Arc::default(),
+            read_ahead: Mutex::default(),
             _tasks: tasks,
         }))
     }
@@ -102,7 +102,7 @@ impl LogClient {
         &self.0.link
     }
 
-    /// Sees everything that was acknowledged, or seen by anyone, before this call.
+    /// A linearizable snapshot: it sees everything that was acknowledged, or seen by anyone, before this call.
     pub async fn snapshot(&self) -> Result<Snapshot> {
         self.snapshot_with_delay(CommitDelay::Off).await
     }
@@ -115,14 +115,14 @@ impl LogClient {
         };
         let began = Instant::now();
         let shared = waiting_for(|| format!("a snapshot from {}", self.describe_leader()), shared);
-        let result = timeout(self.link().patience(), shared).await.ok().flatten();
+        let result = timeout(self.link().request_timeout(), shared).await.ok().flatten();
         if commit_delay == CommitDelay::Off {
             metrics::histogram!("silt_log_snapshot_seconds").record(began.elapsed());
         }
         result.unwrap_or_else(|| Err(Error::retry("the log has no leader")))
     }
 
-    /// The latest that this node has heard of. It may be stale.
+    /// The latest snapshot that this node has heard of. It may be stale.
     pub fn latest(&self) -> Snapshot {
         self.link().latest()
     }
@@ -137,13 +137,13 @@ impl LogClient {
         self.link().leader.borrow().as_ref().map(|leader| leader.name.clone())
     }
 
-    /// For the log of a statement that has stalled.
+    /// Names the leader, for the message that is logged when a statement stalls.
     fn describe_leader(&self) -> String {
         self.leader()
             .map_or_else(|| "the log, which has no leader".to_owned(), |name| format!("the log's leader {name}"))
     }
 
-    /// What comes after `after`. Waits a little if there is nothing yet.
+    /// Returns the records after this LSN. It waits a little if there are none yet.
     pub async fn follow(&self, after: Lsn) -> Result<Feed> {
         let ahead = self.0.read_ahead.lock().take_if(|(from, _)| *from == after);
         let page = match OptionFuture::from(ahead.map(|(_, fetch)| fetch)).await {
@@ -152,7 +152,8 @@ impl LogClient {
         };
         let Some(FeedPage { entries, through, committed }) = page else { return Ok(Feed::Truncated) };
         if through < committed {
-            // The caller is behind, and would otherwise leave the network idle while this is unpacked and dealt out.
+            // The caller is behind, so fetch the next page now. The network would otherwise be idle while this one is
+            // decoded and dispatched.
             let link = self.0.link.clone();
             let fetch = AbortOnDropHandle::new(tokio::spawn(async move { link.follow(through).await }));
             *self.0.read_ahead.lock() = Some((through, fetch));
@@ -163,7 +164,7 @@ impl LogClient {
         Ok(Feed::Records { records: records?, through, committed })
     }
 
-    /// By the time that it returns, [`Self::watch`] may not yet show the edits.
+    /// Proposes a maintenance command. When this returns, [`Self::watch`] may not show its edits yet.
     pub async fn propose(&self, command: Maintenance) -> Result<Accepted> {
         self.link().maintain(command).await
     }
@@ -178,12 +179,12 @@ impl LogClient {
         self.link().ask(&IsResend(source)).await
     }
 
-    /// Only for the latest cut.
+    /// The state at the checkpoint that began at `lsn`, which must be the latest to have begun.
     pub async fn checkpoint_state(&self, lsn: Lsn) -> Result<CheckpointState> {
         self.link().ask(&GetCheckpointState(lsn)).await
     }
 
-    /// For any LSN from the last checkpoint's cut on.
+    /// The catalog at any LSN from the last finished checkpoint on.
     pub async fn catalog_at(&self, at: Lsn) -> Result<Arc<Catalog>> {
         self.link().ask(&GetCatalog(at)).await
     }
@@ -206,7 +207,7 @@ impl LogClient {
             leader.mark_unchanged();
             let mut report = Report { incoming: self.0.incoming.largest(), ..report() };
             report.ended_pins = self.0.durable_pins.ended(&report.member.name, &self.latest().catalog);
-            // No retry, and no long wait: the next one is fresher.
+            // A heartbeat is neither retried nor awaited for long, because the next one is fresher.
             timeout(settings.down_after / 2, self.link().try_leader(&report)).await.ok();
             timeout(settings.report_interval, leader.changed()).await.ok();
         }
@@ -216,9 +217,10 @@ impl LogClient {
         self.link().ask(&GetReports).await
     }
 
-    /// `CHECKPOINT`.
+    /// Carries out the `CHECKPOINT` statement: waits until every write so far has been folded into files.
     pub async fn fold_everything(&self) -> Result<()> {
-        let (request, began) = (FoldEverything { through: self.snapshot().await?.lsn }, Instant::now());
+        let request = FoldEverything { through: self.snapshot().await?.lsn };
+        let began = Instant::now();
         while !waiting_for(|| "the delta to be folded".to_owned(), self.link().ask(&request)).await? {
             if began.elapsed() > MAX_FOLD_WAIT {
                 return Err(Error::retry("the fold is taking too long; is the object store away?"));
@@ -229,13 +231,19 @@ impl LogClient {
     }
 }
 
-/// Serves all who are waiting with one read. It starts after they asked, so whoever comes meanwhile waits for the next.
+/// Serves all the waiting callers with one read. A read must start after its caller asked, so a caller that arrives
+/// meanwhile waits for the next one.
 async fn share_reads(link: Arc<LeaderLink>, mut waiting: GroupQueue<SnapshotWaiter>) {
     while let Some(readers) = waiting.next().await {
-        let snapshot = link.ask(&GetSnapshot { known: link.known_lsn() }).await.map(|news| {
-            link.learn(news);
-            link.latest()
-        });
-        readers.into_iter().for_each(|reader| drop(reader.send(snapshot.clone())));
+        let snapshot = match link.ask(&GetSnapshot { known: link.known_lsn() }).await {
+            Ok(update) => {
+                link.learn(update);
+                Ok(link.latest())
+            }
+            Err(error) => Err(error),
+        };
+        for reader in readers {
+            reader.send(snapshot.clone()).ok();
+        }
     }
 }

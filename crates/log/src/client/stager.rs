@@ -1,7 +1,7 @@
 //! Transactions too large for one entry: their batches go ahead in pieces, and a small commit then names them.
 //!
-//! An open staging holds back the next checkpoint. So the client vouches for its stagings every second or so, and the
-//! leader aborts those that nobody vouches for.
+//! An open staging delays the next checkpoint, so it is leased. The client renews the leases of its stagings every
+//! second or so, and the leader aborts a staging whose lease has run out.
 
 use std::collections::BTreeSet;
 use std::pin::pin;
@@ -17,7 +17,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::timeout;
 
 use super::LogClient;
-use super::link::{LeaderLink, unexpected};
+use super::link::{Delivery, LeaderLink, unexpected};
 use crate::messages::{AdmissionOptions, RenewStagings};
 use crate::proposal::{Command, ProposalBuilder, Reply, StagingPiece};
 use crate::settings::STAGING_IDLE_TIMEOUT;
@@ -31,7 +31,8 @@ pub struct Stager {
     client: LogClient,
     total_bytes: u64,
     source: Option<SourcePosition>,
-    /// The hold that its transaction has. Its stagings then do not wait for a cut, which may be waiting for a parked one.
+    /// The table lock that the transaction has, if any. Its stagings then do not wait for a checkpoint to begin. That
+    /// would deadlock if the checkpoint were waiting for a staging whose commit is queued behind this lock.
     pub lock: Option<LockId>,
     pub(super) first: Option<StagingId>,
     opened: Vec<StagingId>,
@@ -46,7 +47,8 @@ pub(super) struct Stagings {
 }
 
 impl LogClient {
-    /// For a transaction that stages about `total_bytes` in all. With its `source`, a resend is never refused.
+    /// Makes a stager for a transaction that will stage about `total_bytes` in all. If `source` shows the transaction
+    /// to be a resend, it is never refused for want of room.
     pub fn stager(&self, total_bytes: u64, source: Option<SourcePosition>) -> Stager {
         Stager { client: self.clone(), total_bytes, source, lock: None, first: None, opened: Vec::new() }
     }
@@ -59,17 +61,19 @@ impl Stager {
     pub async fn stage(&mut self, batches: impl Stream<Item = Result<Batch>> + Send) -> Result<StagingId> {
         let link = self.client.link();
         let staging = StagingId(link.host.random.next_u64());
-        let (first, total_bytes) = (*self.first.get_or_insert(staging), self.total_bytes);
+        let first = *self.first.get_or_insert(staging);
+        let total_bytes = self.total_bytes;
         self.opened.push(staging);
         self.client.0.stagings.kept.lock().insert(staging);
 
-        // The next piece is packed while this one is in flight.
+        // The next piece is compressed while this one is in flight.
         let (packed, mut to_send) = mpsc::channel(1);
         let pack = async move {
             let piece_bytes = link.settings.proposal_bytes;
             let mut batches = pin!(batches.map_ok(|it| stream::iter(split(it, piece_bytes))).try_flatten().peekable());
             for number in 0.. {
-                let (mut builder, mut batch_headers) = (ProposalBuilder::default(), Vec::new());
+                let mut builder = ProposalBuilder::default();
+                let mut batch_headers = Vec::new();
                 while builder.size_bytes() < piece_bytes as u64
                     && let Some(batch) = batches.next().await
                 {
@@ -94,7 +98,7 @@ impl Stager {
                 let options =
                     AdmissionOptions { source: self.source.clone(), lock: self.lock, ..AdmissionOptions::default() };
                 match link.propose(Command::Stage(piece), body, options).await? {
-                    Ok(Reply::Stage(result)) => result?,
+                    Delivery::Decided(Reply::Stage(result)) => result?,
                     other => return Err(unexpected(&other)),
                 }
                 note_progress();
@@ -122,7 +126,7 @@ impl Drop for Stager {
 }
 
 impl Stagings {
-    pub async fn tend(self: Arc<Self>, link: Arc<LeaderLink>) {
+    pub async fn renew_stagings(self: Arc<Self>, link: Arc<LeaderLink>) {
         loop {
             timeout(STAGING_IDLE_TIMEOUT / 5, self.changed.notified()).await.ok();
             let keep: Vec<_> = self.kept.lock().iter().copied().collect();
@@ -134,12 +138,13 @@ impl Stagings {
     }
 }
 
-/// Leaves a batch alone unless it is far too large, because cutting one takes work for each row.
+/// Divides a batch into pieces, but only if it is far too large, because that takes work for each row.
 fn split(batch: Batch, piece_bytes: usize) -> Vec<Result<Batch>> {
     if batch.size_bytes() <= 4 * piece_bytes {
         return vec![Ok(batch)];
     }
-    let (mut pieces, mut piece) = (Vec::new(), BatchBuilder::default());
+    let mut pieces = Vec::new();
+    let mut piece = BatchBuilder::default();
     for change in batch.iter() {
         if piece.size_bytes() >= piece_bytes {
             pieces.push(Ok(std::mem::take(&mut piece).finish(batch.table, batch.schema)));

@@ -1,7 +1,9 @@
-//! Holds: making a table's other writers wait, for one round of a statement that keeps losing to them.
+//! Table locks, the fallback from optimistic concurrency control. A statement that keeps conflicting makes the table's
+//! other writers wait during its next attempt.
 //!
-//! A round may take minutes, but a holder that has died must not stop the table for that long. So the leader grants a
-//! short lease, and the holder renews it until the time that it asked for is up.
+//! An attempt may take minutes, but a holder that has died must not stop the table for that long. So the leader grants
+//! a short lease, and the holder renews it until the time that it asked for is up. A lock only helps a commit to
+//! succeed: the commit's read sets are still validated, so losing a lock never gives a wrong answer.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -18,25 +20,29 @@ use crate::{Conflict, LockId, ReadSet, too_busy};
 /// No statement's snapshot lasts longer.
 const LONGEST_WAIT: Duration = Duration::from_secs(3600);
 
-/// Once it is dropped, it runs out within one lease.
+/// A granted lock. Once this is dropped, the lock expires within one lease.
 pub struct TableLock {
     pub id: LockId,
-    /// Nothing that was in flight can land after this. The conflicts are those of the guards as of then.
+    /// The LSN at which the lock was granted. Every earlier write to its tables had been applied by then, and
+    /// `conflicts` has the read sets that were invalid at that point.
     pub checked: Lsn,
     pub conflicts: Vec<Conflict>,
     _renewal: Option<AbortOnDropHandle<()>>,
 }
 
 impl LogClient {
-    /// Parks other writes to the guards' tables for up to `duration`, once those in flight have landed.
+    /// Waits for the writes in flight to the read sets' tables, and then blocks further ones for up to `duration`.
     pub async fn lock_tables(&self, read_sets: Vec<ReadSet>, duration: Duration) -> Result<TableLock> {
-        let (request, began) = (LockTables { read_sets, duration_ms: duration.as_millis() as u64 }, Instant::now());
+        let request = LockTables { read_sets, duration_ms: duration.as_millis() as u64 };
+        let began = Instant::now();
         while began.elapsed() < LONGEST_WAIT {
             let asked = waiting_for(|| self.describe_lock(&request.read_sets), self.link().ask(&request));
             if let Some(GrantedLock { id, checked, conflicts }) = asked.await? {
-                let renew = || AbortOnDropHandle::new(tokio::spawn(self.clone().keep_renewing(id, duration)));
-                let _renewal =
-                    (Duration::from_millis(request.duration_ms) > self.link().settings.lock_lease).then(renew);
+                let _renewal = if Duration::from_millis(request.duration_ms) > self.link().settings.lock_lease {
+                    Some(AbortOnDropHandle::new(tokio::spawn(self.clone().keep_renewing(id, duration))))
+                } else {
+                    None
+                };
                 return Ok(TableLock { id, checked, conflicts, _renewal });
             }
         }
@@ -50,16 +56,17 @@ impl LogClient {
     }
 
     async fn keep_renewing(self, lock: LockId, duration: Duration) {
-        let (lease, began) = (self.link().settings.lock_lease, Instant::now());
+        let lease = self.link().settings.lock_lease;
+        let began = Instant::now();
         while began.elapsed() < duration {
             sleep(lease / 4).await;
             timeout(lease / 4, self.link().try_leader(&RenewLock(lock))).await.ok();
         }
     }
 
-    /// Ends a hold that no commit will present.
+    /// Releases a lock that will not be used for a commit.
     pub async fn unlock_tables(&self, lock: TableLock) {
-        // If this is lost, the hold runs out by itself.
+        // If this request is lost, the lock's lease runs out.
         self.link().try_leader(&ReleaseLock(lock.id)).await.ok();
     }
 }

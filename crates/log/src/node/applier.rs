@@ -1,7 +1,8 @@
-//! The [`StateMachine`] as openraft's state machine.
+//! Applies committed Raft entries to the [`StateMachine`], and saves and restores it as Raft's snapshot.
 //!
-//! Raft's snapshot is always the ledger at the cut of a finished checkpoint. So a node that restarts from it, or is sent
-//! it, decides every later entry again, and can serve the feed from exactly where the bucket leaves off.
+//! Raft's snapshot is always the state machine at the LSN of a finished checkpoint. A node that restarts from that
+//! snapshot, or is sent it, decides every later entry again. So it can serve the feed from exactly the point at which
+//! the checkpoint in the object store ends.
 
 use std::io;
 use std::sync::Arc;
@@ -28,11 +29,11 @@ use crate::proposal::{BatchHeader, Command, Reply};
 use crate::snapshot::{CatalogUpdate, SnapshotUpdate};
 use crate::{LogSettings, StateMachine};
 
-pub(super) const IMAGE: Format = Format { name: "the ledger's snapshot", magic: *b"SLDG" };
+pub(super) const IMAGE: Format = Format { name: "the state machine's snapshot", magic: *b"SLDG" };
 pub(super) const IMAGE_FILE: &str = "snapshot";
 const MAX_FEED_ENTRIES: usize = 4096;
 
-/// The ledger after one entry.
+/// The state machine after one entry.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct StateImage {
     pub last: LogId,
@@ -58,18 +59,19 @@ struct ApplierState {
 pub(super) struct Applied {
     pub now: StateImage,
     pub history: History,
-    /// At the latest cut.
+    /// The state at the latest checkpoint to have begun.
     pub at_checkpoint: StateImage,
-    /// At the cut of the latest finished checkpoint, until it has been saved.
+    /// The state at the latest finished checkpoint, until it has been saved as Raft's snapshot.
     checkpointed: Option<StateImage>,
-    /// That cut, and its catalog.
+    /// The LSN and the catalog of the latest finished checkpoint.
     origin: (Lsn, Arc<Catalog>),
 }
 
 impl StateImage {
-    /// What is on disk, or else the beginning of time.
+    /// Loads the snapshot from disk. If there is no sound one, it saves and returns an empty state.
     pub async fn load(host: &Host, cluster: &Cluster) -> Result<Self> {
-        let (disk, state) = (host.disk.clone(), StateMachine::with_limits(cluster.epoch, cluster.limits));
+        let disk = host.disk.clone();
+        let state = StateMachine::with_limits(cluster.epoch, cluster.limits);
         let load = move || {
             match disk.read(IMAGE_FILE)?.map(|bytes| IMAGE.decode_unless_damaged(&bytes)).transpose()? {
                 Some(Some(image)) => return Ok(image),
@@ -94,12 +96,13 @@ impl Applied {
         &self.now.state
     }
 
-    /// What only a checkpoint can free.
+    /// The totals of the entries after the last finished checkpoint. Only another checkpoint can free them.
     pub fn untruncated(&self) -> Totals {
         self.history.totals_after(self.state().catalog().checkpoint.as_ref().map_or(Lsn::ZERO, |it| it.lsn))
     }
 
-    /// It takes a look at every entry since the last checkpoint, so ask seldom.
+    /// Rebuilds the catalog at an earlier LSN. That scans every entry since the last checkpoint, so it should be called
+    /// seldom.
     pub fn catalog_at(&self, at: Lsn) -> Result<Arc<Catalog>> {
         let (checkpoint_lsn, mut catalog) = self.origin.clone();
         if at > self.state().lsn() {
@@ -113,7 +116,7 @@ impl Applied {
         Ok(catalog)
     }
 
-    pub fn news(&self, known: Option<Lsn>) -> SnapshotUpdate {
+    pub fn update(&self, known: Option<Lsn>) -> SnapshotUpdate {
         let state = self.state();
         let (catalog, since) = match known.and_then(|known| Some((self.history.edits_after(known)?, known))) {
             Some((edits, known)) => (CatalogUpdate::Edits(edits), known),
@@ -131,7 +134,8 @@ impl Applied {
             self.history.push(state.now(), Vec::new(), 0, 0);
             return Ok(None);
         };
-        let (header, open_checkpoint) = (stamped.proposal.header()?, state.catalog().open_checkpoint);
+        let header = stamped.proposal.header()?;
+        let open_checkpoint = state.catalog().open_checkpoint;
         let cost_bytes = header.command.batch_headers().map(BatchHeader::cost_bytes).sum();
         let is_routine = matches!(&header.command, Command::Maintain(command) if command.is_routine());
         state.set_clock(stamped.at);
@@ -142,8 +146,15 @@ impl Applied {
         }
         match state.catalog().open_checkpoint {
             same if same == open_checkpoint => {}
+            // This entry began a checkpoint.
             Some(_) => self.at_checkpoint = self.now.clone(),
+            // This entry finished the open checkpoint.
             None => {
+                assert_eq!(
+                    open_checkpoint,
+                    Some(self.at_checkpoint.state.lsn()),
+                    "the state was kept when the checkpoint began"
+                );
                 self.origin = (self.at_checkpoint.state.lsn(), self.at_checkpoint.state.catalog().clone());
                 self.checkpointed = Some(self.at_checkpoint.clone());
             }
@@ -206,9 +217,10 @@ impl Applier {
         self.0.last_edit.send_if_modified(|known| std::mem::replace(known, last_edit) != last_edit);
     }
 
-    /// Unless a later one has been installed meanwhile.
+    /// Writes a snapshot to disk, unless a later one has been installed meanwhile.
     async fn save(&self, last: LogId, bytes: Bytes) -> io::Result<()> {
-        let (mut saved, disk) = (self.0.saved.lock().await, self.0.host.disk.clone());
+        let mut saved = self.0.saved.lock().await;
+        let disk = self.0.host.disk.clone();
         if last > *saved {
             self.0.host.cores.foreground(move || disk.replace(IMAGE_FILE, &bytes)).await?;
             *saved = last;
@@ -226,12 +238,13 @@ impl RaftStateMachine<Types> for Applier {
         Ok((meta.last_log_id, meta.last_membership))
     }
 
-    async fn apply<S>(&mut self, hollow: S) -> io::Result<()>
+    async fn apply<S>(&mut self, ids_only: S) -> io::Result<()>
     where
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
-        let hollow: Vec<_> = hollow.try_collect().await?;
-        let mut responders = hollow.into_iter().map(|(entry, responder)| (entry.log_id, responder)).peekable();
+        // These entries have only their ids (see `Wal::entries_stream`), so the proposals are read from the WAL here.
+        let ids_only: Vec<_> = ids_only.try_collect().await?;
+        let mut responders = ids_only.into_iter().map(|(entry, responder)| (entry.log_id, responder)).peekable();
         while let Some(start) = responders.peek().map(|(next, _)| next.index) {
             let indexes = start..start + responders.len() as u64;
             let entries = self.0.wal.read(indexes, self.0.message_bytes).await.map_err(io::Error::other)?;
@@ -241,7 +254,9 @@ impl RaftStateMachine<Types> for Applier {
             for (entry, (log_id, responder)) in entries.into_iter().zip(&mut responders) {
                 assert_eq!(entry.log_id, log_id, "a committed entry never changes");
                 let reply = self.applied().apply(entry).map_err(io::Error::other)?;
-                responder.into_iter().zip([reply]).for_each(|(responder, reply)| responder.send(reply));
+                if let Some(responder) = responder {
+                    responder.send(reply);
+                }
             }
             self.announce(&self.applied());
         }
@@ -269,7 +284,8 @@ impl RaftStateMachine<Types> for Applier {
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, Bytes>>> {
-        let (saved, disk) = (self.0.saved.lock().await, self.0.host.disk.clone());
+        let saved = self.0.saved.lock().await;
+        let disk = self.0.host.disk.clone();
         let read = move || {
             let bytes = disk.read(IMAGE_FILE)?.unwrap_or_default();
             IMAGE.payload(&bytes).map_err(io::Error::other)?;
@@ -289,7 +305,8 @@ impl RaftSnapshotBuilder<Types> for SnapshotSaver {
     type SnapshotData = Bytes;
 
     async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Bytes>> {
-        let (shared, image) = (&self.applier.0, self.image.clone());
+        let shared = &self.applier.0;
+        let image = self.image.clone();
         let snapshot = Bytes::from(shared.host.cores.background(move || IMAGE.encode(&image)).await);
         self.applier.save(self.image.last, snapshot.clone()).await?;
         Ok(openraft::Snapshot { meta: snapshot_meta(self.image.last, shared.voters), snapshot })

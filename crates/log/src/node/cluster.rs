@@ -2,11 +2,12 @@
 //!
 //! **Bootstrap** happens once. Each blank node marks its disk with a random id. When all have met and none knows of a
 //! cluster, each tries to put a record with those ids in the bucket, and takes the winner's. A record that names other
-//! disks belongs to an earlier cluster, whose log is lost: starting afresh would silently drop its data, so they refuse.
-//! After that a node reads the record from its own disk or from a peer, and never needs the bucket.
+//! disks belongs to an earlier cluster, whose log is lost: starting afresh would silently drop its data, so they
+//! refuse. After that a node reads the record from its own disk or from a peer, and never needs the bucket.
 //!
-//! **A voter is a seat,** known by name. A node that starts at a new address claims its seat with a higher generation.
-//! The others store the claim before they answer it, and from then on ignore the old address, in case it still lives.
+//! **A voter is known by name,** and not by address. A node that starts at a new address claims its voter id with a
+//! higher generation. The others store the claim before they answer it, and from then on ignore the old address, in
+//! case a node is still running there.
 
 use std::sync::Arc;
 
@@ -28,7 +29,7 @@ pub(super) const IDENTITY_FILE: &str = "identity";
 pub(super) struct Cluster {
     pub epoch: Epoch,
     pub limits: Limits,
-    /// By seat.
+    /// Indexed by [`VoterId`].
     pub voters: Vec<Voter>,
 }
 
@@ -39,7 +40,7 @@ pub(super) struct Voter {
     pub claim: AddressClaim,
 }
 
-/// Of two claims to a seat, the greater holds.
+/// The address at which a voter says that it is. Of two claims, the greater wins.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct AddressClaim {
     generation: u64,
@@ -143,7 +144,7 @@ impl IdentityFile {
         .await
     }
 
-    /// Outbids whoever else has the seat.
+    /// Claims the voter id for this address, with a generation above that of the last claim.
     pub async fn claim_address(&self, voter_id: VoterId, address: &str) -> Result<()> {
         self.update(|known| {
             let claim = known.as_mut().map(|cluster| &mut cluster.voters[voter_id].claim);
@@ -162,7 +163,8 @@ impl IdentityFile {
             return Ok(());
         }
         // All in the closure, which runs to its end even if the caller is dropped.
-        let (disk, known) = (self.host.disk.clone(), self.known.clone());
+        let disk = self.host.disk.clone();
+        let known = self.known.clone();
         let write = move || {
             disk.replace(IDENTITY_FILE, &IDENTITY.encode(&identity))?;
             *known.lock() = identity;

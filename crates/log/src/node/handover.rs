@@ -36,7 +36,8 @@ impl Voting {
 
 /// If this node leads, the fit follower that is up and has the most of its log.
 fn heir(voting: &Voting, is_fit: impl Fn(&NodeName) -> bool) -> Option<VoterId> {
-    let (cluster, catalog) = (voting.identity_file.cluster()?, voting.applier.applied().state().catalog().clone());
+    let cluster = voting.identity_file.cluster()?;
+    let catalog = voting.applier.applied().state().catalog().clone();
     let is_up = |voter_id: VoterId| {
         catalog.members.get(&cluster.voters[voter_id].name).is_some_and(|it| it.state == MemberState::Up)
     };

@@ -1,7 +1,7 @@
 //! What was decided for each entry that is still in the log. With the entries themselves, it makes the feed.
 //!
-//! It is only in memory: a restart rebuilds it by deciding again, from the checkpoint's cut. Its size follows the
-//! number of entries, which admission bounds.
+//! It is only in memory: a restart rebuilds it by deciding the entries after the last checkpoint again. Its size
+//! follows the number of entries, which admission control bounds.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -62,7 +62,8 @@ impl History {
 
     /// Of the entries after `lsn`.
     pub fn totals_after(&self, lsn: Lsn) -> Totals {
-        let (all, before) = (self.totals_through(self.end()), self.totals_through(lsn));
+        let all = self.totals_through(self.end());
+        let before = self.totals_through(lsn);
         Totals {
             entries: all.entries - before.entries,
             log_bytes: all.log_bytes - before.log_bytes,
@@ -71,7 +72,8 @@ impl History {
     }
 
     pub fn push(&mut self, at: UnixMillis, decisions: Vec<Decision>, log_bytes: u64, cost_bytes: u64) {
-        let (lsn, before) = (self.end().next(), self.totals_through(self.end()));
+        let lsn = self.end().next();
+        let before = self.totals_through(self.end());
         for decision in &decisions {
             if let Decision::Edit(edit) = decision {
                 self.edits.push_back((lsn, edit.clone()));
@@ -116,9 +118,11 @@ impl History {
         self.edits.back().map_or(self.edits_start, |(lsn, _)| *lsn)
     }
 
-    /// Forgets entries up to `cut`, but for the last that fit in the slack. Returns the last that it forgot.
+    /// Forgets the entries up to the checkpoint, except for the latest of them that fit in the slack. Returns the last
+    /// LSN that it forgot.
     pub fn trim(&mut self, checkpoint_lsn: Lsn, retention_bytes: u64, retention_entries: u64) -> Lsn {
-        let (at_checkpoint, checkpoint_lsn) = (self.totals_through(checkpoint_lsn), checkpoint_lsn.min(self.end()));
+        let at_checkpoint = self.totals_through(checkpoint_lsn);
+        let checkpoint_lsn = checkpoint_lsn.min(self.end());
         while self.start < checkpoint_lsn
             && (at_checkpoint.log_bytes - self.before_start.log_bytes > retention_bytes
                 || checkpoint_lsn.0 - self.start.0 > retention_entries)

@@ -38,7 +38,7 @@ use self::applier::{Applier, StateImage};
 use self::cluster::IdentityFile;
 use self::leader::Leadership;
 use self::peers::Peer;
-use self::raft::{Append, Raft, VoterId};
+use self::raft::{Append, Types, VoterId};
 use self::recovery::Floor;
 use self::runtime::seeded;
 use self::stall::Stall;
@@ -48,6 +48,8 @@ use crate::messages::{ClusterView, FeedPage, Follow, Leader, Watch};
 use crate::settings::BUDGET_ENTRIES;
 use crate::settings::POLL_WAIT;
 use crate::{LogClient, LogSettings, Report};
+
+type Raft = openraft::Raft<Types, Applier>;
 
 /// A handle on a running log node. Cheap to clone.
 #[derive(Clone)]
@@ -79,7 +81,7 @@ struct Voting {
     appends: mpsc::Sender<(Append, CommitDelay)>,
     applier: Applier,
     floor: Floor,
-    /// The term and seat of the leader, if there is one.
+    /// The term and voter id of the leader, if there is one.
     leader: watch::Sender<Option<(u64, VoterId)>>,
     /// The latest term in which another node has shown itself as leader.
     heard_term: watch::Sender<u64>,
@@ -231,7 +233,8 @@ impl LogNodeState {
 
     /// Ends if Raft does, which is when a disk fails.
     async fn track_leader(self: Arc<Self>, voting: Arc<Voting>) -> Result<()> {
-        let (mut metrics, mut heard_term) = (voting.raft.server_metrics(), voting.heard_term.subscribe());
+        let mut metrics = voting.raft.server_metrics();
+        let mut heard_term = voting.heard_term.subscribe();
         loop {
             let leader = {
                 let metrics = metrics.borrow();
@@ -277,7 +280,8 @@ impl Voting {
             *self.heard_stranded.write() = Some(Instant::now());
         }
         if let Some(known) = known {
-            let (mut leader, mut last_edit) = (self.leader.subscribe(), self.applier.last_edit());
+            let mut leader = self.leader.subscribe();
+            let mut last_edit = self.applier.last_edit();
             tokio::select! {
                 biased;
                 _ = leader.wait_for(|leader| leader.is_some_and(|(latest, _)| latest > term)) => {}
@@ -291,7 +295,7 @@ impl Voting {
             Leader { term, name: voter.name.clone(), address: voter.claim.address.clone() }
         });
         let addresses = cluster.voters.into_iter().map(|voter| voter.claim.address).collect();
-        Ok(ClusterView { epoch: cluster.epoch, leader, addresses, news: self.applier.applied().news(known) })
+        Ok(ClusterView { epoch: cluster.epoch, leader, addresses, update: self.applier.applied().update(known) })
     }
 
     async fn follow(&self, Follow { after }: Follow) -> Result<Option<FeedPage>> {
@@ -300,7 +304,7 @@ impl Voting {
         self.applier.page(after).await
     }
 
-    /// After each checkpoint, saves the ledger at its cut and drops the entries before it.
+    /// After each checkpoint, saves the state machine as of that checkpoint, and drops the entries before it.
     async fn truncate(self: Arc<Self>) -> Result<()> {
         loop {
             sleep(self.settings.report_interval).await;

@@ -1,4 +1,5 @@
-//! Raft's messages between log nodes, and the gates that [`recovery`](super::recovery) puts on them.
+//! Raft's messages between log nodes, and the checks that the recovery rule adds to them. A numbered clause in the
+//! comments below is one of the four in [`recovery`](super::recovery).
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -33,11 +34,11 @@ use crate::messages::requests;
 
 const ANNOUNCE_AFTER: Duration = Duration::from_millis(10);
 const BULK_TIMEOUT: Duration = Duration::from_secs(3);
-/// A large message gets a second more for each of these.
+/// A message's timeout grows by one second for each this many bytes.
 const SLOWEST_BYTES_PER_SECOND: u64 = 4 << 20;
 
 requests! {
-    Signed<Entries>: "log.raft.append" on Bulk -> Appended;
+    Signed<AppendEntries>: "log.raft.append" on Bulk -> Appended;
     Signed<RaftHeartbeat>: "log.raft.pulse" on Quick -> Appended;
     Signed<Ballot>: "log.raft.vote" on Quick -> VoteResponse<Types>;
     Signed<TransferLeaderRequest<Types>>: "log.raft.hand_over" on Quick -> TransferLeaderResponse<Types>;
@@ -53,7 +54,7 @@ struct Signed<M> {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Entries(AppendEntriesRequest<Types>);
+struct AppendEntries(AppendEntriesRequest<Types>);
 
 /// An append with no entries, which must not queue behind those with some.
 #[derive(Serialize, Deserialize)]
@@ -82,7 +83,7 @@ struct Install {
 #[derive(Serialize, Deserialize)]
 struct AskTerm;
 
-/// The way to the voter at `target`.
+/// A connection to the voter `target`.
 #[derive(Clone)]
 pub(super) struct Peer {
     pub rpc: Rpc,
@@ -93,10 +94,10 @@ pub(super) struct Peer {
     pub target: VoterId,
     pub quick_timeout: Duration,
     pub stall: Stall,
-    /// openraft's tasks outlive a crash by a moment. This keeps them quiet.
+    /// openraft's tasks outlive a crash by a moment. This token stops them from sending meanwhile.
     pub stopped: CancellationToken,
     pub announced_commit: Arc<AtomicU64>,
-    /// The last entry that this node wants off its disk.
+    /// The last entry that this node is about to purge from its disk.
     pub purging_through: Arc<AtomicU64>,
 }
 
@@ -159,7 +160,7 @@ impl RaftNetworkV2<Types> for Peer {
         let wait = bulk_timeout(request.entries.iter().map(wal::size_bytes).sum());
         let appended = match request.entries.is_empty() {
             true => self.call(RaftHeartbeat(request), self.quick_timeout).await?,
-            false => self.call(Entries(request), wait).await?,
+            false => self.call(AppendEntries(request), wait).await?,
         };
         Ok(match appended {
             Appended::Through(last) => {
@@ -176,7 +177,8 @@ impl RaftNetworkV2<Types> for Peer {
         })
     }
 
-    /// openraft follows every commit with an empty append to announce it. Under load the next entries carry the news.
+    /// openraft follows every commit with an empty append that announces it. Under load that is needless, because the
+    /// next entries announce it too.
     fn stream_append<'s, S>(
         &'s mut self,
         requests: S,
@@ -186,7 +188,8 @@ impl RaftNetworkV2<Types> for Peer {
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
         let thinned = stream::unfold((requests.fuse(), true), |(mut requests, is_first)| async move {
-            let (mut request, deadline) = (requests.next().await?, Instant::now() + ANNOUNCE_AFTER);
+            let mut request = requests.next().await?;
+            let deadline = Instant::now() + ANNOUNCE_AFTER;
             // The first may be a probe or a heartbeat, which must go as it is.
             while !is_first
                 && request.entries.is_empty()
@@ -241,8 +244,8 @@ impl RaftNetworkV2<Types> for Peer {
 }
 
 pub(super) fn serve(node: &Arc<LogNodeState>, routes: &mut Routes) {
-    routes.on(node, |node, signed: Signed<Entries>| async move {
-        let (voting, Entries(request)) = open(&node, signed)?;
+    routes.on(node, |node, signed: Signed<AppendEntries>| async move {
+        let (voting, AppendEntries(request)) = open(&node, signed)?;
         append(&voting, request).await
     });
     routes.on(node, |node, signed: Signed<RaftHeartbeat>| async move {
@@ -291,7 +294,8 @@ async fn append(voting: &Voting, request: AppendEntriesRequest<Types>) -> Result
     })
 }
 
-/// Nothing else is sent to that voter meanwhile, so a message that a cut has swallowed must not be awaited for long.
+/// Nothing else is sent to that voter meanwhile, so a message that a partition has swallowed must not be awaited for
+/// long.
 fn bulk_timeout(size_bytes: u64) -> Duration {
     BULK_TIMEOUT + Duration::from_secs(size_bytes / SLOWEST_BYTES_PER_SECOND)
 }
@@ -301,7 +305,7 @@ fn own_disk_is_behind() -> RPCError<Types> {
 }
 
 fn replaced() -> Error {
-    Error::retry("another node has taken that seat")
+    Error::retry("another node has taken that voter id")
 }
 
 #[cfg(test)]
@@ -329,7 +333,7 @@ mod tests {
             .await
             .unwrap();
         let mut routes = host.rpc.routes();
-        routes.on(&(), |(), _: Signed<Entries>| async { Ok(Appended::Through(Some(log_id(1, 1)))) });
+        routes.on(&(), |(), _: Signed<AppendEntries>| async { Ok(Appended::Through(Some(log_id(1, 1)))) });
         let _follower = world.network.serve("b", routes);
 
         let mut wal = Wal::open(&host, &settings, genesis()).await.unwrap();

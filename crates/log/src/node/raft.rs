@@ -9,7 +9,6 @@ use openraft::{EmptyNode, Membership, SnapshotPolicy, StoredMembership};
 use serde::{Deserialize, Serialize};
 use silt_core::{Error, Result, UnixMillis};
 
-use super::applier::Applier;
 use super::runtime::Runtime;
 use crate::LogSettings;
 use crate::proposal::{Proposal, Reply};
@@ -24,13 +23,14 @@ openraft::declare_raft_types!(
         AsyncRuntime = Runtime,
 );
 
-/// A voter's index in the cluster's record. To Raft the voters never change: a replacement takes over a seat.
+/// A voter's index in the cluster's record. To Raft the voters never change, because a replacement node takes over an
+/// existing id.
 pub(super) type VoterId = usize;
-pub(super) type Raft = openraft::Raft<Types, Applier>;
+
 pub(super) type RaftEntry = EntryOf<Types>;
 pub(super) type LogId = LogIdOf<Types>;
 pub(super) type Vote = VoteOf<Types>;
-/// An entry to be, and where its outcome goes.
+/// A proposal that is about to be appended, and the channel for its reply.
 pub(super) type Append = (Stamped, Option<WriteResponderOf<Types>>);
 
 /// A proposal, with the leader's clock.
@@ -50,7 +50,8 @@ pub(super) fn log_id(term: u64, index: u64) -> LogId {
     LogId::new(CommittedLeaderIdOf::<Types>::new(term), index)
 }
 
-/// Every node begins with a snapshot here, of an empty ledger and all the voters. So there is nothing to initialise.
+/// Every node begins with a snapshot here, of an empty state machine and all the voters. So there is nothing to
+/// initialise.
 pub(super) fn genesis() -> LogId {
     log_id(0, 0)
 }

@@ -8,8 +8,8 @@
 //! 2. stores the highest term, its own included, as one that it has already voted in;
 //! 3. takes the highest of those last entries as its [`Floor`]. Until its own synced log reaches it, it supports no
 //!    candidate below it, itself included, and keeps asking;
-//! 4. counts only replies to this run's requests, which unary calls give for free. As a leader it commits only what it
-//!    has synced itself (see [`peers`](super::peers)), and it never resumes leading after a restart.
+//! 4. counts only replies to requests sent since this start, which unary calls give for free. As a leader it commits
+//!    only what it has synced itself (see [`peers`](super::peers)), and it never resumes leading after a restart.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -34,7 +34,7 @@ use crate::messages::requests;
 const ASK_TIMEOUT: Duration = Duration::from_secs(1);
 const ASK_PAUSE: Duration = Duration::from_millis(50);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
-/// Once recovered, a node still asks now and then, to hear of nodes that have moved.
+/// A node that has recovered still asks its peers now and then, to learn of nodes that have moved.
 const GOSSIP_PAUSE: Duration = Duration::from_secs(1);
 
 requests! {
@@ -56,7 +56,8 @@ pub(super) struct RecoveryAnswer {
     standing: Option<(u64, LogId)>,
 }
 
-/// What the other voters last said that their logs end with. Only in memory, and empty once it has been reached.
+/// The last entries that the other voters reported. This node may lack an acknowledged entry until its log reaches the
+/// highest of them. The floor is only in memory, and is emptied once it has been reached.
 #[derive(Clone, Default)]
 pub(super) struct Floor(Arc<Mutex<BTreeMap<VoterId, LogId>>>);
 
@@ -100,7 +101,7 @@ impl LogNodeState {
             if let Some(cluster) = answers.iter().flatten().find_map(|answer| answer.identity.cluster.as_ref()) {
                 identity_file.learn(cluster).await?;
             } else if let Some(answers) = answers.into_iter().collect::<Option<Vec<_>>>() {
-                // By disk, because two addresses may lead to one node.
+                // Nodes are told apart by their disks, because two addresses may lead to one node.
                 let all = answers.into_iter().map(|it| (it.address, it.identity));
                 let all = all.chain([(self.me.rpc.clone(), identity_file.identity())]);
                 let founders: BTreeMap<_, _> = all.map(|founder| (founder.1.disk, founder)).collect();
@@ -122,7 +123,7 @@ impl LogNodeState {
         }
     }
 
-    /// Asks everyone once, and yields the standing of each other voter that knows this node to hold its seat.
+    /// Asks everyone once, and yields the standing of each other voter that knows this node to have its voter id.
     fn canvass(&self, voter_id: VoterId) -> impl futures::Stream<Item = Result<Option<(VoterId, u64, LogId)>>> {
         let voters = self.identity_file().cluster().into_iter().flat_map(|cluster| cluster.voters);
         let addresses: BTreeSet<_> = voters.map(|voter| voter.claim.address).chain(self.join.iter().cloned()).collect();
@@ -144,7 +145,8 @@ impl LogNodeState {
 
     /// Clauses 1 and 2.
     pub(super) async fn recover(&self, voter_id: VoterId, voters: usize, wal: &Wal) -> Result<Floor> {
-        let (floor, mut term) = (Floor::default(), wal.standing().0);
+        let floor = Floor::default();
+        let mut term = wal.standing().0;
         let mut complained = Instant::now();
         let heard_all = || floor.0.lock().len() == voters - 1;
         loop {
@@ -196,7 +198,7 @@ impl LogNodeState {
         Ok(reached)
     }
 
-    /// Ends only if another node takes this one's seat.
+    /// Ends only if another node takes this one's voter id.
     pub(super) async fn gossip(&self, voter_id: VoterId) -> Result<()> {
         loop {
             sleep(self.host.random.jitter(GOSSIP_PAUSE)).await;

@@ -18,15 +18,15 @@ use super::raft::{LogId, VoterId};
 /// Cheap to clone.
 #[derive(Clone)]
 pub(super) struct Stall {
-    patience: Duration,
+    max_lag: Duration,
     majority: usize,
     /// For each follower, an entry that it has synced, and since when. It is kept until the leader has that entry too.
     ahead: Arc<Mutex<BTreeMap<VoterId, (LogId, Instant)>>>,
 }
 
 impl Stall {
-    pub fn new(voters: usize, patience: Duration) -> Self {
-        Self { patience, majority: voters / 2 + 1, ahead: Arc::default() }
+    pub fn new(voters: usize, max_lag: Duration) -> Self {
+        Self { max_lag, majority: voters / 2 + 1, ahead: Arc::default() }
     }
 
     pub fn note(&self, follower: VoterId, theirs: LogId, ours: LogId) {
@@ -37,7 +37,7 @@ impl Stall {
     }
 
     pub fn is_on(&self, ours: LogId) -> bool {
-        let is_long_ahead = |(entry, since): &&(LogId, Instant)| *entry > ours && since.elapsed() > self.patience;
+        let is_long_ahead = |(entry, since): &&(LogId, Instant)| *entry > ours && since.elapsed() > self.max_lag;
         self.ahead.lock().values().filter(is_long_ahead).count() >= self.majority
     }
 }

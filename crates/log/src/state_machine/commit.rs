@@ -1,7 +1,8 @@
-//! Deciding transactions.
+//! Validating and committing transactions.
 //!
-//! Each is first planned against a draft of the catalog, which changes nothing, and only then carried out, which cannot
-//! fail. Those that share an entry are decided in order, and each sees the ones before it.
+//! A commit has two phases. Planning validates the transaction against a draft of the catalog, and changes nothing.
+//! Carrying out the plan cannot fail. So a transaction is atomic without any undo. The transactions of one entry are
+//! decided in order, and each sees those before it.
 
 use std::sync::Arc;
 
@@ -23,10 +24,10 @@ pub(crate) struct Staging {
     pub table: TableId,
     schema: SchemaVersion,
     pub pieces: u32,
-    /// What has been promised room, and has yet to arrive.
+    /// The bytes for which admission control has reserved room, and which have yet to arrive.
     pub awaited_bytes: u64,
     rows: usize,
-    /// `None` once there are too many to be worth keeping.
+    /// The hashes of the staged keys, or `None` once there are too many to be worth keeping.
     hashes: Option<Vec<KeyHashes>>,
 }
 
@@ -36,23 +37,40 @@ struct CommitPlan {
 }
 
 /// Why a transaction is not carried out.
-type Refusal = Result<Outcome>;
+enum Refusal {
+    /// The transaction is sound, but it is a resend or has been overtaken by another.
+    Outcome(Outcome),
+    Error(Error),
+}
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Self {
+        Self::Error(error)
+    }
+}
+
+fn schema_changed(table: TableId) -> Refusal {
+    Refusal::Outcome(Outcome::SchemaChanged(table))
+}
 
 impl StateMachine {
     pub(super) fn decide_commits(&mut self, commits: &[Commit], decisions: &mut Vec<Decision>) -> Vec<Result<Outcome>> {
         let mut first_batch = 0;
-        let decide = |commit: &Commit| {
+        let mut outcomes = Vec::with_capacity(commits.len());
+        for commit in commits {
             let outcome = match self.plan(commit, first_batch) {
                 Ok(plan) => Ok(self.carry_out(commit, plan, decisions)),
-                Err(refusal) => refusal,
+                Err(Refusal::Outcome(outcome)) => Ok(outcome),
+                Err(Refusal::Error(error)) => Err(error),
             };
+            // After a conflict the stagings stay open, so that the retry need not send them again.
             if !matches!(outcome, Ok(Outcome::Conflict { .. })) {
                 commit.stagings().for_each(|id| self.abort_staging(id, decisions));
             }
             first_batch += commit.batch_headers().count() as u32;
-            outcome
-        };
-        commits.iter().map(decide).collect()
+            outcomes.push(outcome);
+        }
+        outcomes
     }
 
     pub(crate) fn is_resend(&self, source: &SourcePosition) -> bool {
@@ -64,7 +82,8 @@ impl StateMachine {
     }
 
     fn check_sequence(&self, source: &SourcePosition) -> Result<()> {
-        let (SourcePosition { name, sequence, previous }, last) = (source, self.last_sequence(source));
+        let SourcePosition { name, sequence, previous } = source;
+        let last = self.last_sequence(source);
         if *sequence == 0 {
             return Err(Error::invalid(SqlState::INVALID_PARAMETER, "sequences count up from 1"));
         }
@@ -80,7 +99,7 @@ impl StateMachine {
         }
     }
 
-    /// The guards that fail now.
+    /// Validates the read sets, and returns a conflict for each that fails.
     pub(crate) fn conflicts(&self, read_sets: &[ReadSet]) -> Vec<Conflict> {
         let check = |(index, read_set): (usize, &ReadSet)| {
             let table = self.catalog.tables.get(&read_set.table)?;
@@ -95,22 +114,24 @@ impl StateMachine {
         read_sets.iter().enumerate().filter_map(check).collect()
     }
 
+    /// Validates a transaction whose first batch has the number `batch` in its entry.
     fn plan(&self, commit: &Commit, mut batch: u32) -> Result<CommitPlan, Refusal> {
         if let Some(source) = &commit.source {
             if self.is_resend(source) {
-                return Err(Ok(Outcome::Resent));
+                return Err(Refusal::Outcome(Outcome::Resent));
             }
-            self.check_sequence(source).map_err(Err)?;
+            self.check_sequence(source)?;
         }
         let mut tables_read =
             commit.read_sets.iter().map(|read_set| read_set.table).filter(|&table| !Ddl::is_alias(table));
         if let Some(dropped) = tables_read.find(|table| !self.catalog.tables.contains_key(table)) {
-            return Err(Ok(Outcome::SchemaChanged(dropped)));
+            return Err(schema_changed(dropped));
         }
         let conflicts = self.conflicts(&commit.read_sets);
         if !conflicts.is_empty() {
-            // Later transactions of this very entry have not been checked against.
-            return Err(Ok(Outcome::Conflict { checked: Lsn(self.lsn.0 - 1), conflicts }));
+            // The later transactions of this same entry have not been checked against, so only the previous LSN is
+            // safe.
+            return Err(Refusal::Outcome(Outcome::Conflict { checked: Lsn(self.lsn.0 - 1), conflicts }));
         }
 
         let mut plan = CommitPlan { catalog: self.catalog.clone(), decisions: Vec::new() };
@@ -119,11 +140,11 @@ impl StateMachine {
             let resolve = |named: TableId, schema| {
                 let id = aliases.iter().rfind(|(alias, _)| *alias == named).map_or(named, |(_, id)| *id);
                 let current = plan.catalog.tables.get(&id).is_some_and(|table| table.schema.version == schema);
-                if current { Ok(id) } else { Err(Ok(Outcome::SchemaChanged(named))) }
+                if current { Ok(id) } else { Err(schema_changed(named)) }
             };
             match op {
                 Op::Ddl(ddl) => {
-                    for edit in ddl.edits(&plan.catalog, plan.catalog.next.table).map_err(Err)? {
+                    for edit in ddl.edits(&plan.catalog, plan.catalog.next.table)? {
                         if let (Ddl::CreateTable { alias, .. }, Edit::CreateTable { table, .. }) = (&**ddl, &edit) {
                             aliases.push((*alias, *table));
                         }
@@ -141,14 +162,16 @@ impl StateMachine {
                 // Nobody else has read a table that this transaction creates.
                 Op::Rekey(table) if Ddl::is_alias(*table) => {}
                 &Op::Rekey(table) => {
-                    plan.catalog.tables.get(&table).ok_or(Ok(Outcome::SchemaChanged(table)))?;
+                    if !plan.catalog.tables.contains_key(&table) {
+                        return Err(schema_changed(table));
+                    }
                     let edit = Edit::NoteRekeying { table };
                     Arc::make_mut(&mut plan.catalog).apply(self.lsn, &edit);
                     plan.decisions.push(Decision::Edit(edit));
                 }
                 Op::Staged { id, void } => {
                     let once = commit.stagings().filter(|other| other == id).count() == 1;
-                    let staging = self.stagings.get(id).filter(|_| once).ok_or_else(|| Err(staging_gone()))?;
+                    let staging = self.stagings.get(id).filter(|_| once).ok_or_else(staging_gone)?;
                     let table = resolve(staging.table, staging.schema)?;
                     plan.decisions.push(Decision::CommitStaged { id: *id, table, void: void.clone() });
                 }
@@ -179,12 +202,14 @@ impl StateMachine {
                 Decision::Edit(Edit::DropTable { table }) => self.recent.drop_table(*table),
                 _ => {}
             }
-            // Decisions are kept until the log is truncated. Most entries come to this one.
+            // Decisions stay in memory until the log is truncated, so consecutive writes are merged into one. Most
+            // entries end up with a single decision.
             match (decisions.last_mut(), decision) {
-                (Some(Decision::Write(run)), Decision::Write(next)) if run.end == next.start => run.end = next.end,
+                (Some(Decision::Write(last)), Decision::Write(next)) if last.end == next.start => last.end = next.end,
                 (_, decision) => decisions.push(decision),
             }
         }
+        assert!(batch_headers.next().is_none(), "every batch of a committed transaction is written");
         Outcome::Committed(lsn)
     }
 

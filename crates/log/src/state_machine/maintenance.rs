@@ -66,7 +66,8 @@ impl StateMachine {
             Maintenance::BeginJobs(_) | Maintenance::AbortStaging(_) => None,
             Maintenance::AnnounceOutput { job, output } => match &open_job(catalog, job)?.output {
                 Some(announced) => {
-                    require(*announced == output, "the job has announced other output").map(|()| None)?
+                    require(*announced == output, "the job has announced other output")?;
+                    None
                 }
                 None => {
                     check_output(catalog, open_job(catalog, job)?, &output)?;
@@ -77,7 +78,10 @@ impl StateMachine {
                 require(open_job(catalog, job)?.output.is_some(), "the job has announced no output")?;
                 Some(Edit::Swap { job })
             }
-            Maintenance::AbortJob { job } => open_job(catalog, job).map(|_| Some(Edit::AbortJob { job }))?,
+            Maintenance::AbortJob { job } => {
+                open_job(catalog, job)?;
+                Some(Edit::AbortJob { job })
+            }
 
             Maintenance::BeginSplit { tablet: id, split_ranges } => {
                 require(tablet(catalog, id)?.split.is_none(), "the tablet is already splitting")?;
@@ -110,7 +114,7 @@ impl StateMachine {
             }
             Maintenance::BeginCheckpoint => Some(Edit::BeginCheckpoint),
             Maintenance::FinishCheckpoint(checkpoint) => {
-                require(catalog.open_checkpoint == Some(checkpoint.lsn), "that cut is not the open one")?;
+                require(catalog.open_checkpoint == Some(checkpoint.lsn), "that checkpoint is not the open one")?;
                 require(catalog.oldest_unsaved_pin().is_none_or(|at| at >= checkpoint.lsn), "a pin is not saved")?;
                 Some(Edit::FinishCheckpoint(checkpoint))
             }
@@ -135,7 +139,7 @@ impl StateMachine {
                 Some(Edit::Pin { at, holder })
             }
             Maintenance::SavePin { saved, open_checkpoint } => {
-                require(catalog.open_checkpoint == Some(open_checkpoint), "that cut is not the open one")?;
+                require(catalog.open_checkpoint == Some(open_checkpoint), "that checkpoint is not the open one")?;
                 Some(Edit::SavePin(saved))
             }
             Maintenance::Unpin(pins) => {
@@ -144,7 +148,7 @@ impl StateMachine {
 
             Maintenance::PutMember(member) => {
                 require(member.role == Role::Delta || !is_replica(catalog, &member.name), "the node holds tablets")?;
-                // A heartbeat that was overtaken by its sender's farewell must not bring it back.
+                // A heartbeat that arrives after its sender was removed must not bring the sender back.
                 let has_left = member.state == MemberState::Draining;
                 let known = catalog.members.get(&member.name).map_or(has_left, |known| **known == member);
                 (!known).then(|| Edit::PutMember(Arc::new(member)))
@@ -167,7 +171,7 @@ fn check_output(catalog: &Catalog, job: &Job, output: &JobOutput) -> Result<()> 
     }
     require(distinct(output.bitmaps.iter().map(|(file, _)| file)), "two bitmaps share a file")?;
     for (id, bitmap) in &output.bitmaps {
-        require(bitmap.as_of == job.begun, "a bitmap was not cut at the job's start")?;
+        require(bitmap.as_of == job.begun, "a bitmap is not as of the job's start")?;
         require(id.job < job.id && !job.files.contains(id), "a bitmap is for an input, or a later job's file")?;
         // A file that another job has since rewritten is passed over at the swap.
         let file = catalog.tablets[&job.tablet].files.get(id);

@@ -1,12 +1,13 @@
-//! The log's state machine: it decides what each proposal does. It is pure, and does no work for each row.
+//! The log's state machine, which decides what each proposal does.
 //!
-//! Every log node runs one over the same entries, and so decides alike. Whatever it accepts, everything downstream must
-//! be able to carry out: the client is acknowledged here.
+//! It is a pure function of the entries: every log node runs one over the same entries, and so reaches the same
+//! decisions. It does no work for each row. The client is acknowledged on its decision alone, so it must accept only
+//! what the delta nodes are certain to be able to apply.
 //!
-//! - [`commit`]: transactions and their stagings
-//! - [`recent`]: which keys were written lately, for guards
-//! - [`maintenance`]: jobs, splits, checkpoints and members
-//! - [`replies`]: what makes a proposal safe to resend
+//! - [`commit`] validates transactions and keeps their stagings.
+//! - [`recent`] remembers which keys were written lately, to validate read sets against.
+//! - [`maintenance`] checks the commands for jobs, splits, checkpoints and members.
+//! - [`replies`] makes every proposal idempotent.
 
 mod commit;
 mod maintenance;
@@ -33,7 +34,7 @@ use crate::{Snapshot, StagingId};
 /// Replies and written keys are remembered for between one and two of these, room permitting.
 const MEMORY_MS: u64 = 5 * 60 * 1000;
 
-/// Cheap to clone.
+/// The catalog, and whatever else is needed to accept or refuse the next entry. It is cheap to clone.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct StateMachine {
     lsn: Lsn,
@@ -45,12 +46,13 @@ pub struct StateMachine {
     stagings: BTreeMap<StagingId, Staging>,
     recent: RecentWrites,
     replies: Replies,
-    /// What came up to this entry is forgotten at that time, so that a quiet ledger is small.
+    /// The replies and written keys up to this LSN are forgotten at this time, so that an idle state machine stays
+    /// small.
     expiry: (Lsn, UnixMillis),
 }
 
 silt_core::settings! {
-    /// How much the ledger remembers. Outcomes depend on these, so all log nodes must have the same.
+    /// How much the state machine remembers. Outcomes depend on these limits, so all log nodes must have the same.
     #[derive(Copy, PartialEq, Eq, Serialize, Deserialize)]
     #[serde(default, deny_unknown_fields)]
     pub struct Limits {
@@ -106,12 +108,12 @@ impl StateMachine {
         self.sources.iter().map(|(name, sequence)| (name.clone(), *sequence)).collect()
     }
 
-    /// Call it when the last entry was a cut.
+    /// The state to save in a checkpoint. The last entry must be the one that began the checkpoint.
     pub fn checkpoint_state(&self) -> CheckpointState {
         CheckpointState { lsn: self.lsn, catalog: self.catalog.clone(), sources: self.sources() }
     }
 
-    /// Its time never goes back.
+    /// Advances the clock to the time that the leader stamped on the next entry. The clock never goes back.
     pub fn set_clock(&mut self, now: UnixMillis) {
         self.now = self.now.max(now);
         let (stale, due) = self.expiry;
@@ -135,7 +137,7 @@ impl StateMachine {
         self.recent.last_writes().filter(|&(_, last)| last > since).collect()
     }
 
-    /// The next entry is Raft's own.
+    /// Passes over an entry that Raft made for itself.
     pub(crate) fn skip(&mut self) {
         self.lsn = self.lsn.next();
     }

@@ -1,14 +1,17 @@
-//! Which keys were written lately: a bounded ring of the hashes that batches already carry.
+//! Which keys were written lately, for validating read sets. It is a bounded ring of the hashes that batches already
+//! carry.
 //!
-//! A write only appends to it. The work of comparing falls on the guard, and only for batches after its `since`:
+//! A write only appends to the ring. Validation does the comparing, and only with the batches after the read set's
+//! `since`:
 //!
 //! ```text
-//! ring      … 40: orders{a, b}   41: games{c}   43: orders{d}
-//! guard     orders since 40, keys {a, d}        suspects {d}
+//! ring       … 40: orders{a, b}   41: games{c}   43: orders{d}
+//! read set   orders since 40, keys {a, d}        conflicting keys {d}
 //! ```
 //!
-//! It may suspect a key wrongly (hashes collide, and a change that its version made void still counts). It never
-//! misses one: each table knows the last of its writes that the ring has lost, and from before that all are suspects.
+//! It may report a false conflict, because hashes collide, and a change that lost to a newer version still counts. It
+//! never misses a true one: each table remembers the last of its writes that the ring has dropped, and a read set that
+//! is older than that write conflicts on all its keys.
 
 use std::collections::BTreeMap;
 
@@ -43,7 +46,7 @@ impl RecentWrites {
         Self { ring: Vector::new(), size_bytes: 0, capacity_bytes, tables: BTreeMap::new() }
     }
 
-    /// The most keys of one transaction that are worth keeping. More would push out everyone else's.
+    /// The most keys of one transaction that are worth keeping. More would push out those of every other transaction.
     pub fn max_keys(&self) -> usize {
         self.capacity_bytes / size_of::<KeyHash>() / 4
     }
@@ -53,13 +56,15 @@ impl RecentWrites {
     }
 
     pub fn note_keys(&mut self, lsn: Lsn, table: TableId, hashes: KeyHashes) {
-        self.tables.entry(table).or_insert(Marks { last_write: lsn, lost_through: Lsn::ZERO }).last_write = lsn;
+        assert!(self.ring.back().is_none_or(|(last, ..)| *last <= lsn), "the ring is in LSN order");
+        let marks = self.tables.entry(table).or_insert(Marks { last_write: lsn, lost_through: Lsn::ZERO });
+        marks.last_write = lsn;
         self.size_bytes += size_bytes(&hashes);
         self.ring.push_back((lsn, table, hashes));
         self.forget_through(Lsn::ZERO);
     }
 
-    /// And as much more as it takes to fit.
+    /// Drops the batches up to `stale`, and as many more as it takes to fit the capacity.
     pub fn forget_through(&mut self, stale: Lsn) {
         while self.ring.front().is_some_and(|(lsn, ..)| *lsn <= stale || self.size_bytes > self.capacity_bytes)
             && let Some((lsn, table, hashes)) = self.ring.pop_front()
@@ -81,8 +86,10 @@ impl RecentWrites {
 
     /// Those of `keys` (or of all keys) that may have been written after `since`, sorted. `None` if it cannot tell.
     pub fn conflicting_keys(&self, table: TableId, since: Lsn, keys: Option<&KeyHashes>) -> Option<KeyHashes> {
-        let marks = self.tables.get(&table).filter(|marks| marks.last_write > since);
-        let Some(marks) = marks.filter(|_| !keys.is_some_and(KeyHashes::is_empty)) else {
+        if keys.is_some_and(KeyHashes::is_empty) {
+            return Some(KeyHashes::default());
+        }
+        let Some(marks) = self.tables.get(&table).filter(|marks| marks.last_write > since) else {
             return Some(KeyHashes::default());
         };
         if marks.lost_through > since {

@@ -1,7 +1,8 @@
-//! The replies to the latest proposals. A client that hears nothing resends, and a second copy gets the first's reply.
+//! The replies to the latest proposals, which make proposals idempotent. A client that hears nothing sends its proposal
+//! again, and the second copy gets the reply that the first one got.
 //!
-//! Only so many are kept. A proposal says after which LSN it was first sent, so the ledger knows when a copy of it could
-//! be among those forgotten, and then refuses it rather than risk doing it twice.
+//! Only a bounded number are kept. A proposal says after which LSN it was first sent, so the state machine knows when a
+//! copy of it could be among those forgotten. It then refuses the proposal rather than risk applying it twice.
 
 use std::sync::Arc;
 
@@ -36,7 +37,7 @@ impl Replies {
         let mut reply = reply.clone();
         if let Reply::Commit(outcomes) = &mut reply {
             for outcome in outcomes {
-                // Suspects can run to megabytes, and "all of them" is always true.
+                // The conflicting keys can take megabytes, and it is always safe to say that all keys conflict.
                 if let Ok(Outcome::Conflict { conflicts, .. }) = outcome {
                     conflicts.iter_mut().for_each(|conflict| conflict.conflicting_keys = None);
                 }
@@ -47,7 +48,7 @@ impl Replies {
         self.forget_through(Lsn::ZERO);
     }
 
-    /// And as many more as it takes to fit.
+    /// Drops the replies up to `stale`, and as many more as it takes to fit the capacity.
     pub fn forget_through(&mut self, stale: Lsn) {
         while self.oldest_first.front().is_some_and(|(lsn, _)| *lsn <= stale || self.oldest_first.len() > self.capacity)
             && let Some((lsn, id)) = self.oldest_first.pop_front()

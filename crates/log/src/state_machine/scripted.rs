@@ -1,4 +1,5 @@
-//! A log with no network, for scripted tests: each call is the next entry, packed and unpacked as a real one is.
+//! A log with no network, for scripted tests. Each call makes the next entry, which is encoded and decoded as a real
+//! one is.
 
 use silt_core::Result;
 use silt_core::change::Batch;

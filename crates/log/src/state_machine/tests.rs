@@ -20,7 +20,7 @@ use crate::{
 const T: TableId = TableId(1);
 const TABLET: TabletId = TabletId(1);
 
-/// A ledger with the table `t`, and a follower that must stay equal to it.
+/// A state machine with the table `t`, and a follower that must stay equal to it.
 struct Script {
     state: StateMachine,
     follower: Catalog,
@@ -256,7 +256,7 @@ fn new_tablets_go_to_the_two_least_loaded_delta_nodes_that_are_running() {
 }
 
 #[test]
-fn a_guard_fails_for_its_own_keys_and_never_for_a_fold() {
+fn a_read_set_fails_for_its_own_keys_and_never_for_a_fold() {
     let mut script = Script::new();
     script.write("ab");
     let since = script.state.lsn();
@@ -272,7 +272,7 @@ fn a_guard_fails_for_its_own_keys_and_never_for_a_fold() {
 }
 
 #[test]
-fn a_guard_suspects_every_key_when_the_ledger_cannot_tell() {
+fn every_key_conflicts_when_the_state_machine_cannot_tell() {
     let causes: [fn(&mut Script); 4] = [
         |script| {
             script.write("z");
@@ -388,7 +388,7 @@ fn a_split_finishes_only_when_no_part_straddles_its_cells() {
 }
 
 #[test]
-fn no_staging_spans_a_cut_and_only_the_open_cut_is_finished() {
+fn no_staging_spans_a_checkpoint_and_only_the_open_checkpoint_is_finished() {
     let mut script = Script::new();
     let staged = script.stage(1, batch(T, 0, "a"));
     assert!(script.propose(Maintenance::BeginCheckpoint).unwrap_err().is_retry());
@@ -397,7 +397,8 @@ fn no_staging_spans_a_cut_and_only_the_open_cut_is_finished() {
 
     let [abandoned, open] =
         [(); 2].map(|()| script.propose(Maintenance::BeginCheckpoint).map(|_| script.state.lsn()).unwrap());
-    let mut finish =
-        |cut| script.propose(Maintenance::FinishCheckpoint(Checkpoint { lsn: cut, manifest: "m".into() })).is_ok();
+    let mut finish = |checkpoint_lsn| {
+        script.propose(Maintenance::FinishCheckpoint(Checkpoint { lsn: checkpoint_lsn, manifest: "m".into() })).is_ok()
+    };
     assert_eq!([finish(abandoned), finish(open), finish(open)], [false, true, false]);
 }

@@ -172,9 +172,11 @@ pub async fn write(client: &LogClient, key: u64) -> Lsn {
 }
 
 pub async fn checkpoint(client: &LogClient) -> Result<Lsn> {
-    let cut = client.propose(Maintenance::BeginCheckpoint).await?.lsn;
-    client.propose(Maintenance::FinishCheckpoint(Checkpoint { lsn: cut, manifest: ObjectName::from("m") })).await?;
-    Ok(cut)
+    let checkpoint_lsn = client.propose(Maintenance::BeginCheckpoint).await?.lsn;
+    client
+        .propose(Maintenance::FinishCheckpoint(Checkpoint { lsn: checkpoint_lsn, manifest: ObjectName::from("m") }))
+        .await?;
+    Ok(checkpoint_lsn)
 }
 
 pub async fn records(client: &LogClient, mut after: Lsn, until: Lsn) -> Vec<Record> {

@@ -52,11 +52,12 @@ async fn read_on(client: &LogClient, seen: &Observed) {
     }
 }
 
-/// Like a delta node, it finishes a checkpoint only once it has followed past the cut.
+/// Like a delta node, it finishes a checkpoint only once it has followed past its LSN.
 async fn follow_on(client: &LogClient, seen: &Observed) {
     while !seen.stop.get() {
-        let cut = client.propose(Maintenance::BeginCheckpoint).await.map_or(Lsn::ZERO, |accepted| accepted.lsn);
-        while seen.followed.get() < cut.0 && !seen.stop.get() {
+        let checkpoint_lsn =
+            client.propose(Maintenance::BeginCheckpoint).await.map_or(Lsn::ZERO, |accepted| accepted.lsn);
+        while seen.followed.get() < checkpoint_lsn.0 && !seen.stop.get() {
             match client.follow(Lsn(seen.followed.get())).await {
                 Ok(Feed::Records { records, through, .. }) => {
                     seen.feed.borrow_mut().extend(records);
@@ -66,8 +67,11 @@ async fn follow_on(client: &LogClient, seen: &Observed) {
                 Err(_) => {}
             }
         }
-        if seen.followed.get() >= cut.0 {
-            client.propose(Maintenance::FinishCheckpoint(Checkpoint { lsn: cut, manifest: "m".into() })).await.ok();
+        if seen.followed.get() >= checkpoint_lsn.0 {
+            client
+                .propose(Maintenance::FinishCheckpoint(Checkpoint { lsn: checkpoint_lsn, manifest: "m".into() }))
+                .await
+                .ok();
         }
         sleep(secs(2)).await;
     }
@@ -189,7 +193,7 @@ fn nor_when_leaders_hand_over_among_the_faults() {
 }
 
 #[test]
-fn nor_when_requests_wait_for_the_beat() {
+fn nor_with_a_commit_delay() {
     seeds().for_each(|seed| drop(simulate(seed, true, CommitDelay::On)));
     assert!(simulate(0, true, CommitDelay::On) == simulate(0, true, CommitDelay::On));
 }

@@ -60,7 +60,7 @@ async fn a_node_below_its_floor_supports_no_candidate_that_lacks_what_it_lost() 
 async fn a_power_cut_everywhere_loses_nothing_and_needs_no_bucket() {
     let (mut cluster, client) = Cluster::start(3, tiny()).await;
     write(&client, 0).await;
-    let cut = checkpoint(&client).await.unwrap();
+    let checkpoint_lsn = checkpoint(&client).await.unwrap();
     for key in 1..=40 {
         write(&client, key).await;
     }
@@ -69,7 +69,7 @@ async fn a_power_cut_everywhere_loses_nothing_and_needs_no_bucket() {
     cluster.store = Cluster::blank(0, tiny()).store;
     (0..3).for_each(|index| cluster.run(index));
     cluster.all_up().await;
-    assert_eq!(keys_after(&client, cut).await, Vec::from_iter(1..=40));
+    assert_eq!(keys_after(&client, checkpoint_lsn).await, Vec::from_iter(1..=40));
     assert_eq!(client.follow(Lsn::ZERO).await.unwrap(), Feed::Truncated);
     assert_eq!(cluster.store.get_if_present(&silt_core::ObjectName::cluster()).await.unwrap(), None);
 }
@@ -78,7 +78,7 @@ async fn a_power_cut_everywhere_loses_nothing_and_needs_no_bucket() {
 async fn a_node_with_any_file_damaged_or_none_at_all_catches_up_and_serves_the_feed() {
     let (mut cluster, client) = Cluster::start(4, tiny()).await;
     write(&client, 0).await;
-    let cut = checkpoint(&client).await.unwrap();
+    let checkpoint_lsn = checkpoint(&client).await.unwrap();
     for key in 1..=20 {
         write(&client, key).await;
     }
@@ -91,7 +91,7 @@ async fn a_node_with_any_file_damaged_or_none_at_all_catches_up_and_serves_the_f
         file.iter().for_each(|file| cluster.disks[victim].flip_bit(file, 9));
         cluster.run(victim);
         cluster.all_up().await;
-        let own_copy = records(&cluster.client_of(victim).await, cut, end).await;
+        let own_copy = records(&cluster.client_of(victim).await, checkpoint_lsn, end).await;
         assert_eq!(keys(&own_copy), Vec::from_iter(1..=20), "with {file:?} damaged");
     }
 }
@@ -203,26 +203,26 @@ async fn one_voter_is_a_cluster_too() {
         cluster.run(0);
         let client = cluster.client("client").await;
         sleep(secs(10)).await;
-        let cut = checkpoint(&client).await.unwrap();
-        assert!(cluster.is_up(0) && client.snapshot().await.unwrap().lsn > cut);
+        let checkpoint_lsn = checkpoint(&client).await.unwrap();
+        assert!(cluster.is_up(0) && client.snapshot().await.unwrap().lsn > checkpoint_lsn);
         cluster.kill(0);
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_snapshot_that_a_cut_swallowed_is_soon_sent_again() {
+async fn a_snapshot_that_a_partition_swallowed_is_soon_sent_again() {
     let (cluster, client) = Cluster::start(12, tiny()).await;
     let [leader, behind, _] = cluster.roles().await;
     cluster.cut(leader, behind);
     write(&client, 0).await;
-    let cut = checkpoint(&client).await.unwrap();
+    let checkpoint_lsn = checkpoint(&client).await.unwrap();
     sleep(secs(10)).await;
     cluster.world.network.heal();
     let end = write(&client, 1).await;
     sleep(secs(5)).await;
     let own_copy = cluster.client_of(behind).await;
     assert!(own_copy.latest().lsn >= end);
-    assert_eq!(keys(&records(&own_copy, cut, end).await), [1]);
+    assert_eq!(keys(&records(&own_copy, checkpoint_lsn, end).await), [1]);
 }
 
 #[tokio::test(start_paused = true)]

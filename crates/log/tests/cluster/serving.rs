@@ -44,8 +44,8 @@ async fn a_checkpoint_frees_the_disk() {
     let segments =
         |index: usize| cluster.disks[index].list().unwrap().iter().filter(|it| it.starts_with("wal")).count();
     assert!(segments(0) > 10);
-    let cut = checkpoint(&client).await.unwrap();
-    assert_eq!(client.checkpoint_state(cut).await.unwrap().catalog.open_checkpoint, Some(cut));
+    let checkpoint_lsn = checkpoint(&client).await.unwrap();
+    assert_eq!(client.checkpoint_state(checkpoint_lsn).await.unwrap().catalog.open_checkpoint, Some(checkpoint_lsn));
     eventually("the log to shrink", || (0..3).all(|index| segments(index) <= 2)).await;
 }
 
@@ -72,7 +72,7 @@ async fn a_follower_that_falls_ever_further_behind_does_not_fill_the_leaders_dis
 }
 
 #[tokio::test(start_paused = true)]
-async fn cuts_find_their_way_between_large_transactions_that_always_overlap() {
+async fn checkpoints_begin_between_large_transactions_that_always_overlap() {
     let (_cluster, client) = Cluster::start(4, tiny()).await;
     let load = async |writer: u64| {
         for round in 0..10 {
@@ -122,7 +122,7 @@ async fn a_staging_lasts_as_long_as_its_stager_can_be_heard() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_hold_parks_only_its_tables_and_only_until_it_is_presented_or_runs_out() {
+async fn a_lock_blocks_only_its_tables_and_only_until_it_is_used_or_expires() {
     let (_cluster, client) = Cluster::start(6, tiny()).await;
     let read_set = |since| ReadSet { table: TABLE, since, keys: None, kind: ReadSetKind::Unchanged };
     let since = client.snapshot().await.unwrap().lsn;
@@ -294,7 +294,7 @@ async fn a_search_finds_the_keys_of_a_staging_that_began_before_it() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_hold_lasts_as_long_as_was_asked_but_only_while_its_holder_lives() {
+async fn a_lock_lasts_as_long_as_was_asked_but_only_while_its_holder_lives() {
     let (_cluster, client) = Cluster::start(11, tiny()).await;
     let read_set = ReadSet { table: TABLE, since: Lsn::ZERO, keys: None, kind: ReadSetKind::Unchanged };
     let began = Instant::now();

@@ -1,4 +1,5 @@
-//! Whether there is room for a write. A pure function of the pressure and the write.
+//! Admission control: whether there is room for a write. This is the backpressure on writers, and it is a pure function
+//! of the pressure and the write.
 //!
 //! ```text
 //! share of a budget    0 ─────────── 0.7 ────────── 0.9 ────────── 1
@@ -28,16 +29,16 @@ const SLOWEST_BYTES: f64 = 10_000.0;
 
 /// Something that fills up: one delta node, or the log.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Budget {
+pub(super) struct BudgetUse {
     pub used: u64,
     pub limit: u64,
 }
 
 #[derive(Debug)]
 pub(super) struct Pressure {
-    pub deltas: Vec<Budget>,
-    pub log_bytes: Budget,
-    pub log_entries: Budget,
+    pub deltas: Vec<BudgetUse>,
+    pub log_bytes: BudgetUse,
+    pub log_entries: BudgetUse,
     pub heavy_tables: Vec<TableId>,
 }
 
@@ -48,7 +49,7 @@ pub(super) enum Admission {
     Refuse(Error),
 }
 
-impl Budget {
+impl BudgetUse {
     pub fn share_with(self, more: u64) -> f64 {
         self.used.saturating_add(more) as f64 / self.limit.max(1) as f64
     }
@@ -60,7 +61,8 @@ impl Pressure {
         let deltas = self.deltas.iter().map(|&budget| ("delta", budget, size_bytes, cost_bytes));
         let log = [("log", self.log_bytes, size_bytes, size_bytes), ("log", self.log_entries, 0, 0)];
         let heavy_table = tables.iter().any(|table| self.heavy_tables.contains(table));
-        let (mut slowness, mut full) = (0.0_f64, None);
+        let mut slowness = 0.0_f64;
+        let mut full = None;
         for (name, budget, size, cost) in deltas.chain(log) {
             if size > budget.limit {
                 let why =
@@ -95,8 +97,8 @@ mod tests {
     const QUIET: TableId = TableId(2);
 
     fn verdict(limit: u64, used_percent: u64, table: TableId, size_bytes: u64) -> String {
-        let roomy = Budget { used: 0, limit: u64::MAX };
-        let deltas = vec![roomy, Budget { used: limit / 100 * used_percent, limit }];
+        let roomy = BudgetUse { used: 0, limit: u64::MAX };
+        let deltas = vec![roomy, BudgetUse { used: limit / 100 * used_percent, limit }];
         let pressure = Pressure { deltas, log_bytes: roomy, log_entries: roomy, heavy_tables: vec![RUNAWAY] };
         match pressure.admit(&[table], size_bytes, size_bytes) {
             Admission::Pass => "pass".into(),

@@ -1,8 +1,8 @@
 //! Flow control: keeping writers from outrunning a delta node.
 //!
-//! A finished checkpoint truncates the log, and lets old packs and key indexes be deleted. A delta node that still needed
-//! them must rebuild, which takes more of its link than following did, so under a load it would never recover. The
-//! leader therefore judges each delta node by its heartbeats:
+//! A finished checkpoint truncates the log, and lets old packs and key indexes be deleted. A delta node that still
+//! needed them must rebuild, which takes more of its link than following did, so under a load it would never recover.
+//! The leader therefore judges each delta node by its heartbeats:
 //!
 //! | the node | checkpoints | heavy writes |
 //! |---|---|---|
@@ -11,8 +11,8 @@
 //! | is behind and receives too little, or is silent | do not wait | pass |
 //!
 //! While writes are throttled they get half of what the node receives, so it gains on the log. Its link stays busy
-//! throughout, so over time a load goes at the speed of that link. A node that is chasing reads the log twice, so writes
-//! get only a quarter, and are throttled sooner.
+//! throughout, so over time a load goes at the speed of that link. A node that is chasing reads the log twice, so
+//! writes get only a quarter, and are throttled sooner.
 //!
 //! Writers always get their share of the slowest speed that is waited for, and a hopeless node is found out within two
 //! windows. None of this is replicated, and no answer depends on it.
@@ -134,7 +134,7 @@ impl Replica {
         let window = std::mem::replace(&mut self.window, SpeedWindow::new(progress, position));
         let received_bytes = progress.received_bytes - window.received_bytes;
         if progress.needs_after >= window.log_end {
-            // A rebuild skips ahead to the last cut, which says nothing of the node's speed.
+            // A rebuild skips ahead to the last checkpoint, which says nothing of the node's speed.
             if !window.has_rebuilt {
                 self.is_hopeless = false;
                 self.times_given_up = 0;

@@ -1,9 +1,14 @@
-//! When each proposal is let into the log.
+//! Proposal intake: the leader decides when each proposal enters the log.
 //!
-//! A heavy write may first be throttled ([`flow_control`](super::flow_control)).
-//! A write must find room ([`admission`](super::admission)) and then wait for its turn ([`lock_queue`](super::lock_queue)). A cut
-//! waits for the open stagings to end, and keeps new ones out meanwhile. Other maintenance never waits, and nor does a
-//! proposal that is in doubt. No wait is longer than the admission delay: after that the sender is told to come again.
+//! A write passes three checks, in this order:
+//!
+//! 1. [`flow_control`](super::flow_control) throttles a heavy write while a delta node is falling behind.
+//! 2. [`admission`](super::admission) slows or refuses it while the delta or the log is near its budget.
+//! 3. [`lock_queue`](super::lock_queue) makes it wait while one of its tables is locked.
+//!
+//! The command that begins a checkpoint waits for the open stagings to end, and keeps new ones out meanwhile. Other
+//! maintenance never waits. Nor does a proposal that is in doubt, because an earlier copy of it may have committed. No
+//! wait is longer than the admission delay: after that, the sender is told to try again.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,17 +20,18 @@ use silt_core::{ErrorKind, Result, TableId};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::LeaderContext;
-use super::admission::{Admission, Budget, HEAVY_TABLE_SHARE, Pressure};
+use super::admission::{Admission, BudgetUse, HEAVY_TABLE_SHARE, Pressure};
 use super::lock_queue::{LockQueue, LockTicket};
 use crate::messages::{AdmissionOptions, GrantedLock, LockTables, Propose, Proposed};
 use crate::proposal::{BatchHeader, Command, Commit, Proposal, Reply, StagingPiece};
 use crate::settings::BUDGET_ENTRIES;
 use crate::{LockId, Maintenance, Op, Outcome};
 
-/// Of all the proposals that the leader has in hand, parked or in flight.
+/// The most memory for all the proposals that the leader has queued or in flight.
 const MAX_HELD_BYTES: u64 = 512 << 20;
 const RECHECK: Duration = Duration::from_millis(10);
-/// How long the leader remembers that a cut, or a write, was waiting: long enough for its sender to try again.
+/// How long the leader remembers that a checkpoint or a write was waiting. It is long enough for the sender to try
+/// again.
 const LINGER: Duration = Duration::from_secs(1);
 
 pub(super) struct Intake {
@@ -33,7 +39,7 @@ pub(super) struct Intake {
     locks: Mutex<BTreeMap<u64, (LockTicket, Instant)>>,
     /// No new transaction may begin staging before this.
     checkpoint_wanted_until: Mutex<Instant>,
-    /// The cost of the largest write that is waiting for room.
+    /// The cost of the largest write that is waiting for room, and when it last asked.
     wanted: Mutex<(u64, Instant)>,
     held_bytes: InFlightTotal,
     /// The cost of writes that have been admitted but not yet applied.
@@ -42,7 +48,7 @@ pub(super) struct Intake {
     opening: InFlightTotal,
 }
 
-/// A sum whose parts leave it when they are dropped.
+/// A running total. Each amount counts until its [`InFlight`] is dropped.
 #[derive(Default)]
 struct InFlightTotal(Arc<AtomicU64>);
 
@@ -67,12 +73,18 @@ impl Drop for InFlight {
 
 impl Intake {
     pub fn new() -> Self {
-        let (lock_queue, locks, held_bytes, admitted_bytes, opening) = Default::default();
-        let (checkpoint_wanted_until, wanted) = (Mutex::new(Instant::now()), Mutex::new((0, Instant::now())));
-        Self { lock_queue, locks, checkpoint_wanted_until, wanted, held_bytes, admitted_bytes, opening }
+        Self {
+            lock_queue: LockQueue::default(),
+            locks: Mutex::default(),
+            checkpoint_wanted_until: Mutex::new(Instant::now()),
+            wanted: Mutex::new((0, Instant::now())),
+            held_bytes: InFlightTotal::default(),
+            admitted_bytes: InFlightTotal::default(),
+            opening: InFlightTotal::default(),
+        }
     }
 
-    /// The hold ends when what this returns is dropped.
+    /// The tables stay locked until the returned ticket is dropped.
     pub fn release(&self, lock: LockId) -> Option<LockTicket> {
         self.locks.lock().remove(&lock.0).map(|(ticket, _)| ticket)
     }
@@ -112,11 +124,11 @@ impl LeaderContext {
         options: AdmissionOptions,
         in_doubt: bool,
     ) -> Result<Proposed> {
-        // The hold ends with this commit, whatever comes of it.
+        // The transaction's table lock is released when this commit ends, whatever its outcome.
         let lock = options.lock.and_then(|lock| self.leadership.intake.release(lock));
         let mut tables: Vec<_> =
             commits.iter().flat_map(Commit::batch_headers).map(|batch_header| batch_header.table).collect();
-        // A commit of stagings found its room when they began, and one with no rows needs none.
+        // A commit of stagings reserved its room when they began, and a commit with no rows needs none.
         let (all_resent, has_room) = {
             let applied = self.node.applier.applied();
             let state = applied.state();
@@ -130,12 +142,12 @@ impl LeaderContext {
             return Ok(Proposed::Decided(Reply::Commit(vec![Ok(Outcome::Resent); commits.len()])));
         }
         let batch_headers = || commits.iter().flat_map(Commit::batch_headers);
-        let (size_bytes, cost_bytes) =
-            (batch_headers().map(BatchHeader::size_bytes).sum(), batch_headers().map(BatchHeader::cost_bytes).sum());
+        let size_bytes = batch_headers().map(BatchHeader::size_bytes).sum();
+        let cost_bytes = batch_headers().map(BatchHeader::cost_bytes).sum();
         let _admitted = if in_doubt || has_room {
             self.leadership.intake.admitted_bytes.add(cost_bytes)
         } else if options.grouped || lock.is_some() {
-            // Neither may be kept waiting, because others wait behind it.
+            // Neither a group nor the holder of a lock may be kept waiting, because other writers wait behind it.
             let pressure = self.pressure();
             match pressure.admit(&tables, size_bytes, cost_bytes) {
                 Admission::Pass if !options.grouped || self.passes_throttle(&pressure, &tables, size_bytes) => {}
@@ -154,7 +166,7 @@ impl LeaderContext {
             return Ok(Proposed::Later);
         };
 
-        // DDL waits its turn too, or a stream of it could undo every round of the holder.
+        // DDL waits for table locks too. Otherwise a stream of DDL could make every attempt of the lock's holder fail.
         let catalog = self.node.applier.applied().state().catalog().clone();
         let ddl = commits
             .iter()
@@ -187,7 +199,7 @@ impl LeaderContext {
         let tables: Vec<_> = piece.batches.iter().map(|batch| batch.table).collect();
         let checkpoint_wanted =
             || options.lock.is_none() && Instant::now() < *self.leadership.intake.checkpoint_wanted_until.lock();
-        // Before finding room and after, so that none is taken up while it waits.
+        // This is checked before reserving room, so that none is tied up during the wait, and again afterwards.
         if !self.wait_until(|| !checkpoint_wanted()).await {
             return Ok(Proposed::Later);
         }
@@ -230,7 +242,7 @@ impl LeaderContext {
         true
     }
 
-    /// Only writes to heavy tables are throttled. One that passes is charged for.
+    /// Only writes to heavy tables are throttled. A write that passes spends its size from the throttle's credit.
     fn passes_throttle(&self, pressure: &Pressure, tables: &[TableId], size_bytes: u64) -> bool {
         let is_heavy = tables.iter().any(|table| pressure.heavy_tables.contains(table));
         !is_heavy || self.leadership.flow.lock().try_spend(size_bytes, &self.node.settings)
@@ -244,7 +256,7 @@ impl LeaderContext {
         self.wait_until(passes).await
     }
 
-    /// Those who wait are the ones who end holds that have run out.
+    /// Waits for the ticket to be granted. No timer ends expired locks: the waiters do that here.
     async fn wait_for(&self, ticket: &LockTicket) -> bool {
         let began = Instant::now();
         while timeout(RECHECK, ticket.granted()).await.is_err() {
@@ -291,21 +303,25 @@ impl LeaderContext {
     }
 
     pub(super) fn pressure(&self) -> Pressure {
-        let (settings, members) = (&self.node.settings, self.leadership.members.lock());
+        let settings = &self.node.settings;
+        let members = self.leadership.members.lock();
         let applied = self.node.applier.applied();
         let staged_bytes: u64 = applied.state().stagings().values().map(|staging| staging.awaited_bytes).sum();
-        let (coming_bytes, log) = (staged_bytes + self.leadership.intake.admitted_bytes.get(), applied.untruncated());
-        let (mut deltas, mut heavy_tables) = (Vec::new(), Vec::new());
+        let coming_bytes = staged_bytes + self.leadership.intake.admitted_bytes.get();
+        let log = applied.untruncated();
+        let mut deltas = Vec::new();
+        let mut heavy_tables = Vec::new();
         for delta in members.deltas(settings.down_after) {
             let unapplied_bytes = applied.history.totals_after(delta.applied).cost_bytes;
-            deltas.push(Budget { used: delta.used_bytes + unapplied_bytes + coming_bytes, limit: delta.budget_bytes });
+            deltas
+                .push(BudgetUse { used: delta.used_bytes + unapplied_bytes + coming_bytes, limit: delta.budget_bytes });
             let heavy = delta.heaviest.iter().filter(|it| it.1 as f64 >= HEAVY_TABLE_SHARE * delta.used_bytes as f64);
             heavy_tables.extend(heavy.map(|(table, _)| *table));
         }
         Pressure {
             deltas,
-            log_bytes: Budget { used: log.log_bytes + coming_bytes, limit: settings.budget_bytes },
-            log_entries: Budget { used: log.entries, limit: BUDGET_ENTRIES },
+            log_bytes: BudgetUse { used: log.log_bytes + coming_bytes, limit: settings.budget_bytes },
+            log_entries: BudgetUse { used: log.entries, limit: BUDGET_ENTRIES },
             heavy_tables,
         }
     }

@@ -1,7 +1,8 @@
-//! Whose turn it is at each table: the queue behind holds.
+//! The first-come, first-served queue behind table locks.
 //!
-//! Writes and holds line up in order of arrival. A write goes when no earlier *hold* shares a table with it, and a hold
-//! when no earlier *anything* does. So writes do not wait for one another, and neither kind can starve the other.
+//! It works like a fair reader-writer lock for each table, in which a write is shared and a table lock is exclusive. A
+//! write proceeds when no earlier lock has a table in common with it. A lock is granted when no earlier lock or write
+//! has. So writes never wait for one another, and neither kind can starve the other.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,17 +23,23 @@ struct LockQueueState {
 #[derive(Default)]
 struct Waiters {
     next: u64,
-    /// By ticket, each with its sorted tables.
+    /// Both maps go from a ticket's number to its sorted tables.
     writes: BTreeMap<u64, Arc<[TableId]>>,
     locks: BTreeMap<u64, Arc<[TableId]>>,
 }
 
-/// A place in the line, given up when it is dropped.
+/// A place in the queue, which is given up when this is dropped.
 pub(super) struct LockTicket {
     lock_queue: LockQueue,
     number: u64,
     tables: Arc<[TableId]>,
     is_lock: bool,
+}
+
+impl Waiters {
+    fn of_kind(&mut self, is_lock: bool) -> &mut BTreeMap<u64, Arc<[TableId]>> {
+        if is_lock { &mut self.locks } else { &mut self.writes }
+    }
 }
 
 impl LockQueue {
@@ -47,16 +54,17 @@ impl LockQueue {
     fn enqueue(&self, mut tables: Vec<TableId>, is_lock: bool) -> LockTicket {
         tables.sort_unstable();
         tables.dedup();
-        let (tables, mut waiters) = (Arc::<[TableId]>::from(tables), self.0.waiters.lock());
+        let tables = Arc::<[TableId]>::from(tables);
+        let mut waiters = self.0.waiters.lock();
         waiters.next += 1;
         let number = waiters.next;
-        if is_lock { &mut waiters.locks } else { &mut waiters.writes }.insert(number, tables.clone());
+        waiters.of_kind(is_lock).insert(number, tables.clone());
         LockTicket { lock_queue: self.clone(), number, tables, is_lock }
     }
 }
 
 impl LockTicket {
-    /// The tables at which someone is still ahead.
+    /// The tables for which an earlier ticket still blocks this one.
     pub fn blocked_at(&self) -> Vec<TableId> {
         let waiters = self.lock_queue.0.waiters.lock();
         let writes = waiters.writes.range(..if self.is_lock { self.number } else { 0 });
@@ -78,7 +86,7 @@ impl LockTicket {
 impl Drop for LockTicket {
     fn drop(&mut self) {
         let mut waiters = self.lock_queue.0.waiters.lock();
-        if self.is_lock { &mut waiters.locks } else { &mut waiters.writes }.remove(&self.number);
+        waiters.of_kind(self.is_lock).remove(&self.number);
         self.lock_queue.0.moved.notify_waiters();
     }
 }
@@ -88,7 +96,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn neither_writes_nor_holds_jump_the_line() {
+    fn neither_writes_nor_locks_jump_the_queue() {
         let (lock_queue, a, b) = (LockQueue::default(), TableId(1), TableId(2));
         let in_flight = lock_queue.write(vec![a]);
         let lock = lock_queue.lock(vec![a]);

@@ -68,7 +68,7 @@ impl Members {
     /// What the catalog should be told of members that have fallen silent.
     pub fn review(&mut self, catalog: &Catalog, down_after: Duration) -> Vec<Maintenance> {
         if std::mem::replace(&mut self.last_review, Instant::now()).elapsed() > down_after / 2 {
-            // It was this node that stood still.
+            // This node was paused itself, so the silence says nothing about the others.
             self.listening_since = Instant::now();
         }
         let review = |member: &Member| {

@@ -1,9 +1,10 @@
-//! What only the leader does: let proposals into the log, confirm reads, and keep house.
+//! What only the leader does: it admits proposals to the log, serves linearizable reads, and tracks the members.
 //!
-//! Nothing here is replicated, and nothing here decides an outcome. It only chooses *when* a proposal reaches the
-//! ledger, so a leader that is stale or has lost all of this state can delay a writer, but never wrong one.
+//! Nothing here is replicated, and nothing here decides an outcome. It only chooses *when* a proposal reaches the state
+//! machine. So a leader that is stale, or has lost all of this state, can delay a writer but cannot give it a wrong
+//! answer.
 //!
-//! Proposals come in by the [`intake`], snapshots are confirmed in [`reads`], and heartbeats are kept in [`members`].
+//! Proposals come in through [`intake`], snapshots are confirmed in [`reads`], and heartbeats are kept in [`members`].
 //! [`flow_control`] keeps writers from outrunning a delta node.
 
 mod admission;
@@ -42,7 +43,7 @@ use crate::proposal::{Command, Proposal, ProposalHeader, Reply};
 use crate::settings::STAGING_IDLE_TIMEOUT;
 use crate::{Maintenance, Report, Reports, StagingId};
 
-/// One term as leader.
+/// The state that a node keeps during one term as leader.
 pub(super) struct Leadership {
     term: u64,
     reads: Rounds,
@@ -65,7 +66,7 @@ impl Leadership {
     }
 }
 
-/// The node, for one request, while it leads.
+/// The node and its leadership, as one request sees them.
 struct LeaderContext {
     node: Arc<Voting>,
     leadership: Arc<Leadership>,
@@ -74,7 +75,7 @@ struct LeaderContext {
 pub(super) fn serve(node: &Arc<LogNodeState>, routes: &mut Routes) {
     routes.on(node, |node, request: Propose| async move { node.voting()?.lead()?.propose(request).await });
     routes.on(node, |node, request: LockTables| async move { node.voting()?.lead()?.lock(request).await });
-    routes.on(node, |node, request: RenewStagings| async move { node.voting()?.lead()?.tend(request).await });
+    routes.on(node, |node, request: RenewStagings| async move { node.voting()?.lead()?.renew_stagings(request).await });
     routes.on(node, |node, report: Report| async move { node.voting()?.lead()?.hear(report).await });
     routes.on(node, |node, _: GetReports| async move { Ok(node.voting()?.lead()?.reports()) });
     routes.on(node, |node, ReleaseLock(lock)| async move {
@@ -89,7 +90,7 @@ pub(super) fn serve(node: &Arc<LogNodeState>, routes: &mut Routes) {
     routes.on(node, |node, GetSnapshot { known }| async move {
         let LeaderContext { node: voting, leadership } = node.voting()?.lead()?;
         voting.confirm(leadership.term, &leadership.reads).await?;
-        Ok(voting.applier.applied().news(Some(known)))
+        Ok(voting.applier.applied().update(Some(known)))
     });
     routes.on(node, |node, _: GetSources| async move {
         let LeaderContext { node: voting, leadership } = node.voting()?.lead()?;
@@ -107,22 +108,24 @@ pub(super) fn serve(node: &Arc<LogNodeState>, routes: &mut Routes) {
         let state = node.voting()?.lead()?.node.applier.applied().at_checkpoint.state.clone();
         match state.lsn().cmp(&lsn) {
             Ordering::Equal => Ok(state.checkpoint_state()),
-            Ordering::Less => Err(Error::retry(format!("this node has not reached the cut at {lsn}"))),
-            Ordering::Greater => Err(Error::invalid(SqlState::OUT_OF_SEQUENCE, format!("{lsn} is not the latest cut"))),
+            Ordering::Less => Err(Error::retry(format!("this node has not reached the checkpoint at {lsn}"))),
+            Ordering::Greater => {
+                Err(Error::invalid(SqlState::OUT_OF_SEQUENCE, format!("{lsn} is not the latest checkpoint")))
+            }
         }
     });
 }
 
 impl Voting {
-    /// Only once the ledger has caught up with every earlier term.
+    /// Fails unless this node leads, and its state machine has applied every entry of the earlier terms.
     fn lead(self: Arc<Self>) -> Result<LeaderContext> {
-        let leadership = self.leadership.read().clone();
-        let leadership =
-            leadership.filter(|leadership| leadership.term == self.applier.applied().now.last.leader_id.term);
-        Ok(LeaderContext {
-            node: self,
-            leadership: leadership.ok_or_else(|| Error::retry("the log has no leader yet"))?,
-        })
+        let current = self.leadership.read().clone();
+        match current {
+            Some(leadership) if leadership.term == self.applier.applied().now.last.leader_id.term => {
+                Ok(LeaderContext { node: self.clone(), leadership })
+            }
+            _ => Err(Error::retry("the log has no leader yet")),
+        }
     }
 
     /// Hands proposals to Raft a round at a time, so that they share its messages and syncs.
@@ -134,7 +137,8 @@ impl Voting {
         Ok(())
     }
 
-    /// Marks silent members down, aborts the stagings that nobody vouches for, and gives way if it is out of reach.
+    /// Marks silent members as down, aborts the stagings whose leases have run out, and hands over the leadership if
+    /// clients cannot reach this node.
     pub(super) async fn run_housekeeping(self: Arc<Self>) -> Result<()> {
         loop {
             sleep(self.settings.report_interval / 2).await;
@@ -165,23 +169,21 @@ impl Voting {
 
 impl LeaderContext {
     fn reports(&self) -> Reports {
-        let (catalog, lsn, last_change, untruncated_bytes) = {
-            let applied = self.node.applier.applied();
-            (
-                applied.state().catalog().clone(),
-                applied.state().lsn(),
-                applied.history.last_change,
-                applied.untruncated().log_bytes,
-            )
-        };
-        // A large write can be waiting for a delta that is only half full, and the scheduler must know to fold.
+        let applied = self.node.applier.applied();
+        let catalog = applied.state().catalog().clone();
+        let lsn = applied.state().lsn();
+        let last_change = applied.history.last_change;
+        let untruncated_bytes = applied.untruncated().log_bytes;
+        drop(applied);
+        // A large write can be waiting for room in a delta that is only half full. Counting it tells the scheduler to
+        // fold.
         let wanted = self.leadership.intake.wanted_bytes();
         let pressure = self.pressure();
         let delta_pressure = pressure.deltas.iter().map(|delta| delta.share_with(wanted)).fold(0.0, f64::max);
         let log_pressure = pressure.log_bytes.share_with(wanted).max(pressure.log_entries.share_with(0));
         let (members, complete) = self.leadership.members.lock().reports(&catalog);
         let oldest_pin = members.iter().filter_map(|report| report.oldest_pinned).min();
-        // No delta node is worth filling the log for.
+        // Checkpoints stop waiting for a slow delta node once the log is filling up.
         let awaited =
             self.leadership.flow.lock().awaited(&self.node.settings).filter(|_| log_pressure < SLOW_HEAVY_FROM);
         Reports {
@@ -197,7 +199,7 @@ impl LeaderContext {
         }
     }
 
-    async fn tend(&self, RenewStagings { keep, mut abort }: RenewStagings) -> Result<()> {
+    async fn renew_stagings(&self, RenewStagings { keep, mut abort }: RenewStagings) -> Result<()> {
         self.leadership.staging_leases.lock().extend(keep.into_iter().map(|id| (id, Instant::now())));
         abort.retain(|id| self.node.applier.applied().state().stagings().contains_key(id));
         join_all(abort.into_iter().map(|id| self.maintain(Maintenance::AbortStaging(id)))).await;
@@ -233,10 +235,11 @@ impl LeaderContext {
         }
     }
 
-    /// For the leader's own commands, which are all safe to repeat.
+    /// Proposes one of the leader's own commands, which are all idempotent.
     async fn maintain(&self, command: Maintenance) -> Result<()> {
         self.note(&command);
-        let (id, after) = (self.node.host.random.next_u64().into(), self.node.applier.applied().state().lsn());
+        let id = self.node.host.random.next_u64().into();
+        let after = self.node.applier.applied().state().lsn();
         let proposal = Proposal::new(&ProposalHeader { id, after, command: Command::Maintain(command) }, Bytes::new());
         match self.append(proposal).await.map_err(Error::retry)? {
             Reply::Maintain(result) => result.map(drop),
@@ -250,17 +253,23 @@ impl LeaderContext {
 
     async fn append_with_delay(&self, proposal: Proposal, commit_delay: CommitDelay) -> Result<Reply> {
         let Voting { raft, host, settings, appends, .. } = &*self.node;
-        // openraft would refuse it too, but in words that leave open whether it was appended.
+        // Without a quorum openraft would refuse the proposal too, but its error leaves open whether the entry was
+        // appended.
         let quorum_heard = raft.metrics().borrow().last_quorum_acked;
         if self.node.voters > 1
             && quorum_heard.is_some_and(|at| openraft::Instant::elapsed(&*at) > settings.election_timeout)
         {
             return Err(Error::retry("the log has no quorum"));
         }
-        let (began, (responder, written)) = (Instant::now(), ProgressResponder::complete_only());
-        appends.send(((Stamped { at: host.clock.now(), proposal }, Some(responder)), commit_delay)).await.ok();
+        let began = Instant::now();
+        let (responder, written) = ProgressResponder::complete_only();
+        let append = (Stamped { at: host.clock.now(), proposal }, Some(responder));
+        appends.send((append, commit_delay)).await.ok();
         let written = written.await.map_err(Error::outcome_unknown)?;
         metrics::histogram!("silt_log_consensus_seconds").record(began.elapsed());
-        written.map_err(Error::outcome_unknown)?.data.ok_or_else(|| Error::outcome_unknown("the ledger gave no reply"))
+        written
+            .map_err(Error::outcome_unknown)?
+            .data
+            .ok_or_else(|| Error::outcome_unknown("the state machine gave no reply"))
     }
 }

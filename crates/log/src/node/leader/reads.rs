@@ -1,8 +1,8 @@
 //! ReadIndex: how the leader makes sure that a snapshot is not stale, without trusting a clock.
 //!
-//! After the read has arrived, it asks enough voters for their terms to make a majority with itself. If none is past its
-//! own, then no later leader had committed anything by the time that the read arrived. So all that anyone could have
-//! seen is in its ledger, or is a commit that it has announced to a follower and is about to apply.
+//! After the read has arrived, the leader asks enough voters for their terms to make a majority with itself. If no term
+//! is past its own, then no later leader had committed anything when the read arrived. So everything that anyone could
+//! have seen is either in its state machine, or is a commit that it has announced to a follower and is about to apply.
 //!
 //! openraft would do this with a round of heartbeats, whose replies wait for the followers' disks. A term is in memory.
 
@@ -34,7 +34,7 @@ struct Round {
 }
 
 impl Voting {
-    /// The ledger must already have applied an entry of `term`, which this node leads.
+    /// The state machine must already have applied an entry of `term`, which this node leads.
     pub(super) async fn confirm(&self, term: u64, rounds: &Rounds) -> Result<()> {
         let announced = self.peers.announced_commit();
         let too_early = rounds.started.load(Ordering::SeqCst);
@@ -52,7 +52,7 @@ impl Voting {
         Ok(())
     }
 
-    /// Those who make a majority with this node, if any do.
+    /// Returns the voters that confirm the term, or `None` if they do not make a majority with this node.
     async fn poll_terms(&self, term: u64, first: &[VoterId]) -> Option<Vec<VoterId>> {
         let ask = |voter_id| async move {
             if !first.is_empty() && !first.contains(&voter_id) {

@@ -4,9 +4,11 @@
 //! purged │ on disk only │ on disk, and in memory │ in memory, waiting for the next sync
 //! ```
 //!
-//! Appending only queues. One task writes whatever has gathered and syncs once, so the busier the log, the more entries
-//! share a sync. After any failed write the node stops: a sync that fails once may later claim a success that is false.
+//! Appending only queues an entry. One task writes whatever has gathered and syncs once, so the busier the log, the
+//! more entries share a sync. After any failed write the node stops, because a sync that has failed once may later
+//! report a false success.
 
+mod segment_file;
 mod segments;
 mod spares;
 #[cfg(test)]
@@ -59,9 +61,9 @@ struct WalState {
     purged: LogId,
     /// One for each entry after `purged`.
     ids: VecDeque<LogId>,
-    /// For the first of them, which are synced.
+    /// Where the synced entries lie on disk. They are a prefix of `ids`.
     places: VecDeque<EntryLocation>,
-    /// The last of them, including all that are not.
+    /// The entries that are in memory. They are a suffix of `ids`, which includes every entry that is not synced.
     tail: VecDeque<RaftEntry>,
     tail_bytes: u64,
     awaiting_sync: Vec<IOFlushed<Types>>,
@@ -112,7 +114,9 @@ impl WalState {
 impl Wal {
     pub async fn open(host: &Host, settings: &LogSettings, snapshot: LogId) -> Result<Self> {
         let spares = Arc::<Spares>::default();
-        let (its_host, its_spares, segment_bytes) = (host.clone(), spares.clone(), settings.segment_bytes);
+        let its_host = host.clone();
+        let its_spares = spares.clone();
+        let segment_bytes = settings.segment_bytes;
         let open = move || {
             // A damaged vote is a forgotten one, which recovery makes good.
             let vote = VOTE.decode_unless_damaged(&its_host.disk.read(VOTE_FILE)?.unwrap_or_default())?;
@@ -153,7 +157,7 @@ impl Wal {
     }
 
     pub async fn keep_spares(self) -> Result<()> {
-        self.0.spares.tend(&self.0.host).await
+        self.0.spares.recycle(&self.0.host).await
     }
 
     /// The first of these entries that come to about `max_bytes`, and at least one. None if the first is not here.
@@ -213,6 +217,7 @@ impl Wal {
                 .increment(places.iter().map(|it| u64::from(it.size_bytes)).sum());
             let mut state = self.0.state.lock();
             state.places.extend(places);
+            assert!(state.places.len() <= state.ids.len(), "no entry is truncated while it is being written");
             state.evict_while(|it| it.tail_bytes > self.0.settings.tail_bytes && it.tail_start() < it.places.len());
             self.0.synced.send_replace(last);
         }
@@ -235,7 +240,8 @@ impl RaftLogReader<Types> for Wal {
     {
         let Range { mut start, end } = {
             let state = self.0.state.lock();
-            let (positions, first) = (state.positions(range), state.purged.index + 1);
+            let positions = state.positions(range);
+            let first = state.purged.index + 1;
             first + positions.start as u64..first + positions.end as u64
         };
         let mut entries = Vec::new();
@@ -253,15 +259,15 @@ impl RaftLogReader<Types> for Wal {
         self.read_uncommitted(start..end, self.0.settings.message_bytes).await
     }
 
-    /// Only their ids. openraft gathers all that it is about to apply in memory, which after a restart is the whole log.
-    /// So the [`Applier`](super::applier::Applier) reads the proposals for itself, a few at a time.
+    /// Only their ids. openraft gathers all that it is about to apply in memory, which after a restart is the whole
+    /// log. So the [`Applier`](super::applier::Applier) reads the proposals for itself, a few at a time.
     async fn entries_stream<R>(&mut self, range: R) -> impl Stream<Item = io::Result<RaftEntry>> + Send
     where
         R: RangeBounds<u64> + Clone + Debug + Send,
     {
         let state = self.0.state.lock();
-        let hollow = |&log_id| Ok(RaftEntry { log_id, payload: EntryPayload::Blank });
-        stream::iter(state.ids.range(state.positions(range)).map(hollow).collect::<Vec<_>>())
+        let id_only = |&log_id| Ok(RaftEntry { log_id, payload: EntryPayload::Blank });
+        stream::iter(state.ids.range(state.positions(range)).map(id_only).collect::<Vec<_>>())
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
@@ -283,7 +289,8 @@ impl RaftLogStorage<Types> for Wal {
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         self.0.state.lock().vote = Some(*vote);
-        let (disk, bytes) = (self.0.host.disk.clone(), VOTE.encode(vote));
+        let disk = self.0.host.disk.clone();
+        let bytes = VOTE.encode(vote);
         let mut segments = self.settled().await?;
         self.write(&mut segments, move |_| Ok(disk.replace(VOTE_FILE, &bytes)?)).await.map_err(io::Error::other)
     }
@@ -325,7 +332,8 @@ impl RaftLogStorage<Types> for Wal {
         let mut segments = self.settled().await?;
         let overtaken = {
             let state = &mut *self.0.state.lock();
-            let (count, overtaken) = (state.positions(..=through.index).end, through.index > state.last().index);
+            let count = state.positions(..=through.index).end;
+            let overtaken = through.index > state.last().index;
             state.evict_while(|state| state.tail_start() < count);
             state.ids.drain(..count);
             state.places.drain(..count);

@@ -8,23 +8,22 @@
 //! The second was a [spare](super::spares). Its name ends with a random mask, which all its lengths are XORed with. So
 //! nothing that it held before can pass for an entry, not even a row that a client made to look like one.
 //!
-//! Opening keeps the longest run of sound entries that continues the snapshot, and removes the rest. It need not tell a
-//! torn tail from a flipped bit: either way the disk is just an old one, which the recovery rule makes safe. But an
-//! entry that is intact and cannot be decoded was written by another build. Then opening fails, and removes nothing.
+//! Opening keeps the longest sequence of sound entries that continues the snapshot, and removes the rest. It need not
+//! tell a torn tail from a flipped bit: either way the disk is just an old one, which the recovery rule makes safe. But
+//! an entry that is intact and cannot be decoded was written by another build. Then opening fails, and removes nothing.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use silt_core::envelope::Format;
 use silt_core::{Error, Result};
-use silt_host::disk::DiskFile;
 use silt_host::{Disk, Host, Random};
 
+use super::segment_file::{PREFIX, Segment, first_and_mask, name};
 use super::spares::{self, Spares};
 use crate::node::raft::{LogId, RaftEntry};
 
 pub(in crate::node) const ENTRY: Format = Format { name: "a log entry", magic: *b"SLOG" };
-const PREFIX: &str = "wal-";
 const LENGTH_BYTES: usize = 4;
 const PAGE_BYTES: u64 = 4096;
 
@@ -41,14 +40,6 @@ pub(super) struct Segments {
     buffer: Vec<u8>,
 }
 
-pub(super) struct Segment {
-    /// The index of its first entry.
-    pub first: u64,
-    /// Zero for a file that was new.
-    mask: u32,
-    file: Arc<dyn DiskFile>,
-}
-
 /// Where an entry lies, its length included.
 #[derive(Clone)]
 pub(super) struct EntryLocation {
@@ -58,23 +49,9 @@ pub(super) struct EntryLocation {
 }
 
 impl Segment {
-    pub fn name(&self) -> String {
-        name(self.first, self.mask)
-    }
-
     fn place(self: &Arc<Self>, offset: u64, size_bytes: usize) -> EntryLocation {
         EntryLocation { segment: self.clone(), offset, size_bytes: size_bytes as u32 }
     }
-}
-
-fn name(first: u64, mask: u32) -> String {
-    if mask == 0 { format!("{PREFIX}{first:020}") } else { format!("{PREFIX}{first:020}-{mask:08x}") }
-}
-
-fn first_and_mask(name: &str) -> Option<(u64, u32)> {
-    let numbers = name.strip_prefix(PREFIX)?;
-    let (first, mask) = numbers.split_once('-').unwrap_or((numbers, "0"));
-    first.parse().ok().zip(u32::from_str_radix(mask, 16).ok())
 }
 
 /// The entry at the start of `bytes` and its size, or `None` if it is cut short or damaged.
@@ -93,15 +70,17 @@ impl Segments {
         snapshot: LogId,
     ) -> Result<(Self, Vec<(LogId, EntryLocation)>)> {
         let (Host { disk, random, .. }, mut files, mut found) = (host, VecDeque::new(), Vec::new());
-        let (names, mut size_bytes) = (disk.list()?, 0);
+        let names = disk.list()?;
+        let mut size_bytes = 0;
         let masks: BTreeMap<_, _> = names.iter().filter_map(|name| first_and_mask(name)).collect();
         let mut next = masks.range(..=snapshot.index + 1).next_back();
         while let Some((&first, &mask)) = next
             && let Some(file) = disk.open(&name(first, mask))?
         {
-            let (bytes, segment) =
-                (file.read_at(0, file.size_bytes()? as usize)?, Arc::new(Segment { first, mask, file }));
-            let (mut offset, mut index) = (0, first);
+            let bytes = file.read_at(0, file.size_bytes()? as usize)?;
+            let segment = Arc::new(Segment { first, mask, file });
+            let mut offset = 0;
+            let mut index = first;
             while let Some((entry, size)) = decode(&bytes[offset..], mask)?
                 && entry.log_id.index == index
             {
@@ -131,7 +110,8 @@ impl Segments {
             }
         }
         disk.sync_names()?;
-        let (stale_bytes, buffer) = (0, Vec::new());
+        let stale_bytes = 0;
+        let buffer = Vec::new();
         Ok((Self { disk, random, spares, segment_bytes, files, size_bytes, stale_bytes, buffer }, found))
     }
 
@@ -142,7 +122,8 @@ impl Segments {
             self.start_segment(first)?;
         }
         let segment = &self.files[self.files.len() - 1];
-        let (file, buffer) = (&segment.file, &mut self.buffer);
+        let file = &segment.file;
+        let buffer = &mut self.buffer;
         buffer.clear();
         let encode = |entry| {
             let start = buffer.len();

@@ -1,7 +1,8 @@
 //! Spent segments, kept to be written over.
 //!
 //! To sync a file that has grown, a file system must find blocks and store its own records too, often behind other
-//! files'. To sync one that was overwritten, it only writes the data. Nor is there a burst of freeing at each checkpoint.
+//! files'. To sync one that was overwritten, it only writes the data. Nor is there a burst of freeing at each
+//! checkpoint.
 //!
 //! A new segment is made only when there is no spare, so the log's files never take more room than they did at its
 //! longest. Spares that go unused are removed, slowly.
@@ -16,7 +17,7 @@ use silt_host::Host;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
-use super::segments::Segment;
+use super::segment_file::Segment;
 
 pub(super) const PREFIX: &str = "spare-";
 /// Longer than from one checkpoint to the next.
@@ -43,15 +44,17 @@ impl Spares {
         self.ready.lock().pop_back().map(|(_, name)| name)
     }
 
-    /// Apart from syncing, because removing a large file takes a while.
-    pub async fn tend(&self, host: &Host) -> Result<()> {
+    /// Turns spent segments into spares, and removes unused spares. It runs apart from syncing, because removing a
+    /// large file takes a while.
+    pub async fn recycle(&self, host: &Host) -> Result<()> {
         loop {
             if self.ready.lock().is_empty() {
                 self.has_spent.notified().await;
             } else {
                 timeout(REMOVAL_PAUSE, self.has_spent.notified()).await.ok();
             }
-            let (disk, spent) = (host.disk.clone(), std::mem::take(&mut *self.spent.lock()));
+            let disk = host.disk.clone();
+            let spent = std::mem::take(&mut *self.spent.lock());
             let unused = self.ready.lock().pop_front_if(|(since, _)| since.elapsed() > KEPT_FOR);
             if spent.is_empty() && unused.is_none() {
                 continue;
