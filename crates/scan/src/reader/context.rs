@@ -17,7 +17,7 @@ use silt_part::Vector;
 use silt_store::Store;
 
 use super::entry::{CacheEntry, CacheItem, Footer, PartCacheKey};
-use super::parts::{Origin, Part};
+use super::parts::{Part, PartOrigin};
 use super::{ReaderState, TableReader};
 
 /// A file of up to this size is fetched whole with its footer, which costs more bytes but saves a round trip.
@@ -46,8 +46,8 @@ impl BlockId {
     /// The type that the column had when the part was written, or `None` if the column was added later.
     pub(super) fn written_as(&self, column: ColumnId) -> Option<ColumnType> {
         match &self.part.origin {
-            Origin::Chunk { columns } => columns.iter().find(|&&(id, _)| id == column).map(|&(_, ty)| ty),
-            Origin::File { .. } => self.footer().layout.column_type(column),
+            PartOrigin::Chunk { columns } => columns.iter().find(|&&(id, _)| id == column).map(|&(_, ty)| ty),
+            PartOrigin::File { .. } => self.footer().layout.column_type(column),
         }
     }
 
@@ -76,7 +76,7 @@ pub struct ReadContext {
 impl ReadContext {
     /// Returns a file's footer, or `None` for a chunk.
     pub async fn footer(&self, part: &Part) -> Result<Option<Arc<Footer>>> {
-        let Origin::File { footer, checksum, .. } = &part.origin else { return Ok(None) };
+        let PartOrigin::File { footer, checksum, .. } = &part.origin else { return Ok(None) };
         let key = self.key(part, CacheItem::Footer, 0);
         if let Some(entry) = self.reader.0.cache.get(&key) {
             return Ok(Some(entry.into_footer()));
@@ -108,8 +108,8 @@ impl ReadContext {
     pub async fn vectors(&self, blocks: &[BlockId], columns: &[Column]) -> Result<Vec<Vec<Arc<Vector>>>> {
         let ids = written(blocks, columns);
         let (in_files, in_chunks): (Vec<_>, Vec<_>) = ids.partition_map(|(block, column)| match block.part.origin {
-            Origin::File { .. } => Either::Left((block.clone(), column.id)),
-            Origin::Chunk { .. } => Either::Right((block.clone(), column.id)),
+            PartOrigin::File { .. } => Either::Left((block.clone(), column.id)),
+            PartOrigin::Chunk { .. } => Either::Right((block.clone(), column.id)),
         });
         let wanted = in_files.len() + in_chunks.len();
         let missed = Count::new();
@@ -172,7 +172,9 @@ impl ReadContext {
 
     async fn decode_from_store(&self, ids: Vec<VectorId>) -> Result<Vec<CacheEntry>> {
         let extent = |(block, column): &VectorId| {
-            let Origin::File { footer, .. } = &block.part.origin else { unreachable!("only files are in the store") };
+            let PartOrigin::File { footer, .. } = &block.part.origin else {
+                unreachable!("only files are in the store")
+            };
             let bytes = block.footer().layout.byte_range(block.block, *column).expect("it was written");
             Extent { object: footer.object.clone(), bytes }
         };

@@ -28,11 +28,11 @@ pub struct Part {
     pub tablet: TabletId,
     pub rows: u32,
     pub dead: u32,
-    pub(super) origin: Origin,
+    pub(super) origin: PartOrigin,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum Origin {
+pub(super) enum PartOrigin {
     File { footer: Extent, checksum: u32, bitmap: Option<Bitmap> },
     Chunk { columns: Arc<[(ColumnId, ColumnType)]> },
 }
@@ -41,14 +41,14 @@ impl Part {
     /// Returns `None` for a file that holds only markers, since it has no rows to read.
     pub fn of_file(tablet: TabletId, file: &File, dead: u32) -> Option<Self> {
         let footer = file.footer.clone().filter(|_| file.rows > 0)?;
-        let origin = Origin::File { footer, checksum: file.footer_checksum, bitmap: file.bitmap.clone() };
+        let origin = PartOrigin::File { footer, checksum: file.footer_checksum, bitmap: file.bitmap.clone() };
         Some(Self { id: PartId::File(file.id), tablet, rows: file.rows, dead, origin })
     }
 
     /// A part that has no contents, for tests of routing and pruning.
     pub fn made_up(job: u64, rows: u32) -> Self {
         let id = PartId::File(silt_core::FileId { job: silt_core::JobId(job), serial: 0 });
-        Self { id, tablet: TabletId(1), rows, dead: 0, origin: Origin::Chunk { columns: Arc::new([]) } }
+        Self { id, tablet: TabletId(1), rows, dead: 0, origin: PartOrigin::Chunk { columns: Arc::new([]) } }
     }
 
     pub fn live_rows(&self) -> u32 {
@@ -62,8 +62,8 @@ impl Part {
 
     pub(super) fn bitmap(&self) -> Option<&Bitmap> {
         match &self.origin {
-            Origin::File { bitmap, .. } => bitmap.as_ref(),
-            Origin::Chunk { .. } => None,
+            PartOrigin::File { bitmap, .. } => bitmap.as_ref(),
+            PartOrigin::Chunk { .. } => None,
         }
     }
 }
@@ -123,7 +123,7 @@ impl<'a> PartView<'a> {
         match self.kind {
             PartKind::File(file) => Part::of_file(tablet, file, self.tablet.dead_in(file)),
             PartKind::Chunk(chunk) => {
-                let origin = Origin::Chunk { columns: chunk.columns.clone() };
+                let origin = PartOrigin::Chunk { columns: chunk.columns.clone() };
                 Some(Part { id: self.id(), tablet, rows: chunk.rows, dead: chunk.dead, origin })
             }
         }

@@ -30,7 +30,7 @@ const SUMMARIES_AT_ONCE: usize = 64;
 /// Groups that take more than this will not fit in a layer, so there is no point in going on.
 const MAX_AGGREGATE_BYTES: usize = 8 << 20;
 
-type Batches = BoxStream<'static, Result<RecordBatch>>;
+type StateBatches = BoxStream<'static, Result<RecordBatch>>;
 type Blocks = BoxStream<'static, silt_core::Result<ScanBlock>>;
 
 pub struct ReuseWorker {
@@ -44,7 +44,7 @@ pub struct ReuseWorker {
 }
 
 impl ReuseWorker {
-    pub fn run(self: Arc<Self>, partition: usize) -> Batches {
+    pub fn run(self: Arc<Self>, partition: usize) -> StateBatches {
         let assigned = &self.plan.work_by_partition[partition];
         let mut batches = Vec::new();
         for (candidate, tasks) in assigned.tasks.iter().cloned().into_group_map_by(|task| task.candidate) {
@@ -57,7 +57,7 @@ impl ReuseWorker {
     }
 
     /// As if there were no reuse, but timed.
-    fn scan(self: Arc<Self>, wanted: Vec<PlannedBlock>) -> Batches {
+    fn scan(self: Arc<Self>, wanted: Vec<PlannedBlock>) -> StateBatches {
         if wanted.is_empty() {
             return stream::empty().boxed();
         }
@@ -79,7 +79,7 @@ impl ReuseWorker {
         future::ready(groups.map(|groups| groups.consume(timed.boxed(), time))).try_flatten_stream().boxed()
     }
 
-    async fn summarise(self: Arc<Self>, candidate: usize, tasks: Vec<SummaryTask>) -> Result<Batches> {
+    async fn summarise(self: Arc<Self>, candidate: usize, tasks: Vec<SummaryTask>) -> Result<StateBatches> {
         let candidate = &self.plan.candidates[candidate];
         let Some(recipe) = Recipe::new(&candidate.shape, &self.query.grouping.asked.keys, &self.block_filter) else {
             return Ok(self.scan(tasks.into_iter().flat_map(|task| task.blocks).collect()));
