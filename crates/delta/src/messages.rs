@@ -110,7 +110,8 @@ pub struct TabletStats {
 pub(crate) trait TabletRequest: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
     const METHOD: &'static str;
     const LANE: Lane;
-    /// It may rightly take minutes, and to ask again meanwhile would double the work. Its caller must time it.
+    /// Whether the request may take minutes. It is then never repeated, which would double the work, and its caller
+    /// must set the timeout.
     const IS_LONG_RUNNING: bool = false;
     type Answer: Serialize + DeserializeOwned + Send + 'static;
 }
@@ -119,7 +120,7 @@ pub(crate) trait TabletRequest: Serialize + DeserializeOwned + Clone + Send + Sy
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Ask<Q> {
     pub at: Lsn,
-    /// Every replica has already refused, so it is worth replaying the log for.
+    /// Set once every replica has refused. The node may then replay the log to rehydrate a pin that is not yet saved.
     pub may_replay: bool,
     pub questions: Vec<(TabletId, Q)>,
 }

@@ -7,8 +7,9 @@
 //!   collect garbage, place tablets  ◀── done ─────   AnnounceOutput, wait for replicas, Swap at b
 //! ```
 //!
-//! Neither has durable state. All of that is in the catalog, and the log's state machine checks every step, so either may
-//! crash, pause or run twice. Read [`plan`] for the decisions, [`runner`] for a job, and [`rewrite`] for its inner loop.
+//! Neither has durable state. All of that is in the catalog, and the log's state machine checks every step, so either
+//! may crash, pause or run twice. Read [`plan`] for the decisions, [`runner`] for a job, and [`rewrite`] for its inner
+//! loop.
 
 #[cfg(test)]
 mod formats;

@@ -1,14 +1,15 @@
-//! Checkpoints: the whole database as of one LSN, in the bucket, so that the log before it can go.
+//! Checkpoints: the whole database as of one LSN, in the bucket, so that the log before that LSN can be truncated.
 //!
 //! ```text
-//! manifest ─┬─ the catalog, and so the files, and the sources' sequences
-//!           └─ for each tablet, a header and the pieces of its streams ──▶ packs of this checkpoint, and of earlier ones
+//! manifest ─┬─ the catalog (and so the files) and the sources' sequences, at the checkpoint LSN
+//!           └─ for each tablet, a header and the pieces of its streams ──▶ packs, new and inherited
 //! ```
 //!
-//! One replica of each tablet adds what is new to packs that many tablets share, so objects follow the bytes written,
-//! not tables × time. [`pieces`] decides what is written again, [`pack`] writes it, and [`rebuild`] reads it back.
+//! One replica of each tablet uploads what is new into packs, which many tablets share. The number of objects therefore
+//! grows with the bytes written, and not with the number of tables. [`pieces`] decides what must be written, and
+//! [`pack`] is its format. The delta node writes the packs and restores tablets from them.
 //!
-//! A pinned snapshot that a checkpoint is about to pass gets a manifest of its own, out of mostly the same pieces.
+//! A pinned snapshot that a checkpoint is about to pass gets a manifest of its own, made of mostly the same pieces.
 
 #[cfg(test)]
 mod fuzz;
@@ -33,7 +34,8 @@ use crate::tablet::image::{ImageHeader, Stream};
 
 pub(crate) const FORMAT: Format = Format { name: "a checkpoint's manifest", magic: *b"SMAN" };
 
-/// Has the replicas write packs for an open checkpoint, and writes the manifest. The caller then proposes `FinishCheckpoint`.
+/// Has the replicas write packs for an open checkpoint, and writes the manifest. The caller then proposes
+/// `FinishCheckpoint`.
 pub async fn write(delta: &DeltaClient, store: &Store, state: CheckpointState) -> Result<Checkpoint> {
     let (catalog, open_checkpoint) = (state.catalog.clone(), state.lsn);
     save(delta, store, &catalog, state, Pack { open_checkpoint, others: Vec::from_iter(catalog.checkpoint.clone()) })
@@ -42,7 +44,8 @@ pub async fn write(delta: &DeltaClient, store: &Store, state: CheckpointState) -
 
 /// The same for a pin, while a later checkpoint is open. The caller then proposes `SavePin`.
 ///
-/// It shares what it can with `others`, each of which must be the last checkpoint, or have been written for this checkpoint.
+/// It shares what it can with `others`, each of which must be the last checkpoint, or have been written for this
+/// checkpoint.
 pub async fn write_pin(
     delta: &DeltaClient,
     store: &Store,
@@ -61,7 +64,7 @@ pub async fn write_pin(
     .await
 }
 
-/// `latest` says whom to ask.
+/// Writes the packs and the manifest for `state`. The `latest` catalog says which replicas to ask.
 async fn save(
     delta: &DeltaClient,
     store: &Store,
@@ -69,8 +72,11 @@ async fn save(
     state: CheckpointState,
     pack: Pack,
 ) -> Result<Checkpoint> {
-    let (host, catalog, checkpoint_lsn) = (&delta.replicas.host, state.catalog.clone(), state.lsn);
-    // A request goes to one replica. Most of the bytes are in tables that have split, so those are shared out.
+    let host = &delta.replicas.host;
+    let catalog = state.catalog.clone();
+    let checkpoint_lsn = state.lsn;
+    // Each request goes to one replica. Most bytes are in tables that have split, so their tablets are divided between
+    // two requests, which spreads the work.
     let goes_second = |tablet: &TabletId| catalog.tablets[tablet].parent.is_some() && tablet.0 % 2 == 1;
     let (second, first): (Vec<_>, Vec<_>) = catalog.tablets.keys().copied().partition(goes_second);
     let ask = |tablets: &[TabletId]| {

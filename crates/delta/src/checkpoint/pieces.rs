@@ -1,8 +1,9 @@
-//! Which pieces of a stream a checkpoint inherits from the last one, and which it writes.
+//! Decides which pieces of a stream a checkpoint inherits from the last one, and which it writes.
 //!
-//! Adding only what is new would leave a quiet table with a piece in every pack of the last hour, and so pin them all.
-//! Two rules prevent that. A new piece swallows those before it while they are no bigger, as in a binary counter, so a
-//! stream has few pieces and an item is written few times. And pieces are copied out of a pack that is mostly dead.
+//! Writing only what is new would leave a quiet table with a piece in every pack of the last hour, and none of those
+//! packs could be deleted. Two rules prevent that. First, a new piece absorbs the pieces before it for as long as they
+//! are no bigger than it, like a carry in a binary counter. A stream thus has few pieces, and each item is rewritten
+//! few times. Second, the live pieces of a mostly dead pack are copied out of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

@@ -1,8 +1,8 @@
-//! Which replica to ask, and when to ask the next one too.
+//! Chooses which replica to ask, and when to ask the next one too.
 //!
-//! Calls take turns among the replicas. A small question is simply hedged. A big one is not, because slowness is then
-//! normal and asking twice would double the bytes sent: instead the replica is asked, on the quick lane, whether it is
-//! alive and has reached the LSN, and only if it does not say so is the next one asked.
+//! Calls go to the replicas in round-robin order. A small request is simply hedged. A big one is not, because it is
+//! normally slow and asking twice would double the bytes sent. Instead the replica is asked, on the quick lane, whether
+//! it is alive and has reached the LSN, and the request goes to the next replica only if it does not confirm that.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -79,8 +79,9 @@ impl Replicas {
         members
     }
 
-    /// One replica may be silent while the other, which refused a moment ago, could answer by now. But silence may also
-    /// be a long apply, so each round goes on beside the next, and they come ever more rarely.
+    /// Asks the replicas again and again until one round of asking ends. One replica may be silent while the other,
+    /// which refused a moment ago, could answer by now. But silence may also mean a long apply, so earlier rounds are
+    /// not cancelled, and the wait between rounds doubles.
     async fn ask_until_heard<Q: TabletRequest>(&self, members: &[&Member], request: &Ask<Q>) -> Vec<Result<Q::Answer>> {
         if Q::IS_LONG_RUNNING {
             return self.ask_with_hedging(members, request).await;

@@ -1,10 +1,11 @@
-//! Following the log, and getting back in step with it.
+//! Follows the log, and rebuilds the tablets that the node lacks.
 //!
-//! One follower feeds the tablets that readers see. When it finds that a tablet is missing, because that was newly
-//! placed here or has failed, a second follower rebuilds it from the checkpoint and runs after the first. Once the
-//! second is close, the first stands still, lets it draw level, and adopts its tablets. The others never stop.
+//! One follower feeds the tablets that readers see. It may find that a tablet is missing, because the tablet has just
+//! been placed here or has failed. A second follower, the *chaser*, then restores that tablet from the last checkpoint
+//! and replays the log. Once the chaser is close, the first follower pauses until both are at the same LSN, and adopts
+//! its tablets. The other tablets are served throughout.
 //!
-//! Heartbeats say how far the slower of the two has got, so that checkpoints and writers can wait for it.
+//! Heartbeats report the progress of the slower follower, so that checkpoints and writers can wait for it.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -51,7 +52,9 @@ pub async fn find_end(node: &DeltaState, log: &impl LogFeed) -> Infallible {
 async fn follow(node: &Arc<DeltaState>, log: &impl LogFeed) -> Result<Infallible> {
     let mut follower = rebuild(node, log, FollowerScope::Placed).await?;
     let mut chase: Option<BoxFuture<'_, Result<Follower>>> = None;
-    let (mut up_at, mut log_end, mut checked) = (None, None, Instant::now());
+    let mut up_at = None;
+    let mut log_end = None;
+    let mut checked = Instant::now();
     let mut ask_at = Instant::now();
     loop {
         let has_failures =
@@ -130,11 +133,12 @@ fn scope_of_missing(follower: &Follower) -> Option<FollowerScope> {
 fn publish(node: &DeltaState, follower: &mut Follower, up_at: Option<Lsn>, log_end: Option<Lsn>) {
     node.read_progress.set_first(follower.through);
     node.served.send_modify(|served| {
-        // One that is already spent must be looked at again, to be taken out.
+        // Upkeep must look at each again, because one that has already expired has to be removed.
         follower.unpublished.iter().for_each(|mailbox| mailbox.mark_dirty());
         served.mailboxes.extend(follower.unpublished.drain(..).map(|mailbox| (mailbox.id, mailbox)));
         served.horizon = follower.horizon();
-        (served.through, served.up_at) = (follower.through, up_at);
+        served.through = follower.through;
+        served.up_at = up_at;
         served.in_step_at = served.in_step_at.or(log_end);
     });
 }

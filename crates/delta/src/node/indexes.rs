@@ -67,12 +67,13 @@ impl Download {
         self.outcome.get().cloned()
     }
 
-    /// It waits out an outage. It fails if the object is gone or bad.
+    /// Waits for the download, through any outage of the store. It fails if the object is gone or corrupt.
     pub async fn finished(&self) -> Result<Arc<IndexReader>> {
         self.outcome.wait().await.clone()
     }
 
-    /// For a job that is waiting to swap, which must not wait for someone to mend this node.
+    /// Like [`Self::finished`], but it also fails on a local problem such as a full disk. A job that is waiting to swap
+    /// must not wait for someone to repair this node.
     pub async fn finished_or_set_back(&self) -> Result<Arc<IndexReader>> {
         tokio::select! {
             biased;
@@ -111,7 +112,8 @@ impl Indexes {
         }
     }
 
-    /// Starts fetching it, unless that is done or under way. It stays for as long as the download or its reader is held.
+    /// Starts fetching it, unless that is done or under way. It stays for as long as the download or its reader is
+    /// held.
     pub fn want(&self, index: &KeyIndex) -> Arc<Download> {
         let name = format!("{PREFIX}{}", index.object.as_str().replace('/', "_"));
         let mut downloads = self.downloads.lock();

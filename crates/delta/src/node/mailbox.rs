@@ -34,7 +34,8 @@ pub struct QueuedEvent {
     pub lsn: Lsn,
     pub at: UnixMillis,
     pub event: Event,
-    /// Counts against the bound on queued bytes until the event has been applied. This is the backpressure on the follower.
+    /// Counts against the bound on queued bytes until the event has been applied. This is the backpressure on the
+    /// follower.
     pub _room: Arc<OwnedSemaphorePermit>,
 }
 
@@ -83,7 +84,8 @@ impl Event {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
     Following,
-    /// The tablet stays at a pin's LSN. The horizon does not affect it, and it does not count against the delta's budget.
+    /// The tablet stays at a pin's LSN. The horizon does not affect it, and it does not count against the delta's
+    /// budget.
     Rehydrated,
 }
 
@@ -247,8 +249,8 @@ impl Mailbox {
         stop
     }
 
-    /// Moves into `works` as many writes as the quantum allows, or one event of another kind. If there is nothing to apply
-    /// now, it returns the reason.
+    /// Moves into `works` as many writes as the quantum allows, or one event of another kind. If there is nothing to
+    /// apply now, it returns the reason.
     fn dequeue(&self, spent: &mut usize, works: &mut Vec<QueuedEvent>) -> Option<Stop> {
         let mut state = self.state.lock();
         if let Some(done) = state.applying.take() {
@@ -320,8 +322,8 @@ impl Mailbox {
         }
     }
 
-    /// Changes the tablet under its lock. A change that fails may be half done, so the tablet is then dropped before any
-    /// reader can see it.
+    /// Changes the tablet under its lock. A change that fails may be half done, so the tablet is then dropped before
+    /// any reader can see it.
     fn lock_for<T>(&self, change: impl FnOnce(&mut DeltaTablet) -> Result<T>) -> Result<T> {
         let mut tablet = self.tablet.write();
         let outcome = change(tablet.as_mut().ok_or_else(|| self.being_rebuilt())?);
@@ -408,7 +410,8 @@ impl Mailbox {
     pub fn tidy(&self, horizon: Lsn) -> Option<TabletUsage> {
         let must_release = {
             let mut state = self.state.lock();
-            // Any later change marks it dirty again. While it has events waiting it stays dirty, as they hold `applied` back.
+            // Any later change marks it dirty again. While it has events waiting it stays dirty, as they hold `applied`
+            // back.
             state.is_dirty = false;
             if state.applying.is_some() || !state.queue.is_empty() {
                 self.mark_dirty_locked(&mut state);

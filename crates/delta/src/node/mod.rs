@@ -210,8 +210,8 @@ impl Served {
 #[derive(Clone)]
 struct DeltaStatus {
     is_up: bool,
-    /// Whether the node has caught up since it was last rebuilt. Until then its lag must not cause backpressure, because it
-    /// is only replaying what other replicas have applied.
+    /// Whether the node has caught up since it was last rebuilt. Until then its lag must not cause backpressure,
+    /// because it is only replaying what other replicas have applied.
     is_in_step: bool,
     report: DeltaReport,
 }

@@ -80,7 +80,7 @@ fn plan(
     others: &[Manifest],
 ) -> (Vec<Result<StoredTablet>>, VecDeque<Planned>) {
     let others = Vec::from_iter(others.iter().map(|other| BTreeMap::from_iter(other.streams())));
-    // A pin ends too soon to be worth tidying for.
+    // A pin ends too soon for it to be worth copying pieces out of mostly dead packs.
     let tidied = others.iter().filter(|_| !is_pin);
     let mostly_dead = pieces::mostly_dead(tidied.flat_map(BTreeMap::values).copied().flatten());
     let mut planned = Vec::new();
@@ -113,16 +113,20 @@ struct Filled {
 
 /// Takes one pack's worth off the front.
 fn fill(checkpoint_lsn: Lsn, planned: &mut VecDeque<Planned>, pack_bytes: u64) -> Result<Filled> {
-    let (mut encoded, mut pieces, mut end, busy) = (Vec::new(), Vec::new(), 0, planned[0].busy);
+    let busy = planned[0].busy;
+    let mut encoded = Vec::new();
+    let mut pieces = Vec::new();
+    let mut end = 0;
     while let Some(next) = planned.pop_front_if(|next| next.busy == busy && end <= pack_bytes) {
         let excerpt = next.mailbox.read(|tablet| tablet.excerpt(checkpoint_lsn, next.stream, next.items.clone()))?;
         let items = next.mailbox.check_disk(excerpt.load())?;
-        let (start, bytes) = (end, FORMAT.encode::<PieceContents>(&(next.stream, next.items.clone(), items)));
+        let bytes = FORMAT.encode::<PieceContents>(&(next.stream, next.items.clone(), items));
+        let start = end;
         end += bytes.len() as u64;
         encoded.push(bytes);
         pieces.push((next, start..end));
     }
-    // One buffer that grew by doubling would be twice the pack.
+    // The pieces are joined only now, because a buffer that grew by doubling could take twice the pack's size.
     Ok(Filled { bytes: encoded.concat(), pieces })
 }
 

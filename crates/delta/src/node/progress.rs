@@ -1,7 +1,7 @@
 //! How far the node has got with the log, for the leader's flow control.
 //!
-//! There may be two followers (see [`catch_up`](super::catch_up)), and the heartbeat tells of whichever is behind. While
-//! a follower's checkpoint is being read, the copy of the [tail](super::tail) reads the log for it.
+//! There may be two followers (see [`catch_up`](super::catch_up)), and the heartbeat tells of whichever is behind.
+//! While a follower's checkpoint is being read, the copy of the [tail](super::tail) reads the log for it.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 

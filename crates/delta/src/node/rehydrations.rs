@@ -1,11 +1,11 @@
-//! Answering for a pinned snapshot that the tablets have left behind.
+//! Serves a pinned snapshot that the live tablets no longer have.
 //!
-//! Once a pin is saved, the horizon may pass it, and a replica that restarts begins after it. A tablet that is then
-//! asked about it is *rehydrated*: rebuilt from the pin's own checkpoint, beside the live one, and never fed the log. Any
-//! node can do that for any tablet. Before the pin is saved, the last checkpoint and the log serve instead, though that
-//! is needed only if every replica has been lost.
+//! Once a pin has been saved, the horizon may pass it, and a replica that restarts begins after it. A tablet that is
+//! then asked about it is *rehydrated*: a read-only copy is restored from the pin's own manifest. Any node can do that
+//! for any tablet. Before the pin is saved, the copy is made from the last checkpoint and the log instead, which is
+//! needed only if every replica has been lost.
 //!
-//! Rehydrated tablets are a cache. They have a bound of their own, so an old snapshot never slows a writer.
+//! Rehydrated tablets are a cache with a bound of its own, so an old snapshot never causes backpressure on writers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -131,7 +131,11 @@ impl Rehydration {
         let mut size_bytes = 0;
         for mailbox in mailboxes.values() {
             mailbox.reach(at).await?;
-            size_bytes += mailbox.update(|tablet| Ok((tablet.release(at), tablet.usage())))?.1.delta_bytes;
+            let (_dropped, usage) = mailbox.update(|tablet| {
+                let dropped = tablet.release(at);
+                Ok((dropped, tablet.usage()))
+            })?;
+            size_bytes += usage.delta_bytes;
         }
         metrics::counter!("silt_delta_rehydrations_total").increment(mailboxes.len() as u64);
         Ok(Rehydrated { mailboxes, size_bytes })

@@ -1,7 +1,7 @@
-//! Tablets from a checkpoint. They come back as they were at the checkpoint LSN, and the log's tail does the rest (I3).
+//! Restores tablets from a checkpoint, as they were at its LSN. Replaying the log then brings them up to date (I3).
 //!
 //! Pieces are read some tens of megabytes at a time, into tablets that the node's upkeep can already spill. So a delta
-//! far bigger than memory can be rebuilt.
+//! far bigger than memory can be restored.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -38,13 +38,15 @@ pub async fn restore(
     purpose: Purpose,
     holds: impl Fn(&catalog::Tablet) -> bool,
 ) -> Result<(Catalog, BTreeMap<TabletId, Arc<Mailbox>>)> {
-    let (bytes, of) = (read(node, || node.store.get(&checkpoint.manifest)).await?, checkpoint.clone());
+    let bytes = read(node, || node.store.get(&checkpoint.manifest)).await?;
+    let of = checkpoint.clone();
     let Manifest { state, mut tablets } = node.host.cores.foreground(move || Manifest::decode(&bytes, &of)).await?;
     let held = state.catalog.tablets.values().filter(|tablet| holds(tablet)).collect_vec();
 
     let files = held.iter().flat_map(|tablet| tablet.files.values()).collect_vec();
     let downloads = files.iter().map(|file| node.indexes.want(&file.index)).collect_vec();
-    let (mut published, mut opened) = (published(node, &files).await?.into_iter(), BTreeMap::new());
+    let mut published = published(node, &files).await?.into_iter();
+    let mut opened = BTreeMap::new();
     for (file, download) in files.iter().zip(&downloads) {
         opened.insert(file.id, (download.finished().await?, published.next().expect("there is one for each")));
     }

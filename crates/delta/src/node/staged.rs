@@ -1,7 +1,7 @@
 //! Holds the staged batches of big transactions, from their arrival until their commit has been applied.
 //!
-//! Every tablet of the table needs each batch. So a spilled batch that has been read back stays in memory until the last
-//! tablet has applied it, if there is room.
+//! Every tablet of the table needs each batch. So a spilled batch that has been read back stays in memory until the
+//! last tablet has applied it, if there is room.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};

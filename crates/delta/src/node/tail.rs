@@ -49,7 +49,8 @@ pub async fn rebuild(node: &Arc<DeltaState>, log: &impl LogFeed, scope: Follower
     }
 }
 
-/// Without a disk it just stops: the log may well still have the tail.
+/// Copies the log to local files. If the disk fails, it stops without an error, because the log may still have the tail
+/// when the follower needs it.
 async fn copy(
     node: &DeltaState,
     log: &impl LogFeed,

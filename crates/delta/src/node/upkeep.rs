@@ -30,8 +30,8 @@ pub async fn run(node: &Arc<DeltaState>) -> Infallible {
 }
 
 fn round(node: &DeltaState, mut accounts: Accounts) -> Accounts {
-    // `applied` is read before the bytes are counted, so that they cover at least that LSN. Every mailbox that still has
-    // events up to `through` is in the dirty set.
+    // `applied` is read before the bytes are counted, so that they cover at least that LSN. Every mailbox that still
+    // has events up to `through` is in the dirty set.
     let (mut mailboxes, applied, horizon, is_up, is_in_step) = {
         let served = node.served.borrow();
         let mailboxes = node.dirty.take();
@@ -91,7 +91,7 @@ fn round(node: &DeltaState, mut accounts: Accounts) -> Accounts {
     accounts
 }
 
-/// Returns nothing for a mailbox that is of no more use.
+/// Releases and recounts one tablet. It returns `None` if the tablet has failed or expired, and stops serving it.
 fn tidy(node: &DeltaState, mailbox: &Arc<Mailbox>, horizon: Lsn, accounts: &mut Accounts) -> Option<TabletUsage> {
     let is_following = mailbox.purpose == Purpose::Following;
     let Some(usage) = mailbox.tidy(if is_following { horizon } else { Lsn::ZERO }).filter(|_| !mailbox.has_failed())
@@ -109,7 +109,7 @@ fn tidy(node: &DeltaState, mailbox: &Arc<Mailbox>, horizon: Lsn, accounts: &mut 
     Some(usage)
 }
 
-/// It starts anywhere, and a second pass takes warm pages too.
+/// Pages out cold dead-row bitmaps. It starts at a random tablet, and goes round twice so that warm pages can go too.
 fn page_out(node: &DeltaState, mut mailboxes: Vec<Arc<Mailbox>>, mut excess_bytes: u64) {
     let start = node.host.random.next_u64() as usize % mailboxes.len().max(1);
     mailboxes.rotate_left(start);

@@ -3,8 +3,8 @@
 //! A worker goes on until the run queue is empty. So a stretch of the log that touches a hundred small tables costs one
 //! hand-over to a thread, and not a hundred.
 //!
-//! A mailbox with only a few deferred writes is kept in a separate list. A reader that needs it moves it to the front of
-//! the run queue. Otherwise it becomes due after [`FLUSH_INTERVAL`], and runs when the run queue is empty.
+//! A mailbox with only a few deferred writes is kept in a separate list. A reader that needs it moves it to the front
+//! of the run queue. Otherwise it becomes due after [`FLUSH_INTERVAL`], and runs when the run queue is empty.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;

@@ -55,7 +55,8 @@ pub fn probe<'a>(
     keys: &[Key<'_>],
 ) -> Result<Vec<Probe>> {
     let mut probes = vec![Probe::default(); keys.len()];
-    // Once sorted, the keys in a file's range are adjacent, and each index page is read once even if it cannot be cached.
+    // Once sorted, the keys in a file's range are adjacent, and each index page is read once even if it cannot be
+    // cached.
     let mut order = Vec::from_iter(keys.iter().map(|key| key.head).zip(0_usize..));
     order.sort_unstable_by_key(|&(head, _)| head);
     order.chunk_by_mut(|a, b| a.0 == b.0).for_each(|ties| ties.sort_unstable_by_key(|&(_, number)| keys[number].bytes));

@@ -1,7 +1,7 @@
 //! Captures a tablet's state for a checkpoint, and restores a tablet from one.
 //!
-//! Everything big in a tablet is an append-only [`Stream`], such as a chunk's rows or a part's tombstones. So its state at
-//! the checkpoint LSN is a small [`ImageHeader`], which says how long each stream was. Apply records only that. The
+//! Everything big in a tablet is an append-only [`Stream`], such as a chunk's rows or a part's tombstones. So its state
+//! at the checkpoint LSN is a small [`ImageHeader`], which says how long each stream was. Apply records only that. The
 //! streams are copied out afterwards, and only as far as earlier checkpoints lack them.
 
 use std::collections::BTreeMap;
@@ -111,8 +111,8 @@ impl DeltaTablet {
         Ok(&self.image(checkpoint_lsn)?.header)
     }
 
-    /// The header for a pin's LSN, at which no image was captured. It omits jobs and markers, so a tablet restored from it can
-    /// only be read.
+    /// The header for a pin's LSN, at which no image was captured. It omits jobs and markers, so a tablet restored from
+    /// it can only be read.
     pub fn header_for_reading(&self, at: Lsn) -> Result<ImageHeader> {
         self.check(at).map(|()| self.parts_at(at))
     }

@@ -1,7 +1,7 @@
 //! The delta's key index: a hash table from each key to its live row in the tablet's chunks.
 //!
-//! It stores no keys. An entry is a hash and a row pointer, 16 bytes in all, and a match is confirmed against the key list
-//! of the chunk that it points into. Collisions are resolved by linear probing.
+//! It stores no keys. An entry is a hash and a row pointer, 16 bytes in all, and a match is confirmed against the key
+//! list of the chunk that it points into. Collisions are resolved by linear probing.
 //!
 //! A library's table would not do, because apply needs three things. An entry's cache line can be prefetched. No call
 //! rehashes more than one small shard, however big the delta is. And the entries for the rows that a fold has taken are

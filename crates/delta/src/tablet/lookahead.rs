@@ -1,7 +1,7 @@
 //! Selects a tablet's changes from many batches, and looks their keys up before any of them is applied.
 //!
-//! Nearly all the cost of apply is cache misses. So there is one pass over hundreds of changes for each kind of miss (the
-//! changes themselves, the key map and the files' indexes), which lets the misses overlap.
+//! Nearly all the cost of apply is cache misses. So there is one pass over hundreds of changes for each kind of miss
+//! (the changes themselves, the key map and the files' indexes), which lets the misses overlap.
 //!
 //! Replicas group their batches differently and must still agree (I3), so an early lookup must never give a stale
 //! answer. What the files say of a key can be invalidated only by a change to that key. After such a change the delta

@@ -1,8 +1,8 @@
 //! One tablet, as a pure function of the log (I3).
 //!
-//! A [`DeltaTablet`] receives the log's steps in order, as calls, and has no clock, queue or lock. It is multi-versioned
-//! (MVCC): everything in it is either append-only or has a [`Lifetime`]. So it can answer for any LSN from its horizon
-//! on while it goes on applying.
+//! A [`DeltaTablet`] receives the log's steps in order, as calls, and has no clock, queue or lock. It is
+//! multi-versioned (MVCC): everything in it is either append-only or has a [`Lifetime`]. So it can answer for any LSN
+//! from its horizon on while it goes on applying.
 //!
 //! ```text
 //! upsert k1=a k2=b      chunk c1.0: k1=a k2=b
@@ -59,10 +59,11 @@ pub struct DeltaTablet {
     life: Lifetime,
     schema: Arc<Schema>,
     shape: Shape,
-    /// The hash ranges that no new chunk may straddle, each with the serial of its open chunk. There is only one, unless the
-    /// tablet is being split.
+    /// The hash ranges that no new chunk may straddle, each with the serial of its open chunk. There is only one,
+    /// unless the tablet is being split.
     split_ranges: Vec<(HashRange, Option<u64>)>,
-    /// Keyed by serial. The children of a split continue their parent's numbering, so a newer chunk has a higher serial.
+    /// Keyed by serial. The children of a split continue their parent's numbering, so a newer chunk has a higher
+    /// serial.
     chunks: BTreeMap<u64, Chunk>,
     next_serial: u64,
     /// The builders of the last chunk that filled. The next chunk reuses their memory, which saves page faults.

@@ -1,8 +1,8 @@
 //! Folds, compactions and splits, as a tablet sees them. They commute with writes (I6).
 //!
 //! A job copies the rows that are live when it begins. Meanwhile, writes go on tombstoning the original rows, and the
-//! tablet records their keys. Each such key is looked up in the new files' indexes ([`Copies`]), and the swap tombstones
-//! the copy too. So no deleted row comes back, and no updated row appears twice.
+//! tablet records their keys. Each such key is looked up in the new files' indexes ([`Copies`]), and the swap
+//! tombstones the copy too. So no deleted row comes back, and no updated row appears twice.
 
 use std::sync::Arc;
 

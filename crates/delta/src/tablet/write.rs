@@ -1,8 +1,8 @@
 //! Applies changes to a tablet. Keys are resolved here, once, so that no scan has to compare them (I5).
 //!
 //! For each change, the tablet finds the key's live row, appends the new row, and tombstones the old one. A key has at
-//! most one live row. If the delta knows the key, by a live row or by a delete marker, then the files have nothing newer
-//! and their indexes are not consulted. The lookups are [batched ahead of time](super::lookahead).
+//! most one live row. If the delta knows the key, by a live row or by a delete marker, then the files have nothing
+//! newer and their indexes are not consulted. The lookups are [batched ahead of time](super::lookahead).
 //!
 //! A chunk receives each row's key at once. The row's values are *pending* until enough rows have gathered to be worth
 //! converting into columns. Nothing is pending when [`DeltaTablet::write`] returns, so no reader sees half a row.
@@ -160,7 +160,8 @@ impl DeltaTablet {
                 row::decode(schema, hint, &mut values)?;
                 Ok(values.into_iter().map(Datum::to_value).collect())
             }
-            // The check of the commit's read set rules this out. Going on would silently lose the columns that were not named.
+            // The check of the commit's read set rules this out. Going on would silently lose the columns that were not
+            // named.
             (Some(LiveRow::InFile(file, _)), None) => {
                 Err(Error::internal(format!("a partial update of a row in {file} has no hint")))
             }

@@ -1,12 +1,12 @@
 //! How heavy a tablet is, and whether moving it from one delta node to another is worth the copying.
 //!
 //! A weight has three measures. The bytes of its files stand for a node's disk and its compactions, and its changes for
-//! the node's cores and memory. The bare number of tablets counts a little too, so that empty and quiet ones are spread.
-//! Each is taken as a share of what the average node has.
+//! the node's cores and memory. The bare number of tablets counts a little too, so that empty and quiet ones are
+//! spread. Each is taken as a share of what the average node has.
 //!
 //! The imbalance of a fleet is the sum of the squares of those shares. Moving a weight `w` from a node with `a` to one
-//! with `b` lowers it by `2w(a - b - w)`. A move must lower it by a margin, so while the weights stay the same, moves come
-//! to an end, and a small change in them does not undo one.
+//! with `b` lowers it by `2w(a - b - w)`. A move must lower it by a margin, so while the weights stay the same, moves
+//! come to an end, and a small change in them does not undo one.
 
 use std::ops::{AddAssign, SubAssign};
 

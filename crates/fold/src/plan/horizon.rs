@@ -3,9 +3,9 @@
 //! The horizon trails the log by a few seconds, and stops at the oldest snapshot that a running statement uses. An old
 //! snapshot keeps retired chunks in the delta, so the fuller the delta is, the sooner the horizon passes it anyway.
 //!
-//! A durable pin, which is recorded in the log, is a promise and is treated differently. Once a checkpoint has saved it,
-//! it needs no room in the delta. It then holds the horizon back only while there is plenty of room, which spares its
-//! queries a rehydration.
+//! A durable pin, which is recorded in the log, is a promise and is treated differently. Once a checkpoint has saved
+//! it, it needs no room in the delta. It then holds the horizon back only while there is plenty of room, which spares
+//! its queries a rehydration.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -7,9 +7,9 @@
 //! written every second but stays small waits for an hour, like one that is written once.
 //!
 //! A table's tablets fill at the same rate. If they folded together, they would briefly take most of the cores, and
-//! queries would wait. So folds are staggered: each tablet has its own [phase](since_phase) within `fold_interval`. Their
-//! files also become due for compaction together. So a runner does one big compaction at a time, and starts another only
-//! for a tablet that is half way between two of its folds.
+//! queries would wait. So folds are staggered: each tablet has its own [phase](since_phase) within `fold_interval`.
+//! Their files also become due for compaction together. So a runner does one big compaction at a time, and starts
+//! another only for a tablet that is half way between two of its folds.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -250,14 +250,14 @@ impl JobPlanner<'_> {
     }
 }
 
-/// The age at which a tablet's delta is folded however small it is. It varies with the tablet, so that tablets which were
-/// first written together do not all fold together.
+/// The age at which a tablet's delta is folded however small it is. It varies with the tablet, so that tablets which
+/// were first written together do not all fold together.
 pub fn max_delta_age(tablet: TabletId, settings: &FoldSettings) -> Duration {
     settings.max_delta_age.mul_f64(1.0 - f64::from(tablet.0 % 256) / 1024.0)
 }
 
-/// How long ago the tablet's phase last came round. Phases step by the golden ratio, which spreads consecutive ids evenly,
-/// and the children of one split have consecutive ids.
+/// How long ago the tablet's phase last came round. Phases step by the golden ratio, which spreads consecutive ids
+/// evenly, and the children of one split have consecutive ids.
 pub fn since_phase(tablet: TabletId, now: UnixMillis, settings: &FoldSettings) -> Duration {
     let interval_ms = (settings.fold_interval.as_millis() as u64).max(1);
     let offset_ms = (u128::from(tablet.0.wrapping_mul(0x9e37_79b9)) * u128::from(interval_ms)) >> 32;

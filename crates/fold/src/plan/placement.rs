@@ -6,8 +6,8 @@
 //! [a, b]  ── add ──▶  [a, b, c]  ── c has caught up ──▶  [b, c]
 //! ```
 //!
-//! Nothing is remembered between the steps. A list that is too long *is* a move in progress, for any scheduler to finish.
-//! The replica that is to go is put first in it. [`balance`](super::balance) says which moves are worth making.
+//! Nothing is remembered between the steps. A list that is too long *is* a move in progress, for any scheduler to
+//! finish. The replica that is to go is put first in it. [`balance`](super::balance) says which moves are worth making.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -42,8 +42,8 @@ pub fn split_ranges(
     Some(hashes.divide([2, 4].into_iter().find(serves).unwrap_or(most).min(most)))
 }
 
-/// The split ranges for a table's only tablet, if the changes of one `rate_window` already call for the boldest split. Short
-/// of that there is no hurry, and to choose too few would mean rewriting the load.
+/// The split ranges for a table's only tablet, if the changes of one `rate_window` already call for the boldest split.
+/// Short of that there is no hurry, and to choose too few would mean rewriting the load.
 pub fn ranges_for_load(hashes: HashRange, changes: u64, settings: &FoldSettings) -> Option<Vec<HashRange>> {
     let split_ranges = split_ranges(hashes, 0, changes as f64 / settings.rate_window.as_secs_f64(), settings)?;
     (hashes == HashRange::ALL && split_ranges.len() == MOST_CHILDREN as usize).then_some(split_ranges)

@@ -108,7 +108,8 @@ impl Rewrite {
         Ok(())
     }
 
-    /// Markers go into the index of their split range's last file, while it has room, and then into indexes of their own.
+    /// Markers go into the index of their split range's last file, while it has room, and then into indexes of their
+    /// own.
     pub async fn add_markers(&mut self, markers: Vec<Marker>) -> Result<()> {
         let file_keys = self.settings.max_file_keys;
         for marker in markers {
@@ -130,7 +131,8 @@ impl Rewrite {
         Ok(self.uploaded)
     }
 
-    /// Takes the file that a split range is filling, if it has room. Otherwise that file is uploaded and a new one begun.
+    /// Takes the file that a split range is filling, if it has room. Otherwise that file is uploaded and a new one
+    /// begun.
     async fn builder(&mut self, range: usize, has_room: impl FnOnce(&FileBuilder) -> bool) -> Result<FileBuilder> {
         if let Some(builder) = self.builders[range].take() {
             if has_room(&builder) {

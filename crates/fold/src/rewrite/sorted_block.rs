@@ -17,7 +17,8 @@ pub struct SortedBlock {
     rows: Vec<RowLayout>,
 }
 
-/// A reference to a row, for sorting. Most comparisons are decided by the prefix of the sort key, and never read the block.
+/// A reference to a row, for sorting. Most comparisons are decided by the prefix of the sort key, and never read the
+/// block.
 #[derive(Clone, Copy)]
 pub(super) struct SortEntry {
     prefix: [u64; 2],

@@ -101,7 +101,8 @@ pub async fn write_output(context: &Context, catalog: &Catalog, job: &Arc<Job>, 
         let mut rewrite =
             Rewrite::new(job.clone(), catalog.epoch, request.file_bytes, host, store.clone(), settings.clone());
         let mut runs = inputs.file_runs().await?;
-        // To bound memory, chunks are merged a bounded slice at a time. The resulting files overlap, until a compaction.
+        // To bound memory, chunks are merged a bounded slice at a time. The resulting files overlap, until a
+        // compaction.
         let mut chunks = inputs.chunk_blocks();
         let mut slice_bytes = 0;
         while let Some(input) = chunks.try_next().await? {

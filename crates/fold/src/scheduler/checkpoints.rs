@@ -1,11 +1,13 @@
 //! Takes checkpoints, which let the log be truncated and retired objects be deleted.
 //!
-//! While a checkpoint is open, the delta keeps everything that it held at the checkpoint LSN. A bulk load can fold those
-//! gigabytes before they are packed, and then stall on a budget full of rows that are already in files. Such a checkpoint
-//! is abandoned for a later one, which needs none of them. That never happens twice in a row, or none might ever finish.
+//! While a checkpoint is open, the delta keeps everything that it held at the checkpoint LSN. A bulk load can fold
+//! those gigabytes before they are packed, and then stall on a budget full of rows that are already in files. Such a
+//! checkpoint is abandoned for a later one, which needs none of them. That never happens twice in a row, or none might
+//! ever finish.
 //!
-//! Finishing a checkpoint truncates log entries that a lagging delta node may still need. So it waits for the nodes that
-//! the log's leader finds worth waiting for ([`Reports::awaited`]), while the leader applies backpressure to writers.
+//! Finishing a checkpoint truncates log entries that a lagging delta node may still need. So it waits for the nodes
+//! that the log's leader finds worth waiting for ([`Reports::awaited`]), while the leader applies backpressure to
+//! writers.
 
 use std::time::Duration;
 
@@ -38,8 +40,8 @@ pub(super) async fn run(context: &Context, housekeeping: &Housekeeping) {
     }
 }
 
-/// Takes a checkpoint if one is due, and says whether it did. Only a timeout lengthens the next attempt's timeout, so that
-/// a lost request is still noticed quickly after other failures.
+/// Takes a checkpoint if one is due, and says whether it did. Only a timeout lengthens the next attempt's timeout, so
+/// that a lost request is still noticed quickly after other failures.
 async fn checkpoint_if_due(
     context: &Context,
     housekeeping: &Housekeeping,
@@ -105,7 +107,8 @@ async fn wait_for_replicas(context: &Context, catalog: &Catalog, checkpoint_lsn:
     loop {
         let reports = context.log.reports().await?;
         let have_passed = reports.complete && reports.awaited.is_none_or(|awaited| awaited >= checkpoint_lsn);
-        // This rebuild has only just begun. It loses little by starting again, and the next checkpoint will wait for it.
+        // This rebuild has only just begun. It loses little by starting again, and the next checkpoint will wait for
+        // it.
         let costs_too_much =
             is_being_read(catalog, &reports) && reports.delta_pressure >= context.settings.pressure_ratio;
         if have_passed || costs_too_much {

@@ -1,7 +1,7 @@
 //! The scheduler: five loops, in the process of the log's leader, that act on the [plans](crate::plan).
 //!
-//! The loops do not wait for each other, so an unavailable store or a lagging delta node delays only the work that needs
-//! it. None keeps state that the next leader would miss.
+//! The loops do not wait for each other, so an unavailable store or a lagging delta node delays only the work that
+//! needs it. None keeps state that the next leader would miss.
 
 mod active_set;
 mod checkpoints;

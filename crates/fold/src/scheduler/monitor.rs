@@ -58,8 +58,8 @@ impl TabletMonitor {
             && snapshot.last_write(self.tablet.table) <= self.seen
     }
 
-    /// About how many changes lie between its figures and these later ones. An update adds a row and kills one, an insert
-    /// only adds and a delete only kills. Those in the round of a swap are mostly missed.
+    /// About how many changes lie between its figures and these later ones. An update adds a row and kills one, an
+    /// insert only adds and a delete only kills. Those in the round of a swap are mostly missed.
     pub fn changes_until(&self, later: &TabletStats) -> u64 {
         let dead = |stats: &TabletStats| {
             stats.chunk_dead + stats.file_dead.iter().map(|&(_, dead)| u64::from(dead)).sum::<u64>()
@@ -68,9 +68,13 @@ impl TabletMonitor {
     }
 
     pub fn update(&mut self, tablet: Arc<Tablet>, stats: TabletStats, seen: Lsn) {
-        let (rows, were_live) = (stats.chunk_rows.saturating_sub(self.stats.chunk_rows), self.live_rows());
-        (self.tablet, self.stats, self.seen) = (tablet, stats, seen);
-        // Otherwise a fast load would split its tablets again, and rewrite itself, for a rate that is about to end.
+        let rows = stats.chunk_rows.saturating_sub(self.stats.chunk_rows);
+        let were_live = self.live_rows();
+        self.tablet = tablet;
+        self.stats = stats;
+        self.seen = seen;
+        // New keys count for less after a split. Otherwise a fast load would split its tablets again, and be rewritten,
+        // for a rate that is about to end.
         let new_keys =
             if self.tablet.parent.is_some() { self.live_rows().saturating_sub(were_live).min(rows) } else { 0 };
         self.rate.rows += rows - new_keys + new_keys.div_ceil(NEW_KEYS_PER_CHANGE);

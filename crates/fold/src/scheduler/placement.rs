@@ -70,7 +70,8 @@ async fn place(
     let snapshot = log.snapshot().await?;
     let catalog = &*snapshot.catalog;
     let fleet = fleet(context, catalog, down_since);
-    // If nothing was to be moved, nothing is, until a node or a tablet comes or goes, or the loads have drifted.
+    // If the last round found nothing to move, neither will this one, unless nodes or tablets have changed or it is
+    // time to check the balance again.
     if let Some((seen, same)) = settled.take()
         && same == fleet
         && balancing.judged.elapsed() < settings.balance_interval
@@ -85,14 +86,8 @@ async fn place(
     let moving = catalog.tablets.values().filter(|tablet| tablet.replicas.len() > REPLICAS).collect_vec();
     let asks = fleet.up.iter().map(async |node| {
         let tablets = moving.iter().filter(|tablet| tablet.replicas.contains(node)).map(|tablet| tablet.id).collect();
-        (
-            node,
-            delta
-                .reached(&catalog.members[node], tablets, snapshot.lsn, settings.index_timeout)
-                .await
-                .into_iter()
-                .collect(),
-        )
+        let reached = delta.reached(&catalog.members[node], tablets, snapshot.lsn, settings.index_timeout).await;
+        (node, reached.into_iter().collect())
     });
     let reached: BTreeMap<_, BTreeSet<_>> = join_all(asks.collect_vec()).await.into_iter().collect();
     let has_caught_up = |tablet, node: &NodeName| {

@@ -1,7 +1,7 @@
 //! Begins jobs and splits, and supervises them.
 //!
-//! A job lives exactly as long as the scheduler's call to its runner. An open job may have no such call because it failed,
-//! timed out, lost its runner or belongs to an earlier leader. Whatever the cause, the next round aborts it.
+//! A job lives exactly as long as the scheduler's call to its runner. An open job may have no such call because it
+//! failed, timed out, lost its runner or belongs to an earlier leader. Whatever the cause, the next round aborts it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -259,7 +259,8 @@ impl Rewrites<'_> {
     fn end(&mut self, job: JobId, outcome: Result<()>) {
         let Some(RunningJob { order, begun, since }) = self.running.remove(&job) else { return };
         let JobOrder { plan, reason, input_bytes, .. } = &order;
-        let (kind, took) = (if plan.folds_delta { "fold" } else { "compaction" }, since.elapsed());
+        let kind = if plan.folds_delta { "fold" } else { "compaction" };
+        let took = since.elapsed();
         match &outcome {
             Ok(()) => {
                 tracing::debug!(%job, tablet = %plan.tablet, kind, ?reason, files = plan.files.len(), input_bytes, ?took, "swapped")
