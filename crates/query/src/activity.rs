@@ -32,20 +32,20 @@ impl Request for ListQueries {
 pub(crate) struct RunningQuery {
     pub id: u64,
     pub connection: i32,
-    /// As of when it was listed.
+    /// How long it had been running when the list was made.
     pub elapsed: Duration,
-    /// Absent for the reading half of a write.
+    /// This is absent for the query that an `INSERT`, `UPDATE` or `DELETE` runs to find its rows.
     pub text: Option<Arc<str>>,
 }
 
 /// The query is listed until this is dropped.
-pub(crate) struct Registration<'a> {
+pub(crate) struct ActivityEntry<'a> {
     activity: &'a Activity,
     id: u64,
 }
 
 impl Activity {
-    pub(crate) fn register(&self, query: &Query) -> Registration<'_> {
+    pub(crate) fn register(&self, query: &Query) -> ActivityEntry<'_> {
         let text = if let Sql::Text(text) = &query.sql { Some(Arc::clone(text)) } else { None };
         let mut state = self.0.lock();
         state.last_id += 1;
@@ -53,7 +53,7 @@ impl Activity {
         let running = RunningQuery { id, connection: query.settings.connection, elapsed: Duration::ZERO, text };
         state.running.insert(id, (Instant::now(), running));
         metrics::gauge!("silt_queries_running").set(state.running.len() as f64);
-        Registration { activity: self, id }
+        ActivityEntry { activity: self, id }
     }
 
     pub(crate) fn running(&self) -> Vec<RunningQuery> {
@@ -63,7 +63,7 @@ impl Activity {
     }
 }
 
-impl Drop for Registration<'_> {
+impl Drop for ActivityEntry<'_> {
     fn drop(&mut self) {
         let mut state = self.activity.0.lock();
         if let Some((started, _)) = state.running.remove(&self.id) {

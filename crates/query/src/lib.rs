@@ -29,6 +29,9 @@ pub use self::planner::{TypedRows, parse};
 pub use self::request::{Query, QueryDescription, QueryScope, ResultColumn, Sql, arrow_schema};
 pub use self::settings::{Distribute, EngineSettings, PlanCacheMode, QuerySettings};
 
+/// A physical plan.
+type Plan = std::sync::Arc<dyn datafusion::physical_plan::ExecutionPlan>;
+
 /// The name of the one database.
 pub const DATABASE: &str = "silt";
 /// The version of PostgreSQL that clients are told, and whose behaviour Silt follows.

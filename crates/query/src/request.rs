@@ -25,7 +25,7 @@ pub struct Query {
 #[derive(Clone)]
 pub enum Sql {
     Text(Arc<str>),
-    /// From [`crate::parse`], which bounds its depth.
+    /// It must come from [`crate::parse`], which bounds its depth.
     Parsed(Box<ast::Statement>),
 }
 
@@ -41,13 +41,14 @@ impl From<ast::Statement> for Sql {
     }
 }
 
-/// What a query reads.
+/// What a query reads: a snapshot, as the transaction that runs the query sees it.
 #[derive(Clone)]
 pub struct QueryScope {
     pub snapshot: ReadSnapshot,
     /// Where names are looked up: the snapshot's own, or a transaction's after its DDL.
     pub catalog: Arc<Catalog>,
-    /// Read in place of the tables of these names, inside views too.
+    /// These are read in place of the tables of the same names, inside views too. A transaction sees its own writes
+    /// this way.
     pub substitutes: Vec<(String, Arc<dyn TableProvider>)>,
 }
 

@@ -1,4 +1,7 @@
-//! Our operators, on their way to a worker.
+//! Encodes and decodes Silt's own operators, so that a plan can be sent to a worker.
+//!
+//! A new operator needs a variant of [`Operator`], and an arm in each direction. Without them, a plan that has the
+//! operator runs on the coordinator alone.
 
 use std::sync::Arc;
 
@@ -15,24 +18,29 @@ use silt_scan::leaf::{ScanExec, ScanSpec};
 use silt_scan::reader::TableReader;
 use silt_sql::error::to_datafusion;
 
+use super::assignment::Assignment;
 use super::guard::GuardExec;
-use super::share::Share;
 use crate::windows::CountedWindowExec;
 
 #[derive(Debug)]
 pub struct Codec {
     pub reader: TableReader,
-    /// A share's functions are looked up there, so that it needs no copy of them all. The library never asks.
+    /// A gather's task looks its functions up here, so that its context needs no copy of them all. A stage has them in
+    /// its session, and never asks.
     pub functions: Arc<SessionState>,
-    pub divided: Divided,
+    pub divided: DividedScan,
 }
 
-/// The scan of a fragment whose slices travel beside it, because they differ from node to node.
+/// The one scan of a gather's fragment whose slices differ from node to node. They travel beside the fragment, so that
+/// the fragment is encoded only once.
 #[derive(Debug)]
-pub enum Divided {
+pub enum DividedScan {
+    /// The plan is a stage, whose scans carry their own slices.
     None,
-    Leaving(Arc<ScanSpec>),
-    Arriving(Share, NodeName),
+    /// This scan is encoded without its slices.
+    Encoding(Arc<ScanSpec>),
+    /// The scan is decoded with the slices of this assignment, on this node.
+    Decoding(Assignment, NodeName),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,7 +62,7 @@ impl PhysicalExtensionCodec for Codec {
     ) -> Result<()> {
         let operator = if let Some(scan) = node.downcast_ref::<ScanExec>() {
             match &self.divided {
-                Divided::Leaving(spec) if Arc::ptr_eq(spec, scan.spec()) => {
+                DividedScan::Encoding(spec) if Arc::ptr_eq(spec, scan.spec()) => {
                     Operator::DividedScan(spec.of(Vec::new()).into())
                 }
                 _ => Operator::Scan { spec: scan.spec().clone(), assigned_to: scan.assigned_to().cloned() },
@@ -83,8 +91,8 @@ impl PhysicalExtensionCodec for Codec {
         let scan = |spec, assigned_to| Ok(Arc::new(ScanExec::new(self.reader.clone(), spec, assigned_to)) as _);
         match (postcard::from_bytes(bytes), inputs) {
             (Ok(Operator::Scan { spec, assigned_to }), []) => scan(spec, assigned_to),
-            (Ok(Operator::DividedScan(spec)), []) if let Divided::Arriving(share, node) = &self.divided => {
-                let Share { slices, partitions, parts_pruned } = share.clone();
+            (Ok(Operator::DividedScan(spec)), []) if let DividedScan::Decoding(assignment, node) = &self.divided => {
+                let Assignment { slices, partitions, parts_pruned } = assignment.clone();
                 scan(Arc::new(ScanSpec { slices, partitions, parts_pruned, ..*spec }), Some(node.clone()))
             }
             (Ok(Operator::Guard), [input]) => Ok(GuardExec::over(input.clone())),

@@ -3,7 +3,9 @@
 use silt_core::Error;
 use silt_formats::Record;
 
-use super::{codec, lease, share, warming, worker};
+use super::gather::messages;
+use super::stages::worker;
+use super::{codec, lease, warming};
 use crate::activity::ListQueries;
 
 /// These libraries encode plans and rows, and may do so differently in each major version.
@@ -12,13 +14,13 @@ const ENCODERS: [&str; 3] = ["arrow-ipc", "datafusion-distributed", "datafusion-
 #[test]
 fn query_messages() {
     let mut record = Record::sent("query")
-        .request::<share::Run>()
-        .request::<share::More>()
-        .request::<lease::Keep>()
-        .request::<warming::ScannedLately>()
+        .request::<messages::RunAssignment>()
+        .request::<messages::NextPage>()
+        .request::<lease::LeaseUpdate>()
+        .request::<warming::RecentScans>()
         .request::<ListQueries>()
         .postcard::<codec::Operator>("operator")
-        .json::<worker::Briefing>("task-header")
+        .json::<worker::TaskHeader>("task-header")
         .json::<Error>("task-error");
     let locked = std::fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../Cargo.lock")).unwrap();
     for library in ENCODERS {

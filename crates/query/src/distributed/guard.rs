@@ -1,9 +1,9 @@
-//! The top of each stage. It stops the stage when its [lease](super::lease) is over, and sees to it that a failure
-//! reaches the coordinator as what it is.
+//! The operator at the top of each task. It stops the task when its [lease](super::lease) is over, and makes sure that a
+//! failure reaches the coordinator intact.
 //!
-//! datafusion-distributed needs help with two failures. If a partition's task panics on a worker, its stream just ends,
-//! and the query would return the other partitions' rows as the answer. And an error of ours crosses the network as
-//! bare text, losing its SQLSTATE.
+//! datafusion-distributed needs help with two kinds of failure. If a partition panics on a worker, its stream just ends,
+//! and the query would return the other partitions' rows as the answer. And one of our errors would cross the network as
+//! bare text, losing its SQLSTATE, so it is encoded as JSON inside that text.
 
 use std::fmt;
 use std::panic::AssertUnwindSafe;
@@ -23,7 +23,7 @@ use silt_sql::scratch;
 
 use super::lease::Lease;
 
-const SEAL: &str = "silt error: ";
+const ERROR_PREFIX: &str = "silt error: ";
 
 #[derive(Debug)]
 pub struct GuardExec {
@@ -36,20 +36,24 @@ impl GuardExec {
     }
 }
 
-fn seal(error: &Error) -> DataFusionError {
-    DataFusionError::Execution(format!("{SEAL}{}", serde_json::to_string(error).expect("an error is plain data")))
+fn encode_error(error: &Error) -> DataFusionError {
+    DataFusionError::Execution(format!(
+        "{ERROR_PREFIX}{}",
+        serde_json::to_string(error).expect("an error is plain data")
+    ))
 }
 
-/// As [`from_datafusion`], for an error that may have come from another node, or from the way there.
-pub fn unseal(error: DataFusionError) -> Error {
+/// As [`from_datafusion`], for an error that may have come from another node or from the network.
+pub fn decode_error(error: DataFusionError) -> Error {
     if let DataFusionError::Execution(text) = error.find_root()
-        && let Some(Ok(sealed)) = text.strip_prefix(SEAL).map(serde_json::from_str)
+        && let Some(Ok(decoded)) = text.strip_prefix(ERROR_PREFIX).map(serde_json::from_str)
     {
-        return sealed;
+        return decoded;
     }
     network_failure(&error).unwrap_or_else(|| from_datafusion(error))
 }
 
+/// Returns a retryable error if the cause of this one is a failed gRPC call.
 pub fn network_failure(error: &DataFusionError) -> Option<Error> {
     let mut causes = std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
     let status = causes.find_map(|cause| cause.downcast_ref::<tonic::Status>())?;
@@ -86,9 +90,9 @@ impl ExecutionPlan for GuardExec {
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> DataFusionResult<SendableRecordBatchStream> {
         let lease = context.session_config().get_extension::<Lease>();
         let batches = scratch::counted_in(context.memory_pool(), || self.input.execute(partition, context.clone()));
-        let batches = batches.map_err(|error| seal(&unseal(error)))?;
+        let batches = batches.map_err(|error| encode_error(&decode_error(error)))?;
         let batches = AssertUnwindSafe(batches).catch_unwind().map(|batch| match batch {
-            Ok(batch) => batch.map_err(unseal),
+            Ok(batch) => batch.map_err(decode_error),
             Err(_) => Err(Error::internal("a worker panicked")),
         });
         // Ending the stream drops everything below it. Scans yield between blocks, so this is seen at once.
@@ -98,25 +102,26 @@ impl ExecutionPlan for GuardExec {
                 None => std::future::pending().await,
             }
         };
-        let batches = futures::stream::unfold(Some((batches, Box::pin(over), Counted::new())), async |running| {
-            let (mut batches, mut over, counted) = running?;
-            tokio::select! {
-                biased;
-                error = &mut over => Some((Err(error), None)),
-                batch = batches.next() => Some((batch?, Some((batches, over, counted)))),
-            }
-        });
+        let batches =
+            futures::stream::unfold(Some((batches, Box::pin(over), RunningPartition::new())), async |running| {
+                let (mut batches, mut over, running_partition) = running?;
+                tokio::select! {
+                    biased;
+                    error = &mut over => Some((Err(error), None)),
+                    batch = batches.next() => Some((batch?, Some((batches, over, running_partition)))),
+                }
+            });
         Ok(Box::pin(RecordBatchStreamAdapter::new(
             self.schema(),
-            batches.map(|batch| batch.map_err(|error| seal(&error))).fuse(),
+            batches.map(|batch| batch.map_err(|error| encode_error(&error))).fuse(),
         )))
     }
 }
 
-/// One partition of a task, for as long as it runs.
-struct Counted(Gauge);
+/// Counts one partition of a task in the metrics, until it is dropped.
+struct RunningPartition(Gauge);
 
-impl Counted {
+impl RunningPartition {
     fn new() -> Self {
         let running = gauge!("silt_query_task_partitions");
         running.increment(1);
@@ -124,7 +129,7 @@ impl Counted {
     }
 }
 
-impl Drop for Counted {
+impl Drop for RunningPartition {
     fn drop(&mut self) {
         self.0.decrement(1);
     }
@@ -170,7 +175,7 @@ mod tests {
         worker.spawn(batches.map(Ok).forward(sender));
 
         let received: Vec<_> =
-            received.map(|batch| batch.map(drop).map_err(|error| unseal(error).to_string())).collect().await;
+            received.map(|batch| batch.map(drop).map_err(|error| decode_error(error).to_string())).collect().await;
         assert_eq!(received, [Ok(()), Err(Error::internal("a worker panicked").to_string())]);
     }
 }

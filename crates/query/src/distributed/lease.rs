@@ -1,8 +1,10 @@
-//! How long a worker goes on working for a query that runs elsewhere.
+//! How long a worker goes on working for a query that another node coordinates.
 //!
-//! Dropping a query on its coordinator does not reliably stop its tasks, and a coordinator that dies drops nothing.
-//! So a task runs under a lease. The coordinator of a long query keeps renewing it, which also tells the coordinator
-//! that the worker is still there, and ends it if the query fails or is cancelled. A short query sends nothing.
+//! Dropping a query on its coordinator does not reliably stop its tasks, and a coordinator that dies drops nothing. So
+//! every task runs under a lease, which starts with the task and lasts for [`TERM`]. The coordinator renews it with each
+//! heartbeat, and ends it if the query fails or is cancelled. A query that ends before its first heartbeat sends none.
+//!
+//! A lease only frees resources. No answer depends on it: a task whose lease is over ends with a retryable error.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
@@ -17,41 +19,47 @@ use tokio_util::sync::CancellationToken;
 
 const TERM: Duration = Duration::from_secs(5);
 
-/// One attempt at one query.
+/// Names one attempt at one query. The coordinator draws it at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct AttemptId(pub u64);
 
-#[derive(Serialize, Deserialize)]
-pub struct Keep {
+/// The coordinator's heartbeat. It renews the attempt's lease if `is_wanted`, and otherwise ends it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct LeaseUpdate {
     pub attempt: AttemptId,
     pub is_wanted: bool,
 }
 
-impl Request for Keep {
+impl Request for LeaseUpdate {
     const METHOD: &'static str = "query.keep";
     type Reply = ();
 }
 
-/// It travels in the extensions of a task's session.
+/// A task finds its lease among the extensions of its session.
 #[derive(Debug)]
 pub struct Lease {
-    until: Mutex<Instant>,
+    expiry: Mutex<Instant>,
     ended: CancellationToken,
 }
 
 impl Lease {
-    /// Waits until it is ended or runs out.
+    /// Waits until the lease is ended or expires, and returns the error that its tasks should end with.
     pub async fn over(&self) -> Error {
         while self.is_running() {
-            let until = *self.until.lock();
-            tokio::time::timeout_at(until, self.ended.cancelled()).await.ok();
+            let expiry = *self.expiry.lock();
+            tokio::time::timeout_at(expiry, self.ended.cancelled()).await.ok();
         }
-        Error::retry("a worker lost touch with the node that runs the query")
+        lease_lost()
     }
 
     fn is_running(&self) -> bool {
-        !self.ended.is_cancelled() && Instant::now() < *self.until.lock()
+        !self.ended.is_cancelled() && Instant::now() < *self.expiry.lock()
     }
+}
+
+/// The error of a task whose lease is over.
+pub fn lease_lost() -> Error {
+    Error::retry("a worker lost touch with the node that runs the query")
 }
 
 /// The leases of this node's tasks.
@@ -59,23 +67,24 @@ impl Lease {
 pub struct Leases(Mutex<HashMap<AttemptId, Weak<Lease>>>);
 
 impl Leases {
-    /// The tasks of one attempt share one.
-    pub fn take(&self, attempt: AttemptId) -> Arc<Lease> {
+    /// Returns the attempt's lease, which all of its tasks on this node share. The first task starts it.
+    pub fn acquire(&self, attempt: AttemptId) -> Arc<Lease> {
         let mut leases = self.0.lock();
         if let Some(lease) = leases.get(&attempt).and_then(Weak::upgrade) {
             return lease;
         }
+        // Sweep out the leases that nobody holds whenever the map would otherwise have to grow.
         if leases.len() == leases.capacity() {
             leases.retain(|_, lease| lease.strong_count() > 0);
         }
-        let lease = Arc::new(Lease { until: Mutex::new(Instant::now() + TERM), ended: CancellationToken::new() });
+        let lease = Arc::new(Lease { expiry: Mutex::new(Instant::now() + TERM), ended: CancellationToken::new() });
         leases.insert(attempt, Arc::downgrade(&lease));
         lease
     }
 
-    pub fn keep(&self, Keep { attempt, is_wanted }: Keep) {
+    pub fn update(&self, LeaseUpdate { attempt, is_wanted }: LeaseUpdate) {
         match self.0.lock().get(&attempt).and_then(Weak::upgrade) {
-            Some(lease) if is_wanted => *lease.until.lock() = Instant::now() + TERM,
+            Some(lease) if is_wanted => *lease.expiry.lock() = Instant::now() + TERM,
             Some(lease) => lease.ended.cancel(),
             None => {}
         }
@@ -93,12 +102,12 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_lease_lasts_a_term_from_its_last_renewal_unless_it_is_ended() {
         let (leases, started) = (Leases::default(), Instant::now());
-        let [renewed, ended, forgotten] = [1, 2, 3].map(|attempt| leases.take(AttemptId(attempt)));
+        let [renewed, ended, forgotten] = [1, 2, 3].map(|attempt| leases.acquire(AttemptId(attempt)));
         let lasts = async |lease: Arc<Lease>| (lease.over().await, started.elapsed()).1;
         let coordinator = async {
             tokio::time::sleep(TERM / 2).await;
-            leases.keep(Keep { attempt: AttemptId(1), is_wanted: true });
-            leases.keep(Keep { attempt: AttemptId(2), is_wanted: false });
+            leases.update(LeaseUpdate { attempt: AttemptId(1), is_wanted: true });
+            leases.update(LeaseUpdate { attempt: AttemptId(2), is_wanted: false });
             leases.any_running()
         };
         let outcome = tokio::join!(lasts(renewed.clone()), lasts(ended), lasts(forgotten), coordinator);

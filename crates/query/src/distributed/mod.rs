@@ -1,31 +1,30 @@
-//! Queries that run on several nodes. Only this module knows of datafusion-distributed.
+//! Runs queries on several nodes. `docs/architecture/distribution.md` is the introduction.
 //!
-//! Query nodes own nothing, so all of this is about cost: every attempt, on any nodes, reads the same parts at the same
-//! counts and gives the same answer. That is why a query that loses a worker can simply be run again.
+//! The node that received a query is its *coordinator*, and the nodes that run parts of it are its *workers*. Query nodes
+//! own no data, so every choice made here affects only the cost: each attempt at a query, on any nodes, reads the same
+//! parts at the same snapshot, and gives the same answer. That is why a query that loses a worker can simply be run again.
 //!
-//! - [`routing`] says which node reads which rows, and [`crew`] which nodes a query is worth.
-//! - [`gather`] cuts the common kind of plan, and each node runs its [`share`] and sends back [`pages`] of rows.
-//!   The coordinator [`merge`]s their groups.
-//! - [`stages`] cuts any other, and [`channels`] carry it to each [`worker`]. [`codec`] encodes both kinds.
-//! - [`attempt`] watches the workers from the coordinator. [`lease`] and [`guard`] watch the coordinator from them.
-//! - [`warming`] fetches rows before they are needed.
+//! - [`routing`] says which node reads which rows, and [`worker_set`] chooses the nodes for one attempt.
+//! - [`gather`] runs the common kind of plan, with one request to each worker for its [`assignment`].
+//! - [`stages`] runs any other plan, shuffling rows between workers. [`codec`] encodes plans of both kinds.
+//! - [`attempt`] lets the coordinator notice a lost worker. [`lease`] and [`guard`] stop a worker that has lost its
+//!   coordinator.
+//! - [`warming`] fills the caches before queries need them.
+//!
+//! No module outside this one uses the library datafusion-distributed.
 
+mod assignment;
 mod attempt;
-mod channels;
 mod codec;
-mod crew;
 #[cfg(test)]
 mod formats;
 mod gather;
 mod guard;
 mod lease;
-mod merge;
-mod pages;
 mod routing;
-mod share;
 mod stages;
 mod warming;
-mod worker;
+mod worker_set;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -36,7 +35,9 @@ use datafusion::execution::{SessionState, TaskContext};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::display::DisplayableExecutionPlan;
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
+use datafusion::prelude::SessionConfig;
 use datafusion_distributed::{DistributedExec, DistributedExt, DistributedMetricsFormat, Worker};
+use http::HeaderMap;
 use parking_lot::Mutex;
 use silt_core::catalog::{Catalog, Member, MemberState, Role};
 use silt_core::{NodeName, Result};
@@ -48,44 +49,48 @@ use silt_sql::error::from_datafusion;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 
-pub(crate) use self::attempt::{Attempt, Failure};
-use self::channels::Channels;
-use self::codec::{Codec, Divided};
-pub(crate) use self::crew::Crew;
-use self::gather::GatherExec;
-use self::lease::{AttemptId, Keep, Leases};
-use self::routing::Fleet;
-use self::share::{Dispatch, Parked};
-use self::stages::{Stager, url_of};
-use self::warming::ScannedLately;
-use self::worker::{Briefing, TaskSessions};
+use self::attempt::AttemptState;
+pub(crate) use self::attempt::{Attempt, FailedAttempt};
+use self::codec::{Codec, DividedScan};
+use self::gather::{GatherExec, PendingPages};
+use self::lease::{AttemptId, LeaseUpdate, Leases};
+use self::routing::Router;
+use self::stages::channels::Channels;
+use self::stages::worker::{TaskHeader, TaskSessions};
+use self::stages::{StagePlanner, url_of};
+use self::warming::{RecentScans, WarmingPermits};
+use self::worker_set::WorkerSet;
 use crate::activity::{ListQueries, RunningQuery};
 use crate::runtime::{QueryId, Sessions, TaskThreads};
 use crate::settings::{Distribute, QuerySettings};
 
-/// By then the log has marked a silent worker `Down`, unless it is only this node that cannot reach it.
+/// How long a worker that missed a heartbeat is left out of queries. By then the log has marked it `Down`, unless only
+/// this node cannot reach it.
 const AVOID_FOR: Duration = Duration::from_secs(3);
-const LONGEST_DRAIN: Duration = Duration::from_secs(20);
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
+const LIST_QUERIES_TIMEOUT: Duration = Duration::from_secs(1);
 const DRAIN_POLL: Duration = Duration::from_millis(100);
 
 /// This node's part in distributed queries, as coordinator and as worker. Cheap to clone.
 #[derive(Clone)]
-pub struct Distribution(Arc<Node>);
+pub struct Distribution(Arc<DistributionState>);
 
-struct Node {
+struct DistributionState {
     host: Host,
     me: Arc<Member>,
     reader: TableReader,
+    /// The runtime that serves the network.
     network: Handle,
     threads: TaskThreads,
     sessions: Sessions,
-    parked: Parked,
-    stager: Stager,
-    worker: Worker,
+    pending_pages: PendingPages,
+    stage_planner: StagePlanner,
+    stage_worker: Worker,
     channels: Channels,
     leases: Arc<Leases>,
+    /// The workers that have missed a heartbeat, and until when each is left out of queries.
     avoided_until: Mutex<HashMap<NodeName, Instant>>,
-    warming: warming::Turns,
+    warming: WarmingPermits,
 }
 
 impl Distribution {
@@ -98,161 +103,180 @@ impl Distribution {
         threads: TaskThreads,
         routes: &mut Routes,
     ) -> Self {
-        let (network, leases) = (Handle::current(), Arc::new(Leases::default()));
+        let network = Handle::current();
+        let leases = Arc::new(Leases::default());
         let channels = Channels::new(network.clone());
-        routes.on(&leases, |leases, keep: Keep| async move {
-            leases.keep(keep);
+        routes.on(&leases, |leases, update: LeaseUpdate| async move {
+            leases.update(update);
             Ok(())
         });
         reader.lend_to_peers(routes);
-        routes.on(&reader, |reader, ScannedLately| async move { Ok(reader.usage().lately()) });
+        routes.on(&reader, |reader, RecentScans| async move { Ok(reader.usage().lately()) });
         let tasks = TaskSessions {
             sessions: sessions.clone(),
             reader: reader.clone(),
             leases: leases.clone(),
             channels: channels.clone(),
         };
-        let (worker, stager, avoided_until) = (Worker::from_session_builder(tasks), Stager::new(), Mutex::default());
-        let this = Self(Arc::new(Node {
+        let this = Self(Arc::new(DistributionState {
             host,
             me: Arc::new(me),
             reader,
             network,
             threads,
             sessions,
-            parked: Parked::default(),
-            stager,
-            worker,
+            pending_pages: PendingPages::default(),
+            stage_planner: StagePlanner::new(),
+            stage_worker: Worker::from_session_builder(tasks),
             channels,
             leases,
-            avoided_until,
-            warming: warming::Turns::default(),
+            avoided_until: Mutex::default(),
+            warming: WarmingPermits::default(),
         }));
         routes.on(&this, Self::warm_output);
-        routes.on(&this, Self::run_share);
+        routes.on(&this, Self::run_assignment);
         routes.on(&this, Self::next_page);
         this
     }
 
     /// This node's queries, and those of every peer that answers soon.
     pub(crate) async fn running(&self, own: Vec<RunningQuery>) -> Vec<(NodeName, Vec<RunningQuery>)> {
-        let (Node { host, me, reader, .. }, wait) = (&*self.0, Duration::from_secs(1));
-        let catalog = reader.latest_catalog();
-        let peers = catalog.members_with(Role::Query).filter(|it| it.name != me.name && it.state != MemberState::Down);
-        let asks = Vec::from_iter(peers.cloned().map(|peer| {
-            let rpc = host.rpc.clone();
-            // Connections belong to the runtime that makes them.
-            self.0
-                .network
-                .spawn(async move { Some((peer.name.clone(), rpc.call(&peer.rpc, &ListQueries, wait).await.ok()?)) })
-        }));
-        futures::future::join_all(asks).await.into_iter().flatten().flatten().chain([(me.name.clone(), own)]).collect()
+        let node = &self.0;
+        let catalog = node.reader.latest_catalog();
+        let peers = catalog
+            .members_with(Role::Query)
+            .filter(|peer| peer.name != node.me.name && peer.state != MemberState::Down);
+        let ask = |peer: Arc<Member>| {
+            let rpc = node.host.rpc.clone();
+            // A connection is driven by the runtime that opens it, so the call is made on the network's.
+            node.network.spawn(async move {
+                let queries = rpc.call(&peer.rpc, &ListQueries, LIST_QUERIES_TIMEOUT).await.ok()?;
+                Some((peer.name.clone(), queries))
+            })
+        };
+        let calls = Vec::from_iter(peers.cloned().map(ask));
+        let answers = futures::future::join_all(calls).await.into_iter().filter_map(|joined| joined.ok()?);
+        answers.chain([(node.me.name.clone(), own)]).collect()
     }
 
-    /// To be served at this node's `rpc` address, beside its routes.
+    /// The gRPC service that runs the tasks of stages. Serve it at this node's `rpc` address, beside its routes.
     pub fn service(&self) -> tonic::service::Routes {
-        worker::service(self.0.worker.clone(), self.0.threads.clone())
+        stages::worker::service(self.0.stage_worker.clone(), self.0.threads.clone())
     }
 
-    /// Waits until this node is known not to be `Up`, and has no task of any query. Past a limit, those that it still
-    /// has are left to be run again elsewhere.
+    /// Waits until the catalog no longer shows this node as `Up`, and it has no task of any query. The tasks that it
+    /// still has after [`DRAIN_TIMEOUT`] are left to be run again elsewhere.
     pub async fn drain(&self) {
-        let (node, started) = (&self.0, Instant::now());
-        let is_up = || Fleet::up_in(&node.reader.latest_catalog()).any(|member| member.name == node.me.name);
-        while (is_up() && started.elapsed() < AVOID_FOR || node.leases.any_running())
-            && started.elapsed() < LONGEST_DRAIN
-        {
+        let node = &self.0;
+        let started = Instant::now();
+        let is_up = || Router::up_in(&node.reader.latest_catalog()).any(|member| member.name == node.me.name);
+        let may_get_tasks = || is_up() && started.elapsed() < AVOID_FOR;
+        while (may_get_tasks() || node.leases.any_running()) && started.elapsed() < DRAIN_TIMEOUT {
             tokio::time::sleep(DRAIN_POLL).await;
         }
     }
 
-    /// The nodes to run a query on, unless this one had better run it alone.
-    pub(crate) fn crew(&self, forecast: &Estimate, mode: Distribute) -> Option<Crew> {
+    /// Chooses the nodes to run a query on. Returns `None` if this one had better run it alone.
+    pub(crate) fn choose_workers(&self, estimate: &Estimate, mode: Distribute) -> Option<WorkerSet> {
         let available = || {
-            let (catalog, now) = (self.0.reader.latest_catalog(), Instant::now());
+            let catalog = self.0.reader.latest_catalog();
+            let now = Instant::now();
             let mut avoided = self.0.avoided_until.lock();
             avoided.retain(|_, until| *until > now);
-            Fleet::new(Fleet::up_in(&catalog).filter(|member| !avoided.contains_key(&member.name)))
+            Router::new(Router::up_in(&catalog).filter(|member| !avoided.contains_key(&member.name)))
         };
-        Crew::choose(available, &self.0.me, forecast, mode)
+        WorkerSet::choose(available, &self.0.me, estimate, mode)
     }
 
     pub(crate) fn new_query_id(&self) -> QueryId {
         QueryId(self.0.host.random.next_u64())
     }
 
-    /// Cuts a plan that was [made](Estimate::configure) for this crew. `None` if all of it has to run here after all.
-    pub(crate) async fn attempt(
+    /// Divides a plan that was [configured](Estimate::configure) for these workers among them. Returns `None` if all of
+    /// it has to run on this node after all.
+    pub(crate) async fn plan_attempt(
         &self,
         query: QueryId,
         plan: Arc<dyn ExecutionPlan>,
-        crew: Crew,
+        workers: WorkerSet,
         state: SessionState,
         context: &Arc<TaskContext>,
         with_metrics: bool,
     ) -> Result<Option<Attempt>> {
-        // A limit is sent as 32 bits, whatever it is.
+        // DataFusion encodes a limit in 32 bits, and silently drops the rest.
         let has_huge_limit = plan.exists(|node| Ok(node.fetch().is_some_and(|rows| u32::try_from(rows).is_err())));
         if has_huge_limit.map_err(from_datafusion)? {
             return Ok(None);
         }
-        let dispatch = Arc::new(Dispatch {
+        let attempt = Arc::new(AttemptState {
             distribution: self.clone(),
             query,
-            attempt: AttemptId(self.0.host.random.next_u64()),
+            id: AttemptId(self.0.host.random.next_u64()),
             settings: state.config().get_extension::<QuerySettings>().unwrap_or_default(),
             with_metrics,
-            undelivered: Arc::default(),
-            awaited: Mutex::default(),
+            delivery_error: Arc::default(),
+            busy_workers: Mutex::default(),
         });
-        let crew = Arc::new(crew);
-        // If it cannot be encoded, the stages find that out too, and know what to do.
-        let gathered = crew.may_gather().then(|| gather::cut(&plan, &crew, &dispatch).ok().flatten()).flatten();
-        let cut = match gathered {
-            Some(plan) => Some((plan, context.clone())),
-            None => self.stages(plan, &crew, &dispatch, state, context).await?,
-        };
-        Ok(cut.map(|(plan, context)| Attempt { dispatch, plan, context, rows: Arc::default(), is_under_way: false }))
+        let workers = Arc::new(workers);
+        // An error here means that the plan cannot be encoded. Stages will meet the same error, and report it in a way
+        // that makes the query run on this node alone.
+        if workers.may_gather()
+            && let Ok(Some(gathered)) = gather::distribute(&plan, &workers, &attempt)
+        {
+            return Ok(Some(Attempt::new(attempt, gathered, context.clone())));
+        }
+        self.plan_stages(plan, &workers, attempt, state, context).await
     }
 
-    async fn stages(
+    async fn plan_stages(
         &self,
         plan: Arc<dyn ExecutionPlan>,
-        crew: &Arc<Crew>,
-        dispatch: &Dispatch,
+        workers: &Arc<WorkerSet>,
+        attempt: Arc<AttemptState>,
         mut state: SessionState,
         context: &TaskContext,
-    ) -> Result<Option<(Arc<dyn ExecutionPlan>, Arc<TaskContext>)>> {
+    ) -> Result<Option<Attempt>> {
         // A recursion runs its plan again for each round, and a stage's rows can be read only once.
         if plan.exists(|node| Ok(node.is::<RecursiveQueryExec>())).map_err(from_datafusion)? {
             return Ok(None);
         }
-        let (node, settings) = (&self.0, dispatch.settings.clone());
-        dispatch.awaited.lock().extend(crew.others().cloned());
-        let headers = Briefing {
-            epoch: node.reader.latest_catalog().epoch,
-            query: dispatch.query,
-            attempt: dispatch.attempt,
-            settings,
+        // The library does not say when a task ends, so every worker counts as busy for the whole attempt.
+        for worker in workers.others() {
+            attempt.task_started(worker);
         }
-        .to_headers()?;
-        let cut = async {
-            let config = state.config_mut();
-            config.set_distributed_user_codec(self.codec(Divided::None));
-            config.set_distributed_channel_resolver(node.channels.reporting_to(dispatch.undelivered.clone()));
-            config.set_distributed_local_worker_context(node.worker.to_local_worker_context(url_of(&node.me)?));
-            config.set_distributed_passthrough_headers(headers)?;
-            config.set_distributed_metrics_collection(dispatch.with_metrics)?;
-            // LZ4 sets up megabytes of buffers for each array, however small, and does it on the network's threads.
-            config.set_distributed_compression(None)?;
-            node.stager.cut(plan, crew, &mut state).await
+        let header = TaskHeader {
+            epoch: self.0.reader.latest_catalog().epoch,
+            query: attempt.query,
+            attempt: attempt.id,
+            settings: attempt.settings.clone(),
         };
-        let plan = cut.await.map_err(from_datafusion)?;
-        let context = || Arc::new(TaskContext::from(&state).with_runtime(context.runtime_env()));
-        Ok(plan.is::<DistributedExec>().then(|| (plan, context())))
+        self.configure_stages(state.config_mut(), &attempt, header.to_headers()?).map_err(from_datafusion)?;
+        let plan = self.0.stage_planner.distribute(plan, workers, &mut state).await.map_err(from_datafusion)?;
+        if !plan.is::<DistributedExec>() {
+            return Ok(None);
+        }
+        let context = TaskContext::from(&state).with_runtime(context.runtime_env());
+        Ok(Some(Attempt::new(attempt, plan, Arc::new(context))))
     }
 
-    fn codec(&self, divided: Divided) -> Codec {
+    /// Tells datafusion-distributed how to send this attempt's tasks.
+    fn configure_stages(
+        &self,
+        config: &mut SessionConfig,
+        attempt: &AttemptState,
+        headers: HeaderMap,
+    ) -> datafusion::common::Result<()> {
+        let node = &self.0;
+        config.set_distributed_user_codec(self.codec(DividedScan::None));
+        config.set_distributed_channel_resolver(node.channels.reporting_to(attempt.delivery_error.clone()));
+        config.set_distributed_local_worker_context(node.stage_worker.to_local_worker_context(url_of(&node.me)?));
+        config.set_distributed_passthrough_headers(headers)?;
+        config.set_distributed_metrics_collection(attempt.with_metrics)?;
+        // LZ4 sets up megabytes of buffers for each array, however small, and does it on the network's threads.
+        config.set_distributed_compression(None)
+    }
+
+    fn codec(&self, divided: DividedScan) -> Codec {
         Codec { reader: self.0.reader.clone(), functions: self.0.sessions.functions().clone(), divided }
     }
 
@@ -261,7 +285,7 @@ impl Distribution {
     }
 
     /// Closes the connections to nodes that have left the cluster.
-    fn forget_strangers(&self, catalog: &Catalog) {
+    fn close_unused_channels(&self, catalog: &Catalog) {
         let known: Vec<_> = catalog.members_with(Role::Query).filter_map(|member| url_of(member).ok()).collect();
         self.0.channels.retain(|url| known.contains(url));
     }

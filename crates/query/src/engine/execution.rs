@@ -1,4 +1,7 @@
-//! From a logical plan to rows.
+//! Takes a logical plan to rows: it optimises the plan, chooses where it runs, runs it, and retries it if a worker is lost.
+//!
+//! A query's subqueries and key filters are queries in their own right. They go through the same [`Execution`], so they
+//! share its settings and its memory pool.
 
 use std::sync::{Arc, OnceLock};
 
@@ -18,7 +21,7 @@ use silt_sql::scratch;
 use tokio::sync::mpsc;
 
 use super::{Engine, subqueries};
-use crate::distributed::{self, Attempt, Distribution, Failure};
+use crate::distributed::{self, Attempt, Distribution, FailedAttempt};
 use crate::joins::{self, Runner};
 use crate::planner::WantedResult;
 use crate::planner::plan_cache::BoundPlan;
@@ -26,38 +29,46 @@ use crate::runtime::{QueryId, sessions};
 use crate::settings::{Distribute, QuerySettings};
 use crate::windows;
 
-/// Each attempt but the last has lost a different worker.
+/// A query is attempted at most this many times, each without the workers that the earlier attempts lost.
 const MAX_ATTEMPTS: usize = 6;
 
-enum Physical {
-    Here(Arc<dyn ExecutionPlan>),
-    Spread(Attempt),
+/// A physical plan, and where it runs.
+enum Placement {
+    Local(Arc<dyn ExecutionPlan>),
+    Distributed(Attempt),
 }
 
 /// One query's state and memory, which its subqueries share.
 pub(super) struct Execution {
     engine: Engine,
+    settings: Arc<QuerySettings>,
     state: SessionState,
     context: Arc<TaskContext>,
-    /// It gets one when it is first spread.
+    /// A query gets an id only when it is first distributed.
     id: OnceLock<QueryId>,
 }
 
 impl Execution {
     pub(super) fn new(engine: Engine, state: SessionState) -> Self {
         let context = sessions::context(state.config().clone(), engine.0.memory.for_query());
-        Self { engine, state, context, id: OnceLock::new() }
+        let settings = state.config().get_extension().expect("a query's session has its settings");
+        Self { engine, settings, state, context, id: OnceLock::new() }
     }
 
+    /// Optimises and runs a plan, and sends its rows to `batches`.
     pub(super) async fn send_rows(&self, plan: LogicalPlan, batches: mpsc::Sender<RecordBatch>) -> Result<()> {
-        self.stream(&self.optimise(plan).await?, None, batches, false).await.map(drop)
+        let plan = self.optimise(plan).await?;
+        self.run(plan, batches).await
     }
 
+    /// As [`Self::send_rows`], for a plan from the plan cache, which is already optimised.
     pub(super) async fn send_bound_rows(&self, bound: BoundPlan, batches: mpsc::Sender<RecordBatch>) -> Result<()> {
         metrics::counter!("silt_query_generic_plans_total").increment(1);
-        self.stream(&self.with_key_filters(bound.plan.clone()).await?, Some(&bound), batches, false).await.map(drop)
+        let plan = self.with_key_filters(bound.plan.clone()).await?;
+        self.stream(&plan, Some(&bound), batches, false).await.map(drop)
     }
 
+    /// Sends the result of `EXPLAIN`. For `EXPLAIN ANALYZE` it runs the query first, and discards its rows.
     pub(super) async fn send_plan(
         &self,
         plan: LogicalPlan,
@@ -65,18 +76,19 @@ impl Execution {
         to: mpsc::Sender<RecordBatch>,
     ) -> Result<()> {
         let plan = self.optimise(plan).await?;
-        let has_run = wanted == WantedResult::PlanWithMetrics;
-        let physical = if has_run {
+        let is_analyze = wanted == WantedResult::PlanWithMetrics;
+        let physical = if is_analyze {
             let (batches, mut unwanted) = mpsc::channel(1);
-            tokio::join!(self.stream(&plan, None, batches, true), async { while unwanted.recv().await.is_some() {} })
-                .0?
+            let discard_rows = async { while unwanted.recv().await.is_some() {} };
+            let (physical, ()) = tokio::join!(self.stream(&plan, None, batches, true), discard_rows);
+            physical?
         } else {
-            match self.physical(&plan, None, self.distribute(), false).await? {
-                Physical::Here(physical) => physical,
-                Physical::Spread(attempt) => attempt.plan().clone(),
+            match self.place(&plan, None, self.settings.distribute, false).await? {
+                Placement::Local(physical) => physical,
+                Placement::Distributed(attempt) => attempt.plan().clone(),
             }
         };
-        let text = distributed::explain(&physical, has_run).await?;
+        let text = distributed::explain(&physical, is_analyze).await?;
         let lines: ArrayRef = Arc::new(StringViewArray::from_iter_values(text.lines()));
         to.send(RecordBatch::try_from_iter([("plan", lines)]).map_err(Error::internal)?).await.ok();
         Ok(())
@@ -88,16 +100,14 @@ impl Execution {
         self.with_key_filters(plan).await
     }
 
-    /// It changes only what the plan's tables know.
+    /// Finds the keys that the plan's joins can match, and gives them to its scans as filters. The operators stay the
+    /// same.
     async fn with_key_filters(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
-        if self.state.config().get_extension::<QuerySettings>().is_some_and(|settings| settings.worst_join_sides) {
+        if self.settings.worst_join_sides {
             return Ok(plan);
         }
-        joins::transfer(plan, matches!(self.distribute(), Distribute::Always | Distribute::Shuffle), self).await
-    }
-
-    fn distribute(&self) -> Distribute {
-        self.state.config().get_extension::<QuerySettings>().map_or(Distribute::Never, |settings| settings.distribute)
+        let is_forced = matches!(self.settings.distribute, Distribute::Always | Distribute::Shuffle);
+        joins::transfer(plan, is_forced, self).await
     }
 
     /// The name by which the query's tasks find its memory, on this node and on others.
@@ -109,40 +119,57 @@ impl Execution {
         })
     }
 
-    async fn physical(
+    /// Chooses the nodes for one attempt at an optimised plan, and makes a physical plan for them.
+    async fn place(
         &self,
         plan: &LogicalPlan,
         bound: Option<&BoundPlan>,
         mode: Distribute,
         with_metrics: bool,
-    ) -> Result<Physical> {
-        let (forecast, distribution) = (Estimate::of(plan).await?, self.engine.0.distribution.get());
-        let crew = distribution.and_then(|distribution| distribution.crew(&forecast, mode));
+    ) -> Result<Placement> {
+        let estimate = Estimate::of(plan).await?;
+        let distribution = self.engine.0.distribution.get();
+        let workers = distribution.and_then(|distribution| distribution.choose_workers(&estimate, mode));
+
         let mut state = self.state.clone();
-        forecast.configure(state.config_mut(), crew.as_ref().map_or(1, |crew| crew.size()));
-        if crew.as_ref().is_some_and(|crew| crew.may_gather()) && forecast.is_summed() {
-            // So few groups are merged sooner than they could be dealt out to partitions.
+        estimate.configure(state.config_mut(), workers.as_ref().map_or(1, |workers| workers.size()));
+        if workers.as_ref().is_some_and(|workers| workers.may_gather()) && estimate.is_summed() {
+            // One thread merges so few groups sooner than they could be repartitioned among several.
             state.config_mut().options_mut().optimizer.repartition_aggregations = false;
         }
-        let physical = match bound {
-            Some(bound) if let Some(physical) = bound.operators(plan, &state).await.transpose() => physical,
-            _ => state.query_planner().create_physical_plan(plan, &state).await,
-        };
-        let fuses = state.config().get_extension::<QuerySettings>().is_some_and(|settings| settings.fuse);
-        let physical =
-            physical.and_then(|plan| if fuses { silt_scan::fused::fuse(plan, forecast.groups) } else { Ok(plan) });
-        let physical = physical
-            .and_then(silt_scan::join_output::wrap_joins)
-            .and_then(windows::count_memory)
-            .map_err(from_datafusion)?;
-        let Some((distribution, crew)) = distribution.zip(crew) else { return Ok(Physical::Here(physical)) };
+        let physical = self.physical_plan(plan, bound, &state, &estimate).await.map_err(from_datafusion)?;
+
+        let Some((distribution, workers)) = distribution.zip(workers) else { return Ok(Placement::Local(physical)) };
         let query = self.id(distribution);
-        let attempt = distribution.attempt(query, physical.clone(), crew, state, &self.context, with_metrics).await?;
-        Ok(attempt.map_or(Physical::Here(physical), Physical::Spread))
+        let attempt =
+            distribution.plan_attempt(query, physical.clone(), workers, state, &self.context, with_metrics).await?;
+        Ok(attempt.map_or(Placement::Local(physical), Placement::Distributed))
     }
 
-    /// Runs an optimised plan until it ends or nobody listens, and returns what ran, with its metrics. The tables in
-    /// `plan` keep its snapshot pinned meanwhile, for every node.
+    /// Takes the operators from the plan cache or from DataFusion's planner, and then adds Silt's own.
+    async fn physical_plan(
+        &self,
+        plan: &LogicalPlan,
+        bound: Option<&BoundPlan>,
+        state: &SessionState,
+        estimate: &Estimate,
+    ) -> datafusion::common::Result<Arc<dyn ExecutionPlan>> {
+        let cached = match bound {
+            Some(bound) => bound.operators(plan, state).await?,
+            None => None,
+        };
+        let mut physical = match cached {
+            Some(physical) => physical,
+            None => state.query_planner().create_physical_plan(plan, state).await?,
+        };
+        if self.settings.fuse {
+            physical = silt_scan::fused::fuse(physical, estimate.groups)?;
+        }
+        windows::count_memory(silt_scan::join_output::wrap_joins(physical)?)
+    }
+
+    /// Runs an optimised plan until it ends or its receiver is dropped, and returns the physical plan that ran, with
+    /// its metrics. The tables in `plan` keep its snapshot readable meanwhile, for every node and every attempt.
     async fn stream(
         &self,
         plan: &LogicalPlan,
@@ -150,34 +177,41 @@ impl Execution {
         batches: mpsc::Sender<RecordBatch>,
         with_metrics: bool,
     ) -> Result<Arc<dyn ExecutionPlan>> {
-        let (mut mode, mut attempts) = (self.distribute(), 0);
+        let mut mode = self.settings.distribute;
+        let mut attempts = 0;
         loop {
-            let attempt = match self.physical(plan, bound, mode, with_metrics).await? {
-                Physical::Here(physical) => return self.stream_here(physical, batches).await,
-                Physical::Spread(attempt) => attempt,
+            let attempt = match self.place(plan, bound, mode, with_metrics).await? {
+                Placement::Local(physical) => return self.stream_locally(physical, batches).await,
+                Placement::Distributed(attempt) => attempt,
             };
-            let (physical, pump) = (attempt.plan().clone(), attempt.pump(batches.clone()));
+            let physical = attempt.plan().clone();
+            let work = attempt.send_rows(batches.clone());
             attempts += 1;
-            match attempt.oversee(self.engine.0.threads.run_large(pump)).await {
+            match attempt.supervise(self.engine.0.threads.run_large(work)).await {
                 Ok(()) => return Ok(physical),
-                Err(Failure::LostWorker(_)) if attempts < MAX_ATTEMPTS => {}
-                Err(Failure::Passing(_)) if attempts == 1 => {}
-                Err(Failure::Unsendable(why)) => {
+                Err(FailedAttempt::LostWorker(_)) if attempts < MAX_ATTEMPTS => {}
+                Err(FailedAttempt::Transient(_)) if attempts == 1 => {}
+                Err(FailedAttempt::Unsendable(why)) => {
                     tracing::warn!(%why, "running a query on one node, because it cannot be sent to others");
                     mode = Distribute::Never;
                 }
-                Err(Failure::LostWorker(error) | Failure::Passing(error) | Failure::Final(error)) => return Err(error),
+                Err(
+                    FailedAttempt::LostWorker(error) | FailedAttempt::Transient(error) | FailedAttempt::Final(error),
+                ) => return Err(error),
             }
         }
     }
 
-    async fn stream_here(
+    /// Runs a plan on this node alone. A small one stays on the thread that planned it, and a large one goes through
+    /// admission control.
+    async fn stream_locally(
         &self,
         physical: Arc<dyn ExecutionPlan>,
         batches: mpsc::Sender<RecordBatch>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
-        let (running, context) = (Arc::clone(&physical), Arc::clone(&self.context));
-        let pump = async move {
+        let running = Arc::clone(&physical);
+        let context = Arc::clone(&self.context);
+        let work = async move {
             let mut stream = scratch::counted_in(context.memory_pool(), || execute_stream(running, context.clone()))
                 .map_err(from_datafusion)?;
             while let Some(batch) = stream.try_next().await.map_err(from_datafusion)? {
@@ -188,9 +222,9 @@ impl Execution {
             Ok(())
         };
         if rows_handled(&*physical) <= self.engine.0.settings.small_query_rows {
-            pump.await?;
+            work.await?;
         } else {
-            self.engine.0.threads.run_large(pump).await?;
+            self.engine.0.threads.run_large(work).await?;
         }
         Ok(physical)
     }

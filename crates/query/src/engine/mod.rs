@@ -1,12 +1,14 @@
 //! Runs SQL at one snapshot.
 //!
-//! A query is one task on the engine's own threads, so that it can neither stall the network nor outlive its
-//! [`RowStream`], and a panic in it fails only that query. It goes through:
+//! A query is one task on the engine's own threads. So it cannot stall the network or outlive its [`RowStream`], and a
+//! panic in it fails only that query. It goes through these steps:
 //!
-//! 1. the [planner](crate::planner), which gives a logical plan with PostgreSQL's meaning;
-//! 2. [`subqueries`], which runs its scalar subqueries and puts their values in their place;
-//! 3. DataFusion's optimiser;
-//! 4. [`Execution::stream`], the one place where a plan is turned into rows.
+//! 1. The [planner](crate::planner) makes a logical plan with PostgreSQL's meaning.
+//! 2. [`subqueries`] runs the plan's scalar subqueries, and puts their values in their place.
+//! 3. DataFusion optimises the plan.
+//! 4. [`execution`] finds the key filters of its joins, chooses the nodes, and runs it.
+//!
+//! A query whose shape is in the plan cache starts at step 4.
 
 mod execution;
 mod row_stream;
@@ -38,7 +40,7 @@ use crate::runtime::{QueryMemory, Sessions, Threads};
 use crate::settings::{EngineSettings, PlanCacheMode};
 use crate::system::Introspection;
 
-/// Cheap to clone.
+/// Plans and runs the queries of one node. It is cheap to clone.
 #[derive(Clone)]
 pub struct Engine(Arc<EngineState>);
 
@@ -66,8 +68,8 @@ impl Engine {
         spill_folder: Option<PathBuf>,
     ) -> Result<Self> {
         silt_sql::scratch::follow_spawned_tasks();
-        let (memory, threads) =
-            (QueryMemory::new(&settings, spill_folder.as_deref())?, Threads::start(settings.threads, reader.cores())?);
+        let memory = QueryMemory::new(&settings, spill_folder.as_deref())?;
+        let threads = Threads::start(settings.threads, reader.cores())?;
         let sessions = Sessions::new(threads.count(), memory.clone());
         Ok(Self(Arc::new(EngineState {
             reader,
@@ -83,8 +85,8 @@ impl Engine {
         })))
     }
 
-    /// From now on, spreads big queries over the query nodes and takes its share of theirs. Call it on the runtime that
-    /// serves the network.
+    /// From now on, spreads big queries over the query nodes, and runs tasks of their queries. Call it on the runtime
+    /// that serves the network.
     pub fn distribute(&self, host: &Host, me: Member, routes: &mut Routes) -> &Distribution {
         let EngineState { reader, sessions, threads, distribution, .. } = &*self.0;
         let sessions = sessions.clone();
@@ -120,7 +122,7 @@ impl Engine {
                 let rows = output.begin(bound.generic.columns.clone());
                 return Execution::new(engine.clone(), state).send_bound_rows(bound, rows).await;
             }
-            let (syntax, wanted, scope) = engine.open(query.sql, query.scope).await?;
+            let (syntax, wanted, scope) = engine.parse_and_take_snapshot(query.sql, query.scope).await?;
             let (plan, columns) = {
                 let relations = Relations::new(engine.sources(), &state, &query.settings, scope.as_ref());
                 planner::plan(syntax, &query.parameters, &relations)?
@@ -134,11 +136,12 @@ impl Engine {
         .await
     }
 
-    /// Only the types of the query's parameters are used, and they may be missing.
+    /// Plans a query to find its columns and the types of its parameters. The values of the parameters are not used,
+    /// and their types may be missing.
     pub async fn describe(&self, query: Query) -> Result<QueryDescription> {
         let engine = self.clone();
         let task = self.0.threads.spawn_small(async move {
-            let (syntax, wanted, scope) = engine.open(query.sql, query.scope).await?;
+            let (syntax, wanted, scope) = engine.parse_and_take_snapshot(query.sql, query.scope).await?;
             let state = engine.0.sessions.for_query(&query.settings);
             let relations = Relations::new(engine.sources(), &state, &query.settings, scope.as_ref());
             let (parameters, columns) = planner::describe_parameters(syntax, &query.parameters, &relations)?;
@@ -149,43 +152,38 @@ impl Engine {
         task.await
     }
 
-    /// The plan for the query's shape, with its values, if there is one or it is time to make one. Either way, the
-    /// query may be left with its snapshot.
+    /// Returns the cached plan for the query's shape, bound to its values, if there is one or it is time to make one. A
+    /// snapshot that this takes is left in `query`, so that ordinary planning need not take another.
     async fn generic_plan(&self, query: &mut Query, state: &SessionState) -> Result<Option<BoundPlan>> {
-        let (plans, settings) = (&self.0.plan_cache, &query.settings);
-        // A transaction that has written sees tables of its own.
-        let is_plain = |it: &QueryScope| it.substitutes.is_empty() && Arc::ptr_eq(&it.catalog, it.snapshot.catalog());
-        let shape = match &query.sql {
-            _ if settings.plan_cache_mode == PlanCacheMode::ForceCustom || settings.worst_join_sides => None,
-            Sql::Text(text) if query.scope.as_ref().is_none_or(is_plain) => {
-                QueryShape::of(text, &query.parameters, &settings.time_zone)
-            }
-            _ => None,
-        };
-        let Some(shape) = shape else { return Ok(None) };
-        let Some(known) = plans.find(&shape, settings.plan_cache_mode) else { return Ok(None) };
-        if matches!(known, CacheLookup::NotYet) && !shape.query().is_some_and(|query| planner::names_a_relation(&query))
+        let cache = &self.0.plan_cache;
+        let Some(shape) = cacheable_shape(query) else { return Ok(None) };
+        let settings = &query.settings;
+        let Some(found) = cache.find(&shape, settings.plan_cache_mode) else { return Ok(None) };
+        // A query that reads no table needs no snapshot, so do not take one just to plan it.
+        if matches!(found, CacheLookup::NotYet) && !shape.query().is_some_and(|query| planner::names_a_relation(&query))
         {
-            plans.keep(&shape, None);
+            cache.keep(&shape, None);
             return Ok(None);
         }
         let scope = match query.scope.take() {
-            Some(scope) => query.scope.insert(scope),
-            None => query.scope.insert(QueryScope::at(self.0.reader.snapshot().await?)),
+            Some(scope) => scope,
+            None => QueryScope::at(self.0.reader.snapshot().await?),
         };
-        let plan = match known {
+        let scope = &*query.scope.insert(scope);
+        let plan = match found {
             CacheLookup::Made(plan) if plan.holds_in(&scope.catalog) => Some(plan),
             _ => {
-                let made = GenericPlan::make(&shape, Relations::new(self.sources(), state, settings, Some(scope)))
-                    .map(Arc::new);
-                plans.keep(&shape, made.clone());
+                let relations = Relations::new(self.sources(), state, settings, Some(scope));
+                let made = GenericPlan::make(&shape, relations).map(Arc::new);
+                cache.keep(&shape, made.clone());
                 made
             }
         };
         Ok(plan.and_then(|plan| plan.bind(&shape, &settings.time_zone, &self.0.reader, &scope.snapshot)))
     }
 
-    async fn open(
+    /// Parses a query. It also takes a snapshot, unless the query has one already or names no table or view.
+    async fn parse_and_take_snapshot(
         &self,
         sql: Sql,
         scope: Option<QueryScope>,
@@ -224,6 +222,23 @@ impl Introspection for Engine {
     }
 }
 
+/// The shape under which the plan cache knows this query, unless the query may not use the cache.
+fn cacheable_shape(query: &Query) -> Option<QueryShape> {
+    let settings = &query.settings;
+    if settings.plan_cache_mode == PlanCacheMode::ForceCustom || settings.worst_join_sides {
+        return None;
+    }
+    // A transaction that has written sees tables of its own, which a shared plan knows nothing about.
+    let has_own_tables =
+        |scope: &QueryScope| !scope.substitutes.is_empty() || !Arc::ptr_eq(&scope.catalog, scope.snapshot.catalog());
+    if query.scope.as_ref().is_some_and(has_own_tables) {
+        return None;
+    }
+    let Sql::Text(text) = &query.sql else { return None };
+    QueryShape::of(text, &query.parameters, &settings.time_zone)
+}
+
+/// The columns of the result of `EXPLAIN`.
 fn plan_columns() -> Vec<ResultColumn> {
     vec![ResultColumn { name: "QUERY PLAN".to_owned(), ty: PgType::TEXT }]
 }

@@ -12,10 +12,11 @@ use tokio::sync::{mpsc, oneshot};
 use crate::request::ResultColumn;
 use crate::runtime::Threads;
 
-/// How far a query may run ahead of its client.
+/// How many batches a query may produce ahead of its client before backpressure stops it.
 const BATCHES_AHEAD: usize = 2;
 
-/// Dropping it stops the query. It ends only once the query has: rows that were cut short end in an error.
+/// The result of a running query. Dropping it stops the query. The stream ends only when the query's task has, so a
+/// result that is incomplete always ends in an error.
 pub struct RowStream {
     columns: Vec<ResultColumn>,
     batches: mpsc::Receiver<RecordBatch>,
@@ -29,6 +30,7 @@ pub(super) struct RowSender {
 }
 
 impl RowSender {
+    /// Announces the result's columns, and returns the sender for its rows.
     pub(super) fn begin(self, columns: Vec<ResultColumn>) -> mpsc::Sender<RecordBatch> {
         self.columns.send(columns).ok();
         self.batches
@@ -36,15 +38,21 @@ impl RowSender {
 }
 
 impl RowStream {
+    /// Spawns `query`, and waits until it has announced its columns or has failed.
     pub(super) async fn from_task<F>(threads: &Threads, query: impl FnOnce(RowSender) -> F) -> Result<Self>
     where
         F: Future<Output = Result<()>> + Send + 'static,
     {
-        let ((columns, planned), (sender, batches)) = (oneshot::channel(), mpsc::channel(BATCHES_AHEAD));
+        let (columns, planned) = oneshot::channel();
+        let (sender, batches) = mpsc::channel(BATCHES_AHEAD);
         let task = threads.spawn_small(query(RowSender { columns, batches: sender })).boxed();
         match planned.await {
             Ok(columns) => Ok(Self { columns, batches, task: Some(task) }),
-            Err(_) => Err(task.await.err().unwrap_or_else(|| Error::internal("the query ended without a result"))),
+            Err(_) => {
+                // The task ended before it had a plan, so it has the error.
+                task.await?;
+                Err(Error::internal("the query ended without a result"))
+            }
         }
     }
 

@@ -40,17 +40,17 @@ pub(super) fn evaluate(plan: LogicalPlan, runner: &impl SubqueryRunner) -> BoxFu
         if queries.is_empty() {
             return Ok(plan);
         }
-        let runs: Vec<_> = queries
+        let evaluations: Vec<_> = queries
             .iter()
             .map(|(&address, query)| value_of(query, runner).map(move |value| Ok((address, value?))))
             .collect();
-        let values: Result<HashMap<_, _>> = stream::iter(runs).buffer_unordered(MAX_AT_ONCE).try_collect().await;
+        let values: Result<HashMap<_, _>> = stream::iter(evaluations).buffer_unordered(MAX_AT_ONCE).try_collect().await;
         substitute(plan, &values?).map_err(from_datafusion)
     }
     .boxed()
 }
 
-/// The outermost ones. Those inside them are found when they are run.
+/// Finds the outermost uncorrelated subqueries. Those inside them are found when they are run.
 fn independent(plan: &LogicalPlan) -> datafusion::common::Result<HashMap<usize, Subquery>> {
     let mut queries = HashMap::new();
     plan.apply_with_subqueries(|node| {
@@ -85,7 +85,8 @@ fn value_of<'a>(query: &Subquery, runner: &'a impl SubqueryRunner) -> BoxFuture<
             }
             ScalarValue::try_from_array(batch.column(0), 0).map_err(from_datafusion)
         };
-        Ok(tokio::try_join!(runner.run_subquery(plan, sender), only_row)?.1)
+        let ((), value) = tokio::try_join!(runner.run_subquery(plan, sender), only_row)?;
+        Ok(value)
     }
     .boxed()
 }
@@ -97,6 +98,6 @@ fn substitute(plan: LogicalPlan, values: &HashMap<usize, ScalarValue>) -> datafu
             _ => Ok(expr),
         })
     })?;
-    // A subquery that said it could not be null may have had no row.
+    // The schemas are computed again, because a subquery whose column cannot be null still gives null if it has no row.
     Ok(substituted.data.transform_up_with_subqueries(|node| node.recompute_schema().map(Transformed::yes))?.data)
 }

@@ -10,7 +10,6 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{JoinType, Result, extensions_options};
 use datafusion::config::{ConfigExtension, ConfigOptions};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
-use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec, PartitionMode};
@@ -18,7 +17,7 @@ use datafusion::physical_plan::statistics::{StatisticsArgs, StatisticsContext};
 
 use silt_scan::leaf::ScanExec;
 
-type Plan = Arc<dyn ExecutionPlan>;
+use crate::Plan;
 
 /// One thread builds a collected table, on every node. This many rows take it no longer than a shuffle takes to start.
 const ALWAYS_COLLECTED_ROWS: u64 = 1 << 17;

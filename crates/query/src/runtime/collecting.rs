@@ -117,7 +117,7 @@ impl<A> CountedState<A> {
         Self { accumulator, keeps_views, string_bytes: 0 }
     }
 
-    fn take_in(&mut self, values: &[ArrayRef]) {
+    fn count_input(&mut self, values: &[ArrayRef]) {
         if self.keeps_views {
             self.string_bytes += string_bytes(&values[0]);
         }
@@ -151,12 +151,12 @@ fn keep_if_large(bytes: usize, groups: usize) -> Result<()> {
 
 impl Accumulator for CountedState<Box<dyn Accumulator>> {
     fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        self.take_in(values);
+        self.count_input(values);
         self.accumulator.update_batch(values)
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
-        self.take_in(states);
+        self.count_input(states);
         self.accumulator.merge_batch(states)
     }
 
@@ -175,8 +175,8 @@ impl Accumulator for CountedState<Box<dyn Accumulator>> {
 }
 
 impl CountedState<Box<dyn GroupsAccumulator>> {
-    /// After some groups have left, which held these strings.
-    fn give_out(&mut self, emitted: EmitTo, values: &ArrayRef) {
+    /// Stops counting the strings of the groups that have been emitted as `values`.
+    fn uncount_emitted(&mut self, emitted: EmitTo, values: &ArrayRef) {
         self.string_bytes = match emitted {
             EmitTo::All => 0,
             EmitTo::First(_) => self.string_bytes.saturating_sub(string_bytes(values)),
@@ -192,25 +192,25 @@ impl GroupsAccumulator for CountedState<Box<dyn GroupsAccumulator>> {
         filter: Option<&BooleanArray>,
         group_count: usize,
     ) -> Result<()> {
-        self.take_in(values);
+        self.count_input(values);
         self.accumulator.update_batch(values, groups, filter, group_count)
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], group_count: usize) -> Result<()> {
-        self.take_in(states);
+        self.count_input(states);
         self.accumulator.merge_batch(states, groups, group_count)
     }
 
     fn state(&mut self, emit_to: EmitTo) -> Result<Vec<ArrayRef>> {
         let states = self.accumulator.state(emit_to)?;
-        self.give_out(emit_to, &states[0]);
+        self.uncount_emitted(emit_to, &states[0]);
         keep_if_large(states[0].to_data().get_slice_memory_size()? + string_bytes(&states[0]), states[0].len())?;
         Ok(states)
     }
 
     fn evaluate(&mut self, emit_to: EmitTo) -> Result<ArrayRef> {
         let results = self.accumulator.evaluate(emit_to)?;
-        self.give_out(emit_to, &results);
+        self.uncount_emitted(emit_to, &results);
         Ok(results)
     }
 

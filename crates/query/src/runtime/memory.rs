@@ -26,7 +26,8 @@ use silt_sql::error::from_datafusion;
 
 use crate::settings::EngineSettings;
 
-/// Unbounded, the first partition to merge its spilled files takes all the memory that the others need for theirs.
+/// Without this bound, the first partition to merge its spilled files would take the memory that the others need for
+/// theirs.
 const MAX_FILES_MERGED: usize = 8;
 
 /// The operators that may take as much again as they have reserved, by the start of their consumers' names. A join
@@ -38,15 +39,16 @@ const UNDERSTATED: [&str; 4] = ["HashJoinInput", "CrossJoinExec", "NestedLoopJoi
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct QueryId(pub u64);
 
+/// The node's memory budget for queries, and the pools that draw on it. It is cheap to clone.
 #[derive(Clone)]
 pub(crate) struct QueryMemory {
     node: Arc<NodeBudget>,
-    /// The pools of the spread queries that have work on this node.
+    /// The pools of the distributed queries that have work on this node.
     pools: Arc<Mutex<HashMap<QueryId, Weak<dyn MemoryPool>>>>,
     /// What the queries' environments share: the spill folder.
     shared: RuntimeEnv,
-    /// What outlives them. It has a bound of its own.
-    pub(crate) shelf: Arc<SummaryCache>,
+    /// The partial aggregates that are kept between queries. They have a bound of their own.
+    pub(crate) summary_cache: Arc<SummaryCache>,
 }
 
 #[derive(Debug)]
@@ -72,10 +74,11 @@ impl QueryMemory {
         let shared =
             RuntimeEnvBuilder::new().with_disk_manager_builder(disk).with_object_store_registry(Arc::new(stores));
         let node = Arc::new(NodeBudget { limit_bytes: settings.memory_bytes, used_bytes: AtomicUsize::new(0) });
-        let shelf = Arc::new(SummaryCache::new(settings.reuse_bytes));
-        Ok(Self { node, pools: Arc::default(), shared: shared.build().map_err(from_datafusion)?, shelf })
+        let summary_cache = Arc::new(SummaryCache::new(settings.reuse_bytes));
+        Ok(Self { node, pools: Arc::default(), shared: shared.build().map_err(from_datafusion)?, summary_cache })
     }
 
+    /// An environment with a new pool, for a query that this node coordinates.
     pub(crate) fn for_query(&self) -> Arc<RuntimeEnv> {
         self.environment(self.new_pool())
     }
@@ -85,7 +88,7 @@ impl QueryMemory {
         self.pool_of(query, || Arc::clone(pool));
     }
 
-    /// For one task of a spread query.
+    /// An environment for one task of a distributed query, with that query's pool on this node.
     pub(crate) fn for_task(&self, query: QueryId) -> Arc<RuntimeEnv> {
         self.environment(self.pool_of(query, || self.new_pool()))
     }
@@ -95,6 +98,7 @@ impl QueryMemory {
         if let Some(pool) = pools.get(&query).and_then(Weak::upgrade) {
             return pool;
         }
+        // Sweep out the pools of finished queries whenever the map would otherwise have to grow.
         if pools.len() == pools.capacity() {
             pools.retain(|_, pool| pool.strong_count() > 0);
         }
@@ -113,7 +117,7 @@ impl QueryMemory {
     }
 }
 
-/// One query's part of the budget.
+/// One query's reservations on this node. Each is also counted in the node's budget.
 #[derive(Debug)]
 struct QueryPool {
     node: Arc<NodeBudget>,
@@ -131,25 +135,31 @@ impl QueryPool {
 
     /// Whether the totals, which already include what is asked for, are within bounds.
     fn allows(&self, reservation: &MemoryReservation, additional: usize) -> bool {
-        let (query, node) = (self.used_bytes.load(Relaxed), self.node.used_bytes.load(Relaxed));
-        let is_small = query <= self.node.limit_bytes / 128;
+        let query_bytes = self.used_bytes.load(Relaxed);
+        let node_bytes = self.node.used_bytes.load(Relaxed);
+
+        // The last eighth of the node's budget is only for small queries.
+        let is_small = query_bytes <= self.node.limit_bytes / 128;
         let node_limit = if is_small { self.node.limit_bytes } else { self.node.limit_bytes / 8 * 7 };
-        // Operators that can spill do so early, largest first. That leaves room for those that cannot, and for
-        // merging what was spilled.
-        // Before a sort can spill it must merge in memory, which takes as much again and more.
+
+        // Operators that can spill are made to do so well below the limit, the largest first. That leaves room for the
+        // operators that cannot spill, and for merging what was spilled. A sort starts earlier still, because it must
+        // merge in memory before it can spill, which more than doubles what it holds.
         let is_sort = reservation.consumer().name().starts_with("ExternalSorter");
-        let easy_bytes = self.limit_bytes() / if is_sort { 4 } else { 2 };
-        let is_tight = query > easy_bytes || node > node_limit / 4 * 3;
-        let fair_bytes = query.min(easy_bytes) / self.spillers.load(Relaxed).max(1);
+        let soft_limit = self.limit_bytes() / if is_sort { 4 } else { 2 };
+        let is_under_pressure = query_bytes > soft_limit || node_bytes > node_limit / 4 * 3;
+        let fair_bytes = query_bytes.min(soft_limit) / self.spillers.load(Relaxed).max(1);
         let should_spill = reservation.consumer().can_spill()
             && !is_small
-            && is_tight
+            && is_under_pressure
             && reservation.size() > 0
             && reservation.size() + additional > fair_bytes;
-        // An understated operator may grow only while there is room for what it and its like take without asking.
-        let unasked_bytes =
+
+        // An understated operator may grow only while there is room for all such operators to double what they held.
+        let unreserved_bytes =
             if is_understated(reservation) { self.understated_bytes.load(Relaxed) - additional } else { 0 };
-        query + unasked_bytes <= self.limit_bytes() && node <= node_limit && !should_spill
+
+        query_bytes + unreserved_bytes <= self.limit_bytes() && node_bytes <= node_limit && !should_spill
     }
 }
 

@@ -1,17 +1,17 @@
-//! How many queries are waiting for a core: the one signal that the query tier is scaled by.
+//! How many queries are waiting for a core. This is the one signal by which the query tier is scaled.
 //!
-//! A query waits in two ways. Before it starts, for a turn or a thread: each reports how long that took. And after,
-//! when every thread is busy and it shares them with others: that is sampled. Both are seconds of waiting, and seconds
-//! of waiting per second are the mean length of the queue (Little's law).
+//! A query waits in two ways. Before it starts, it waits for admission or for a thread, and reports how long that took.
+//! After it starts, it waits whenever every thread is busy and it shares them with other queries, and that is sampled.
+//! Both give seconds of waiting, and seconds of waiting per second are the mean length of the queue (Little's law).
 //!
 //! Unlike a mean delay, a length is not diluted by a stream of tiny queries, and it adds up over nodes.
 
 use std::f64::consts::LN_2;
 use std::time::{Duration, Instant};
 
-/// How quickly it forgets.
+/// Waiting counts for half as much after this long.
 const HALF_LIFE: Duration = Duration::from_secs(1);
-/// A sample says nothing about the time before this.
+/// A sample is taken to hold for the time since the last one, but for no longer than this.
 const LONGEST_SAMPLE: Duration = Duration::from_millis(500);
 
 pub(super) struct QueueLength {
@@ -28,13 +28,15 @@ impl QueueLength {
 
     pub fn add_wait(&mut self, now: Instant, wait: Duration) {
         let kept = 0.5_f64.powf(now.duration_since(self.as_of).div_duration_f64(HALF_LIFE));
-        (self.waited_seconds, self.as_of) = (self.waited_seconds * kept + wait.as_secs_f64(), now);
+        self.waited_seconds = self.waited_seconds * kept + wait.as_secs_f64();
+        self.as_of = now;
     }
 
     /// The recent mean, given how many queries that have started are waiting at this moment.
-    pub fn length(&mut self, now: Instant, crowded_out: u32) -> f64 {
-        let interval = now.duration_since(std::mem::replace(&mut self.sampled, now)).min(LONGEST_SAMPLE);
-        self.add_wait(now, interval * crowded_out);
+    pub fn length(&mut self, now: Instant, waiting_now: u32) -> f64 {
+        let interval = now.duration_since(self.sampled).min(LONGEST_SAMPLE);
+        self.sampled = now;
+        self.add_wait(now, interval * waiting_now);
         self.waited_seconds * LN_2 / HALF_LIFE.as_secs_f64()
     }
 }

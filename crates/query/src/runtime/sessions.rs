@@ -1,4 +1,4 @@
-//! How DataFusion is set up.
+//! Sets DataFusion up: its options, rules and functions, for each query and for each task of a distributed query.
 
 use std::sync::Arc;
 
@@ -16,7 +16,7 @@ use crate::planner::workarounds::{self, optimiser, physical};
 use crate::planner::{ListedOperators, Operators};
 use crate::settings::QuerySettings;
 
-/// It has no catalog, file formats, table factories or functions.
+/// A session with our options and rules. It has no catalog, file formats, table factories or functions.
 fn builder(threads: usize, runtime: Arc<RuntimeEnv>) -> SessionStateBuilder {
     let mut config = SessionConfig::new().with_target_partitions(threads).with_create_default_catalog_and_schema(false);
     let options = config.options_mut();
@@ -35,7 +35,8 @@ fn builder(threads: usize, runtime: Arc<RuntimeEnv>) -> SessionStateBuilder {
         .with_physical_optimizer_rules(physical::rules())
 }
 
-/// It has the registry of functions, which workers use. A query finds them only through the lists.
+/// A session with every function registered, which a worker needs to decode a plan. A query can reach only those that
+/// are on the lists.
 fn build(threads: usize, runtime: Arc<RuntimeEnv>) -> SessionState {
     let builder = builder(threads, runtime)
         .with_scalar_functions(SessionStateDefaults::default_scalar_functions())
@@ -84,7 +85,8 @@ fn configure(config: &mut SessionConfig, settings: &Arc<QuerySettings>) {
     }
 }
 
-/// A plan holds its own functions, so this has none: copying their hundreds of names would cost more than a small scan.
+/// A context to run a plan in. It has no functions, because a plan holds its own, and copying hundreds of names would
+/// cost more than a small scan.
 pub(crate) fn context(config: SessionConfig, memory: Arc<RuntimeEnv>) -> Arc<TaskContext> {
     let (scalar, higher_order, aggregate, window) = Default::default();
     Arc::new(TaskContext::new(None, String::new(), config, scalar, higher_order, aggregate, window, memory))
@@ -104,7 +106,7 @@ impl Sessions {
     pub(crate) fn new(threads: usize, memory: QueryMemory) -> Self {
         let functions = Arc::new(build(threads, memory.for_query()));
         let mut base = with_aggregates(builder(threads, memory.for_query()));
-        base.config_mut().set_extension(memory.shelf.clone());
+        base.config_mut().set_extension(memory.summary_cache.clone());
         Self { threads, functions, base: Arc::new(base), memory }
     }
 
@@ -116,7 +118,8 @@ impl Sessions {
         &self.functions
     }
 
-    /// All that it takes to run a plan that is already made.
+    /// A context for a gather's task, whose plan is already made. Its operators can find `extension` in the
+    /// configuration.
     pub(crate) fn context<T: Send + Sync + 'static>(
         &self,
         query: QueryId,
@@ -128,19 +131,20 @@ impl Sessions {
         context(config, self.memory.for_task(query))
     }
 
-    /// Of `config`, only the extensions are kept.
+    /// A whole session for the task of a stage. Of `config`, only the extensions are kept.
     pub(crate) fn for_task(
         &self,
         query: QueryId,
         mut config: SessionConfig,
         settings: &Arc<QuerySettings>,
     ) -> SessionState {
-        // A state's memory cannot be swapped, and rebuilding a copy registers its functions in a random order.
+        // It is built afresh, because the memory pool of a session cannot be replaced, and rebuilding from a copy would
+        // register its functions in a random order.
         let mut state = build(self.threads, self.memory.for_task(query));
         let extensions = std::mem::take(&mut config.options_mut().extensions);
         *config.options_mut() = ConfigOptions::clone(state.config_options());
         config.options_mut().extensions = extensions;
-        *state.config_mut() = config.with_extension(self.memory.shelf.clone());
+        *state.config_mut() = config.with_extension(self.memory.summary_cache.clone());
         apply(state, settings)
     }
 }

@@ -1,10 +1,12 @@
-//! The threads that queries run on: one set for planning and small queries, and one for large queries.
+//! The threads that queries run on: one pool for planning and small queries, and one for large queries.
 //!
-//! Tokio runs tasks in turn, and a scan's turn is long. On shared threads, a small query would wait behind every
-//! partition of a large one at each of its steps. On threads of its own it waits only for the kernel, which is told
-//! to put it first.
+//! Tokio does not preempt a task, and a scan runs for long between yields. On shared threads, a small query would wait
+//! behind every partition of a large one at each of its steps. In a pool of its own it waits only for the kernel, which
+//! is told to put it first.
 //!
-//! A simulated host has no threads, so there both sets are the runtime that the engine was made on.
+//! Large queries also pass through admission control, which limits how many start at once.
+//!
+//! A simulated host has no threads, so there both pools are the runtime that the engine was made on.
 
 use std::any::Any;
 use std::sync::Arc;
@@ -24,12 +26,14 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::queue_length::QueueLength;
 
-/// Address space, not memory. Plans are walked recursively.
+/// Plans are walked recursively, so stacks are large. This takes address space, and memory only as it is used.
 const STACK_BYTES: usize = 128 << 20;
-/// Large queries that may start at once, for each thread. More would only share the same cores and hold more memory.
-const TURNS_PER_THREAD: usize = 2;
-/// After this a query goes on without its turn, so that long ones, and slow clients, do not keep the rest waiting.
-const LONGEST_TURN: Duration = Duration::from_millis(500);
+/// How many large queries may start at once, for each thread. More would only share the same cores and hold more
+/// memory.
+const ADMITTED_PER_THREAD: usize = 2;
+/// After this long a query gives up its permit and goes on running, so that long queries and slow clients do not keep
+/// the rest from starting.
+const MAX_PERMIT_TIME: Duration = Duration::from_millis(500);
 
 /// The threads that tasks run on. Those that serve the network must stay free to answer heartbeats.
 #[derive(Clone)]
@@ -42,9 +46,9 @@ pub(crate) struct Threads {
     count: usize,
     small: ThreadPool,
     large: ThreadPool,
-    turns: Semaphore,
+    admission: Semaphore,
     queue: Arc<Mutex<QueueLength>>,
-    /// It has a holder for each large query that has started, and this one.
+    /// Each large query that has started holds a clone, so the reference count is their number plus one.
     running: Arc<()>,
 }
 
@@ -55,27 +59,28 @@ impl Threads {
         let count = if count > 0 { count } else { std::thread::available_parallelism()?.get() };
         let small = ThreadPool::start("small-query", count, cores, || {})?;
         let large = ThreadPool::start("large-query", count, cores, || ThreadPriority::Scan.adopt())?;
-        let (turns, queue) = (Semaphore::new(count * TURNS_PER_THREAD), Mutex::new(QueueLength::new(Instant::now())));
-        Ok(Self { count, small, large, turns, queue: Arc::new(queue), running: Arc::default() })
+        let admission = Semaphore::new(count * ADMITTED_PER_THREAD);
+        let queue = Arc::new(Mutex::new(QueueLength::new(Instant::now())));
+        Ok(Self { count, small, large, admission, queue, running: Arc::default() })
     }
 
     pub(crate) fn count(&self) -> usize {
         self.count
     }
 
-    /// For this node's share of other nodes' queries.
+    /// The threads for the tasks that this node runs for other nodes' queries.
     pub(crate) fn for_tasks(&self) -> TaskThreads {
         TaskThreads { planning: self.small.handle.clone(), running: self.large.handle.clone() }
     }
 
     pub(crate) fn queries_waiting(&self) -> f64 {
-        // One query may well have use for every thread. It is those beside it that wait.
+        // One query may well use every thread without waiting, so it is not counted. Nor is our own reference.
         let beside_one = Arc::strong_count(&self.running).saturating_sub(2) as u32;
-        let crowded_out = if self.large.has_idle_thread() { 0 } else { beside_one };
-        self.queue.lock().length(Instant::now(), crowded_out)
+        let waiting = if self.large.has_idle_thread() { 0 } else { beside_one };
+        self.queue.lock().length(Instant::now(), waiting)
     }
 
-    /// Starts at once. Dropping the result stops it.
+    /// Starts `work` at once, in the pool for small queries. Dropping the returned future stops it.
     pub(crate) fn spawn_small<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
         &self,
         work: F,
@@ -83,18 +88,19 @@ impl Threads {
         self.spawn(&self.small, Instant::now(), work)
     }
 
+    /// Waits for admission, and then runs `work` in the pool for large queries. Dropping the future stops it.
     pub(crate) async fn run_large<T: Send + 'static>(
         &self,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
         let queued = Instant::now();
-        let turn = waiting_for(|| "its turn among the large queries".to_owned(), self.turns.acquire()).await;
+        let permit = waiting_for(|| "its turn among the large queries".to_owned(), self.admission.acquire()).await;
         let _running = Arc::clone(&self.running);
         let mut task = std::pin::pin!(self.spawn(&self.large, queued, work));
-        if let Ok(result) = tokio::time::timeout(LONGEST_TURN, &mut task).await {
+        if let Ok(result) = tokio::time::timeout(MAX_PERMIT_TIME, &mut task).await {
             return result;
         }
-        drop(turn);
+        drop(permit);
         task.await
     }
 
@@ -142,7 +148,8 @@ impl ThreadPool {
             return Ok(Self { handle: Handle::current(), owned: None });
         }
         let mut builder = Builder::new_multi_thread();
-        // New queries arrive on the global queue, and must not wait for dozens of long turns before it is looked at.
+        // New queries arrive on the global queue. By default, a thread would run dozens of long tasks before it looked
+        // there.
         builder.worker_threads(threads).thread_name(name).thread_stack_size(STACK_BYTES).global_queue_interval(2);
         let runtime = builder.on_thread_start(on_start).enable_all().build()?;
         Ok(Self { handle: runtime.handle().clone(), owned: Some(runtime) })
@@ -150,12 +157,15 @@ impl ThreadPool {
 
     fn has_idle_thread(&self) -> bool {
         let metrics = self.handle.metrics();
+        // The count is odd while a thread is parked.
         (0..metrics.num_workers()).any(|worker| metrics.worker_park_unpark_count(worker) % 2 == 1)
     }
 }
 
 impl Drop for ThreadPool {
     fn drop(&mut self) {
-        self.owned.take().into_iter().for_each(Runtime::shutdown_background);
+        if let Some(runtime) = self.owned.take() {
+            runtime.shutdown_background();
+        }
     }
 }

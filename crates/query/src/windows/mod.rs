@@ -6,7 +6,7 @@
 //! - `BoundedWindowAggExec` returns each row once its frame is complete. A row is counted until it has been returned,
 //!   but its strings until its window partition ends, because the operator's buffer keeps them alive until then.
 //! - `WindowAggExec` reads all of its input before it returns anything. The input is sorted by `PARTITION BY`, so it is
-//!   cut into chunks of whole window partitions, and the operator is run on one chunk at a time.
+//!   divided into groups of whole window partitions, and the operator is run on one group at a time.
 //!
 //! An aggregate such as `array_agg` can return far more than it reads, so its [`results`] are counted as well.
 
@@ -36,8 +36,9 @@ use parking_lot::Mutex;
 
 use silt_scan::fused::read_once_in_order;
 
-type Plan = Arc<dyn ExecutionPlan>;
-type Batches = BoxStream<'static, Result<RecordBatch>>;
+use crate::Plan;
+
+type WindowOutput = BoxStream<'static, Result<RecordBatch>>;
 
 /// Puts a [`CountedWindowExec`] above each window operator.
 pub fn count_memory(plan: Plan) -> Result<Plan> {
@@ -124,7 +125,7 @@ impl WindowRunner {
         Ok(bytes)
     }
 
-    fn run_bounded(self, input: SendableRecordBatchStream, order: InputOrderMode) -> Result<Batches> {
+    fn run_bounded(self, input: SendableRecordBatchStream, order: InputOrderMode) -> Result<WindowOutput> {
         let window = Arc::new(self);
         let unreturned = Arc::new(Mutex::new(Unreturned::default()));
         let admitted = input.map({
@@ -149,20 +150,20 @@ impl WindowRunner {
         Ok(output.boxed())
     }
 
-    fn run_in_chunks(self, input: SendableRecordBatchStream) -> Batches {
-        let chunks = PartitionBatches { input: input.fuse().boxed(), carried: None };
-        let outputs = stream::try_unfold((self, chunks), async |(window, mut chunks)| {
+    fn run_by_partitions(self, input: SendableRecordBatchStream) -> WindowOutput {
+        let partitions = PartitionBatches { input: input.fuse().boxed(), carried: None };
+        let outputs = stream::try_unfold((self, partitions), async |(window, mut partitions)| {
             window.input_memory.free();
             window.string_memory.free();
             window.result_memory.free();
-            let chunk = chunks.next(&window).await?;
-            if chunk.is_empty() {
+            let complete = partitions.next(&window).await?;
+            if complete.is_empty() {
                 return Ok::<_, DataFusionError>(None);
             }
-            let input = window.input_of(stream::iter(chunk).map(Ok))?;
+            let input = window.input_of(stream::iter(complete).map(Ok))?;
             let operator = WindowAggExec::try_new(window.calls.clone(), input, false)?;
             let output = operator.execute(0, window.context.clone())?;
-            Ok(Some((output, (window, chunks))))
+            Ok(Some((output, (window, partitions))))
         });
         outputs.try_flatten().boxed()
     }
@@ -193,7 +194,7 @@ impl Unreturned {
 
 /// Cuts sorted rows between two window partitions.
 struct PartitionBatches {
-    input: Batches,
+    input: WindowOutput,
     /// The rows after the last cut.
     carried: Option<RecordBatch>,
 }
@@ -201,22 +202,22 @@ struct PartitionBatches {
 impl PartitionBatches {
     /// The next few whole partitions, which are counted in the window's memory. It is empty at the end of the input.
     async fn next(&mut self, window: &WindowRunner) -> Result<Vec<RecordBatch>> {
-        let mut chunk = Vec::new();
+        let mut complete = Vec::new();
         if let Some(carried) = self.carried.take() {
             window.admit(&carried)?;
-            chunk.push(carried);
+            complete.push(carried);
         }
         while let Some(batch) = self.input.try_next().await? {
             window.admit(&batch)?;
             let partitions = window.partitions_of(&batch)?;
             if let [_, .., last] = &partitions[..] {
-                chunk.push(batch.slice(0, last.start));
+                complete.push(batch.slice(0, last.start));
                 self.carried = Some(batch.slice(last.start, last.len()));
                 break;
             }
-            chunk.push(batch);
+            complete.push(batch);
         }
-        Ok(chunk)
+        Ok(complete)
     }
 }
 
@@ -252,7 +253,7 @@ impl ExecutionPlan for CountedWindowExec {
         } else if let Some(whole) = self.window.downcast_ref::<WindowAggExec>() {
             let input = whole.input().execute(partition, context.clone())?;
             WindowRunner::new(whole.window_expr(), &InputOrderMode::Sorted, input.schema(), context)?
-                .run_in_chunks(input)
+                .run_by_partitions(input)
         } else {
             return internal_err!("{} is not a window", self.window.name());
         };

@@ -15,8 +15,8 @@ use silt_scan::leaf::SiltTable;
 use silt_scan::reader::{ReadSnapshot, TableReader};
 use silt_sql::types::TimeZone;
 
-use super::physical::{Layouts, StandIn};
 use super::shape::{QueryShape, ValueSpelling};
+use super::stand_ins::{Layouts, StandIn};
 use crate::planner::parameters::index_in;
 use crate::planner::{Relations, analyse};
 use crate::request::ResultColumn;
@@ -45,7 +45,7 @@ impl GenericPlan {
         let (plan, columns) = analyse(relations.plan(shape.query()?).ok()?, &relations).ok()?;
         let (catalog, state) = (relations.catalog()?, relations.state);
         let types = types_of_placeholders(&plan, &shape.key.spellings)?;
-        if relations.depends_on_session() || !is_lasting(&plan).ok()? {
+        if relations.depends_on_session() || !is_reusable(&plan).ok()? {
             return None;
         }
         let plan = state.optimizer().optimize(plan, state, |_, _| {}).ok()?;
@@ -142,7 +142,7 @@ fn types_of_placeholders(plan: &LogicalPlan, spellings: &[ValueSpelling]) -> Opt
 }
 
 /// Whether the optimiser would make the same of it at any time. Subqueries are run, or recast, with an eye to values.
-fn is_lasting(plan: &LogicalPlan) -> Result<bool> {
+fn is_reusable(plan: &LogicalPlan) -> Result<bool> {
     let depends_on_session = |expr: &Expr| {
         Ok(match expr {
             Expr::ScalarSubquery(_) | Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_) => true,

@@ -18,6 +18,7 @@
 mod logical;
 mod physical;
 mod shape;
+mod stand_ins;
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
@@ -38,13 +39,13 @@ const UNFIT_FOR: Duration = Duration::from_secs(60);
 
 /// A node's generic plans. They hold no snapshot and no rows.
 pub(crate) struct PlanCache {
-    plans: Cache<Arc<ShapeKey>, CacheEntry>,
+    plans: Cache<Arc<ShapeKey>, CachedPlan>,
     seen: Cache<u64, ()>,
     hasher: std::hash::RandomState,
 }
 
 #[derive(Clone)]
-enum CacheEntry {
+enum CachedPlan {
     Made(Arc<GenericPlan>),
     UnfitSince(Instant),
 }
@@ -62,8 +63,8 @@ impl PlanCache {
 
     pub fn find(&self, shape: &QueryShape, mode: PlanCacheMode) -> Option<CacheLookup> {
         match self.plans.get(&shape.key) {
-            Some(CacheEntry::Made(plan)) => return Some(CacheLookup::Made(plan)),
-            Some(CacheEntry::UnfitSince(since)) if since.elapsed() < UNFIT_FOR => return None,
+            Some(CachedPlan::Made(plan)) => return Some(CacheLookup::Made(plan)),
+            Some(CachedPlan::UnfitSince(since)) if since.elapsed() < UNFIT_FOR => return None,
             _ => {}
         }
         let hash = self.hasher.hash_one(&shape.key);
@@ -75,6 +76,6 @@ impl PlanCache {
     /// `None` says that the shape cannot have one.
     pub fn keep(&self, shape: &QueryShape, plan: Option<Arc<GenericPlan>>) {
         self.plans
-            .insert(shape.key.clone(), plan.map_or_else(|| CacheEntry::UnfitSince(Instant::now()), CacheEntry::Made));
+            .insert(shape.key.clone(), plan.map_or_else(|| CachedPlan::UnfitSince(Instant::now()), CachedPlan::Made));
     }
 }

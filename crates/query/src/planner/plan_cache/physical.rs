@@ -6,15 +6,14 @@
 use std::any::Any;
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use datafusion::arrow::datatypes::{DataType, SchemaRef};
-use datafusion::catalog::{Session, TableProvider};
+use datafusion::catalog::TableProvider;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue, internal_datafusion_err, internal_err};
 use datafusion::datasource::source_as_provider;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, LogicalPlan, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TableType, Volatility,
+    ColumnarValue, LogicalPlan, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
 use datafusion::physical_expr::expressions::{InListExpr, in_list, lit};
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
@@ -27,33 +26,18 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::repartition::RepartitionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::sorts::sort_preserving_merge::SortPreservingMergeExec;
-use datafusion::physical_plan::{ChildrenPropertiesMode, ExecutionPlan, ReplaceChildrenOptions};
+use datafusion::physical_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
 use itertools::Itertools;
-use parking_lot::Mutex;
 use silt_core::TableId;
-use silt_scan::leaf::{ScanExec, SiltTable};
+use silt_scan::leaf::ScanExec;
 
 use super::logical::{BoundPlan, rewrite};
-
-type Plan = Arc<dyn ExecutionPlan>;
+use super::stand_ins::{Sizes, StandIn};
+use crate::Plan;
 
 /// The order of more joins than this is worth choosing afresh.
 const MOST_SCANS: usize = 3;
 const MOST_LAYOUTS: usize = 16;
-
-/// The oldest first. `None` where the operators are of kinds that cannot be copied.
-#[derive(Default)]
-pub(super) struct Layouts(Mutex<Vec<(Sizes, Option<Plan>)>>);
-
-/// All that the choice of operators depends on.
-#[derive(PartialEq)]
-struct Sizes {
-    partitions: usize,
-    repartitions_groups: bool,
-    repartitions_rows: bool,
-    /// Each one's partitions and, if there is a join, the logarithm of its rows.
-    scans: Vec<(usize, Option<u32>)>,
-}
 
 impl BoundPlan {
     /// What DataFusion's physical planner would make of `plan`, if that can be had without asking it. `plan` is this
@@ -213,35 +197,5 @@ impl ScalarUDFImpl for Unknown {
 
     fn invoke_with_args(&self, _: ScalarFunctionArgs) -> Result<ColumnarValue> {
         internal_err!("{} was given no value", self.name)
-    }
-}
-
-/// A table at no snapshot.
-#[derive(Debug)]
-pub(super) struct StandIn {
-    pub table: TableId,
-    schema: SchemaRef,
-    /// While operators are being chosen.
-    scan: Option<Plan>,
-}
-
-impl StandIn {
-    pub fn for_table(table: Arc<SiltTable>) -> Arc<dyn TableProvider> {
-        Arc::new(Self { table: table.id(), schema: table.schema(), scan: None })
-    }
-}
-
-#[async_trait]
-impl TableProvider for StandIn {
-    fn schema(&self) -> SchemaRef {
-        self.schema.clone()
-    }
-
-    fn table_type(&self) -> TableType {
-        TableType::Base
-    }
-
-    async fn scan(&self, _: &dyn Session, _: Option<&Vec<usize>>, _: &[Expr], _: Option<usize>) -> Result<Plan> {
-        self.scan.clone().ok_or_else(|| internal_datafusion_err!("a generic plan was given no table"))
     }
 }

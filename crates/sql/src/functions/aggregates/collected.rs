@@ -1,5 +1,5 @@
 //! The last step of the aggregates that the planner computes from an `array_agg` of their values. See
-//! `planner/collectors.rs`.
+//! `planner/dialect/collectors.rs`.
 
 use std::sync::Arc;
 

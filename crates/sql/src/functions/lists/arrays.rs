@@ -50,7 +50,7 @@ fn operators(list: &mut List) {
         .kernel(&[Element, Array], Array, arrays::prepend)
         .kernel(&[Text, TextArray], TEXT_ARRAY, arrays::prepend);
 
-    // `planner/containers.rs` respells syntax as these.
+    // `planner/dialect/containers.rs` respells syntax as these.
     list.internal("array_subscript").kernel(
         &[Array, Int4, More],
         Returns::computed(Element, innermost),

@@ -195,7 +195,7 @@ impl ListEntry {
     }
 
     /// Overloads of an operator, for each of `left` with each of `right`, that stay DataFusion's operator in the plan,
-    /// where scans and the optimiser understand it. `planner/operands.rs` and `planner/strict.rs` adapt those.
+    /// where scans and the optimiser understand it. `planner/typing/operands.rs` and `planner/typing/strict.rs` adapt those.
     pub(super) fn native(&mut self, left: &[Type], right: &[Type]) -> &mut Self {
         for (&left, &right) in iproduct!(left, right) {
             self.overload(&[left, right], Type::Any.into(), Body::Native);

@@ -1,4 +1,4 @@
-//! `JSON` and `JSONB`. A signature here also tells `planner/text_types.rs` which arguments and results are JSON.
+//! `JSON` and `JSONB`. A signature here also tells `planner/typing/text_types.rs` which arguments and results are JSON.
 
 use datafusion::arrow::array::ArrayRef;
 use silt_core::Result;

@@ -23,26 +23,26 @@ use tokio::sync::SetOnce;
 use tonic::transport::Channel;
 use url::Url;
 
-use super::guard::network_failure;
+use crate::distributed::guard::network_failure;
 
 /// One connection to each worker, with the host's keep-alives and `TCP_NODELAY`. Cheap to clone.
 #[derive(Clone)]
 pub struct Channels {
     open: Arc<Mutex<HashMap<Url, Channel>>>,
-    /// Connections are driven there, and not by threads that are busy scanning.
+    /// This runtime drives the connections, so that they do not wait for threads that are busy scanning.
     network: Handle,
-    undelivered: Arc<SetOnce<Error>>,
+    delivery_error: Arc<SetOnce<Error>>,
 }
 
 impl Channels {
     pub fn new(network: Handle) -> Self {
-        Self { open: Arc::default(), network, undelivered: Arc::default() }
+        Self { open: Arc::default(), network, delivery_error: Arc::default() }
     }
 
-    /// The same connections, which say so if a stage does not reach its worker. The library would leave the query
-    /// waiting ten seconds for that stage.
-    pub fn reporting_to(&self, undelivered: Arc<SetOnce<Error>>) -> Self {
-        Self { undelivered, ..self.clone() }
+    /// Returns the same connections, which set `delivery_error` if a task does not reach its worker. The library would
+    /// leave the query waiting ten seconds for that task.
+    pub fn reporting_to(&self, delivery_error: Arc<SetOnce<Error>>) -> Self {
+        Self { delivery_error, ..self.clone() }
     }
 
     pub fn retain(&self, keep: impl Fn(&Url) -> bool) {
@@ -55,17 +55,18 @@ impl ChannelResolver for Channels {
     async fn get_worker_client_for_url(&self, url: &Url) -> Result<Box<dyn WorkerChannel>> {
         let mut open = self.open.lock();
         if !open.contains_key(url) {
-            let _driven_there = self.network.enter();
+            let _on_network_runtime = self.network.enter();
             open.insert(url.clone(), silt_host::grpc::channel(url.authority()).map_err(to_datafusion)?);
         }
         let client = create_worker_client(BoxCloneSyncChannel::new(open[url].clone()));
-        Ok(Box::new(Reporting { client, undelivered: self.undelivered.clone() }))
+        Ok(Box::new(Reporting { client, delivery_error: self.delivery_error.clone() }))
     }
 }
 
+/// A connection that reports a task that it could not deliver.
 struct Reporting {
     client: Box<dyn WorkerChannel>,
-    undelivered: Arc<SetOnce<Error>>,
+    delivery_error: Arc<SetOnce<Error>>,
 }
 
 #[async_trait]
@@ -80,7 +81,7 @@ impl WorkerChannel for Reporting {
     ) -> Result<BoxStream<'static, Result<WorkerToCoordinatorMsg>>> {
         let replies = self.client.coordinator_channel(headers, request, messages, metrics, context).await;
         if let Err(error) = &replies {
-            self.undelivered.set(network_failure(error).unwrap_or_else(|| Error::unsupported(error))).ok();
+            self.delivery_error.set(network_failure(error).unwrap_or_else(|| Error::unsupported(error))).ok();
         }
         replies
     }

@@ -16,35 +16,35 @@ use tokio::time::{Instant, timeout_at};
 
 /// The coordinator holds one page from each worker at a time.
 const PAGE_BYTES: usize = 1 << 20;
-/// Rows that trickle out wait this long for more, since a `LIMIT` above may need no others.
+/// A page that is not full is sent this long after its first row, since a `LIMIT` above may need no more rows.
 const LINGER: Duration = Duration::from_millis(100);
 
-pub struct Page {
-    /// No bytes if there are no rows.
+pub struct RowPage {
+    /// This is empty if there are no rows.
     pub rows: Bytes,
     pub is_last: bool,
 }
 
-pub async fn fill(rows: &mut (impl Stream<Item = Result<RecordBatch>> + Unpin)) -> Result<Page> {
-    let Some(first) = rows.try_next().await? else { return Ok(Page { rows: Bytes::new(), is_last: true }) };
+/// Encodes rows until the page is full, the rows end, or [`LINGER`] has passed.
+pub async fn fill(rows: &mut (impl Stream<Item = Result<RecordBatch>> + Unpin)) -> Result<RowPage> {
+    let Some(first) = rows.try_next().await? else { return Ok(RowPage { rows: Bytes::new(), is_last: true }) };
     let mut page = StreamWriter::try_new(Vec::new(), first.schema_ref()).map_err(Error::internal)?;
-    let (mut batch, deadline) = (first, Instant::now() + LINGER);
+    let deadline = Instant::now() + LINGER;
+    let mut batch = first;
     let is_last = loop {
         compact(&batch).and_then(|batch| page.write(&batch)).map_err(Error::internal)?;
         if page.get_ref().len() >= PAGE_BYTES {
             break false;
         }
-        match timeout_at(deadline, rows.try_next()).await {
-            Ok(Ok(Some(next))) => batch = next,
-            Ok(Ok(None)) => break true,
-            Ok(Err(error)) => return Err(error),
-            Err(_) => break false,
-        }
+        let Ok(next) = timeout_at(deadline, rows.try_next()).await else { break false };
+        let Some(next) = next? else { break true };
+        batch = next;
     };
-    Ok(Page { rows: page.into_inner().map_err(Error::internal)?.into(), is_last })
+    Ok(RowPage { rows: page.into_inner().map_err(Error::internal)?.into(), is_last })
 }
 
-/// A few rows of text may point into the buffers of a whole block, which would all be sent.
+/// Copies the strings that the batch uses. A few of them may point into the buffers of a whole block, which would
+/// otherwise all be sent.
 fn compact(batch: &RecordBatch) -> Result<RecordBatch, ArrowError> {
     let compact = |column: &ArrayRef| match (column.as_string_view_opt(), column.as_binary_view_opt()) {
         (Some(text), _) => Arc::new(text.gc()) as ArrayRef,
@@ -58,7 +58,9 @@ fn compact(batch: &RecordBatch) -> Result<RecordBatch, ArrowError> {
 /// `StreamReader` would allocate whatever a message claims to need. This decoder only takes slices of the page.
 pub fn read(page: Bytes) -> Result<Vec<RecordBatch>> {
     contain_panics("a page of rows", || {
-        let (mut rest, mut decoder, mut batches) = (Buffer::from(page), StreamDecoder::new(), Vec::new());
+        let mut rest = Buffer::from(page);
+        let mut decoder = StreamDecoder::new();
+        let mut batches = Vec::new();
         while !rest.is_empty() {
             batches.extend(decoder.decode(&mut rest).map_err(Error::corrupt)?);
         }

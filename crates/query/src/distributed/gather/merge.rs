@@ -1,8 +1,8 @@
-//! The final step of an aggregate whose groups were guessed to be few.
+//! The final step of an aggregate whose groups were estimated to be few.
 //!
-//! A few groups are merged on one thread sooner than they could be dealt out to several, so the plan has no exchange.
-//! But nothing tells how many values a text or an expression has. So this looks at what arrives, and if that is much,
-//! deals it out after all.
+//! One thread merges a few groups sooner than they could be repartitioned among several, so such a plan has no exchange.
+//! But the estimate can be far too low, because nothing tells how many values a text column or an expression has. So
+//! [`MergeExec`] counts the rows that arrive, and repartitions them after all if there are many.
 
 use std::fmt;
 use std::sync::Arc;
@@ -23,7 +23,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use silt_scan::fused::read_once;
 
-type Plan = Arc<dyn ExecutionPlan>;
+use crate::Plan;
 
 /// One thread merges this many partial groups in a millisecond or two.
 const FEW_ROWS: usize = 1 << 16;
@@ -34,12 +34,13 @@ pub struct MergeExec {
 }
 
 impl MergeExec {
-    /// Any other operator is left as it is.
+    /// Wraps the final step of a grouped aggregate. Any other operator is returned as it is.
     pub fn over(plan: Plan) -> Plan {
         let is_final = |it: &AggregateExec| *it.mode() == AggregateMode::Final && !it.group_expr().is_empty();
-        match plan.downcast_ref().is_some_and(is_final) && plan.output_ordering().is_none() {
-            true => Arc::new(Self { aggregate: plan }),
-            false => plan,
+        if plan.downcast_ref().is_some_and(is_final) && plan.output_ordering().is_none() {
+            Arc::new(Self { aggregate: plan })
+        } else {
+            plan
         }
     }
 }
@@ -47,7 +48,9 @@ impl MergeExec {
 async fn merge(plan: Plan, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
     let aggregate: &AggregateExec = plan.downcast_ref().expect("it stands only above an aggregate");
     let mut input = aggregate.input().execute(0, context.clone())?.fuse();
-    let (schema, mut first, mut rows) = (aggregate.input().schema(), Vec::new(), 0);
+    let schema = aggregate.input().schema();
+    let mut first = Vec::new();
+    let mut rows = 0;
     while rows <= FEW_ROWS
         && let Some(batch) = input.try_next().await?
     {
@@ -61,10 +64,15 @@ async fn merge(plan: Plan, context: Arc<TaskContext>) -> Result<SendableRecordBa
         return plan.replace_children(vec![all], keep)?.execute(0, context);
     }
     let keys = aggregate.group_expr();
-    let dealt = Arc::new(RepartitionExec::try_new(all, Partitioning::Hash(keys.input_exprs(), threads))?);
-    let (aggregates, filters) = (aggregate.aggr_expr().to_vec(), aggregate.filter_expr().to_vec());
-    let (mode, rows) = (AggregateMode::FinalPartitioned, aggregate.input_schema());
-    let merged = AggregateExec::try_new(mode, keys.clone(), aggregates, filters, dealt, rows)?;
+    let repartitioned = Arc::new(RepartitionExec::try_new(all, Partitioning::Hash(keys.input_exprs(), threads))?);
+    let merged = AggregateExec::try_new(
+        AggregateMode::FinalPartitioned,
+        keys.clone(),
+        aggregate.aggr_expr().to_vec(),
+        aggregate.filter_expr().to_vec(),
+        repartitioned,
+        aggregate.input_schema(),
+    )?;
     CoalescePartitionsExec::new(Arc::new(merged)).execute(0, context)
 }
 

@@ -1,7 +1,14 @@
-//! Cuts a plan into stages, and says where each one's tasks run.
+//! The general kind of distributed query, whose rows are shuffled between workers.
 //!
-//! datafusion-distributed does the cutting. Left to itself it would shuffle N × N, send every small table across the
-//! network and place tasks at random, so its questions are answered here, from one frozen [`Crew`].
+//! The plan is divided into *stages* at each exchange of rows, and each stage runs as one *task* on each of several nodes.
+//! The library datafusion-distributed does the dividing and moves the rows. Left to itself, it would shuffle from every
+//! node to every node, send each small table across the network and place tasks at random. So this file answers its
+//! questions from the attempt's [`WorkerSet`].
+//!
+//! [`channels`] carries the tasks and their rows, and [`worker`] is the end that runs a task.
+
+pub(super) mod channels;
+pub(super) mod worker;
 
 use std::sync::Arc;
 
@@ -18,7 +25,7 @@ use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::repartition::RepartitionExec;
-use datafusion::physical_plan::{ChildrenPropertiesMode, ExecutionPlan, ReplaceChildrenOptions};
+use datafusion::physical_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
 use datafusion::prelude::SessionConfig;
 use datafusion_distributed::{
     BroadcastExec, DesiredTaskCountEvent, DesiredTaskCountEventResponse, DistributedExt, DistributedLeafExec,
@@ -30,27 +37,27 @@ use silt_core::catalog::Member;
 use silt_scan::leaf::ScanExec;
 use url::Url;
 
-use super::crew::Crew;
 use super::guard::GuardExec;
+use super::worker_set::WorkerSet;
+use crate::Plan;
 
-type Plan = Arc<dyn ExecutionPlan>;
+pub struct StagePlanner(Arc<dyn QueryPlanner + Send + Sync>);
 
-pub struct Stager(Arc<dyn QueryPlanner + Send + Sync>);
-
-impl Stager {
+impl StagePlanner {
     pub fn new() -> Self {
         let mut builder =
             SessionStateBuilder::new().with_query_planner(Arc::new(AlreadyPlanned)).with_distributed_planner();
         Self(builder.query_planner().take().expect("it was just set"))
     }
 
-    /// Returns the plan as it is, if all of it would run in one task. Otherwise it must run under `state`'s config.
-    pub async fn cut(&self, plan: Plan, crew: &Arc<Crew>, state: &mut SessionState) -> Result<Plan> {
+    /// Divides a plan into stages, which must then run under `state`'s configuration. If all of it would run in one
+    /// task, it is returned as it is.
+    pub async fn distribute(&self, plan: Plan, workers: &Arc<WorkerSet>, state: &mut SessionState) -> Result<Plan> {
         let config = state.config_mut();
-        config.set_extension(crew.clone());
-        config.set_extension(Arc::new(Whole(plan)));
+        config.set_extension(workers.clone());
+        config.set_extension(Arc::new(UndividedPlan(plan)));
         config.set_distributed_worker_resolver(Urls(
-            crew.fleet.members().iter().map(|member| url_of(member)).try_collect()?,
+            workers.router.members().iter().map(|member| url_of(member)).try_collect()?,
         ));
         config.set_distributed_desired_task_count_handler(task_count);
         config.set_distributed_scale_up_leaf_node_handler(divide);
@@ -58,7 +65,7 @@ impl Stager {
         // It would run each side of a union on only some of the nodes, away from most of that side's cache.
         config.set_distributed_children_isolator_unions(false)?;
         let staged = self.0.create_physical_plan(&LogicalPlan::default(), state).await?;
-        staged.transform_down(read_small_tables_in_place)?.data.transform_up(guard).data()
+        staged.transform_down(read_small_tables_in_place)?.data.transform_up(add_guard).data()
     }
 }
 
@@ -66,36 +73,42 @@ pub fn url_of(member: &Member) -> Result<Url> {
     format!("http://{}", member.rpc).parse().map_err(|error| internal_datafusion_err!("{}: {error}", member.rpc))
 }
 
-fn crew_of(config: &SessionConfig) -> Arc<Crew> {
+fn workers_of(config: &SessionConfig) -> Arc<WorkerSet> {
     config.get_extension().expect("it is set with the handlers")
 }
 
+/// Tells the library how many tasks a scan or the final step of an aggregate should have.
 fn task_count(event: DesiredTaskCountEvent) -> Option<Result<DesiredTaskCountEventResponse>> {
-    let crew = crew_of(event.session_config);
+    let workers = workers_of(event.session_config);
     if let Some(scan) = event.plan.downcast_ref::<ScanExec>() {
-        let tasks = if crew.spreads(scan.spec()) { crew.size() } else { 1 };
+        let tasks = if workers.spreads(scan.spec()) { workers.size() } else { 1 };
         return Some(Ok(DesiredTaskCountEventResponse::desired(tasks)));
     }
     let is_final = *event.plan.downcast_ref::<AggregateExec>()?.mode() == AggregateMode::FinalPartitioned;
-    (is_final && !crew.is_forced()).then(|| Ok(DesiredTaskCountEventResponse::maximum(crew.mergers())))
+    (is_final && !workers.is_forced()).then(|| Ok(DesiredTaskCountEventResponse::maximum(workers.mergers())))
 }
 
+/// Gives each task of a scan its own rows.
 fn divide(event: ScaleUpLeafNodeEvent) -> Option<Result<ScaleUpLeafNodeEventResponse>> {
     let scan = event.plan.downcast_ref::<ScanExec>().filter(|_| event.task_count > 1)?;
-    let crew = crew_of(event.session_config);
-    let mut parts_pruned = scan.spec().parts_pruned;
-    let shares = crew.shares(&scan.spec().slices, event.task_count).into_iter().zip(crew.fleet.members());
-    let shares = shares.map(|(slices, member)| {
-        Arc::new(scan.assign(member.name.clone(), slices, std::mem::take(&mut parts_pruned))) as Plan
+    let workers = workers_of(event.session_config);
+    let assignments =
+        workers.assignments(&scan.spec().slices, event.task_count).into_iter().zip(workers.router.members());
+    let assignments = assignments.enumerate().map(|(index, (slices, member))| {
+        // Only the first task reports the parts that the coordinator pruned, so that they are counted once.
+        let parts_pruned = if index == 0 { scan.spec().parts_pruned } else { 0 };
+        Arc::new(scan.assign(member.name.clone(), slices, parts_pruned)) as Plan
     });
-    let leaf = DistributedLeafExec::try_new(event.plan.clone(), shares);
+    let leaf = DistributedLeafExec::try_new(event.plan.clone(), assignments);
     Some(leaf.map(|leaf| ScaleUpLeafNodeEventResponse::new(Arc::new(leaf))))
 }
 
-/// Task `i` runs on member `i`, as [`divide`] assumed. A lone task stays here, where its plan need not be encoded.
+/// Task `i` runs on member `i`, as [`divide`] assumed. A stage with one task runs on the coordinator, where its plan
+/// need not be encoded.
 fn place(event: RouteTasksEvent) -> Option<Result<RouteTasksEventResponse>> {
-    let crew = crew_of(event.task_ctx.session_config());
-    let members = if event.task_count == 1 { std::slice::from_ref(&crew.coordinator) } else { crew.fleet.members() };
+    let workers = workers_of(event.task_ctx.session_config());
+    let members =
+        if event.task_count == 1 { std::slice::from_ref(&workers.coordinator) } else { workers.router.members() };
     let urls = members.iter().take(event.task_count).map(|member| url_of(member)).try_collect();
     Some(urls.map(RouteTasksEventResponse::new))
 }
@@ -104,15 +117,16 @@ fn place(event: RouteTasksEvent) -> Option<Result<RouteTasksEventResponse>> {
 fn read_small_tables_in_place(plan: Plan) -> Result<Transformed<Plan>> {
     let stage = plan.downcast_ref::<NetworkBroadcastExec>().and_then(|_| plan.as_network_boundary());
     let head = stage.and_then(|boundary| boundary.input_stage().local_plan()?.downcast_ref::<BroadcastExec>());
-    Ok(match head.map(|broadcast| broadcast.input().clone()).filter(is_the_same_everywhere) {
+    Ok(match head.map(|broadcast| broadcast.input().clone()).filter(is_identical_on_every_node) {
         Some(input) => Transformed::yes(input),
         None => Transformed::no(plan),
     })
 }
 
-/// A limit or a `random()` would give each node different rows.
-pub fn is_the_same_everywhere(plan: &Plan) -> bool {
-    let is_steady = if let Some(filter) = plan.downcast_ref::<FilterExec>() {
+/// Whether every node that runs this plan gets the same rows, reading only small tables. A limit or a `random()` would
+/// give each node different ones.
+pub fn is_identical_on_every_node(plan: &Plan) -> bool {
+    let is_deterministic = if let Some(filter) = plan.downcast_ref::<FilterExec>() {
         !is_volatile(filter.predicate())
     } else if let Some(projection) = plan.downcast_ref::<ProjectionExec>() {
         !projection.expr().iter().any(|column| is_volatile(&column.expr))
@@ -121,11 +135,12 @@ pub fn is_the_same_everywhere(plan: &Plan) -> bool {
             || plan.is::<CoalescePartitionsExec>()
             || plan.downcast_ref::<ScanExec>().is_some_and(|scan| !scan.spec().is_of_big_table())
     };
-    is_steady && plan.fetch().is_none() && plan.children().into_iter().all(is_the_same_everywhere)
+    is_deterministic && plan.fetch().is_none() && plan.children().into_iter().all(is_identical_on_every_node)
 }
 
-/// A worker swaps a stage's repartition or broadcast for its own, so the guard goes just below.
-fn guard(plan: Plan) -> Result<Transformed<Plan>> {
+/// Puts a [`GuardExec`] at the top of a stage. A worker replaces a stage's topmost repartition or broadcast with its
+/// own, so the guard goes just below those.
+fn add_guard(plan: Plan) -> Result<Transformed<Plan>> {
     let Some(head) = plan.as_network_boundary().and_then(|boundary| boundary.input_stage().local_plan()).cloned()
     else {
         return Ok(Transformed::no(plan));
@@ -133,23 +148,24 @@ fn guard(plan: Plan) -> Result<Transformed<Plan>> {
     let with_child = |parent: Plan, child| {
         parent.replace_children(vec![child], ReplaceChildrenOptions::new(ChildrenPropertiesMode::Keep))
     };
-    let guarded = match head.is::<RepartitionExec>() || head.is::<BroadcastExec>() {
-        true => with_child(head.clone(), GuardExec::over(head.children()[0].clone()))?,
-        false => GuardExec::over(head),
+    let guarded = if head.is::<RepartitionExec>() || head.is::<BroadcastExec>() {
+        with_child(head.clone(), GuardExec::over(head.children()[0].clone()))?
+    } else {
+        GuardExec::over(head)
     };
     with_child(plan, guarded).map(Transformed::yes)
 }
 
-/// The library cuts only what it gets from a planner, so this one hands it the plan that we already have.
+/// The library divides only what it gets from a planner, so this planner hands it the plan that we already have.
 #[derive(Debug)]
 struct AlreadyPlanned;
 
-struct Whole(Plan);
+struct UndividedPlan(Plan);
 
 #[async_trait]
 impl QueryPlanner for AlreadyPlanned {
     async fn create_physical_plan(&self, _: &LogicalPlan, session: &dyn Session) -> Result<Plan> {
-        Ok(session.config().get_extension::<Whole>().expect("it is set just before").0.clone())
+        Ok(session.config().get_extension::<UndividedPlan>().expect("it is set just before").0.clone())
     }
 }
 

@@ -1,4 +1,4 @@
-//! This node, running a stage of another's query.
+//! A worker's side of a query in stages: it receives tasks over gRPC, and gives each a session and threads to run on.
 
 use std::sync::Arc;
 
@@ -18,8 +18,8 @@ use silt_sql::error::to_datafusion;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::channels::Channels;
-use super::codec::{Codec, Divided};
-use super::lease::{AttemptId, Leases};
+use crate::distributed::codec::{Codec, DividedScan};
+use crate::distributed::lease::{AttemptId, Leases};
 use crate::runtime::{QueryId, Sessions, TaskThreads};
 use crate::settings::QuerySettings;
 
@@ -27,16 +27,16 @@ const HEADER: &str = "silt-attempt";
 /// Tasks do not travel as [`rpc`] calls, so they carry the versions of their formats in a header.
 const VERSIONS_HEADER: &str = "silt-versions";
 
-/// What a worker is told beside its stage.
+/// What a worker is told about the query, in an HTTP header beside each task.
 #[derive(Serialize, Deserialize)]
-pub struct Briefing {
+pub struct TaskHeader {
     pub epoch: Epoch,
     pub query: QueryId,
     pub attempt: AttemptId,
     pub settings: Arc<QuerySettings>,
 }
 
-impl Briefing {
+impl TaskHeader {
     pub fn to_headers(&self) -> Result<HeaderMap> {
         let json = serde_json::to_vec(self).map_err(Error::internal)?;
         let value = HeaderValue::from_bytes(&json).map_err(Error::internal)?;
@@ -67,17 +67,20 @@ pub struct TaskSessions {
 #[async_trait]
 impl WorkerSessionBuilder for TaskSessions {
     async fn build_session_state(&self, mut task: WorkerQueryContext) -> DataFusionResult<SessionState> {
-        let briefing = Briefing::from_headers(&task.headers).map_err(to_datafusion)?;
-        if briefing.epoch != self.reader.latest_catalog().epoch {
+        let header = TaskHeader::from_headers(&task.headers).map_err(to_datafusion)?;
+        if header.epoch != self.reader.latest_catalog().epoch {
             return Err(to_datafusion(Error::retry("a query of another epoch")));
         }
         metrics::counter!("silt_query_tasks_total").increment(1);
         let mut config = task.builder.config().take().unwrap_or_default();
-        let (reader, functions) = (self.reader.clone(), self.sessions.functions().clone());
-        config.set_extension(self.leases.take(briefing.attempt));
-        config.set_distributed_user_codec(Codec { reader, functions, divided: Divided::None });
+        config.set_extension(self.leases.acquire(header.attempt));
+        config.set_distributed_user_codec(Codec {
+            reader: self.reader.clone(),
+            functions: self.sessions.functions().clone(),
+            divided: DividedScan::None,
+        });
         config.set_distributed_channel_resolver(self.channels.clone());
-        Ok(self.sessions.for_task(briefing.query, config, &briefing.settings))
+        Ok(self.sessions.for_task(header.query, config, &header.settings))
     }
 }
 
@@ -86,7 +89,7 @@ pub fn service(worker: Worker, threads: TaskThreads) -> tonic::service::Routes {
     router.route_layer(from_fn_with_state(threads, move_off_the_network)).into()
 }
 
-/// What a handler spawns runs where the handler did.
+/// Runs a request's handler on the query threads. Whatever the handler spawns then runs there too.
 async fn move_off_the_network(State(threads): State<TaskThreads>, request: Request, next: Next) -> Response {
     let threads = if request.uri().path().ends_with("/ExecuteTask") { threads.running } else { threads.planning };
     let handled = AbortOnDropHandle::new(threads.spawn(next.run(request))).await;

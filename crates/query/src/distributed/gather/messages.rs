@@ -1,0 +1,57 @@
+//! What the coordinator of a gather and its workers send to each other.
+//!
+//! [`RunAssignment`] carries the plan and the rows to scan, and its reply carries the result. That is the whole
+//! exchange, unless the result is longer than one [page](super::pages). Then the coordinator asks for each further
+//! page with [`NextPage`].
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use silt_core::Error;
+use silt_host::rpc::{Lane, Request};
+
+use crate::distributed::assignment::Assignment;
+use crate::distributed::lease::AttemptId;
+use crate::runtime::QueryId;
+use crate::settings::QuerySettings;
+
+/// Asks a worker to run a fragment of a plan over its assignment.
+#[derive(Serialize, Deserialize)]
+pub struct RunAssignment {
+    /// Names the memory pool that the work is counted in.
+    pub query: QueryId,
+    /// Names the lease that the work runs under.
+    pub attempt: AttemptId,
+    pub settings: Arc<QuerySettings>,
+    pub with_metrics: bool,
+    /// The encoded plan, which is the same for every worker.
+    pub fragment: Bytes,
+    pub assignment: Assignment,
+}
+
+impl Request for RunAssignment {
+    const METHOD: &'static str = "query.run";
+    const LANE: Lane = Lane::Bulk;
+    type Reply = PageReply;
+}
+
+/// Asks for the next page of the result that the worker keeps under this number.
+#[derive(Serialize, Deserialize)]
+pub struct NextPage(pub u64);
+
+impl Request for NextPage {
+    const METHOD: &'static str = "query.more";
+    const LANE: Lane = Lane::Bulk;
+    type Reply = PageReply;
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum PageReply {
+    /// The end of the result. If metrics were asked for, `report` is the plan that ran, with its metrics.
+    Last { rows: Bytes, report: Option<String> },
+    /// A page, and the request that fetches the one after it.
+    Partial { rows: Bytes, next: NextPage },
+    /// The worker could not decode the plan, so the coordinator should run the query alone.
+    Undecodable(Error),
+}

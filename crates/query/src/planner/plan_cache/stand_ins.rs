@@ -1,0 +1,57 @@
+//! What a generic plan holds in place of tables, and the physical plans that it keeps for each size of their scans.
+
+use async_trait::async_trait;
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::catalog::{Session, TableProvider};
+use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::logical_expr::{Expr, TableType};
+use parking_lot::Mutex;
+use silt_core::TableId;
+use silt_scan::leaf::SiltTable;
+use std::sync::Arc;
+
+use crate::Plan;
+
+/// A generic plan's physical plans, oldest first. One is `None` if its operators are of kinds that cannot be copied.
+#[derive(Default)]
+pub(super) struct Layouts(pub Mutex<Vec<(Sizes, Option<Plan>)>>);
+
+/// All that the choice of operators depends on.
+#[derive(PartialEq)]
+pub(super) struct Sizes {
+    pub partitions: usize,
+    pub repartitions_groups: bool,
+    pub repartitions_rows: bool,
+    /// Each one's partitions and, if there is a join, the logarithm of its rows.
+    pub scans: Vec<(usize, Option<u32>)>,
+}
+
+/// A table at no snapshot.
+#[derive(Debug)]
+pub(super) struct StandIn {
+    pub table: TableId,
+    pub schema: SchemaRef,
+    /// While operators are being chosen.
+    pub scan: Option<Plan>,
+}
+
+impl StandIn {
+    pub fn for_table(table: Arc<SiltTable>) -> Arc<dyn TableProvider> {
+        Arc::new(Self { table: table.id(), schema: table.schema(), scan: None })
+    }
+}
+
+#[async_trait]
+impl TableProvider for StandIn {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    fn table_type(&self) -> TableType {
+        TableType::Base
+    }
+
+    async fn scan(&self, _: &dyn Session, _: Option<&Vec<usize>>, _: &[Expr], _: Option<usize>) -> Result<Plan> {
+        self.scan.clone().ok_or_else(|| internal_datafusion_err!("a generic plan was given no table"))
+    }
+}
