@@ -4,7 +4,7 @@
 
 export PATH := $(CURDIR)/.venv/bin:$(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 
-.PHONY: test quick formats fuzz lint tools compare oracle regress tpch tpcds
+.PHONY: test quick formats settings fuzz lint tools compare oracle regress tpch tpcds
 
 test: tools lint
 	cargo test --workspace --locked --no-fail-fast
@@ -13,6 +13,7 @@ test: tools lint
 	.venv/bin/python tests/differential/edges.py target/debug/silt
 	.venv/bin/python -m unittest discover tools/peers
 	.venv/bin/python -m unittest discover tests/audit
+	.venv/bin/python -m unittest discover tests/repository
 
 quick:
 	cargo fmt --all --check
@@ -34,6 +35,10 @@ compare: tools
 # Records the stored and sent formats, after a version has been raised or a type renamed. See docs/formats.md.
 formats:
 	SILT_RECORD_FORMATS=1 cargo test --workspace --lib --bins --no-fail-fast formats::
+
+# Writes docs/settings.md from the declarations of the settings.
+settings:
+	SILT_RECORD_SETTINGS=1 cargo test --workspace --bins settings::reference
 
 # Every decoder of outside bytes, under libFuzzer, for a minute. It needs a C++ compiler.
 fuzz:

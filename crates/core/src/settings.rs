@@ -9,6 +9,8 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 pub const KIB: u64 = 1 << 10;
 pub const MIB: u64 = 1 << 20;
 pub const GIB: u64 = 1 << 30;
@@ -71,6 +73,14 @@ pub struct Setting<'a> {
     pub name: String,
     pub description: &'static str,
     field: Field<'a>,
+}
+
+/// A setting as a running node reports it.
+#[derive(Serialize, Deserialize)]
+pub struct ReportedSetting {
+    pub name: String,
+    pub value: String,
+    pub default: String,
 }
 
 enum Field<'a> {

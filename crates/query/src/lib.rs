@@ -28,6 +28,7 @@ pub use self::engine::{Engine, RowStream};
 pub use self::planner::{TypedRows, parse};
 pub use self::request::{Query, QueryDescription, QueryScope, ResultColumn, Sql, arrow_schema};
 pub use self::settings::{Distribute, EngineSettings, PlanCacheMode, QuerySettings};
+pub use self::system::FetchSettings;
 
 /// A physical plan.
 type Plan = std::sync::Arc<dyn datafusion::physical_plan::ExecutionPlan>;

@@ -35,6 +35,8 @@ enum Subcommands {
     Up(local::Up),
     /// List a cluster's nodes
     Status(local::Status),
+    /// List the settings with their defaults, or with the values that a cluster's nodes are using
+    Settings(local::ShowSettings),
     /// Grow or drain a cluster to so many query nodes, or delta nodes
     Scale(local::ScaleCommand),
     /// Start one stopped node again, whatever is left in its folder
@@ -59,6 +61,7 @@ impl Subcommands {
         match self {
             Self::Up(up) => process::run(up.run()),
             Self::Status(status) => process::run(status.run()),
+            Self::Settings(settings) => process::run(settings.run()),
             Self::Scale(scale) => process::run(scale.run()),
             Self::Start(start) => process::run(start.run()),
             Self::Down(down) => process::run(down.run()),

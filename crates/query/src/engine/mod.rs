@@ -38,7 +38,7 @@ use crate::planner::{self, Relations, Sources, WantedResult};
 use crate::request::{Query, QueryDescription, QueryScope, ResultColumn, Sql};
 use crate::runtime::{QueryMemory, Sessions, Threads};
 use crate::settings::{EngineSettings, PlanCacheMode};
-use crate::system::Introspection;
+use crate::system::{FetchSettings, Introspection};
 
 /// Plans and runs the queries of one node. It is cheap to clone.
 #[derive(Clone)]
@@ -56,6 +56,7 @@ struct EngineState {
     activity: Activity,
     /// Without it, every query runs on this node alone.
     distribution: OnceLock<Distribution>,
+    fetch_settings: OnceLock<FetchSettings>,
 }
 
 impl Engine {
@@ -82,6 +83,7 @@ impl Engine {
             threads,
             activity: Activity::default(),
             distribution: OnceLock::new(),
+            fetch_settings: OnceLock::new(),
         })))
     }
 
@@ -93,6 +95,11 @@ impl Engine {
         routes.on(self, |engine, ListQueries| async move { Ok(engine.0.activity.running()) });
         distribution
             .get_or_init(|| Distribution::new(host.clone(), me, reader.clone(), sessions, threads.for_tasks(), routes))
+    }
+
+    /// Says how to fill `silt.node_settings`. Only the binary knows the settings of every crate.
+    pub fn fetch_settings_with(&self, fetch: FetchSettings) {
+        self.0.fetch_settings.get_or_init(|| fetch);
     }
 
     pub fn reader(&self) -> &TableReader {
@@ -215,6 +222,10 @@ impl Introspection for Engine {
         let own = self.0.activity.running();
         let Some(distribution) = self.0.distribution.get() else { return vec![(None, own)] };
         distribution.running(own).await.into_iter().map(|(node, queries)| (Some(node), queries)).collect()
+    }
+
+    fn fetch_settings(&self) -> Option<&FetchSettings> {
+        self.0.fetch_settings.get()
     }
 
     async fn describe(&self, query: Query) -> Result<QueryDescription> {

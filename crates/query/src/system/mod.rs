@@ -8,6 +8,9 @@ mod functions;
 mod tables;
 
 use async_trait::async_trait;
+use futures::future::BoxFuture;
+use silt_core::catalog::Member;
+use silt_core::settings::ReportedSetting;
 use silt_core::{NodeName, Result};
 use silt_delta::DeltaClient;
 use silt_log::LogClient;
@@ -16,6 +19,9 @@ pub(crate) use self::functions::function;
 pub(crate) use self::tables::table;
 use crate::activity::RunningQuery;
 use crate::request::{Query, QueryDescription};
+
+/// Asks a node for its settings. The list is empty if the node does not answer soon.
+pub type FetchSettings = Box<dyn Fn(&Member) -> BoxFuture<'static, Vec<ReportedSetting>> + Send + Sync>;
 
 /// What the system tables ask of the node, beyond the catalog of the query's snapshot.
 #[async_trait]
@@ -26,6 +32,9 @@ pub(crate) trait Introspection: Send + Sync {
 
     /// What each query node is running. An engine that is not part of a cluster has no name.
     async fn running_queries(&self) -> Vec<(Option<NodeName>, Vec<RunningQuery>)>;
+
+    /// An engine that is not part of a cluster cannot ask nodes for their settings.
+    fn fetch_settings(&self) -> Option<&FetchSettings>;
 
     /// Plans a query without running it, which is how the columns of a view are found.
     async fn describe(&self, query: Query) -> Result<QueryDescription>;

@@ -10,7 +10,7 @@ use datafusion::common::{Result as DataFusionResult, ScalarValue};
 use datafusion::logical_expr::{Expr, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
 use itertools::Itertools;
 use silt_core::ColumnType::{self, BigInt, Boolean, Double, Int, SmallInt, Text, TimestampTz};
 use silt_core::catalog::{Catalog, Relation, Table, Tablet};
@@ -36,7 +36,7 @@ macro_rules! row {
 }
 
 #[rustfmt::skip]
-const TABLES: [(&str, ColumnList, Fill); 12] = [
+const TABLES: [(&str, ColumnList, Fill); 13] = [
     ("nodes", &[("name", Text), ("role", Text), ("state", Text), ("leader", Boolean), ("rpc", Text), ("http", Text),
         ("sql", Text)], |source| source.nodes().boxed()),
     ("tables", &[("name", Text), ("live_rows", BigInt), ("dead_rows", BigInt), ("delta_bytes", BigInt),
@@ -52,6 +52,8 @@ const TABLES: [(&str, ColumnList, Fill); 12] = [
     ("queries", &[("id", BigInt), ("connection", Int), ("elapsed_seconds", Double), ("query", Text), ("node", Text)],
         |source| source.queries().boxed()),
     ("settings", &[("name", Text), ("value", Text)], |source| source.settings().boxed()),
+    ("node_settings", &[("node", Text), ("name", Text), ("value", Text), ("default_value", Text)],
+        |source| source.node_settings().boxed()),
     ("relations", &[("oid", BigInt), ("name", Text), ("kind", Text), ("table_oid", BigInt), ("key", Text),
         ("options", Text), ("definition", Text)], |source| source.relations().boxed()),
     ("columns", &[("table_oid", BigInt), ("table_name", Text), ("position", SmallInt), ("name", Text),
@@ -258,6 +260,16 @@ impl RowSource {
                 ]
             },
         );
+        Ok(rows.collect())
+    }
+
+    async fn node_settings(&self) -> Result<Vec<SystemRow>> {
+        let Some(fetch) = self.node.fetch_settings() else { return Ok(Vec::new()) };
+        let members = &self.stored().members;
+        let replies = join_all(members.values().map(|member| fetch(member))).await;
+        let rows = members.keys().zip(replies).flat_map(|(node, settings)| {
+            settings.into_iter().map(move |it| row![node.as_str(), it.name, it.value, it.default])
+        });
         Ok(rows.collect())
     }
 

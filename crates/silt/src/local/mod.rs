@@ -1,4 +1,4 @@
-//! A cluster on one machine: `silt up`, `status`, `scale`, `start` and `down`.
+//! A cluster on one machine: `silt up`, `status`, `settings`, `scale`, `start` and `down`.
 //!
 //! ```text
 //! D/cluster.json     what should run, and how          see `plan`
@@ -15,6 +15,7 @@ mod daemon;
 mod plan;
 mod readiness;
 mod scale;
+mod show_settings;
 mod status;
 mod up;
 
@@ -26,6 +27,7 @@ use silt_core::catalog::Role;
 
 use self::plan::ClusterSpec;
 pub use self::scale::ScaleCommand;
+pub use self::show_settings::ShowSettings;
 pub use self::status::Status;
 pub use self::up::Up;
 

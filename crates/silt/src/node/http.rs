@@ -1,4 +1,4 @@
-//! A node's HTTP port: `/healthz` (it runs), `/readyz` (it is up), `/status` and Prometheus `/metrics`.
+//! A node's HTTP port: `/healthz` (it runs), `/readyz` (it is up), `/status`, `/settings` and Prometheus `/metrics`.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -16,6 +16,8 @@ use serde::{Deserialize, Serialize};
 use silt_core::NodeName;
 use silt_core::catalog::MemberState;
 use tokio::net::TcpListener;
+
+use crate::settings::Settings;
 
 const SECONDS: [f64; 14] = [0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 10.0, 60.0];
 /// Samples pile up until they are counted, which must not depend on anyone scraping.
@@ -56,7 +58,7 @@ impl Vitals {
 }
 
 /// Metrics are recorded from this call on.
-pub fn serve(listener: TcpListener, vitals: Vitals) -> Result<impl Future<Output = Result<()>>> {
+pub fn serve(listener: TcpListener, vitals: Vitals, settings: Settings) -> Result<impl Future<Output = Result<()>>> {
     let builder = PrometheusBuilder::new().set_buckets_for_metric(Matcher::Suffix("_seconds".into()), &SECONDS)?;
     let recorder = builder.install_recorder()?;
     let scraped = recorder.clone();
@@ -68,6 +70,7 @@ pub fn serve(listener: TcpListener, vitals: Vitals) -> Result<impl Future<Output
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(ready))
         .route("/status", get(async |State(vitals): State<Vitals>| Json(vitals.health())))
+        .route("/settings", get(async move || Json(settings.report())))
         .route("/metrics", get(metrics))
         .with_state(vitals);
     let upkeep = async move {

@@ -38,7 +38,7 @@ pub async fn run(options: NodeOptions) -> Result<()> {
     let (member, sockets) = options.bind().await?;
     tracing::info!(name = %member.name, rpc = member.rpc, http = member.http, sql = member.sql, "starting");
     let vitals = Vitals::new(member.name.clone());
-    let http = http::serve(sockets.http, vitals.clone())?;
+    let http = http::serve(sockets.http, vitals.clone(), settings.clone())?;
     let mut host = Host::real(&folder.join("disk")).with_context(|| folder.display().to_string())?;
     if options.role == Role::Delta {
         host.cores = host.cores.with_foreground_threads(silt_delta::FOREGROUND_THREADS)?;

@@ -29,7 +29,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use super::Vitals;
-use crate::settings::Settings;
+use crate::settings::{Settings, report};
 
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -112,6 +112,7 @@ impl RunningNode {
             TableReader::open(&self.host, store, log.clone(), delta.clone(), &cache, self.settings.cache).await;
         let spill_folder = Some(self.folder.join("spill"));
         let engine = Engine::new(reader.clone(), log.clone(), delta, self.settings.engine.clone(), spill_folder)?;
+        engine.fetch_settings_with(report::fetcher()?);
         let distribution = engine.distribute(&self.host, self.member.clone(), &mut routes);
 
         let warm = CancellationToken::new();

@@ -1,12 +1,16 @@
 //! Every crate's settings in one tree, and the flags that change them. A setting's name is its path in the tree, such as
 //! `fold.checkpoint_interval`. A node reads its settings once, when it starts.
 
+#[cfg(test)]
+mod reference;
 mod renamed;
+pub mod report;
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use silt_core::settings::{Configurable, Setting};
+use silt_core::settings::{Configurable, ReportedSetting, Setting};
 use silt_delta::{DeltaClientSettings, DeltaSettings};
 use silt_fold::FoldSettings;
 use silt_log::LogSettings;
@@ -14,8 +18,6 @@ use silt_postgres::PostgresSettings;
 use silt_query::EngineSettings;
 use silt_store::{CacheSettings, StoreSettings};
 use silt_txn::TxnSettings;
-
-use crate::local::autoscale::AutoscaleSettings;
 
 silt_core::settings! {
     pub struct Settings {
@@ -42,6 +44,20 @@ silt_core::settings! {
     }
 }
 
+silt_core::settings! {
+    pub struct AutoscaleSettings {
+        /// Query nodes are added when more queries than this, on average, wait for a core on each node.
+        pub scale_up_queue: f64 = 1.0,
+        /// How long the queue must stay above `scale_up_queue` before nodes are added.
+        pub scale_up_after: Duration = Duration::from_secs(4),
+        /// Query nodes are removed when fewer queries than this, on average, wait for a core on each node.
+        pub scale_down_queue: f64 = 0.25,
+        /// How long the queue must stay below `scale_down_queue` before nodes are removed. While it stays there, each
+        /// further step takes a third as long.
+        pub scale_down_after: Duration = Duration::from_secs(30),
+    }
+}
+
 impl Settings {
     /// Applies overrides of the form `name=value`, in order.
     pub fn with(mut self, overrides: &[String]) -> Result<Self> {
@@ -49,6 +65,16 @@ impl Settings {
             self.set(text).with_context(|| format!("cannot set {text}"))?;
         }
         Ok(self)
+    }
+
+    /// Every setting, with its value here and its default.
+    pub fn report(&self) -> Vec<ReportedSetting> {
+        let mut values = self.clone();
+        let mut defaults = Self::default();
+        let pairs = values.all().into_iter().zip(defaults.all());
+        pairs
+            .map(|(it, default)| ReportedSetting { value: it.value(), default: default.value(), name: it.name })
+            .collect()
     }
 
     fn set(&mut self, text: &str) -> Result<()> {
@@ -59,7 +85,7 @@ impl Settings {
         setting.set(&value).map_err(|reason| anyhow!(reason))
     }
 
-    fn all(&mut self) -> Vec<Setting<'_>> {
+    pub fn all(&mut self) -> Vec<Setting<'_>> {
         let mut all = Vec::new();
         self.list("", "", &mut all);
         all
@@ -93,8 +119,6 @@ impl Overrides {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     fn set(text: &str) -> Result<Settings> {
@@ -110,6 +134,14 @@ mod tests {
         let bad_values = ["store.max_requests=many", "store.max_requests=7MiB", "log.commit_delay=500"];
         for bad in bad_names.into_iter().chain(bad_values) {
             assert!(set(bad).is_err(), "{bad}");
+        }
+    }
+
+    #[test]
+    fn every_reported_value_can_be_set() {
+        for ReportedSetting { name, value, .. } in Settings::default().report() {
+            let report = Settings::default().with(&[format!("{name}={value}")]).unwrap().report();
+            assert!(report.iter().all(|it| it.value == it.default), "{name}");
         }
     }
 

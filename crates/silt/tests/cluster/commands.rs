@@ -142,3 +142,20 @@ async fn nodes_started_by_hand_find_each_other() {
         assert!(tokio::time::timeout(harness::PATIENCE, node.wait()).await.unwrap().unwrap().success());
     }
 }
+
+#[tokio::test]
+async fn settings_are_set_by_file_and_flag_and_shown_for_every_node() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "delta.pack_bytes = 8MiB  # Smaller packs.\n").unwrap();
+    let config = format!("--config={}", file.path().display());
+    let cluster = Cluster::with(&[&config, "--set=fold.gc_interval=1500ms"]).await;
+
+    let sql = "SELECT name, value, default_value, count(DISTINCT node) FROM silt.node_settings
+               WHERE name IN ('delta.pack_bytes', 'fold.gc_interval') GROUP BY 1, 2, 3 ORDER BY 1";
+    let found = rows(&cluster.client(0).await, sql).await;
+    assert_eq!(found, ["delta.pack_bytes|8MiB|32MiB|7", "fold.gc_interval|1500ms|5s|7"]);
+
+    let listed = cluster.silt(&["settings"]).await;
+    let line = listed.lines().find(|line| line.starts_with("fold.gc_interval")).unwrap();
+    assert_eq!(Vec::from_iter(line.split_whitespace()), ["fold.gc_interval", "5s", "1500ms", "all"]);
+}

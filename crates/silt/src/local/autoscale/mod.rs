@@ -13,11 +13,11 @@ use silt_core::catalog::{MemberState, Role};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-pub use self::policy::AutoscaleSettings;
 use self::policy::Policy;
 use super::plan::ClusterSpec;
 use super::{ClusterDir, readiness, scale};
 use crate::node::{self, Vitals};
+use crate::settings::Settings;
 use crate::{pid_file, process};
 
 const SIGNAL: &str = "silt_queries_waiting";
@@ -39,9 +39,10 @@ impl Autoscaler {
         let me = plan.autoscaler().context("this cluster has no --autoscale")?;
         let vitals = Vitals::new(me.name.as_str().into());
         vitals.follow(|| (MemberState::Up, false));
-        let http = node::serve_http(process::listen(&me.http).await?, vitals)?;
+        let settings = Settings::default().with(&plan.overrides)?;
+        let http = node::serve_http(process::listen(&me.http).await?, vitals, settings.clone())?;
 
-        let mut policy = Policy::new(crate::settings::Settings::default().with(&plan.overrides)?.autoscale);
+        let mut policy = Policy::new(settings.autoscale);
         let began = Instant::now();
         let steer = async {
             while stop.run_until_cancelled(sleep(LOOK_EVERY)).await.is_some() {

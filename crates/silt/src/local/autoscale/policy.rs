@@ -11,23 +11,10 @@
 use std::time::Duration;
 
 use crate::local::plan::AutoscaleRange;
+use crate::settings::AutoscaleSettings;
 
 /// The quiet period before a trial doubles at most this many times.
 const MOST_BACKOFFS: u32 = 5;
-
-silt_core::settings! {
-    pub struct AutoscaleSettings {
-        /// Query nodes are added when more queries than this, on average, wait for a core on each node.
-        pub scale_up_queue: f64 = 1.0,
-        /// How long the queue must stay above `scale_up_queue` before nodes are added.
-        pub scale_up_after: Duration = Duration::from_secs(4),
-        /// Query nodes are removed when fewer queries than this, on average, wait for a core on each node.
-        pub scale_down_queue: f64 = 0.25,
-        /// How long the queue must stay below `scale_down_queue` before nodes are removed. While it stays there, each
-        /// further step takes a third as long.
-        pub scale_down_after: Duration = Duration::from_secs(30),
-    }
-}
 
 #[derive(Clone, Copy, Default, PartialEq)]
 enum Pressure {
