@@ -10,7 +10,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tokio::time::sleep;
 
-use crate::harness::{Cluster, Moment, Settings, Table, random_alteration, random_write, simulate};
+use crate::harness::{Cluster, ClusterSettings, Moment, Table, random_alteration, random_write, simulate};
 use crate::scheduling::assert_comes_to_rest;
 
 const STEPS: u32 = 150;
@@ -25,43 +25,43 @@ pub fn seeds(usual: &str) -> std::ops::Range<u64> {
 
 #[test]
 fn with_the_defaults() {
-    run(&Settings::default(), false);
+    run(&ClusterSettings::default(), false);
 }
 
 #[test]
 fn with_tiny_chunks_and_no_cache() {
-    run(&tiny_delta(Settings::default()), false);
+    run(&tiny_delta(ClusterSettings::default()), false);
 }
 
 #[test]
 fn with_constant_folding() {
-    assert!(run(&hasty_folds(Settings::default()), false).jobs > 100);
+    assert!(run(&hasty_folds(ClusterSettings::default()), false).jobs > 100);
 }
 
 #[test]
 fn with_splits_and_tiny_files() {
-    assert!(run(&tiny_files(hasty_folds(tiny_delta(Settings::default()))), false).tablets >= 8);
+    assert!(run(&tiny_files(hasty_folds(tiny_delta(ClusterSettings::default()))), false).tablets >= 8);
 }
 
 #[test]
 fn with_crashes() {
-    run(&Settings::default(), true);
+    run(&ClusterSettings::default(), true);
 }
 
 #[test]
 fn with_everything_at_once() {
-    assert!(run(&tiny_files(hasty_folds(tiny_delta(Settings::default()))), true).tablets >= 8);
+    assert!(run(&tiny_files(hasty_folds(tiny_delta(ClusterSettings::default()))), true).tablets >= 8);
 }
 
 #[test]
 fn a_seed_replays_exactly() {
-    let settings = tiny_files(hasty_folds(tiny_delta(Settings::default())));
+    let settings = tiny_files(hasty_folds(tiny_delta(ClusterSettings::default())));
     // The names of the objects have every job's number and many random draws in them.
     let ending = || simulate(async { live(0, settings.clone(), true).await.objects().await });
     assert_eq!(ending(), ending());
 }
 
-pub fn tiny_delta(mut settings: Settings) -> Settings {
+pub fn tiny_delta(mut settings: ClusterSettings) -> ClusterSettings {
     let (delta, rules) = (&mut settings.delta, &mut settings.log.bootstrap.rules);
     (rules.chunk_rows, rules.compact_dead_rows, delta.pack_bytes) = (7, 3, 2000);
     (delta.chunk_memory_bytes, delta.index_cache_bytes, delta.spill_cache_bytes) = (0, 0, 0);
@@ -70,7 +70,7 @@ pub fn tiny_delta(mut settings: Settings) -> Settings {
     settings
 }
 
-pub fn hasty_folds(mut settings: Settings) -> Settings {
+pub fn hasty_folds(mut settings: ClusterSettings) -> ClusterSettings {
     let (fold, ms) = (&mut settings.fold, Duration::from_millis);
     (fold.min_fold_bytes, fold.min_dead_bytes, fold.small_tablet_bytes) = (1, 1, 0);
     (fold.min_bitmap_tombstones, fold.fan_in) = (3, 3);
@@ -80,7 +80,7 @@ pub fn hasty_folds(mut settings: Settings) -> Settings {
     settings
 }
 
-pub fn tiny_files(mut settings: Settings) -> Settings {
+pub fn tiny_files(mut settings: ClusterSettings) -> ClusterSettings {
     let fold = &mut settings.fold;
     (fold.max_block_bytes, fold.sort_buffer_bytes, fold.max_file_keys) = (400, 6000, 12);
     (fold.split_rows, fold.max_tablets) = (1, 8);
@@ -94,7 +94,7 @@ struct Busiest {
     tablets: usize,
 }
 
-fn run(settings: &Settings, has_faults: bool) -> Busiest {
+fn run(settings: &ClusterSettings, has_faults: bool) -> Busiest {
     seeds("0..3").fold(Busiest::default(), |busiest, seed| {
         println!("seed {seed}");
         let catalog = simulate(async { live(seed, settings.clone(), has_faults).await.snapshot().await.catalog });
@@ -102,7 +102,7 @@ fn run(settings: &Settings, has_faults: bool) -> Busiest {
     })
 }
 
-async fn live(seed: u64, settings: Settings, has_faults: bool) -> Cluster {
+async fn live(seed: u64, settings: ClusterSettings, has_faults: bool) -> Cluster {
     let mut cluster = Cluster::start(seed, settings).await;
     cluster.machines.set_store_latency(Duration::from_millis(40));
     cluster.machines.world.network.set_max_delay(Duration::from_millis(3));

@@ -12,7 +12,7 @@ use silt_delta::checkpoint::Manifest;
 use silt_log::{Maintenance, Report};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::harness::{Cluster, Moment, Row, Settings, Table, Write, eventually, member, simulate};
+use crate::harness::{Cluster, ClusterSettings, Moment, Row, Table, Write, eventually, member, simulate};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -60,7 +60,7 @@ pub async fn assert_comes_to_rest(cluster: &Cluster) {
 #[test]
 fn files_of_many_blocks_merge_into_sorted_ones() {
     simulate(async {
-        let mut settings = Settings::default();
+        let mut settings = ClusterSettings::default();
         (settings.fold.small_tablet_bytes, settings.fold.sort_buffer_bytes) = (0, 20 << 20);
         settings.fold.split_changes_per_second = f64::MAX;
         let cluster = Cluster::start(0, settings).await;
@@ -89,7 +89,7 @@ fn files_of_many_blocks_merge_into_sorted_ones() {
 fn many_small_tables_make_few_objects_and_end_as_one_file_each() {
     const TABLES: usize = 2000;
     simulate(async {
-        let cluster = Cluster::start(0, Settings::default()).await;
+        let cluster = Cluster::start(0, ClusterSettings::default()).await;
         cluster.machines.set_store_latency(SECOND / 20);
         let names = (0..TABLES).map(|number| format!("t{number}")).collect_vec();
         let mut tables = join_all(names.iter().map(|name| Table::create(&cluster, name, false))).await;
@@ -118,7 +118,7 @@ fn many_small_tables_make_few_objects_and_end_as_one_file_each() {
 #[test]
 fn a_little_is_folded_after_an_hour_unless_folding_is_off() {
     simulate(async {
-        let cluster = Cluster::start(0, Settings::default()).await;
+        let cluster = Cluster::start(0, ClusterSettings::default()).await;
         let mut table = Table::create(&cluster, "t", false).await;
         table.write(&cluster, &upserts(0..10)).await;
         let jobs_after = async |minutes: u32, folding| {
@@ -135,7 +135,7 @@ fn a_little_is_folded_after_an_hour_unless_folding_is_off() {
 fn a_job_is_given_to_another_as_soon_as_its_runner_is_lost() {
     for is_killed in [true, false] {
         simulate(async {
-            let mut settings = Settings::default();
+            let mut settings = ClusterSettings::default();
             (settings.fold.immediate_fold_bytes, settings.fold.sweep_interval) = (1, 20 * SECOND);
             let mut cluster = Cluster::start(0, settings).await;
             cluster.machines.set_store_latency(SECOND);
@@ -161,7 +161,7 @@ fn a_job_is_given_to_another_as_soon_as_its_runner_is_lost() {
 #[test]
 fn a_checkpoint_whose_request_vanishes_is_soon_tried_again() {
     simulate(async {
-        let mut settings = Settings::default();
+        let mut settings = ClusterSettings::default();
         settings.fold.checkpoint_interval = 5 * SECOND;
         let cluster = Cluster::start(0, settings).await;
         cluster.machines.set_store_latency(SECOND / 2);
@@ -183,7 +183,7 @@ fn a_checkpoint_whose_request_vanishes_is_soon_tried_again() {
 #[test]
 fn a_pinned_snapshot_lasts_through_folds_and_a_new_leader() {
     simulate(async {
-        let mut cluster = Cluster::start(0, Settings::default()).await;
+        let mut cluster = Cluster::start(0, ClusterSettings::default()).await;
         let mut table = Table::create(&cluster, "t", false).await;
         table.write(&cluster, &upserts(0..10)).await;
         cluster.fold_everything().await;
@@ -208,7 +208,7 @@ fn a_pinned_snapshot_lasts_through_folds_and_a_new_leader() {
 #[test]
 fn a_durable_pin_survives_a_full_delta_and_the_loss_of_its_replicas() {
     simulate(async {
-        let mut settings = Settings::default();
+        let mut settings = ClusterSettings::default();
         settings.delta.budget_bytes = 1 << 20;
         let mut cluster = Cluster::start(0, settings).await;
         let mut table = Table::create(&cluster, "t", false).await;
@@ -244,7 +244,7 @@ fn a_durable_pin_survives_a_full_delta_and_the_loss_of_its_replicas() {
 fn the_pins_of_a_silent_node_last_for_five_minutes_and_little_longer() {
     for is_leader_new in [false, true] {
         simulate(async {
-            let mut cluster = Cluster::start(0, Settings::default()).await;
+            let mut cluster = Cluster::start(0, ClusterSettings::default()).await;
             let mut table = Table::create(&cluster, "t", false).await;
             table.write(&cluster, &upserts(0..10)).await;
             let member = Member { state: MemberState::Up, ..member("paused", Role::Query) };
@@ -271,7 +271,7 @@ fn the_pins_of_a_silent_node_last_for_five_minutes_and_little_longer() {
 #[test]
 fn a_checkpoint_that_has_ended_folds_no_later_table() {
     simulate(async {
-        let cluster = Cluster::start(0, Settings::default()).await;
+        let cluster = Cluster::start(0, ClusterSettings::default()).await;
         cluster.fold_everything().await;
         cluster.client.log.propose(Maintenance::SetFolding(false)).await.unwrap();
         Table::create(&cluster, "t", false).await.write(&cluster, &upserts(0..10)).await;
@@ -284,7 +284,7 @@ fn a_checkpoint_that_has_ended_folds_no_later_table() {
 #[test]
 fn a_slow_checkpoint_finishes_and_writes_its_packs_once() {
     simulate(async {
-        let mut settings = Settings { has_no_scheduler: true, ..Settings::default() };
+        let mut settings = ClusterSettings { has_no_scheduler: true, ..ClusterSettings::default() };
         (settings.delta.pack_bytes, settings.log.bootstrap.rules.chunk_rows) = (0, 1);
         let cluster = Cluster::start(0, settings).await;
         Table::create(&cluster, "t", false).await.write(&cluster, &upserts(0..2000)).await;
@@ -300,7 +300,7 @@ fn a_slow_checkpoint_finishes_and_writes_its_packs_once() {
 #[test]
 fn a_small_budget_makes_room_for_itself_even_under_a_pin() {
     simulate(async {
-        let mut settings = Settings::default();
+        let mut settings = ClusterSettings::default();
         settings.delta.budget_bytes = 1 << 20;
         let cluster = Cluster::start(0, settings).await;
         let mut table = Table::create(&cluster, "t", false).await;
@@ -318,7 +318,7 @@ fn a_small_budget_makes_room_for_itself_even_under_a_pin() {
 #[test]
 fn a_slow_checkpoint_gives_way_once_to_a_load_that_has_overtaken_it() {
     simulate(async {
-        let mut settings = Settings::default();
+        let mut settings = ClusterSettings::default();
         (settings.delta.budget_bytes, settings.delta.pack_bytes) = (1 << 20, 1);
         (settings.fold.checkpoint_interval, settings.fold.reply_timeout) = (10 * SECOND, 600 * SECOND);
         let cluster = Cluster::start(0, settings).await;
@@ -348,7 +348,7 @@ fn a_slow_checkpoint_gives_way_once_to_a_load_that_has_overtaken_it() {
 #[test]
 fn a_file_that_is_dying_fast_is_not_rewritten_at_every_turn() {
     simulate(async {
-        let mut settings = Settings::default();
+        let mut settings = ClusterSettings::default();
         settings.fold.min_dead_bytes = 1;
         let cluster = Cluster::start(0, settings).await;
         let mut table = Table::create(&cluster, "t", false).await;
@@ -372,7 +372,7 @@ fn a_file_that_is_dying_fast_is_not_rewritten_at_every_turn() {
 #[test]
 fn a_busy_tablet_splits() {
     simulate(async {
-        let mut settings = Settings::default();
+        let mut settings = ClusterSettings::default();
         settings.fold.split_changes_per_second = 500.0;
         let cluster = Cluster::start(0, settings).await;
         let mut table = Table::create(&cluster, "t", false).await;
@@ -390,7 +390,7 @@ fn a_busy_tablet_splits() {
 #[test]
 fn a_load_splits_its_table_before_it_commits_and_only_once() {
     simulate(async {
-        let mut settings = Settings::default();
+        let mut settings = ClusterSettings::default();
         settings.fold.split_changes_per_second = 50.0;
         let cluster = Cluster::start(0, settings).await;
         let mut table = Table::create(&cluster, "t", false).await;
@@ -413,7 +413,7 @@ fn a_load_splits_its_table_before_it_commits_and_only_once() {
 #[test]
 fn tablets_follow_the_delta_nodes_as_they_come_and_go() {
     simulate(async {
-        let mut cluster = Cluster::start(0, Settings::default()).await;
+        let mut cluster = Cluster::start(0, ClusterSettings::default()).await;
         cluster.machines.set_store_latency(SECOND / 20);
         let names = (0..12).map(|number| format!("t{number}")).collect_vec();
         let mut tables = join_all(names.iter().map(|name| Table::create(&cluster, name, false))).await;

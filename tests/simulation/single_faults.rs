@@ -7,12 +7,12 @@ use silt_core::{ColumnId, Value};
 use silt_host::simulated::Lockstep;
 use tokio::time::{sleep, timeout};
 
-use crate::harness::{Cluster, LOG_NODES, Machines, Row, Settings, Table, Write};
+use crate::harness::{Cluster, ClusterSettings, LOG_NODES, Machines, Row, Table, Write};
 
 const SECOND: Duration = Duration::from_secs(1);
 
 /// On a cluster whose nodes can be paused, with one row in one table.
-fn stage(settings: Settings, test: impl AsyncFnOnce(Cluster, Table)) {
+fn stage(settings: ClusterSettings, test: impl AsyncFnOnce(Cluster, Table)) {
     Lockstep::run(Duration::from_millis(2), async |lockstep| {
         let cluster = Cluster::on(Machines::new(0, settings, Some(lockstep))).await;
         let mut table = Table::create(&cluster, "t", false).await;
@@ -28,7 +28,7 @@ fn upsert(key: i64) -> Write {
 /// As in etcd #20418. The read is waiting when it wakes, and it has yet to hear that it was deposed.
 #[test]
 fn a_leader_that_wakes_from_a_pause_gives_no_stale_snapshot() {
-    stage(Settings::default(), async |mut cluster, mut table| {
+    stage(ClusterSettings::default(), async |mut cluster, mut table| {
         let (leader, network) = (cluster.leader().await, cluster.machines.world.network.clone());
         let stranded = cluster.machines.equip("stranded").connect().await.log;
         stranded.snapshot().await.unwrap();
@@ -53,7 +53,7 @@ fn a_leader_that_wakes_from_a_pause_gives_no_stale_snapshot() {
 
 #[test]
 fn a_read_does_not_wait_for_a_silent_replica_once_the_other_is_back() {
-    stage(Settings::default(), async |mut cluster, table| {
+    stage(ClusterSettings::default(), async |mut cluster, table| {
         let (snapshot, delta) = (cluster.snapshot().await, cluster.client.delta.clone());
         cluster.machines.process("delta-1").unwrap().set_paused(true);
         cluster.machines.kill("delta-2").await;
@@ -69,7 +69,7 @@ fn a_read_does_not_wait_for_a_silent_replica_once_the_other_is_back() {
 /// The runner can still be heard, so it is not thought down.
 #[test]
 fn a_job_whose_request_vanishes_is_soon_begun_again() {
-    let mut settings = Settings::default();
+    let mut settings = ClusterSettings::default();
     (settings.fold.min_fold_bytes, settings.fold.fold_interval) = (1, 5 * SECOND);
     stage(settings, async |cluster, _| {
         let (leader, network) = (cluster.leader().await, &cluster.machines.world.network);
@@ -85,7 +85,7 @@ fn a_job_whose_request_vanishes_is_soon_begun_again() {
 
 #[test]
 fn refusals_do_not_lengthen_the_wait_for_a_checkpoint_request_that_vanishes() {
-    let mut settings = Settings::default();
+    let mut settings = ClusterSettings::default();
     (settings.fold.scheduler_interval, settings.fold.checkpoint_interval) = (SECOND / 10, 2 * SECOND);
     stage(settings, async |mut cluster, _| {
         let (leader, network) = (cluster.leader().await, cluster.machines.world.network.clone());
@@ -108,7 +108,7 @@ fn refusals_do_not_lengthen_the_wait_for_a_checkpoint_request_that_vanishes() {
 /// After a power cut, every log node is like that for a while.
 #[test]
 fn a_delta_node_is_not_up_for_having_caught_up_with_a_log_node_that_lags() {
-    stage(Settings::default(), async |mut cluster, mut table| {
+    stage(ClusterSettings::default(), async |mut cluster, mut table| {
         let (leader, network) = (cluster.leader().await, cluster.machines.world.network.clone());
         let laggard = LOG_NODES.into_iter().find(|node| *node != leader).unwrap();
         for other in LOG_NODES.into_iter().filter(|other| *other != laggard) {

@@ -11,7 +11,7 @@ use silt_core::catalog::Catalog;
 use silt_log::Feed;
 use tokio::time::{Instant, sleep};
 
-use crate::harness::{Cluster, Settings, Table, simulate};
+use crate::harness::{Cluster, ClusterSettings, Table, simulate};
 use crate::scheduling::upserts;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -34,10 +34,10 @@ struct Load {
 
 impl Load {
     async fn start() -> Self {
-        Self::with(Settings::default()).await
+        Self::with(ClusterSettings::default()).await
     }
 
-    async fn with(mut settings: Settings) -> Self {
+    async fn with(mut settings: ClusterSettings) -> Self {
         let truncations = Arc::new(AtomicU64::new(0));
         let count = truncations.clone();
         settings.tap = Some(Arc::new(move |_, feed| {
@@ -94,7 +94,7 @@ impl Load {
 fn a_slow_replica_slows_the_load_and_is_never_rebuilt() {
     for proposal_bytes in [2 << 20, 2 << 10] {
         simulate(async {
-            let mut settings = Settings::default();
+            let mut settings = ClusterSettings::default();
             settings.log.proposal_bytes = proposal_bytes;
             let mut load = Load::with(settings).await;
             load.narrow("delta-2", SLOW_BYTES_PER_SECOND);

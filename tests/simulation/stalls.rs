@@ -15,11 +15,11 @@ use silt_scan::reader::TableReader;
 use silt_txn::{SqlWriter, TransactionManager};
 use tokio::time::{sleep, timeout};
 
-use crate::harness::{Cluster, Settings, Table, Write, simulate};
+use crate::harness::{Cluster, ClusterSettings, Table, Write, simulate};
 
 /// A cluster whose table `orders` has one row in a file, and a query node that has read nothing yet.
 async fn start() -> (Cluster, Table, Engine) {
-    let cluster = Cluster::start(0, Settings::default()).await;
+    let cluster = Cluster::start(0, ClusterSettings::default()).await;
     let mut table = Table::create(&cluster, "orders", false).await;
     table.write(&cluster, &[Write::Upsert([(ColumnId(1), Value::Int(1))].into())]).await;
     cluster.fold_everything().await;

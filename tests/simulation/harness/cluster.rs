@@ -13,7 +13,7 @@ use silt_scan::reader::TableReader;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::nodes::{LOG_NODES, member};
-use super::{Machines, Settings, eventually};
+use super::{ClusterSettings, Machines, eventually};
 
 pub struct Cluster {
     /// The client's view of it.
@@ -25,7 +25,7 @@ pub struct Cluster {
 
 impl Cluster {
     /// Returns once two delta nodes are up.
-    pub async fn start(seed: u64, settings: Settings) -> Self {
+    pub async fn start(seed: u64, settings: ClusterSettings) -> Self {
         Self::on(Machines::new(seed, settings, None)).await
     }
 

@@ -17,12 +17,12 @@ use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::bucket::Bucket;
-use super::{Equipment, LOG_NODES, Settings};
+use super::{ClusterSettings, Equipment, LOG_NODES};
 
 pub struct Machines {
     pub world: World,
     pub bucket: Bucket,
-    settings: Settings,
+    settings: ClusterSettings,
     lockstep: Option<Lockstep>,
     clock: Clock,
     /// How far every clock has jumped.
@@ -57,7 +57,7 @@ struct Handles {
 }
 
 impl Machines {
-    pub fn new(seed: u64, settings: Settings, lockstep: Option<Lockstep>) -> Self {
+    pub fn new(seed: u64, settings: ClusterSettings, lockstep: Option<Lockstep>) -> Self {
         let world = World::new(seed);
         let mut clock = world.clock();
         if let Some(lockstep) = &lockstep {

@@ -16,7 +16,7 @@ pub use self::cluster::{Cluster, Pins};
 pub use self::generators::{random_alteration, random_write};
 pub use self::machines::Machines;
 pub use self::model::{Model, Row, Rows, Write, encode_key, key_of};
-pub use self::nodes::{Equipment, LOG_NODES, Settings, member};
+pub use self::nodes::{ClusterSettings, Equipment, LOG_NODES, member};
 pub use self::scan::read_table;
 pub use self::table::{Moment, Table, batch, first_schema};
 

@@ -19,7 +19,7 @@ pub const LOG_NODES: [&str; 3] = ["log-1", "log-2", "log-3"];
 pub type Tap = Arc<dyn Fn(Lsn, &Feed) + Send + Sync>;
 
 #[derive(Clone, Default)]
-pub struct Settings {
+pub struct ClusterSettings {
     pub log: silt_log::LogSettings,
     pub delta: silt_delta::DeltaSettings,
     pub fold: silt_fold::FoldSettings,
@@ -34,7 +34,7 @@ pub struct Equipment {
     pub host: Host,
     pub network: MemoryNetwork,
     pub objects: Arc<dyn ObjectStore>,
-    pub settings: Settings,
+    pub settings: ClusterSettings,
 }
 
 impl Equipment {

@@ -42,7 +42,7 @@ use self::durable_pins::DurablePins;
 use self::faults::{Calm, FaultInjector};
 use self::oracle::Oracle;
 use self::seeds::{exit_on_trouble, on_a_large_stack, run_all};
-use crate::harness::{Cluster, FaultModel, Machines, Moment, Settings, Table, eventually};
+use crate::harness::{Cluster, ClusterSettings, FaultModel, Machines, Moment, Table, eventually};
 use crate::histories::{hasty_folds, seeds, tiny_delta, tiny_files};
 use crate::scheduling::assert_comes_to_rest;
 
@@ -230,12 +230,12 @@ async fn await_end_of_pins(cluster: &Cluster, oracle: &Mutex<Oracle>) {
 }
 
 /// So small and so quick that a few hundred rows, in half a minute, cross every boundary.
-fn settings(random: &mut StdRng) -> Settings {
-    let mut settings = hasty_folds(Settings::default());
+fn settings(random: &mut StdRng) -> ClusterSettings {
+    let mut settings = hasty_folds(ClusterSettings::default());
     for shrink in [tiny_delta, tiny_files] {
         settings = if random.random() { shrink(settings) } else { settings };
     }
-    let Settings { log, delta, fold, .. } = &mut settings;
+    let ClusterSettings { log, delta, fold, .. } = &mut settings;
     (fold.scheduler_interval, fold.fold_interval) = (ms(random, &[200, 500]), ms(random, &[0, 1500, 5000]));
     (fold.checkpoint_interval, fold.horizon_lag) = (ms(random, &[700, 2000, 5000]), ms(random, &[100, 1000, 3000]));
     (fold.lost_after, fold.job_timeout) = (ms(random, &[1000, 4000]), ms(random, &[3000, 30_000]));

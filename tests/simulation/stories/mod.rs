@@ -32,7 +32,7 @@ use silt_fold::runner::{RunJob, write_output};
 use silt_fold::scheduler::{collect_retired, save_pin, sweep};
 use silt_log::{Alteration, JobPlan, Maintenance};
 
-use crate::harness::{Cluster, Moment, Row, Settings, Table, Write, simulate};
+use crate::harness::{Cluster, ClusterSettings, Moment, Row, Table, Write, simulate};
 
 #[test]
 #[expect(clippy::disallowed_methods, reason = "the stories are real files")]
@@ -48,7 +48,7 @@ fn every_story_ends_as_written() {
 }
 
 async fn tell(text: &str) -> String {
-    let cluster = Cluster::start(0, Settings { has_no_scheduler: true, ..Settings::default() }).await;
+    let cluster = Cluster::start(0, ClusterSettings { has_no_scheduler: true, ..ClusterSettings::default() }).await;
     let table = Table::create(&cluster, "t", text.lines().any(|line| line == "create versioned")).await;
     let mut story = Story { cluster, table, moments: BTreeMap::new(), runners: BTreeMap::new(), printed: Vec::new() };
     let mut paragraphs = Vec::new();
