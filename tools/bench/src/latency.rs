@@ -5,6 +5,8 @@ use serde::Serialize;
 use crate::history::NEVER;
 use crate::workload::Micros;
 
+pub const ACK_LIMIT: Micros = 500_000;
+
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Latency {
     pub count: usize,

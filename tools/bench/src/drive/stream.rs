@@ -7,7 +7,7 @@ use super::{DriverState, back_off};
 use crate::client::{Connection, Failure};
 use crate::fleet::Node;
 use crate::history::Write;
-use crate::report::ACK_LIMIT;
+use crate::latency::ACK_LIMIT;
 use crate::workload::text::Rows;
 use crate::workload::{Micros, SECOND, Sequence, Transaction};
 

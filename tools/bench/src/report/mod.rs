@@ -18,7 +18,7 @@ use crate::status::Counters;
 use crate::watch::Observations;
 use crate::workload::tiles::{Kind, Window};
 use crate::workload::{Micros, Workload};
-pub use rules::{ACK_LIMIT, Verdict};
+pub use rules::Verdict;
 
 const ROLES: [&str; 3] = ["log", "delta", "query"];
 /// A driver that is later than this at the 99th percentile has bent the measurement.

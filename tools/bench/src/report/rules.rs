@@ -8,11 +8,11 @@ use serde::Serialize;
 use super::{Evidence, Latency};
 use crate::check::Findings;
 use crate::history::{History, NEVER};
+use crate::latency::ACK_LIMIT;
 use crate::plan::{Plan, Size};
 use crate::watch::{DataSample, total};
 use crate::workload::{Micros, SECOND};
 
-pub const ACK_LIMIT: Micros = 500_000;
 pub const DASHBOARD_TARGET_MS: f64 = 1000.0;
 const MEMORY_TARGET_BYTES: u64 = 48 << 30;
 const STREAM_WINDOW: Micros = 10 * SECOND;

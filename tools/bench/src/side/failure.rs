@@ -10,8 +10,9 @@ use super::{Script, announce, kill_for, pause_for, stream_catches_up};
 use crate::cluster::Cluster;
 use crate::drive::DriverState;
 use crate::history::NEVER;
+use crate::latency::ACK_LIMIT;
 use crate::latency::Latency;
-use crate::report::{ACK_LIMIT, Evidence, Verdict};
+use crate::report::{Evidence, Verdict};
 use crate::workload::tiles::Window;
 use crate::workload::{Micros, SECOND};
 
