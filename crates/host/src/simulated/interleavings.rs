@@ -26,12 +26,12 @@ const MOST_PREEMPTIONS: usize = 2;
 #[derive(Debug)]
 pub struct Hang {
     pub schedules_passed: usize,
-    pub steps: Vec<Step>,
+    pub steps: Vec<ScheduleStep>,
 }
 
 /// Waiters and fetches are numbered from zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Step {
+pub enum ScheduleStep {
     Poll(usize),
     Complete(usize),
     RunTasks,
@@ -60,7 +60,7 @@ pub fn explore(faults: usize, scenario: impl Fn(&Schedule) -> Vec<BoxFuture<'sta
         let waiters = scenario(&schedule).into_iter().map(Waiter::new).collect();
         schedule.0.lock().waiters = waiters;
         while let Some(step) = schedule.choose(false) {
-            if step == Step::RunTasks { run_tasks(&runtime) } else { schedule.take(step) }
+            if step == ScheduleStep::RunTasks { run_tasks(&runtime) } else { schedule.take(step) }
         }
         let ended = std::mem::take(&mut *schedule.0.lock());
         if ended.waiters.iter().any(Waiter::is_waiting) {
@@ -89,7 +89,7 @@ pub struct Schedule(Arc<Mutex<ScheduleState>>);
 struct ScheduleState {
     /// The choices to replay. Past their end, the first option is taken and noted.
     choices: Vec<Choice>,
-    steps: Vec<Step>,
+    steps: Vec<ScheduleStep>,
     waiters: Vec<Waiter>,
     /// The waker of each fetch, until it completes.
     fetches: Vec<Option<Waker>>,
@@ -141,7 +141,7 @@ impl Schedule {
             let Some(Some(waker)) = state.fetches.get_mut(number) else { return Poll::Ready(()) };
             waker.clone_from(context.waker());
             drop(state);
-            while let Some(step) = schedule.choose(true).filter(|step| *step != Step::Resume) {
+            while let Some(step) = schedule.choose(true).filter(|step| *step != ScheduleStep::Resume) {
                 schedule.0.lock().preemptions_left -= 1;
                 schedule.take(step);
             }
@@ -150,7 +150,7 @@ impl Schedule {
     }
 
     /// The next step, or `None` if nothing can make progress.
-    fn choose(&self, is_mid_poll: bool) -> Option<Step> {
+    fn choose(&self, is_mid_poll: bool) -> Option<ScheduleStep> {
         let state = &mut *self.0.lock();
         if is_mid_poll && state.preemptions_left == 0 {
             return None;
@@ -158,18 +158,20 @@ impl Schedule {
         let waiting = || state.waiters.iter().enumerate().filter(|(_, waiter)| waiter.is_waiting());
         let mut options = Vec::new();
         if is_mid_poll {
-            options.push(Step::Resume);
+            options.push(ScheduleStep::Resume);
         } else if Handle::current().metrics().global_queue_depth() > 0 {
-            options.push(Step::RunTasks);
+            options.push(ScheduleStep::RunTasks);
         }
-        options.extend(waiting().filter(|(_, it)| it.woken.0.load(Ordering::SeqCst)).map(|(at, _)| Step::Poll(at)));
-        options.extend((0..state.fetches.len()).filter(|&at| state.fetches[at].is_some()).map(Step::Complete));
+        options.extend(
+            waiting().filter(|(_, it)| it.woken.0.load(Ordering::SeqCst)).map(|(at, _)| ScheduleStep::Poll(at)),
+        );
+        options.extend((0..state.fetches.len()).filter(|&at| state.fetches[at].is_some()).map(ScheduleStep::Complete));
         if options.is_empty() {
             return None;
         }
         if state.faults_left > 0 {
             let started = waiting().filter(|(_, waiter)| waiter.has_started);
-            options.extend(started.flat_map(|(at, _)| [Step::Cancel(at), Step::Abandon(at)]));
+            options.extend(started.flat_map(|(at, _)| [ScheduleStep::Cancel(at), ScheduleStep::Abandon(at)]));
         }
         if state.steps.len() == state.choices.len() {
             state.choices.push(Choice { taken: 0, options: options.len() });
@@ -181,10 +183,10 @@ impl Schedule {
     }
 
     /// The lock is released before any code under test runs, because that code may reach [`Self::fetch`].
-    fn take(&self, step: Step) {
+    fn take(&self, step: ScheduleStep) {
         let mut state = self.0.lock();
         match step {
-            Step::Poll(at) => {
+            ScheduleStep::Poll(at) => {
                 let waiter = &mut state.waiters[at];
                 waiter.has_started = true;
                 waiter.woken.0.store(false, Ordering::SeqCst);
@@ -195,22 +197,22 @@ impl Schedule {
                     self.0.lock().waiters[at].future = Some(future);
                 }
             }
-            Step::Complete(at) => {
+            ScheduleStep::Complete(at) => {
                 let waker = state.fetches[at].take().expect("it is under way");
                 drop(state);
                 waker.wake();
             }
-            Step::Cancel(at) => {
+            ScheduleStep::Cancel(at) => {
                 state.faults_left -= 1;
                 let future = state.waiters[at].future.take();
                 drop(state);
                 drop(future);
             }
-            Step::Abandon(at) => {
+            ScheduleStep::Abandon(at) => {
                 state.faults_left -= 1;
                 state.waiters[at].is_abandoned = true;
             }
-            Step::RunTasks | Step::Resume => unreachable!("the caller takes these"),
+            ScheduleStep::RunTasks | ScheduleStep::Resume => unreachable!("the caller takes these"),
         }
     }
 }
@@ -231,6 +233,6 @@ mod tests {
         };
         explore(0, scenario).unwrap();
         let hang = explore(1, scenario).unwrap_err();
-        assert!(hang.steps.iter().any(|step| matches!(step, Step::Cancel(_))), "{hang:?}");
+        assert!(hang.steps.iter().any(|step| matches!(step, ScheduleStep::Cancel(_))), "{hang:?}");
     }
 }

@@ -24,7 +24,7 @@ use silt_core::UnixMillis;
 use tokio::time::Instant;
 
 pub use self::disk::MemoryDisk;
-pub use self::interleavings::{Hang, Schedule, Step, explore};
+pub use self::interleavings::{Hang, Schedule, ScheduleStep, explore};
 pub use self::lockstep::{Lockstep, Process};
 pub use self::network::{MemoryNetwork, Serving};
 use crate::{Clock, Cores, Host, Random, Rpc};

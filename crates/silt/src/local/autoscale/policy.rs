@@ -17,7 +17,7 @@ use crate::settings::AutoscaleSettings;
 const MOST_BACKOFFS: u32 = 5;
 
 #[derive(Clone, Copy, Default, PartialEq)]
-enum Pressure {
+enum QueueLevel {
     High,
     #[default]
     Normal,
@@ -27,8 +27,8 @@ enum Pressure {
 #[derive(Default)]
 pub struct Policy {
     settings: AutoscaleSettings,
-    pressure: Pressure,
-    /// When the pressure, or the number of nodes, last changed.
+    level: QueueLevel,
+    /// When the level, or the number of nodes, last changed.
     since: Duration,
     nodes: u16,
     /// When it last shrank, unless it has grown since.
@@ -44,24 +44,24 @@ impl Policy {
     /// `waiting` is the mean over the nodes that answered, if any did. `now` counts from any fixed moment.
     pub fn wanted(&mut self, now: Duration, nodes: u16, waiting: Option<f64>, bounds: AutoscaleRange) -> u16 {
         let AutoscaleSettings { scale_up_queue, scale_up_after, scale_down_queue, scale_down_after } = self.settings;
-        let pressure = match waiting {
-            Some(waiting) if waiting > scale_up_queue => Pressure::High,
-            Some(waiting) if waiting < scale_down_queue => Pressure::Low,
-            _ => Pressure::Normal,
+        let level = match waiting {
+            Some(waiting) if waiting > scale_up_queue => QueueLevel::High,
+            Some(waiting) if waiting < scale_down_queue => QueueLevel::Low,
+            _ => QueueLevel::Normal,
         };
-        let is_shrinking = self.shrank == Some(self.since) && pressure == Pressure::Low;
-        if pressure != self.pressure || nodes != self.nodes {
-            (self.pressure, self.nodes, self.since) = (pressure, nodes, now);
+        let is_shrinking = self.shrank == Some(self.since) && level == QueueLevel::Low;
+        if level != self.level || nodes != self.nodes {
+            (self.level, self.nodes, self.since) = (level, nodes, now);
             self.shrank = if is_shrinking { Some(now) } else { self.shrank };
         }
         let calm_for = scale_down_after * (1 << self.backoffs);
         let lasted = now - self.since;
-        let wanted = bounds.clamp(match pressure {
-            Pressure::High if lasted >= scale_up_after => {
+        let wanted = bounds.clamp(match level {
+            QueueLevel::High if lasted >= scale_up_after => {
                 let lacking = waiting.unwrap_or(scale_up_queue) / scale_up_queue;
                 (f64::from(nodes) * lacking.min(2.0)).ceil() as u16
             }
-            Pressure::Low if lasted >= calm_for / if is_shrinking { 3 } else { 1 } => nodes - (nodes / 3).max(1),
+            QueueLevel::Low if lasted >= calm_for / if is_shrinking { 3 } else { 1 } => nodes - (nodes / 3).max(1),
             _ => nodes,
         });
         if wanted > nodes {
