@@ -11,7 +11,6 @@ mod folder;
 mod hedging;
 mod request;
 mod settings;
-mod spill;
 mod store;
 mod upload;
 

@@ -13,7 +13,7 @@ use foyer::{
 use serde::Serialize;
 use silt_core::{Error, Result};
 
-use crate::Cached;
+use super::Cached;
 
 /// The disk is reclaimed a segment at a time. Each is an open file, and bounds the size of a value.
 const FEWEST_SEGMENTS: u64 = 8;

@@ -5,6 +5,8 @@
 //! Concurrent misses share one load, which is a [`Flight`]. So a query that is cancelled or stalled cannot hold up
 //! another.
 
+mod spill;
+
 use std::collections::HashMap;
 use std::hash::Hash;
 use std::path::Path;
@@ -20,7 +22,7 @@ use silt_core::settings::GIB;
 use silt_core::{Error, Result};
 use silt_host::{Flight, WeakFlight};
 
-use crate::spill::Spill;
+use self::spill::Spill;
 
 /// A value larger than its shard is not kept, so a small cache has few shards.
 const SMALLEST_SHARD_BYTES: u64 = 128 << 20;
@@ -46,8 +48,8 @@ silt_core::settings! {
     pub struct CacheSettings {
         /// Memory for the cache, which may be zero. A node derives it from `--cache-memory` and `--cache-size`.
         pub memory_bytes: u64 = GIB,
-        /// Local disk for the cache, which may be zero. A node gives it what `--cache-size` has beyond `--cache-
-        /// memory`.
+        /// Local disk for the cache, which may be zero. A node gives it what `--cache-size` has beyond
+        /// `--cache-memory`.
         pub disk_bytes: u64 = 0,
     }
 }
