@@ -1,6 +1,6 @@
 //! A bound on the bytes that many tasks hold together, in memory or on disk.
 //!
-//! Each holder has a [`Reservation`]. A [`Budget`]'s usage is always the sum of its live reservations, because dropping
+//! Each holder has a [`Reservation`]. A [`ByteBudget`]'s usage is always the sum of its live reservations, because dropping
 //! one gives its bytes back. What to do when there is no room (wait, spill or fail) is for the holder to decide.
 
 use std::sync::Arc;
@@ -8,19 +8,14 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// Clones share one total.
 #[derive(Clone, Debug)]
-pub struct Budget {
+pub struct ByteBudget {
     limit_bytes: u64,
     used_bytes: Arc<AtomicU64>,
 }
 
-impl Budget {
+impl ByteBudget {
     pub fn new(limit_bytes: u64) -> Self {
         Self { limit_bytes, used_bytes: Arc::default() }
-    }
-
-    /// A budget that only counts.
-    pub fn unlimited() -> Self {
-        Self::new(u64::MAX)
     }
 
     pub fn limit_bytes(&self) -> u64 {
@@ -43,15 +38,22 @@ impl Budget {
     }
 }
 
-/// Bytes of a [`Budget`], which are given back when this is dropped.
+/// A budget with no limit, which only counts.
+impl Default for ByteBudget {
+    fn default() -> Self {
+        Self::new(u64::MAX)
+    }
+}
+
+/// Bytes of a [`ByteBudget`], which are given back when this is dropped.
 #[derive(Debug)]
 pub struct Reservation {
-    budget: Budget,
+    budget: ByteBudget,
     bytes: AtomicU64,
 }
 
 impl Reservation {
-    pub fn budget(&self) -> &Budget {
+    pub fn budget(&self) -> &ByteBudget {
         &self.budget
     }
 
@@ -95,7 +97,7 @@ mod tests {
 
     #[test]
     fn usage_is_the_sum_of_the_live_reservations() {
-        let budget = Budget::new(10);
+        let budget = ByteBudget::new(10);
         let first = budget.reserve(4);
         let second = budget.reserve(0);
         assert!(!second.try_grow(7));

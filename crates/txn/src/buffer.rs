@@ -10,7 +10,7 @@ use silt_core::change::{Batch, KeyHashes};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_host::disk::DiskFile;
-use silt_host::{Budget, Cores, Host, Reservation};
+use silt_host::{ByteBudget, Cores, Host, Reservation};
 
 use super::TxnSettings;
 
@@ -20,17 +20,17 @@ const MAP_ENTRY_BYTES: u64 = 48;
 
 /// The node's bounds on what all its open transactions hold.
 pub(crate) struct Budgets {
-    memory: Budget,
-    disk: Budget,
-    working: Budget,
+    memory: ByteBudget,
+    disk: ByteBudget,
+    working: ByteBudget,
 }
 
 impl Budgets {
     pub fn new(settings: &TxnSettings) -> Self {
         Self {
-            memory: Budget::new(settings.buffer_bytes),
-            disk: Budget::new(settings.spill_bytes),
-            working: Budget::new(settings.working_bytes),
+            memory: ByteBudget::new(settings.buffer_bytes),
+            disk: ByteBudget::new(settings.spill_bytes),
+            working: ByteBudget::new(settings.working_bytes),
         }
     }
 

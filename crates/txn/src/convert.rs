@@ -51,7 +51,8 @@ pub(crate) fn check_nulls(batch: &Batch, written_in: &Schema, table: &Table) -> 
 /// The same changes under a later schema, as if they had been written just before the `ALTER`.
 pub(crate) fn convert(batch: &Batch, from: &Schema, to: &Schema) -> Result<Batch> {
     let convert_row = |bytes| -> Result<Vec<u8>> {
-        let (mut values, mut converted) = (Vec::new(), Vec::new());
+        let mut values = Vec::new();
+        let mut converted = Vec::new();
         row::decode(from, bytes, &mut values)?;
         row::encode(to.columns.iter().map(|column| value_in(column, from, |index| values[index])), &mut converted);
         Ok(converted)
@@ -66,7 +67,8 @@ pub(crate) fn convert(batch: &Batch, from: &Schema, to: &Schema) -> Result<Batch
             }
             Action::Merge { row, named, hint } => {
                 let named = named_bits(to, |_, column| from.index_of(column.id).is_some_and(|at| is_named(named, at)));
-                let (row, hint) = (convert_row(row)?, hint.map(convert_row).transpose()?);
+                let row = convert_row(row)?;
+                let hint = hint.map(convert_row).transpose()?;
                 converted.push(Change {
                     action: Action::Merge { row: &row, named: &named, hint: hint.as_deref() },
                     ..change

@@ -50,7 +50,8 @@ pub(crate) async fn draw_defaults(
     };
     let mut series = syntax::query(&format!("SELECT 1 FROM generate_series(1, {count})"))?;
     let query = syntax::select(vec![expr], syntax::select_of(&mut series).from.split_off(0), None);
-    let (mut rows, mut values) = (workspace.query(query, bindings).await?, Vec::new());
+    let mut rows = workspace.query(query, bindings).await?;
+    let mut values = Vec::new();
     while let Some(batch) = rows.try_next().await? {
         for OutputColumn { ty, values: drawn } in assign::outputs(&batch, bindings.zone())? {
             for datum in drawn.iter() {

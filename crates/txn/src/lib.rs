@@ -38,7 +38,7 @@ use silt_query::Engine;
 
 use self::buffer::Budgets;
 use self::resources::Resources;
-pub use self::sql::{CopyIn, Done, Returned, SqlWriter};
+pub use self::sql::{CopyFormat, CopyHeader, CopyIn, CopyOptions, Done, Returned, SqlWriter};
 pub use self::table_writer::WriteMode;
 pub use self::transaction::Transaction;
 pub use self::write_set::Savepoint;

@@ -348,7 +348,9 @@ pub(crate) fn table_of(schema: &Schema, rows: &[Bytes]) -> Result<Arc<dyn TableP
 
 /// The tables that a statement names, itself or through views. A `WITH` query of the same name counts too, harmlessly.
 pub(crate) fn tables_behind<'a>(statement: &impl ast::Visit, catalog: &'a Catalog) -> Vec<&'a Arc<Table>> {
-    let (mut unexplored, mut seen, mut tables) = (Vec::new(), BTreeSet::new(), Vec::new());
+    let mut unexplored = Vec::new();
+    let mut seen = BTreeSet::new();
+    let mut tables = Vec::new();
     let _ = ast::visit_relations(statement, |name| {
         unexplored.extend(syntax::relation(name));
         ControlFlow::<()>::Continue(())

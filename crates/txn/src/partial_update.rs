@@ -35,7 +35,8 @@ pub(crate) async fn hint(
     missing: Option<ColumnId>,
     steps: usize,
 ) -> Result<TableWrite> {
-    let (table, snapshot) = (&from.table, workspace.snapshot().await?);
+    let table = &from.table;
+    let snapshot = workspace.snapshot().await?;
     let mut write = TableWrite::new(table, Some(ReadBasis::new(&snapshot, ConflictRepair::Hint { missing })));
     let mut row_number = 0;
     for buffered in &from.batches {

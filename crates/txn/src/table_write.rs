@@ -116,7 +116,8 @@ impl TableWrite {
 
     /// Reads the changes that one of its batches has for these keys, leaving out the void ones.
     pub async fn load(&self, buffered: &BufferedBatch, keys: &KeyFilter, cores: &Cores) -> Result<Batch> {
-        let (table, schema) = (self.table.id, self.table.schema.version);
+        let table = self.table.id;
+        let schema = self.table.schema.version;
         let wanted = |hash| keys.contains(hash) && !self.void.contains(&hash);
         let mut picked = BatchBuilder::default();
         if buffered.hashes.iter().any(wanted) {

@@ -4,13 +4,12 @@
 //! last tablet has applied it, if there is room.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use silt_core::Result;
 use silt_core::change::Batch;
 use silt_core::envelope::Format;
-use silt_host::Cores;
+use silt_host::{ByteBudget, Cores, Reservation};
 
 use super::spill::{Scratch, SpillFile};
 
@@ -20,62 +19,30 @@ const READ_BACK_DIVISOR: u64 = 4;
 
 pub struct StagedBatches {
     scratch: Arc<Scratch>,
-    in_memory: Arc<ByteCounter>,
-    on_disk: Arc<ByteCounter>,
-    read_back: Arc<ByteCounter>,
+    in_memory: ByteBudget,
+    on_disk: ByteBudget,
+    read_back: ByteBudget,
 }
 
 pub struct StagedBatch {
     kept: StagedData,
-    reservation: StagedBytes,
+    reservation: Reservation,
 }
 
 enum StagedData {
     InMemory(Batch),
-    OnDisk { file: SpillFile, read_back: Arc<ByteCounter>, copy: Mutex<Option<(Batch, StagedBytes)>> },
-}
-
-struct ByteCounter {
-    bytes: AtomicU64,
-    limit_bytes: u64,
-}
-
-/// Bytes that count toward a [`ByteCounter`] until this is dropped.
-struct StagedBytes {
-    counter: Arc<ByteCounter>,
-    bytes: u64,
-}
-
-impl ByteCounter {
-    fn new(limit_bytes: u64) -> Arc<Self> {
-        Arc::new(Self { bytes: AtomicU64::new(0), limit_bytes })
-    }
-
-    fn has_room_for(&self, bytes: u64) -> bool {
-        self.bytes.load(Ordering::Relaxed) + bytes <= self.limit_bytes
-    }
-
-    fn add(self: &Arc<Self>, bytes: u64) -> StagedBytes {
-        self.bytes.fetch_add(bytes, Ordering::Relaxed);
-        StagedBytes { counter: self.clone(), bytes }
-    }
-}
-
-impl Drop for StagedBytes {
-    fn drop(&mut self) {
-        self.counter.bytes.fetch_sub(self.bytes, Ordering::Relaxed);
-    }
+    OnDisk { file: SpillFile, read_back: ByteBudget, copy: Mutex<Option<(Batch, Reservation)>> },
 }
 
 impl StagedBatches {
     pub fn new(scratch: Arc<Scratch>, memory_limit_bytes: u64) -> Self {
         let [in_memory, on_disk, read_back] =
-            [memory_limit_bytes, u64::MAX, memory_limit_bytes / READ_BACK_DIVISOR].map(ByteCounter::new);
+            [memory_limit_bytes, u64::MAX, memory_limit_bytes / READ_BACK_DIVISOR].map(ByteBudget::new);
         Self { scratch, in_memory, on_disk, read_back }
     }
 
     pub fn size_bytes(&self) -> u64 {
-        self.in_memory.bytes.load(Ordering::Relaxed) + self.on_disk.bytes.load(Ordering::Relaxed)
+        self.in_memory.used_bytes() + self.on_disk.used_bytes()
     }
 
     pub async fn keep(&self, cores: &Cores, batch: Batch) -> StagedBatch {
@@ -87,11 +54,11 @@ impl StagedBatches {
             cores.foreground(move || spill(&scratch, read_back, batch)).await
         };
         let total = if matches!(kept, StagedData::InMemory(_)) { &self.in_memory } else { &self.on_disk };
-        StagedBatch { kept, reservation: total.add(size_bytes) }
+        StagedBatch { kept, reservation: total.reserve(size_bytes) }
     }
 }
 
-fn spill(scratch: &Arc<Scratch>, read_back: Arc<ByteCounter>, batch: Batch) -> StagedData {
+fn spill(scratch: &Arc<Scratch>, read_back: ByteBudget, batch: Batch) -> StagedData {
     match scratch.write(&FORMAT.encode(&batch)) {
         Ok(file) => StagedData::OnDisk { file, read_back, copy: Mutex::default() },
         Err(error) => {
@@ -104,7 +71,7 @@ fn spill(scratch: &Arc<Scratch>, read_back: Arc<ByteCounter>, batch: Batch) -> S
 
 impl StagedBatch {
     pub fn size_bytes(&self) -> usize {
-        self.reservation.bytes as usize
+        self.reservation.bytes() as usize
     }
 
     /// It may block.
@@ -117,9 +84,9 @@ impl StagedBatch {
                     return Ok(batch.clone());
                 }
                 let batch: Batch = FORMAT.decode(&file.read_all()?)?;
-                let bytes = self.reservation.bytes;
+                let bytes = self.reservation.bytes();
                 if read_back.has_room_for(bytes) {
-                    *copy = Some((batch.clone(), read_back.add(bytes)));
+                    *copy = Some((batch.clone(), read_back.reserve(bytes)));
                 }
                 Ok(batch)
             }

@@ -166,8 +166,9 @@ impl Session {
 
     /// The block's place in its source's stream, if it has one.
     pub(super) fn source(&self) -> Result<Option<SourcePosition>> {
-        let (local, sequence, previous) =
-            (self.block.source.clone(), self.block.sequence, self.block.previous_sequence);
+        let local = self.block.source.clone();
+        let sequence = self.block.sequence;
+        let previous = self.block.previous_sequence;
         if (&local, sequence, previous) == (&None, None, None) {
             return Ok(None);
         }

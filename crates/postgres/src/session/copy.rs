@@ -1,14 +1,12 @@
 //! The two sub-protocols of `COPY`. The transaction manager reads what comes in; what goes out is written here.
 
 use bytes::Bytes;
-use datafusion::sql::sqlparser::ast::{
-    self, CopyLegacyCsvOption, CopyLegacyOption, CopyOption, CopySource, CopyTarget,
-};
+use datafusion::sql::sqlparser::ast::{self, CopySource, CopyTarget};
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_sql::types::output::Printer;
-use silt_txn::Transaction;
+use silt_txn::{CopyFormat, CopyHeader, CopyOptions, Transaction};
 
 use super::Session;
 use super::cursor::write_fields;
@@ -83,7 +81,8 @@ impl Session {
                 "COPY can only write to STDOUT; psql's \\copy writes a file",
             ));
         }
-        let format = Format::new(options, legacy_options)?;
+        let options = CopyOptions::for_copy_to(options, legacy_options)?;
+        let lines = LineWriter { options: &options };
         let query = match source {
             CopySource::Query(query) => query.to_string(),
             CopySource::Table { table_name, columns } if columns.is_empty() => format!("SELECT * FROM {table_name}"),
@@ -94,29 +93,29 @@ impl Session {
         let mut cursor = self.query(&query.into(), &[]).await?;
         let (names, replies) =
             (cursor.columns.iter().map(|column| &*column.name).collect_vec(), &mut self.client.replies);
-        replies.begin_copy_out(format.kind == Kind::Binary, names.len());
-        if format.header {
+        replies.begin_copy_out(options.format == CopyFormat::Binary, names.len());
+        if options.header != CopyHeader::Absent {
             replies.copy_data(|out| {
-                format.line(names.len(), out, |column, out| {
+                lines.line(names.len(), out, |column, out| {
                     out.extend(names[column].bytes());
                     Some(())
                 })
             });
         }
-        let forced = names.iter().map(|name| format.force_quote.iter().any(|forced| forced == name)).collect_vec();
+        let forced = names.iter().map(|name| options.force_quote.iter().any(|forced| forced == name)).collect_vec();
         // Drivers expect the binary header in the same message as the first row.
         let mut header = BINARY_HEADER;
         let rows = cursor.for_each(&mut self.client, 0, |printers, row, replies| {
-            replies.copy_data(|out| match format.kind {
-                Kind::Binary => {
+            replies.copy_data(|out| match options.format {
+                CopyFormat::Binary => {
                     out.extend_from_slice(std::mem::take(&mut header));
                     write_fields(printers, row, |_| true, out);
                 }
-                _ => format.row(printers, row, &forced, out),
+                _ => lines.row(printers, row, &forced, out),
             });
         });
         let rows = rows.await?;
-        if format.kind == Kind::Binary {
+        if options.format == CopyFormat::Binary {
             self.client.replies.copy_data(|out| out.extend(header.iter().chain(&[0xff, 0xff])));
         }
         self.client.replies.copy_done();
@@ -124,66 +123,12 @@ impl Session {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Kind {
-    Text,
-    Csv,
-    Binary,
+/// Writes the lines of `COPY … TO` in the text and CSV formats.
+struct LineWriter<'a> {
+    options: &'a CopyOptions,
 }
 
-struct Format {
-    kind: Kind,
-    delimiter: u8,
-    null: String,
-    header: bool,
-    quote: u8,
-    escape: u8,
-    force_quote: Vec<String>,
-}
-
-impl Format {
-    fn new(options: Vec<CopyOption>, legacy: Vec<CopyLegacyOption>) -> Result<Self> {
-        let bad = |what: &dyn std::fmt::Display| {
-            Error::invalid(SqlState::INVALID_PARAMETER, format!("COPY TO cannot use {what}"))
-        };
-        let byte = |letter: char| {
-            u8::try_from(letter)
-                .ok()
-                .filter(|byte| byte.is_ascii() && !b"\r\n".contains(byte))
-                .ok_or_else(|| bad(&letter))
-        };
-        let (mut kind, mut header, mut force_quote) = (Kind::Text, false, Vec::new());
-        let (mut delimiter, mut null, mut quote, mut escape) = (None, None, b'"', None);
-        for option in options.into_iter().chain(modern(legacy)?) {
-            match option {
-                CopyOption::Format(name) => {
-                    let kinds = [("text", Kind::Text), ("csv", Kind::Csv), ("binary", Kind::Binary)];
-                    kind = kinds
-                        .iter()
-                        .find(|(known, _)| name.value.eq_ignore_ascii_case(known))
-                        .ok_or_else(|| bad(&name))?
-                        .1;
-                }
-                CopyOption::Delimiter(letter) => delimiter = Some(byte(letter)?),
-                CopyOption::Null(text) => null = Some(text),
-                CopyOption::Header(wanted) => header = wanted,
-                CopyOption::Quote(letter) => quote = byte(letter)?,
-                CopyOption::Escape(letter) => escape = Some(byte(letter)?),
-                CopyOption::ForceQuote(columns) => {
-                    force_quote = columns.into_iter().map(|column| column.value).collect()
-                }
-                CopyOption::Encoding(name) if ["utf8", "utf-8"].contains(&&*name.to_lowercase()) => {}
-                other => return Err(bad(&other)),
-            }
-        }
-        if kind == Kind::Binary && header {
-            return Err(bad(&"a header in binary"));
-        }
-        let (usual_delimiter, usual_null) = if kind == Kind::Csv { (b',', "") } else { (b'\t', "\\N") };
-        let (delimiter, null) = (delimiter.unwrap_or(usual_delimiter), null.unwrap_or(usual_null.to_owned()));
-        Ok(Self { kind, delimiter, null, header, quote, escape: escape.unwrap_or(quote), force_quote })
-    }
-
+impl LineWriter<'_> {
     fn row(&self, printers: &[Printer], row: usize, forced: &[bool], out: &mut Vec<u8>) {
         self.fields(forced, out, |column, out| {
             (!printers[column].is_null(row)).then(|| printers[column].text(row, out))
@@ -197,11 +142,11 @@ impl Format {
     /// `write` appends a column's plain text, or returns `None` for null. Most text needs no escaping, and stays put.
     fn fields(&self, forced: &[bool], out: &mut Vec<u8>, write: impl Fn(usize, &mut Vec<u8>) -> Option<()>) {
         for (column, &is_forced) in forced.iter().enumerate() {
-            out.extend((column > 0).then_some(self.delimiter));
+            out.extend((column > 0).then_some(self.options.delimiter));
             let start = out.len();
             match write(column, out) {
-                None => out.extend(self.null.bytes()),
-                Some(()) if self.kind == Kind::Csv => self.quote_from(start, is_forced, out),
+                None => out.extend(self.options.null.bytes()),
+                Some(()) if self.options.format == CopyFormat::Csv => self.quote_from(start, is_forced, out),
                 Some(()) => self.escape_from(start, out),
             }
         }
@@ -210,21 +155,27 @@ impl Format {
 
     fn quote_from(&self, start: usize, is_forced: bool, out: &mut Vec<u8>) {
         let text = &out[start..];
-        let is_special = |byte: &u8| [self.delimiter, self.quote, b'\n', b'\r'].contains(byte);
-        if is_forced || text == self.null.as_bytes() || text == b"\\." || text.iter().any(is_special) {
+        let is_special = |byte: &u8| [self.options.delimiter, self.options.quote, b'\n', b'\r'].contains(byte);
+        if is_forced || text == self.options.null.as_bytes() || text == b"\\." || text.iter().any(is_special) {
             let text = out.split_off(start);
-            out.push(self.quote);
+            out.push(self.options.quote);
             for byte in text {
-                out.extend([self.quote, self.escape].contains(&byte).then_some(self.escape).into_iter().chain([byte]));
+                out.extend(
+                    [self.options.quote, self.options.escape]
+                        .contains(&byte)
+                        .then_some(self.options.escape)
+                        .into_iter()
+                        .chain([byte]),
+                );
             }
-            out.push(self.quote);
+            out.push(self.options.quote);
         }
     }
 
     fn escape_from(&self, start: usize, out: &mut Vec<u8>) {
         let escaped = |byte: u8| match byte {
             8..=13 => Some(b"btnvfr"[usize::from(byte - 8)]),
-            _ => (byte == b'\\' || byte == self.delimiter).then_some(byte),
+            _ => (byte == b'\\' || byte == self.options.delimiter).then_some(byte),
         };
         if out[start..].iter().any(|&byte| escaped(byte).is_some()) {
             for byte in out.split_off(start) {
@@ -235,29 +186,4 @@ impl Format {
             }
         }
     }
-}
-
-/// `WITH CSV HEADER` is `(FORMAT csv, HEADER)`.
-fn modern(legacy: Vec<CopyLegacyOption>) -> Result<Vec<CopyOption>> {
-    let mut options = Vec::new();
-    for option in legacy {
-        match option {
-            CopyLegacyOption::Binary => options.push(CopyOption::Format("binary".into())),
-            CopyLegacyOption::Delimiter(letter) => options.push(CopyOption::Delimiter(letter)),
-            CopyLegacyOption::Null(text) => options.push(CopyOption::Null(text)),
-            CopyLegacyOption::Header => options.push(CopyOption::Header(true)),
-            CopyLegacyOption::Csv(csv) => {
-                options.push(CopyOption::Format("csv".into()));
-                options.extend(csv.into_iter().map(|option| match option {
-                    CopyLegacyCsvOption::Header => CopyOption::Header(true),
-                    CopyLegacyCsvOption::Quote(letter) => CopyOption::Quote(letter),
-                    CopyLegacyCsvOption::Escape(letter) => CopyOption::Escape(letter),
-                    CopyLegacyCsvOption::ForceQuote(columns) => CopyOption::ForceQuote(columns),
-                    CopyLegacyCsvOption::ForceNotNull(columns) => CopyOption::ForceNotNull(columns),
-                }));
-            }
-            other => return Err(Error::unsupported(format!("COPY's option {other} is not supported"))),
-        }
-    }
-    Ok(options)
 }

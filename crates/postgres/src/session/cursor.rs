@@ -40,7 +40,7 @@ impl ResultCursor {
 
     pub fn of_returned(mut returned: Returned, zone: &TimeZone) -> Self {
         let columns = returned.columns.clone();
-        // The stream owns it whole, and so its share of memory.
+        // The stream owns it whole, and so its reservation of memory.
         let batches = stream::iter(std::iter::from_fn(move || returned.next_batch().map(Ok))).boxed();
         Self { columns, batches, zone: zone.clone(), printers: vec![], rows: 0..0 }
     }

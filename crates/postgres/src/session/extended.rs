@@ -1,6 +1,6 @@
 //! The extended protocol: `Parse` makes a statement, `Bind` makes a portal of it, and `Execute` runs that.
 //!
-//! A prepared statement keeps its text, not a plan: each run has its own snapshot, and is pruned by its own values.
+//! A prepared statement keeps its text, not a plan: each execution has its own snapshot, and is pruned by its own values.
 //! It is only planned for its types if the client asks for them. Describing a portal starts its query, so the usual
 //! `Bind`, `Describe`, `Execute` plans once.
 

@@ -195,7 +195,8 @@ impl Session {
     }
 
     pub(super) async fn request(&mut self, sql: &Arc<str>, parameters: &[Parameter]) -> Result<Query> {
-        let (scope, settings) = (Box::pin(self.scope(sql)).await?, Arc::clone(&self.values.query));
+        let scope = Box::pin(self.scope(sql)).await?;
+        let settings = Arc::clone(&self.values.query);
         Ok(Query { sql: Sql::Text(Arc::clone(sql)), parameters: parameters.to_vec(), settings, scope })
     }
 
@@ -216,7 +217,8 @@ impl Session {
         let mut rows = self.client.watch(self.server.engine.run(query)).await?;
         let row = self.client.watch(rows.try_next()).await?.ok_or_else(|| Error::internal("VALUES gave no row"))?;
         let arguments = rows.columns().iter().zip(row.columns()).enumerate().map(|(index, (column, value))| {
-            let (printer, mut text) = (Printer::new(column.ty, value, &self.values.query.time_zone)?, Vec::new());
+            let printer = Printer::new(column.ty, value, &self.values.query.time_zone)?;
+            let mut text = Vec::new();
             let bytes = (!printer.is_null(0)).then(|| printer.text(0, &mut text)).map(|()| Bytes::from(text));
             Ok(Parameter { ty: prepared.parameter_type(index).or(Some(column.ty)), binary: false, bytes })
         });

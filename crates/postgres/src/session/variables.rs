@@ -1,6 +1,6 @@
 //! What `SET` sets and `SHOW` shows.
 //!
-//! A set of [`Values`] never changes, so a transaction can hold on to the ones that it may have to go back to.
+//! A set of [`SessionVariables`] never changes, so a transaction can hold on to the ones that it may have to go back to.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -125,7 +125,8 @@ fn skip_blanks(mut sql: &str) -> &str {
 
 /// Comments nest.
 fn comment_bytes(sql: &[u8]) -> Option<usize> {
-    let (mut at, mut depth) = (2, 1);
+    let mut at = 2;
+    let mut depth = 1;
     while depth > 0 {
         (at, depth) = match sql.get(at..at + 2)? {
             b"/*" => (at + 2, depth + 1),

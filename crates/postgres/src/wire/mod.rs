@@ -87,7 +87,8 @@ impl Client {
     pub async fn request(&mut self) -> Result<ClientMessage> {
         if self.copy_bytes_left == 0 {
             self.fill(HEADER_BYTES).await?;
-            let (tag, length) = (self.input[0], (&self.input[1..]).get_i32());
+            let tag = self.input[0];
+            let length = (&self.input[1..]).get_i32();
             let Some(body_bytes) = usize::try_from(length).ok().and_then(|length| length.checked_sub(4)) else {
                 return Err(self.fatal(violation("a message has an impossible length")));
             };
@@ -191,7 +192,8 @@ impl Client {
     /// The next message of a `COPY`, unless it is cancelled or times out first.
     pub async fn watched_request(&mut self) -> Result<ClientMessage> {
         self.check()?;
-        let (mut cancel, deadline) = (self.cancel.clone(), self.deadline);
+        let mut cancel = self.cancel.clone();
+        let deadline = self.deadline;
         tokio::select! {
             biased;
             request = self.request() => request,

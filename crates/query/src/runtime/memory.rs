@@ -21,6 +21,7 @@ use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use silt_core::Result;
+use silt_host::{ByteBudget, Reservation};
 use silt_scan::fused::SummaryCache;
 use silt_sql::error::from_datafusion;
 
@@ -42,19 +43,13 @@ pub struct QueryId(pub u64);
 /// The node's memory budget for queries, and the pools that draw on it. It is cheap to clone.
 #[derive(Clone)]
 pub(crate) struct QueryMemory {
-    node: Arc<NodeBudget>,
+    node: ByteBudget,
     /// The pools of the distributed queries that have work on this node.
     pools: Arc<Mutex<HashMap<QueryId, Weak<dyn MemoryPool>>>>,
     /// What the queries' environments share: the spill folder.
     shared: RuntimeEnv,
     /// The partial aggregates that are kept between queries. They have a bound of their own.
     pub(crate) summary_cache: Arc<SummaryCache>,
-}
-
-#[derive(Debug)]
-struct NodeBudget {
-    limit_bytes: usize,
-    used_bytes: AtomicUsize,
 }
 
 impl QueryMemory {
@@ -73,7 +68,7 @@ impl QueryMemory {
         stores.deregister_store(&"file://".parse().map_err(silt_core::Error::internal)?).map_err(from_datafusion)?;
         let shared =
             RuntimeEnvBuilder::new().with_disk_manager_builder(disk).with_object_store_registry(Arc::new(stores));
-        let node = Arc::new(NodeBudget { limit_bytes: settings.memory_bytes, used_bytes: AtomicUsize::new(0) });
+        let node = ByteBudget::new(settings.memory_bytes as u64);
         let summary_cache = Arc::new(SummaryCache::new(settings.reuse_bytes));
         Ok(Self { node, pools: Arc::default(), shared: shared.build().map_err(from_datafusion)?, summary_cache })
     }
@@ -108,8 +103,7 @@ impl QueryMemory {
     }
 
     fn new_pool(&self) -> Arc<dyn MemoryPool> {
-        let node = Arc::clone(&self.node);
-        Arc::new(QueryPool { node, used_bytes: 0.into(), understated_bytes: 0.into(), spillers: 0.into() })
+        Arc::new(QueryPool { reservation: self.node.reserve(0), understated_bytes: 0.into(), spillers: 0.into() })
     }
 
     fn environment(&self, memory_pool: Arc<dyn MemoryPool>) -> Arc<RuntimeEnv> {
@@ -120,8 +114,8 @@ impl QueryMemory {
 /// One query's reservations on this node. Each is also counted in the node's budget.
 #[derive(Debug)]
 struct QueryPool {
-    node: Arc<NodeBudget>,
-    used_bytes: AtomicUsize,
+    /// The query's bytes in the node's budget.
+    reservation: Reservation,
     /// How much of that is held by the [`UNDERSTATED`] operators.
     understated_bytes: AtomicUsize,
     /// How many of its operators can spill.
@@ -129,18 +123,26 @@ struct QueryPool {
 }
 
 impl QueryPool {
+    fn node_used_bytes(&self) -> usize {
+        self.reservation.budget().used_bytes() as usize
+    }
+
+    fn node_limit_bytes(&self) -> usize {
+        self.reservation.budget().limit_bytes() as usize
+    }
+
     fn limit_bytes(&self) -> usize {
-        self.node.limit_bytes / 2
+        self.node_limit_bytes() / 2
     }
 
     /// Whether the totals, which already include what is asked for, are within bounds.
     fn allows(&self, reservation: &MemoryReservation, additional: usize) -> bool {
-        let query_bytes = self.used_bytes.load(Relaxed);
-        let node_bytes = self.node.used_bytes.load(Relaxed);
+        let query_bytes = self.reserved();
+        let node_bytes = self.node_used_bytes();
 
         // The last eighth of the node's budget is only for small queries.
-        let is_small = query_bytes <= self.node.limit_bytes / 128;
-        let node_limit = if is_small { self.node.limit_bytes } else { self.node.limit_bytes / 8 * 7 };
+        let is_small = query_bytes <= self.node_limit_bytes() / 128;
+        let node_limit = if is_small { self.node_limit_bytes() } else { self.node_limit_bytes() / 8 * 7 };
 
         // Operators that can spill are made to do so well below the limit, the largest first. That leaves room for the
         // operators that cannot spill, and for merging what was spilled. A sort starts earlier still, because it must
@@ -184,16 +186,14 @@ impl MemoryPool for QueryPool {
         if is_understated(reservation) {
             self.understated_bytes.fetch_add(additional, Relaxed);
         }
-        self.used_bytes.fetch_add(additional, Relaxed);
-        self.node.used_bytes.fetch_add(additional, Relaxed);
+        self.reservation.grow(additional as u64);
     }
 
     fn shrink(&self, reservation: &MemoryReservation, freed: usize) {
         if is_understated(reservation) {
             self.understated_bytes.fetch_sub(freed, Relaxed);
         }
-        self.used_bytes.fetch_sub(freed, Relaxed);
-        self.node.used_bytes.fetch_sub(freed, Relaxed);
+        self.reservation.shrink(freed as u64);
     }
 
     fn try_grow(&self, reservation: &MemoryReservation, additional: usize) -> DataFusionResult<()> {
@@ -206,7 +206,7 @@ impl MemoryPool for QueryPool {
     }
 
     fn reserved(&self) -> usize {
-        self.used_bytes.load(Relaxed)
+        self.reservation.bytes() as usize
     }
 
     fn memory_limit(&self) -> MemoryLimit {
@@ -217,7 +217,7 @@ impl MemoryPool for QueryPool {
 impl fmt::Display for QueryPool {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let [query, limit, node, budget] =
-            [self.reserved(), self.limit_bytes(), self.node.used_bytes.load(Relaxed), self.node.limit_bytes]
+            [self.reserved(), self.limit_bytes(), self.node_used_bytes(), self.node_limit_bytes()]
                 .map(|bytes| bytes >> 20);
         write!(f, "the query holds {query} of its {limit} MiB, and all queries {node} of the node's {budget} MiB")
     }

@@ -16,7 +16,8 @@ pub(super) async fn repair(
     checked: Lsn,
 ) -> Result<Option<u64>> {
     let write = workspace.writes_mut().table_write_at(step);
-    let (table, len) = (write.table.clone(), write.len());
+    let table = write.table.clone();
+    let len = write.len();
     let basis = write.basis.as_mut().expect("only a step with a basis has a read set");
     let ReadBasis { snapshot: first_read, since, repair } = basis.clone();
     // A read set of hints can pass although its keys were written, which says nothing about a later LSN.
@@ -85,11 +86,13 @@ pub(super) async fn repair(
 
 /// A step's changes to these keys, gathered into full batches so that each can be read again in one request.
 async fn pick(workspace: &mut Workspace, step: usize, keys: &KeyFilter) -> Result<TableWrite> {
-    let (write, resources) = (workspace.writes_mut().table_write_at(step).clone(), workspace.resources().clone());
+    let write = workspace.writes_mut().table_write_at(step).clone();
+    let resources = workspace.resources().clone();
     if let KeyFilter::All = keys {
         return Ok(write);
     }
-    let (mut picked, mut gathered) = (TableWrite::new(&write.table, None), BatchBuilder::default());
+    let mut picked = TableWrite::new(&write.table, None);
+    let mut gathered = BatchBuilder::default();
     for (index, buffered) in write.batches.iter().enumerate() {
         for change in write.load(buffered, keys, &resources.host.cores).await?.iter() {
             gathered.push(change?.1);

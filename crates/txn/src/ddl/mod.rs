@@ -41,7 +41,9 @@ pub(crate) async fn define(
             temporary: false,
             ..
         } => {
-            let (mut ddls, if_exists, cascade) = (Vec::new(), *if_exists, *cascade);
+            let mut ddls = Vec::new();
+            let if_exists = *if_exists;
+            let cascade = *cascade;
             for name in view::users_first(names.iter().map(syntax::relation).collect::<Result<_>>()?, &catalog) {
                 ddls.push(match kind {
                     ObjectType::Table => Ddl::DropTable { name, if_exists, cascade },

@@ -33,7 +33,8 @@ pub(super) async fn create_table(
         .table_options(create.table_options.clone());
     refuse(*create != understood.build(), "a CREATE TABLE with more than columns, a primary key and WITH options")?;
 
-    let (mut columns, mut keys) = (Vec::new(), Vec::new());
+    let mut columns = Vec::new();
+    let mut keys = Vec::new();
     for (id, definition) in (1..).map(ColumnId).zip(&create.columns) {
         let (column, is_key) = define_column(workspace, &name, definition, bindings).await?;
         keys.extend(is_key.then(|| vec![column.name.clone()]));
@@ -45,7 +46,8 @@ pub(super) async fn create_table(
     let key = keys.into_iter().exactly_one().map_err(|_| {
         Error::invalid(SqlState::INVALID_TABLE_DEFINITION, format!("{name} needs exactly one primary key"))
     })?;
-    let (next_column, key) = (ColumnId(columns.len() as u32 + 1), ids(&name, &columns, key)?);
+    let next_column = ColumnId(columns.len() as u32 + 1);
+    let key = ids(&name, &columns, key)?;
     let mut schema =
         Schema { version: SchemaVersion::ZERO, columns, next_column, order_by: key.clone(), key, version_column: None };
     let tablets = apply_options(&name, &create.table_options, &mut schema)?;
@@ -63,7 +65,8 @@ pub(super) async fn alter_table(
     bindings: &Bindings,
 ) -> Result<(Ddl, Vec<String>)> {
     let table = syntax::relation(&alter.name)?;
-    let (mut alterations, mut not_null) = (Vec::new(), Vec::new());
+    let mut alterations = Vec::new();
+    let mut not_null = Vec::new();
     for operation in &alter.operations {
         match operation {
             AlterTableOperation::AddColumn { if_not_exists, column_def, column_position: None, .. } => {
@@ -153,7 +156,8 @@ async fn define_column(
 ) -> Result<(Column, bool)> {
     let name = column_name(&definition.name)?;
     let ty = declared_type(&definition.data_type).map_err(|error| error.context(format_args!("{table}.{name}")))?;
-    let (mut column, mut is_key) = (Column::new(ColumnId::ZERO, name, ty), false);
+    let mut column = Column::new(ColumnId::ZERO, name, ty);
+    let mut is_key = false;
     for option in &definition.options {
         match &option.option {
             ColumnOption::Null => {}

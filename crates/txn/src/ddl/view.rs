@@ -229,7 +229,8 @@ impl AsCreated<'_> {
         if let Some(alias) = self.alias_in(factor).filter(|_| !self.is_marked(factor)) {
             let names =
                 self.before.schema.columns.iter().map(|column| format!("{0} AS {0}", quoted(&column.name))).join(", ");
-            let (table, mark) = (quoted(&self.before.name), quoted(Self::MARK));
+            let table = quoted(&self.before.name);
+            let mark = quoted(Self::MARK);
             let alias = alias.map_or_else(|| format!("AS {table}"), ToString::to_string);
             let mut wrapped = syntax::query(&format!("SELECT 1 FROM (SELECT {names} FROM {table} AS {mark}) {alias}"))?;
             *factor = syntax::select_of(&mut wrapped).from.remove(0).relation;

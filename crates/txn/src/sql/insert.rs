@@ -84,7 +84,8 @@ impl<'a> InsertTarget<'a> {
 }
 
 pub(super) fn places(catalog: &Catalog, insert: &Insert, with: Option<&ast::With>) -> Result<ParameterPlaces> {
-    let (target, mut places) = (InsertTarget::read(catalog, insert, with)?, ParameterPlaces::default());
+    let target = InsertTarget::read(catalog, insert, with)?;
+    let mut places = ParameterPlaces::default();
     match &target.source {
         InsertSource::Values(rows) => {
             let positions = rows.iter().flat_map(|row| row.iter().zip(target.schema_columns()));
@@ -121,7 +122,8 @@ pub(super) async fn insert(
         target = InsertTarget::read(&*workspace.fresh_catalog().await?, insert, with)?;
         on_conflict = OnConflict::read(&target.table, insert)?;
     }
-    let (mut write, resources) = (TableWrite::new(&target.table, None), workspace.resources().clone());
+    let mut write = TableWrite::new(&target.table, None);
+    let resources = workspace.resources().clone();
     let start = |values| -> Result<_> {
         let given = target.given(values)?;
         let mut writer = RowWriter::new(&target.table, given, bindings.zone(), &resources.settings);
@@ -183,7 +185,8 @@ async fn evaluate(
         let row = writer.rows_ended + (position / given.len()) as u64 + 1;
         rows::locate(&writer.table.name, Some(&column_of(position).name), row, error)
     };
-    let (mut values, mut computed) = (Vec::with_capacity(rows.len() * given.len()), Vec::new());
+    let mut values = Vec::with_capacity(rows.len() * given.len());
+    let mut computed = Vec::new();
     for (position, expr) in rows.iter().copied().flatten().enumerate() {
         values.push(match assigned(expr, column_of(position), bindings).map_err(|error| at(position, error))? {
             Assigned::Value(value) => value,

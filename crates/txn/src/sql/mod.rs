@@ -18,7 +18,7 @@ use silt_query::{QuerySettings, ResultColumn};
 use silt_sql::types::{Parameter, PgType};
 
 use self::cache::ParseCache;
-pub use self::copy::CopyIn;
+pub use self::copy::{CopyFormat, CopyHeader, CopyIn, CopyOptions};
 use self::parameters::ParameterPlaces;
 use self::request::UpdateRequest;
 pub use self::returning::Returned;
@@ -124,8 +124,7 @@ impl SqlWriter {
 
     /// Whether a `COPY` is binary, and how many columns it names. Its table need not exist.
     pub fn copy_format(&self, sql: &str) -> Result<(bool, usize)> {
-        let statement = self.cache.copy(sql)?;
-        Ok((statement.format == copy::CopyFormat::Binary, statement.columns.len()))
+        Ok(self.cache.copy(sql)?.outline())
     }
 
     /// The types that a statement's parameters take from their places in it, and the columns that it returns.

@@ -151,15 +151,19 @@ pub(super) async fn resolve(
     steps: usize,
 ) -> Result<TableWrite> {
     let Resolution { proposed, update, missing } = resolution;
-    let (table, snapshot) = (&proposed.table, workspace.snapshot().await?);
+    let table = &proposed.table;
+    let snapshot = workspace.snapshot().await?;
     let repair = if workspace.is_lone() { ConflictRepair::Redo } else { ConflictRepair::Verify };
     let mut write = TableWrite::new(table, Some(ReadBasis::new(&snapshot, repair)));
-    let (mut seen, mut row_number) = (KeySet::new(&workspace.resources().budgets), 0);
+    let mut seen = KeySet::new(&workspace.resources().budgets);
+    let mut row_number = 0;
     for buffered in &proposed.batches {
         let batch = proposed.load(buffered, keys, &workspace.resources().host.cores).await?;
         let present =
             workspace.overlay().entries_after(steps, table, &snapshot, &table_write::keys_of(&batch)?).await?;
-        let (mut inserts, mut old_rows, mut new_rows) = (BatchBuilder::default(), Vec::new(), Vec::new());
+        let mut inserts = BatchBuilder::default();
+        let mut old_rows = Vec::new();
+        let mut new_rows = Vec::new();
         for (change, present) in batch.iter().zip(present) {
             let (_, change) = change?;
             row_number += 1;

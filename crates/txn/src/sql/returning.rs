@@ -109,8 +109,8 @@ pub(super) async fn returned(
     let steps = if returning.deletes { first } else { workspace.writes().len() };
     for write in &writes {
         for buffered in &write.batches {
-            let (batch, mut keys) =
-                (write.load(buffered, &KeyFilter::All, &workspace.resources().host.cores).await?, Vec::new());
+            let batch = write.load(buffered, &KeyFilter::All, &workspace.resources().host.cores).await?;
+            let mut keys = Vec::new();
             for change in batch.iter() {
                 // An `UPDATE` deletes the keys that its rows move from.
                 let (_, change) = change?;

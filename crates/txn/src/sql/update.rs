@@ -97,7 +97,9 @@ pub(super) async fn prepare(
     bindings: &Bindings,
 ) -> Result<PreparedUpdate> {
     let UpdateRequest { table, alias, assignments, .. } = request;
-    let (mut outputs, mut columns, mut moves_keys) = (request.key_fields(), Vec::new(), false);
+    let mut outputs = request.key_fields();
+    let mut columns = Vec::new();
+    let mut moves_keys = false;
     for (index, column) in table.schema.columns.iter().enumerate() {
         let key_output = table.schema.key.iter().position(|&id| id == column.id);
         let mut output = |expr| {
@@ -153,7 +155,8 @@ pub(super) async fn update_rows(
     write: &mut TableWrite,
 ) -> Result<()> {
     if !rows.is_empty() {
-        let (mut query, mut scope) = (update.query.clone(), update.scope.clone());
+        let mut query = update.query.clone();
+        let mut scope = update.scope.clone();
         syntax::select_of(&mut query).from[0] = syntax::from(CHOSEN, &update.alias)?;
         scope.substitutes.push((CHOSEN.to_owned(), overlay::table_of(&update.table.schema, rows)?));
         scope.substitutes.extend(other);
@@ -177,7 +180,8 @@ async fn write_back(
     let every_column: Vec<_> = (0..table.schema.columns.len()).collect();
     let [mut writer, mut leaver] =
         [(); 2].map(|()| RowWriter::new(table, &every_column, bindings.zone(), &workspace.resources().settings));
-    let (mut old_keys, mut old_key) = (KeySet::new(&workspace.resources().budgets), Vec::new());
+    let mut old_keys = KeySet::new(&workspace.resources().budgets);
+    let mut old_key = Vec::new();
     let mut rows = workspace.resources().engine.run(bindings.query(query, scope)).await?;
     while let Some(batch) = rows.try_next().await? {
         let outputs = assign::outputs(&batch, bindings.zone())?;
@@ -229,7 +233,8 @@ async fn write_back(
 
 /// A row that moves must not land on another, which would silently be lost.
 async fn check_arrivals(workspace: &mut Workspace, write: &TableWrite, old_keys: &KeySet) -> Result<()> {
-    let (snapshot, mut new_keys) = (workspace.snapshot().await?, KeySet::new(&workspace.resources().budgets));
+    let snapshot = workspace.snapshot().await?;
+    let mut new_keys = KeySet::new(&workspace.resources().budgets);
     for buffered in &write.batches {
         let mut keys = write.keys_in(buffered, &workspace.resources().host.cores).await?;
         let are_distinct = keys.iter().try_fold(true, |all, key| Ok::<_, Error>(all & new_keys.insert(key)?))?;

@@ -21,7 +21,8 @@ pub(crate) struct Bindings {
 
 impl Bindings {
     pub fn query(&self, query: ast::Query, scope: &QueryScope) -> Query {
-        let (parameters, settings) = (self.parameters.clone(), self.settings.clone());
+        let parameters = self.parameters.clone();
+        let settings = self.settings.clone();
         Query { sql: Statement::Query(Box::new(query)).into(), parameters, settings, scope: Some(scope.clone()) }
     }
 

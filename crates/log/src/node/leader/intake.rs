@@ -11,12 +11,11 @@
 //! wait is longer than the admission delay: after that, the sender is told to try again.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use silt_core::{ErrorKind, Result, TableId};
+use silt_host::{ByteBudget, Reservation};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::LeaderContext;
@@ -41,34 +40,11 @@ pub(super) struct Intake {
     checkpoint_wanted_until: Mutex<Instant>,
     /// The cost of the largest write that is waiting for room, and when it last asked.
     wanted: Mutex<(u64, Instant)>,
-    held_bytes: InFlightTotal,
+    held_bytes: ByteBudget,
     /// The cost of writes that have been admitted but not yet applied.
-    admitted_bytes: InFlightTotal,
+    admitted_bytes: ByteBudget,
     /// Transactions whose first piece has been let in but not yet applied.
-    opening: InFlightTotal,
-}
-
-/// A running total. Each amount counts until its [`InFlight`] is dropped.
-#[derive(Default)]
-struct InFlightTotal(Arc<AtomicU64>);
-
-struct InFlight(Arc<AtomicU64>, u64);
-
-impl InFlightTotal {
-    fn add(&self, amount: u64) -> InFlight {
-        self.0.fetch_add(amount, Ordering::Relaxed);
-        InFlight(self.0.clone(), amount)
-    }
-
-    fn get(&self) -> u64 {
-        self.0.load(Ordering::Relaxed)
-    }
-}
-
-impl Drop for InFlight {
-    fn drop(&mut self) {
-        self.0.fetch_sub(self.1, Ordering::Relaxed);
-    }
+    opening: ByteBudget,
 }
 
 impl Intake {
@@ -78,9 +54,9 @@ impl Intake {
             locks: Mutex::default(),
             checkpoint_wanted_until: Mutex::new(Instant::now()),
             wanted: Mutex::new((0, Instant::now())),
-            held_bytes: InFlightTotal::default(),
-            admitted_bytes: InFlightTotal::default(),
-            opening: InFlightTotal::default(),
+            held_bytes: ByteBudget::default(),
+            admitted_bytes: ByteBudget::default(),
+            opening: ByteBudget::default(),
         }
     }
 
@@ -102,14 +78,14 @@ impl Intake {
 impl LeaderContext {
     pub(super) async fn propose(&self, Propose { proposal, options, in_doubt }: Propose) -> Result<Proposed> {
         let command = proposal.header()?.command;
-        let _held = self.leadership.intake.held_bytes.add(proposal.size_bytes());
+        let _held = self.leadership.intake.held_bytes.reserve(proposal.size_bytes());
         match command {
             Command::Maintain(Maintenance::BeginCheckpoint) => self.begin_checkpoint(proposal).await,
             Command::Maintain(command) => {
                 self.note(&command);
                 self.append(proposal).await.map(Proposed::Decided)
             }
-            _ if self.leadership.intake.held_bytes.get() > MAX_HELD_BYTES.max(proposal.size_bytes()) => {
+            _ if self.leadership.intake.held_bytes.used_bytes() > MAX_HELD_BYTES.max(proposal.size_bytes()) => {
                 Ok(Proposed::Later)
             }
             Command::Commit(commits) => self.commit(proposal, &commits, options, in_doubt).await,
@@ -145,7 +121,7 @@ impl LeaderContext {
         let size_bytes = batch_headers().map(BatchHeader::size_bytes).sum();
         let cost_bytes = batch_headers().map(BatchHeader::cost_bytes).sum();
         let _admitted = if in_doubt || has_room {
-            self.leadership.intake.admitted_bytes.add(cost_bytes)
+            self.leadership.intake.admitted_bytes.reserve(cost_bytes)
         } else if options.grouped || lock.is_some() {
             // Neither a group nor the holder of a lock may be kept waiting, because other writers wait behind it.
             let pressure = self.pressure();
@@ -159,7 +135,7 @@ impl LeaderContext {
                 Admission::Pass | Admission::Slow(_) => {}
                 Admission::Refuse(error) => return Err(error),
             }
-            self.leadership.intake.admitted_bytes.add(cost_bytes)
+            self.leadership.intake.admitted_bytes.reserve(cost_bytes)
         } else if self.wait_for_throttle(|| self.passes_throttle(&self.pressure(), &tables, size_bytes)).await {
             self.find_room(&tables, size_bytes, cost_bytes).await?
         } else {
@@ -210,14 +186,15 @@ impl LeaderContext {
             return Ok(Proposed::Later);
         }
         let _admitted = if resent { None } else { Some(self.find_room(&tables, total_bytes, total_bytes).await?) };
-        let _opening = self.leadership.intake.opening.add(1);
+        let _opening = self.leadership.intake.opening.reserve(1);
         if checkpoint_wanted() { Ok(Proposed::Later) } else { self.append(proposal).await.map(Proposed::Decided) }
     }
 
     async fn begin_checkpoint(&self, proposal: Proposal) -> Result<Proposed> {
         let none_open = || {
             *self.leadership.intake.checkpoint_wanted_until.lock() = Instant::now() + LINGER;
-            self.leadership.intake.opening.get() == 0 && self.node.applier.applied().state().stagings().is_empty()
+            self.leadership.intake.opening.used_bytes() == 0
+                && self.node.applier.applied().state().stagings().is_empty()
         };
         if !self.wait_until(none_open).await {
             return Ok(Proposed::Later);
@@ -272,12 +249,12 @@ impl LeaderContext {
         self.leadership.intake.locks.lock().retain(|_, (_, until)| Instant::now() < *until);
     }
 
-    async fn find_room(&self, tables: &[TableId], size_bytes: u64, cost_bytes: u64) -> Result<InFlight> {
+    async fn find_room(&self, tables: &[TableId], size_bytes: u64, cost_bytes: u64) -> Result<Reservation> {
         let began = Instant::now();
         loop {
             let left = self.max_delay().saturating_sub(began.elapsed());
             let delay = match self.pressure().admit(tables, size_bytes, cost_bytes) {
-                Admission::Pass => return Ok(self.leadership.intake.admitted_bytes.add(cost_bytes)),
+                Admission::Pass => return Ok(self.leadership.intake.admitted_bytes.reserve(cost_bytes)),
                 Admission::Slow(delay) => delay,
                 Admission::Refuse(error) if error.kind != ErrorKind::OverBudget => return Err(error),
                 Admission::Refuse(error) => {
@@ -296,7 +273,7 @@ impl LeaderContext {
                 }
             };
             metrics::counter!("silt_log_writes_slowed_total").increment(1);
-            let admitted = self.leadership.intake.admitted_bytes.add(cost_bytes);
+            let admitted = self.leadership.intake.admitted_bytes.reserve(cost_bytes);
             sleep(delay.min(left)).await;
             return Ok(admitted);
         }
@@ -307,7 +284,7 @@ impl LeaderContext {
         let members = self.leadership.members.lock();
         let applied = self.node.applier.applied();
         let staged_bytes: u64 = applied.state().stagings().values().map(|staging| staging.awaited_bytes).sum();
-        let coming_bytes = staged_bytes + self.leadership.intake.admitted_bytes.get();
+        let coming_bytes = staged_bytes + self.leadership.intake.admitted_bytes.used_bytes();
         let log = applied.untruncated();
         let mut deltas = Vec::new();
         let mut heavy_tables = Vec::new();

@@ -10,10 +10,10 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
 use super::CopyRow;
-use super::statement::{CopyFormat, CopyHeader, CopyStatement};
+use super::options::{CopyFormat, CopyHeader, CopyOptions};
 
 pub(super) struct DelimitedDecoder {
-    options: Arc<CopyStatement>,
+    options: Arc<CopyOptions>,
     /// For each field, its `FORCE_NULL` and `FORCE_NOT_NULL`. Empty if there are none.
     forced: Vec<(bool, bool)>,
     header: CopyHeader,
@@ -25,7 +25,7 @@ pub(super) struct DelimitedDecoder {
 }
 
 impl DelimitedDecoder {
-    pub fn new(options: &Arc<CopyStatement>, row: &CopyRow) -> Result<Self> {
+    pub fn new(options: &Arc<CopyOptions>, row: &CopyRow) -> Result<Self> {
         let mut forced = Vec::new();
         if !options.force_null.is_empty() || !options.force_not_null.is_empty() {
             let names: Vec<_> = (0..row.columns.len()).map(|field| row.name_of(field).to_owned()).collect();
@@ -74,7 +74,7 @@ impl DelimitedDecoder {
                 let fields = self.split(line, row, |row, field, value| row.set(field, value, false))?;
                 row.end(fields)?;
             }
-            CopyHeader::Skip => {}
+            CopyHeader::Present => {}
             CopyHeader::Match => {
                 let wrong = |row: &CopyRow| row.malformed(None, "the header does not name the columns that are copied");
                 let check = |row: &mut CopyRow, field: usize, name: Option<&[u8]>| {
@@ -105,7 +105,7 @@ impl DelimitedDecoder {
     }
 
     fn end_of_csv_line(&mut self, input: &[u8]) -> Option<usize> {
-        let CopyStatement { quote, escape, .. } = *self.options;
+        let CopyOptions { quote, escape, .. } = *self.options;
         while let Some(found) = memchr3(b'\n', quote, escape, &input[self.searched..]) {
             let at = self.searched + found;
             self.searched = at;
@@ -132,7 +132,7 @@ impl DelimitedDecoder {
         row: &mut CopyRow,
         mut each: impl FnMut(&mut CopyRow, usize, Option<&[u8]>) -> Result<()>,
     ) -> Result<usize> {
-        let CopyStatement { format, delimiter, quote, escape, ref null, .. } = *self.options;
+        let CopyOptions { format, delimiter, quote, escape, ref null, .. } = *self.options;
         let special = if format == CopyFormat::Csv { quote } else { b'\\' };
         for field in 0.. {
             let mut len = find_either(line, delimiter, special);
@@ -209,7 +209,8 @@ fn digits(text: &[u8], radix: u32, most: usize) -> (u8, &[u8]) {
 
 /// As [`unescape`], for CSV. Quotes may open and close anywhere in a field.
 fn unquote(line: &[u8], delimiter: u8, quote: u8, escape: u8, out: &mut Vec<u8>) -> Option<usize> {
-    let (mut rest, mut in_quotes) = (line, false);
+    let mut rest = line;
+    let mut in_quotes = false;
     loop {
         let plain;
         (plain, rest) = rest.split_at(find_either(rest, quote, if in_quotes { escape } else { delimiter }));

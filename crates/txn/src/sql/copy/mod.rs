@@ -5,6 +5,7 @@
 
 mod binary;
 mod delimited;
+mod options;
 mod statement;
 #[cfg(test)]
 mod tests;
@@ -20,7 +21,7 @@ use silt_sql::types::{TimeZone, input};
 
 use self::binary::BinaryDecoder;
 use self::delimited::DelimitedDecoder;
-pub(super) use self::statement::CopyFormat;
+pub use self::options::{CopyFormat, CopyHeader, CopyOptions};
 pub(super) use self::statement::CopyStatement;
 use crate::TxnSettings;
 use crate::defaults::refill;
@@ -125,9 +126,9 @@ impl Loader {
             columns.insert(field, None);
         }
         let row = CopyRow { writer: RowWriter::new(table, &given, zone, settings), columns, is_deleted: false };
-        let decoder = match statement.format {
+        let decoder = match statement.options.format {
             CopyFormat::Binary => Decoder::Binary(BinaryDecoder::default()),
-            CopyFormat::Text | CopyFormat::Csv => Decoder::Delimited(DelimitedDecoder::new(statement, &row)?),
+            CopyFormat::Text | CopyFormat::Csv => Decoder::Delimited(DelimitedDecoder::new(&statement.options, &row)?),
         };
         // Escapes can make a row's text several times as long as the row.
         Ok(Self { input: Vec::new(), consumed: 0, max_input_bytes: 5 * settings.max_row_bytes, decoder, row })

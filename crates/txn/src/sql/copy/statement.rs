@@ -1,5 +1,7 @@
 //! The text of a `COPY … FROM STDIN`. sqlparser's own rule expects rows after it, and lacks many spellings of options.
 
+use std::sync::Arc;
+
 use datafusion::sql::sqlparser::ast::Ident;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
@@ -9,41 +11,23 @@ use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
+use super::options::{CopyFormat, CopyOptions, OptionList};
 use crate::values::syntax::{self, syntax_error};
 
 #[derive(Debug)]
 pub(crate) struct CopyStatement {
     pub(super) table: String,
     /// Empty for all of them.
-    pub columns: Vec<String>,
-    pub format: CopyFormat,
-    pub(super) header: CopyHeader,
-    pub(super) delimiter: u8,
-    pub(super) quote: u8,
-    pub(super) escape: u8,
-    pub(super) null: String,
-    pub(super) force_null: Vec<String>,
-    pub(super) force_not_null: Vec<String>,
+    pub(super) columns: Vec<String>,
+    pub(super) options: Arc<CopyOptions>,
 }
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum CopyFormat {
-    Text,
-    Csv,
-    Binary,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum CopyHeader {
-    Absent,
-    Skip,
-    Match,
-}
-
-/// Each option's name and arguments.
-type OptionList = Vec<(String, Vec<String>)>;
 
 impl CopyStatement {
+    /// Whether it is binary, and how many columns it names.
+    pub fn outline(&self) -> (bool, usize) {
+        (self.options.format == CopyFormat::Binary, self.columns.len())
+    }
+
     pub fn parse(sql: &str) -> Result<Self> {
         let parser = &mut Parser::new(&PostgreSqlDialect {}).try_with_sql(sql).map_err(syntax_error)?;
         parser.expect_keyword(Keyword::COPY).map_err(syntax_error)?;
@@ -69,68 +53,7 @@ impl CopyStatement {
         syntax::refuse(parser.peek_keyword(Keyword::WHERE), "COPY … WHERE")?;
         while parser.consume_token(&Token::SemiColon) {}
         parser.expect_token(&Token::EOF).map_err(syntax_error)?;
-        Self::with_options(table, columns, &options)
-    }
-
-    fn with_options(table: String, columns: Vec<String>, options: &OptionList) -> Result<Self> {
-        let invalid = |message: String| Error::invalid(SqlState::INVALID_PARAMETER, message);
-        if let Some(name) = options.iter().map(|(name, _)| name).duplicates().next() {
-            return Err(syntax_error(format!("the COPY option {name} is given more than once")));
-        }
-        let format =
-            options.iter().find(|(name, _)| name == "format").map(|(_, format)| format.concat().to_ascii_lowercase());
-        let (format, delimiter, null) = match format.as_deref() {
-            None | Some("text") => (CopyFormat::Text, b'\t', "\\N"),
-            Some("csv") => (CopyFormat::Csv, b',', ""),
-            Some("binary") => (CopyFormat::Binary, 0, ""),
-            Some(other) => return Err(invalid(format!("COPY has no format \"{other}\""))),
-        };
-        let (header, null, force_null, force_not_null) = (CopyHeader::Absent, null.to_owned(), vec![], vec![]);
-        let mut copy = Self {
-            table,
-            columns,
-            format,
-            header,
-            delimiter,
-            quote: b'"',
-            escape: 0,
-            null,
-            force_null,
-            force_not_null,
-        };
-        let (is_csv, is_delimited) = (format == CopyFormat::Csv, format != CopyFormat::Binary);
-        for (name, arguments) in options {
-            let argument = arguments.concat();
-            let byte = || match *argument.as_bytes() {
-                [byte] if !b"\r\n\0".contains(&byte) => Ok(byte),
-                _ => Err(invalid(format!("COPY's {name} must be one byte, and not a line break"))),
-            };
-            match (name.as_str(), argument.to_ascii_lowercase().as_str()) {
-                // FREEZE is only a hint.
-                ("format" | "freeze", _) | ("encoding", "utf8" | "utf-8" | "unicode") | ("on_error", "stop") => {}
-                ("header", "false" | "off" | "0") => {}
-                ("header", "" | "true" | "on" | "1") if is_delimited => copy.header = CopyHeader::Skip,
-                ("header", "match") if is_delimited => copy.header = CopyHeader::Match,
-                ("delimiter", _) if is_delimited => copy.delimiter = byte()?,
-                ("null", _) if is_delimited => copy.null.clone_from(&argument),
-                ("quote", _) if is_csv => copy.quote = byte()?,
-                ("escape", _) if is_csv => copy.escape = byte()?,
-                ("force_null", _) if is_csv => copy.force_null.clone_from(arguments),
-                ("force_not_null", _) if is_csv => copy.force_not_null.clone_from(arguments),
-                _ => return Err(syntax::unsupported(format!("in this COPY, the option {name} {argument}").trim_end())),
-            }
-        }
-        if copy.escape == 0 {
-            copy.escape = copy.quote;
-        }
-        let is_taken = |byte: u8| {
-            if is_csv { byte == copy.quote } else { matches!(byte, b'\\' | b'.' | b'a'..=b'z' | b'0'..=b'9') }
-        };
-        let is_in_null = |byte: u8| copy.null.as_bytes().contains(&byte);
-        if is_taken(copy.delimiter) || is_in_null(copy.delimiter) || (is_csv && is_in_null(copy.quote)) {
-            return Err(invalid("COPY's delimiter, quote and null cannot be told apart".to_owned()));
-        }
-        Ok(copy)
+        Ok(Self { table, columns, options: Arc::new(CopyOptions::for_copy_from(&options)?) })
     }
 }
 

@@ -21,7 +21,8 @@ fn load<'a>(rest_of_statement: &str, messages: impl IntoIterator<Item = &'a [u8]
     assert!(loader.load(true)?);
     let batch = loader.row.writer.take_batch();
     let read = |change: Result<(_, silt_core::change::Change<'_>)>| {
-        let (change, mut values) = (change?.1, Vec::new());
+        let change = change?.1;
+        let mut values = Vec::new();
         let [Value::Int(id)] = key::decode(&[Class::Int], change.key)?[..] else { panic!("the key is one integer") };
         let Action::Upsert { row } = change.action else { return Ok((id, None)) };
         row::decode(&table.schema, row, &mut values)?;
