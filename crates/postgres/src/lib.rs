@@ -5,6 +5,8 @@
 
 mod listener;
 mod session;
+mod settings;
 mod wire;
 
-pub use self::listener::{PostgresSettings, serve};
+pub use self::listener::serve;
+pub use self::settings::PostgresSettings;

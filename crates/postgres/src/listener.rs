@@ -10,30 +10,8 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-use crate::session::{self, Cancels};
-
-silt_core::settings! {
-    pub struct PostgresSettings {
-        /// How many clients may be connected to one query node.
-        pub max_connections: usize = 10_000,
-        /// The size of the longest statement or set of parameters. `COPY` data is streamed, and has no such limit.
-        pub max_message_bytes: usize = 64 << 20,
-        /// A client that reads none of its results for this long is disconnected, which frees its query.
-        pub send_timeout: Duration = Duration::from_secs(600),
-        /// How long open transactions have to finish when the node is shutting down.
-        pub drain_timeout: Duration = Duration::from_secs(20),
-    }
-}
-
-/// What all sessions share.
-pub(crate) struct Server {
-    pub engine: Engine,
-    pub transactions: TransactionManager,
-    pub sql_writer: SqlWriter,
-    pub settings: PostgresSettings,
-    pub cancels: Cancels,
-    pub drain: CancellationToken,
-}
+use crate::PostgresSettings;
+use crate::session::{self, Cancels, Server};
 
 /// Serves SQL until `drain` is cancelled. Then each session is closed as soon as it is between transactions, and this
 /// returns when none is left or their time is up.

@@ -27,7 +27,7 @@ use silt_scan::reader::ReadSnapshot;
 use silt_sql::error::from_datafusion;
 
 use crate::resources::Resources;
-use crate::table_write::{KeyFilter, TableWrite};
+use crate::table_write::{KeySelection, TableWrite};
 use crate::values::syntax;
 use crate::write_set::{WriteSet, WriteStep};
 use crate::{buffer, convert};
@@ -56,7 +56,7 @@ struct OwnWrites<'a> {
 }
 
 impl OwnWrites<'_> {
-    fn touching(mut self, keys: &KeyFilter) -> Self {
+    fn touching(mut self, keys: &KeySelection) -> Self {
         self.writes.retain(|write| {
             write.batches.iter().any(|buffered| buffered.hashes.iter().any(|hash| keys.contains(hash)))
         });
@@ -85,7 +85,7 @@ impl<'a> Overlay<'a> {
         &self,
         table: &Arc<Table>,
         snapshot: &ReadSnapshot,
-        keys: &KeyFilter,
+        keys: &KeySelection,
         memory: &Reservation,
     ) -> Result<Option<Substitute>> {
         let own = self.own(self.writes.len(), table.id).touching(keys);
@@ -122,7 +122,7 @@ impl<'a> Overlay<'a> {
         if own.writes.is_empty() {
             return self.stored_entries(&own, table, snapshot, keys).await;
         }
-        let wanted = KeyFilter::Only(keys.iter().map(|key| KeyHash::of(key)).collect());
+        let wanted = KeySelection::Only(keys.iter().map(|key| KeyHash::of(key)).collect());
         let own = own.touching(&wanted);
         let mut overlay = self.replay(&own, table, snapshot, &wanted, &self.resources.budgets.working_memory()).await?;
         self.add_stored(&mut overlay, &own, table, snapshot, keys.to_vec()).await?;
@@ -205,7 +205,7 @@ impl<'a> Overlay<'a> {
         own: &OwnWrites<'_>,
         table: &Table,
         snapshot: &ReadSnapshot,
-        keys: &KeyFilter,
+        keys: &KeySelection,
         memory: &Reservation,
     ) -> Result<ChangedKeys> {
         let mut overlay = ChangedKeys::new();
@@ -241,7 +241,7 @@ impl<'a> Overlay<'a> {
         own: &OwnWrites<'_>,
         table: &Table,
         snapshot: &ReadSnapshot,
-        keys: &KeyFilter,
+        keys: &KeySelection,
         memory: &Reservation,
     ) -> Result<Arc<dyn TableProvider>> {
         let schema = &table.schema;

@@ -9,7 +9,7 @@ use silt_core::error::SqlState;
 use silt_core::{Column, ColumnDefault, ColumnId, Error, Result, Schema, Value};
 
 use crate::convert;
-use crate::table_write::{self, ConflictRepair, KeyFilter, ReadBasis, TableWrite};
+use crate::table_write::{self, ConflictRepair, KeySelection, ReadBasis, TableWrite};
 use crate::values::rows;
 use crate::workspace::Workspace;
 
@@ -40,7 +40,7 @@ pub(crate) async fn hint(
     let mut write = TableWrite::new(table, Some(ReadBasis::new(&snapshot, ConflictRepair::Hint { missing })));
     let mut row_number = 0;
     for buffered in &from.batches {
-        let batch = from.load(buffered, &KeyFilter::All, &workspace.resources().host.cores).await?;
+        let batch = from.load(buffered, &KeySelection::All, &workspace.resources().host.cores).await?;
         // A hint is the stored row even if this transaction has written the key, since a version may void that write.
         let keys = table_write::keys_of(&batch)?;
         let hints = workspace.overlay().rows_after(0, table, &snapshot, &keys).await?;

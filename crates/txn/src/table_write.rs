@@ -69,12 +69,12 @@ impl ReadBasis {
 }
 
 /// Some keys, by hash, or all of them.
-pub(crate) enum KeyFilter {
+pub(crate) enum KeySelection {
     All,
     Only(HashSet<KeyHash>),
 }
 
-impl KeyFilter {
+impl KeySelection {
     pub fn contains(&self, hash: KeyHash) -> bool {
         match self {
             Self::All => true,
@@ -115,7 +115,7 @@ impl TableWrite {
     }
 
     /// Reads the changes that one of its batches has for these keys, leaving out the void ones.
-    pub async fn load(&self, buffered: &BufferedBatch, keys: &KeyFilter, cores: &Cores) -> Result<Batch> {
+    pub async fn load(&self, buffered: &BufferedBatch, keys: &KeySelection, cores: &Cores) -> Result<Batch> {
         let table = self.table.id;
         let schema = self.table.schema.version;
         let wanted = |hash| keys.contains(hash) && !self.void.contains(&hash);
@@ -137,7 +137,7 @@ impl TableWrite {
     }
 
     pub async fn keys_in(&self, buffered: &BufferedBatch, cores: &Cores) -> Result<Vec<Bytes>> {
-        keys_of(&self.load(buffered, &KeyFilter::All, cores).await?)
+        keys_of(&self.load(buffered, &KeySelection::All, cores).await?)
     }
 
     pub fn make_void(&mut self, keys: Vec<Bytes>) {

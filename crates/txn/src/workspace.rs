@@ -19,7 +19,7 @@ use silt_sql::types::Parameter;
 use crate::catalog_view::CatalogView;
 use crate::overlay::{self, Overlay};
 use crate::resources::Resources;
-use crate::table_write::{KeyFilter, TableWrite};
+use crate::table_write::{KeySelection, TableWrite};
 use crate::values::literal::Bindings;
 use crate::write_set::{Savepoint, WriteSet};
 
@@ -188,11 +188,11 @@ impl Workspace {
 
     /// What a query must read to see the steps so far.
     pub async fn scope_of(&mut self, query: &(impl ast::Visit + Sync)) -> Result<QueryScope> {
-        self.scope_for(query, &KeyFilter::All).await
+        self.scope_for(query, &KeySelection::All).await
     }
 
     /// The same for a query that wants only the rows of these keys. It may see others without the transaction's changes.
-    pub async fn scope_for(&mut self, query: &(impl ast::Visit + Sync), keys: &KeyFilter) -> Result<QueryScope> {
+    pub async fn scope_for(&mut self, query: &(impl ast::Visit + Sync), keys: &KeySelection) -> Result<QueryScope> {
         let catalog = self.fresh_catalog().await?;
         let snapshot = self.snapshot().await?;
         self.overlay_memory = None;

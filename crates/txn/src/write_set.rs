@@ -15,7 +15,7 @@ use silt_log::{Ddl, Incoming, ReadSet, Snapshot};
 use crate::buffer::Buffer;
 use crate::convert;
 use crate::resources::Resources;
-use crate::table_write::{ConflictRepair, KeyFilter, TableWrite};
+use crate::table_write::{ConflictRepair, KeySelection, TableWrite};
 
 pub(crate) struct WriteSet {
     steps: Vec<WriteStep>,
@@ -187,7 +187,7 @@ impl WriteSet {
                 basis.repair = ConflictRepair::StartOver;
             }
             for buffered in &write.batches {
-                let batch = write.load(buffered, &KeyFilter::All, &resources.host.cores).await?;
+                let batch = write.load(buffered, &KeySelection::All, &resources.host.cores).await?;
                 let batch = convert::convert(&batch, &write.table.schema, &table.schema)?;
                 convert::check_nulls(&batch, &write.table.schema, table)?;
                 converted.batches.push(self.buffer.keep(&resources.host, batch).await?);

@@ -24,9 +24,12 @@ use std::time::Duration;
 use silt_core::error::SqlState;
 use silt_core::{Error, ErrorKind, Result};
 use silt_host::stall::StallWatch;
+use silt_query::Engine;
+use silt_txn::{SqlWriter, TransactionManager};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
+use tokio_util::sync::CancellationToken;
 
 use self::block::{BlockState, TransactionBlock};
 use self::extended::{Portal, Prepared};
@@ -34,13 +37,23 @@ use self::perform::StatementPosition;
 pub(crate) use self::startup::Cancels;
 use self::statement::Statement;
 use self::variables::SessionVariables;
-use crate::listener::Server;
+use crate::PostgresSettings;
 use crate::wire::{Client, ClientMessage, Formats, Severity, violation};
 
 /// How long a new connection has to complete its handshake.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a last error may take to send.
 const FAREWELL: Duration = Duration::from_secs(1);
+
+/// What all sessions share.
+pub(crate) struct Server {
+    pub engine: Engine,
+    pub transactions: TransactionManager,
+    pub sql_writer: SqlWriter,
+    pub settings: PostgresSettings,
+    pub cancels: Cancels,
+    pub drain: CancellationToken,
+}
 
 struct Session {
     server: Arc<Server>,

@@ -9,8 +9,8 @@ use silt_core::{Error, Result};
 use silt_query::DATABASE;
 use tokio::sync::watch;
 
+use super::Server;
 use super::variables::SessionVariables;
-use crate::listener::Server;
 use crate::wire::{Client, Greeting, violation};
 
 /// The one role.

@@ -23,7 +23,7 @@ use silt_log::{CommitDelay, Ddl, Op, Outcome, ReadSet, SourcePosition, Stager, T
 use self::retry::RetryPolicy;
 use crate::buffer;
 use crate::resources::Resources;
-use crate::table_write::{ConflictRepair, KeyFilter, TableWrite};
+use crate::table_write::{ConflictRepair, KeySelection, TableWrite};
 use crate::workspace::Workspace;
 use crate::write_set::WriteStep;
 
@@ -180,7 +180,7 @@ async fn ops(
         if write.size_bytes() <= settings.min_staged_bytes {
             buffer::reserve(memory, write.size_bytes())?;
             for buffered in &write.batches {
-                let batch = write.load(buffered, &KeyFilter::All, &host.cores).await?;
+                let batch = write.load(buffered, &KeySelection::All, &host.cores).await?;
                 ops.extend((!batch.is_empty()).then_some(Op::Write(batch)));
             }
             continue;
@@ -191,7 +191,7 @@ async fn ops(
                 let stager = stager.get_or_insert_with(|| engine.log().stager(total_bytes, source.clone()));
                 stager.lock = lock.map(|lock| lock.id);
                 let batches = stream::iter(0..write.batches.len())
-                    .then(|index| write.load(&write.batches[index], &KeyFilter::All, &host.cores))
+                    .then(|index| write.load(&write.batches[index], &KeySelection::All, &host.cores))
                     .boxed();
                 let id = Box::pin(stager.stage(batches)).await?;
                 write.void_since_staged.clear();

@@ -5,7 +5,7 @@ use silt_core::{Error, Lsn, Result};
 use silt_log::{Conflict, ReadSetKind};
 
 use crate::partial_update::hint;
-use crate::table_write::{self, ConflictRepair, KeyFilter, ReadBasis, TableWrite};
+use crate::table_write::{self, ConflictRepair, KeySelection, ReadBasis, TableWrite};
 use crate::workspace::Workspace;
 
 /// Makes a step's basis true as of `checked`. Returns how many rows that cost it, or `None` if it cannot be done.
@@ -27,13 +27,13 @@ pub(super) async fn repair(
     let resources = workspace.resources().clone();
     let conflicting_keys = match conflict.map(|conflict| &conflict.conflicting_keys) {
         None => return Ok(Some(0)),
-        Some(Some(hashes)) => KeyFilter::Only(hashes.iter().collect()),
-        Some(None) if len <= resources.settings.max_read_set_keys => KeyFilter::All,
+        Some(Some(hashes)) => KeySelection::Only(hashes.iter().collect()),
+        Some(None) if len <= resources.settings.max_read_set_keys => KeySelection::All,
         // Reading all its keys again would take so long that the log would have forgotten again.
         Some(None) => {
             metrics::counter!("silt_txn_log_searches_total").increment(1);
             let written = resources.engine.log().keys_written(table.id, first_read.catalog(), since, checked).await?;
-            written.map_or(KeyFilter::All, KeyFilter::Only)
+            written.map_or(KeySelection::All, KeySelection::Only)
         }
     };
     let conflicting = pick(workspace, step, &conflicting_keys).await?;
@@ -55,7 +55,7 @@ pub(super) async fn repair(
         ConflictRepair::StartOver => return Ok(None),
         ConflictRepair::Verify => {
             for buffered in &conflicting.batches {
-                let batch = conflicting.load(buffered, &KeyFilter::All, &resources.host.cores).await?;
+                let batch = conflicting.load(buffered, &KeySelection::All, &resources.host.cores).await?;
                 let keys = table_write::keys_of(&batch)?;
                 let overlay = workspace.overlay();
                 let entries_at = |snapshot| overlay.entries_after(step, &table, snapshot, &keys);
@@ -71,7 +71,7 @@ pub(super) async fn repair(
         }
     };
 
-    if let KeyFilter::All = conflicting_keys {
+    if let KeySelection::All = conflicting_keys {
         workspace.writes_mut().table_write_at(step).batches.clear();
     } else {
         for buffered in &conflicting.batches {
@@ -85,10 +85,10 @@ pub(super) async fn repair(
 }
 
 /// A step's changes to these keys, gathered into full batches so that each can be read again in one request.
-async fn pick(workspace: &mut Workspace, step: usize, keys: &KeyFilter) -> Result<TableWrite> {
+async fn pick(workspace: &mut Workspace, step: usize, keys: &KeySelection) -> Result<TableWrite> {
     let write = workspace.writes_mut().table_write_at(step).clone();
     let resources = workspace.resources().clone();
-    if let KeyFilter::All = keys {
+    if let KeySelection::All = keys {
         return Ok(write);
     }
     let mut picked = TableWrite::new(&write.table, None);

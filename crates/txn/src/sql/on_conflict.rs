@@ -21,7 +21,7 @@ use super::request::UpdateRequest;
 use super::update::{PreparedUpdate, prepare, update_rows};
 use crate::buffer::KeySet;
 use crate::partial_update::{self, cannot_insert, hint};
-use crate::table_write::{self, ConflictRepair, KeyFilter, ReadBasis, TableWrite};
+use crate::table_write::{self, ConflictRepair, KeySelection, ReadBasis, TableWrite};
 use crate::values::literal::Bindings;
 use crate::values::{rows, syntax};
 use crate::workspace::{Redo, Workspace};
@@ -140,14 +140,14 @@ pub(super) async fn apply_on_conflict(
     if workspace.is_lone() {
         workspace.set_redo(resolution.clone());
     }
-    resolve(workspace, &resolution, &KeyFilter::All, end).await
+    resolve(workspace, &resolution, &KeySelection::All, end).await
 }
 
 /// What comes of the proposed rows that have these keys, after the first `steps`.
 pub(super) async fn resolve(
     workspace: &mut Workspace,
     resolution: &Resolution,
-    keys: &KeyFilter,
+    keys: &KeySelection,
     steps: usize,
 ) -> Result<TableWrite> {
     let Resolution { proposed, update, missing } = resolution;
@@ -210,7 +210,7 @@ impl Redo for Resolution {
         _: &'a ReadSnapshot,
     ) -> BoxFuture<'a, Result<Option<TableWrite>>> {
         Box::pin(async move {
-            let keys = KeyFilter::Only(conflicting.live_hashes().collect());
+            let keys = KeySelection::Only(conflicting.live_hashes().collect());
             resolve(workspace, self, &keys, step).await.map(Some)
         })
     }

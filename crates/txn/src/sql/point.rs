@@ -8,13 +8,13 @@ use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr};
 use silt_core::{Column, ColumnType, KeyHash, Value, key};
 
 use super::request::UpdateRequest;
-use crate::table_write::KeyFilter;
+use crate::table_write::KeySelection;
 use crate::values::assign::{is_integer, is_text};
 use crate::values::literal::{self, Bindings};
 use crate::values::syntax;
 
 /// The keys whose rows can matter to a request's query.
-pub(super) fn keys_read(query: &ast::Query, request: &UpdateRequest<'_>, bindings: &Bindings) -> KeyFilter {
+pub(super) fn keys_read(query: &ast::Query, request: &UpdateRequest<'_>, bindings: &Bindings) -> KeySelection {
     let UpdateRequest { table, alias, others, filter, is_given_rows, .. } = request;
     let mut relations = 0;
     let _ = ast::visit_relations(query, |_| {
@@ -23,14 +23,16 @@ pub(super) fn keys_read(query: &ast::Query, request: &UpdateRequest<'_>, binding
     });
     // The target and `EXCLUDED`, and no subquery.
     if *is_given_rows && relations == 2 {
-        return KeyFilter::Only([].into());
+        return KeySelection::Only([].into());
     }
-    let Some(filter) = filter.as_ref().filter(|_| relations == 1 && others.is_empty()) else { return KeyFilter::All };
+    let Some(filter) = filter.as_ref().filter(|_| relations == 1 && others.is_empty()) else {
+        return KeySelection::All;
+    };
     let value = |&id| required_value(filter, alias, table.schema.column(id)?, bindings);
-    let Some(values) = table.schema.key.iter().map(value).collect::<Option<Vec<_>>>() else { return KeyFilter::All };
+    let Some(values) = table.schema.key.iter().map(value).collect::<Option<Vec<_>>>() else { return KeySelection::All };
     let mut key = Vec::new();
     key::encode(values.iter().map(Value::as_datum), &mut key);
-    KeyFilter::Only([KeyHash::of(&key)].into())
+    KeySelection::Only([KeyHash::of(&key)].into())
 }
 
 fn required_value(filter: &Expr, alias: &str, column: &Column, bindings: &Bindings) -> Option<Value> {

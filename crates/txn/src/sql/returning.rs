@@ -18,7 +18,7 @@ use silt_query::{QueryScope, ResultColumn};
 
 use crate::buffer;
 use crate::overlay::{self, Substitute};
-use crate::table_write::{ConflictRepair, KeyFilter};
+use crate::table_write::{ConflictRepair, KeySelection};
 use crate::values::literal::Bindings;
 use crate::values::syntax;
 use crate::workspace::Workspace;
@@ -109,7 +109,7 @@ pub(super) async fn returned(
     let steps = if returning.deletes { first } else { workspace.writes().len() };
     for write in &writes {
         for buffered in &write.batches {
-            let batch = write.load(buffered, &KeyFilter::All, &workspace.resources().host.cores).await?;
+            let batch = write.load(buffered, &KeySelection::All, &workspace.resources().host.cores).await?;
             let mut keys = Vec::new();
             for change in batch.iter() {
                 // An `UPDATE` deletes the keys that its rows move from.

@@ -1,0 +1,16 @@
+//! The settings of the PostgreSQL protocol.
+
+use std::time::Duration;
+
+silt_core::settings! {
+    pub struct PostgresSettings {
+        /// How many clients may be connected to one query node.
+        pub max_connections: usize = 10_000,
+        /// The size of the longest statement or set of parameters. `COPY` data is streamed, and has no such limit.
+        pub max_message_bytes: usize = 64 << 20,
+        /// A client that reads none of its results for this long is disconnected, which frees its query.
+        pub send_timeout: Duration = Duration::from_secs(600),
+        /// How long open transactions have to finish when the node is shutting down.
+        pub drain_timeout: Duration = Duration::from_secs(20),
+    }
+}
