@@ -69,3 +69,4 @@ each new one, at the end. Bugs that were planted on purpose are not here.
 | A mask of tombstones from a peer or the disk cache could have any length. | A panic in the query that used it | libFuzzer, on the record of cache entries | `a_short_mask_from_a_peer_is_refused`; [format-versions](format-versions.md) |
 | Joins of tables under 2 million rows built on the larger side, and each join multiplied the lists of string buffers. Windows, `array_agg` and `repeat` also held memory that nothing counted. | A star join never ended, and took its node to 16 GB. | TPC-DS q99, and then the peak memory of each operator | Sides are always chosen, and the memory is counted. `tests/cluster/memory.rs`; [uncounted-memory](uncounted-memory.md) |
 | A worker could not tell that a window's input was sorted, and a recursion read a stage twice. | Internal errors, only when shuffled | TPC-DS q57, and a recursive query | The order is declared, and a recursion is not cut into stages. `joins.slt` |
+| When two inputs of one of DataFusion's exchanges spilled at once, its reader could wait at the end of one open file while its batch was in the other. | A query that was short of memory hung for ever, with no fault. | The audit's fourth round | Each spill file of an exchange is closed after one batch. `queries_whose_exchanges_spill_come_to_an_end` |

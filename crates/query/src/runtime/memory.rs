@@ -151,7 +151,10 @@ impl QueryPool {
         let soft_limit = self.limit_bytes() / if is_sort { 4 } else { 2 };
         let is_under_pressure = query_bytes > soft_limit || node_bytes > node_limit / 4 * 3;
         let fair_bytes = query_bytes.min(soft_limit) / self.spillers.load(Relaxed).max(1);
+        // An exchange spills each batch to a file of its own, so it waits until there is no room at all.
+        let is_exchange = reservation.consumer().name().starts_with("RepartitionExec");
         let should_spill = reservation.consumer().can_spill()
+            && !is_exchange
             && !is_small
             && is_under_pressure
             && reservation.size() > 0

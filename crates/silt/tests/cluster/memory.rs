@@ -130,3 +130,26 @@ async fn the_tasks_of_a_spread_query_share_one_limit_on_each_node() {
     // With a limit for each task, it would be the node's budget that ran out, at nearly twice this.
     assert!(held_mib("all queries ") < QUERY_MIB * 5 / 4, "{message}");
 }
+
+/// Several inputs of one exchange spill at once here, which used to deadlock it.
+#[tokio::test]
+async fn queries_whose_exchanges_spill_come_to_an_end() {
+    let cluster = Cluster::with(&["--query-nodes=1", "--set=engine.memory_bytes=100000000"]).await;
+    let client = cluster.client(0).await;
+    rows(&client, "CREATE TABLE t (k BIGINT PRIMARY KEY, x TEXT)").await;
+    rows(&client, "INSERT INTO t SELECT i, md5(i::text) FROM generate_series(1, 3000000) s(i)").await;
+    rows(&client, "CHECKPOINT").await;
+    let ask = async |sql: &str| {
+        let client = cluster.client(0).await;
+        rows(&client, "SET statement_timeout = '60s'").await;
+        match try_rows(&client, sql).await {
+            Ok(found) => assert_eq!(found, ["3000000"], "{sql}"),
+            Err(error) => assert_eq!(error.code().map(|state| state.code()), Some("53200"), "{sql}: {error:?}"),
+        }
+    };
+    let distinct = "SELECT count(DISTINCT x) FROM t";
+    let grouped = "SELECT count(*) FROM (SELECT x, array_agg(k) ks FROM t GROUP BY x) g WHERE cardinality(ks) = 1";
+    for _ in 0..3 {
+        futures::future::join_all([distinct, grouped, distinct, grouped].map(ask)).await;
+    }
+}

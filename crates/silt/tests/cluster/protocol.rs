@@ -294,8 +294,10 @@ async fn every_type_has_postgresqls_oid_and_binary_form() {
             .await
             .unwrap();
         assert_eq!(rows(&client, &format!("SELECT v FROM t{number} ORDER BY k")).await, [text, text, "NULL"]);
+        // As in PostgreSQL, JSON has no equality.
+        let matches = if ty == Type::JSON { "v::text = $1::JSON::text".to_owned() } else { format!("v = $1::{name}") };
         let found = client
-            .query(&format!("SELECT v FROM (SELECT * FROM t{number}) s WHERE v = $1::{name}"), &[&bytes])
+            .query(&format!("SELECT v FROM (SELECT * FROM t{number}) s WHERE {matches}"), &[&bytes])
             .await
             .unwrap();
         assert_eq!(

@@ -1,6 +1,6 @@
-//! The optimisations that DataFusion has a switch for, and that must stay off.
+//! The faulty behaviours that DataFusion has a switch for.
 
-use datafusion::config::ConfigOptions;
+use datafusion::config::{ConfigNonZeroUsize, ConfigOptions};
 
 pub(crate) fn turn_off_faulty_rules(options: &mut ConfigOptions) {
     // Dynamic filters lose rows when column names repeat (DataFusion #25262, #25264 and #25296; see `traps.slt`).
@@ -13,4 +13,8 @@ pub(crate) fn turn_off_faulty_rules(options: &mut ConfigOptions) {
     options.optimizer.enable_topk_aggregation = false;
     // Queries rely on the order of a sorted subquery, as in `array_agg` over one (see `random_finds.slt`).
     options.sql_parser.enable_subquery_sort_elimination = false;
+    // When two inputs of an exchange spill at once, its reader can wait for ever at the end of one open file while its
+    // batch is in the other (DataFusion #24883; see `queries_whose_exchanges_spill_come_to_an_end`). With this limit
+    // every file is closed after one batch, so the reader always moves on.
+    options.execution.max_spill_file_size_bytes = ConfigNonZeroUsize::try_new(1).expect("it is not zero");
 }
