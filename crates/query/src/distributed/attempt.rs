@@ -27,8 +27,8 @@ use silt_sql::scratch;
 use tokio::sync::{SetOnce, mpsc};
 
 use super::Distribution;
-use super::guard::decode_error;
 use super::lease::{AttemptId, LeaseUpdate};
+use super::task_root::decode_error;
 use crate::runtime::QueryId;
 use crate::settings::QuerySettings;
 

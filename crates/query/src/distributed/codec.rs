@@ -19,7 +19,7 @@ use silt_scan::reader::TableReader;
 use silt_sql::error::to_datafusion;
 
 use super::assignment::Assignment;
-use super::guard::GuardExec;
+use super::task_root::TaskRootExec;
 use crate::windows::CountedWindowExec;
 
 #[derive(Debug)]
@@ -47,7 +47,7 @@ pub enum DividedScan {
 pub(super) enum Operator {
     Scan { spec: Arc<ScanSpec>, assigned_to: Option<NodeName> },
     DividedScan(Box<ScanSpec>),
-    Guard,
+    TaskRoot,
     Yield,
     Fused,
     CountedWindow,
@@ -67,8 +67,8 @@ impl PhysicalExtensionCodec for Codec {
                 }
                 _ => Operator::Scan { spec: scan.spec().clone(), assigned_to: scan.assigned_to().cloned() },
             }
-        } else if node.is::<GuardExec>() {
-            Operator::Guard
+        } else if node.is::<TaskRootExec>() {
+            Operator::TaskRoot
         } else if node.is::<JoinOutputExec>() {
             Operator::Yield
         } else if node.is::<FusedExec>() {
@@ -95,7 +95,7 @@ impl PhysicalExtensionCodec for Codec {
                 let Assignment { slices, partitions, parts_pruned } = assignment.clone();
                 scan(Arc::new(ScanSpec { slices, partitions, parts_pruned, ..*spec }), Some(node.clone()))
             }
-            (Ok(Operator::Guard), [input]) => Ok(GuardExec::over(input.clone())),
+            (Ok(Operator::TaskRoot), [input]) => Ok(TaskRootExec::over(input.clone())),
             (Ok(Operator::Yield), [input]) => Ok(JoinOutputExec::over(input.clone())),
             (Ok(Operator::Fused), [input]) => Ok(FusedExec::over(input.clone())),
             (Ok(Operator::CountedWindow), [input]) => Ok(CountedWindowExec::over(input.clone())),

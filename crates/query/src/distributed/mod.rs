@@ -7,7 +7,7 @@
 //! - [`routing`] says which node reads which rows, and [`worker_set`] chooses the nodes for one attempt.
 //! - [`gather`] runs the common kind of plan, with one request to each worker for its [`assignment`].
 //! - [`stages`] runs any other plan, shuffling rows between workers. [`codec`] encodes plans of both kinds.
-//! - [`attempt`] lets the coordinator notice a lost worker. [`lease`] and [`guard`] stop a worker that has lost its
+//! - [`attempt`] lets the coordinator notice a lost worker. [`lease`] and [`task_root`] stop a worker that has lost its
 //!   coordinator.
 //! - [`warming`] fills the caches before queries need them.
 //!
@@ -19,10 +19,10 @@ mod codec;
 #[cfg(test)]
 mod formats;
 mod gather;
-mod guard;
 mod lease;
 mod routing;
 mod stages;
+mod task_root;
 mod warming;
 mod worker_set;
 

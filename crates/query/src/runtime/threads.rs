@@ -94,7 +94,7 @@ impl Threads {
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
         let queued = Instant::now();
-        let permit = waiting_for(|| "its turn among the large queries".to_owned(), self.admission.acquire()).await;
+        let permit = waiting_for(|| "admission as a large query".to_owned(), self.admission.acquire()).await;
         let _running = Arc::clone(&self.running);
         let mut task = std::pin::pin!(self.spawn(&self.large, queued, work));
         if let Ok(result) = tokio::time::timeout(MAX_PERMIT_TIME, &mut task).await {

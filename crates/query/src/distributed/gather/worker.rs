@@ -25,8 +25,8 @@ use crate::Plan;
 use crate::distributed::Distribution;
 use crate::distributed::assignment::Assignment;
 use crate::distributed::codec::DividedScan;
-use crate::distributed::guard::{GuardExec, decode_error};
 use crate::distributed::lease::{Lease, lease_lost};
+use crate::distributed::task_root::{TaskRootExec, decode_error};
 
 pub(super) type BatchStream = BoxStream<'static, Result<RecordBatch>>;
 
@@ -128,7 +128,7 @@ impl Distribution {
 /// Starts a fragment, which has one partition.
 pub(super) fn execute(plan: &Plan, context: Arc<TaskContext>) -> Result<BatchStream> {
     metrics::counter!("silt_query_tasks_total").increment(1);
-    let batches = GuardExec::over(plan.clone()).execute(0, context).map_err(decode_error)?;
+    let batches = TaskRootExec::over(plan.clone()).execute(0, context).map_err(decode_error)?;
     Ok(batches.map_err(decode_error).boxed())
 }
 

@@ -23,7 +23,7 @@ use tokio::sync::SetOnce;
 use tonic::transport::Channel;
 use url::Url;
 
-use crate::distributed::guard::network_failure;
+use crate::distributed::task_root::network_failure;
 
 /// One connection to each worker, with the host's keep-alives and `TCP_NODELAY`. Cheap to clone.
 #[derive(Clone)]

@@ -37,7 +37,7 @@ use silt_core::catalog::Member;
 use silt_scan::leaf::ScanExec;
 use url::Url;
 
-use super::guard::GuardExec;
+use super::task_root::TaskRootExec;
 use super::worker_set::WorkerSet;
 use crate::Plan;
 
@@ -65,7 +65,7 @@ impl StagePlanner {
         // It would run each side of a union on only some of the nodes, away from most of that side's cache.
         config.set_distributed_children_isolator_unions(false)?;
         let staged = self.0.create_physical_plan(&LogicalPlan::default(), state).await?;
-        staged.transform_down(read_small_tables_in_place)?.data.transform_up(add_guard).data()
+        staged.transform_down(read_small_tables_in_place)?.data.transform_up(add_task_root).data()
     }
 }
 
@@ -138,9 +138,9 @@ pub fn is_identical_on_every_node(plan: &Plan) -> bool {
     is_deterministic && plan.fetch().is_none() && plan.children().into_iter().all(is_identical_on_every_node)
 }
 
-/// Puts a [`GuardExec`] at the top of a stage. A worker replaces a stage's topmost repartition or broadcast with its
-/// own, so the guard goes just below those.
-fn add_guard(plan: Plan) -> Result<Transformed<Plan>> {
+/// Puts a [`TaskRootExec`] at the top of a stage. A worker replaces a stage's topmost repartition or broadcast with its
+/// own, so ours goes just below those.
+fn add_task_root(plan: Plan) -> Result<Transformed<Plan>> {
     let Some(head) = plan.as_network_boundary().and_then(|boundary| boundary.input_stage().local_plan()).cloned()
     else {
         return Ok(Transformed::no(plan));
@@ -148,12 +148,12 @@ fn add_guard(plan: Plan) -> Result<Transformed<Plan>> {
     let with_child = |parent: Plan, child| {
         parent.replace_children(vec![child], ReplaceChildrenOptions::new(ChildrenPropertiesMode::Keep))
     };
-    let guarded = if head.is::<RepartitionExec>() || head.is::<BroadcastExec>() {
-        with_child(head.clone(), GuardExec::over(head.children()[0].clone()))?
+    let rooted = if head.is::<RepartitionExec>() || head.is::<BroadcastExec>() {
+        with_child(head.clone(), TaskRootExec::over(head.children()[0].clone()))?
     } else {
-        GuardExec::over(head)
+        TaskRootExec::over(head)
     };
-    with_child(plan, guarded).map(Transformed::yes)
+    with_child(plan, rooted).map(Transformed::yes)
 }
 
 /// The library divides only what it gets from a planner, so this planner hands it the plan that we already have.

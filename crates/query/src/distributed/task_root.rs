@@ -26,11 +26,11 @@ use super::lease::Lease;
 const ERROR_PREFIX: &str = "silt error: ";
 
 #[derive(Debug)]
-pub struct GuardExec {
+pub struct TaskRootExec {
     input: Arc<dyn ExecutionPlan>,
 }
 
-impl GuardExec {
+impl TaskRootExec {
     pub fn over(input: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
         Arc::new(Self { input })
     }
@@ -60,9 +60,9 @@ pub fn network_failure(error: &DataFusionError) -> Option<Error> {
     Some(Error::retry(format!("lost a worker: {}", status.message())))
 }
 
-impl ExecutionPlan for GuardExec {
+impl ExecutionPlan for TaskRootExec {
     fn name(&self) -> &str {
-        "GuardExec"
+        "TaskRootExec"
     }
 
     fn properties(&self) -> &Arc<PlanProperties> {
@@ -135,9 +135,9 @@ impl Drop for RunningPartition {
     }
 }
 
-impl DisplayAs for GuardExec {
+impl DisplayAs for TaskRootExec {
     fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("GuardExec")
+        f.write_str("TaskRootExec")
     }
 }
 
@@ -169,7 +169,7 @@ mod tests {
         let schema = Arc::new(Schema::empty());
         let partition = Arc::new(PanicsAfterOneBatch(schema.clone()));
         let table = StreamingTableExec::try_new(schema, vec![partition], None, [], false, None).unwrap();
-        let batches = GuardExec::over(Arc::new(table)).execute(0, Arc::default()).unwrap();
+        let batches = TaskRootExec::over(Arc::new(table)).execute(0, Arc::default()).unwrap();
         let (sender, received) = futures::channel::mpsc::unbounded();
         let mut worker = tokio::task::JoinSet::new();
         worker.spawn(batches.map(Ok).forward(sender));
