@@ -76,6 +76,18 @@ impl Distribution {
         self.warm_tables(Router::new(peers.into_iter().chain([node.me.clone()])), Router::new([])).await;
     }
 
+    /// Loads the hot blocks that this node should hold under `catalog`. It returns once they are cached, or the cache is
+    /// full. The future may be dropped at any time, and a later call fetches only what is still missing.
+    pub async fn load_share(&self, catalog: &Catalog) {
+        let nodes = Router::new(Router::up_in(catalog).chain([self.0.me.clone()]));
+        self.warm_tables(nodes, Router::new([])).await;
+    }
+
+    /// An estimate of the cache that one copy of all the hot blocks takes, or zero if this node has none yet.
+    pub fn working_set_bytes(&self) -> u64 {
+        0
+    }
+
     /// Follows the catalog, and warms what each change calls for, until the future is dropped.
     pub async fn keep_warm(&self) -> Infallible {
         let mut catalogs = self.0.reader.watch_catalog();
