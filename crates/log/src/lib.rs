@@ -31,7 +31,7 @@ pub use self::ddl::{Alteration, Ddl};
 pub use self::maintenance::{Accepted, FoldEverything, JobPlan, Maintenance, WarmOutput};
 pub use self::node::LogNode;
 pub use self::record::{Feed, Record, Step};
-pub use self::report::{DeltaReport, Progress, Report, Reports};
+pub use self::report::{CacheReport, DeltaReport, Progress, Report, Reports};
 pub use self::settings::LogSettings;
 pub use self::snapshot::Snapshot;
 pub use self::state_machine::{CheckpointState, Limits, StateMachine};

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use silt_core::catalog::{Checkpoint, Edit, Job, JobOutput, Member};
+use silt_core::catalog::{Checkpoint, Edit, Job, JobOutput, Member, Rosters};
 use silt_core::{FileId, HashRange, JobId, Lsn, NodeName, TabletId};
 use silt_host::rpc::Request;
 
@@ -68,6 +68,8 @@ pub enum Maintenance {
     },
     SetFolding(bool),
     AbortStaging(StagingId),
+    /// Replaces the rosters. It is refused unless their version is the one after the catalog's.
+    SetRosters(Arc<Rosters>),
 }
 
 impl Maintenance {
@@ -78,6 +80,7 @@ impl Maintenance {
             self,
             PutMember(_)
                 | RemoveMember { .. }
+                | SetRosters(_)
                 | BeginCheckpoint
                 | FinishCheckpoint(_)
                 | RaiseHorizon { .. }

@@ -23,6 +23,8 @@ pub struct Report {
     pub delta: Option<DeltaReport>,
     /// From a delta node, always.
     pub progress: Option<Progress>,
+    /// From a query node, always.
+    pub cache: Option<CacheReport>,
 }
 
 impl Report {
@@ -36,6 +38,7 @@ impl Report {
             incoming: Vec::new(),
             delta: None,
             progress: None,
+            cache: None,
         }
     }
 }
@@ -48,6 +51,17 @@ pub struct DeltaReport {
     pub used_bytes: u64,
     /// The few tables that use the most of it.
     pub heaviest: Vec<(TableId, u64)>,
+}
+
+/// What the scheduler needs to know of a query node in order to plan the rosters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CacheReport {
+    /// The size of its cache in memory.
+    pub memory_bytes: u64,
+    /// Its estimate of one whole copy of all that the cluster's queries read, as cached.
+    pub working_set_bytes: u64,
+    /// The latest version of the rosters under which it has loaded its share.
+    pub loaded: u64,
 }
 
 /// How far a delta node has got with the log, and whether it is getting anywhere.

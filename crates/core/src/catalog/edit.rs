@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Checkpoint, Job, JobOutput, Member, Pin, Relation, Retired, Split, Table, Tablet, View};
+use super::{Catalog, Checkpoint, Job, JobOutput, Member, Pin, Relation, Retired, Rosters, Split, Table, Tablet, View};
 use crate::{HashRange, JobId, Lsn, NodeName, ObjectName, Schema, TableId, TabletId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -93,6 +93,7 @@ pub enum Edit {
         name: NodeName,
     },
     SetFolding(bool),
+    SetRosters(Arc<Rosters>),
 }
 
 impl Catalog {
@@ -182,6 +183,7 @@ impl Catalog {
                 self.members.remove(name);
             }
             Edit::SetFolding(on) => self.folding = *on,
+            Edit::SetRosters(rosters) => self.rosters = rosters.clone(),
         }
     }
 

@@ -8,6 +8,7 @@
 mod edit;
 mod file;
 mod member;
+mod roster;
 mod rules;
 mod tablet;
 
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 pub use self::edit::Edit;
 pub use self::file::{Bitmap, ColumnStats, File, KeyIndex};
 pub use self::member::{Member, MemberState, Role};
+pub use self::roster::{Duty, NextRoster, ReplicaGroup, Roster, Rosters};
 pub use self::rules::Rules;
 pub use self::tablet::{Job, JobOutput, Split, Tablet};
 use crate::{Epoch, JobId, KeyHash, Lsn, NodeName, ObjectName, Schema, TableId, TabletId};
@@ -39,6 +41,8 @@ pub struct Catalog {
     pub jobs: OrdMap<JobId, Arc<Job>>,
     #[serde(deserialize_with = "crate::envelope::bounded_map")]
     pub members: OrdMap<NodeName, Arc<Member>>,
+    #[serde(deserialize_with = "crate::version::since::<3, _, _>")]
+    pub rosters: Arc<Rosters>,
     /// The oldest LSN that any snapshot can still be read at. Only a pinned snapshot may be older.
     pub horizon: Lsn,
     /// The pinned snapshots, keyed by the LSN of the entry that made each pin.
@@ -135,6 +139,7 @@ impl Catalog {
             tablets: OrdMap::new(),
             jobs: OrdMap::new(),
             members: OrdMap::new(),
+            rosters: Arc::default(),
             horizon: Lsn::ZERO,
             pins: OrdMap::new(),
             checkpoint: None,

@@ -158,6 +158,13 @@ impl StateMachine {
                 catalog.members.contains_key(&name).then_some(Edit::RemoveMember { name })
             }
             Maintenance::SetFolding(on) => (catalog.folding != on).then_some(Edit::SetFolding(on)),
+            Maintenance::SetRosters(rosters) => {
+                require(rosters.version == catalog.rosters.version + 1, "the rosters have changed meanwhile")?;
+                let is_sound = distinct(rosters.groups.iter().map(|group| group.number))
+                    && rosters.groups.iter().all(|it| distinct(&it.serving.nodes) && distinct(&it.latest().nodes));
+                require(is_sound, "a group or a node is listed twice")?;
+                Some(Edit::SetRosters(rosters))
+            }
         })
     }
 }

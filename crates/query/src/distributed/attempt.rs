@@ -29,6 +29,7 @@ use tokio::sync::{SetOnce, mpsc};
 use super::Distribution;
 use super::lease::{AttemptId, LeaseUpdate};
 use super::task_root::decode_error;
+use super::worker_set::WorkerSet;
 use crate::runtime::QueryId;
 use crate::settings::QuerySettings;
 
@@ -46,6 +47,8 @@ pub(super) struct AttemptState {
     pub id: AttemptId,
     pub settings: Arc<QuerySettings>,
     pub with_metrics: bool,
+    /// The attempt counts as load on its replica group for as long as this is kept.
+    pub _workers: Arc<WorkerSet>,
     /// Why a plan did not reach its worker. The error is retryable if the network failed, and is not if the plan could
     /// not be encoded or decoded.
     pub delivery_error: Arc<SetOnce<Error>>,

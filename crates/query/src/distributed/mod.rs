@@ -4,7 +4,8 @@
 //! own no data, so every choice made here affects only the cost: each attempt at a query, on any nodes, reads the same
 //! parts at the same snapshot, and gives the same answer. That is why a query that loses a worker can simply be run again.
 //!
-//! - [`routing`] says which node reads which rows, and [`worker_set`] chooses the nodes for one attempt.
+//! - [`routing`] says which of some nodes reads which rows. [`placement`] applies that to the catalog's rosters.
+//! - [`balancing`] chooses the replica group for one attempt, and [`worker_set`] chooses the nodes within it.
 //! - [`gather`] runs the common kind of plan, with one request to each worker for its [`assignment`].
 //! - [`stages`] runs any other plan, shuffling rows between workers. [`codec`] encodes plans of both kinds.
 //! - [`attempt`] lets the coordinator notice a lost worker. [`lease`] and [`task_root`] stop a worker that has lost its
@@ -15,11 +16,14 @@
 
 mod assignment;
 mod attempt;
+mod balancing;
 mod codec;
 #[cfg(test)]
 mod formats;
 mod gather;
 mod lease;
+#[allow(dead_code, reason = "hedging, warming and look-ups are about to use the rest")]
+mod placement;
 mod routing;
 mod stages;
 mod task_root;
@@ -51,9 +55,11 @@ use tokio::time::Instant;
 
 use self::attempt::AttemptState;
 pub(crate) use self::attempt::{Attempt, FailedAttempt};
+use self::balancing::{Balancer, GroupLoad};
 use self::codec::{Codec, DividedScan};
 use self::gather::{GatherExec, PendingPages};
 use self::lease::{AttemptId, LeaseUpdate, Leases};
+use self::placement::Placement;
 use self::routing::Router;
 use self::stages::channels::Channels;
 use self::stages::worker::{TaskHeader, TaskSessions};
@@ -90,6 +96,9 @@ struct DistributionState {
     leases: Arc<Leases>,
     /// The workers that have missed a heartbeat, and until when each is left out of queries.
     avoided_until: Mutex<HashMap<NodeName, Instant>>,
+    /// The last placement that was made, and the catalog that it was made from.
+    placement: Mutex<Option<(Arc<Catalog>, Arc<Placement>)>>,
+    balancer: Balancer,
     warming: WarmingPermits,
 }
 
@@ -131,6 +140,8 @@ impl Distribution {
             channels,
             leases,
             avoided_until: Mutex::default(),
+            placement: Mutex::default(),
+            balancer: Balancer::default(),
             warming: WarmingPermits::default(),
         }));
         routes.on(&this, Self::warm_output);
@@ -178,14 +189,37 @@ impl Distribution {
 
     /// Chooses the nodes to run a query on. Returns `None` if this one had better run it alone.
     pub(crate) fn choose_workers(&self, estimate: &Estimate, mode: Distribute) -> Option<WorkerSet> {
-        let available = || {
-            let catalog = self.0.reader.latest_catalog();
-            let now = Instant::now();
-            let mut avoided = self.0.avoided_until.lock();
-            avoided.retain(|_, until| *until > now);
-            Router::new(Router::up_in(&catalog).filter(|member| !avoided.contains_key(&member.name)))
+        WorkerSet::choose(|rows| self.available_nodes(rows, mode), &self.0.me, estimate, mode)
+    }
+
+    /// The nodes for a query that scans this many rows: one replica group, unless `mode` asks for every node.
+    fn available_nodes(&self, rows: u64, mode: Distribute) -> (Router, Option<GroupLoad>) {
+        let placement = self.placement();
+        if mode != Distribute::Auto {
+            return (placement.router_of_all(), None);
+        }
+        let (router, load) = self.0.balancer.route(&placement, rows, || self.0.host.random.next_u64());
+        (router, Some(load))
+    }
+
+    /// Where blocks are cached now. The workers that this node is avoiding are absent from it.
+    fn placement(&self) -> Arc<Placement> {
+        let catalog = self.0.reader.latest_catalog();
+        let mut placement = match &mut *self.0.placement.lock() {
+            Some((old, placement))
+                if old.members.ptr_eq(&catalog.members) && old.rosters.version == catalog.rosters.version =>
+            {
+                placement.clone()
+            }
+            last => last.insert((catalog.clone(), Arc::new(Placement::new(&catalog)))).1.clone(),
         };
-        WorkerSet::choose(available, &self.0.me, estimate, mode)
+        let now = Instant::now();
+        let mut avoided = self.0.avoided_until.lock();
+        avoided.retain(|_, until| *until > now);
+        for worker in avoided.keys() {
+            placement = Arc::new(placement.without(worker));
+        }
+        placement
     }
 
     pub(crate) fn new_query_id(&self) -> QueryId {
@@ -208,16 +242,17 @@ impl Distribution {
         if has_huge_limit.map_err(from_datafusion)? {
             return Ok(None);
         }
+        let workers = Arc::new(workers);
         let attempt = Arc::new(AttemptState {
             distribution: self.clone(),
             query,
             id: AttemptId(self.0.host.random.next_u64()),
             settings: state.config().get_extension::<QuerySettings>().unwrap_or_default(),
             with_metrics,
+            _workers: workers.clone(),
             delivery_error: Arc::default(),
             busy_workers: Mutex::default(),
         });
-        let workers = Arc::new(workers);
         // An error here means that the plan cannot be encoded. Stages will meet the same error, and report it in a way
         // that makes the query run on this node alone.
         if workers.may_gather()

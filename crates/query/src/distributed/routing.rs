@@ -28,18 +28,95 @@ fn stripe_rows(part: &Part) -> u32 {
     part.rows.div_ceil(STRIPES_PER_PART * BLOCK_ROWS).min(MAX_STRIPE_BLOCKS) * BLOCK_ROWS
 }
 
+fn stripe_of(part: &Part, block: u32) -> u32 {
+    block * BLOCK_ROWS / stripe_rows(part)
+}
+
+fn stripe_hash(part: PartId, stripe: u32) -> u64 {
+    let name = match part {
+        PartId::File(file) => [0, file.job.0, u64::from(file.serial) << 32 | u64::from(stripe)],
+        PartId::Chunk(chunk) => [1, chunk.tablet.0.into(), chunk.serial],
+    };
+    xxh3_64(name.map(u64::to_le_bytes).as_flattened())
+}
+
+fn seed_of(node: &NodeName) -> u64 {
+    xxh3_64(node.as_str().as_bytes())
+}
+
+/// How high a stripe hashes for a node. This is computed for each stripe and each node. Both inputs are hashes already,
+/// so one multiplication mixes enough.
+fn score(stripe_hash: u64, seed: u64) -> u64 {
+    let product = u128::from(stripe_hash ^ seed) * u128::from(seed | 1);
+    product as u64 ^ (product >> 64) as u64
+}
+
+/// The index of the seed for which a stripe hashes highest.
+fn highest(stripe_hash: u64, seeds: &[u64]) -> Option<usize> {
+    seeds.iter().map(|&seed| score(stripe_hash, seed)).position_max()
+}
+
+/// The nodes of a roster, whether or not they can be reached.
+#[derive(Clone, Debug)]
+pub struct Owners {
+    names: Vec<NodeName>,
+    seeds: Vec<u64>,
+}
+
+impl Owners {
+    pub fn new(names: &[NodeName]) -> Self {
+        Self { names: names.to_vec(), seeds: names.iter().map(seed_of).collect() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.names.len()
+    }
+
+    pub fn has(&self, node: &NodeName) -> bool {
+        self.names.contains(node)
+    }
+
+    /// The owner of this block's stripe, and then its second holder.
+    pub fn holders(&self, part: &Part, block: u32) -> impl Iterator<Item = &NodeName> {
+        let hash = stripe_hash(part.id, stripe_of(part, block));
+        let scores = self.seeds.iter().map(|&seed| score(hash, seed));
+        scores.zip(&self.names).k_largest(2).map(|(_, name)| name)
+    }
+}
+
 /// Routes stripes to a list of distinct query nodes. The order of the list does not affect who owns a stripe.
 #[derive(Clone, Debug)]
 pub struct Router {
     members: Vec<Arc<Member>>,
     /// The hash of each member's name.
     seeds: Vec<u64>,
+    /// A stripe goes to its owner under the first of these rosters in which that owner is a member of this router. If
+    /// there is no such roster, it goes to the member for which it hashes highest.
+    preferred: Vec<Arc<Owners>>,
+    /// Whether each stripe starts at a preferred roster of its own, so that all of them share the work.
+    is_spread: bool,
 }
 
 impl Router {
     pub fn new(members: impl IntoIterator<Item = Arc<Member>>) -> Self {
         let members = members.into_iter().unique_by(|member| member.name.clone()).collect_vec();
-        Self { seeds: members.iter().map(|member| xxh3_64(member.name.as_str().as_bytes())).collect(), members }
+        let seeds = members.iter().map(|member| seed_of(&member.name)).collect();
+        Self { members, seeds, preferred: Vec::new(), is_spread: false }
+    }
+
+    /// Sends each stripe to its owner under the first of these rosters that can take it.
+    pub fn preferring(self, rosters: Vec<Arc<Owners>>) -> Self {
+        Self { preferred: rosters, is_spread: false, ..self }
+    }
+
+    /// Divides the stripes among these rosters in proportion to their sizes, and sends each to its owner there.
+    pub fn spreading_over(self, rosters: Vec<Arc<Owners>>) -> Self {
+        Self { is_spread: !rosters.is_empty(), preferred: rosters, ..self }
+    }
+
+    /// A router to other members. A stripe whose owner is among them keeps that owner, unless members were added.
+    pub fn among(&self, members: impl IntoIterator<Item = Arc<Member>>) -> Self {
+        Self { preferred: self.preferred.clone(), is_spread: self.is_spread, ..Self::new(members) }
     }
 
     /// The query nodes that take work.
@@ -52,7 +129,7 @@ impl Router {
     }
 
     pub fn first(&self, count: usize) -> Self {
-        Self::new(self.members.iter().take(count).cloned())
+        self.among(self.members.iter().take(count).cloned())
     }
 
     /// Keeps only the owners of these slices, the busiest first. An owner of nothing but parts of one block, which are
@@ -70,7 +147,7 @@ impl Router {
         let wanted = needed.max(rows.iter().sum::<u64>().div_ceil(rows_each) as usize);
         let owners = (0..rows.len()).filter(|&index| rows[index] > 0);
         let owners = owners.sorted_by_key(|&index| Reverse((is_needed[index], rows[index])));
-        Self::new(owners.take(wanted).map(|index| self.members[index].clone()))
+        self.among(owners.take(wanted).map(|index| self.members[index].clone()))
     }
 
     /// Returns each member's slices. Every row of the input is in exactly one of them.
@@ -109,8 +186,12 @@ impl Router {
 
     /// Whether the stripe that holds this block goes to `node`.
     pub fn routes_to(&self, part: &Part, block: u32, node: &NodeName) -> bool {
-        !self.members.is_empty()
-            && self.members[self.owner(part.id, block * BLOCK_ROWS / stripe_rows(part))].name == *node
+        self.owner_of(part, block).is_some_and(|owner| owner.name == *node)
+    }
+
+    /// The member that reads this block, unless there are no members.
+    pub fn owner_of(&self, part: &Part, block: u32) -> Option<&Arc<Member>> {
+        (!self.members.is_empty()).then(|| &self.members[self.owner(part.id, stripe_of(part, block))])
     }
 
     /// The slice's rows in each stripe, with the index of the stripe's owner. A look-up by position has no stripes.
@@ -130,18 +211,25 @@ impl Router {
     }
 
     fn owner(&self, part: PartId, stripe: u32) -> usize {
-        let name = match part {
-            PartId::File(file) => [0, file.job.0, u64::from(file.serial) << 32 | u64::from(stripe)],
-            PartId::Chunk(chunk) => [1, chunk.tablet.0.into(), chunk.serial],
+        let hash = stripe_hash(part, stripe);
+        let (before, from) = self.preferred.split_at(self.first_preference(hash));
+        let member_under = |roster: &Arc<Owners>| {
+            let seed = roster.seeds[highest(hash, &roster.seeds)?];
+            self.seeds.iter().position(|member| *member == seed)
         };
-        let hash = xxh3_64(name.map(u64::to_le_bytes).as_flattened());
-        // This is computed for each stripe and each node. Both inputs are hashes already, so one multiplication mixes
-        // enough.
-        let score = |seed: &u64| {
-            let product = u128::from(hash ^ seed) * u128::from(*seed | 1);
-            product as u64 ^ (product >> 64) as u64
-        };
-        self.seeds.iter().map(score).position_max().expect("rows are divided among at least one node")
+        let preferred = from.iter().chain(before).find_map(member_under);
+        preferred.or_else(|| highest(hash, &self.seeds)).expect("rows are divided among at least one node")
+    }
+
+    /// The index of the preferred roster that a stripe tries first.
+    fn first_preference(&self, stripe_hash: u64) -> usize {
+        if !self.is_spread {
+            return 0;
+        }
+        let nodes: usize = self.preferred.iter().map(|roster| roster.len()).sum();
+        let rosters = self.preferred.iter().enumerate();
+        let mut roster_by_node = rosters.flat_map(|(index, roster)| std::iter::repeat_n(index, roster.len()));
+        roster_by_node.nth(stripe_hash as usize % nodes.max(1)).unwrap_or(0)
     }
 }
 

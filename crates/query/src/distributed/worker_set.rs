@@ -11,6 +11,7 @@ use std::sync::Arc;
 use silt_core::catalog::Member;
 use silt_scan::leaf::{Estimate, PartSlice, ScanSpec};
 
+use super::balancing::GroupLoad;
 use super::routing::Router;
 use crate::settings::Distribute;
 
@@ -36,13 +37,14 @@ pub struct WorkerSet {
     /// How many rows are worth one thread.
     partition_rows: u64,
     mode: Distribute,
+    _load: Option<GroupLoad>,
 }
 
 impl WorkerSet {
-    /// Returns `None` if the coordinator had better run the query alone. `available` gives the nodes that can take
-    /// work, and is not called for a small query.
+    /// Returns `None` if the coordinator had better run the query alone. `available` gives the nodes that can scan so
+    /// many rows, and is not called for a small query.
     pub fn choose(
-        available: impl FnOnce() -> Router,
+        available: impl FnOnce(u64) -> (Router, Option<GroupLoad>),
         coordinator: &Arc<Member>,
         estimate: &Estimate,
         mode: Distribute,
@@ -57,7 +59,7 @@ impl WorkerSet {
         if !is_worth_spreading {
             return None;
         }
-        let mut scanners = available();
+        let (mut scanners, load) = available(rows);
         if scanners.members().is_empty() {
             return None;
         }
@@ -67,7 +69,7 @@ impl WorkerSet {
         // A stage with one task always runs on the coordinator. To run it on another node, add the coordinator as a
         // second member that has nothing to read. If the one scanner is the coordinator itself, this adds nothing.
         let idle = (scanners.members().len() == 1).then(|| coordinator.clone());
-        let router = Router::new(scanners.members().iter().cloned().chain(idle));
+        let router = scanners.among(scanners.members().iter().cloned().chain(idle));
         if router.members().len() < 2 {
             return None;
         }
@@ -79,6 +81,7 @@ impl WorkerSet {
             partial_groups: estimate.groups.saturating_mul(scanners as u64).min(rows),
             partition_rows: estimate.partition_rows(),
             mode,
+            _load: load,
         })
     }
 

@@ -1,0 +1,193 @@
+//! Where each block is cached, as the catalog's [rosters](silt_core::catalog::Rosters) say. This is a pure value.
+//!
+//! A query runs in one replica group, and follows that group's serving roster. A node that is down, or that this node
+//! cannot reach, is *absent*. It keeps its place in the roster, so no other node's stripes move, and its own go to a
+//! *standby* that has them cached: their second holders, or else their owners in another group.
+//!
+//! Whatever the rosters say, every row goes to exactly one node, and a query can run. With no usable group it runs on
+//! the nodes that are up, and with none of those it runs on its coordinator.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use silt_core::NodeName;
+use silt_core::catalog::{Catalog, Member, MemberState, Role, Roster, Rosters};
+use silt_scan::reader::Part;
+
+use super::routing::{Owners, Router};
+
+#[derive(Clone, Debug)]
+pub struct Placement {
+    rosters: Arc<Rosters>,
+    /// The groups that can run a query. Each has at least one node that is present.
+    groups: Vec<Group>,
+}
+
+/// A replica group, as its serving roster stands.
+#[derive(Clone, Debug)]
+pub struct Group {
+    pub number: u32,
+    owners: Arc<Owners>,
+    has_second_holders: bool,
+    /// The nodes of the roster that can be given work.
+    present: Router,
+}
+
+/// The nodes among which a late node's slices can be divided again.
+pub struct Standby {
+    pub router: Router,
+    /// Whether they are expected to have those slices cached.
+    pub is_warm: bool,
+}
+
+/// The blocks that one node should have cached.
+#[derive(Clone, Debug)]
+pub struct Share {
+    node: NodeName,
+    /// Each roster that has the node, and how many nodes cache each block under it.
+    rosters: Vec<(Owners, usize)>,
+}
+
+impl Placement {
+    pub fn new(catalog: &Catalog) -> Self {
+        let group_of = |number, roster: &Roster, is_present: &dyn Fn(MemberState) -> bool| {
+            let members = roster.nodes.iter().filter_map(|name| catalog.members.get(name));
+            let present = members.filter(|member| member.role == Role::Query && is_present(member.state));
+            Group {
+                number,
+                owners: Arc::new(Owners::new(&roster.nodes)),
+                has_second_holders: roster.has_second_holders,
+                present: Router::new(present.cloned()),
+            }
+        };
+        let serving = |is_present: &dyn Fn(MemberState) -> bool| {
+            catalog.rosters.groups.iter().map(|group| group_of(group.number, &group.serving, is_present)).collect_vec()
+        };
+        // A node that has restarted is cold, so a standby does its work while it loads. Without a standby it does that
+        // work itself, because any other node would fetch the same blocks only to drop them again.
+        let mut groups = serving(&|state| matches!(state, MemberState::Up | MemberState::Draining));
+        if !groups.iter().any(Group::has_every_block) {
+            groups = serving(&|state| state != MemberState::Down);
+        }
+        if groups.iter().all(|group| group.size() == 0) {
+            let up = catalog.members_with(Role::Query).filter(|member| member.state == MemberState::Up);
+            let roster = Roster { nodes: up.map(|member| member.name.clone()).collect(), has_second_holders: false };
+            groups = vec![group_of(0, &roster, &|_| true)];
+        }
+        Self::of_usable(catalog.rosters.clone(), groups)
+    }
+
+    /// Leaves out the groups that have lost half of their nodes, unless all have.
+    fn of_usable(rosters: Arc<Rosters>, mut groups: Vec<Group>) -> Self {
+        let is_usable = |group: &Group| group.size() > group.absent() || group.has_every_block();
+        let is_any_usable = groups.iter().any(is_usable);
+        groups.retain(|group| if is_any_usable { is_usable(group) } else { group.size() > 0 });
+        Self { rosters, groups }
+    }
+
+    /// The same placement, with this node absent too.
+    pub fn without(&self, node: &NodeName) -> Self {
+        let others = |group: &Group| {
+            let members = group.present.members().iter().filter(|member| member.name != *node);
+            Group { present: Router::new(members.cloned()), ..group.clone() }
+        };
+        Self::of_usable(self.rosters.clone(), self.groups.iter().map(others).collect())
+    }
+
+    pub fn groups(&self) -> &[Group] {
+        &self.groups
+    }
+
+    /// Routes a query that runs in one of [`Self::groups`].
+    pub fn router(&self, group: &Group) -> Router {
+        match self.twin_of(group.number).filter(|_| !group.has_every_block()) {
+            None => group.present.clone(),
+            Some(twin) => {
+                let members = group.present.members().iter().chain(twin.present.members()).cloned();
+                Router::new(members).preferring(vec![group.owners.clone(), twin.owners.clone()])
+            }
+        }
+    }
+
+    /// Routes a query that uses every group at once. Each stripe still goes to a node that has it cached.
+    pub fn router_of_all(&self) -> Router {
+        if let [only] = &self.groups[..] {
+            return self.router(only);
+        }
+        let members = self.groups.iter().flat_map(|group| group.present.members()).cloned();
+        Router::new(members).spreading_over(self.groups.iter().map(|group| group.owners.clone()).collect())
+    }
+
+    /// The nodes that can do a late node's work. It is `None` only if there is no other node.
+    pub fn standby(&self, late: &NodeName) -> Option<Standby> {
+        let rest = self.without(late);
+        let own = rest.groups.iter().find(|group| group.owners.has(late));
+        let number = self.groups.iter().find(|group| group.owners.has(late)).map_or(0, |group| group.number);
+        let group = own.filter(|own| own.has_every_block()).or_else(|| rest.twin_of(number)).or(rest.groups.first())?;
+        Some(Standby { router: rest.router(group), is_warm: group.has_every_block() || rest.groups.len() > 1 })
+    }
+
+    /// The node that `asker` should read one block from. That is its owner in the asker's own group, if it has one.
+    pub fn holder(&self, part: &Part, block: u32, asker: &NodeName) -> Option<Arc<Member>> {
+        let group = self.groups.iter().find(|group| group.owners.has(asker)).or(self.groups.last())?;
+        if group.has_every_block() {
+            group.present.owner_of(part, block).cloned()
+        } else {
+            self.router(group).owner_of(part, block).cloned()
+        }
+    }
+
+    /// The nodes that are present, and should have this block cached now. Those of the oldest group are first.
+    pub fn holders(&self, part: &Part, block: u32) -> Vec<Arc<Member>> {
+        let in_group = |group: &Group| {
+            let names = group.owners.holders(part, block).take(copies(group.has_second_holders));
+            names.filter_map(|name| group.present.members().iter().find(|it| it.name == *name).cloned()).collect_vec()
+        };
+        self.groups.iter().flat_map(in_group).unique_by(|member| member.name.clone()).collect()
+    }
+
+    /// What a node should cache, under the serving and the next rosters together. It depends on the rosters alone, and
+    /// not on who is present, so nodes that join together agree on their shares.
+    pub fn share_of(&self, node: &NodeName) -> Share {
+        let rosters = self.rosters.listing(node).map(|it| (Owners::new(&it.nodes), copies(it.has_second_holders)));
+        let mut rosters = rosters.collect_vec();
+        if self.rosters.groups.is_empty() {
+            let up = self.groups.iter().flat_map(|group| group.present.members()).map(|member| &member.name);
+            rosters.push((Owners::new(&up.chain([node]).unique().cloned().collect_vec()), 1));
+        }
+        Share { node: node.clone(), rosters }
+    }
+
+    /// The group that stands in for the one with this number: the next in a circle, and a whole one if there is any.
+    fn twin_of(&self, number: u32) -> Option<&Group> {
+        let others = self.groups.iter().filter(|group| group.number != number);
+        others.min_by_key(|group| (!group.has_every_block(), group.number.wrapping_sub(number)))
+    }
+}
+
+impl Group {
+    /// How many of its nodes are present.
+    pub fn size(&self) -> usize {
+        self.present.members().len()
+    }
+
+    fn absent(&self) -> usize {
+        self.owners.len() - self.size()
+    }
+
+    /// Whether the nodes that are present have every block cached between them.
+    pub fn has_every_block(&self) -> bool {
+        self.size() > 0 && self.absent() < copies(self.has_second_holders)
+    }
+}
+
+impl Share {
+    pub fn holds(&self, part: &Part, block: u32) -> bool {
+        self.rosters.iter().any(|(owners, copies)| owners.holders(part, block).take(*copies).contains(&self.node))
+    }
+}
+
+/// How many nodes of a roster cache each block.
+fn copies(has_second_holders: bool) -> usize {
+    if has_second_holders { 2 } else { 1 }
+}
