@@ -32,7 +32,7 @@ impl Session {
             let copied = self.add_copy(&mut writes, sql, &mut stage).await;
             self.block.writes = Some(writes);
             match copied {
-                Err(error) => self.excuse(error).await?,
+                Err(error) => self.fail_unless_resend(error).await?,
                 done => return done,
             }
         }
@@ -45,7 +45,7 @@ impl Session {
     }
 
     async fn add_copy(&mut self, writes: &mut Transaction, sql: &str, stage: &mut Stage) -> Result<u64> {
-        let mut copy = self.client.watch(self.server.sql_writer.copy_in(writes, sql, &self.values.query)).await?;
+        let mut copy = self.client.watch(self.server.sql_writer.copy_in(writes, sql, &self.variables.query)).await?;
         self.client.replies.begin_copy_in(copy.is_binary(), copy.columns());
         *stage = Stage::Receiving;
         while let Some(data) = self.copy_data().await? {
@@ -55,7 +55,7 @@ impl Session {
         copy.finish(writes).await
     }
 
-    /// `None` at its end.
+    /// Returns the client's next piece of data, or `None` at the end of the `COPY`.
     async fn copy_data(&mut self) -> Result<Option<Bytes>> {
         loop {
             match self.client.watched_request().await? {
@@ -91,8 +91,8 @@ impl Session {
             }
         };
         let mut cursor = self.query(&query.into(), &[]).await?;
-        let (names, replies) =
-            (cursor.columns.iter().map(|column| &*column.name).collect_vec(), &mut self.client.replies);
+        let names = cursor.columns.iter().map(|column| &*column.name).collect_vec();
+        let replies = &mut self.client.replies;
         replies.begin_copy_out(options.format == CopyFormat::Binary, names.len());
         if options.header != CopyHeader::Absent {
             replies.copy_data(|out| {
@@ -142,7 +142,9 @@ impl LineWriter<'_> {
     /// `write` appends a column's plain text, or returns `None` for null. Most text needs no escaping, and stays put.
     fn fields(&self, forced: &[bool], out: &mut Vec<u8>, write: impl Fn(usize, &mut Vec<u8>) -> Option<()>) {
         for (column, &is_forced) in forced.iter().enumerate() {
-            out.extend((column > 0).then_some(self.options.delimiter));
+            if column > 0 {
+                out.push(self.options.delimiter);
+            }
             let start = out.len();
             match write(column, out) {
                 None => out.extend(self.options.null.bytes()),
@@ -160,13 +162,10 @@ impl LineWriter<'_> {
             let text = out.split_off(start);
             out.push(self.options.quote);
             for byte in text {
-                out.extend(
-                    [self.options.quote, self.options.escape]
-                        .contains(&byte)
-                        .then_some(self.options.escape)
-                        .into_iter()
-                        .chain([byte]),
-                );
+                if byte == self.options.quote || byte == self.options.escape {
+                    out.push(self.options.escape);
+                }
+                out.push(byte);
             }
             out.push(self.options.quote);
         }

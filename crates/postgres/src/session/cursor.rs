@@ -14,7 +14,7 @@ use silt_txn::Returned;
 
 use crate::wire::{Client, Formats, ReplyBuffer};
 
-/// PostgreSQL's limit. The protocol's is not much higher.
+/// This is PostgreSQL's limit on the columns of a result.
 const MAX_COLUMNS: usize = 1_664;
 
 pub(super) struct ResultCursor {
@@ -40,7 +40,7 @@ impl ResultCursor {
 
     pub fn of_returned(mut returned: Returned, zone: &TimeZone) -> Self {
         let columns = returned.columns.clone();
-        // The stream owns it whole, and so its reservation of memory.
+        // The stream owns all of `returned`, so the memory reservation lasts until the last row has been sent.
         let batches = stream::iter(std::iter::from_fn(move || returned.next_batch().map(Ok))).boxed();
         Self { columns, batches, zone: zone.clone(), printers: vec![], rows: 0..0 }
     }
@@ -80,7 +80,8 @@ impl ResultCursor {
                     .iter()
                     .zip(batch.columns())
                     .map(|(column, values)| Printer::new(column.ty, values, &self.zone));
-                (self.printers, self.rows) = (printers.collect::<Result<_>>()?, 0..batch.num_rows());
+                self.printers = printers.collect::<Result<_>>()?;
+                self.rows = 0..batch.num_rows();
                 continue;
             };
             client.replies.or_nothing(|replies| write(&self.printers, row, replies))?;
@@ -95,7 +96,8 @@ impl ResultCursor {
     }
 }
 
-/// A count, then each value after its length: a `DataRow`, or a row of a binary `COPY`.
+/// Writes the number of fields, and then each field's length and value. A `DataRow` and a row of a binary `COPY` both
+/// have this form.
 pub(super) fn write_fields(printers: &[Printer], row: usize, is_binary: impl Fn(usize) -> bool, out: &mut Vec<u8>) {
     out.extend((printers.len() as u16).to_be_bytes());
     printers.iter().enumerate().for_each(|(column, printer)| printer.field(row, is_binary(column), out));

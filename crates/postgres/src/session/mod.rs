@@ -1,20 +1,37 @@
 //! One client's conversation with the server.
 //!
-//! The simple protocol (here) and the [`extended`] one both come down to [`Session::perform`] of a [`Statement`], in
-//! a transaction [`block`]. An error rolls the block back and is reported; only a socket that can no longer be
-//! understood ends the session.
+//! The loop in this file reads a message, answers it, and decides when to flush the replies. An error is reported and
+//! aborts the transaction block. The session itself ends only if the client can no longer be understood, if it idles too
+//! long inside a transaction, or if the node shuts down.
+//!
+//! Each layer uses only those below it:
+//!
+//! | layer | modules |
+//! |---|---|
+//! | the two protocols | [`simple`], [`extended`] |
+//! | running a statement of any kind | [`perform`] |
+//! | the kinds of statement | [`copy`], [`read`], [`write`](mod@write), [`savepoints`] |
+//! | what is kept between statements | [`resend`], [`block`], [`portal`], [`prepared`], [`variables`] |
+//! | a statement's text, and its rows | [`statement`], [`words`], [`cursor`] |
+//!
+//! So a `SELECT` goes from `Session::simple_query` through `perform` to `query`, and `send` writes out its rows.
 
 mod block;
 mod copy;
 mod cursor;
 mod extended;
 mod perform;
+mod portal;
+mod prepared;
+mod read;
 mod resend;
 mod savepoints;
+mod simple;
 mod startup;
 mod statement;
 mod variables;
 mod words;
+mod write;
 
 use std::collections::HashMap;
 use std::pin::pin;
@@ -32,18 +49,17 @@ use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
 use self::block::{BlockState, TransactionBlock};
-use self::extended::{Portal, Prepared};
-use self::perform::StatementPosition;
+use self::portal::Portal;
+use self::prepared::Prepared;
 pub(crate) use self::startup::Cancels;
-use self::statement::Statement;
 use self::variables::SessionVariables;
 use crate::PostgresSettings;
-use crate::wire::{Client, ClientMessage, Formats, Severity, violation};
+use crate::wire::{Client, ClientMessage, Severity, violation};
 
 /// How long a new connection has to complete its handshake.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long a last error may take to send.
-const FAREWELL: Duration = Duration::from_secs(1);
+/// How long a session that is ending may take to send its last replies.
+const FINAL_FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What all sessions share.
 pub(crate) struct Server {
@@ -59,16 +75,16 @@ struct Session {
     server: Arc<Server>,
     client: Client,
     block: TransactionBlock,
-    values: Arc<SessionVariables>,
-    /// What `RESET` goes back to.
-    first_values: Arc<SessionVariables>,
-    /// What the client was last told.
-    reported_values: Arc<SessionVariables>,
+    variables: Arc<SessionVariables>,
+    /// The variables that the session started with, to which `RESET` goes back.
+    initial_variables: Arc<SessionVariables>,
+    /// The variables as they were last reported to the client.
+    reported_variables: Arc<SessionVariables>,
     statements: HashMap<String, Arc<Prepared>>,
     portals: HashMap<String, Portal>,
     /// After an error in the extended protocol, messages are dropped up to the next `Sync`.
     is_skipping: bool,
-    /// The last thing sent was that we are ready, outside any block. So the session can end with nothing half done.
+    /// Whether the last reply was `ReadyForQuery`, outside any block. The session can then end with nothing half done.
     is_idle: bool,
     /// Whether the client is likely to be waiting for what is buffered, even if it has sent more.
     has_rows_to_send: bool,
@@ -80,31 +96,39 @@ pub(crate) async fn run(socket: TcpStream, server: Arc<Server>) {
     let mut client = Client::new(socket, cancelled, &server.settings);
     let greeted = timeout(STARTUP_TIMEOUT, startup::greet(&mut client, cancel, &server));
     let ending = match greeted.await.unwrap_or_else(|_| Err(violation("the connection took too long to start"))) {
-        Ok(Some((_registration, values))) => {
-            let mut session = Session::new(server, client, values);
-            let ending = session.converse().await;
+        Ok(Some((_registration, variables))) => {
+            let mut session = Session::new(server, client, variables);
+            let ending = session.serve().await;
             client = session.client;
             ending
         }
-        other => other.map(drop),
+        Ok(None) => Ok(()),
+        Err(error) => Err(error),
     };
     if let Err(error) = ending {
         client.replies.error(Severity::Fatal, &error);
     }
-    timeout(FAREWELL, client.flush()).await.ok();
+    timeout(FINAL_FLUSH_TIMEOUT, client.flush()).await.ok();
+}
+
+async fn sleep_or_never(duration: Option<Duration>) {
+    match duration {
+        Some(duration) => tokio::time::sleep(duration).await,
+        None => std::future::pending().await,
+    }
 }
 
 impl Session {
-    fn new(server: Arc<Server>, mut client: Client, values: Arc<SessionVariables>) -> Self {
-        values.report(None, &mut client.replies);
+    fn new(server: Arc<Server>, mut client: Client, variables: Arc<SessionVariables>) -> Self {
+        variables.report(None, &mut client.replies);
         client.replies.ready(b'I');
         Self {
             server,
             client,
             block: TransactionBlock::default(),
-            first_values: Arc::clone(&values),
-            reported_values: Arc::clone(&values),
-            values,
+            initial_variables: Arc::clone(&variables),
+            reported_variables: Arc::clone(&variables),
+            variables,
             statements: HashMap::new(),
             portals: HashMap::new(),
             is_skipping: false,
@@ -114,25 +138,25 @@ impl Session {
         }
     }
 
-    async fn converse(&mut self) -> Result<()> {
+    async fn serve(&mut self) -> Result<()> {
         // A child token has a lock of its own, where the server's would be shared by every connection.
         let drain = self.server.drain.child_token();
         let stalls = StallWatch::default();
         loop {
-            let patience = self.values.idle_timeout.filter(|_| self.block.state != BlockState::Implicit);
+            let idle_timeout = self.variables.idle_timeout.filter(|_| self.block.state != BlockState::Implicit);
             let request = tokio::select! {
                 biased;
                 () = drain.cancelled(), if self.is_idle => {
                     return Err(Error::invalid(SqlState::SHUTTING_DOWN, "this node is shutting down; connect to another"));
                 }
                 request = self.client.request() => request?,
-                () = async { tokio::time::sleep(patience.unwrap_or_default()).await }, if patience.is_some() => {
+                () = sleep_or_never(idle_timeout) => {
                     return Err(Error::invalid(SqlState::IDLE_IN_TRANSACTION, "the transaction was idle for too long"));
                 }
             };
             let ends_in_ready = match request {
                 ClientMessage::Terminate => return Ok(()),
-                // What is left of a `COPY` that failed.
+                // The client may still be sending the data of a `COPY` that has failed.
                 ClientMessage::CopyData(_) | ClientMessage::CopyDone | ClientMessage::CopyFail(_) => continue,
                 ClientMessage::Sync => true,
                 _ if self.is_skipping => continue,
@@ -141,8 +165,9 @@ impl Session {
                 | ClientMessage::Malformed { is_extended: false, .. } => true,
                 _ => false,
             };
-            (self.is_idle, self.is_skipping) = (false, false);
-            let answered = stalls.run(self.values.query.connection, pin!(self.answer(request))).await;
+            self.is_idle = false;
+            self.is_skipping = false;
+            let answered = stalls.run(self.variables.query.connection, pin!(self.answer(request))).await;
             if let Err(error) = answered {
                 if self.client.is_broken() {
                     return Err(error);
@@ -151,7 +176,8 @@ impl Session {
                 self.is_skipping = !ends_in_ready;
             }
             if ends_in_ready {
-                // A client that has sent more is not yet waiting to hear that its snapshot is open.
+                // The block's snapshot must be pinned durably before the client is told that it is open. A client that
+                // has already sent more is not waiting to hear that, so the wait is put off.
                 if let Some(durable_pin) = self.block.durable_pin.as_mut().filter(|_| !self.client.has_sent_more())
                     && let Err(error) = durable_pin.wait_until_durable().await
                 {
@@ -185,39 +211,6 @@ impl Session {
         }
     }
 
-    async fn simple_query(&mut self, sql: &str) -> Result<()> {
-        let mut statements = words::split(sql).peekable();
-        if statements.peek().is_none() {
-            self.client.replies.complete("");
-        }
-        let mut is_first = true;
-        while let Some(text) = statements.next() {
-            let place = StatementPosition { is_first, is_last: statements.peek().is_none() };
-            let statement = Statement::classify(text)?;
-            self.client.begin_statement(self.values.statement_timeout);
-            let outcome = self.perform(&statement, &[], place).await?;
-            if let Some(columns) = self.columns_of(&outcome) {
-                let columns = columns.to_vec();
-                self.client.replies.columns(Some(&columns), &Formats::default());
-            }
-            let tag = self.send(&mut { outcome }, &Formats::default(), 0).await?;
-            // The last statement is not complete until its transaction is.
-            if place.is_last {
-                self.commit_if_implicit().await?;
-            }
-            self.client.replies.complete(&tag.unwrap_or_default());
-            if self.client.is_full() {
-                self.client.flush().await?;
-            }
-            is_first = false;
-        }
-        Ok(())
-    }
-
-    async fn commit_if_implicit(&mut self) -> Result<()> {
-        if self.block.state == BlockState::Implicit { self.commit().await } else { Ok(()) }
-    }
-
     fn fail(&mut self, error: &Error) {
         if matches!(error.kind, ErrorKind::Internal | ErrorKind::Corrupt) {
             tracing::error!(%error, "a statement failed");
@@ -228,9 +221,9 @@ impl Session {
     }
 
     fn ready(&mut self) {
-        if !Arc::ptr_eq(&self.values, &self.reported_values) {
-            self.values.report(Some(&self.reported_values), &mut self.client.replies);
-            self.reported_values = Arc::clone(&self.values);
+        if !Arc::ptr_eq(&self.variables, &self.reported_variables) {
+            self.variables.report(Some(&self.reported_variables), &mut self.client.replies);
+            self.reported_variables = Arc::clone(&self.variables);
         }
         self.is_idle = self.block.state == BlockState::Implicit;
         self.client.replies.ready(match self.block.state {

@@ -17,15 +17,16 @@ use super::Session;
 use super::words::StatementWords;
 
 impl Session {
-    /// Gives a write's error back, unless the block turns out to be a resend.
-    pub(super) async fn excuse(&mut self, error: Error) -> Result<()> {
+    /// Returns a write's error, unless the block turns out to be a resend. In that case its writes are dropped.
+    pub(super) async fn fail_unless_resend(&mut self, error: Error) -> Result<()> {
         let would_recur = matches!(error.kind, ErrorKind::Invalid(code) if code != SqlState::CANCELLED);
         if would_recur
             && !self.client.is_broken()
             && let Ok(Some(source)) = self.source()
             && self.client.watch(Box::pin(self.server.engine.log().is_resend(source.clone()))).await?
         {
-            (self.block.writes, self.block.resent) = (None, Some(source));
+            self.block.writes = None;
+            self.block.resent = Some(source);
             return Ok(());
         }
         Err(error)

@@ -10,11 +10,8 @@ use silt_query::DATABASE;
 use tokio::sync::watch;
 
 use super::Server;
-use super::variables::SessionVariables;
+use super::variables::{SessionVariables, USER};
 use crate::wire::{Client, Greeting, violation};
-
-/// The one role.
-pub(super) const USER: &str = "silt";
 
 /// This node's sessions, by their numbers: each one's secret, and the way to interrupt it.
 #[derive(Default)]
@@ -57,7 +54,7 @@ pub(super) async fn greet(
                 }
                 let secret = rand::random();
                 let registration = register(server, secret, cancel)?;
-                let values = first_values(registration.connection, &options)?;
+                let values = initial_variables(registration.connection, &options)?;
                 client.replies.welcome(registration.connection, secret);
                 return Ok(Some((registration, values)));
             }
@@ -77,7 +74,7 @@ fn register(server: &Arc<Server>, secret: i32, cancel: watch::Sender<()>) -> Res
     Ok(Registration { server: Arc::clone(server), connection })
 }
 
-fn first_values(connection: i32, options: &[(String, String)]) -> Result<Arc<SessionVariables>> {
+fn initial_variables(connection: i32, options: &[(String, String)]) -> Result<Arc<SessionVariables>> {
     let option = |wanted: &str| options.iter().find(|(name, _)| name == wanted).map(|(_, value)| &**value);
     let user = option("user").unwrap_or_default();
     if user != USER {

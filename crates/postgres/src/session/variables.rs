@@ -15,6 +15,9 @@ use silt_sql::TimeZone;
 use super::statement::Isolation;
 use crate::wire::ReplyBuffer;
 
+/// The name of the only role.
+pub(super) const USER: &str = "silt";
+
 /// Names with a dot are the application's own, so there could be any number of them.
 const MAX_VARIABLES: usize = 256;
 const MAX_BYTES: usize = 4_096;
@@ -44,7 +47,7 @@ const KNOWN: [(&str, &str); 34] = [
     ("server_encoding", "UTF8"),
     ("server_version", POSTGRES_VERSION),
     ("server_version_num", "150000"),
-    ("session_authorization", super::startup::USER),
+    ("session_authorization", USER),
     ("silt.distribute", "auto"),
     ("silt.fuse", "on"),
     ("silt.join_sides", "best"),

@@ -1,0 +1,121 @@
+//! The results of statements, and the portals that keep them between messages.
+//!
+//! A *portal* is PostgreSQL's word for a statement that is bound to its parameters, and whose rows can be read a few at a
+//! time. The protocol's `Bind` and SQL's `DECLARE` both make one. Portals end with their transaction.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+use silt_query::ResultColumn;
+use silt_sql::Parameter;
+
+use super::Session;
+use super::cursor::ResultCursor;
+use super::prepared::Prepared;
+use super::statement::Statement;
+use crate::wire::Formats;
+
+/// The limit is low because each portal may keep a query running.
+const MAX_PORTALS: usize = 64;
+
+pub(super) struct Portal {
+    pub prepared: Arc<Prepared>,
+    pub parameters: Vec<Parameter>,
+    pub formats: Formats,
+    /// `None` until the statement has been started.
+    pub outcome: Option<StatementOutcome>,
+}
+
+/// What a statement has left to send. The reply ends with a *command tag*, such as `INSERT 0 5`.
+pub(super) enum StatementOutcome {
+    /// The statement has finished, and only this tag is left.
+    Done(Cow<'static, str>),
+    /// The statement returns rows. Its tag is the verb, followed by the number of rows unless the verb is `SHOW`.
+    Rows { cursor: ResultCursor, verb: &'static str },
+    /// The statement returns the next rows of the portal that has this name.
+    Fetch { name: String, max_rows: u64 },
+}
+
+impl Session {
+    pub(super) fn keep_portal(&mut self, name: String, portal: Portal) -> Result<()> {
+        if !name.is_empty() && self.portals.contains_key(&name) {
+            return Err(Error::invalid(SqlState::DUPLICATE_PORTAL, format!("cursor \"{name}\" already exists")));
+        }
+        if !name.is_empty() && self.portals.len() >= MAX_PORTALS {
+            return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "the transaction has too many cursors"));
+        }
+        self.portals.insert(name, portal);
+        Ok(())
+    }
+
+    /// Removes a portal so that it can be run. The caller puts it back, except after an error, which ends the portal.
+    pub(super) fn take_portal(&mut self, name: &str) -> Result<Portal> {
+        let missing = || Error::invalid(SqlState::UNDEFINED_PORTAL, format!("cursor \"{name}\" does not exist"));
+        self.portals.remove(name).ok_or_else(missing)
+    }
+
+    /// Keeps the result of `DECLARE` as a portal that has already been started.
+    pub(super) fn declare(&mut self, name: String, cursor: ResultCursor) -> Result<()> {
+        let portal = Portal {
+            prepared: Arc::new(Prepared::new(Statement::Query("".into()), vec![])),
+            parameters: vec![],
+            formats: Formats::default(),
+            outcome: Some(StatementOutcome::Rows { cursor, verb: "SELECT" }),
+        };
+        self.keep_portal(name, portal)
+    }
+
+    pub(super) fn declared_columns(&self, name: &str) -> Option<&[ResultColumn]> {
+        match &self.portals.get(name)?.outcome {
+            Some(StatementOutcome::Rows { cursor, .. }) => Some(&cursor.columns),
+            _ => None,
+        }
+    }
+
+    pub(super) fn columns_of<'a>(&'a self, outcome: &'a StatementOutcome) -> Option<&'a [ResultColumn]> {
+        match outcome {
+            StatementOutcome::Done(_) => None,
+            StatementOutcome::Rows { cursor, .. } => Some(&cursor.columns),
+            StatementOutcome::Fetch { name, .. } => self.declared_columns(name),
+        }
+    }
+
+    /// Sends the outcome's rows, if it has any. Returns the command tag, or `None` if it stopped after `max_rows` rows.
+    /// A `max_rows` of zero means that there is no limit.
+    pub(super) async fn send(
+        &mut self,
+        outcome: &mut StatementOutcome,
+        formats: &Formats,
+        max_rows: u64,
+    ) -> Result<Option<Cow<'static, str>>> {
+        match outcome {
+            StatementOutcome::Done(tag) => Ok(Some(tag.clone())),
+            StatementOutcome::Rows { cursor, verb } => {
+                self.has_rows_to_send = true;
+                let rows = cursor.send(&mut self.client, formats, max_rows).await?;
+                if max_rows > 0 && rows == max_rows {
+                    return Ok(None);
+                }
+                let tag = if *verb == "SHOW" { (*verb).into() } else { format!("{verb} {rows}").into() };
+                Ok(Some(tag))
+            }
+            StatementOutcome::Fetch { name, max_rows } => {
+                self.has_rows_to_send = true;
+                let rows = self.fetch(name, formats, *max_rows).await?;
+                Ok(Some(format!("FETCH {rows}").into()))
+            }
+        }
+    }
+
+    async fn fetch(&mut self, name: &str, formats: &Formats, max_rows: u64) -> Result<u64> {
+        let mut portal = self.take_portal(name)?;
+        let Some(StatementOutcome::Rows { cursor, .. }) = &mut portal.outcome else {
+            return Err(Error::unsupported(format!("\"{name}\" is not a cursor")));
+        };
+        let rows = cursor.send(&mut self.client, formats, max_rows).await?;
+        self.portals.insert(name.to_owned(), portal);
+        Ok(rows)
+    }
+}

@@ -1,0 +1,134 @@
+//! Statements that write, and the commit of their block.
+//!
+//! A write usually only adds to its block's write set. If it is the last statement of an implicit block, the transaction
+//! manager runs and commits it in one call, so that it can run the statement again after a conflict.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+use silt_sql::Parameter;
+use silt_txn::{Done, Transaction};
+use tokio::time::timeout;
+
+use super::block::BlockState;
+use super::cursor::ResultCursor;
+use super::portal::StatementOutcome;
+use super::{Session, resend};
+
+/// How often a cancelled write checks whether its commit is still in flight.
+const COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+impl Session {
+    /// Runs DML or DDL. `is_last` says that the client sent no more statements with this one.
+    pub(super) async fn write(
+        &mut self,
+        sql: &str,
+        parameters: &[Parameter],
+        is_last: bool,
+    ) -> Result<StatementOutcome> {
+        if self.block.resent.is_none() {
+            let writes = self.take_writes()?;
+            let done = if is_last && self.block.state == BlockState::Implicit {
+                self.write_and_commit(writes, sql, parameters).await
+            } else {
+                self.add_write(writes, sql, parameters).await
+            };
+            match done {
+                Ok(done) => return Ok(self.outcome_of(done)),
+                Err(error) => self.fail_unless_resend(error).await?,
+            }
+        }
+        // The block is a resend, so the write is skipped.
+        Ok(StatementOutcome::Done(resend::tag_of(sql).into()))
+    }
+
+    async fn add_write(&mut self, mut writes: Transaction, sql: &str, parameters: &[Parameter]) -> Result<Done> {
+        let work = self.server.sql_writer.execute(&mut writes, sql, parameters, &self.variables.query);
+        let done = self.client.watch(work).await;
+        self.block.writes = Some(writes);
+        done
+    }
+
+    async fn write_and_commit(&mut self, mut writes: Transaction, sql: &str, parameters: &[Parameter]) -> Result<Done> {
+        if let Some(source) = self.source()? {
+            writes.set_source(source);
+        }
+        let settings = Arc::clone(&self.variables.query);
+        let is_committing = writes.commit_in_flight();
+        let mut work = pin!(self.server.sql_writer.execute_and_commit(writes, sql, parameters, &settings));
+        let mut is_finished = false;
+        let until_finished = async {
+            let done = work.as_mut().await;
+            is_finished = true;
+            done
+        };
+        let mut done = self.client.watch(until_finished).await;
+        // The statement may have been cancelled, or have timed out, while the log was deciding on its commit. Reporting
+        // that would claim that nothing was written, so wait for the decision instead.
+        while !is_finished && is_committing.load(Ordering::Relaxed) {
+            if let Ok(decided) = timeout(COMMIT_POLL_INTERVAL, work.as_mut()).await {
+                done = decided;
+                is_finished = true;
+            }
+        }
+        if done.is_ok() {
+            self.block.forget_source();
+        }
+        done
+    }
+
+    fn outcome_of(&mut self, done: Done) -> StatementOutcome {
+        if let Some(notice) = &done.notice {
+            self.client.replies.notice(notice);
+        }
+        match done.returned {
+            Some(rows) => {
+                let cursor = ResultCursor::of_returned(rows, &self.variables.query.time_zone);
+                StatementOutcome::Rows { cursor, verb: done.verb }
+            }
+            None => StatementOutcome::Done(done.tag().into()),
+        }
+    }
+
+    pub(super) async fn commit_if_implicit(&mut self) -> Result<()> {
+        if self.block.state == BlockState::Implicit { self.commit().await } else { Ok(()) }
+    }
+
+    /// Commits the block, which ends even if that fails. A cancellation does not interrupt the commit, because only the log
+    /// can say how it ended.
+    pub(super) async fn commit(&mut self) -> Result<()> {
+        let committed = Box::pin(self.commit_writes()).await;
+        self.end(committed.is_ok());
+        committed
+    }
+
+    async fn commit_writes(&mut self) -> Result<()> {
+        let source = self.source()?;
+        if self.block.resent.is_some() {
+            // Under another sequence number, the writes that were skipped would be acknowledged and lost.
+            if source != self.block.resent {
+                let changed = "silt.source and silt.sequence were changed after the transaction was taken for a resend";
+                return Err(Error::invalid(SqlState::INVALID_PARAMETER, changed));
+            }
+            return Ok(());
+        }
+        let Some(source) = source else {
+            return match self.block.writes.take() {
+                Some(writes) => writes.commit().await,
+                None => Ok(()),
+            };
+        };
+        // A numbered transaction is committed even if it wrote nothing, so that its sequence number is used up.
+        let mut writes = self.take_writes()?;
+        writes.set_source(source);
+        match writes.commit().await {
+            Ok(()) => Ok(()),
+            // The first sending may have committed while this one was repairing a conflict.
+            Err(error) => self.fail_unless_resend(error).await,
+        }
+    }
+}
