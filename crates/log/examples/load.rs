@@ -17,7 +17,7 @@ use silt_core::catalog::Checkpoint;
 use silt_core::change::{Action, Batch, BatchBuilder, Change};
 use silt_core::{ColumnType, Schema, SchemaVersion, TableId};
 use silt_host::{Host, Random};
-use silt_log::{CommitDelay, Ddl, Feed, LogClient, LogSettings, Maintenance, Op, SourcePosition, Step, Transaction};
+use silt_log::{CommitDelay, CommitRequest, Ddl, Feed, LogClient, LogSettings, Maintenance, Op, SourcePosition, Step};
 use tokio::time::{Instant, sleep, sleep_until};
 
 #[global_allocator]
@@ -106,7 +106,7 @@ async fn commit(
     due: Instant,
 ) {
     let ops = batches.iter().cloned().map(Op::Write);
-    client.commit(Transaction { source, commit_delay: CommitDelay::On, ..Transaction::of(ops) }).await.unwrap();
+    client.commit(CommitRequest { source, commit_delay: CommitDelay::On, ..CommitRequest::of(ops) }).await.unwrap();
     tally.lock().add(due, batches);
 }
 
@@ -155,7 +155,7 @@ async fn keep(client: LogClient) {
     if client.snapshot().await.unwrap().catalog.tables.is_empty() {
         let schema = Schema::new(&[("k", ColumnType::BigInt)], 1);
         let tables = (1..=TABLES).map(|table| Ddl::create_table(&format!("t{table}"), schema.clone(), 1).into());
-        client.commit(Transaction::of(tables)).await.unwrap();
+        client.commit(CommitRequest::of(tables)).await.unwrap();
     }
     loop {
         sleep(Duration::from_secs(3)).await;

@@ -36,5 +36,5 @@ pub use self::settings::LogSettings;
 pub use self::snapshot::Snapshot;
 pub use self::state_machine::{CheckpointState, Limits, StateMachine};
 pub use self::transaction::{
-    Conflict, LockId, Op, Outcome, ReadSet, ReadSetKind, SourcePosition, StagingId, Transaction, too_busy,
+    CommitRequest, Conflict, LockId, Op, Outcome, ReadSet, ReadSetKind, SourcePosition, StagingId, too_busy,
 };

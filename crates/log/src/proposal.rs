@@ -17,7 +17,7 @@ use silt_core::change::{Batch, KeyHashes};
 use silt_core::envelope::{Format, Payload};
 use silt_core::{Error, KeyHash, Lsn, Result, SchemaVersion, TableId, UnixMillis};
 
-use crate::{Accepted, Maintenance, Op, Outcome, ReadSet, Record, SourcePosition, StagingId, Step, Transaction};
+use crate::{Accepted, CommitRequest, Maintenance, Op, Outcome, ReadSet, Record, SourcePosition, StagingId, Step};
 
 /// A header has a version of its own, because log nodes copy it untouched into entries of whatever version they write.
 ///
@@ -50,7 +50,7 @@ pub(crate) enum Command {
     Maintain(Maintenance),
 }
 
-/// A [`Transaction`] without its changes.
+/// A [`CommitRequest`] without its changes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Commit {
     pub ops: Vec<Op<BatchHeader>>,
@@ -123,7 +123,7 @@ impl ProposalBuilder {
         BatchHeader { table: batch.table, schema: batch.schema, hashes: batch.hashes.clone(), changes_bytes }
     }
 
-    pub fn commit(&mut self, transaction: &Transaction) -> Commit {
+    pub fn commit(&mut self, transaction: &CommitRequest) -> Commit {
         let ops = transaction.ops.iter().map(|op| match op {
             Op::Ddl(ddl) => Op::Ddl(ddl.clone()),
             Op::Rekey(table) => Op::Rekey(*table),

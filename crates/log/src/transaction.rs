@@ -15,7 +15,7 @@ use silt_core::{Error, Lsn, TableId};
 use crate::{CommitDelay, Ddl};
 
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct Transaction {
+pub struct CommitRequest {
     pub ops: Vec<Op>,
     pub source: Option<SourcePosition>,
     pub read_sets: Vec<ReadSet>,
@@ -24,7 +24,7 @@ pub struct Transaction {
     pub commit_delay: CommitDelay,
 }
 
-impl Transaction {
+impl CommitRequest {
     pub fn of(ops: impl IntoIterator<Item = Op>) -> Self {
         Self { ops: ops.into_iter().collect(), ..Self::default() }
     }

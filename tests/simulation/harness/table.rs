@@ -8,7 +8,7 @@ use silt_core::catalog::{Catalog, MemberState};
 use silt_core::change::{Action, Batch, BatchBuilder, Change};
 use silt_core::{ColumnId, Lsn, Result, Schema, TableId, row};
 use silt_delta::Location;
-use silt_log::{Alteration, Ddl, Op, Outcome, ReadSet, ReadSetKind, Snapshot, SourcePosition, Transaction};
+use silt_log::{Alteration, CommitRequest, Ddl, Op, Outcome, ReadSet, ReadSetKind, Snapshot, SourcePosition};
 
 use super::model::{Model, encode_key, key_of};
 use super::{Cluster, Row, Rows, Write, eventually, read_table};
@@ -34,19 +34,19 @@ impl Table {
         let schema = first_schema(is_versioned);
         let mut table =
             Self { id: TableId::ZERO, name: name.into(), model: Model::new(Arc::new(schema.clone())), sequence: 0 };
-        table.commit(cluster, Transaction::of([Ddl::create_table(name, schema, 1).into()])).await;
+        table.commit(cluster, CommitRequest::of([Ddl::create_table(name, schema, 1).into()])).await;
         table.id = cluster.snapshot().await.catalog.table_named(name).unwrap().id;
         table
     }
 
     pub async fn alter(&mut self, cluster: &Cluster, alteration: Alteration) {
         let alter = Ddl::AlterTable { name: self.name.clone(), if_exists: false, alterations: vec![alteration] };
-        self.commit(cluster, Transaction::of([alter.into()])).await;
+        self.commit(cluster, CommitRequest::of([alter.into()])).await;
         self.model.alter(cluster.snapshot().await.catalog.tables[&self.id].schema.clone());
     }
 
     pub async fn truncate(&mut self, cluster: &Cluster) {
-        self.commit(cluster, Transaction::of([Ddl::Truncate { name: self.name.clone() }.into()])).await;
+        self.commit(cluster, CommitRequest::of([Ddl::Truncate { name: self.name.clone() }.into()])).await;
         self.model = Model::new(self.model.schema.clone());
     }
 
@@ -67,7 +67,8 @@ impl Table {
             ReadSet { table: self.id, since: read.snapshot.lsn, keys, kind: ReadSetKind::HintsFresh }
         };
         let read_sets = read.map(read_set).into_iter().collect();
-        let is_committed = self.commit(cluster, Transaction { read_sets, ..Transaction::of([Op::Write(batch)]) }).await;
+        let is_committed =
+            self.commit(cluster, CommitRequest { read_sets, ..CommitRequest::of([Op::Write(batch)]) }).await;
         writes.iter().filter(|_| is_committed).for_each(|write| self.model.write(write));
         is_committed
     }
@@ -82,7 +83,7 @@ impl Table {
         eventually("a scan", async || self.now(cluster).await.check(cluster).await).await
     }
 
-    async fn commit(&mut self, cluster: &Cluster, mut transaction: Transaction) -> bool {
+    async fn commit(&mut self, cluster: &Cluster, mut transaction: CommitRequest) -> bool {
         transaction.source =
             Some(SourcePosition { name: self.name.clone(), sequence: self.sequence + 1, previous: None });
         match eventually("a commit", async || cluster.client.log.commit(transaction.clone()).await).await {

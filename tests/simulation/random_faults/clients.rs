@@ -14,7 +14,7 @@ use rand::{Rng, SeedableRng};
 use silt_core::catalog::{Catalog, Table};
 use silt_core::{ColumnId, Error, ErrorKind, KeyHash, Result, Schema, TableId, Value};
 use silt_fold::Context;
-use silt_log::{Ddl, LockId, Op, Outcome, ReadSet, ReadSetKind, Snapshot, SourcePosition, Transaction};
+use silt_log::{CommitRequest, Ddl, LockId, Op, Outcome, ReadSet, ReadSetKind, Snapshot, SourcePosition};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -50,7 +50,7 @@ struct Client {
 /// A transaction in the making: what is sent, and what it means.
 #[derive(Default)]
 struct Draft {
-    transaction: Transaction,
+    transaction: CommitRequest,
     intent: Intent,
 }
 

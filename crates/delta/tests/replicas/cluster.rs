@@ -14,7 +14,7 @@ use silt_delta::{DeltaClient, DeltaClientSettings, DeltaNode, DeltaSettings, Log
 use silt_host::simulated::{MemoryDisk, Serving, World};
 use silt_host::watch;
 use silt_log::{
-    Accepted, CheckpointState, Feed, Limits, Maintenance, Outcome, Record, Report, StateMachine, Transaction,
+    Accepted, CheckpointState, CommitRequest, Feed, Limits, Maintenance, Outcome, Record, Report, StateMachine,
 };
 use silt_store::Store;
 use tokio::time::{sleep, timeout};
@@ -123,7 +123,7 @@ impl Cluster {
         outcome.unwrap()
     }
 
-    pub fn commit(&self, transaction: Transaction) {
+    pub fn commit(&self, transaction: CommitRequest) {
         let outcome = self.append(|state| state.commit(transaction));
         assert!(matches!(outcome, Ok(Outcome::Committed(_))), "{outcome:?}");
     }

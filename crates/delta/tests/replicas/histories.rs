@@ -13,7 +13,7 @@ use silt_core::catalog::{Catalog, Job, Rules};
 use silt_core::{Column, ColumnId, ColumnType, Lsn, NodeName, Result, TabletId, Value};
 use silt_delta::{DeltaSettings, Location};
 use silt_host::Disk;
-use silt_log::{Alteration, CheckpointState, Ddl, JobPlan, Maintenance, Op, StagingId, Transaction};
+use silt_log::{Alteration, CheckpointState, CommitRequest, Ddl, JobPlan, Maintenance, Op, StagingId};
 
 use crate::cluster::Cluster;
 use crate::table::{Rows, Table, Write, key};
@@ -86,12 +86,12 @@ impl History {
         match self.random.random_range(0..1000) {
             0..400 => {
                 let writes = self.writes();
-                self.cluster.commit(Transaction::of([Op::Write(self.table.batch(&catalog, &writes, &[]))]));
+                self.cluster.commit(CommitRequest::of([Op::Write(self.table.batch(&catalog, &writes, &[]))]));
             }
             400..430 => self.write_staged(),
             430..445 => self.alter(&catalog),
             445..448 => {
-                self.cluster.commit(Transaction::of([Ddl::Truncate { name: "t".into() }.into()]));
+                self.cluster.commit(CommitRequest::of([Ddl::Truncate { name: "t".into() }.into()]));
                 (self.table.rows, self.table.last_versions) = Default::default();
             }
             448..540 => {
@@ -148,7 +148,7 @@ impl History {
             let batch = self.table.batch(&self.cluster.catalog(), &writes, &void);
             self.cluster.append(|state| state.stage(id, batch)).unwrap();
         }
-        self.cluster.commit(Transaction::of([Op::Staged { id, void }]));
+        self.cluster.commit(CommitRequest::of([Op::Staged { id, void }]));
     }
 
     /// Replaces the fourth column with a new last one, which has a value in old rows.
@@ -161,7 +161,7 @@ impl History {
             Alteration::DropColumn { name: old.name.clone(), if_exists: false },
         ];
         self.cluster
-            .commit(Transaction::of([Ddl::AlterTable { name: "t".into(), if_exists: false, alterations }.into()]));
+            .commit(CommitRequest::of([Ddl::AlterTable { name: "t".into(), if_exists: false, alterations }.into()]));
         for row in self.table.rows.values_mut() {
             row.remove(&old.id);
             row.insert(schema.next_column, Value::Int(-1));

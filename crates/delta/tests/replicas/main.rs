@@ -14,7 +14,7 @@ use silt_core::{JobId, TabletId};
 use silt_delta::checkpoint::{self, Manifest};
 use silt_delta::{DeltaSettings, Fetched, TabletStats, Want};
 use silt_host::Disk;
-use silt_log::{JobPlan, Maintenance, Op, Transaction};
+use silt_log::{CommitRequest, JobPlan, Maintenance, Op};
 use tokio::time::{Instant, timeout};
 
 use self::cluster::Cluster;
@@ -26,7 +26,7 @@ fn two_nodes() -> Cluster {
 
 fn write(cluster: &Cluster, table: &mut Table, keys: Range<u32>, write: Write) {
     let batch = table.batch(&cluster.catalog(), &Vec::from_iter(keys.map(|key| (key, 0, write))), &[]);
-    cluster.commit(Transaction::of([Op::Write(batch)]));
+    cluster.commit(CommitRequest::of([Op::Write(batch)]));
 }
 
 fn only_tablet(cluster: &Cluster, table: &Table) -> TabletId {

@@ -13,7 +13,7 @@ use silt_core::{
     TabletId, Value, key, object::Publisher, row,
 };
 use silt_delta::{Fetched, Location, TabletView, Want};
-use silt_log::{Ddl, Transaction};
+use silt_log::{CommitRequest, Ddl};
 use silt_part::index::{Entry, IndexReader, IndexWriter};
 use silt_part::{DeleteBitmap, Vector};
 
@@ -71,7 +71,7 @@ impl Table {
         use ColumnType::{BigInt, Text};
         let mut schema = Schema::new(&[("a", Text), ("b", BigInt), ("v", BigInt), ("x", BigInt), ("y", BigInt)], 2);
         (schema.version_column, schema.columns[2].nullable) = (versioned.then_some(VERSION), false);
-        cluster.commit(Transaction::of([Ddl::create_table(name, schema, tablets).into()]));
+        cluster.commit(CommitRequest::of([Ddl::create_table(name, schema, tablets).into()]));
         let id = cluster.catalog().table_named(name).unwrap().id;
         Self { id, rows: Rows::new(), last_versions: BTreeMap::new(), files: BTreeMap::new(), next_value: 0 }
     }

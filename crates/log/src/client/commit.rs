@@ -20,7 +20,7 @@ use super::link::{Delivery, LeaderLink, unexpected};
 use super::{LogClient, Stager};
 use crate::messages::AdmissionOptions;
 use crate::proposal::{Command, ProposalBuilder, Reply};
-use crate::{CommitDelay, Op, Outcome, Transaction};
+use crate::{CommitDelay, CommitRequest, Op, Outcome};
 
 const ALONE_AFTER_BLOCKING: Duration = Duration::from_millis(100);
 /// The next group is sent without waiting for the one in flight, once that has taken this long.
@@ -36,19 +36,19 @@ pub(super) struct GroupCommitter {
 }
 
 struct Waiting {
-    transaction: Transaction,
+    transaction: CommitRequest,
     since: Instant,
     reply: oneshot::Sender<GroupResult>,
 }
 
 enum GroupResult {
     Decided(Result<Outcome>),
-    Blocked(Transaction, Arc<[TableId]>),
+    Blocked(CommitRequest, Arc<[TableId]>),
 }
 
 impl LogClient {
     /// Commits a transaction. Writes that are too large for one entry are staged first.
-    pub async fn commit(&self, mut transaction: Transaction) -> Result<Outcome> {
+    pub async fn commit(&self, mut transaction: CommitRequest) -> Result<Outcome> {
         let proposal_bytes = self.link().settings.proposal_bytes;
         let size_bytes = size_bytes(&transaction);
         let describe = || format!("a commit by {}", self.describe_leader());
@@ -71,7 +71,7 @@ impl LogClient {
     }
 
     /// Turns writes into stagings until the rest fit in one proposal.
-    async fn stage_writes(&self, transaction: &mut Transaction) -> Result<Stager> {
+    async fn stage_writes(&self, transaction: &mut CommitRequest) -> Result<Stager> {
         let mut stager = self.stager(size_bytes(transaction) as u64, transaction.source.clone());
         stager.lock = transaction.lock;
         stager.first =
@@ -132,7 +132,7 @@ impl GroupCommitter {
         (Self { queue, blocked_until: Mutex::default() }, committing)
     }
 
-    fn may_group(&self, transaction: &Transaction) -> bool {
+    fn may_group(&self, transaction: &CommitRequest) -> bool {
         let mut blocked_until = self.blocked_until.lock();
         blocked_until.retain(|_, until| Instant::now() < *until);
         let may_wait = |op: &Op| match op {
@@ -148,7 +148,7 @@ impl GroupCommitter {
         self.blocked_until.lock().extend(tables.iter().map(|&table| (table, until)));
     }
 
-    async fn join(&self, transaction: Transaction) -> GroupResult {
+    async fn join(&self, transaction: CommitRequest) -> GroupResult {
         let (reply, grouped) = oneshot::channel();
         self.queue.send(Waiting { transaction, since: Instant::now(), reply }).await.ok();
         grouped.await.unwrap_or_else(|_| GroupResult::Decided(Err(Error::outcome_unknown("the node is stopping"))))
@@ -186,7 +186,7 @@ async fn send_group(link: Arc<LeaderLink>, mut grouped: Vec<Waiting>) {
 
 async fn send(
     link: &LeaderLink,
-    transactions: impl IntoIterator<Item = &Transaction>,
+    transactions: impl IntoIterator<Item = &CommitRequest>,
     options: AdmissionOptions,
 ) -> Result<Delivery> {
     let mut builder = ProposalBuilder::default();
@@ -198,6 +198,6 @@ async fn send(
     reply
 }
 
-fn size_bytes(transaction: &Transaction) -> usize {
+fn size_bytes(transaction: &CommitRequest) -> usize {
     transaction.ops.iter().map(|op| if let Op::Write(batch) = op { batch.size_bytes() } else { 0 }).sum()
 }

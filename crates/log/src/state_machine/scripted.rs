@@ -6,10 +6,10 @@ use silt_core::change::Batch;
 
 use super::StateMachine;
 use crate::proposal::{Command, Proposal, ProposalBuilder, ProposalHeader, Reply, StagingPiece};
-use crate::{Accepted, Maintenance, Outcome, Record, StagingId, Transaction};
+use crate::{Accepted, CommitRequest, Maintenance, Outcome, Record, StagingId};
 
 impl StateMachine {
-    pub fn commit(&mut self, transaction: Transaction) -> (Result<Outcome>, Record) {
+    pub fn commit(&mut self, transaction: CommitRequest) -> (Result<Outcome>, Record) {
         let mut builder = ProposalBuilder::default();
         match self.run(Command::Commit(vec![builder.commit(&transaction)]), builder) {
             (Reply::Commit(mut outcomes), record) => (outcomes.remove(0), record),

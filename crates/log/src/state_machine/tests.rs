@@ -13,8 +13,8 @@ use silt_core::{
 use super::{Limits, StateMachine};
 use crate::proposal::{Command, Proposal, ProposalBuilder, ProposalHeader, Reply};
 use crate::{
-    Alteration, Ddl, JobPlan, Maintenance, Op, Outcome, ReadSet, ReadSetKind, Record, SourcePosition, StagingId, Step,
-    Transaction,
+    Alteration, CommitRequest, Ddl, JobPlan, Maintenance, Op, Outcome, ReadSet, ReadSetKind, Record, SourcePosition,
+    StagingId, Step,
 };
 
 const T: TableId = TableId(1);
@@ -48,7 +48,7 @@ impl Script {
         result
     }
 
-    fn commit(&mut self, transaction: Transaction) -> String {
+    fn commit(&mut self, transaction: CommitRequest) -> String {
         let done = self.state.commit(transaction);
         match self.follow(done) {
             Ok(Outcome::Committed(_)) => "ok".into(),
@@ -63,16 +63,16 @@ impl Script {
     }
 
     fn ddl(&mut self, ddl: Ddl) -> String {
-        self.commit(Transaction::of([ddl.into()]))
+        self.commit(CommitRequest::of([ddl.into()]))
     }
 
     fn write(&mut self, keys: &str) {
-        assert_eq!(self.commit(Transaction::of([Op::Write(batch(T, 0, keys))])), "ok");
+        assert_eq!(self.commit(CommitRequest::of([Op::Write(batch(T, 0, keys))])), "ok");
     }
 
     fn read_set(&mut self, kind: ReadSetKind, since: Lsn, keys: Option<&str>) -> String {
         let read_set = ReadSet { table: T, since, keys: keys.map(|keys| batch(T, 0, keys).hashes), kind };
-        self.commit(Transaction { read_sets: vec![read_set], ..Transaction::default() })
+        self.commit(CommitRequest { read_sets: vec![read_set], ..CommitRequest::default() })
     }
 
     fn stage(&mut self, id: u64, batch: Batch) -> Op {
@@ -142,7 +142,7 @@ fn sequences_count_up_and_a_refusal_uses_none() {
     let mut script = Script::new();
     let mut send = |sequence, previous, schema| {
         let source = Some(SourcePosition { name: "db".into(), sequence, previous });
-        let outcome = script.commit(Transaction { source, ..Transaction::of([Op::Write(batch(T, schema, "a"))]) });
+        let outcome = script.commit(CommitRequest { source, ..CommitRequest::of([Op::Write(batch(T, schema, "a"))]) });
         assert_eq!(script.last.is_empty(), outcome != "ok");
         outcome
     };
@@ -157,10 +157,10 @@ fn a_transaction_writes_to_the_table_that_it_creates_or_leaves_no_trace() {
     let mut script = Script::new();
     let new = Ddl::alias(0);
     let failing = [create("u").into(), Op::Write(batch(new, 0, "a")), create("t").into()];
-    assert_eq!((script.commit(Transaction::of(failing)).as_str(), script.last.len()), ("42P07", 0));
+    assert_eq!((script.commit(CommitRequest::of(failing)).as_str(), script.last.len()), ("42P07", 0));
 
     let staged = script.stage(1, batch(new, 0, "b"));
-    assert_eq!(script.commit(Transaction::of([create("u").into(), Op::Write(batch(new, 0, "a")), staged])), "ok");
+    assert_eq!(script.commit(CommitRequest::of([create("u").into(), Op::Write(batch(new, 0, "a")), staged])), "ok");
     let committed = Step::CommitStaged { id: StagingId(1), table: TableId(2), void: vec![] };
     assert_eq!(script.last[1..], [Step::Write(batch(TableId(2), 0, "a")), committed]);
     assert_eq!(script.state.snapshot().last_write(TableId(2)), script.state.lsn());
@@ -171,11 +171,14 @@ fn a_write_encoded_for_another_schema_is_refused() {
     let mut script = Script::new();
     let staged = script.stage(1, batch(T, 0, "a"));
     assert_eq!(script.ddl(add("x", false)), "ok");
-    assert_eq!(script.commit(Transaction::of([staged])), "schema changed");
+    assert_eq!(script.commit(CommitRequest::of([staged])), "schema changed");
     assert_eq!(script.last, [Step::AbortStaged { id: StagingId(1) }]);
     // This writer, having seen no `x`, expects its own to make version 1.
-    assert_eq!(script.commit(Transaction::of([add("x", true).into(), Op::Write(batch(T, 1, "a"))])), "schema changed");
-    assert_eq!(script.commit(Transaction::of([add("y", true).into(), Op::Write(batch(T, 2, "a"))])), "ok");
+    assert_eq!(
+        script.commit(CommitRequest::of([add("x", true).into(), Op::Write(batch(T, 1, "a"))])),
+        "schema changed"
+    );
+    assert_eq!(script.commit(CommitRequest::of([add("y", true).into(), Op::Write(batch(T, 2, "a"))])), "ok");
 }
 
 #[test]
@@ -265,7 +268,7 @@ fn a_read_set_fails_for_its_own_keys_and_never_for_a_fold() {
     script.write("bc");
     let staged = script.stage(1, batch(T, 0, "d"));
     assert_eq!(script.read_set(ReadSetKind::Unchanged, since, Some("ad")), "ok");
-    script.commit(Transaction::of([staged]));
+    script.commit(CommitRequest::of([staged]));
     let verdicts =
         [Some("a"), Some("ab"), Some("ad"), None].map(|keys| script.read_set(ReadSetKind::Unchanged, since, keys));
     assert_eq!(verdicts, ["ok", "1 suspect", "1 suspect", "3 suspect"]);
@@ -282,7 +285,7 @@ fn every_key_conflicts_when_the_state_machine_cannot_tell() {
         |script| drop(script.ddl(Ddl::Truncate { name: "t".into() })),
         |script| {
             let staged = script.stage(1, batch(T, 0, &"z".repeat(100)));
-            script.commit(Transaction::of([staged]));
+            script.commit(CommitRequest::of([staged]));
         },
     ];
     for cause in causes {
@@ -315,7 +318,8 @@ fn transactions_in_one_entry_see_those_before_them() {
     let (since, mut builder) = (state.lsn(), ProposalBuilder::default());
     let commits = ["a", "ab", "c"].map(|keys| {
         let read_set = ReadSet { table: T, since, keys: Some(batch(T, 0, keys).hashes), kind: ReadSetKind::Unchanged };
-        builder.commit(&Transaction { read_sets: vec![read_set], ..Transaction::of([Op::Write(batch(T, 0, keys))]) })
+        builder
+            .commit(&CommitRequest { read_sets: vec![read_set], ..CommitRequest::of([Op::Write(batch(T, 0, keys))]) })
     });
     let header = ProposalHeader { id: 99, after: since, command: Command::Commit(commits.into()) };
     let proposal = Proposal::new(&header, builder.body());
@@ -328,7 +332,7 @@ fn transactions_in_one_entry_see_those_before_them() {
 #[test]
 fn a_copy_of_a_proposal_does_nothing_however_late_it_comes() {
     let mut script = Script::new();
-    let commit = ProposalBuilder::default().commit(&Transaction::of([Op::Write(batch(T, 0, "a"))]));
+    let commit = ProposalBuilder::default().commit(&CommitRequest::of([Op::Write(batch(T, 0, "a"))]));
     let header = ProposalHeader { id: 99, after: script.state.lsn(), command: Command::Commit(vec![commit]) };
     let (first, _) = script.state.decide(header.clone());
     for later in 0..8 {
@@ -393,7 +397,7 @@ fn no_staging_spans_a_checkpoint_and_only_the_open_checkpoint_is_finished() {
     let staged = script.stage(1, batch(T, 0, "a"));
     assert!(script.propose(Maintenance::BeginCheckpoint).unwrap_err().is_retry());
     script.propose(Maintenance::AbortStaging(StagingId(1))).unwrap();
-    assert_eq!(script.commit(Transaction::of([staged])), "40001");
+    assert_eq!(script.commit(CommitRequest::of([staged])), "40001");
 
     let [abandoned, open] =
         [(); 2].map(|()| script.propose(Maintenance::BeginCheckpoint).map(|_| script.state.lsn()).unwrap());

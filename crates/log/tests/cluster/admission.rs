@@ -3,7 +3,7 @@
 use silt_core::catalog::Role;
 use silt_core::error::SqlState;
 use silt_core::{ErrorKind, Lsn};
-use silt_log::{DeltaReport, LogClient, LogSettings, Outcome, Report, SourcePosition, Transaction};
+use silt_log::{CommitRequest, DeltaReport, LogClient, LogSettings, Outcome, Report, SourcePosition};
 
 use crate::harness::*;
 
@@ -19,7 +19,7 @@ async fn report_delta(client: &LogClient, used_bytes: u64) {
 #[tokio::test(start_paused = true)]
 async fn a_full_delta_refuses_the_runaway_table_but_not_its_neighbour_or_a_resend() {
     let (_cluster, client) = Cluster::start(1, tiny()).await;
-    let sequenced = |sequence, rows| Transaction {
+    let sequenced = |sequence, rows| CommitRequest {
         source: Some(SourcePosition { name: "feed".into(), sequence, previous: None }),
         ..upsert(TABLE, 0..rows)
     };

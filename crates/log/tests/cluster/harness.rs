@@ -8,7 +8,7 @@ use silt_core::catalog::{Checkpoint, Member, MemberState, Role};
 use silt_core::change::{Action, Batch, BatchBuilder, Change};
 use silt_core::{ColumnType, Lsn, ObjectName, Result, Schema, SchemaVersion, TableId};
 use silt_host::simulated::{MemoryDisk, Serving, World};
-use silt_log::{Ddl, Feed, LogClient, LogNode, LogSettings, Maintenance, Op, Outcome, Record, Step, Transaction};
+use silt_log::{CommitRequest, Ddl, Feed, LogClient, LogNode, LogSettings, Maintenance, Op, Outcome, Record, Step};
 use silt_store::Store;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -88,7 +88,7 @@ impl Cluster {
         let client = cluster.client("client").await;
         for name in ["t", "other"] {
             let create = Ddl::create_table(name, Schema::new(&[("k", ColumnType::BigInt)], 1), 1);
-            client.commit(Transaction::of([create.into()])).await.unwrap();
+            client.commit(CommitRequest::of([create.into()])).await.unwrap();
         }
         (cluster, client)
     }
@@ -160,8 +160,8 @@ pub fn batch(table: TableId, keys: impl IntoIterator<Item = u64>) -> Batch {
     builder.finish(table, SchemaVersion::ZERO)
 }
 
-pub fn upsert(table: TableId, keys: impl IntoIterator<Item = u64>) -> Transaction {
-    Transaction::of([Op::Write(batch(table, keys))])
+pub fn upsert(table: TableId, keys: impl IntoIterator<Item = u64>) -> CommitRequest {
+    CommitRequest::of([Op::Write(batch(table, keys))])
 }
 
 pub async fn write(client: &LogClient, key: u64) -> Lsn {

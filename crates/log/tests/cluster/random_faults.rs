@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use silt_core::catalog::Checkpoint;
 use silt_core::{ErrorKind, Lsn};
-use silt_log::{CommitDelay, Feed, LogClient, Maintenance, Outcome, Record, Transaction};
+use silt_log::{CommitDelay, CommitRequest, Feed, LogClient, Maintenance, Outcome, Record};
 use tokio::time::sleep;
 
 use crate::harness::*;
@@ -31,7 +31,7 @@ struct Observed {
 async fn write_on(client: &LogClient, seen: &Observed, writer: u64) {
     for round in (0..).take_while(|_| !seen.stop.get()) {
         let (first, count) = ((writer << 40) + round * 1000, if round % 16 == 0 { 500 } else { 1 });
-        let transaction = Transaction { commit_delay: seen.commit_delay, ..upsert(TABLE, first..first + count) };
+        let transaction = CommitRequest { commit_delay: seen.commit_delay, ..upsert(TABLE, first..first + count) };
         let outcome = client.commit(transaction).await.map_err(|error| error.kind);
         if let Ok(Outcome::Committed(lsn)) = outcome {
             seen.latest.set(seen.latest.get().max(lsn.0));

@@ -7,7 +7,7 @@ use futures::stream;
 use silt_core::catalog::{MemberState, Role};
 use silt_core::{ErrorKind, Lsn};
 use silt_host::Disk;
-use silt_log::{Ddl, Maintenance, Op, Outcome, ReadSet, ReadSetKind, Report, Step, Transaction, too_busy};
+use silt_log::{CommitRequest, Ddl, Maintenance, Op, Outcome, ReadSet, ReadSetKind, Report, Step, too_busy};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::harness::*;
@@ -78,7 +78,7 @@ async fn checkpoints_begin_between_large_transactions_that_always_overlap() {
         for round in 0..10 {
             let first = (writer * 10 + round) * 4000;
             let ops = [batch(TABLE, first..first + 2000), batch(OTHER_TABLE, first + 2000..first + 4000)];
-            client.commit(Transaction::of(ops.map(Op::Write))).await.unwrap();
+            client.commit(CommitRequest::of(ops.map(Op::Write))).await.unwrap();
         }
     };
     let cuts = async {
@@ -101,7 +101,7 @@ async fn a_staging_lasts_as_long_as_its_stager_can_be_heard() {
     let stage = async |key| {
         let mut stager = client.stager(100, None);
         let id = stager.stage(stream::iter([Ok(batch(TABLE, [key]))])).await.unwrap();
-        (stager, Transaction::of([Op::Staged { id, void: vec![] }]))
+        (stager, CommitRequest::of([Op::Staged { id, void: vec![] }]))
     };
     let (_kept, commit) = stage(1).await;
     sleep(secs(60)).await;
@@ -134,7 +134,7 @@ async fn a_lock_blocks_only_its_tables_and_only_until_it_is_used_or_expires() {
         timeout(secs(1), client.commit(upsert(OTHER_TABLE, [2]))).await.unwrap().unwrap();
         sleep(secs(2)).await;
         let tables_read =
-            Transaction { read_sets: vec![read_set(lock.checked)], lock: Some(lock.id), ..upsert(TABLE, [3]) };
+            CommitRequest { read_sets: vec![read_set(lock.checked)], lock: Some(lock.id), ..upsert(TABLE, [3]) };
         assert!(matches!(client.commit(tables_read).await, Ok(Outcome::Committed(_))));
     };
     timeout(secs(3), async { tokio::join!(write(&client, 4), holder) }).await.unwrap();
@@ -287,7 +287,7 @@ async fn a_search_finds_the_keys_of_a_staging_that_began_before_it() {
     write(&client, 2).await;
     abandoned.stage(stream::iter([Ok(batch(TABLE, [3]))])).await.unwrap();
     client.commit(upsert(OTHER_TABLE, 4000..6000)).await.unwrap();
-    client.commit(Transaction::of([Op::Staged { id, void: vec![] }])).await.unwrap();
+    client.commit(CommitRequest::of([Op::Staged { id, void: vec![] }])).await.unwrap();
     let until = write(&client, 5).await;
     let written = client.keys_written(TABLE, &since.catalog, since.lsn, until).await.unwrap();
     assert_eq!(written, Some(batch(TABLE, [1, 2, 5]).hashes.iter().collect()));
@@ -310,7 +310,7 @@ async fn a_lock_lasts_as_long_as_was_asked_but_only_while_its_holder_lives() {
     let began = Instant::now();
     let _hold = client.lock_tables(vec![read_set.clone()], secs(200)).await.unwrap();
     let truncate =
-        Transaction::of([Ddl::Truncate { name: client.latest().catalog.tables[&TABLE].name.clone() }.into()]);
+        CommitRequest::of([Ddl::Truncate { name: client.latest().catalog.tables[&TABLE].name.clone() }.into()]);
     let (upsert, truncate) = tokio::join!(client.commit(upsert(TABLE, [2])), client.commit(truncate));
     assert_eq!([upsert, truncate], [Err(too_busy()), Err(too_busy())]);
     client.lock_tables(vec![read_set], secs(1)).await.unwrap();

@@ -143,7 +143,7 @@ impl OptimisticCommit {
         // The leader releases the lock when the commit arrives. Until then this variable keeps renewing it.
         let lock = self.lock.take();
         let commit_delay = if read_sets.is_empty() { self.commit_delay } else { CommitDelay::Off };
-        let transaction = silt_log::Transaction {
+        let transaction = silt_log::CommitRequest {
             ops,
             source: self.source.clone(),
             read_sets,

@@ -211,21 +211,21 @@ mod tests {
     use super::*;
     use crate::node::raft::{Stamped, log_id};
     use crate::proposal::{Command, Proposal, ProposalBuilder, ProposalHeader};
-    use crate::{Ddl, Op, StateMachine, Step, Transaction};
+    use crate::{CommitRequest, Ddl, Op, StateMachine, Step};
 
     /// Takes an entry all the way from the disk to its rows, as a log node and then a delta node do.
     #[test]
     fn fuzz_log_entry() {
         let schema = Schema::new(&[("k", ColumnType::BigInt), ("v", ColumnType::Text)], 1);
         let mut state = StateMachine::new(Epoch(1));
-        state.commit(Transaction::of([Ddl::create_table("t", schema.clone(), 1).into()])).0.unwrap();
+        state.commit(CommitRequest::of([Ddl::create_table("t", schema.clone(), 1).into()])).0.unwrap();
 
         let (mut row, mut batch, mut builder) = (Vec::new(), BatchBuilder::default(), ProposalBuilder::default());
         row::encode([Datum::Int(1), Datum::Bytes(b"one")].into_iter(), &mut row);
         batch.push(Change { key: b"k", version: None, action: Action::Upsert { row: &row } });
         batch.push(Change { key: b"k", version: Some(2), action: Action::Delete });
         let write = Op::Write(batch.finish(TableId(1), SchemaVersion::ZERO));
-        let command = Command::Commit(vec![builder.commit(&Transaction::of([write]))]);
+        let command = Command::Commit(vec![builder.commit(&CommitRequest::of([write]))]);
         let proposal = Proposal::new(&ProposalHeader { id: 99, after: state.lsn(), command }, builder.body());
         let payload = EntryPayload::Normal(Stamped { at: UnixMillis(5), proposal });
 
