@@ -23,8 +23,8 @@ use silt_txn::{Savepoint, Transaction};
 use tokio::time::Instant;
 
 use super::Session;
-use super::statement::{Isolation, Modes, Statement};
-use super::variables::{self, SessionVariables};
+use super::statement::{Modes, Statement};
+use super::variables::{self, Isolation, SessionVariables};
 
 /// A session that pauses this long between transactions will not notice the commit delay, which is far shorter.
 const COMMIT_DELAY_AFTER: Duration = Duration::from_millis(50);

@@ -11,8 +11,8 @@
 //! | the two protocols | [`simple`], [`extended`] |
 //! | running a statement of any kind | [`perform`] |
 //! | the kinds of statement | [`copy`], [`read`], [`write`](mod@write), [`savepoints`] |
-//! | what is kept between statements | [`resend`], [`block`], [`portal`], [`prepared`], [`variables`] |
-//! | a statement's text, and its rows | [`statement`], [`words`], [`cursor`] |
+//! | what is kept between statements | [`resend`], [`block`], [`portal`], [`prepared`] |
+//! | a statement's text, settings and rows | [`statement`], [`words`], [`variables`], [`cursor`] |
 //!
 //! So a `SELECT` goes from `Session::simple_query` through `perform` to `query`, and `send` writes out its rows.
 

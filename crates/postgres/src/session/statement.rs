@@ -8,6 +8,7 @@ use std::sync::Arc;
 use silt_core::{Error, Result};
 use silt_sql::PgType;
 
+use super::variables::{self, Isolation};
 use super::words::StatementWords;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -67,27 +68,6 @@ pub(super) enum Statement {
 pub(super) struct Modes {
     pub isolation: Option<Isolation>,
     pub read_only: Option<bool>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) enum Isolation {
-    #[default]
-    ReadCommitted,
-    RepeatableRead,
-    Serializable,
-}
-
-impl Isolation {
-    pub const NAMED: [(&str, Self); 4] = [
-        ("read committed", Self::ReadCommitted),
-        ("read uncommitted", Self::ReadCommitted),
-        ("repeatable read", Self::RepeatableRead),
-        ("serializable", Self::Serializable),
-    ];
-
-    pub fn name(self) -> &'static str {
-        Self::NAMED.iter().find(|(_, level)| *level == self).map_or("", |(name, _)| name)
-    }
 }
 
 impl Statement {
@@ -255,7 +235,7 @@ fn alter_system(words: &mut StatementWords<'_>) -> Result<Statement> {
     words.expect("set")?;
     match set(words)? {
         Statement::Set { name, value, .. } if name == "folding" || name == "silt.folding" => {
-            Ok(Statement::SetFolding(value.map_or(Ok(true), |value| super::variables::boolean(&name, &value))?))
+            Ok(Statement::SetFolding(value.map_or(Ok(true), |value| variables::boolean(&name, &value))?))
         }
         _ => Err(Error::unsupported("ALTER SYSTEM can only set folding")),
     }

@@ -12,7 +12,6 @@ use silt_query::{POSTGRES_VERSION, QuerySettings};
 use silt_scan::fused::Reuse;
 use silt_sql::TimeZone;
 
-use super::statement::Isolation;
 use crate::wire::ReplyBuffer;
 
 /// The name of the only role.
@@ -215,6 +214,27 @@ pub(super) fn boolean(name: &str, value: &str) -> Result<bool> {
         "on" | "true" | "yes" | "1" => Ok(true),
         "off" | "false" | "no" | "0" => Ok(false),
         _ => Err(invalid(name, value)),
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Isolation {
+    #[default]
+    ReadCommitted,
+    RepeatableRead,
+    Serializable,
+}
+
+impl Isolation {
+    pub const NAMED: [(&str, Self); 4] = [
+        ("read committed", Self::ReadCommitted),
+        ("read uncommitted", Self::ReadCommitted),
+        ("repeatable read", Self::RepeatableRead),
+        ("serializable", Self::Serializable),
+    ];
+
+    pub fn name(self) -> &'static str {
+        Self::NAMED.iter().find(|(_, level)| *level == self).map_or("", |(name, _)| name)
     }
 }
 
