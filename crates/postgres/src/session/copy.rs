@@ -10,6 +10,7 @@ use silt_txn::{CopyFormat, CopyHeader, CopyOptions, Transaction};
 
 use super::Session;
 use super::cursor::write_fields;
+use super::words::StatementWords;
 use crate::wire::{ClientMessage, violation};
 
 /// A signature, then no flags and no extension.
@@ -72,7 +73,12 @@ impl Session {
     }
 
     pub(super) async fn copy_out(&mut self, sql: &str) -> Result<u64> {
-        let ast::Statement::Copy { source, target, options, legacy_options, .. } = silt_query::parse(sql)? else {
+        // The options are read as they are for `COPY … FROM`, so only the text before them goes to the SQL parser.
+        let mut words = StatementWords::new(sql);
+        words.find_outermost(&["to"]);
+        let options = if words.eat("stdout") { words.rest() } else { "" };
+        let head = &sql[..sql.len() - options.len()];
+        let ast::Statement::Copy { source, target, .. } = silt_query::parse(head)? else {
             return Err(Error::internal("a COPY was parsed as something else"));
         };
         if target != CopyTarget::Stdout {
@@ -81,7 +87,7 @@ impl Session {
                 "COPY can only write to STDOUT; psql's \\copy writes a file",
             ));
         }
-        let options = CopyOptions::for_copy_to(options, legacy_options)?;
+        let options = CopyOptions::for_copy_to(options)?;
         let lines = LineWriter { options: &options };
         let query = match source {
             CopySource::Query(query) => query.to_string(),
@@ -102,7 +108,7 @@ impl Session {
                 })
             });
         }
-        let forced = names.iter().map(|name| options.force_quote.iter().any(|forced| forced == name)).collect_vec();
+        let forced = names.iter().map(|name| options.forces_quotes(name)).collect_vec();
         // Drivers expect the binary header in the same message as the first row.
         let mut header = BINARY_HEADER;
         let rows = cursor.for_each(&mut self.client, 0, |printers, row, replies| {

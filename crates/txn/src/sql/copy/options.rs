@@ -1,11 +1,20 @@
-//! The options of `COPY`, in both directions: their defaults, and which of them each direction accepts.
+//! The options of `COPY`, in both directions: their spellings, their defaults, and which of them each direction accepts.
+//!
+//! They are read here from tokens, because sqlparser's own rule lacks many of the spellings that clients use.
 
-use datafusion::sql::sqlparser::ast::{CopyLegacyCsvOption, CopyLegacyOption, CopyOption};
+use datafusion::sql::sqlparser::ast::Ident;
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+use datafusion::sql::sqlparser::tokenizer::Token;
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
 use crate::values::syntax::{self, syntax_error};
+
+/// Stands for every column in a list of columns.
+const ALL_COLUMNS: &str = "*";
 
 #[derive(Debug)]
 pub struct CopyOptions {
@@ -17,7 +26,7 @@ pub struct CopyOptions {
     pub null: String,
     pub force_null: Vec<String>,
     pub force_not_null: Vec<String>,
-    pub force_quote: Vec<String>,
+    force_quote: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,8 +44,14 @@ pub enum CopyHeader {
     Match,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum CopyDirection {
+    From,
+    To,
+}
+
 /// Each option's name and arguments.
-pub(super) type OptionList = Vec<(String, Vec<String>)>;
+type OptionList = Vec<(String, Vec<String>)>;
 
 impl CopyFormat {
     fn named(name: &str) -> Option<Self> {
@@ -65,7 +80,29 @@ impl CopyOptions {
         }
     }
 
-    pub(super) fn for_copy_from(options: &OptionList) -> Result<Self> {
+    /// Reads the text that follows `TO STDOUT`.
+    pub fn for_copy_to(text: &str) -> Result<Self> {
+        let mut parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(text).map_err(syntax_error)?;
+        Self::read(&mut parser, CopyDirection::To)
+    }
+
+    /// Whether `COPY … TO` must quote this column's values even where they need no quotes.
+    pub fn forces_quotes(&self, column: &str) -> bool {
+        self.force_quote.iter().any(|forced| forced == column || forced == ALL_COLUMNS)
+    }
+
+    /// Reads the rest of a statement, after its `STDIN` or `STDOUT`.
+    pub(super) fn read(parser: &mut Parser<'_>, direction: CopyDirection) -> Result<Self> {
+        let _ = parser.parse_keyword(Keyword::WITH);
+        let options = if parser.consume_token(&Token::LParen) { listed_options(parser) } else { old_options(parser) };
+        let options = options.map_err(syntax_error)?;
+        syntax::refuse(parser.peek_keyword(Keyword::WHERE), "COPY … WHERE")?;
+        while parser.consume_token(&Token::SemiColon) {}
+        parser.expect_token(&Token::EOF).map_err(syntax_error)?;
+        Self::from_list(&options, direction)
+    }
+
+    fn from_list(options: &OptionList, direction: CopyDirection) -> Result<Self> {
         let invalid = |message: String| Error::invalid(SqlState::INVALID_PARAMETER, message);
         if let Some(name) = options.iter().map(|(name, _)| name).duplicates().next() {
             return Err(syntax_error(format!("the COPY option {name} is given more than once")));
@@ -78,6 +115,7 @@ impl CopyOptions {
         };
         let mut copy = Self::defaults(format);
         let mut escape = None;
+        let is_from = direction == CopyDirection::From;
         let is_csv = format == CopyFormat::Csv;
         let is_delimited = format != CopyFormat::Binary;
         for (name, arguments) in options {
@@ -88,16 +126,18 @@ impl CopyOptions {
             };
             match (name.as_str(), argument.to_ascii_lowercase().as_str()) {
                 // FREEZE is only a hint.
-                ("format" | "freeze", _) | ("encoding", "utf8" | "utf-8" | "unicode") | ("on_error", "stop") => {}
+                ("freeze", _) | ("on_error", "stop") if is_from => {}
+                ("format", _) | ("encoding", "utf8" | "utf-8" | "unicode") => {}
                 ("header", "false" | "off" | "0") => {}
                 ("header", "" | "true" | "on" | "1") if is_delimited => copy.header = CopyHeader::Present,
-                ("header", "match") if is_delimited => copy.header = CopyHeader::Match,
+                ("header", "match") if is_delimited && is_from => copy.header = CopyHeader::Match,
                 ("delimiter", _) if is_delimited => copy.delimiter = byte()?,
                 ("null", _) if is_delimited => copy.null.clone_from(&argument),
                 ("quote", _) if is_csv => copy.quote = byte()?,
                 ("escape", _) if is_csv => escape = Some(byte()?),
-                ("force_null", _) if is_csv => copy.force_null.clone_from(arguments),
-                ("force_not_null", _) if is_csv => copy.force_not_null.clone_from(arguments),
+                ("force_null", _) if is_csv && is_from => copy.force_null.clone_from(arguments),
+                ("force_not_null", _) if is_csv && is_from => copy.force_not_null.clone_from(arguments),
+                ("force_quote", _) if is_csv && !is_from => copy.force_quote.clone_from(arguments),
                 _ => return Err(syntax::unsupported(format!("in this COPY, the option {name} {argument}").trim_end())),
             }
         }
@@ -111,72 +151,66 @@ impl CopyOptions {
         }
         Ok(copy)
     }
+}
 
-    pub fn for_copy_to(options: Vec<CopyOption>, legacy: Vec<CopyLegacyOption>) -> Result<Self> {
-        let bad = |what: &dyn std::fmt::Display| {
-            Error::invalid(SqlState::INVALID_PARAMETER, format!("COPY TO cannot use {what}"))
-        };
-        let byte = |letter: char| {
-            u8::try_from(letter)
-                .ok()
-                .filter(|byte| byte.is_ascii() && !b"\r\n".contains(byte))
-                .ok_or_else(|| bad(&letter))
-        };
-        let options: Vec<_> = options.into_iter().chain(modern(legacy)?).collect();
-        let mut format = CopyFormat::Text;
-        for option in &options {
-            if let CopyOption::Format(name) = option {
-                format = CopyFormat::named(&name.value).ok_or_else(|| bad(name))?;
-            }
-        }
-        let mut copy = Self::defaults(format);
-        let mut escape = None;
-        for option in options {
-            match option {
-                CopyOption::Format(_) => {}
-                CopyOption::Delimiter(letter) => copy.delimiter = byte(letter)?,
-                CopyOption::Null(text) => copy.null = text,
-                CopyOption::Header(wanted) => {
-                    copy.header = if wanted { CopyHeader::Present } else { CopyHeader::Absent }
-                }
-                CopyOption::Quote(letter) => copy.quote = byte(letter)?,
-                CopyOption::Escape(letter) => escape = Some(byte(letter)?),
-                CopyOption::ForceQuote(columns) => {
-                    copy.force_quote = columns.into_iter().map(|column| column.value).collect()
-                }
-                CopyOption::Encoding(name) if ["utf8", "utf-8"].contains(&&*name.to_lowercase()) => {}
-                other => return Err(bad(&other)),
-            }
-        }
-        if format == CopyFormat::Binary && copy.header != CopyHeader::Absent {
-            return Err(bad(&"a header in binary"));
-        }
-        copy.escape = escape.unwrap_or(copy.quote);
-        Ok(copy)
+pub(super) fn names(parser: &mut Parser<'_>, in_parentheses: bool) -> Result<Vec<String>, ParserError> {
+    let names: Vec<Ident> = parser.parse_comma_separated(Parser::parse_identifier)?;
+    if in_parentheses {
+        parser.expect_token(&Token::RParen)?;
+    }
+    Ok(names.iter().map(syntax::name).collect())
+}
+
+fn argument(parser: &mut Parser<'_>) -> Result<String, ParserError> {
+    let next = parser.next_token();
+    match next.token {
+        Token::Word(word) => Ok(word.value),
+        Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) | Token::Number(text, _) => Ok(text),
+        Token::Mul => Ok(ALL_COLUMNS.to_owned()),
+        _ => parser.expected("the value of an option", next),
     }
 }
 
-/// `WITH CSV HEADER` is `(FORMAT csv, HEADER)`.
-fn modern(legacy: Vec<CopyLegacyOption>) -> Result<Vec<CopyOption>> {
+/// Reads a list such as `(FORMAT csv, HEADER, FORCE_NULL (a, b))`, whose first parenthesis has been consumed.
+fn listed_options(parser: &mut Parser<'_>) -> Result<OptionList, ParserError> {
+    let options = parser.parse_comma_separated(|parser| {
+        let name = argument(parser)?.to_ascii_lowercase();
+        let arguments = match parser.peek_token().token {
+            Token::Comma | Token::RParen => vec![],
+            _ if parser.consume_token(&Token::LParen) => names(parser, true)?,
+            _ => vec![argument(parser)?],
+        };
+        Ok((name, arguments))
+    })?;
+    parser.expect_token(&Token::RParen).map(|_| options)
+}
+
+/// Reads the older spelling, such as `CSV HEADER DELIMITER AS ';' FORCE NOT NULL a, b`, and gives each option its newer name.
+fn old_options(parser: &mut Parser<'_>) -> Result<OptionList, ParserError> {
     let mut options = Vec::new();
-    for option in legacy {
-        match option {
-            CopyLegacyOption::Binary => options.push(CopyOption::Format("binary".into())),
-            CopyLegacyOption::Delimiter(letter) => options.push(CopyOption::Delimiter(letter)),
-            CopyLegacyOption::Null(text) => options.push(CopyOption::Null(text)),
-            CopyLegacyOption::Header => options.push(CopyOption::Header(true)),
-            CopyLegacyOption::Csv(csv) => {
-                options.push(CopyOption::Format("csv".into()));
-                options.extend(csv.into_iter().map(|option| match option {
-                    CopyLegacyCsvOption::Header => CopyOption::Header(true),
-                    CopyLegacyCsvOption::Quote(letter) => CopyOption::Quote(letter),
-                    CopyLegacyCsvOption::Escape(letter) => CopyOption::Escape(letter),
-                    CopyLegacyCsvOption::ForceQuote(columns) => CopyOption::ForceQuote(columns),
-                    CopyLegacyCsvOption::ForceNotNull(columns) => CopyOption::ForceNotNull(columns),
-                }));
+    while matches!(parser.peek_token().token, Token::Word(word) if word.keyword != Keyword::WHERE) {
+        let word = argument(parser)?.to_ascii_lowercase();
+        options.push(match word.as_str() {
+            "csv" | "binary" => ("format".to_owned(), vec![word]),
+            "header" | "freeze" => (word, vec![]),
+            "force" if parser.parse_keyword(Keyword::QUOTE) => {
+                let columns = if parser.consume_token(&Token::Mul) {
+                    vec![ALL_COLUMNS.to_owned()]
+                } else {
+                    names(parser, false)?
+                };
+                ("force_quote".to_owned(), columns)
             }
-            other => return Err(Error::unsupported(format!("COPY's option {other} is not supported"))),
-        }
+            "force" => {
+                let name = if parser.parse_keyword(Keyword::NOT) { "force_not_null" } else { "force_null" };
+                parser.expect_keyword(Keyword::NULL)?;
+                (name.to_owned(), names(parser, false)?)
+            }
+            _ => {
+                let _ = parser.parse_keyword(Keyword::AS);
+                (word, vec![argument(parser)?])
+            }
+        });
     }
     Ok(options)
 }
