@@ -1,4 +1,7 @@
 //! The column type that a type's name in SQL stands for.
+//!
+//! [`column_type`] is the table of names. Column definitions and the planner both use it, and each adds only the few names
+//! for which it accepts the nearest type.
 
 use datafusion::sql::sqlparser::ast::{CharacterLength, DataType, ExactNumberInfo, TimezoneInfo};
 use silt_core::error::SqlState;
@@ -62,5 +65,29 @@ pub fn declared_type(ty: &DataType) -> Result<ColumnType> {
         Char(None) | Character(None) => Ok(ColumnType::Varchar { max_chars: Some(1) }),
         Char(length) | Character(length) => column_type(&Varchar(*length)),
         _ => column_type(ty),
+    }
+}
+
+/// The type in which the planner holds the result of a cast. By then it has checked the name against its list, and has
+/// turned any rounding or truncation into a function call. `None` leaves the name to DataFusion.
+pub fn planned_type(ty: &DataType) -> Option<ColumnType> {
+    use DataType::*;
+    column_type(ty).ok().or(match ty {
+        Timestamp(_, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone) => Some(ColumnType::TimestampTz),
+        Timestamp(..) => Some(ColumnType::Timestamp),
+        Float(ExactNumberInfo::Precision(0)) => Some(ColumnType::Real),
+        Float(_) => Some(ColumnType::Double),
+        Numeric(ExactNumberInfo::None) => Some(PLAIN_NUMERIC),
+        Character(_) | CharacterVarying(_) => Some(ColumnType::Text),
+        _ => None,
+    })
+}
+
+/// The nearest type to one of those that PostgreSQL's system catalogs use, whose names the parser does not know.
+pub fn catalog_type(name: &str) -> Option<ColumnType> {
+    match name {
+        "name" | "bpchar" | "char" => Some(ColumnType::Text),
+        "oid" | "regproc" | "regnamespace" | "regrole" => Some(ColumnType::BigInt),
+        _ => None,
     }
 }

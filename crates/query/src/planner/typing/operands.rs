@@ -21,13 +21,13 @@ use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
     BinaryExpr, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, Union, cast,
 };
-use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo, TimezoneInfo};
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator};
 use silt_core::ColumnType;
 use silt_part::arrow_type;
 use silt_sql::error::to_datafusion;
 use silt_sql::functions::arithmetic::{NUMERIC_DIV, NUMERIC_MUL, exact_scale};
 use silt_sql::functions::casts::TYPED_CASE;
-use silt_sql::types::{BaseType, PgType, input};
+use silt_sql::types::{BaseType, PgType, declared, input};
 
 use super::{calls, quotients};
 use crate::planner::checks::listed;
@@ -45,23 +45,11 @@ pub(crate) struct TypeNames;
 
 impl TypePlanner for TypeNames {
     fn plan_type_field(&self, name: &ast::DataType) -> Result<Option<FieldRef>> {
-        use ast::DataType::*;
         let ty = match name {
-            Uuid => ColumnType::Uuid,
-            Timestamp(_, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone) => ColumnType::TimestampTz,
-            Timestamp(..) => ColumnType::Timestamp,
-            Float(ExactNumberInfo::Precision(..=24)) => ColumnType::Real,
-            Float(_) => ColumnType::Double,
-            Numeric(ExactNumberInfo::None) => ColumnType::Numeric { precision: 38, scale: 16 },
-            JSON | JSONB | Character(_) | CharacterVarying(_) => ColumnType::Text,
-            Custom(name, _) => match &*last_name(name) {
-                "name" | "bpchar" | "char" => ColumnType::Text,
-                "oid" | "regproc" | "regnamespace" | "regrole" => ColumnType::BigInt,
-                _ => return Ok(None),
-            },
-            _ => return Ok(None),
+            ast::DataType::Custom(name, _) => declared::catalog_type(&last_name(name)),
+            _ => declared::planned_type(name),
         };
-        Ok(Some(Arc::new(Field::new("", arrow_type(ty), true))))
+        Ok(ty.map(|ty| Arc::new(Field::new("", arrow_type(ty), true))))
     }
 }
 
