@@ -330,17 +330,17 @@ fn a_slow_checkpoint_gives_way_once_to_a_load_that_has_overtaken_it() {
         cluster.machines.set_store_latency(SECOND);
         let first =
             cluster.until("a checkpoint begins", |catalog| catalog.open_checkpoint.is_some()).await.open_checkpoint;
-        let mut cuts = BTreeSet::new();
+        let mut checkpoints = BTreeSet::new();
         for batch in 0..1000 {
             table.write(&cluster, &upserts(batch * 500..batch * 500 + 500)).await;
             let catalog = cluster.snapshot().await.catalog;
             if catalog.checkpoint.is_some() {
                 break;
             }
-            cuts.extend(catalog.open_checkpoint);
+            checkpoints.extend(catalog.open_checkpoint);
         }
         let finished = cluster.snapshot().await.catalog.checkpoint.as_ref().map(|checkpoint| checkpoint.lsn);
-        assert!(cuts.len() == 2 && finished > first, "{cuts:?}, {finished:?}");
+        assert!(checkpoints.len() == 2 && finished > first, "{checkpoints:?}, {finished:?}");
         table.check(&cluster).await;
     });
 }

@@ -14,7 +14,7 @@ LOG_BYTES_A_CHANGE = 106
 UPLOADED_BYTES_A_CHANGE = 306
 PUTS_A_MILLION_CHANGES = 58
 GETS_A_MILLION_CHANGES = 169
-CORES_A_MILLION_CHANGES = {"log": 3.5, "delta": 8.8, "gateway": 5.2}
+CORES_A_MILLION_CHANGES = {"log": 3.5, "delta": 8.8, "txn": 5.2}
 SCAN_SECONDS_A_ROW = 3.4e-9
 WORKER_SECONDS_A_TILE = 0.002
 
@@ -69,8 +69,8 @@ def size(rows, changes, dashboards, query_nodes, query_cores, delta_nodes):
         "cache on each query node, GB": cache_gb,
         **{f"busy cores: {role}": busy for role, busy in cores.items()},
         "CPU for a dashboard, s": seconds,
-        "query cores busy, %": 100 * (dashboards * seconds + cores["gateway"]) / fleet_cores,
-        "dashboards a second, saturated": (fleet_cores - cores["gateway"]) / seconds,
+        "query cores busy, %": 100 * (dashboards * seconds + cores["txn"]) / fleet_cores,
+        "dashboards a second, saturated": (fleet_cores - cores["txn"]) / seconds,
         "the log, MB/s": changes * LOG_BYTES_A_CHANGE / 1e6,
         "its leader sends, MB/s": (2 + delta_nodes) * changes * LOG_BYTES_A_CHANGE / 1e6,
         "uploads, MB/s": changes * UPLOADED_BYTES_A_CHANGE / 1e6,

@@ -26,7 +26,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const ROW_BYTES: usize = 180;
 const TABLES: u32 = 2000;
 const SOURCES: u32 = 800;
-const GATEWAYS: usize = 4;
+const WRITER_NODES: usize = 4;
 const REPORT_SECONDS: u64 = 5;
 
 /// Since the last report.
@@ -53,26 +53,27 @@ impl Measures {
 async fn main() {
     let arguments: Vec<String> = std::env::args().collect();
     let (join, seconds) = (Vec::from_iter(arguments[1].split(',').map(String::from)), &arguments[2]);
-    let (count, tally) = (arguments.get(4).map_or(1, |count| count.parse().unwrap()), InFlightTotal::default());
+    let (count, totals) = (arguments.get(4).map_or(1, |count| count.parse().unwrap()), InFlightTotal::default());
     // Each has connections of its own, and none uses the disk.
     let connect =
         async || LogClient::connect(&Host::real(&std::env::temp_dir()).unwrap(), &join, LogSettings::default()).await;
     match arguments[3].as_str() {
         "keep" => {
             tokio::spawn(keep(connect().await));
-            tokio::spawn(read(connect().await, tally.clone()));
+            tokio::spawn(read(connect().await, totals.clone()));
         }
         "stream" => {
-            let (gateways, began) = (futures::future::join_all((0..GATEWAYS).map(|_| connect())).await, Instant::now());
-            for (writer, client) in (0..SOURCES).zip(gateways.iter().cycle()) {
-                tokio::spawn(stream(client.clone(), tally.clone(), count, writer, began));
+            let (clients, began) =
+                (futures::future::join_all((0..WRITER_NODES).map(|_| connect())).await, Instant::now());
+            for (writer, client) in (0..SOURCES).zip(clients.iter().cycle()) {
+                tokio::spawn(stream(client.clone(), totals.clone(), count, writer, began));
             }
         }
         mode => {
             for _ in 0..count {
                 match mode {
-                    "bulk" => tokio::spawn(bulk(connect().await, tally.clone())),
-                    "follow" => tokio::spawn(follow(connect().await, tally.clone())),
+                    "bulk" => tokio::spawn(bulk(connect().await, totals.clone())),
+                    "follow" => tokio::spawn(follow(connect().await, totals.clone())),
                     _ => panic!("there is no mode {mode}"),
                 };
             }
@@ -80,7 +81,7 @@ async fn main() {
     }
     for _ in 0..seconds.parse::<u64>().unwrap() / REPORT_SECONDS {
         sleep(Duration::from_secs(REPORT_SECONDS)).await;
-        let Measures { mut waits, changes, bytes } = std::mem::take(&mut *tally.lock());
+        let Measures { mut waits, changes, bytes } = std::mem::take(&mut *totals.lock());
         waits.sort();
         let [p50, p99] = [50, 99].map(|share| waits.get(waits.len() * share / 100).copied().unwrap_or_default());
         let [changes, megabytes] = [changes, bytes / 1_000_000].map(|total| total as u64 / REPORT_SECONDS);
@@ -100,17 +101,17 @@ fn batch(random: &Random, table: u32, rows: usize) -> Batch {
 
 async fn commit(
     client: &LogClient,
-    tally: &InFlightTotal,
+    totals: &InFlightTotal,
     batches: &[Batch],
     source: Option<SourcePosition>,
     due: Instant,
 ) {
     let ops = batches.iter().cloned().map(Op::Write);
     client.commit(CommitRequest { source, commit_delay: CommitDelay::On, ..CommitRequest::of(ops) }).await.unwrap();
-    tally.lock().add(due, batches);
+    totals.lock().add(due, batches);
 }
 
-async fn stream(client: LogClient, tally: InFlightTotal, times: usize, writer: u32, began: Instant) {
+async fn stream(client: LogClient, totals: InFlightTotal, times: usize, writer: u32, began: Instant) {
     let (random, period) = (Random::from_os(), Duration::from_millis(250));
     let small = (0..7).map(|_| batch(&random, 2 + random.next_u64() as u32 % (TABLES - 1), 2 * times));
     let (batches, name) = (Vec::from_iter(small.chain([batch(&random, 1, 111 * times)])), random.next_u64());
@@ -118,34 +119,34 @@ async fn stream(client: LogClient, tally: InFlightTotal, times: usize, writer: u
         let due = began + period * sequence + period * writer / SOURCES;
         sleep_until(due).await;
         let source = SourcePosition { name: name.to_string(), sequence: sequence.into(), previous: None };
-        commit(&client, &tally, &batches, Some(source), due).await;
+        commit(&client, &totals, &batches, Some(source), due).await;
     }
 }
 
-async fn bulk(client: LogClient, tally: InFlightTotal) {
+async fn bulk(client: LogClient, totals: InFlightTotal) {
     let batches = vec![batch(&Random::from_os(), 1, 5000); 64];
     loop {
-        commit(&client, &tally, &batches, None, Instant::now()).await;
+        commit(&client, &totals, &batches, None, Instant::now()).await;
     }
 }
 
-async fn read(client: LogClient, tally: InFlightTotal) {
+async fn read(client: LogClient, totals: InFlightTotal) {
     loop {
         let began = Instant::now();
         client.snapshot().await.unwrap();
-        tally.lock().add(began, []);
+        totals.lock().add(began, []);
         sleep(Duration::from_millis(10)).await;
     }
 }
 
-async fn follow(client: LogClient, tally: InFlightTotal) {
+async fn follow(client: LogClient, totals: InFlightTotal) {
     let (mut after, mut asked) = (client.latest().lsn, Instant::now());
     while let Feed::Records { records, through, .. } = client.follow(after).await.unwrap() {
         let batches = records.iter().flat_map(|record| &record.steps).filter_map(|step| match step {
             Step::Write(batch) | Step::Stage { batch, .. } => Some(batch),
             _ => None,
         });
-        tally.lock().add(asked, batches);
+        totals.lock().add(asked, batches);
         (after, asked) = (through, Instant::now());
     }
     println!("a follower fell behind the checkpoint");
@@ -159,8 +160,8 @@ async fn keep(client: LogClient) {
     }
     loop {
         sleep(Duration::from_secs(3)).await;
-        let cut = client.propose(Maintenance::BeginCheckpoint).await.unwrap().lsn;
+        let lsn = client.propose(Maintenance::BeginCheckpoint).await.unwrap().lsn;
         // The scheduler may have seen the open checkpoint, and replaced it.
-        client.propose(Maintenance::FinishCheckpoint(Checkpoint { lsn: cut, manifest: "none".into() })).await.ok();
+        client.propose(Maintenance::FinishCheckpoint(Checkpoint { lsn, manifest: "none".into() })).await.ok();
     }
 }

@@ -3,7 +3,7 @@
 upsert k1 a=1
 begin fold
 upload 1
-cut
+checkpoint
 horizon
 collect
 publish 1

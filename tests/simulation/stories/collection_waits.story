@@ -5,7 +5,7 @@ fold
 snapshot old
 delete k1
 compact
-cut
+checkpoint
 collect
 objects
 scan old
@@ -33,7 +33,7 @@ scan
 objects: 2.index 2.parquet
 k2 a=3
 
-cut
+checkpoint
 collect
 objects
 ---

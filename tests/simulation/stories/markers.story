@@ -7,7 +7,7 @@ delete k1 v=5, k7 v=5    # k7 never existed
 fold
 compact
 horizon
-cut
+checkpoint
 restart all
 parts
 upsert k1 a=0 v=4, k7 a=0 v=4

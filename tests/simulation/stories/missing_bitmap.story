@@ -5,7 +5,7 @@ fold
 delete k1
 fold
 horizon
-cut
+checkpoint
 collect
 restart all
 scan

@@ -12,7 +12,7 @@
 //! upload N | publish N | abort N      the steps of job N; `publish` uploads first if need be
 //! fold | compact                      whole jobs, on every tablet
 //! begin split | finish split
-//! cut | horizon | collect             a checkpoint; raising the horizon as far as it goes; garbage collection
+//! checkpoint | horizon | collect      a checkpoint; raising the horizon as far as it goes; garbage collection
 //! restart PREFIX | days N | lose f1.0 bitmap
 //! pin name | unpin                    a snapshot that is pinned in the log; ending all such
 //! snapshot name | scan [name] | parts | objects
@@ -135,7 +135,7 @@ impl Story {
             }
             ["finish", "split"] => self.propose(Maintenance::FinishSplit { tablet: tablets[0].id }).await?,
 
-            ["cut"] => {
+            ["checkpoint"] => {
                 let silt_fold::Context { log, delta, store, .. } = &cluster.client;
                 let state = log.checkpoint_state(log.propose(Maintenance::BeginCheckpoint).await?.lsn).await?;
                 let (checkpoint, mut saved) = (silt_delta::checkpoint::write(delta, store, state).await?, None);

@@ -29,7 +29,7 @@ finish split
 upsert k4 a=40
 pin third
 upsert k8 a=8
-cut
+checkpoint
 restart log
 restart delta
 scan first
@@ -44,7 +44,7 @@ scan unpinned: Retry
 
 # From then on they need nothing but the bucket.
 truncate
-cut
+checkpoint
 horizon
 collect
 restart all

@@ -5,7 +5,7 @@ fold
 delete k1
 upsert k1 a=10, k2 a=20
 delete k2
-cut                      # so far in a pack, and the rest in the log's tail
+checkpoint               # so far in a pack, and the rest in the log's tail
 upsert k2 a=21
 delete k3
 upsert k3 a=30
@@ -21,7 +21,7 @@ k2 a=21, k3 a=30
 begin fold f1.0
 upload 2
 delete k2
-cut
+checkpoint
 restart delta
 upsert k3 a=31
 publish 2

@@ -14,7 +14,7 @@ tablet 3: f1.1 (rows=5 dead=3 published=3)
 begin compaction f1.0
 publish 3
 horizon
-cut
+checkpoint
 collect
 objects
 scan
@@ -25,7 +25,7 @@ k5 a=5, k6 a=6
 
 compact
 horizon
-cut
+checkpoint
 collect
 objects
 scan

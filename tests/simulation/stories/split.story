@@ -20,7 +20,7 @@ begin compaction f1.0 f2.0
 delete k1
 merge k2 b=x
 finish split
-cut
+checkpoint
 publish 4
 snapshot whole
 finish split

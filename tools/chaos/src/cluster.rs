@@ -65,7 +65,7 @@ impl Cluster {
         let join: Vec<_> =
             (1..=3).map(|number| format!("{}:{RPC_PORT}", machine(Role::Log, number).address())).collect();
         let mut nodes = Vec::new();
-        for (role, count, lasting) in MACHINES {
+        for (role, count, permanent) in MACHINES {
             for number in 1..=count {
                 let (role_name, machine) = (format!("{role:?}").to_lowercase(), machine(role, number));
                 let name = format!("{role_name}-{number}");
@@ -80,7 +80,7 @@ impl Cluster {
                 ];
                 arguments.extend_from_slice(options);
                 machine.plug_in()?;
-                let is_spare = number > lasting;
+                let is_spare = number > permanent;
                 nodes.push(Node { name, role, machine, is_spare, folder, arguments, process: None.into() });
             }
         }

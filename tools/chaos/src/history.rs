@@ -44,7 +44,7 @@ impl<Request, Reply> Call<Request, Reply> {
 pub struct History {
     began: Instant,
     file: Mutex<std::io::BufWriter<std::fs::File>>,
-    tally: Mutex<CallCounts>,
+    counts: Mutex<CallCounts>,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -59,7 +59,7 @@ pub struct CallCounts {
 impl History {
     pub fn create(path: &Path) -> Result<Self> {
         let file = Mutex::new(std::io::BufWriter::new(std::fs::File::create(path)?));
-        Ok(Self { began: Instant::now(), file, tally: Mutex::default() })
+        Ok(Self { began: Instant::now(), file, counts: Mutex::default() })
     }
 
     pub fn now(&self) -> u64 {
@@ -68,29 +68,29 @@ impl History {
 
     pub fn call<Request: Serialize, Reply: Serialize>(&self, client: &str, call: &Call<Request, Reply>) {
         match call.outcome {
-            Outcome::Acknowledged(_) => self.tally.lock().acknowledged += 1,
-            Outcome::Refused(_) => self.tally.lock().refused += 1,
-            Outcome::Unknown(_) => self.tally.lock().unknown += 1,
+            Outcome::Acknowledged(_) => self.counts.lock().acknowledged += 1,
+            Outcome::Refused(_) => self.counts.lock().refused += 1,
+            Outcome::Unknown(_) => self.counts.lock().unknown += 1,
         }
         self.write(serde_json::json!({ "client": client, "call": call }));
     }
 
     pub fn fault(&self, kind: &'static str, detail: String) {
-        *self.tally.lock().faults.entry(kind).or_default() += 1;
+        *self.counts.lock().faults.entry(kind).or_default() += 1;
         self.announce(kind, &detail);
     }
 
     pub fn violation(&self, what: String) {
         const MOST_SHOWN: usize = 20;
-        if self.tally.lock().violations.len() < MOST_SHOWN {
+        if self.counts.lock().violations.len() < MOST_SHOWN {
             self.announce("VIOLATION", &what);
-            self.tally.lock().violations.push(what);
+            self.counts.lock().violations.push(what);
         }
     }
 
     pub fn finish(&self) -> Result<CallCounts> {
         self.file.lock().flush()?;
-        Ok(self.tally.lock().clone())
+        Ok(self.counts.lock().clone())
     }
 
     fn announce(&self, kind: &str, detail: &str) {

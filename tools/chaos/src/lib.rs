@@ -89,11 +89,11 @@ pub async fn run(args: Args) -> Result<()> {
         outcome = torment(&args, seed, &history) => outcome.unwrap_or_else(|error| history.violation(format!("{error:#}"))),
         _ = tokio::signal::ctrl_c() => bail!("interrupted"),
     }
-    let tally = history.finish()?;
-    let kinds: Vec<_> = tally.faults.iter().map(|(kind, count)| format!("{count} {kind}")).collect();
-    println!("{} faults: {}", tally.faults.values().sum::<u64>(), kinds.join(", "));
-    println!("{} requests acknowledged, {} refused, {} unknown", tally.acknowledged, tally.refused, tally.unknown);
-    ensure!(tally.violations.is_empty(), "a promise was broken; the record is in {}", args.dir.display());
+    let counts = history.finish()?;
+    let kinds: Vec<_> = counts.faults.iter().map(|(kind, count)| format!("{count} {kind}")).collect();
+    println!("{} faults: {}", counts.faults.values().sum::<u64>(), kinds.join(", "));
+    println!("{} requests acknowledged, {} refused, {} unknown", counts.acknowledged, counts.refused, counts.unknown);
+    ensure!(counts.violations.is_empty(), "a promise was broken; the record is in {}", args.dir.display());
     println!("every promise held");
     Ok(())
 }

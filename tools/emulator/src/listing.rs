@@ -72,8 +72,8 @@ impl Listing {
         let below =
             bucket.range::<str, _>((start, Bound::Unbounded)).take_while(move |(key, _)| key.starts_with(prefix));
         below.filter_map(move |(key, object)| {
-            let cut = key[prefix.len()..].find(delimiter).filter(|_| !delimiter.is_empty());
-            let folder = cut.map(|at| &key[..prefix.len() + at + delimiter.len()]);
+            let delimiter_at = key[prefix.len()..].find(delimiter).filter(|_| !delimiter.is_empty());
+            let folder = delimiter_at.map(|at| &key[..prefix.len() + at + delimiter.len()]);
             (folder != Some(std::mem::replace(&mut last, folder.unwrap_or(key)))).then_some((folder, &**object))
         })
     }

@@ -55,8 +55,8 @@ impl Script {
             Ok(Outcome::Resent) => "resent".into(),
             Ok(Outcome::SchemaChanged(_)) => "schema changed".into(),
             Ok(Outcome::Conflict { conflicts, .. }) => match &conflicts[0].conflicting_keys {
-                Some(conflicting_keys) => format!("{} suspect", conflicting_keys.len()),
-                None => "all suspect".into(),
+                Some(conflicting_keys) => format!("{} conflicting", conflicting_keys.len()),
+                None => "all conflicting".into(),
             },
             Err(error) => error.sql_state().as_str().into(),
         }
@@ -271,7 +271,7 @@ fn a_read_set_fails_for_its_own_keys_and_never_for_a_fold() {
     script.commit(CommitRequest::of([staged]));
     let verdicts =
         [Some("a"), Some("ab"), Some("ad"), None].map(|keys| script.read_set(ReadSetKind::Unchanged, since, keys));
-    assert_eq!(verdicts, ["ok", "1 suspect", "1 suspect", "3 suspect"]);
+    assert_eq!(verdicts, ["ok", "1 conflicting", "1 conflicting", "3 conflicting"]);
 }
 
 #[test]
@@ -292,7 +292,7 @@ fn every_key_conflicts_when_the_state_machine_cannot_tell() {
         let mut script = Script::new();
         let before = script.state.lsn();
         cause(&mut script);
-        assert_eq!(script.read_set(ReadSetKind::Unchanged, before, Some("a")), "all suspect");
+        assert_eq!(script.read_set(ReadSetKind::Unchanged, before, Some("a")), "all conflicting");
         assert_eq!(script.read_set(ReadSetKind::Unchanged, script.state.lsn(), Some("a")), "ok");
     }
 }
@@ -308,7 +308,7 @@ fn a_hint_goes_stale_only_when_a_newer_version_has_been_folded() {
     script.propose(Maintenance::Swap { job: job.id }).unwrap();
     assert_eq!(
         [Some("a"), Some("b")].map(|keys| script.read_set(ReadSetKind::HintsFresh, since, keys)),
-        ["1 suspect", "ok"]
+        ["1 conflicting", "ok"]
     );
 }
 

@@ -106,7 +106,7 @@ async fn break_things(cluster: &mut Cluster, hands_over: bool) {
         }
         sleep(Duration::from_millis(below(2500))).await;
         for index in (0..3).filter(|_| below(4) > 0) {
-            revive(cluster, index).await;
+            restart_node(cluster, index).await;
         }
         if hands_over {
             sleep(Duration::from_millis(below(200))).await;
@@ -120,11 +120,11 @@ async fn break_things(cluster: &mut Cluster, hands_over: bool) {
     }
     sleep(secs(3)).await;
     for index in 0..3 {
-        revive(cluster, index).await;
+        restart_node(cluster, index).await;
     }
 }
 
-async fn revive(cluster: &mut Cluster, index: usize) {
+async fn restart_node(cluster: &mut Cluster, index: usize) {
     if let Some(process) = cluster.nodes[index].as_mut().filter(|process| process.task.is_finished()) {
         let error = (&mut process.task).await.unwrap().unwrap_err();
         assert!(error.message.contains("disk"), "a node stopped by itself: {error}");

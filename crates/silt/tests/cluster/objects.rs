@@ -41,7 +41,7 @@ async fn start(more: &[&str]) -> Cluster {
         assert!(sql != "CHECKPOINT" || is_delta_empty(&client).await);
     }
     assert_eq!(["parquet", "bitmaps"].map(|kind| objects(&cluster, kind).len()), [1, 1]);
-    // The first may have been cut before the update, and the third shows that the second is finished.
+    // The first may have begun before the update, and the third shows that the second is finished.
     for round in 0..3 {
         let last = objects(&cluster, "manifest").pop();
         rows_with_retry(&client, &format!("CREATE TABLE news_{round} (k INT PRIMARY KEY)")).await;

@@ -6,7 +6,7 @@ use tokio_postgres::{Client, SimpleQueryMessage};
 use crate::harness::{Cluster, rows, rows_with_retry, try_rows};
 use crate::writes::SMALL_BUFFERS;
 
-/// The ledger remembers the keys of only a few writes.
+/// The log's state machine remembers the keys of only a few writes.
 const FORGETFUL: &str = "--set=log.bootstrap.recent_bytes=1024";
 
 /// Far too short to do a large statement again under one, unless it is renewed.
@@ -179,7 +179,7 @@ async fn a_transaction_that_outlasts_the_ledgers_memory_fails_only_if_its_rows_c
     assert_eq!(cluster.metric("query-1", "silt_txn_log_searches_total").await, 2.0);
 }
 
-/// The other writers are staged, and faster, and the ledger forgets each of their commits at once.
+/// The other writers are staged, and faster, and the log forgets each of their commits at once.
 #[tokio::test]
 async fn a_large_update_finishes_under_a_stream_of_staged_writes() {
     let (cluster, client) = start(&[&SMALL_BUFFERS[..], &[FORGETFUL, SHORT_HOLDS]].concat()).await;

@@ -10,7 +10,7 @@ use tokio_postgres::{Client, Error};
 
 use crate::harness::{Cluster, error_code, eventually, rows, rows_with_retry};
 
-/// So that modest transactions spill to disk, are staged, and guard whole tables.
+/// So that modest transactions spill to disk, are staged, and have read sets that cover whole tables.
 pub const SMALL_BUFFERS: [&str; 4] = [
     "--set=txn.batch_bytes=20000",
     "--set=txn.buffer_bytes=800000",

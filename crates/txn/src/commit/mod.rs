@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use futures::{StreamExt, stream};
 use silt_core::{Error, Lsn, Result};
 use silt_host::Reservation;
-use silt_log::{CommitDelay, Ddl, Op, Outcome, ReadSet, SourcePosition, Stager, TableLock, too_busy};
+use silt_log::{CommitDelay, CommitRequest, Ddl, Op, Outcome, ReadSet, SourcePosition, Stager, TableLock, too_busy};
 
 use self::retry::RetryPolicy;
 use crate::buffer;
@@ -143,7 +143,7 @@ impl OptimisticCommit {
         // The leader releases the lock when the commit arrives. Until then this variable keeps renewing it.
         let lock = self.lock.take();
         let commit_delay = if read_sets.is_empty() { self.commit_delay } else { CommitDelay::Off };
-        let transaction = silt_log::CommitRequest {
+        let request = CommitRequest {
             ops,
             source: self.source.clone(),
             read_sets,
@@ -151,11 +151,14 @@ impl OptimisticCommit {
             commit_delay,
         };
         self.in_flight.store(true, Ordering::Release);
-        workspace.resources().engine.log().commit(transaction).await
+        workspace.resources().engine.log().commit(request).await
     }
 }
 
 /// Stages the large writes that are not staged yet, and loads the others.
+///
+/// A write is staged here so that it is never in memory whole, and need not be sent again after a conflict. Whether the
+/// rest fits in one proposal is for the log's client to decide, and it stages more if not.
 async fn ops(
     workspace: &mut Workspace,
     source: &Option<SourcePosition>,
