@@ -25,6 +25,13 @@ pub struct CommitRequest {
 }
 
 impl CommitRequest {
+    /// The size of the writes that it carries. Those that are staged do not count.
+    pub(crate) fn size_bytes(&self) -> usize {
+        self.ops.iter().map(|op| if let Op::Write(batch) = op { batch.size_bytes() } else { 0 }).sum()
+    }
+}
+
+impl CommitRequest {
     pub fn of(ops: impl IntoIterator<Item = Op>) -> Self {
         Self { ops: ops.into_iter().collect(), ..Self::default() }
     }

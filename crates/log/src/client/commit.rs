@@ -7,17 +7,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::stream;
 use parking_lot::Mutex;
-use silt_core::change::Batch;
-use silt_core::{Error, Result, SchemaVersion, TableId};
+use silt_core::{Error, Result, TableId};
 use silt_host::stall::waiting_for;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
+use super::LogClient;
 use super::link::{Delivery, LeaderLink, unexpected};
-use super::{LogClient, Stager};
 use crate::messages::AdmissionOptions;
 use crate::proposal::{Command, ProposalBuilder, Reply};
 use crate::{CommitDelay, CommitRequest, Op, Outcome};
@@ -50,7 +48,7 @@ impl LogClient {
     /// Commits a transaction. Writes that are too large for one entry are staged first.
     pub async fn commit(&self, mut transaction: CommitRequest) -> Result<Outcome> {
         let proposal_bytes = self.link().settings.proposal_bytes;
-        let size_bytes = size_bytes(&transaction);
+        let size_bytes = transaction.size_bytes();
         let describe = || format!("a commit by {}", self.describe_leader());
         // The stager keeps its stagings open until the commit is decided.
         let _stager = if size_bytes > proposal_bytes { Some(self.stage_writes(&mut transaction).await?) } else { None };
@@ -68,34 +66,6 @@ impl LogClient {
             Delivery::Decided(Reply::Commit(mut outcomes)) if outcomes.len() == 1 => outcomes.remove(0),
             other => Err(unexpected(&other)),
         }
-    }
-
-    /// Turns writes into stagings until the rest fit in one proposal.
-    async fn stage_writes(&self, transaction: &mut CommitRequest) -> Result<Stager> {
-        let mut stager = self.stager(size_bytes(transaction) as u64, transaction.source.clone());
-        stager.lock = transaction.lock;
-        stager.first =
-            transaction.ops.iter().find_map(|op| if let Op::Staged { id, .. } = op { Some(*id) } else { None });
-        let mut room_bytes = self.link().settings.proposal_bytes;
-        let mut ops = std::mem::take(&mut transaction.ops).into_iter().peekable();
-        while ops.peek().is_some() {
-            // Between two other ops, only the order within each table matters.
-            let mut by_table = BTreeMap::<(TableId, SchemaVersion), Vec<Batch>>::new();
-            while let Some(Op::Write(batch)) = ops.next_if(|op| matches!(op, Op::Write(_))) {
-                by_table.entry((batch.table, batch.schema)).or_default().push(batch);
-            }
-            for batches in by_table.into_values() {
-                if let Some(left) = room_bytes.checked_sub(batches.iter().map(Batch::size_bytes).sum()) {
-                    room_bytes = left;
-                    transaction.ops.extend(batches.into_iter().map(Op::Write));
-                } else {
-                    let id = stager.stage(stream::iter(batches.into_iter().map(Ok))).await?;
-                    transaction.ops.push(Op::Staged { id, void: Vec::new() });
-                }
-            }
-            transaction.ops.extend(ops.next());
-        }
-        Ok(stager)
     }
 }
 
@@ -117,13 +87,13 @@ impl GroupCommitter {
                 while in_flight.len() >= MAX_IN_FLIGHT {
                     in_flight.join_next().await;
                 }
-                let mut group_bytes = size_bytes(&first.transaction);
+                let mut group_bytes = first.transaction.size_bytes();
                 let mut grouped = vec![first];
                 while group_bytes < link.settings.proposal_bytes
                     && grouped.len() < MAX_GROUP_SIZE
                     && let Ok(next) = waiting.try_recv()
                 {
-                    group_bytes += size_bytes(&next.transaction);
+                    group_bytes += next.transaction.size_bytes();
                     grouped.push(next);
                 }
                 in_flight.spawn(send_group(link.clone(), grouped));
@@ -196,8 +166,4 @@ async fn send(
     let reply = link.propose(Command::Commit(commits), body, options).await;
     metrics::histogram!("silt_log_proposal_seconds").record(began.elapsed());
     reply
-}
-
-fn size_bytes(transaction: &CommitRequest) -> usize {
-    transaction.ops.iter().map(|op| if let Op::Write(batch) = op { batch.size_bytes() } else { 0 }).sum()
 }

@@ -3,7 +3,7 @@
 //! An open staging delays the next checkpoint, so it is leased. The client renews the leases of its stagings every
 //! second or so, and the leader aborts a staging whose lease has run out.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -11,7 +11,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use silt_core::change::{Batch, BatchBuilder};
 use silt_core::error::SqlState;
-use silt_core::{Error, ErrorKind, Result};
+use silt_core::{Error, ErrorKind, Result, SchemaVersion, TableId};
 use silt_host::stall::note_progress;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::timeout;
@@ -21,7 +21,7 @@ use super::link::{Delivery, LeaderLink, unexpected};
 use crate::messages::{AdmissionOptions, RenewStagings};
 use crate::proposal::{Command, ProposalBuilder, Reply, StagingPiece};
 use crate::settings::STAGING_IDLE_TIMEOUT;
-use crate::{LockId, SourcePosition, StagingId};
+use crate::{CommitRequest, LockId, Op, SourcePosition, StagingId};
 
 /// A piece this large is one enormous row, and would keep the log nodes from hearing one another.
 const MAX_PIECE_BYTES: u64 = 256 << 20;
@@ -34,7 +34,7 @@ pub struct Stager {
     /// The table lock that the transaction has, if any. Its stagings then do not wait for a checkpoint to begin. That
     /// would deadlock if the checkpoint were waiting for a staging whose commit is queued behind this lock.
     pub lock: Option<LockId>,
-    pub(super) first: Option<StagingId>,
+    first: Option<StagingId>,
     opened: Vec<StagingId>,
 }
 
@@ -51,6 +51,34 @@ impl LogClient {
     /// to be a resend, it is never refused for want of room.
     pub fn stager(&self, total_bytes: u64, source: Option<SourcePosition>) -> Stager {
         Stager { client: self.clone(), total_bytes, source, lock: None, first: None, opened: Vec::new() }
+    }
+
+    /// Turns writes into stagings until the rest fit in one proposal.
+    pub(super) async fn stage_writes(&self, transaction: &mut CommitRequest) -> Result<Stager> {
+        let mut stager = self.stager(transaction.size_bytes() as u64, transaction.source.clone());
+        stager.lock = transaction.lock;
+        stager.first =
+            transaction.ops.iter().find_map(|op| if let Op::Staged { id, .. } = op { Some(*id) } else { None });
+        let mut room_bytes = self.link().settings.proposal_bytes;
+        let mut ops = std::mem::take(&mut transaction.ops).into_iter().peekable();
+        while ops.peek().is_some() {
+            // Between two other ops, only the order within each table matters.
+            let mut by_table = BTreeMap::<(TableId, SchemaVersion), Vec<Batch>>::new();
+            while let Some(Op::Write(batch)) = ops.next_if(|op| matches!(op, Op::Write(_))) {
+                by_table.entry((batch.table, batch.schema)).or_default().push(batch);
+            }
+            for batches in by_table.into_values() {
+                if let Some(left) = room_bytes.checked_sub(batches.iter().map(Batch::size_bytes).sum()) {
+                    room_bytes = left;
+                    transaction.ops.extend(batches.into_iter().map(Op::Write));
+                } else {
+                    let id = stager.stage(stream::iter(batches.into_iter().map(Ok))).await?;
+                    transaction.ops.push(Op::Staged { id, void: Vec::new() });
+                }
+            }
+            transaction.ops.extend(ops.next());
+        }
+        Ok(stager)
     }
 }
 
