@@ -359,6 +359,7 @@ def a_query_is_right_or_out_of_memory(cluster):
     for got, errors in outcomes:
         expect(got, errors if got.startswith("!") else f"[({rows},)]")
     assert any(got.startswith("!53200") for got, _ in outcomes), "no query was greedy enough"
-    for spread in ("never", "always"):
-        modest = "SELECT count(*) FROM t a JOIN t b USING (x) WHERE a.k <= 200000 AND b.k <= 200000"
-        expect(ask((modest, spread, patient_ms))[0], "[(200000,)]")
+    # The error says what its own query holds and what all queries do. It is alone now, so any difference has leaked.
+    got, _ = ask((greedy[0], "never", patient_ms))
+    own_mib, all_mib = map(int, re.search(r"the query holds (\d+) .* all queries (\d+)", got).groups())
+    assert all_mib - own_mib < 5, got
