@@ -70,3 +70,4 @@ each new one, at the end. Bugs that were planted on purpose are not here.
 | Joins of tables under 2 million rows built on the larger side, and each join multiplied the lists of string buffers. Windows, `array_agg` and `repeat` also held memory that nothing counted. | A star join never ended, and took its node to 16 GB. | TPC-DS q99, and then the peak memory of each operator | Sides are always chosen, and the memory is counted. `tests/cluster/memory.rs`; [uncounted-memory](uncounted-memory.md) |
 | A worker could not tell that a window's input was sorted, and a recursion read a stage twice. | Internal errors, only when shuffled | TPC-DS q57, and a recursive query | The order is declared, and a recursion is not cut into stages. `joins.slt` |
 | When two inputs of one of DataFusion's exchanges spilled at once, its reader could wait at the end of one open file while its batch was in the other. | A query that was short of memory hung for ever, with no fault. | The audit's fourth round | Each spill file of an exchange is closed after one batch. `queries_whose_exchanges_spill_come_to_an_end` |
+| DataFusion 55.3's `RepartitionExec` can wait on the wrong file when two of its inputs spill at once. This cause was found by reading, and matches a known bug there. | An aggregate that is short of memory hangs until it is cancelled. | The audit's fourth round, with no fault | **Open.** The audit's `a_query_is_right_or_out_of_memory` |

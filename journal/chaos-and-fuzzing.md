@@ -47,6 +47,18 @@ load that is woken while one waiter polls it relies on that waiter to poll again
 on, and since `58f5cec` neither a timer nor a later query could rouse them. With `2a56e0a` a load woke itself every 500 ms.
 Now [each load is a task of its own](single-flight.md), and a model checker finds the hang in the old code and none in the new.
 
+**After that fix,** an independent audit ran 16 new seeds, 41500 to 41515, on the commit "Give each idea its crate, and move the tools
+and the whole-system tests apart". Each was `silt chaos --seconds 560`, alone on a VM of 4 cores, with three or four faults at a time.
+Four had the default settings, and none was run twice.
+
+| time | faults | acknowledged | refused | unknown | runs that failed |
+|---|---|---|---|---|---|
+| 149 minutes | 3,690 | 1,965,365 | 14,237 | 3,248 | 0 |
+
+The old hang came in only one run of 41, so these runs alone could well have missed it; the model checker is the stronger evidence.
+The same audit found [another hang](../docs/promises.md#findings), with no fault at all, in an aggregate that spills. Chaos cannot see that
+one, because its queries are small. Nor can the simulation, whose engine has one thread and so never repartitions.
+
 **A wrong guess.** We expected the first runs to fail, and they did not. That says less than it seems to. The log, delta
 and fold had already met their own simulations, and the independent audit then found things that these clients never
 try: a resend whose statements fail the second time, for one. A checker written by the authors shares their blind spots.
