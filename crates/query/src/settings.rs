@@ -13,13 +13,14 @@ use silt_sql::types::TimeZone;
 silt_core::settings! {
     pub struct EngineSettings {
         /// Memory for the sorts, joins and aggregates of all queries together, of which one query may take half. A node
-        /// lowers the default to a quarter of its machine's memory.
+        /// derives it from `--memory`.
         pub memory_bytes: usize = 4 << 30,
         /// Local disk for queries that spill because they have run out of memory.
         pub spill_bytes: u64 = 32 << 30,
-        /// Memory for the partial aggregates that are kept between queries. It is not part of `memory_bytes`.
+        /// Memory for the partial aggregates that are kept between queries. A node derives it from `--memory`.
         pub reuse_bytes: u64 = 256 << 20,
-        /// How many cores queries use. Zero means all that the process may use.
+        /// How many cores queries use. Zero means all that the process may use. A node allows one for each 128 MiB
+        /// of `--memory`.
         pub threads: usize = 0,
         /// A query that reads more rows than this runs on separate threads, so that it does not delay small queries.
         pub small_query_rows: usize = 1 << 20,

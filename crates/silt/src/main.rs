@@ -1,13 +1,12 @@
 //! The one binary: a node of any role, the commands that run a cluster of them on one machine, and the S3 emulator.
 
-mod allocator;
 mod emulator;
 mod local;
+mod memory;
 mod node;
 mod pid_file;
 mod process;
 mod settings;
-mod size;
 
 use std::process::ExitCode;
 
@@ -65,7 +64,7 @@ impl Subcommands {
             Self::Scale(scale) => process::run(scale.run()),
             Self::Start(start) => process::run(start.run()),
             Self::Down(down) => process::run(down.run()),
-            Self::Node(options) => process::run_on(node::async_threads(&options), node::run(options)),
+            Self::Node(options) => process::run_on(node::thread_counts(&options), node::run(options)),
             Self::Autoscaler(autoscaler) => process::run(autoscaler.run()),
             Self::Emulator(options) => process::run(emulator::run(options)),
             Self::Chaos(args) => process::run(silt_chaos::run(args)),
@@ -77,7 +76,7 @@ impl Subcommands {
 }
 
 fn main() -> ExitCode {
-    allocator::keep_freed_memory();
+    memory::allocator::keep_freed_memory();
     match Arguments::parse().command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

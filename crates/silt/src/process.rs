@@ -21,12 +21,18 @@ pub const PREDECESSOR_WAIT: Duration = Duration::from_secs(3);
 pub const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const DEFAULT_LOG: &str = "warn,silt=info,s3s=off,openraft=off";
 
-pub fn run(main: impl Future<Output = Result<()>>) -> Result<()> {
-    run_on(None, main)
+/// The sizes of the main runtime's pools. By default there is an async thread for each core, and hundreds may block.
+#[derive(Default)]
+pub struct ThreadCounts {
+    pub asynchronous: Option<usize>,
+    pub blocking: Option<usize>,
 }
 
-/// By default there is an async thread for each core.
-pub fn run_on(async_threads: Option<usize>, main: impl Future<Output = Result<()>>) -> Result<()> {
+pub fn run(main: impl Future<Output = Result<()>>) -> Result<()> {
+    run_on(ThreadCounts::default(), main)
+}
+
+pub fn run_on(threads: ThreadCounts, main: impl Future<Output = Result<()>>) -> Result<()> {
     // Both of rustls's providers get linked, and it panics rather than choose.
     rustls::crypto::aws_lc_rs::default_provider().install_default().ok();
     if let Ok((soft, hard)) = getrlimit(Resource::RLIMIT_NOFILE) {
@@ -38,8 +44,11 @@ pub fn run_on(async_threads: Option<usize>, main: impl Future<Output = Result<()
     log.log_internal_errors(false).with_ansi(std::io::stderr().is_terminal()).init();
 
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    if let Some(threads) = async_threads {
-        runtime.worker_threads(threads);
+    if let Some(count) = threads.asynchronous {
+        runtime.worker_threads(count);
+    }
+    if let Some(count) = threads.blocking {
+        runtime.max_blocking_threads(count);
     }
     let runtime = runtime.thread_stack_size(STACK_BYTES).enable_all().build()?;
     let outcome = runtime.block_on(main);

@@ -53,8 +53,10 @@ const B: ColumnId = ColumnId(3);
 pub async fn start(node: &Context, workload: &Workload, routes: &mut Routes, tasks: &mut JoinSet<()>) -> TableReader {
     let mut random = StdRng::seed_from_u64(node.host.random.next_u64());
     let Context { host, store, log, delta, .. } = node.clone();
-    let cache =
-        CacheSettings { memory_bytes: *[0, 8000, 1 << 24, 1 << 24].choose(&mut random).unwrap(), disk_bytes: 0 };
+    let cache = CacheSettings {
+        memory_bytes: *[0, 8000, 1 << 24, 1 << 24].choose(&mut random).unwrap(),
+        ..CacheSettings::default()
+    };
     let reader = TableReader::open(&host, store, log.clone(), delta.clone(), Path::new(""), cache).await;
     reader.lend_to_peers(routes);
     let small_query_rows = *[10, 1 << 20].choose(&mut random).unwrap();

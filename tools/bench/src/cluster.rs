@@ -68,6 +68,14 @@ impl Cluster {
         })
     }
 
+    /// Divides this much memory among the query nodes, unless the options already say what each may have.
+    pub fn share_query_memory(&mut self, total_bytes: u64, query_nodes: u32) {
+        if !self.options.iter().any(|option| option.starts_with("--query-memory")) {
+            let each_bytes = (total_bytes / u64::from(query_nodes)).max(1 << 30);
+            self.options.push(format!("--query-memory={each_bytes}"));
+        }
+    }
+
     pub async fn up(&self, more: &[String]) -> anyhow::Result<()> {
         self.run("up", [&self.options, more].concat()).await?;
         if let Some(pid) = self.status().await?.emulator.and_then(|emulator| emulator.pid) {

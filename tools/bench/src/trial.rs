@@ -22,6 +22,8 @@ use crate::watch::{self, Observations, Watched};
 use crate::workload::{Micros, SECOND, Workload};
 
 const QUERY_NODES: u32 = 4;
+/// The query nodes' part of the 48 GiB that a full run allows all nodes, whatever the machine has.
+const QUERY_MEMORY_BYTES: u64 = 30 << 30;
 /// Time for 800 sources to connect before the first of them is due.
 const HEAD_START: Duration = Duration::from_secs(1);
 
@@ -51,6 +53,9 @@ impl Target {
                 _ => QUERY_NODES,
             };
             let cluster = cluster.insert(Cluster::new(&args.cluster, query_nodes, cores.clone())?);
+            if plan.size == crate::plan::Size::Full && args.cluster.silt.is_none() {
+                cluster.share_query_memory(QUERY_MEMORY_BYTES, args.cluster.query_nodes.unwrap_or(query_nodes));
+            }
             cluster.up(&side::cluster_options(plan)).await?;
             addresses = cluster.last_status().sql_addresses();
             ensure!(!addresses.is_empty(), "no query node is up");

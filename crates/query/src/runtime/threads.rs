@@ -151,6 +151,8 @@ impl ThreadPool {
         // New queries arrive on the global queue. By default, a thread would run dozens of long tasks before it looked
         // there.
         builder.worker_threads(threads).thread_name(name).thread_stack_size(STACK_BYTES).global_queue_interval(2);
+        // These read and write the files of queries that spill.
+        builder.max_blocking_threads(threads);
         let runtime = builder.on_thread_start(on_start).enable_all().build()?;
         Ok(Self { handle: runtime.handle().clone(), owned: Some(runtime) })
     }

@@ -1,6 +1,6 @@
-//! Turns the slices of a scan's parts into a stream of [`ScanBlock`]s for each partition.
+//! Turns the slices of a scan's parts into a list of blocks for each partition.
 //!
-//! [`plan_blocks`] runs once for the scan and decides which blocks to read. Then [`read`] runs for each partition.
+//! [`plan_blocks`] runs once for the scan and decides which blocks to read. Then each partition reads its own.
 //! However many files and columns a cold scan has, it waits once for all its footers and tombstones, and then once for
 //! each window of blocks that it reads ahead. A warm scan waits only for what the delta has gained.
 
@@ -10,11 +10,8 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::BooleanBufferBuilder;
 use datafusion::arrow::buffer::BooleanBuffer;
-use datafusion::common::runtime::SpawnedTask;
-use futures::future::{BoxFuture, Either, ready, try_join_all, try_join3};
-use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt, TryStreamExt};
-use silt_core::{Class, ColumnId, Error, PartId, Result};
+use futures::future::{try_join_all, try_join3};
+use silt_core::{ColumnId, PartId, Result};
 use silt_part::{BLOCK_ROWS, Vector};
 
 use super::condition::{Condition, ZoneMap};
@@ -22,10 +19,8 @@ use super::counters::ScanCounters;
 use super::spec::{PartSlice, ScanSpec, SliceRows};
 use crate::reader::{BlockId, Footer, LiveMask, Part, ReadContext, TombstonePrefix};
 
-/// Blocks are fetched in batches of about this size.
-const BATCH_BYTES: u64 = 4 << 20;
-/// About how much a scan reads ahead, over all its partitions. Each partition may always have two batches in flight.
-const READ_AHEAD_BYTES: u64 = 128 << 20;
+/// How much of the tablets' last chunks a scan fetches before it has planned its blocks.
+const NEWEST_CHUNKS_BYTES: u64 = 128 << 20;
 
 /// Some columns of one block at one snapshot, still in their narrow codes.
 pub struct ScanBlock {
@@ -120,12 +115,11 @@ pub(super) async fn plan_blocks(
 async fn fetch_newest(spec: &ScanSpec, context: &ReadContext, parts: &[Arc<Part>]) -> Result<()> {
     let newest = parts.chunk_by(|a, b| a.tablet == b.tablet).filter_map(|parts| parts.last());
     let chunks = newest.filter(|part| matches!(part.id, PartId::Chunk(_)));
-    let mut size_bytes = 0;
+    let held = context.read_ahead_reservation();
     let mut ids = Vec::new();
     for part in chunks {
         let id = BlockId { part: part.clone(), block: 0, rows: part.rows, footer: None };
-        size_bytes += guess_size(spec, &id);
-        if size_bytes > READ_AHEAD_BYTES {
+        if held.bytes() > NEWEST_CHUNKS_BYTES || !held.try_grow(guess_size(spec, &id)) {
             break;
         }
         ids.push(id);
@@ -180,12 +174,7 @@ fn zone_map<'a>(spec: &ScanSpec, footer: &'a Footer, block: u32, id: ColumnId) -
 }
 
 fn guess_size(spec: &ScanSpec, id: &BlockId) -> u64 {
-    let size = |column: &silt_core::Column| match &id.footer {
-        Some(footer) => footer.layout.byte_range(id.block, column.id).map_or(0, |bytes| 2 * (bytes.end - bytes.start)),
-        None if column.ty.class() == Class::Bytes => 16 * u64::from(id.rows),
-        None => 0,
-    };
-    spec.columns.iter().map(|column| size(column).max(2 * u64::from(id.rows))).sum()
+    spec.columns.iter().map(|column| id.estimated_bytes(column.id)).sum()
 }
 
 /// Gives each partition about the same number of rows. Adjacent blocks stay together, so that their reads can be
@@ -200,69 +189,4 @@ fn divide(planned: Vec<PlannedBlock>, partitions: usize) -> BlocksByPartition {
         rows_before += rows;
     }
     by_partition.into()
-}
-
-/// Reads one partition's blocks, and returns them in order.
-pub(super) fn read(
-    spec: Arc<ScanSpec>,
-    context: ReadContext,
-    planned: Vec<PlannedBlock>,
-) -> BoxStream<'static, Result<ScanBlock>> {
-    let largest_batch = planned.iter().map(|block| block.size_bytes).fold(BATCH_BYTES, u64::max);
-    let batches_ahead = (READ_AHEAD_BYTES / largest_batch / spec.partitions as u64).max(2) as usize;
-    let mut planned = planned.into_iter().peekable();
-    let batches = std::iter::from_fn(move || {
-        let mut batch = vec![planned.next()?];
-        let mut size_bytes = batch[0].size_bytes;
-        while let Some(block) = planned.next_if(|block| size_bytes + block.size_bytes <= BATCH_BYTES) {
-            size_bytes += block.size_bytes;
-            batch.push(block);
-        }
-        Some(batch)
-    });
-    let load = move |batch: Vec<PlannedBlock>| {
-        let spec = spec.clone();
-        let context = context.clone();
-        let load = async move {
-            let (ids, masks): (Vec<_>, Vec<_>) = batch.into_iter().map(|block| (block.id, block.live)).unzip();
-            let vectors = context.vectors(&ids, &spec.columns).await?;
-            assert_eq!(vectors.len(), ids.len(), "a block without vectors would be skipped silently");
-            if spec.is_lookup() {
-                for (id, read) in ids.iter().zip(&vectors) {
-                    context.note_lookup(spec.table, id, &spec.columns, read);
-                }
-            }
-            let blocks =
-                itertools::izip!(ids, vectors, masks).map(|(id, vectors, live)| ScanBlock { id, vectors, live });
-            let blocks = blocks.filter_map(move |block| apply_key_filters(&spec, block).map(Ok));
-            Ok::<_, Error>(stream::iter(blocks))
-        };
-        start_eagerly(load.boxed())
-    };
-    stream::iter(batches).map(load).buffered(batches_ahead).try_flatten().boxed()
-}
-
-/// Masks out the rows that the key filters reject. Returns `None` if no row is left.
-fn apply_key_filters(spec: &ScanSpec, mut block: ScanBlock) -> Option<ScanBlock> {
-    for (column, keys) in &spec.key_filters {
-        let live = block.live.unwrap_or_else(|| BooleanBuffer::new_set(block.id.rows as usize));
-        let kept = keys.keep(&block.vectors[*column], &live);
-        if !kept.has_true() {
-            return None;
-        }
-        block.live = Some(kept);
-    }
-    Some(block)
-}
-
-/// Starts a read now, and lets it go on while its consumer is busy. A task is spawned only if the cache cannot answer
-/// at once.
-fn start_eagerly<T: Send + 'static>(mut read: BoxFuture<'static, Result<T>>) -> impl Future<Output = Result<T>> {
-    match (&mut read).now_or_never() {
-        Some(result) => Either::Left(ready(result)),
-        None => {
-            let task = SpawnedTask::spawn(read);
-            Either::Right(async move { task.join_unwind().await.map_err(Error::retry)? })
-        }
-    }
 }

@@ -27,8 +27,9 @@ use silt_sql::error::to_datafusion;
 
 use super::blocks::{self, BlocksByPartition, PlannedBlock, ScanBlock};
 use super::counters::ScanCounters;
+use super::read_ahead;
 use super::spec::{PartSlice, ScanSpec};
-use crate::reader::{ReadContext, TableReader};
+use crate::reader::{ReadContext, ReadPriority, TableReader};
 use crate::yielding::yield_periodically;
 
 /// Scans the slices in a [`ScanSpec`].
@@ -145,14 +146,15 @@ impl ScanExec {
                 }
                 block
             };
-            yield_periodically(blocks::read(spec, context, planned)).map(record).boxed()
+            yield_periodically(read_ahead::read(spec, context, planned)).map(record).boxed()
         }
     }
 
     fn start(&self) -> SharedScan {
         let spec = self.spec.clone();
         let counters = ScanCounters::register(&self.metrics);
-        let context = self.reader.read_context(spec.at, counters.reads.clone());
+        let priority = if spec.is_lookup() { ReadPriority::Lookup } else { ReadPriority::Query };
+        let context = self.reader.read_context(spec.at, counters.reads.clone()).with_priority(priority);
         context.touch(spec.slices.iter().map(|slice| &*slice.part));
         if !spec.is_lookup() {
             self.reader.usage().record(spec.table, spec.columns.iter().map(|column| column.id), spec.is_of_big_table());

@@ -19,6 +19,7 @@ mod counters;
 mod estimate;
 mod exec;
 mod key_filter;
+mod read_ahead;
 mod spec;
 mod table;
 

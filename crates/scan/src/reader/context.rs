@@ -10,13 +10,15 @@ use datafusion::physical_plan::metrics::Count;
 use futures::future::{try_join, try_join_all};
 use itertools::{Either, Itertools};
 use metrics::counter;
-use silt_core::{Column, ColumnId, ColumnType, Error, ErrorKind, Extent, Lsn, Result, TableId, TabletId};
+use silt_core::{Class, Column, ColumnId, ColumnType, Error, ErrorKind, Extent, Lsn, Result, TableId, TabletId};
 use silt_delta::{Fetched, Want};
+use silt_host::Reservation;
 use silt_host::stall::{note_progress, waiting_for};
 use silt_part::Vector;
 use silt_store::Store;
 
 use super::entry::{CacheEntry, CacheItem, Footer, PartCacheKey};
+use super::in_flight::{FetchPermit, ReadPriority};
 use super::parts::{Part, PartOrigin};
 use super::{ReaderState, TableReader};
 
@@ -51,6 +53,23 @@ impl BlockId {
         }
     }
 
+    /// An estimate of the memory that one of its vectors takes.
+    pub fn estimated_bytes(&self, column: ColumnId) -> u64 {
+        let rows = u64::from(self.rows);
+        let guess = match (&self.footer, self.written_as(column)) {
+            (Some(_), _) => 2 * self.stored_bytes(column),
+            (None, Some(ty)) if ty.class() == Class::Bytes => 16 * rows,
+            (None, _) => 0,
+        };
+        guess.max(2 * rows)
+    }
+
+    /// How many bytes one of its vectors takes in its file.
+    fn stored_bytes(&self, column: ColumnId) -> u64 {
+        let range = self.footer.as_ref().and_then(|footer| footer.layout.byte_range(self.block, column));
+        range.map_or(0, |bytes| bytes.end - bytes.start)
+    }
+
     fn footer(&self) -> &Footer {
         self.footer.as_ref().expect("a file's columns are read through its footer")
     }
@@ -69,11 +88,48 @@ pub(super) type VectorId = (BlockId, ColumnId);
 pub struct ReadContext {
     pub(super) reader: TableReader,
     pub(super) store: Store,
+    pub(super) priority: ReadPriority,
     pub(super) at: Lsn,
     pub(super) counters: ReadCounters,
 }
 
 impl ReadContext {
+    /// The same context, whose fetches wait for memory and for the object store at this priority.
+    #[must_use]
+    pub fn with_priority(self, priority: ReadPriority) -> Self {
+        let store = &self.reader.0.store;
+        let store = if priority <= ReadPriority::Query { store.clone() } else { store.background() };
+        Self { store, priority, ..self }
+    }
+
+    /// Waits for room to fetch this many bytes. The caller must go on being polled until it drops the permit.
+    pub async fn reserve_fetch(&self, bytes: u64) -> FetchPermit {
+        self.reader.0.in_flight.reserve_fetch(self.priority, bytes).await
+    }
+
+    /// Waits for room to fetch and decode those of these vectors that are not in memory, if there are any.
+    ///
+    /// It comes before their keys are claimed in the cache. Otherwise a query could find them claimed by a load that is
+    /// still waiting at a lower priority.
+    pub(super) async fn reserve_vectors(&self, ids: &[VectorId]) -> Option<FetchPermit> {
+        let missing = ids.iter().filter(|id| !self.reader.0.cache.is_in_memory(&self.vector_key(id)));
+        let bytes = missing.map(|(block, column)| block.stored_bytes(*column) + block.estimated_bytes(*column)).sum();
+        if bytes == 0 { None } else { Some(self.reserve_fetch(bytes).await) }
+    }
+
+    /// An empty reservation, for a batch of blocks that a scan holds before it needs them.
+    pub fn read_ahead_reservation(&self) -> Reservation {
+        self.reader.0.in_flight.read_ahead()
+    }
+
+    /// Whether [`Self::vectors`] would find all of these in memory just now.
+    pub fn is_in_memory(&self, block: &BlockId, columns: &[Column]) -> bool {
+        written(std::slice::from_ref(block), columns).all(|(_, column)| {
+            let item = CacheItem::Vector { block: block.block, column: column.id };
+            self.reader.0.cache.is_in_memory(&self.key(&block.part, item, block.rows))
+        })
+    }
+
     /// Returns a file's footer, or `None` for a chunk.
     pub async fn footer(&self, part: &Part) -> Result<Option<Arc<Footer>>> {
         let PartOrigin::File { footer, checksum, .. } = &part.origin else { return Ok(None) };
@@ -97,6 +153,9 @@ impl ReadContext {
             }
             Ok(vec![CacheEntry::Footer(Arc::new(footer))])
         };
+        let _permit = self
+            .reserve_fetch(if footer.bytes.end <= SMALL_FILE_BYTES { footer.bytes.end } else { footer.size_bytes() })
+            .await;
         let reader = self.reader.clone();
         let fetch = async move || Ok(reader.read_or_borrow(&[key], read).await?.remove(0));
         let entry = waiting_for(|| self.describe_parts([part]), self.reader.0.cache.get_or_fetch(key, fetch)).await;
@@ -152,6 +211,10 @@ impl ReadContext {
 
     async fn file_vectors(&self, ids: Vec<VectorId>, missed: Count) -> Result<Vec<CacheEntry>> {
         let keys = ids.iter().map(|id| self.vector_key(id)).collect_vec();
+        if let Some(entries) = keys.iter().map(|key| self.reader.0.cache.get(key)).collect() {
+            return Ok(entries);
+        }
+        let _permit = self.reserve_vectors(&ids).await;
         let this = self.clone();
         let fetch = async move |absent: Vec<PartCacheKey>| {
             missed.add(absent.len());

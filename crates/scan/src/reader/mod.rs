@@ -9,7 +9,8 @@
 //! 1. [`pins`] takes a snapshot, and keeps it readable while it is in use.
 //! 2. [`parts`] lists a table's parts with their two counts. For a look-up by key, [`keys`] finds the rows instead.
 //! 3. [`context`] reads footers and vectors, and converts them to the snapshot's schema. [`entry`] defines what the
-//!    cache holds, and [`peers`] asks other nodes' caches when the object store is slow.
+//!    cache holds, and [`peers`] asks other nodes' caches when the object store is slow. [`in_flight`] bounds the
+//!    memory of the fetches that are under way.
 //! 4. [`tails`] fetches the rows and tombstones that the delta has gained. [`prefixes`] makes concurrent queries share
 //!    those fetches, and [`tombstones`] turns the tombstones into masks of live rows.
 //!
@@ -21,6 +22,7 @@ mod context;
 mod entry;
 #[cfg(test)]
 mod formats;
+mod in_flight;
 mod keys;
 mod parts;
 mod peers;
@@ -48,6 +50,8 @@ use self::cached_parts::CachedParts;
 pub use self::context::{BlockId, ReadContext, ReadCounters};
 pub use self::entry::Footer;
 use self::entry::PartCache;
+use self::in_flight::InFlight;
+pub use self::in_flight::{FetchPermit, ReadPriority};
 pub use self::keys::LocatedKeys;
 use self::parts::PartListings;
 pub use self::parts::{Part, PartView, TableView};
@@ -75,6 +79,7 @@ struct ReaderState {
     random: Random,
     cache: PartCache,
     cache_bytes: u64,
+    in_flight: InFlight,
     prefixes: Arc<Prefixes>,
     listings: PartListings,
     cached_parts: CachedParts,
@@ -109,6 +114,7 @@ impl TableReader {
             prefixes: Prefixes::new(cache.clone()),
             cache,
             cache_bytes: size.memory_bytes + size.disk_bytes,
+            in_flight: InFlight::new(size.in_flight_bytes),
             listings: PartListings::new(),
             cached_parts: CachedParts::default(),
             probation: Probation::new(size.memory_bytes),
@@ -159,12 +165,12 @@ impl TableReader {
     /// A context for reading parts that exist at the snapshot `at`. Some node, not necessarily this one, must have
     /// pinned that snapshot.
     pub fn read_context(&self, at: Lsn, counters: ReadCounters) -> ReadContext {
-        ReadContext { reader: self.clone(), store: self.0.store.clone(), at, counters }
+        ReadContext { reader: self.clone(), store: self.0.store.clone(), priority: ReadPriority::Query, at, counters }
     }
 
-    /// A context for prefetching files. Its requests to the object store have background priority.
+    /// A context for prefetching files, which has the lowest priority.
     pub fn prefetch_context(&self, at: Lsn) -> ReadContext {
-        ReadContext { store: self.0.store.background(), ..self.read_context(at, ReadCounters::default()) }
+        self.read_context(at, ReadCounters::default()).with_priority(ReadPriority::Warming)
     }
 
     /// Whether this node has read the part, and has not yet found it retired.

@@ -16,9 +16,15 @@ use silt_part::{DeleteBitmap, Vector};
 
 use super::context::{ReadContext, VectorId};
 use super::entry::{CacheEntry, CacheItem};
+use super::in_flight::ReadPriority;
 use super::parts::Part;
 use super::prefixes::{Gap, Prefix};
 use super::tombstones::TombstonePrefix;
+
+/// About how much memory one value of a chunk takes while it is fetched, encoded and decoded together.
+const FETCHED_VALUE_BYTES: u64 = 8;
+/// Nearly every query fetches a few new rows. So little is not reserved, or a warm query would queue behind cold ones.
+const SMALL_TAILS_BYTES: u64 = 256 << 10;
 
 impl ReadContext {
     /// Returns these vectors of chunks. One may have more rows than its block, if a later snapshot has extended it.
@@ -35,7 +41,16 @@ impl ReadContext {
         let lacking = |((block, column), before): &(VectorId, Option<Prefix>)| {
             (block.part.clone(), *column, before.as_ref().map_or(0, |before| before.length)..block.rows)
         };
-        let tails = self.fetch_rows(gaps.iter().map(lacking).collect()).await?;
+        let lacking = gaps.iter().map(lacking).collect_vec();
+        let tails = {
+            let bytes = lacking.iter().map(|(_, _, rows)| rows.len() as u64 * FETCHED_VALUE_BYTES).sum();
+            // Queries share these loads, so none may wait at a lower priority than theirs.
+            let priority = self.priority.min(ReadPriority::Query);
+            let in_flight = &self.reader.0.in_flight;
+            let _permit =
+                if bytes > SMALL_TAILS_BYTES { Some(in_flight.reserve_fetch(priority, bytes).await) } else { None };
+            self.fetch_rows(lacking).await?
+        };
         let mut extended = Vec::with_capacity(gaps.len());
         for ((_, before), tail) in gaps.into_iter().zip(tails) {
             extended.push(CacheEntry::Vector(Arc::new(match before {

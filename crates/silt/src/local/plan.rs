@@ -20,8 +20,8 @@ use silt_host::Disk;
 use silt_host::disk::Folder;
 
 use super::daemon::{Daemon, EMULATOR};
+use crate::memory::{self, MemoryLimit};
 use crate::process::POLL_INTERVAL;
-use crate::size;
 
 const LOG_NODES: u16 = 3;
 pub const MOST_DELTA_NODES: u16 = 16;
@@ -33,8 +33,6 @@ const AUTOSCALER: &str = "autoscaler";
 
 const FILE: &str = "cluster.json";
 const LOCK_WAIT: Duration = Duration::from_secs(300);
-/// Query nodes that share a machine share half of its memory for their caches, but no more than this.
-const MOST_CACHE_MEMORY_BYTES: u64 = 16 << 30;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct ClusterSpec {
@@ -53,6 +51,10 @@ pub struct ClusterSpec {
     pub calm_emulator: bool,
     pub delta_budget_bytes: Option<u64>,
     pub cache_bytes: Option<u64>,
+    #[serde(default, deserialize_with = "silt_core::version::since::<3, _, _>")]
+    pub query_memory: Option<MemoryLimit>,
+    #[serde(default, deserialize_with = "silt_core::version::since::<3, _, _>")]
+    pub delta_memory: Option<MemoryLimit>,
     pub overrides: Vec<String>,
 }
 
@@ -160,7 +162,6 @@ impl ClusterSpec {
         daemon.sql = (role == Role::Query).then(|| self.address(number - 1));
         let join = Vec::from_iter((1..=LOG_NODES).map(|port_pair| self.inner_addresses(port_pair).0));
         let (store, variables) = self.store_and_variables();
-        let cache_memory = MOST_CACHE_MEMORY_BYTES.min(size::memory_bytes() / 2) / u64::from(self.query_nodes);
         let flags = [
             ("role", Some(role.as_str().to_owned())),
             ("name", Some(daemon.name.clone())),
@@ -173,12 +174,27 @@ impl ClusterSpec {
             ("store", Some(store)),
             ("delta-budget", self.delta_budget_bytes.map(|bytes| bytes.to_string())),
             ("cache-size", self.cache_bytes.map(|bytes| bytes.to_string())),
-            ("cache-memory", (role == Role::Query).then(|| cache_memory.to_string())),
+            ("memory", Some(self.memory_of(role, memory::machine_bytes()).bytes().to_string())),
             ("set", (!self.overrides.is_empty()).then(|| self.overrides.join(","))),
         ];
         daemon.arguments.extend(flags.into_iter().filter_map(|(flag, value)| Some(format!("--{flag}={}", value?))));
         daemon.variables = variables;
         daemon
+    }
+
+    /// The `--memory` of a node that starts now.
+    ///
+    /// A running node keeps its limit when others join it. So by default the query nodes divide only three eighths of the
+    /// machine, which leaves as much again for those that `silt scale` adds. An autoscaled cluster is divided among the
+    /// most nodes that it may have.
+    fn memory_of(&self, role: Role, machine_bytes: u64) -> MemoryLimit {
+        let share = |bytes: u64, nodes: u16| MemoryLimit::at_least_minimum(bytes / u64::from(nodes));
+        let query_nodes = self.autoscale.map_or(self.query_nodes, |range| range.max);
+        match role {
+            Role::Log => share(machine_bytes / 32, LOG_NODES),
+            Role::Delta => self.delta_memory.unwrap_or(share(machine_bytes / 4, self.delta_nodes)),
+            Role::Query => self.query_memory.unwrap_or(share(machine_bytes / 8 * 3, query_nodes)),
+        }
     }
 
     fn daemon(&self, name: String, role: Option<Role>, port_pair: u16) -> Daemon {

@@ -10,6 +10,7 @@ use super::daemon;
 use super::plan::{AutoscaleRange, ClusterSpec, MOST_DELTA_NODES, MOST_QUERY_NODES};
 use super::readiness::wait_until_up;
 use super::{ClusterDir, DOWN_GRACE, scale};
+use crate::memory::MemoryLimit;
 use crate::process;
 use crate::settings::{Overrides, Settings};
 
@@ -43,9 +44,15 @@ pub struct Up {
     /// How much a delta node may hold before writes are slowed, then refused; like 128MB or 2GiB [default: 8GiB]
     #[arg(long, env = "SILT_DELTA_BUDGET", value_name = "SIZE", value_parser = parse_size)]
     delta_budget: Option<u64>,
-    /// Each query node's cache, memory and disk together [default: by the machine's memory, up to 12GiB]
+    /// Each query node's cache, memory and disk together [default: twice the cache's share of --query-memory]
     #[arg(long, env = "SILT_CACHE_SIZE", value_name = "SIZE", value_parser = parse_size)]
     cache_size: Option<u64>,
+    /// The most memory that each query node may have resident; at least 1GiB [default: they share 3/8 of the machine]
+    #[arg(long, env = "SILT_QUERY_MEMORY", value_name = "SIZE")]
+    query_memory: Option<MemoryLimit>,
+    /// The memory of each delta node; at least 1GiB [default: they share a quarter of the machine]
+    #[arg(long, env = "SILT_DELTA_MEMORY", value_name = "SIZE")]
+    delta_memory: Option<MemoryLimit>,
     #[command(flatten)]
     overrides: Overrides,
 }
@@ -108,6 +115,8 @@ impl Up {
             calm_emulator: false,
             delta_budget_bytes: None,
             cache_bytes: None,
+            query_memory: None,
+            delta_memory: None,
             overrides,
         });
         // A cluster cannot change its ports, so find out before anything is written.
@@ -154,6 +163,8 @@ impl Up {
         plan.calm_emulator |= self.calm;
         plan.delta_budget_bytes = self.delta_budget.or(plan.delta_budget_bytes);
         plan.cache_bytes = self.cache_size.or(plan.cache_bytes);
+        plan.query_memory = self.query_memory.or(plan.query_memory);
+        plan.delta_memory = self.delta_memory.or(plan.delta_memory);
         if plan.store.starts_with("s3://") {
             let present = STORE_VARIABLES.iter().filter_map(|&name| Some((name.into(), std::env::var(name).ok()?)));
             plan.store_variables.extend(present);

@@ -15,12 +15,20 @@ use silt_store::Store;
 pub use self::http::{Health, Vitals, serve as serve_http};
 pub use self::options::NodeOptions;
 use self::roles::RunningNode;
-use crate::{pid_file, process};
+use crate::pid_file;
+use crate::process::{self, ThreadCounts};
 
-/// A delta node's async threads only carry messages. More would wake one another, and each would keep memory.
-pub fn async_threads(options: &NodeOptions) -> Option<usize> {
+/// How many threads of a query node may wait for its local disk: for the disk cache, or a store in a folder.
+const DISK_THREADS: usize = 8;
+
+pub fn thread_counts(options: &NodeOptions) -> ThreadCounts {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    (options.role == Role::Delta).then(|| (cores / 8).max(4).min(cores))
+    match options.role {
+        Role::Log => ThreadCounts::default(),
+        // Its async threads only carry messages. More would wake one another, and each would keep memory.
+        Role::Delta => ThreadCounts { asynchronous: Some((cores / 8).max(4).min(cores)), blocking: None },
+        Role::Query => ThreadCounts { asynchronous: Some(options.memory().cores()), blocking: Some(DISK_THREADS) },
+    }
 }
 
 pub async fn run(options: NodeOptions) -> Result<()> {
@@ -40,9 +48,12 @@ pub async fn run(options: NodeOptions) -> Result<()> {
     let vitals = Vitals::new(member.name.clone());
     let http = http::serve(sockets.http, vitals.clone(), settings.clone())?;
     let mut host = Host::real(&folder.join("disk")).with_context(|| folder.display().to_string())?;
-    if options.role == Role::Delta {
-        host.cores = host.cores.with_foreground_threads(silt_delta::FOREGROUND_THREADS)?;
-    }
+    host.cores = match options.role {
+        Role::Log => host.cores,
+        Role::Delta => host.cores.with_foreground_threads(silt_delta::FOREGROUND_THREADS)?,
+        // These decode what is fetched. The two extra threads are for transactions that wait for their spill files.
+        Role::Query => host.cores.with_foreground_threads(options.memory().cores() + 2)?,
+    };
     let node = RunningNode {
         host,
         store: Store::open(&options.store)

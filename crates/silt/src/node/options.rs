@@ -7,11 +7,11 @@ use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use silt_core::catalog::{Member, MemberState, Role};
 use silt_core::settings::parse_size;
-use silt_store::CacheSettings;
 use tokio::net::{TcpListener, UdpSocket};
 
+use crate::memory::MemoryLimit;
+use crate::process;
 use crate::settings::{Overrides, Settings};
-use crate::{process, size};
 
 const POSTGRES_PORT: u16 = 5432;
 const HTTP_OFFSET: u16 = 100;
@@ -49,12 +49,12 @@ pub struct NodeOptions {
     /// How much a delta node may hold before writes are slowed, then refused [default: 8GiB]
     #[arg(long, env = "SILT_DELTA_BUDGET", value_name = "SIZE", value_parser = parse_size)]
     delta_budget: Option<u64>,
-    /// A query node's cache, memory and disk together [default: twice --cache-memory]
+    /// A query node's cache, memory and disk together [default: twice the cache's share of --memory]
     #[arg(long, env = "SILT_CACHE_SIZE", value_name = "SIZE", value_parser = parse_size)]
     cache_size: Option<u64>,
-    /// How much of that cache may be in memory [default: half of the machine's]
-    #[arg(long, env = "SILT_CACHE_MEMORY", value_name = "SIZE", value_parser = parse_size)]
-    cache_memory: Option<u64>,
+    /// The most memory that the process may have resident; at least 1GiB [default: 15/16 of the machine or container]
+    #[arg(long, env = "SILT_MEMORY", value_name = "SIZE")]
+    memory: Option<MemoryLimit>,
     /// Hold a lock on this file for as long as the process runs
     #[arg(long, env = "SILT_PID_FILE", value_name = "FILE")]
     pub pid_file: Option<PathBuf>,
@@ -74,14 +74,14 @@ pub struct Sockets {
 }
 
 impl NodeOptions {
+    pub fn memory(&self) -> MemoryLimit {
+        self.memory.unwrap_or_else(MemoryLimit::of_whole_machine)
+    }
+
     pub fn settings(&self) -> Result<Settings> {
         let mut settings = Settings::default();
         settings.delta.budget_bytes = self.delta_budget.unwrap_or(settings.delta.budget_bytes);
-        let most_memory = self.cache_memory.unwrap_or_else(|| size::memory_bytes() / 2);
-        let total = self.cache_size.unwrap_or(2 * most_memory);
-        settings.cache =
-            CacheSettings { memory_bytes: total.min(most_memory), disk_bytes: total.saturating_sub(most_memory) };
-        settings.engine.memory_bytes = settings.engine.memory_bytes.min(size::memory_bytes() as usize / 4);
+        self.memory().divide(self.role, self.cache_size, &mut settings);
         settings.with(&self.overrides.read()?.unwrap_or_default())
     }
 

@@ -18,7 +18,7 @@ use metrics::{counter, gauge};
 use parking_lot::Mutex;
 use quick_cache::{DefaultHashBuilder, Lifecycle, OptionsBuilder, Weighter};
 use serde::Serialize;
-use silt_core::settings::GIB;
+use silt_core::settings::{GIB, MIB};
 use silt_core::{Error, Result};
 use silt_host::{Flight, WeakFlight};
 
@@ -46,11 +46,15 @@ pub trait Cached: Clone + Send + Sync + 'static {
 silt_core::settings! {
     #[derive(Copy)]
     pub struct CacheSettings {
-        /// Memory for the cache, which may be zero. A node derives it from `--cache-memory` and `--cache-size`.
+        /// Memory for the cache, which may be zero. A node derives it from `--memory` and `--cache-size`.
         pub memory_bytes: u64 = GIB,
-        /// Local disk for the cache, which may be zero. A node gives it what `--cache-size` has beyond
-        /// `--cache-memory`.
+        /// Local disk for the cache, which may be zero. A node gives it what `--cache-size` has beyond the memory.
         pub disk_bytes: u64 = 0,
+        /// Memory for evicted values that wait to be written to the disk. A node lowers it to a share of `--memory`.
+        pub disk_buffer_bytes: u64 = 256 * MIB,
+        /// Memory for data on its way to the cache, and for what scans have read ahead. A node derives it from
+        /// `--memory`.
+        pub in_flight_bytes: u64 = 512 * MIB,
     }
 }
 
@@ -77,7 +81,7 @@ struct Loading<K, V> {
 impl<K: CacheKey, V: Cached> Cache<K, V> {
     /// Empties `folder`, and keeps it for itself. If the disk cannot be used, it does without.
     pub async fn open(folder: &Path, settings: CacheSettings) -> Self {
-        let disk = Spill::open(folder, settings.disk_bytes).await.unwrap_or_else(|error| {
+        let disk = Spill::open(folder, settings.disk_bytes, settings.disk_buffer_bytes).await.unwrap_or_else(|error| {
             tracing::warn!(%error, folder = %folder.display(), "caching in memory only");
             None
         });
@@ -116,6 +120,11 @@ impl<K: CacheKey, V: Cached> Cache<K, V> {
     /// Whether it is in memory or, probably, on disk. This does not count as a use.
     pub fn contains(&self, key: &K) -> bool {
         self.0.memory.contains_key(key) || self.0.disk.as_ref().is_some_and(|disk| disk.may_hold(key))
+    }
+
+    /// Whether it is in memory. This does not count as a use.
+    pub fn is_in_memory(&self, key: &K) -> bool {
+        self.0.memory.contains_key(key)
     }
 
     pub fn insert(&self, key: K, value: V) {

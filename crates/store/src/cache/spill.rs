@@ -24,8 +24,8 @@ const LARGEST_SEGMENT_BYTES: u64 = 64 << 20;
 pub(crate) struct Spill<V: Cached>(HybridCache<Vec<u8>, Encoded<V>>);
 
 impl<V: Cached> Spill<V> {
-    /// `None` if the space is too small to be of use.
-    pub async fn open(folder: &Path, size_bytes: u64) -> Result<Option<Self>> {
+    /// `None` if the space is too small to be of use. Values that wait to be written take up to `buffer_bytes`.
+    pub async fn open(folder: &Path, size_bytes: u64, buffer_bytes: u64) -> Result<Option<Self>> {
         if folder.exists() {
             std::fs::remove_dir_all(folder).or_else(|_| std::fs::remove_file(folder))?;
         }
@@ -36,10 +36,12 @@ impl<V: Cached> Spill<V> {
         let segment_bytes = LARGEST_SEGMENT_BYTES.min(1 << (size_bytes / FEWEST_SEGMENTS).ilog2()) as usize;
         let device =
             FsDeviceBuilder::new(folder).with_capacity(size_bytes as usize).build().map_err(Error::internal)?;
+        // foyer fills one buffer while it writes another, and has a queue of twice that size before them.
+        let one_buffer_bytes = segment_bytes.min(1 << (buffer_bytes / 4).max(SMALLEST_SEGMENT_BYTES).ilog2());
         let engine = BlockEngineConfig::new(device)
             .with_block_size(segment_bytes)
-            .with_buffer_pool_size(segment_bytes)
-            .with_submit_queue_size_threshold(2 * segment_bytes);
+            .with_buffer_pool_size(one_buffer_bytes)
+            .with_submit_queue_size_threshold(2 * one_buffer_bytes);
         // Its own memory tier goes unused.
         let builder = HybridCacheBuilder::new().with_flush_on_close(false).memory(1).with_shards(1).storage();
         let built = builder.with_engine_config(engine).with_recover_mode(RecoverMode::None).build().await;

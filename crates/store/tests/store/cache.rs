@@ -46,7 +46,7 @@ impl Reader {
     }
 
     async fn open(folder: &Path, memory_bytes: u64, disk_bytes: u64) -> Self {
-        Self::of(Cache::open(folder, CacheSettings { memory_bytes, disk_bytes }).await)
+        Self::of(Cache::open(folder, CacheSettings { memory_bytes, disk_bytes, ..CacheSettings::default() }).await)
     }
 
     async fn read(&self, keys: &[u32]) {

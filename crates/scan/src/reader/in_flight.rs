@@ -1,0 +1,162 @@
+//! The node's budget for data in flight: bytes are reserved before they are fetched.
+//!
+//! Data is in flight in two stages, and each has half of the budget.
+//!
+//! 1. A **fetch** holds the stored bytes and the values that it decodes from them. It waits for a [`FetchPermit`], in
+//!    order of [`ReadPriority`] and then of arrival. A fetch ends whether or not anyone consumes it, so every permit
+//!    comes back and the wait cannot deadlock.
+//! 2. A batch that a scan has **read ahead** is held until the scan consumes it. That may be never, if the scan is the
+//!    probe side of a join whose build side is not done, so nothing waits for these bytes. A scan reads ahead only while
+//!    there is room, and may always hold the one batch that it needs next.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use silt_host::stall::waiting_for;
+use silt_host::{ByteBudget, Reservation};
+use tokio::sync::Notify;
+
+/// Who is waiting for a read. The most urgent comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ReadPriority {
+    /// A look-up by key.
+    Lookup,
+    Query,
+    /// A job that waits to swap its output in.
+    NewFile,
+    /// Nobody yet.
+    Warming,
+}
+
+impl ReadPriority {
+    /// How much of the fetches' budget may be in use after a fetch of this priority has started. The lower priorities
+    /// leave room for the higher ones, which then seldom wait at all.
+    fn limit_bytes(self, budget_bytes: u64) -> u64 {
+        let eighths = match self {
+            Self::Lookup => 8,
+            Self::Query => 7,
+            Self::NewFile => 6,
+            Self::Warming => 5,
+        };
+        budget_bytes / 8 * eighths
+    }
+}
+
+pub(super) struct InFlight {
+    fetches: Arc<Mutex<FetchQueue>>,
+    read_ahead: ByteBudget,
+}
+
+/// A place in the queue: the priority, and then a number that counts arrivals.
+type Ticket = (ReadPriority, u64);
+
+struct FetchQueue {
+    budget_bytes: u64,
+    used_bytes: u64,
+    arrivals: u64,
+    /// The bytes that each waiting fetch needs, and how to wake it.
+    waiting: BTreeMap<Ticket, (u64, Arc<Notify>)>,
+}
+
+/// Room for one fetch, which is given back when this is dropped. Never wait for a permit while holding another.
+pub struct FetchPermit {
+    queue: Arc<Mutex<FetchQueue>>,
+    ticket: Ticket,
+    bytes: u64,
+}
+
+impl InFlight {
+    pub fn new(budget_bytes: u64) -> Self {
+        let queue = FetchQueue { budget_bytes: budget_bytes / 2, used_bytes: 0, arrivals: 0, waiting: BTreeMap::new() };
+        Self { fetches: Arc::new(Mutex::new(queue)), read_ahead: ByteBudget::new(budget_bytes / 2) }
+    }
+
+    /// Waits until there is room. A fetch that is larger than the whole budget runs alone.
+    pub async fn reserve_fetch(&self, priority: ReadPriority, bytes: u64) -> FetchPermit {
+        let granted = Arc::new(Notify::new());
+        let (ticket, must_wait) = {
+            let mut queue = self.fetches.lock();
+            queue.arrivals += 1;
+            let ticket = (priority, queue.arrivals);
+            queue.waiting.insert(ticket, (bytes, granted.clone()));
+            queue.grant();
+            (ticket, queue.waiting.contains_key(&ticket))
+        };
+        let permit = FetchPermit { queue: self.fetches.clone(), ticket, bytes };
+        if must_wait {
+            metrics::counter!("silt_scan_fetches_queued_total").increment(1);
+            waiting_for(|| "memory to fetch into".to_owned(), granted.notified()).await;
+        }
+        permit
+    }
+
+    /// An empty reservation, for a batch that is read ahead.
+    pub fn read_ahead(&self) -> Reservation {
+        self.read_ahead.reserve(0)
+    }
+}
+
+impl FetchQueue {
+    /// Starts fetches from the front of the queue, for as long as they fit.
+    fn grant(&mut self) {
+        while let Some(first) = self.waiting.first_entry() {
+            let (priority, _) = *first.key();
+            let (bytes, _) = *first.get();
+            if self.used_bytes > 0 && self.used_bytes + bytes > priority.limit_bytes(self.budget_bytes) {
+                break;
+            }
+            self.used_bytes += bytes;
+            let (_, granted) = first.remove();
+            granted.notify_one();
+        }
+    }
+}
+
+impl Drop for FetchPermit {
+    fn drop(&mut self) {
+        let mut queue = self.queue.lock();
+        let was_granted = queue.waiting.remove(&self.ticket).is_none();
+        if was_granted {
+            queue.used_bytes -= self.bytes;
+        }
+        queue.grant();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use futures::FutureExt;
+    use futures::future::join_all;
+
+    use super::ReadPriority::*;
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn fetches_start_by_priority_and_then_by_arrival() {
+        let in_flight = InFlight::new(160);
+        let started = Mutex::new(Vec::new());
+        let fetch = async |(number, priority)| {
+            let _permit = in_flight.reserve_fetch(priority, 1000).await;
+            started.lock().push(number);
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        };
+        join_all([Warming, Warming, Query, NewFile, Query, Lookup].into_iter().enumerate().map(fetch)).await;
+        assert_eq!(*started.lock(), [0, 5, 2, 4, 3, 1]);
+    }
+
+    #[test]
+    fn warming_leaves_room_for_queries_and_an_abandoned_wait_holds_nothing() {
+        let in_flight = InFlight::new(160);
+        let reserve = |priority, bytes| in_flight.reserve_fetch(priority, bytes).now_or_never();
+        let warming = reserve(Warming, 50).unwrap();
+        assert!(reserve(Warming, 1).is_none());
+        let query = reserve(Query, 20).unwrap();
+        assert!(reserve(Query, 1).is_none());
+        assert!(reserve(Lookup, 10).is_some());
+        drop((warming, query));
+        assert_eq!(in_flight.fetches.lock().used_bytes, 0);
+    }
+}

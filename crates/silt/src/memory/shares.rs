@@ -1,0 +1,99 @@
+//! Derives a node's budgets from its memory limit.
+//!
+//! The shares of a query node add up to more than the whole, because they are seldom all full at once. When they are,
+//! the cache gives way to the others.
+
+use silt_core::catalog::Role;
+use silt_core::settings::{GIB, KIB, MIB};
+
+use super::MemoryLimit;
+use crate::settings::Settings;
+
+/// What a query node needs whatever it does: the mapped binary, stacks, the catalog, plan caches and RPC buffers.
+const BASELINE_BYTES: u64 = 256 * MIB;
+/// A busy thread holds batches between its operators and pages of the allocator, so a small node cannot use many cores.
+const BYTES_PER_CORE: u64 = 128 * MIB;
+/// The limit at which a delta node's budgets reach their defaults. They shrink in proportion below it.
+const FULL_DELTA_NODE_BYTES: u64 = 12 * GIB;
+
+impl MemoryLimit {
+    /// How many cores a query node uses.
+    pub fn cores(self) -> usize {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        cores.min((self.bytes() / BYTES_PER_CORE) as usize)
+    }
+
+    /// Sets each budget of this role to its share. `cache_bytes` is `--cache-size`.
+    pub fn divide(self, role: Role, cache_bytes: Option<u64>, settings: &mut Settings) {
+        match role {
+            Role::Query => self.divide_query_node(cache_bytes, settings),
+            Role::Delta => self.divide_delta_node(settings),
+            // A log node's buffers are a few hundred megabytes in all.
+            Role::Log => {}
+        }
+    }
+
+    fn divide_query_node(self, cache_bytes: Option<u64>, settings: &mut Settings) {
+        let Settings { cache, engine, txn, postgres, .. } = settings;
+        let sixty_fourths = |count: u64| (self.bytes() - BASELINE_BYTES) / 64 * count;
+
+        let cache_share = sixty_fourths(36);
+        let cache_bytes = cache_bytes.unwrap_or(2 * cache_share);
+        cache.memory_bytes = cache_bytes.min(cache_share);
+        cache.disk_bytes = cache_bytes.saturating_sub(cache_share);
+        cache.disk_buffer_bytes = cache.disk_buffer_bytes.min(sixty_fourths(3));
+        cache.in_flight_bytes = sixty_fourths(8);
+
+        engine.memory_bytes = sixty_fourths(24) as usize;
+        engine.reuse_bytes = sixty_fourths(2);
+        engine.threads = self.cores();
+
+        txn.buffer_bytes = sixty_fourths(4);
+        txn.working_bytes = sixty_fourths(12);
+        // Every open writer holds a batch or two that no budget counts.
+        txn.batch_bytes = txn.batch_bytes.min((self.bytes() / (16 * KIB)) as usize);
+        postgres.max_connections = postgres.max_connections.min((self.bytes() / (512 * KIB)) as usize);
+        postgres.max_message_bytes = postgres.max_message_bytes.min((self.bytes() / 32) as usize);
+    }
+
+    fn divide_delta_node(self, settings: &mut Settings) {
+        let delta = &mut settings.delta;
+        let budgets = [
+            &mut delta.chunk_memory_bytes,
+            &mut delta.staged_memory_bytes,
+            &mut delta.index_cache_bytes,
+            &mut delta.dead_set_bytes,
+            &mut delta.spill_cache_bytes,
+            &mut delta.queue_bytes,
+        ];
+        for budget in budgets {
+            *budget = *budget * (self.bytes().min(FULL_DELTA_NODE_BYTES) / MIB) / (FULL_DELTA_NODE_BYTES / MIB);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn divided(role: Role, gib: u64, cache_bytes: Option<u64>) -> Settings {
+        let mut settings = Settings::default();
+        MemoryLimit::at_least_minimum(gib * GIB).divide(role, cache_bytes, &mut settings);
+        settings
+    }
+
+    #[test]
+    fn a_cache_beyond_its_share_goes_to_disk() {
+        let large = divided(Role::Query, 8, Some(20 * GIB)).cache;
+        assert!((4 * GIB..5 * GIB).contains(&large.memory_bytes));
+        assert_eq!(large.memory_bytes + large.disk_bytes, 20 * GIB);
+        let small = divided(Role::Query, 8, Some(GIB)).cache;
+        assert_eq!((small.memory_bytes, small.disk_bytes), (GIB, 0));
+    }
+
+    #[test]
+    fn a_small_delta_node_has_smaller_budgets() {
+        let chunk_mib = |gib| divided(Role::Delta, gib, None).delta.chunk_memory_bytes / MIB;
+        assert_eq!([3, 12, 64].map(chunk_mib), [512, 2048, 2048]);
+    }
+}
