@@ -32,6 +32,9 @@ pub struct Args {
     /// Replay only one answer in so many
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub check_one_in: Option<u32>,
+    /// At the end, compare only one range of orders in so many row by row, and all of them by checksum
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    pub compare_one_in: Option<u32>,
     /// Stop after the preload
     #[arg(long, conflicts_with_all = ["skip_load", "record", "search"])]
     pub load_only: bool,
@@ -66,9 +69,18 @@ pub struct Args {
     pub warm_up: Option<u32>,
     #[arg(long, value_name = "SECONDS", help_heading = ALTER, value_parser = clap::value_parser!(u32).range(1..))]
     pub measure: Option<u32>,
-    /// The query nodes in each phase of the elastic run; N@RATE also sets its dashboards a second
-    #[arg(long, value_name = "N,…", help_heading = ALTER, value_delimiter = ',', default_value = "2,8,24,2")]
+    /// The sizes of the fleet in elastic, rescale or capacity. In elastic, N@RATE also sets the dashboards a second
+    #[arg(long, value_name = "N,…", help_heading = ALTER, value_delimiter = ',', requires = "run")]
     pub fleets: Vec<Phase>,
+    /// In rescale, ask for no dashboards for this long before the first change
+    #[arg(long, value_name = "SECONDS", help_heading = ALTER, default_value_t = 0, requires = "run")]
+    pub quiet: u32,
+    /// In rescale, kill a joiner or a leaver in the middle of each change
+    #[arg(long, help_heading = ALTER, requires = "run")]
+    pub kill_halfway: bool,
+    /// A setting for the analysts' sessions, such as silt.distribute=shuffle
+    #[arg(long, value_name = "NAME=VALUE", help_heading = ALTER)]
+    pub session_setting: Vec<String>,
 
     /// The query nodes of a running cluster, instead of starting one. PGUSER and PGPASSWORD are honoured
     #[arg(long, value_name = "HOST:PORT,…", help_heading = REMOTE, value_delimiter = ',')]
@@ -80,6 +92,9 @@ pub struct Args {
     #[arg(long, value_name = "FROM..TO,…", help_heading = REMOTE, requires = "start_at", conflicts_with = "record")]
     #[arg(value_delimiter = ',', value_parser = parse_seconds)]
     pub faults: Vec<Range<Micros>>,
+    /// The nodes to which those faults are dealt. In elastic, no other may die
+    #[arg(long, value_name = "NAME,…", help_heading = REMOTE, value_delimiter = ',', requires = "faults")]
+    pub harmed: Vec<String>,
     /// Do not compare the tables at the end; a later run or --judge on the same database still can
     #[arg(long, help_heading = REMOTE, requires = "connect")]
     pub skip_tables: bool,
@@ -135,13 +150,16 @@ impl Args {
         ensure!(self.dashboards.is_none_or(|rate| (0.0..1e5).contains(&rate)), "--dashboards must be a rate");
         let is_fresh_each_time = self.connect.is_empty() && self.cluster.dir.is_none();
         ensure!(self.reuse != Reuse::Both || is_fresh_each_time, "--reuse both needs two fresh clusters of its own");
-        let needs_own_cluster = self.run.is_some_and(|side| matches!(side, Side::Cold | Side::Calm | Side::Failure));
+        let needs_own_cluster =
+            matches!(self.run, Some(Side::Cold | Side::Calm | Side::Failure | Side::Rescale | Side::SlowNode));
         ensure!(!needs_own_cluster || self.connect.is_empty(), "this side run must start its own cluster");
 
         // A seed of 32 bits is easy to copy, and survives any reader of JSON.
         let mut plan = Plan::new(self.size, self.seed.unwrap_or_else(|| rand::random::<u32>().into()));
         plan.reuse_aggregates = self.reuse != Reuse::Off;
         plan.check_one_in = self.check_one_in.unwrap_or(plan.check_one_in);
+        plan.compare_one_in = self.compare_one_in.unwrap_or(plan.compare_one_in);
+        plan.harmed = self.harmed.clone();
         let mut defined = plan.clone();
 
         plan.resize(
@@ -160,13 +178,17 @@ impl Args {
             (plan.dashboards_at_once, plan.dashboards_per_second) = (at_once, 0.0);
         }
         plan.bursts &= plan.dashboards_per_second > 0.0;
+        if !self.fleets.is_empty() {
+            ensure!(!plan.fleets.is_empty(), "this side run does not resize the fleet");
+            plan.measured = plan.measured / plan.fleets.len() as u64 * self.fleets.len() as u64;
+            plan.fleets = self.fleets.clone();
+        }
+        plan.quiet = u64::from(self.quiet) * SECOND;
+        plan.kill_halfway = self.kill_halfway;
+        plan.session_settings = self.session_setting.clone();
         plan.warm_up = self.warm_up.map_or(plan.warm_up, |seconds| u64::from(seconds) * SECOND);
         plan.measured = self.measure.map_or(plan.measured, |seconds| u64::from(seconds) * SECOND);
         plan.altered = plan != defined || self.cluster.query_nodes.is_some() || !self.cluster.up.is_empty();
-        if self.run == Some(Side::Elastic) {
-            plan.fleets = self.fleets.clone();
-            plan.bursts &= self.fleets.iter().all(|phase| phase.dashboards_per_second.is_none());
-        }
         Ok(plan)
     }
 }

@@ -112,13 +112,25 @@ pub struct FinalState {
     pub claims: Vec<Sequence>,
     /// By the query that read them.
     pub digests: BTreeMap<String, Digest>,
+    /// If only some ranges of `orders` were read row by row.
+    #[serde(default)]
+    pub checksums: Option<Checksums>,
+}
+
+/// What the database itself added up over the ranges of `orders`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Checksums {
+    /// One range in this many was also read row by row.
+    pub read_one_in: u32,
+    /// By the number of the range. One with no rows is left out.
+    pub ranges: BTreeMap<u64, Digest>,
 }
 
 /// A set of rows, whatever their order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Digest {
     pub rows: u64,
-    sum: u64,
+    pub sum: u64,
 }
 
 impl Digest {

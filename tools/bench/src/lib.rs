@@ -44,7 +44,8 @@ use plan::Plan;
 use report::Report;
 use search::Search;
 
-/// Runs `silt bench`. Fails if an answer was wrong; a run that was merely slow says so in its report.
+/// Runs `silt bench`. Fails if an answer was wrong, or if a side run failed any of its rules. A headline run that was
+/// merely slow says so in its report.
 pub fn run(args: Args) -> anyhow::Result<()> {
     let plan = args.plan()?;
     if let Some(folder) = &args.feed {
@@ -76,6 +77,7 @@ async fn carry_out(args: &Args, plan: Plan, cores: &Cores) -> anyhow::Result<()>
         save(args, &report)?;
     }
     ensure!(report.answers_are_right(), "rule 1 did not hold, with seed {}", report.plan.shape.seed);
+    ensure!(report.plan.side.is_none() || report.passes(), "the side run failed, with seed {}", report.plan.shape.seed);
     if let Some(rate) = args.search {
         search_for(rate, &mut report, run).await?;
     }

@@ -24,8 +24,14 @@ pub enum Size {
 pub enum Side {
     /// The caches hold a quarter of the table
     Cold,
-    /// Query nodes come and go
+    /// Query nodes come and go, and some are killed and paused
     Elastic,
+    /// The fleet grows and shrinks, and no dashboard may notice
+    Rescale,
+    /// One query node stalls, crawls and dies, and no dashboard may notice
+    SlowNode,
+    /// Finds the rate that saturates each fleet, and the CPU time of each kind of tile
+    Capacity,
     /// Nothing is folded until the delta is at its budget
     BigDelta,
     /// Counts the objects that 2,000 busy tables make
@@ -54,12 +60,22 @@ pub struct Plan {
     pub dashboards_per_second: f64,
     /// If not 0, this many dashboards are kept going instead, each following the last.
     pub dashboards_at_once: u32,
-    /// For `elastic`: they share the measured time equally.
+    /// For the side runs that resize the fleet. They share the measured time equally.
     pub fleets: Vec<Phase>,
+    /// For `rescale`: how long no dashboard is asked for before the first change.
+    pub quiet: Micros,
+    /// For `rescale`: whether a joiner or a leaver is killed in each change.
+    pub kill_halfway: bool,
+    /// For `elastic` on many machines: the nodes to which faults are dealt.
+    pub harmed: Vec<String>,
     pub bursts: bool,
     pub reuse_aggregates: bool,
+    /// More settings for the analysts' sessions, as `NAME = VALUE`.
+    pub session_settings: Vec<String>,
     /// One answer in this many is replayed.
     pub check_one_in: u32,
+    /// At the end, one range of orders in this many is compared row by row, and all of them by checksum.
+    pub compare_one_in: u32,
     /// For `big-delta`: the versions that the delta must hold.
     pub delta_versions: u64,
 }
@@ -105,6 +121,11 @@ impl Plan {
             dashboards_per_second: if size == Size::Smoke { 2.0 } else { 5.0 },
             dashboards_at_once: 0,
             fleets: Vec::new(),
+            quiet: 0,
+            kill_halfway: false,
+            harmed: Vec::new(),
+            session_settings: Vec::new(),
+            compare_one_in: if size == Size::Large { 100 } else { 1 },
             bursts: size != Size::Smoke,
             reuse_aggregates: true,
             check_one_in: if size == Size::Large { 100 } else { 1 },
@@ -125,8 +146,20 @@ impl Plan {
         let shape = &mut self.shape;
         match side {
             Side::Cold | Side::ManyTables | Side::Failure => {}
-            Side::Elastic if self.size == Size::Smoke => self.measured = 4 * 36 * SECOND,
-            Side::Elastic => self.measured = self.measured.max(4 * 180 * SECOND),
+            Side::Elastic if self.size == Size::Smoke => self.resize_fleet(&[2, 8, 24, 2], 36),
+            Side::Elastic => self.resize_fleet(&[2, 8, 24, 2], 180),
+            Side::Rescale => {
+                self.resize_fleet(&[4, 44, 4], 20);
+                (self.warm_up, self.bursts) = (20 * SECOND, false);
+            }
+            Side::Capacity => {
+                self.resize_fleet(&[2, 8], 30);
+                self.warm_up = 0;
+            }
+            Side::SlowNode => {
+                (self.warm_up, self.measured) = (20 * SECOND, 4 * 23 * SECOND);
+                (self.bursts, self.reuse_aggregates) = (false, false);
+            }
             Side::BigDelta => self.delta_versions = std::mem::take(&mut shape.orders),
             Side::Calm => {
                 (shape.changes_per_second, shape.speed) = (shape.changes_per_second / 1000.0, shape.speed / 1000.0);
@@ -141,6 +174,13 @@ impl Plan {
         }
     }
 
+    /// Runs that resize the fleet reuse no aggregates, because a node that has just joined has none to reuse.
+    fn resize_fleet(&mut self, sizes: &[u32], seconds_each: u64) {
+        self.fleets = sizes.iter().map(|&nodes| Phase { nodes, dashboards_per_second: None }).collect();
+        self.measured = sizes.len() as u64 * seconds_each * SECOND;
+        self.reuse_aggregates = false;
+    }
+
     pub fn measured_period(&self) -> Range<Micros> {
         self.warm_up..self.warm_up + self.measured
     }
@@ -149,12 +189,6 @@ impl Plan {
     pub fn phases(&self) -> impl Iterator<Item = (Phase, Range<Micros>)> {
         let begins = |n: u64| self.warm_up + n * self.measured / self.fleets.len() as u64;
         (0..).zip(&self.fleets).map(move |(n, &phase)| (phase, begins(n)..begins(n + 1)))
-    }
-
-    /// The dashboards a second at some time.
-    pub fn dashboard_rate(&self, at: Micros) -> f64 {
-        let present = self.phases().find(|(_, period)| at < period.end);
-        present.and_then(|(phase, _)| phase.dashboards_per_second).unwrap_or(self.dashboards_per_second)
     }
 }
 

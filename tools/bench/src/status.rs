@@ -57,7 +57,11 @@ impl Status {
     }
 
     pub fn sql_addresses(&self) -> Vec<String> {
-        self.nodes.iter().filter(|node| node.state == "up").filter_map(|node| node.sql.clone()).collect()
+        self.query_nodes("up").filter_map(|node| node.sql.clone()).collect()
+    }
+
+    pub fn query_nodes(&self, state: &str) -> impl Iterator<Item = &NodeStatus> {
+        self.nodes.iter().filter(move |node| node.role == "query" && node.state == state)
     }
 
     /// The node of a role whose loss hurts most: the leader, if there is one.

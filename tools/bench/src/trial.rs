@@ -47,8 +47,9 @@ impl Target {
     async fn open(args: &Args, plan: &Plan, cores: &Cores) -> anyhow::Result<Target> {
         let (mut cluster, mut addresses) = (None, args.connect.clone());
         if addresses.is_empty() {
-            let query_nodes = match plan.side {
-                Some(Side::Elastic) => plan.fleets[0].nodes,
+            let query_nodes = match plan.fleets.first() {
+                Some(first) => first.nodes,
+                _ if plan.side == Some(Side::SlowNode) => QUERY_NODES + 1,
                 _ if plan.size == crate::plan::Size::Smoke => 2,
                 _ => QUERY_NODES,
             };
@@ -61,7 +62,8 @@ impl Target {
             ensure!(!addresses.is_empty(), "no query node is up");
         }
         // Where nothing is meant to fail, a slow probe is only a busy node.
-        let patience = if matches!(plan.side, Some(Side::Elastic | Side::Failure)) { 1500 } else { 60_000 };
+        let patience =
+            if matches!(plan.side, Some(Side::Elastic | Side::Rescale | Side::Failure)) { 1500 } else { 60_000 };
         let fleet = Arc::new(Fleet::new(addresses, Duration::from_millis(patience)));
         Ok(Target { cluster, fleet, workload: Arc::new(Workload::new(plan.shape.clone())) })
     }
@@ -138,7 +140,7 @@ pub async fn judge(args: &Args, files: &[PathBuf]) -> anyhow::Result<Report> {
     let workload = Arc::new(Workload::new(plan.shape.clone()));
     if !args.connect.is_empty() {
         let fleet = Arc::new(Fleet::new(args.connect.clone(), Duration::from_secs(60)));
-        history.ending = Some(ending::read(&workload, &fleet).await?);
+        history.ending = Some(ending::read(&workload, &fleet, plan.compare_one_in).await?);
     }
     conclude(plan, workload, history, observations, Script::default()).await
 }
@@ -165,7 +167,10 @@ pub async fn run(args: &Args, mut plan: Plan, cores: &Cores) -> anyhow::Result<R
     let (mut history, mut unread) = (std::mem::take(&mut *run.history.lock()), None);
     if !args.skip_tables {
         eprintln!("Reading every table back");
-        unread = ending::read(&workload, &fleet).await.map(|ending| history.ending = Some(ending)).err();
+        unread = ending::read(&workload, &fleet, plan.compare_one_in)
+            .await
+            .map(|ending| history.ending = Some(ending))
+            .err();
     }
     drop(cluster);
     let mut report = Report { preload: loaded, ..conclude(plan, workload, history, observations, script).await? };
@@ -186,10 +191,11 @@ async fn conclude(
     eprintln!("Checking {} answers", history.answers.len());
     let check = move || {
         let findings = crate::check::check(&workload, &history, plan.check_one_in);
-        let Script { excused, judge } = script;
+        let Script { excused, stretches, judge } = script;
         let evidence =
             Evidence { plan: &plan, workload: &workload, history: &history, observations: &observations, excused };
         let mut report = Report::new(&evidence, findings);
+        report.stretches = stretches.into_iter().map(|stretch| stretch.figures(&evidence)).collect();
         report.targets.extend(judge.into_iter().flat_map(|judge| judge(&evidence)));
         report
     };

@@ -16,6 +16,8 @@ use crate::workload::{Micros, SECOND};
 
 /// Linux reports CPU time in hundredths of a second on every platform.
 const TICKS_A_SECOND: f64 = 100.0;
+/// The log's leader counts towards its role, and also by itself under this name.
+pub const LEADER: &str = "the log's leader";
 const DATA_INTERVAL: Micros = 10 * SECOND;
 const QUERY_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -98,7 +100,10 @@ async fn every<T>(run: &DriverState, interval: Micros, mut sample: impl AsyncFnM
 }
 
 fn sample_machine(at: Micros, status: Status, ticks: &mut BTreeMap<(String, i32), u64>) -> MachineSample {
-    let nodes = status.nodes.into_iter().map(|node| (node.role, node.pid));
+    // The first leader is followed throughout, because a later one's CPU time so far was not spent leading.
+    let first_leader = ticks.keys().find(|(role, _)| role == LEADER).map(|&(_, pid)| pid);
+    let leader = first_leader.or_else(|| status.nodes.iter().find(|node| node.leader == Some(true))?.pid);
+    let nodes = status.nodes.into_iter().map(|node| (node.role, node.pid)).chain([(LEADER.to_owned(), leader)]);
     let others = [("emulator", status.emulator.and_then(|e| e.pid)), ("driver", Some(std::process::id() as i32))];
     let mut memory_bytes = BTreeMap::new();
     for (role, pid) in nodes.chain(others.map(|(role, pid)| (role.to_owned(), pid))) {
@@ -127,7 +132,7 @@ impl RemoteMeter {
         for (node, metrics) in scraped {
             let so_far = total(metrics, "process_cpu_seconds_total", "");
             let before = self.last_by_node.insert(node.name.clone(), so_far).filter(|&before| before <= so_far);
-            for role in [&*node.role].into_iter().chain((node.leader == Some(true)).then_some("the log's leader")) {
+            for role in [&*node.role].into_iter().chain((node.leader == Some(true)).then_some(LEADER)) {
                 *self.cpu_seconds.entry(role.to_owned()).or_default() += so_far - before.unwrap_or(0.0);
                 *memory_bytes.entry(role.to_owned()).or_default() +=
                     total(metrics, "process_resident_memory_bytes", "") as u64;

@@ -71,7 +71,7 @@ async fn a_run_on_a_cluster_elsewhere_is_watched_and_can_be_resumed() {
         serde_json::from_slice::<serde_json::Value>(&std::fs::read(&file).unwrap()).unwrap()
     };
     assert_eq!(bench(&["--skip-tables"]).await["plan"]["resumed_at"], 0);
-    let second = bench(&["--skip-load", "--at-once=2"]).await;
+    let second = bench(&["--skip-load", "--at-once=2", "--compare-one-in=2"]).await;
     assert!(second["plan"]["resumed_at"].as_u64().unwrap() > 0);
     assert!(second["answers_checked"].as_u64().unwrap() >= 16);
     assert!(second["roles"]["delta"]["peak_memory_bytes"].as_u64().unwrap() > 0);

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::tables;
 use super::*;
 use crate::history::Write;
-use crate::history::{Digest, FinalState};
+use crate::history::{Checksums, Digest, FinalState};
 use crate::plan::{Plan, Size};
 use crate::workload::text::Rows;
 use crate::workload::tiles::{Filter, Kind, Tile, Window};
@@ -74,6 +74,19 @@ impl Toy {
         self.column("progress", 1).into_iter().map(|sequence| sequence as Sequence).collect()
     }
 
+    /// What `tables::checksum_query` asks for. The toy's ids all fall in the first range.
+    fn checksums(&self) -> Checksums {
+        let of_row = |row: &String| {
+            let fields = Vec::from_iter(row.split('\t'));
+            let [id, player, game, amount, tag] =
+                [0, 2, 3, 11, 18].map(|column| fields[column].parse::<u64>().unwrap());
+            let values = tag + 3 * amount + 5 * player + 7 * game + 11 * fields[9].len() as u64;
+            Digest { rows: 1, sum: (id + 1) * (values % 2_147_483_647) % 2_147_483_647 }
+        };
+        let all = self.table("orders").map(of_row).fold(Digest::default(), Digest::joined);
+        Checksums { read_one_in: 1, ranges: BTreeMap::from([(0, all)]) }
+    }
+
     fn totals(&self, at: u64) -> Answer {
         let (amounts, tags) = (self.column("orders", 11), self.column("orders", 18));
         let rows = format!("{}\t{}\t{}\n", amounts.len(), amounts.iter().sum::<u64>(), tags.iter().sum::<u64>());
@@ -135,8 +148,8 @@ fn history(workload: &Workload, plant: Plant) -> History {
         toy.table(name).chain(others.table(name)).for_each(|row| digest.add(format!("{row}\n").as_bytes()));
         (query, digest)
     };
-    let digests = tables::queries(workload, &toy.claims()).into_iter().map(digest).collect();
-    History { ending: Some(FinalState { claims: toy.claims(), digests }), ..history }
+    let digests = tables::queries(workload, &toy.claims(), 1).into_iter().map(digest).collect();
+    History { ending: Some(FinalState { claims: toy.claims(), digests, checksums: Some(toy.checksums()) }), ..history }
 }
 
 fn faults(workload: &Workload, history: &History) -> Vec<Fault> {
@@ -172,6 +185,18 @@ fn a_duplicate_is_caught() {
 #[test]
 fn a_resurrected_row_is_caught() {
     assert_eq!(faults_with(Plant::ResurrectedRow), [Fault::WrongRows, Fault::WrongTable]);
+}
+
+#[test]
+fn checksums_alone_catch_wrong_orders() {
+    let workload = workload();
+    let sound = history(&workload, Plant::Nothing).ending.unwrap();
+    for plant in [Plant::LostTransaction, Plant::Duplicate, Plant::ResurrectedRow] {
+        let planted = history(&workload, plant);
+        let ending = FinalState { digests: sound.digests.clone(), ..planted.ending.unwrap() };
+        let history = History { answers: Vec::new(), ending: Some(ending), ..planted };
+        assert_eq!(faults(&workload, &history), [Fault::WrongTable]);
+    }
 }
 
 #[test]

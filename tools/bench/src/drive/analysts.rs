@@ -22,25 +22,25 @@ const DEADLINE: Duration = Duration::from_secs(60);
 pub async fn run(run: Arc<DriverState>, driver: Driver) {
     let (plan, mut loads) = (&run.plan, JoinSet::new());
     run.sleep_until(plan.resumed_at).await;
-    for group in 0..plan.dashboards_at_once {
-        loads.spawn(run.clone().show_one_after_another(group * driver.of + driver.index));
-    }
+    let groups = (0..plan.dashboards_at_once).map(|group| group * driver.of + driver.index);
+    run.saturate(groups, run.end()).await;
     // Arrivals at the highest rate are thinned to the present one, which leaves a Poisson process.
-    let highest = plan.phases().map(|(_, period)| plan.dashboard_rate(period.start)).reduce(f64::max);
-    let highest = highest.unwrap_or(plan.dashboards_per_second);
+    let rates = plan.fleets.iter().filter_map(|phase| phase.dashboards_per_second);
+    let highest = rates.fold(plan.dashboards_per_second, f64::max);
     let (rate, mut random) = (highest / f64::from(driver.of), SplitMix::new(plan.shape.seed, Purpose::Thinning, 0, 0));
-    for mut load in Analysts::new(&run.workload, driver.index).arrivals(rate, plan.bursts && driver.index == 0) {
+    let arrivals = Analysts::new(&run.workload, driver.index).arrivals(rate, plan.bursts && driver.index == 0);
+    for mut load in arrivals.skip_while(|load| load.due < plan.resumed_at) {
+        run.sleep_until(load.due.min(run.end())).await;
         if load.due >= run.end() {
             break;
         }
-        if load.due < plan.resumed_at || load.is_dashboard && random.unit() * highest >= plan.dashboard_rate(load.due) {
-            continue;
-        }
+        let demand = *run.demand.lock();
+        let is_wanted =
+            if load.is_dashboard { random.unit() * highest < demand.dashboards_per_second } else { demand.bursts };
         if plan.side == Some(Side::Calm) {
             load.tiles.retain(Tile::sums_a_long_window);
         }
-        run.sleep_until(load.due).await;
-        if !load.tiles.is_empty() {
+        if is_wanted && !load.tiles.is_empty() {
             run.note_lateness(load.due);
             loads.spawn(run.clone().show(load).map(drop));
         }
@@ -50,11 +50,18 @@ pub async fn run(run: Arc<DriverState>, driver: Driver) {
 }
 
 impl DriverState {
-    async fn show_one_after_another(self: Arc<DriverState>, group: u32) {
-        let mut analysts = Analysts::new(&self.workload, group);
-        while self.now() < self.end() {
-            self.clone().show(analysts.dashboard(self.now())).await;
-        }
+    /// Keeps one dashboard going for each of these groups of analysts, until `end`.
+    pub async fn saturate(self: &Arc<DriverState>, groups: impl Iterator<Item = u32>, end: Micros) {
+        let one_after_another = |group| {
+            let run = self.clone();
+            async move {
+                let mut analysts = Analysts::new(&run.workload, group);
+                while run.now() < end {
+                    run.clone().show(analysts.dashboard(run.now())).await;
+                }
+            }
+        };
+        JoinSet::from_iter(groups.map(one_after_another)).join_all().await;
     }
 
     /// Runs the tiles of a load, and returns whether all of them were answered.
@@ -100,9 +107,14 @@ impl DriverState {
 
     async fn ask_node(&self, node: &Node, tile: Tile, due: Micros) -> Result<Answer, Failure> {
         let mut connection = node.borrow_connection().await?;
-        // Connections are shared, and `calm` turns reuse off half-way, so the setting goes with the tile.
+        // Connections are shared, and some side runs switch reuse half-way, so the setting goes with the tile.
         if !self.reuse_aggregates.load(Relaxed) {
             connection.queue("SET silt.reuse_aggregates = off");
+        } else if !self.plan.reuse_aggregates {
+            connection.queue("SET silt.reuse_aggregates = on");
+        }
+        for setting in &self.plan.session_settings {
+            connection.queue(&format!("SET {setting}"));
         }
         // The replay knows an order's columns, and not the random key that may come before them.
         let sql = if self.plan.shape.random_keys {

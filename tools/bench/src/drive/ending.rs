@@ -1,4 +1,4 @@
-//! Reads every table in full, once the stream has stopped.
+//! Reads every table, once the stream has stopped: in full, or for a very large `orders` mostly by checksums.
 
 use std::sync::Arc;
 
@@ -9,7 +9,7 @@ use super::preload::in_parallel;
 use crate::check::tables;
 use crate::client::Connection;
 use crate::fleet::Fleet;
-use crate::history::{Digest, FinalState};
+use crate::history::{Checksums, Digest, FinalState};
 use crate::workload::{Sequence, Workload};
 
 const CONNECTIONS: usize = 16;
@@ -20,7 +20,7 @@ pub async fn progress(workload: &Workload, fleet: &Fleet) -> anyhow::Result<Vec<
     Ok(parse_claims(progress.as_bytes(), workload.shape.sources).unwrap_or_default())
 }
 
-pub async fn read(workload: &Workload, fleet: &Arc<Fleet>) -> anyhow::Result<FinalState> {
+pub async fn read(workload: &Workload, fleet: &Arc<Fleet>, one_in: u32) -> anyhow::Result<FinalState> {
     let claims = progress(workload, fleet).await?;
     let digest = |turn, query: String| {
         let fleet = fleet.clone();
@@ -35,6 +35,17 @@ pub async fn read(workload: &Workload, fleet: &Arc<Fleet>) -> anyhow::Result<Fin
             Ok((query, digest))
         }
     };
-    let digests = in_parallel(tables::queries(workload, &claims), CONNECTIONS, digest).await;
-    Ok(FinalState { claims, digests: digests.context("reading the tables at the end")?.into_iter().collect() })
+    let digests = in_parallel(tables::queries(workload, &claims, one_in), CONNECTIONS, digest).await;
+    let digests = digests.context("reading the tables at the end")?.into_iter().collect();
+    let checksums = if one_in > 1 { Some(read_checksums(fleet, one_in).await?) } else { None };
+    Ok(FinalState { claims, digests, checksums })
+}
+
+async fn read_checksums(fleet: &Fleet, read_one_in: u32) -> anyhow::Result<Checksums> {
+    let parse = |row: &Vec<String>| match &row[..] {
+        [range, rows, sum] => Ok((range.parse()?, Digest { rows: rows.parse()?, sum: sum.parse()? })),
+        _ => anyhow::bail!("three columns were asked for"),
+    };
+    let rows = fleet.query(&tables::checksum_query()).await.context("adding up the orders at the end")?;
+    Ok(Checksums { read_one_in, ranges: rows.iter().map(parse).collect::<anyhow::Result<_>>()? })
 }

@@ -21,11 +21,42 @@ use crate::client::Failure;
 use crate::fleet::Fleet;
 use crate::history::{Errors, History};
 use crate::latency::Latency;
-use crate::plan::{Driver, Plan};
+use crate::plan::{Driver, Phase, Plan, Side};
 use crate::workload::{Micros, Workload};
 
 /// Fifty analysts with eight tiles each, and a burst. Tiles beyond that wait their turn, on the clock.
 const TILE_CONNECTIONS: usize = 450;
+/// A fleet of many nodes serves more analysts than that, and so is allowed this many connections for each node.
+const TILE_CONNECTIONS_A_NODE: usize = 8;
+
+/// How much the analysts ask for. A side run may change it as it goes.
+#[derive(Clone, Copy)]
+pub struct Demand {
+    pub dashboards_per_second: f64,
+    pub bursts: bool,
+}
+
+impl Demand {
+    pub const NONE: Demand = Demand { dashboards_per_second: 0.0, bursts: false };
+
+    pub fn of(plan: &Plan) -> Demand {
+        Demand { dashboards_per_second: plan.dashboards_per_second, bursts: plan.bursts }
+    }
+
+    /// A fleet that has a rate of its own gets no bursts.
+    pub fn during(plan: &Plan, phase: &Phase) -> Demand {
+        let own = |dashboards_per_second| Demand { dashboards_per_second, bursts: false };
+        phase.dashboards_per_second.map_or(Demand::of(plan), own)
+    }
+
+    pub fn at_first(plan: &Plan) -> Demand {
+        match plan.fleets.first() {
+            _ if plan.side == Some(Side::Capacity) => Demand::NONE,
+            Some(first) => Demand::during(plan, first),
+            None => Demand::of(plan),
+        }
+    }
+}
 
 /// What the clients of one run share.
 pub struct DriverState {
@@ -37,6 +68,7 @@ pub struct DriverState {
     pub changes_acknowledged: AtomicU64,
     /// When the latest transaction to be acknowledged more than half a second late was.
     pub last_late_write: AtomicU64,
+    demand: Mutex<Demand>,
     recent: Mutex<Recent>,
     tile_connections: Semaphore,
     began: Instant,
@@ -63,16 +95,18 @@ impl DriverState {
         end: Micros,
     ) -> Arc<DriverState> {
         let writes = vec![Vec::new(); plan.shape.sources as usize];
+        let largest_fleet = plan.fleets.iter().map(|phase| phase.nodes as usize).max().unwrap_or(0);
         Arc::new(DriverState {
             reuse_aggregates: AtomicBool::new(plan.reuse_aggregates),
             recent: Mutex::new(Recent { since: plan.resumed_at, ..Recent::default() }),
+            demand: Mutex::new(Demand::at_first(&plan)),
             plan,
             workload,
             fleet,
             history: Mutex::new(History { writes, ..History::default() }),
             changes_acknowledged: AtomicU64::new(0),
             last_late_write: AtomicU64::new(0),
-            tile_connections: Semaphore::new(TILE_CONNECTIONS),
+            tile_connections: Semaphore::new(TILE_CONNECTIONS.max(largest_fleet * TILE_CONNECTIONS_A_NODE)),
             began,
             end: AtomicU64::new(end),
         })
@@ -98,6 +132,11 @@ impl DriverState {
 
     pub fn end_at(&self, end: Micros) {
         self.end.store(end, Relaxed);
+    }
+
+    /// Returns the demand that it replaces.
+    pub fn set_demand(&self, demand: Demand) -> Demand {
+        std::mem::replace(&mut self.demand.lock(), demand)
     }
 
     pub async fn sleep_until(&self, at: Micros) {

@@ -2,6 +2,7 @@
 
 mod print;
 mod rules;
+mod stretches;
 mod timeline;
 
 use std::collections::BTreeMap;
@@ -18,7 +19,8 @@ use crate::status::Counters;
 use crate::watch::Observations;
 use crate::workload::tiles::{Kind, Window};
 use crate::workload::{Micros, Workload};
-pub use rules::Verdict;
+pub use rules::{DASHBOARD_TARGET_MS, Verdict};
+pub use stretches::Stretch;
 
 const ROLES: [&str; 3] = ["log", "delta", "query"];
 /// A driver that is later than this at the 99th percentile has bent the measurement.
@@ -71,6 +73,8 @@ pub struct Report {
     pub errors: BTreeMap<String, Errors>,
     pub violations_found: usize,
     pub violations: Vec<Violation>,
+    /// The parts of a side run.
+    pub stretches: Vec<stretches::Figures>,
     pub timeline: Vec<timeline::Period>,
     /// What `--search` found.
     pub highest_dashboards_per_second: Option<f64>,
@@ -98,6 +102,12 @@ pub struct StoreUsage {
 impl Evidence<'_> {
     pub fn dashboards(&self, due: Range<Micros>) -> Latency {
         Latency::of(self.history.waits.iter().filter(|wait| due.contains(&wait.due)).map(|wait| wait.length()))
+    }
+
+    /// The rate at which dashboards were completed in a period.
+    pub fn dashboards_per_second(&self, period: &Range<Micros>) -> f64 {
+        let ended = self.history.waits.iter().filter(|wait| wait.finished.is_some_and(|at| period.contains(&at)));
+        ended.count() as f64 / ((period.end - period.start) as f64 / 1e6)
     }
 
     pub fn acknowledgments(&self, period: Range<Micros>) -> Latency {
@@ -165,8 +175,7 @@ impl Report {
             observations.machine.iter().map(|at| ROLES.iter().filter_map(|&role| at.memory_bytes.get(role)).sum());
         let peak_memory_bytes = of_nodes.max().unwrap_or(0);
         let loopback = |sample: Option<&crate::watch::MachineSample>| sample.map_or(0, |sample| sample.loopback_bytes);
-        let (period, seconds) = (plan.measured_period(), plan.measured as f64 / 1e6);
-        let ended = history.waits.iter().filter(|wait| wait.finished.is_some_and(|at| period.contains(&at))).count();
+        let period = plan.measured_period();
         let tiles = history.answers.iter().filter(|answer| period.contains(&answer.received)).count();
         let query_cpu = observations.cpu_seconds("query", period.start, period.end);
         let violations_found = findings.violations.len();
@@ -185,7 +194,7 @@ impl Report {
                 Vec::new()
             },
             dashboards,
-            dashboards_per_second: ended as f64 / seconds,
+            dashboards_per_second: evidence.dashboards_per_second(&period),
             query_cpu_ms_a_dashboard: (tiles > 0 && query_cpu > 0.0).then(|| 8e3 * query_cpu / tiles as f64),
             tiles_by_window: evidence.tiles(|_, window| window),
             tiles_by_kind,
@@ -200,6 +209,7 @@ impl Report {
             errors: history.errors.clone(),
             violations_found,
             violations: findings.violations,
+            stretches: Vec::new(),
             timeline: timeline::of(evidence),
             highest_dashboards_per_second: None,
             highest_changes_per_second: None,
@@ -212,9 +222,15 @@ impl Report {
         self.rules[0].passed && self.without_reuse.as_ref().is_none_or(|other| other.answers_are_right())
     }
 
+    /// Whether every rule held and every target was met.
+    pub fn passes(&self) -> bool {
+        self.rules.iter().chain(&self.targets).all(|verdict| verdict.passed)
+            && self.without_reuse.as_ref().is_none_or(|other| other.passes())
+    }
+
     /// What a search asks of each rate: rules 1 and 2, and the headline's wait.
     pub fn sustains_its_rates(&self) -> bool {
-        self.rules[..2].iter().all(|rule| rule.passed) && self.dashboard_p99_ms < rules::DASHBOARD_TARGET_MS
+        self.rules[..2].iter().all(|rule| rule.passed) && self.dashboard_p99_ms < DASHBOARD_TARGET_MS
     }
 }
 

@@ -3,8 +3,10 @@
 use std::fmt::{self, Display, Formatter};
 
 use super::{Latency, Report};
+use crate::drive::Demand;
 use crate::drive::preload::Loaded;
 use crate::plan::Plan;
+use crate::watch::LEADER;
 
 const VIOLATIONS_SHOWN: usize = 5;
 
@@ -23,7 +25,7 @@ impl Display for Plan {
         let altered = if self.altered { " (altered by options)" } else { "" };
         writeln!(f, "Lanternfall {}{side}{altered}, seed {}", name(self.size), self.shape.seed)?;
         let analysts = match self.dashboards_at_once {
-            0 => format!("{} dashboards a second", self.dashboard_rate(0)),
+            0 => format!("{} dashboards a second", Demand::at_first(self).dashboards_per_second),
             at_once => format!("{at_once} dashboards at once"),
         };
         write!(
@@ -71,6 +73,7 @@ impl Display for Report {
                 "errors", errors.count, errors.first_message
             )?;
         }
+        self.print_stretches(f)?;
         writeln!(f)?;
         for violation in self.violations.iter().take(VIOLATIONS_SHOWN) {
             writeln!(f, "{:?}: {}\n", violation.fault, violation.detail)?;
@@ -86,6 +89,26 @@ impl Display for Report {
 }
 
 impl Report {
+    fn print_stretches(&self, f: &mut Formatter) -> fmt::Result {
+        if !self.stretches.is_empty() {
+            writeln!(f, "\n{:28}{:>38}{:>9}{:>21}{:>8}{:>8}", "", "dashboards", "ack", "cores", "delta", "store")?;
+            let titles = "seconds  a second   p50 ms   p99 ms worst ms   p99 ms  query  delta leader    MB/s   GET/s";
+            writeln!(f, "{:23}{titles}", "")?;
+        }
+        for stretch in &self.stretches {
+            let (seconds, waits) = (stretch.seconds.end - stretch.seconds.start, stretch.dashboards);
+            write!(f, "{:23}{seconds:7.0}{:10.2}", stretch.name, stretch.dashboards_per_second)?;
+            for ms in [waits.p50_ms, waits.p99_ms, waits.worst_ms, stretch.acknowledgments.p99_ms] {
+                write!(f, "{ms:9.0}")?;
+            }
+            for role in ["query", "delta", LEADER] {
+                write!(f, "{:7.1}", stretch.cores.get(role).unwrap_or(&f64::NAN))?;
+            }
+            writeln!(f, "{:8.1}{:8.0}", stretch.delta_sent_bytes_per_second / 1e6, stretch.store_reads_per_second)?;
+        }
+        Ok(())
+    }
+
     fn print_usage(&self, f: &mut Formatter) -> fmt::Result {
         writeln!(f, "{:18}{:.0} changes a second", "stream", self.changes_per_second)?;
         if let Some(cpu_ms) = self.query_cpu_ms_a_dashboard.filter(|_| self.dashboards.count > 0) {

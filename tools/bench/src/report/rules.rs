@@ -32,9 +32,13 @@ impl Verdict {
 }
 
 pub fn answers_are_right(history: &History, findings: &Findings) -> Verdict {
-    let tables = findings
-        .rows_compared
-        .map_or("the tables were not read at the end".to_owned(), |rows| format!("{rows} rows compared at the end"));
+    let tables = match (findings.rows_compared, history.ending.as_ref().and_then(|ending| ending.checksums.as_ref())) {
+        (None, _) => "the tables were not read at the end".to_owned(),
+        (Some(rows), None) => format!("{rows} rows compared at the end"),
+        (Some(rows), Some(checksums)) => {
+            format!("{rows} rows compared by checksum, and one range of orders in {} in full", checksums.read_one_in)
+        }
+    };
     let (checked, all, wrong) = (findings.answers_checked, history.answers.len(), findings.violations.len());
     let detail = format!("{checked} of {all} answers replayed; {tables}; {wrong} violations");
     Verdict::new("1. Every answer is right", wrong == 0, detail)

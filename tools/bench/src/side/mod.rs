@@ -3,9 +3,13 @@
 mod alone;
 mod big_delta;
 mod calm;
+mod capacity;
 mod elastic;
 mod failure;
 mod purge;
+mod rescale;
+mod resizing;
+mod slow_node;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,8 +21,9 @@ use crate::cluster::Cluster;
 use crate::drive::DriverState;
 use crate::fleet::Fleet;
 use crate::history::Answer;
+use crate::latency::Latency;
 use crate::plan::{Plan, Side};
-use crate::report::{Evidence, Verdict};
+use crate::report::{Evidence, Stretch, Verdict};
 use crate::status::NodeStatus;
 use crate::watch::Tables;
 use crate::workload::{Micros, Workload};
@@ -33,12 +38,14 @@ type Judge = Box<dyn FnOnce(&Evidence) -> Vec<Verdict> + Send>;
 pub struct Script {
     /// When rule 2 does not apply.
     pub excused: Vec<Range<Micros>>,
+    /// The parts of the run whose figures are reported side by side.
+    pub stretches: Vec<Stretch>,
     pub judge: Option<Judge>,
 }
 
 impl Script {
     fn judged_by(judge: impl FnOnce(&Evidence) -> Vec<Verdict> + Send + 'static) -> Script {
-        Script { excused: Vec::new(), judge: Some(Box::new(judge)) }
+        Script { judge: Some(Box::new(judge)), ..Script::default() }
     }
 
     pub fn failed(error: anyhow::Error) -> Script {
@@ -55,7 +62,7 @@ pub fn cluster_options(plan: &Plan) -> Vec<String> {
 
 /// Whether the script, not the clock, decides when the run is over.
 pub fn ends_by_itself(plan: &Plan) -> bool {
-    matches!(plan.side, Some(Side::BigDelta | Side::Failure))
+    matches!(plan.side, Some(Side::BigDelta | Side::Failure | Side::Rescale | Side::Capacity))
 }
 
 /// What a side run does between the preload and the stream. Returns any answers that it got.
@@ -68,6 +75,7 @@ pub async fn prepare(
     match (plan.side, cluster) {
         (Some(Side::Alone), _) => return alone::at_rest(plan, workload, fleet).await,
         (Some(Side::BigDelta), _) => set_folding(fleet, "off").await?,
+        (Some(Side::SlowNode), Some(cluster)) => slow_node::spare_the_victim(fleet, cluster)?,
         (Some(Side::Cold), Some(cluster)) => {
             let query_nodes = cluster.last_status().sql_addresses().len() as u64;
             let cache_bytes = Tables::read(fleet).await?.orders_base_bytes / 4 / query_nodes;
@@ -91,6 +99,9 @@ pub async fn perform(run: &Arc<DriverState>, cluster: Option<&Cluster>) -> anyho
         Some(Side::Purge) => purge::perform(run).await,
         Some(Side::BigDelta) => big_delta::perform(run).await,
         Some(Side::Elastic) => elastic::perform(run, cluster.ok()).await,
+        Some(Side::Capacity) => capacity::perform(run, cluster.ok()).await,
+        Some(Side::Rescale) => rescale::perform(run, cluster?).await,
+        Some(Side::SlowNode) => slow_node::perform(run, cluster?).await,
         Some(Side::Failure) => failure::perform(run, cluster?).await,
     }
 }
@@ -107,6 +118,14 @@ fn judge_many_tables(evidence: &Evidence) -> Vec<Verdict> {
         Verdict::new(format!("Under {limit} {what} an hour"), hourly < limit, format!("{hourly:.0}"))
     };
     vec![under("objects created", "objects_created", 36_000.0), under("PUT requests", "puts", 360_000.0)]
+}
+
+/// A disturbance goes unnoticed if a figure of the dashboards' waits stays within twice its usual value plus 100 ms.
+fn goes_unnoticed(what: String, usual: Latency, disturbed: Latency, figure: fn(Latency) -> f64) -> Verdict {
+    let limit_ms = 2.0 * figure(usual) + 100.0;
+    let passed = usual.count > 0 && disturbed.count > 0 && limit_ms.is_finite() && figure(disturbed) <= limit_ms;
+    let detail = format!("{:.0} ms after {:.0}, which allows {limit_ms:.0}", figure(disturbed), figure(usual));
+    Verdict::new(format!("{what} is within twice the usual plus 100 ms"), passed, detail)
 }
 
 async fn set_folding(fleet: &Fleet, state: &str) -> anyhow::Result<()> {
@@ -130,17 +149,25 @@ async fn kill_for(run: &DriverState, cluster: &Cluster, node: &NodeStatus, lengt
     Ok(began)
 }
 
+/// A node that is stopped until this is dropped, so that it wakes even if the run is interrupted.
+struct Paused<'a>(&'a NodeStatus);
+
+impl Paused<'_> {
+    fn new(node: &NodeStatus) -> anyhow::Result<Paused<'_>> {
+        node.signal(Signal::SIGSTOP).map(|()| Paused(node))
+    }
+}
+
+impl Drop for Paused<'_> {
+    fn drop(&mut self) {
+        let _ = self.0.signal(Signal::SIGCONT);
+    }
+}
+
 /// Pauses a node for a while. Returns when it was paused.
 async fn pause_for(run: &DriverState, cluster: &Cluster, node: &NodeStatus, length: Micros) -> anyhow::Result<Micros> {
-    /// Wakes the node even if the run is interrupted.
-    struct Paused<'a>(&'a NodeStatus);
-    impl Drop for Paused<'_> {
-        fn drop(&mut self) {
-            let _ = self.0.signal(Signal::SIGCONT);
-        }
-    }
-    let (began, paused) = (announce(run, format!("pausing {}", node.name)), Paused(node));
-    node.signal(Signal::SIGSTOP)?;
+    let began = announce(run, format!("pausing {}", node.name));
+    let paused = Paused::new(node)?;
     run.sleep_until(began + length).await;
     drop(paused);
     cluster.wait_until_all_are_up().await?;
