@@ -1,4 +1,5 @@
-//! Folds, compactions, checkpoints, garbage collection and tablet placement: the cluster's background maintenance.
+//! Folds, compactions, checkpoints, garbage collection, tablet placement and the rosters of the query nodes: the
+//! cluster's background maintenance.
 //!
 //! ```text
 //! scheduler (in the log's leader)                  runner (on a delta node)
@@ -29,7 +30,7 @@ use silt_store::Store;
 
 pub use self::runner::serve_jobs;
 pub use self::scheduler::Scheduler;
-pub use self::settings::FoldSettings;
+pub use self::settings::{FoldSettings, RosterSettings};
 
 /// All that a scheduler or a runner can reach. Cheap to clone.
 #[derive(Clone)]

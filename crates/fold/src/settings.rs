@@ -1,4 +1,4 @@
-//! Every size and interval that decides when, and how, parts are rewritten.
+//! Every size and interval that decides when, and how, parts are rewritten, and how query nodes are grouped.
 
 use std::time::Duration;
 
@@ -100,5 +100,28 @@ silt_core::settings! {
         /// While the average delta node applies fewer changes than this, differences in load count for little in
         /// balancing.
         pub negligible_changes_per_second: f64 = 10_000.0,
+    }
+}
+
+silt_core::settings! {
+    pub struct RosterSettings {
+        /// The usual number of query nodes in a replica group. A group is larger if the working set needs it. Half this
+        /// many nodes that join together form a group of their own.
+        pub group_nodes: usize = 24,
+        /// Each replica group fetches the delta again, so there are at most this many for each delta node.
+        pub groups_per_delta_node: usize = 2,
+        /// The oldest group caches each block on two nodes if that fills at most this fraction of its caches. Zero turns
+        /// that off.
+        pub second_copy_ratio: f64 = 0.6,
+        /// The rosters change once no query node has come or gone for this long.
+        pub gather_quiet: Duration = Duration::from_secs(2),
+        /// While query nodes keep coming or going, the rosters change this often.
+        pub gather_timeout: Duration = Duration::from_secs(10),
+        /// How long query nodes may take to load their new shares. After that they are given the work cold.
+        pub load_timeout: Duration = Duration::from_secs(120),
+        /// How long a query node that is told to stop goes on serving, while others load its share.
+        pub leave_timeout: Duration = Duration::from_secs(90),
+        /// A query node that has been down for this long loses its place, and others load its share.
+        pub lost_after: Duration = Duration::from_secs(20),
     }
 }

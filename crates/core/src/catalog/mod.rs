@@ -175,6 +175,12 @@ impl Catalog {
         self.pins.values().filter_map(|pin| pin.saved.as_ref()).chain(&self.checkpoint)
     }
 
+    /// A node's state as users see it. A query node that has loaded its share is still starting until it is given work.
+    pub fn shown_state(&self, member: &Member) -> MemberState {
+        let is_waiting = member.role == Role::Query && !self.rosters.serves(&member.name);
+        if member.state == MemberState::Up && is_waiting { MemberState::Starting } else { member.state }
+    }
+
     pub fn members_with(&self, role: Role) -> impl Iterator<Item = &Arc<Member>> {
         self.members.values().filter(move |member| member.role == role)
     }

@@ -9,4 +9,5 @@ pub mod garbage;
 pub mod horizon;
 pub mod jobs;
 pub mod placement;
+pub mod rosters;
 pub mod split;

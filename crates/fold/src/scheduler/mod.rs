@@ -1,4 +1,4 @@
-//! The scheduler: five loops, in the process of the log's leader, that act on the [plans](crate::plan).
+//! The scheduler: six loops, in the process of the log's leader, that act on the [plans](crate::plan).
 //!
 //! The loops do not wait for each other, so an unavailable store or a lagging delta node delays only the work that
 //! needs it. None keeps state that the next leader would miss.
@@ -10,6 +10,7 @@ mod horizon;
 mod monitor;
 mod placement;
 mod rewrites;
+mod rosters;
 mod traffic;
 
 use std::collections::BTreeSet;
@@ -25,7 +26,7 @@ use tokio::sync::watch::Receiver;
 pub use self::checkpoints::save_pin;
 pub use self::collector::{collect_retired, sweep};
 use self::traffic::Traffic;
-use crate::{Context, FoldSettings};
+use crate::{Context, FoldSettings, RosterSettings};
 
 /// Every log node has one. It works only while its node leads.
 #[derive(Clone)]
@@ -43,7 +44,7 @@ impl Scheduler {
     }
 
     /// Returns only when the log node has stopped.
-    pub async fn run(mut self, context: Context) {
+    pub async fn run(mut self, context: Context, roster_settings: RosterSettings) {
         let context = Context { store: context.store.background(), ..context };
         while self.leading.wait_for(|&leading| leading).await.is_ok() {
             tracing::info!(node = %context.name, "the scheduler starts");
@@ -56,6 +57,7 @@ impl Scheduler {
                     horizon::run(&context, &housekeeping),
                     collector::run(&context, &housekeeping),
                     placement::run(&context, &traffic),
+                    rosters::run(&context, &roster_settings),
                 )
             };
             tokio::select! {

@@ -72,3 +72,38 @@ impl Drop for GroupLoad {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+    use xxhash_rust::xxh3::xxh3_64;
+
+    use super::super::placement::tests::of_groups;
+    use super::*;
+
+    fn random() -> impl FnMut() -> u64 {
+        let mut counter = 0_u64..;
+        move || xxh3_64(&counter.next().unwrap().to_le_bytes())
+    }
+
+    #[test]
+    fn one_coordinator_loads_the_groups_by_their_sizes() {
+        let placement = of_groups(&[0..8, 8..32, 32..60]);
+        let (balancer, mut random) = (Balancer::default(), random());
+        let running = (0..600).map(|_| balancer.route(&placement, 1000, &mut random)).collect_vec();
+        for (size, queries) in running.iter().map(|(router, _)| router.members().len()).counts() {
+            assert!((7 * size..13 * size).contains(&queries), "{queries} queries on {size} nodes");
+        }
+        drop(running);
+        assert!(balancer.0.lock().values().all(|&rows| rows == 0));
+    }
+
+    #[test]
+    fn a_huge_query_uses_every_group_only_when_it_is_alone() {
+        let placement = of_groups(&[0..4, 4..8]);
+        let balancer = Balancer::default();
+        let (first, _load) = balancer.route(&placement, 1 << 30, random());
+        let (second, _) = balancer.route(&placement, 1 << 30, random());
+        assert_eq!((first.members().len(), second.members().len()), (8, 4));
+    }
+}

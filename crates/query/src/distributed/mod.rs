@@ -10,7 +10,7 @@
 //! - [`stages`] runs any other plan, shuffling rows between workers. [`codec`] encodes plans of both kinds.
 //! - [`attempt`] lets the coordinator notice a lost worker. [`lease`] and [`task_root`] stop a worker that has lost its
 //!   coordinator.
-//! - [`warming`] fills the caches before queries need them.
+//! - [`warming`] fills the caches before queries need them, and [`membership`] makes joining and leaving wait for it.
 //!
 //! No module outside this one uses the library datafusion-distributed.
 
@@ -22,6 +22,7 @@ mod codec;
 mod formats;
 mod gather;
 mod lease;
+mod membership;
 #[allow(dead_code, reason = "hedging, warming and look-ups are about to use the rest")]
 mod placement;
 mod routing;
@@ -32,6 +33,7 @@ mod worker_set;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
@@ -73,9 +75,7 @@ use crate::settings::{Distribute, QuerySettings};
 /// How long a worker that missed a heartbeat is left out of queries. By then the log has marked it `Down`, unless only
 /// this node cannot reach it.
 const AVOID_FOR: Duration = Duration::from_secs(3);
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
 const LIST_QUERIES_TIMEOUT: Duration = Duration::from_secs(1);
-const DRAIN_POLL: Duration = Duration::from_millis(100);
 
 /// This node's part in distributed queries, as coordinator and as worker. Cheap to clone.
 #[derive(Clone)]
@@ -99,6 +99,8 @@ struct DistributionState {
     /// The last placement that was made, and the catalog that it was made from.
     placement: Mutex<Option<(Arc<Catalog>, Arc<Placement>)>>,
     balancer: Balancer,
+    /// The latest version of the rosters under which this node has loaded its share.
+    loaded_version: AtomicU64,
     warming: WarmingPermits,
 }
 
@@ -142,6 +144,7 @@ impl Distribution {
             avoided_until: Mutex::default(),
             placement: Mutex::default(),
             balancer: Balancer::default(),
+            loaded_version: AtomicU64::default(),
             warming: WarmingPermits::default(),
         }));
         routes.on(&this, Self::warm_output);
@@ -173,18 +176,6 @@ impl Distribution {
     /// The gRPC service that runs the tasks of stages. Serve it at this node's `rpc` address, beside its routes.
     pub fn service(&self) -> tonic::service::Routes {
         stages::worker::service(self.0.stage_worker.clone(), self.0.threads.clone())
-    }
-
-    /// Waits until the catalog no longer shows this node as `Up`, and it has no task of any query. The tasks that it
-    /// still has after [`DRAIN_TIMEOUT`] are left to be run again elsewhere.
-    pub async fn drain(&self) {
-        let node = &self.0;
-        let started = Instant::now();
-        let is_up = || Router::up_in(&node.reader.latest_catalog()).any(|member| member.name == node.me.name);
-        let may_get_tasks = || is_up() && started.elapsed() < AVOID_FOR;
-        while (may_get_tasks() || node.leases.any_running()) && started.elapsed() < DRAIN_TIMEOUT {
-            tokio::time::sleep(DRAIN_POLL).await;
-        }
     }
 
     /// Chooses the nodes to run a query on. Returns `None` if this one had better run it alone.

@@ -150,12 +150,7 @@ impl Placement {
     /// not on who is present, so nodes that join together agree on their shares.
     pub fn share_of(&self, node: &NodeName) -> Share {
         let rosters = self.rosters.listing(node).map(|it| (Owners::new(&it.nodes), copies(it.has_second_holders)));
-        let mut rosters = rosters.collect_vec();
-        if self.rosters.groups.is_empty() {
-            let up = self.groups.iter().flat_map(|group| group.present.members()).map(|member| &member.name);
-            rosters.push((Owners::new(&up.chain([node]).unique().cloned().collect_vec()), 1));
-        }
-        Share { node: node.clone(), rosters }
+        Share { node: node.clone(), rosters: rosters.collect() }
     }
 
     /// The group that stands in for the one with this number: the next in a circle, and a whole one if there is any.
@@ -191,3 +186,6 @@ impl Share {
 fn copies(has_second_holders: bool) -> usize {
     if has_second_holders { 2 } else { 1 }
 }
+
+#[cfg(test)]
+pub(super) mod tests;

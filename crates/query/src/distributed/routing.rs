@@ -184,11 +184,6 @@ impl Router {
         (0..count).map(|index| slices.iter().filter_map(|slice| portion(slice, index)).collect()).collect()
     }
 
-    /// Whether the stripe that holds this block goes to `node`.
-    pub fn routes_to(&self, part: &Part, block: u32, node: &NodeName) -> bool {
-        self.owner_of(part, block).is_some_and(|owner| owner.name == *node)
-    }
-
     /// The member that reads this block, unless there are no members.
     pub fn owner_of(&self, part: &Part, block: u32) -> Option<&Arc<Member>> {
         (!self.members.is_empty()).then(|| &self.members[self.owner(part.id, stripe_of(part, block))])
@@ -295,7 +290,10 @@ mod tests {
         assert_eq!(moved.keys().collect_vec(), [&"query-4"]);
         assert!(new.values().counts().values().all(|stripes| (1500..1700).contains(stripes)));
         let part = |id| &slices.iter().find(|slice| slice.part.id == id).unwrap().part;
-        assert!(new.iter().all(|(&(id, first, _), node)| after.routes_to(part(id), first / BLOCK_ROWS + 1, node)));
+        assert!(
+            new.iter()
+                .all(|(&(id, first, _), node)| after.owner_of(part(id), first / BLOCK_ROWS + 1).unwrap().name == *node)
+        );
     }
 
     /// The busiest node's rows, in hundredths of the mean, over many windows of so many files.

@@ -6,7 +6,7 @@
 //! No answer depends on warming, so whatever fails or does not fit is left for a query to fetch. A job does wait for it
 //! before its swap, so that a query that ran from the caches does not suddenly depend on the store.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +25,7 @@ use silt_scan::reader::{BlockId, Part, ReadContext, TableUse};
 use tokio::sync::Semaphore;
 
 use super::Distribution;
+use super::placement::{Placement, Share};
 use super::routing::Router;
 
 const PEERS_ASKED: usize = 3;
@@ -57,30 +58,22 @@ impl Request for RecentScans {
     type Reply = Vec<TableUse>;
 }
 
-/// The blocks that route to this node under `now`, and did not under `before`.
+/// The blocks that this node should fetch.
 struct GainedBlocks<'a> {
-    now: Router,
-    before: Router,
+    share: Share,
     permits: &'a Semaphore,
 }
 
 impl Distribution {
-    /// Fetches this node's stripes of the tables that its peers have been scanning. Call it before reporting `Up`.
-    pub async fn warm_up(&self) {
+    /// Fetches this node's stripes of the tables that its peers have been scanning.
+    pub(super) async fn load_share(&self, catalog: &Catalog) {
         let node = &self.0;
         let peers = Router::up_in(&node.reader.latest_catalog()).filter(|peer| peer.name != node.me.name).collect_vec();
         let ask = peers.iter().take(PEERS_ASKED).map(|peer| node.host.rpc.call(&peer.rpc, &RecentScans, PEER_TIMEOUT));
         for used in join_all(ask.collect_vec()).await.into_iter().flatten().flatten() {
             node.reader.usage().record(used.table, used.columns.into_iter(), used.is_spread);
         }
-        self.warm_tables(Router::new(peers.into_iter().chain([node.me.clone()])), Router::new([])).await;
-    }
-
-    /// Loads the hot blocks that this node should hold under `catalog`. It returns once they are cached, or the cache is
-    /// full. The future may be dropped at any time, and a later call fetches only what is still missing.
-    pub async fn load_share(&self, catalog: &Catalog) {
-        let nodes = Router::new(Router::up_in(catalog).chain([self.0.me.clone()]));
-        self.warm_tables(nodes, Router::new([])).await;
+        self.warm_tables(Placement::new(catalog).share_of(&node.me.name)).await;
     }
 
     /// An estimate of the cache that one copy of all the hot blocks takes, or zero if this node has none yet.
@@ -111,13 +104,8 @@ impl Distribution {
     /// files.
     fn warm_ups_between(&self, before: &Catalog, now: &Arc<Catalog>) -> Vec<BoxFuture<'_, ()>> {
         let mut warm_ups = Vec::new();
-        let up = |catalog| Router::new(Router::up_in(catalog));
         if !before.members.ptr_eq(&now.members) {
             self.close_unused_channels(now);
-            let names = |catalog| Router::up_in(catalog).map(|member| member.name.clone()).collect::<BTreeSet<_>>();
-            if !names(before).is_subset(&names(now)) {
-                warm_ups.push(self.warm_tables(up(now), up(before)).boxed());
-            }
         }
         for (tablet, files) in new_files(before, now).into_values() {
             let table = now.tablets.get(&tablet).map(|tablet| tablet.table);
@@ -151,15 +139,14 @@ impl Distribution {
 
     fn new_files_in(&self, catalog: &Catalog) -> GainedBlocks<'_> {
         GainedBlocks {
-            now: Router::new(Router::up_in(catalog)),
-            before: Router::new([]),
+            share: Placement::new(catalog).share_of(&self.0.me.name),
             permits: &self.0.warming.for_new_files,
         }
     }
 
-    async fn warm_tables(&self, now: Router, before: Router) {
+    async fn warm_tables(&self, share: Share) {
         let reader = &self.0.reader;
-        let gain = GainedBlocks { now, before, permits: &self.0.warming.for_gained_stripes };
+        let gain = GainedBlocks { share, permits: &self.0.warming.for_gained_stripes };
         let warm_all = async {
             let snapshot = reader.snapshot().await?;
             let context = reader.prefetch_context(snapshot.lsn());
@@ -184,15 +171,12 @@ impl Distribution {
         parts: Vec<Arc<Part>>,
         gain: &GainedBlocks<'_>,
     ) -> Result<()> {
-        let me = &self.0.me.name;
         let Some(table) = catalog.tables.get(&used.table) else { return Ok(()) };
         let columns = &used.columns.iter().filter_map(|&id| table.schema.column(id).cloned()).collect_vec();
         // Past a quarter of the cache, warming would evict what it has just fetched.
         let has_room = || context.bytes_fetched() < self.0.reader.cache_bytes() / 4;
         let warm_part = |part: Arc<Part>| async move {
-            let is_gained = |&block: &u32| {
-                !used.is_spread || gain.now.routes_to(&part, block, me) && !gain.before.routes_to(&part, block, me)
-            };
+            let is_gained = |&block: &u32| !used.is_spread || gain.share.holds(&part, block);
             let blocks = (0..part.rows.div_ceil(BLOCK_ROWS)).filter(is_gained).collect_vec();
             if blocks.is_empty() || !has_room() {
                 return Ok(());

@@ -13,7 +13,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use itertools::Itertools;
 use silt_core::ColumnType::{self, BigInt, Boolean, Double, Int, SmallInt, Text, TimestampTz};
-use silt_core::catalog::{Catalog, Relation, Table, Tablet};
+use silt_core::catalog::{Catalog, Duty, Relation, Table, Tablet};
 use silt_core::{Column, ColumnDefault, ColumnId, Result, TableId};
 use silt_part::{Vector, arrow_type};
 use silt_sql::error::to_datafusion;
@@ -38,7 +38,7 @@ macro_rules! row {
 #[rustfmt::skip]
 const TABLES: [(&str, ColumnList, Fill); 13] = [
     ("nodes", &[("name", Text), ("role", Text), ("state", Text), ("leader", Boolean), ("rpc", Text), ("http", Text),
-        ("sql", Text)], |source| source.nodes().boxed()),
+        ("sql", Text), ("replica_group", BigInt), ("duty", Text)], |source| source.nodes().boxed()),
     ("tables", &[("name", Text), ("live_rows", BigInt), ("dead_rows", BigInt), ("delta_bytes", BigInt),
         ("base_bytes", BigInt), ("files", BigInt), ("tablets", BigInt)], |source| source.tables().boxed()),
     ("tablets", &[("table_name", Text), ("tablet", BigInt), ("node", Text), ("files", BigInt),
@@ -168,9 +168,19 @@ impl RowSource {
 
     async fn nodes(&self) -> Result<Vec<SystemRow>> {
         let leader = self.node.log().leader();
-        let rows = self.stored().members.values().map(|node| {
+        let catalog = self.stored();
+        let rows = catalog.members.values().map(|node| {
             let (name, leads) = (node.name.as_str(), leader.as_ref() == Some(&node.name));
-            row![name, node.role.as_str(), node.state.as_str(), leads, &*node.rpc, &*node.http, node.sql.as_deref()]
+            let (group, duty) = catalog.rosters.duty_of(&node.name).unzip();
+            let mut row = row![name, node.role.as_str(), catalog.shown_state(node).as_str(), leads];
+            row.extend(row![
+                &*node.rpc,
+                &*node.http,
+                node.sql.as_deref(),
+                group.map(u64::from),
+                duty.map(Duty::as_str)
+            ]);
+            row
         });
         Ok(rows.collect())
     }

@@ -10,11 +10,11 @@ use anyhow::{Context, Result, anyhow, bail};
 use futures::future::{join_all, try_join_all};
 use nix::sys::signal::{SigHandler, Signal, kill, signal};
 use nix::unistd::Pid;
-use silt_core::catalog::{MemberState, Role};
+use silt_core::catalog::{Duty, MemberState, Role};
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep};
 
-use crate::node::Health;
+use crate::node::{Health, NodeStatus};
 use crate::pid_file;
 use crate::process::POLL_INTERVAL;
 
@@ -56,6 +56,7 @@ pub struct ProcessStatus {
     pub pid: Option<Pid>,
     pub state: MemberState,
     pub leader: bool,
+    pub group: Option<(u32, Duty)>,
 }
 
 impl Daemon {
@@ -65,19 +66,19 @@ impl Daemon {
             Some(pid) if !is_paused(pid) => self.ask(pid).await,
             _ => None,
         };
-        let (state, leader) = answer.unwrap_or((MemberState::Down, false));
-        ProcessStatus { pid, state, leader }
+        let NodeStatus { state, leader, group } = answer.unwrap_or(MemberState::Down.into());
+        ProcessStatus { pid, state, leader, group }
     }
 
-    async fn ask(&self, pid: Pid) -> Option<(MemberState, bool)> {
+    async fn ask(&self, pid: Pid) -> Option<NodeStatus> {
         let path = if self.name == EMULATOR { "_emulator/faults" } else { "status" };
         let reply = self.get(path).await?;
         if self.name == EMULATOR {
-            return Some((MemberState::Up, false));
+            return Some(MemberState::Up.into());
         }
         // Another cluster may have taken the port.
         let health = reply.json::<Health>().await.ok().filter(|health| health.pid == pid.as_raw())?;
-        Some((health.state, health.leader))
+        Some(health.status)
     }
 
     /// The value of a metric that has no labels.

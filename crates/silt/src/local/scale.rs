@@ -12,8 +12,9 @@ use silt_core::catalog::Role;
 use super::daemon::{self, Daemon};
 use super::plan::{ClusterSpec, MOST_DELTA_NODES, MOST_QUERY_NODES};
 use super::{ClusterDir, readiness};
+use crate::settings::Settings;
 
-/// How long a query node may take to drain before it is killed.
+/// How long a query node may take to stop once it has handed over its share. After that it is killed.
 const DRAIN_GRACE: Duration = Duration::from_secs(60);
 /// How many delta nodes hold each tablet.
 const REPLICAS: u16 = 2;
@@ -71,7 +72,8 @@ pub async fn set_node_count(plan: &mut ClusterSpec, role: Role, nodes: u16) -> R
 /// Stops those after the first `keep`, and frees their caches.
 pub async fn drain_query_nodes(plan: &ClusterSpec, keep: u16) -> Result<()> {
     let leaving = nodes_after(plan, Role::Query, keep);
-    daemon::stop_all(&leaving, DRAIN_GRACE).await?;
+    let leave_timeout = Settings::default().with(&plan.overrides).unwrap_or_default().rosters.leave_timeout;
+    daemon::stop_all(&leaving, leave_timeout + DRAIN_GRACE).await?;
     leaving.iter().for_each(Daemon::remove_files);
     Ok(())
 }

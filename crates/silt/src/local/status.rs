@@ -34,11 +34,13 @@ impl Status {
 
 fn as_json(plan: &ClusterSpec, seen: &[(&Daemon, ProcessStatus)]) -> serde_json::Value {
     let (mut nodes, mut emulator, mut autoscaler) = (Vec::new(), None, None);
-    for (daemon, ProcessStatus { pid, state, leader }) in seen {
+    for (daemon, ProcessStatus { pid, state, leader, group }) in seen {
         let (pid, dir) = (pid.map(Pid::as_raw), daemon.folder.to_string_lossy());
+        let (group, duty) = group.unzip();
         match daemon.role {
             Some(role) => nodes.push(json!({
                 "name": daemon.name, "role": role, "pid": pid, "state": state, "leader": leader,
+                "replica_group": group, "duty": duty,
                 "dir": dir, "rpc": daemon.rpc, "http": daemon.http, "sql": daemon.sql,
             })),
             None if daemon.name == EMULATOR => {
@@ -52,8 +54,8 @@ fn as_json(plan: &ClusterSpec, seen: &[(&Daemon, ProcessStatus)]) -> serde_json:
 }
 
 fn as_table(seen: &[(&Daemon, ProcessStatus)]) -> String {
-    let line = |[name, state, pid, http, sql]: [&str; 5]| {
-        format!("{}\n", format!("{name:<10} {state:<18} {pid:>8}  {http:<16} {sql}").trim_end())
+    let line = |[name, state, group, pid, http, sql]: [&str; 6]| {
+        format!("{}\n", format!("{name:<10} {state:<18} {group:<11} {pid:>8}  {http:<16} {sql}").trim_end())
     };
     let rows = seen.iter().map(|(daemon, seen)| {
         let state = match (seen.state.as_str(), seen.pid) {
@@ -62,7 +64,8 @@ fn as_table(seen: &[(&Daemon, ProcessStatus)]) -> String {
             (state, _) => state.into(),
         };
         let pid = seen.pid.map_or("-".into(), |pid| pid.to_string());
-        line([&daemon.name, &state, &pid, &daemon.http, daemon.sql.as_deref().unwrap_or("")])
+        let group = seen.group.map(|(number, duty)| format!("{number} {}", duty.as_str())).unwrap_or_default();
+        line([&daemon.name, &state, &group, &pid, &daemon.http, daemon.sql.as_deref().unwrap_or("")])
     });
-    line(["NAME", "STATE", "PID", "HTTP", "SQL"]) + &rows.collect::<String>()
+    line(["NAME", "STATE", "GROUP", "PID", "HTTP", "SQL"]) + &rows.collect::<String>()
 }

@@ -14,7 +14,7 @@ use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 use serde::{Deserialize, Serialize};
 use silt_core::NodeName;
-use silt_core::catalog::MemberState;
+use silt_core::catalog::{Duty, MemberState};
 use tokio::net::TcpListener;
 
 use crate::settings::Settings;
@@ -28,12 +28,26 @@ const UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
 pub struct Health {
     pub name: NodeName,
     pub pid: i32,
-    pub state: MemberState,
-    pub leader: bool,
+    #[serde(flatten)]
+    pub status: NodeStatus,
 }
 
-/// A node's state, and whether it leads the log.
-type StateProbe = Box<dyn Fn() -> (MemberState, bool) + Send + Sync>;
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub state: MemberState,
+    /// Whether it leads the log.
+    pub leader: bool,
+    /// The number of a query node's replica group, and its duty there.
+    pub group: Option<(u32, Duty)>,
+}
+
+impl From<MemberState> for NodeStatus {
+    fn from(state: MemberState) -> Self {
+        Self { state, leader: false, group: None }
+    }
+}
+
+type StateProbe = Box<dyn Fn() -> NodeStatus + Send + Sync>;
 
 /// The node is starting until its role says how to ask.
 #[derive(Clone)]
@@ -47,13 +61,13 @@ impl Vitals {
         Self { name, probe: Arc::default() }
     }
 
-    pub fn follow(&self, probe: impl Fn() -> (MemberState, bool) + Send + Sync + 'static) {
+    pub fn follow(&self, probe: impl Fn() -> NodeStatus + Send + Sync + 'static) {
         assert!(self.probe.set(Box::new(probe)).is_ok(), "a node has one role");
     }
 
     fn health(&self) -> Health {
-        let (state, leader) = self.probe.get().map_or((MemberState::Starting, false), |probe| probe());
-        Health { name: self.name.clone(), pid: std::process::id() as i32, state, leader }
+        let status = self.probe.get().map_or(MemberState::Starting.into(), |probe| probe());
+        Health { name: self.name.clone(), pid: std::process::id() as i32, status }
     }
 }
 
@@ -88,13 +102,13 @@ pub fn serve(listener: TcpListener, vitals: Vitals, settings: Settings) -> Resul
 }
 
 async fn ready(State(vitals): State<Vitals>) -> (StatusCode, String) {
-    let state = vitals.health().state;
+    let state = vitals.health().status.state;
     let status = if state == MemberState::Up { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
     (status, format!("{}\n", state.as_str()))
 }
 
 fn measure_process(health: &Health) {
-    gauge!("silt_up").set(u8::from(health.state == MemberState::Up));
+    gauge!("silt_up").set(u8::from(health.status.state == MemberState::Up));
     if let Ok(usage) = getrusage(UsageWho::RUSAGE_SELF) {
         let busy = usage.user_time() + usage.system_time();
         gauge!("process_cpu_seconds_total").set(busy.num_microseconds() as f64 / 1e6);

@@ -12,7 +12,7 @@ use silt_core::catalog::Role;
 use silt_host::Host;
 use silt_store::Store;
 
-pub use self::http::{Health, Vitals, serve as serve_http};
+pub use self::http::{Health, NodeStatus, Vitals, serve as serve_http};
 pub use self::options::NodeOptions;
 use self::roles::RunningNode;
 use crate::pid_file;

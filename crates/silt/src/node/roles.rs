@@ -7,8 +7,8 @@
 //! ```
 //!
 //! When told to stop, a node first gives up whatever only it has. A query node finishes what its clients have begun, and
-//! its share of others' queries. The log's leader hands over. A delta node has nothing of the kind, and is expected
-//! back, so it just stops; only one that is told to *retire* has its tablets moved.
+//! works on others' queries until its heirs have loaded its share. The log's leader hands over. A delta node has nothing
+//! of the kind, and is expected back, so it just stops; only one that is told to *retire* has its tablets moved.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -28,7 +28,7 @@ use tokio::net::TcpListener;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use super::Vitals;
+use super::{NodeStatus, Vitals};
 use crate::settings::{Settings, report};
 
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -61,9 +61,10 @@ impl RunningNode {
             LogNode::start(host, store, self.member.clone(), self.join.clone(), settings, &mut routes);
         let scheduler = Scheduler::new(node.leading(), &mut routes);
         let probe = node.clone();
-        self.vitals.follow(move || (probe.state(), *probe.leading().borrow()));
+        self.vitals.follow(move || NodeStatus { leader: *probe.leading().borrow(), ..probe.state().into() });
         // The scheduler is a client of the log like any other, so it can connect only once the log is being served.
-        let scheduling = async { scheduler.run(self.fold_context(self.connect().await)).await };
+        let scheduling =
+            async { scheduler.run(self.fold_context(self.connect().await), self.settings.rosters.clone()).await };
         let stopping = async {
             self.stop.cancelled().await;
             node.hand_over().await;
@@ -83,7 +84,7 @@ impl RunningNode {
             DeltaNode::start(&self.host, store, log.clone(), self.member.clone(), settings, &mut routes);
         silt_fold::serve_jobs(&self.fold_context(log.clone()), node.clone(), &mut routes);
         let probe = node.clone();
-        self.vitals.follow(move || (probe.state(), false));
+        self.vitals.follow(move || probe.state().into());
         let retiring = async {
             self.retire.cancelled().await;
             tracing::info!("retiring, once two other delta nodes hold each of its tablets");
@@ -115,35 +116,44 @@ impl RunningNode {
         engine.fetch_settings_with(report::fetcher()?);
         let distribution = engine.distribute(&self.host, self.member.clone(), &mut routes);
 
-        let warm = CancellationToken::new();
-        let (stop, is_warm) = (self.stop.clone(), warm.clone());
-        let state = move || match (stop.is_cancelled(), is_warm.is_cancelled()) {
-            (true, _) => MemberState::Draining,
-            (false, true) => MemberState::Up,
-            (false, false) => MemberState::Starting,
+        let member = {
+            let (me, stop, distribution) = (self.member.clone(), self.stop.clone(), distribution.clone());
+            move || {
+                let state = match (stop.is_cancelled(), distribution.has_loaded()) {
+                    (true, _) => MemberState::Draining,
+                    (false, true) => MemberState::Up,
+                    (false, false) => MemberState::Starting,
+                };
+                Member { state, ..me.clone() }
+            }
         };
         let report = || {
             let waiting = engine.queries_waiting();
             metrics::gauge!("silt_queries_waiting").set(waiting);
-            let member = Member { state: state(), ..self.member.clone() };
-            Report { oldest_pinned: reader.oldest_pin(), load: waiting.round() as u32, ..Report::new(member) }
+            let cache = Some(distribution.cache_report(self.settings.cache.memory_bytes));
+            Report { oldest_pinned: reader.oldest_pin(), load: waiting.round() as u32, cache, ..Report::new(member()) }
         };
-        let probe = state.clone();
-        self.vitals.follow(move || (probe(), false));
-        let Settings { postgres, txn, .. } = self.settings.clone();
+        let (probe, catalogs) = (member.clone(), log.watch());
+        self.vitals.follow(move || {
+            let (me, catalog) = (probe(), catalogs.borrow().clone());
+            NodeStatus { group: catalog.rosters.duty_of(&me.name), ..catalog.shown_state(&me).into() }
+        });
+        let Settings { postgres, txn, rosters, .. } = self.settings.clone();
         let serving = async {
-            silt_postgres::serve(sql, engine.clone(), self.host.clone(), postgres, txn, self.stop.clone()).await;
-            distribution.drain().await;
-        };
-        let warming = async {
-            distribution.warm_up().await;
-            warm.cancel();
-            distribution.keep_warm().await
+            let clients =
+                silt_postgres::serve(sql, engine.clone(), self.host.clone(), postgres, txn, self.stop.clone());
+            let peers = async {
+                self.stop.cancelled().await;
+                distribution.hand_over(rosters.leave_timeout).await;
+            };
+            tokio::join!(clients, peers);
+            distribution.finish_tasks().await;
         };
         tokio::select! {
             () = serving => {}
             outcome = grpc::serve(rpc, routes, distribution.service()) => outcome?,
-            never = warming => match never {},
+            never = distribution.follow_rosters(rosters.load_timeout) => match never {},
+            never = distribution.keep_warm() => match never {},
             never = log.keep_reporting(report) => match never {},
             never = reader.sweep() => match never {},
         }

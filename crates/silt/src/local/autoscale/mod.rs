@@ -38,7 +38,7 @@ impl Autoscaler {
         let plan = ClusterSpec::load(&self.cluster.dir)?;
         let me = plan.autoscaler().context("this cluster has no --autoscale")?;
         let vitals = Vitals::new(me.name.as_str().into());
-        vitals.follow(|| (MemberState::Up, false));
+        vitals.follow(|| MemberState::Up.into());
         let settings = Settings::default().with(&plan.overrides)?;
         let http = node::serve_http(process::listen(&me.http).await?, vitals, settings.clone())?;
 

@@ -1,0 +1,191 @@
+//! Plans the [rosters](silt_core::catalog::Rosters) of the query nodes, from their heartbeats.
+//!
+//! A change takes three steps:
+//!
+//! 1. Nodes that join, leave or are lost are *gathered* for a few seconds, so that one wave makes one change.
+//! 2. [`groups`] decides each group's next roster. The nodes see it in the catalog, and load their new shares.
+//! 3. Once they have all reported that, the next roster is *promoted* to be the serving one. A group that is to be
+//!    dissolved has an empty next roster, and promoting that drops the group.
+//!
+//! The invariant is make before break: while a live node has a block loaded, its work does not move to a node that has
+//! not. The wait has a deadline, after which the work moves cold.
+//!
+//! The planner remembers only when things began. A new leader starts those clocks again, which merely delays a change.
+
+mod groups;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use itertools::Itertools;
+use silt_core::NodeName;
+use silt_core::catalog::{Catalog, MemberState, NextRoster, ReplicaGroup, Role, Roster, Rosters};
+use silt_log::CacheReport;
+
+use self::groups::Fleet;
+use crate::RosterSettings;
+
+#[derive(Default)]
+pub struct RosterPlanner {
+    /// When each node that is down, but has a place in a serving roster, was first seen to be down.
+    silent_since: BTreeMap<NodeName, Duration>,
+    /// The nodes that were to be in some group at the last step.
+    staying: BTreeSet<NodeName>,
+    /// When `staying` first and last changed, since the groups were last divided.
+    gathering: Option<(Duration, Duration)>,
+    /// Since when each group has had a next roster without a break.
+    changing_since: BTreeMap<u32, Duration>,
+}
+
+/// The query nodes at one step.
+struct Nodes<'a> {
+    catalog: &'a Catalog,
+    reports: &'a BTreeMap<NodeName, CacheReport>,
+    staying: &'a BTreeSet<NodeName>,
+}
+
+impl RosterPlanner {
+    /// Returns the rosters that should replace the catalog's, if any. `reports` has every query node that is not down.
+    pub fn step(
+        &mut self,
+        now: Duration,
+        catalog: &Catalog,
+        reports: &BTreeMap<NodeName, CacheReport>,
+        settings: &RosterSettings,
+    ) -> Option<Rosters> {
+        self.observe(now, catalog, reports, settings);
+        let fleet = Fleet {
+            nodes: self.staying.clone(),
+            node_bytes: median(reports.values().map(|report| report.memory_bytes)).max(1),
+            working_set_bytes: median(reports.values().map(|report| report.working_set_bytes)),
+            // Those that are down count too, or restarting a delta node would dissolve groups.
+            most_groups: catalog.members_with(Role::Delta).count() * settings.groups_per_delta_node,
+        };
+        let mut rosters = Rosters { version: catalog.rosters.version + 1, groups: catalog.rosters.groups.clone() };
+
+        let has_nothing_to_load = fleet.working_set_bytes == 0 || fleet.nodes.is_empty();
+        let is_gathered = |&mut (first, last): &mut (Duration, Duration)| {
+            has_nothing_to_load || now >= last + settings.gather_quiet || now >= first + settings.gather_timeout
+        };
+        self.gathering.take_if(is_gathered);
+        if self.gathering.is_none() {
+            set_next(&mut rosters, groups::divide(&catalog.rosters, &fleet, settings));
+        }
+
+        let nodes = Nodes { catalog, reports, staying: &self.staying };
+        for index in 0..rosters.groups.len() {
+            let group = &rosters.groups[index];
+            let Some(next) = &group.next else { continue };
+            let is_overdue = now >= *self.changing_since.entry(group.number).or_insert(now) + settings.load_timeout;
+            if nodes.may_promote(&rosters, group, next, is_overdue) {
+                let group = &mut rosters.groups[index];
+                group.serving = group.next.take().expect("it has a next roster").roster;
+            }
+        }
+        rosters.groups.retain(|group| !group.serving.nodes.is_empty() || group.next.is_some());
+        let is_changing = |number: u32| rosters.groups.iter().any(|it| it.number == number && it.next.is_some());
+        self.changing_since.retain(|&number, _| is_changing(number));
+        (rosters.groups != catalog.rosters.groups).then_some(rosters)
+    }
+
+    /// Whether it is waiting for nothing but a change of the members or of the working set.
+    pub fn is_idle(&self) -> bool {
+        self.gathering.is_none() && self.changing_since.is_empty()
+    }
+
+    /// Notes which nodes are staying. A serving node that falls silent keeps its place for a while, since it may only
+    /// be paused or restarting.
+    fn observe(
+        &mut self,
+        now: Duration,
+        catalog: &Catalog,
+        reports: &BTreeMap<NodeName, CacheReport>,
+        settings: &RosterSettings,
+    ) {
+        let was_silent_since = std::mem::take(&mut self.silent_since);
+        let mut staying = BTreeSet::new();
+        for member in catalog.members_with(Role::Query) {
+            let name = &member.name;
+            let stays = match member.state {
+                MemberState::Starting | MemberState::Up => reports.contains_key(name),
+                MemberState::Draining => false,
+                MemberState::Down if self.had_a_place(&catalog.rosters, name) => {
+                    let since = was_silent_since.get(name).copied().unwrap_or(now);
+                    self.silent_since.insert(name.clone(), since);
+                    now < since + settings.lost_after
+                }
+                MemberState::Down => false,
+            };
+            staying.extend(stays.then(|| name.clone()));
+        }
+        if staying != self.staying {
+            self.staying = staying;
+            self.gathering = Some((self.gathering.map_or(now, |(first, _)| first), now));
+        }
+    }
+
+    /// Whether a node was serving, and was not about to leave. A new planner can tell that only from the rosters.
+    fn had_a_place(&self, rosters: &Rosters, node: &NodeName) -> bool {
+        let is_wanted = rosters.groups.iter().any(|group| group.latest().has(node));
+        rosters.serves(node) && is_wanted && (self.staying.is_empty() || self.staying.contains(node))
+    }
+}
+
+impl Nodes<'_> {
+    fn state(&self, node: &NodeName) -> MemberState {
+        self.catalog.members.get(node).map_or(MemberState::Down, |member| member.state)
+    }
+
+    fn is_live(&self, node: &NodeName) -> bool {
+        self.state(node) != MemberState::Down
+    }
+
+    fn may_promote(&self, rosters: &Rosters, group: &ReplicaGroup, next: &NextRoster, is_overdue: bool) -> bool {
+        let others = || rosters.groups.iter().filter(|other| other.number != group.number);
+        let has_live_node = |group: &ReplicaGroup| group.serving.nodes.iter().any(|node| self.is_live(node));
+        if !rosters.groups.iter().any(has_live_node) {
+            // No cache is in use, so there is nothing to wait for.
+            return true;
+        }
+        let is_dissolving = next.roster.nodes.is_empty();
+        if is_dissolving && has_live_node(group) && !self.staying.is_empty() && !others().any(has_live_node) {
+            return false;
+        }
+        // A node that moves to another group serves this one until it serves that.
+        let is_placed = |node: &NodeName| {
+            next.roster.has(node) || !self.staying.contains(node) || others().any(|other| other.serving.has(node))
+        };
+        let has_loaded = |node: &NodeName| match self.state(node) {
+            MemberState::Up => self.reports.get(node).is_some_and(|report| report.loaded >= next.since),
+            MemberState::Down => self.staying.contains(node),
+            MemberState::Starting | MemberState::Draining => false,
+        };
+        is_overdue || next.roster.nodes.iter().all(has_loaded) && group.serving.nodes.iter().all(is_placed)
+    }
+}
+
+/// Gives each group the next roster that leads to `wanted`. One that is already right keeps its progress.
+fn set_next(rosters: &mut Rosters, wanted: Vec<(u32, Roster)>) {
+    for &(number, _) in &wanted {
+        if rosters.groups.iter().all(|group| group.number != number) {
+            rosters.groups.push(ReplicaGroup { number, serving: Roster::default(), next: None });
+        }
+    }
+    let mut wanted = BTreeMap::from_iter(wanted);
+    for group in &mut rosters.groups {
+        let roster = wanted.remove(&group.number).unwrap_or_default();
+        if roster == group.serving {
+            group.next = None;
+        } else if roster != *group.latest() {
+            group.next = Some(NextRoster { roster, since: rosters.version });
+        }
+    }
+}
+
+/// The median of the values that are not zero, or zero if there are none.
+fn median(values: impl Iterator<Item = u64>) -> u64 {
+    let sorted = values.filter(|&value| value > 0).sorted().collect_vec();
+    sorted.get(sorted.len() / 2).copied().unwrap_or(0)
+}
