@@ -2,8 +2,11 @@
 
 import contextlib
 import json
+import os
 import random
 import signal
+import socket
+import struct
 import time
 
 import psycopg
@@ -11,14 +14,24 @@ import psycopg
 from history import Op
 
 PATIENCE_S = 120
+# A machine whose kernel acknowledges nothing for this long is gone. The keepalives below take as long to say so.
+VANISHED_AFTER_S = 12
 
 
 class Hung(Exception):
     pass
 
 
-def give_up(*_):
-    raise Hung(f"no answer in {PATIENCE_S} s")
+def has_vanished(connection):
+    """Whether the other machine has stopped acknowledging what is sent to it.
+
+    Keepalives are not sent while there are unacknowledged bytes, so they miss a request to a machine that is gone.
+    `tcp_user_timeout` would catch that, but it also breaks the connection to a live node that has stopped reading a large
+    request, and would so hide a hang. The kernel of such a node, or of a paused one, goes on answering every probe.
+    """
+    info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 60)
+    retransmissions, unanswered_probes, since_last_ack_ms = struct.unpack("=2xBB52xI", info)
+    return since_last_ack_ms > VANISHED_AFTER_S * 1000 and max(retransmissions, unanswered_probes) >= 2
 
 
 def connect(address):
@@ -43,7 +56,17 @@ class Client:
         self.random = random.Random(f"{options.seed} {name}")
         self.file = open(options.record / f"{name}.jsonl", "a", buffering=1)
         self.connections = {}
-        signal.signal(signal.SIGALRM, give_up)
+        signal.signal(signal.SIGALRM, self.watch)
+
+    def watch(self, *_):
+        """Runs each second during an operation. It gives up on a hang, and breaks the connection to a lost machine."""
+        if time.monotonic() >= self.give_up_at:
+            signal.setitimer(signal.ITIMER_REAL, 0)
+            raise Hung(f"no answer in {PATIENCE_S} s")
+        with contextlib.suppress(OSError, psycopg.OperationalError):
+            with socket.socket(fileno=os.dup(self.db.fileno())) as connection:
+                if has_vanished(connection):
+                    connection.shutdown(socket.SHUT_RDWR)
 
     def rounds(self, pause_s=0.0):
         """Counts from 1 until the deadline. There is always a first round, so a late reader reads once."""
@@ -72,7 +95,8 @@ class Client:
         node = node or self.pick()
         self.db, self.at_stake = self.connections[node], False
         op = Op(kind=kind, client=self.name, node=node, outcome="ok", code=None, start=time.monotonic(), **fields)
-        signal.alarm(PATIENCE_S)
+        self.give_up_at = op.start + PATIENCE_S
+        signal.setitimer(signal.ITIMER_REAL, 1, 1)
         try:
             yield op
         except (psycopg.Error, Hung) as error:
@@ -80,7 +104,7 @@ class Client:
             op.code, op.message = getattr(error, "sqlstate", None) or broken, str(error)[:300]
             unknown = op.code in ("40003", broken) or self.db.broken
             op.outcome = "unknown" if unknown and self.at_stake else "refused"
-        signal.alarm(0)
+        signal.setitimer(signal.ITIMER_REAL, 0)
         op.end = time.monotonic()
         self.file.write(json.dumps(vars(op), default=int) + "\n")
         if op.outcome != "ok":
