@@ -177,3 +177,7 @@ partition. Races among the partitions of one query are therefore not simulated.
 answer and no hang. Seed 145 failed, and the fault was the test's. It killed a query node while a lone `UPDATE` had its snapshot
 pinned in the log, and then expected no retired files, although such a pin is promised 330 s. With SQL clients the test now
 requires those pins to end within that time and a minute, and then makes the same checks as before.
+
+That wait also let a pin that a live node had leaked run out unnoticed, as an independent audit pointed out. So before the query
+nodes are killed, the pins of statements that have ended must go within ten seconds. The planted bug `pin-leaked` fails that in 16 of
+seeds 0 to 21, and without it seeds 0 to 59 pass.

@@ -34,6 +34,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use silt_core::Error;
+use silt_core::catalog::Catalog;
 use silt_host::simulated::Lockstep;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -48,6 +49,8 @@ use crate::scheduling::assert_comes_to_rest;
 
 /// After the last fault. It allows for a store request and a job to time out, one after the other.
 const RESUMES_WITHIN: Duration = Duration::from_secs(60);
+/// After the end of a statement. It allows for a heartbeat and a round of the scheduler, many times over.
+const PINS_RELEASED_WITHIN: Duration = Duration::from_secs(10);
 
 /// How often each thing happened.
 type Counts = BTreeMap<&'static str, u64>;
@@ -149,6 +152,7 @@ async fn live(seed: u64, has_sql: bool, mut random: StdRng, lockstep: Lockstep) 
     let calmed = Instant::now();
 
     timeout(RESUMES_WITHIN, progress(&oracle)).await.expect("writes and queries did not resume");
+    let earlier_pins = cluster.client.log.latest().catalog;
     if has_sql {
         assert_no_sql_client_hangs(&oracle, calmed + RESUMES_WITHIN).await;
     }
@@ -159,6 +163,9 @@ async fn live(seed: u64, has_sql: bool, mut random: StdRng, lockstep: Lockstep) 
         QUERY_NODES.into_iter().all(is_heard).then_some(()).ok_or_else(|| Error::retry("a query node is unheard"))
     };
     eventually("the leader hears the query nodes", heard).await;
+    if has_sql {
+        assert_pins_are_released(&cluster, &earlier_pins, &oracle).await;
+    }
     for name in QUERY_NODES {
         cluster.machines.kill(name).await;
     }
@@ -215,6 +222,19 @@ async fn assert_no_sql_client_hangs(oracle: &Mutex<Oracle>, deadline: Instant) {
             assert!(Instant::now() < deadline, "{client} hangs");
             sleep(Duration::from_millis(100)).await;
         }
+    }
+}
+
+/// Every statement that was running when `earlier` was the catalog has ended, and its node is alive and heard. So its pin
+/// must go now, and not when it expires.
+async fn assert_pins_are_released(cluster: &Cluster, earlier: &Catalog, oracle: &Mutex<Oracle>) {
+    let deadline = Instant::now() + PINS_RELEASED_WITHIN;
+    for (made, pin) in earlier.pins.iter().filter(|(_, pin)| QUERY_NODES.contains(&pin.holder.as_str())) {
+        while cluster.client.log.latest().catalog.pins.contains_key(made) {
+            assert!(Instant::now() < deadline, "{} has leaked its pin at {}", pin.holder, pin.at);
+            sleep(Duration::from_millis(100)).await;
+        }
+        oracle.lock().note("SQL pins seen to be released", ());
     }
 }
 

@@ -113,6 +113,12 @@ SQL_BUGS = {
                 Ok(outcome?[index].clone())
             }""",
     ),
+    # A statement that has ended keeps its snapshot pinned in the log.
+    "pin-leaked": (
+        "scan/src/reader/pins.rs",
+        "pinned.logged.get_or_init(|| (pin, log));",
+        "pinned.logged.get_or_init(|| (pin, log)); std::mem::forget(pinned.clone());",
+    ),
     # A transaction commits although another has changed a row that it read.
     "conflict-not-verified": (
         "txn/src/commit/repair.rs",
