@@ -68,8 +68,29 @@ Only the chosen one was built. These guesses were wrong along the way:
   node checked its local indexes with an idle link. This one was found by reasoning. The lag is counted from what has been read, and from
   the closest that the node has been.
 
-A node that receives less than 8 MiB a second while it is behind is given up, and may still rebuild over and over until the load ends.
-That is deliberate: one sick machine should not hold the whole cluster to its speed.
+### A fixed floor was a cliff
+
+At first, a node that received less than 8 MiB a second while it was behind was simply given up. An independent audit then held a real
+link to 150 Mbit/s, which is 17.9 MiB a second. The leader measured 7.3 and 7.8, and the node rebuilt itself four times in 70 s. We
+found five faults behind that, the last two by reading the code and the audit's logs.
+
+| fault | now |
+|---|---|
+| A node that was given up began one doomed rebuild after another. | It rests until the leader takes it back, unless a tablet has no other replica. Meanwhile it reads one page of the log over and over, so the leader knows its speed. |
+| One threshold decided both ways, whatever the load. | A node is given up below the floor or twice the load, whichever is less, and taken back at half as much again. So it returns over the same slow link when the load ends. |
+| Only writes to heavy tables were throttled, and among twenty equal tables none is heavy. | Light writes have a bound too, in an account of their own, so they never wait for a large `COPY` to be paid for. |
+| Bytes from the store counted only when a whole read had ended, and hedges never did. The node also ran folds, whose input shared its link. | They count as they arrive, and a node that lags is given no jobs. |
+| A page of the log had 3.5 s to arrive, so below about 1 MB a second none ever did. | The deadline follows the time that the last page took, up to 30 s more. |
+
+| `slow_links`, simulated | before | after |
+|---|---|---|
+| A link at a tenth of the floor, for 300 s | 57 truncations in 57 checkpoints | one, and 2,933 writes either way |
+| At half of the floor | not run | one; 2,953 writes |
+| At 80% and 100% of the floor | not run | none; 851 and 1,035 writes |
+| Twenty equal tables, for 600 s | 6,000 writes; 5 truncations in 13 checkpoints | 3,982 writes; no truncation in 69 checkpoints |
+
+The simulation does not narrow the link to the store, so the better count of those bytes is not tested by it. A backoff alone would
+have been simpler than resting, but it is still a loop, and it would keep a mended node out for minutes.
 
 ## Balance
 

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use silt_core::Lsn;
-use silt_core::catalog::Catalog;
+use silt_core::catalog::{Catalog, MemberState};
+use silt_core::{Lsn, NodeName};
 use silt_log::Feed;
 use tokio::time::{Instant, sleep};
 
@@ -20,11 +20,13 @@ const KEYS: i64 = 20_000;
 /// Unless it is slowed, the load makes ten writes a second, which are about 45 kB of the feed.
 const PAUSE: Duration = Duration::from_millis(100);
 const SLOW_BYTES_PER_SECOND: u64 = 30_000;
+/// The slowest speed for which writers are slowed.
+const FLOOR_BYTES_PER_SECOND: u64 = SLOW_BYTES_PER_SECOND / 2;
 
-/// A cluster, and one writer that overwrites the rows of one table in turn.
+/// A cluster, and one writer that overwrites the rows of its tables in turn.
 struct Load {
     cluster: Cluster,
-    table: Table,
+    tables: Vec<Table>,
     writes: i64,
     longest_write: Duration,
     checkpoints: BTreeSet<Lsn>,
@@ -47,13 +49,13 @@ impl Load {
         settings.log.budget_bytes = 8 << 20;
         settings.log.retention_bytes = 16 << 10;
         settings.log.message_bytes = 16 << 10;
-        settings.log.min_replica_bytes_per_second = SLOW_BYTES_PER_SECOND / 2;
+        settings.log.min_replica_bytes_per_second = FLOOR_BYTES_PER_SECOND;
         settings.fold.checkpoint_interval = 5 * SECOND;
         settings.fold.min_fold_bytes = 16 << 10;
         let cluster = Cluster::start(0, settings).await;
         cluster.machines.set_store_latency(SECOND / 20);
-        let table = Table::create(&cluster, "t", false).await;
-        Self { cluster, table, writes: 0, longest_write: Duration::ZERO, checkpoints: BTreeSet::new(), truncations }
+        let tables = vec![Table::create(&cluster, "t", false).await];
+        Self { cluster, tables, writes: 0, longest_write: Duration::ZERO, checkpoints: BTreeSet::new(), truncations }
     }
 
     fn narrow(&self, node: &str, bytes_per_second: u64) {
@@ -65,7 +67,8 @@ impl Load {
         let began = Instant::now();
         while began.elapsed() < longest {
             let (first, sent) = (self.writes * ROWS_PER_WRITE % KEYS, Instant::now());
-            self.table.write(&self.cluster, &upserts(first..first + ROWS_PER_WRITE)).await;
+            let turn = self.writes as usize % self.tables.len();
+            self.tables[turn].write(&self.cluster, &upserts(first..first + ROWS_PER_WRITE)).await;
             self.writes += 1;
             self.longest_write = self.longest_write.max(sent.elapsed());
             let catalog = self.cluster.client.log.latest().catalog;
@@ -80,6 +83,12 @@ impl Load {
 
     async fn run_for(&mut self, duration: Duration) {
         self.run_until(duration, |_| false).await;
+    }
+
+    async fn check(&self) {
+        for table in &self.tables {
+            table.check(&self.cluster).await;
+        }
     }
 
     fn summary(&self) -> String {
@@ -103,7 +112,7 @@ fn a_slow_replica_slows_the_load_and_is_never_rebuilt() {
             assert_eq!(load.truncations.load(Relaxed), 0);
             assert!(load.writes > 700 && load.longest_write < 3 * SECOND, "the load should go at the link's speed");
             assert!(load.checkpoints.len() >= 5);
-            load.table.check(&load.cluster).await;
+            load.check().await;
         });
     }
 }
@@ -121,7 +130,7 @@ fn a_tablet_arrives_over_a_slow_link_during_a_load() {
         let has_arrived = load.run_until(240 * SECOND, has_moved).await;
         println!("{}", load.summary());
         assert!(has_arrived && load.truncations.load(Relaxed) == 0);
-        load.table.check(&load.cluster).await;
+        load.check().await;
     });
 }
 
@@ -138,7 +147,7 @@ fn a_hopeless_replica_holds_up_neither_writes_nor_checkpoints() {
 
             load.narrow("delta-2", u64::MAX);
             load.cluster.await_up().await;
-            load.table.check(&load.cluster).await;
+            load.check().await;
         });
     }
 }
@@ -153,6 +162,75 @@ fn a_slow_replica_that_dies_is_not_waited_for() {
         let (writes, checkpoints) = (load.writes, load.checkpoints.len());
         load.run_for(20 * SECOND).await;
         assert!(load.writes > writes + 160 && load.checkpoints.len() >= checkpoints + 3, "{}", load.summary());
-        load.table.check(&load.cluster).await;
+        load.check().await;
     });
+}
+
+/// Either the load is slowed to the link, or the node is cut off once and then waits. When the load ends it comes back,
+/// over the same link. The log is compressed on the wire, so the leader measures more than the link carries, and the
+/// change from one to the other comes at about two thirds of the floor.
+#[test]
+fn at_no_speed_does_a_replica_rebuild_in_a_loop() {
+    for percent_of_floor in [10, 50, 60, 70, 80, 100, 150] {
+        simulate(async {
+            let mut load = Load::start().await;
+            load.narrow("delta-2", FLOOR_BYTES_PER_SECOND * percent_of_floor / 100);
+            load.run_for(300 * SECOND).await;
+            println!("{percent_of_floor}% of the floor: {}", load.summary());
+            assert!(load.truncations.load(Relaxed) <= 1, "at {percent_of_floor}% of the floor");
+            assert!(load.writes > 400 && load.longest_write < 5 * SECOND, "at {percent_of_floor}% of the floor");
+
+            load.cluster.await_up().await;
+            load.check().await;
+        });
+    }
+}
+
+#[test]
+fn a_hopeless_replica_comes_back_during_the_load_once_its_link_is_mended() {
+    simulate(async {
+        let mut load = Load::start().await;
+        load.narrow("delta-2", FLOOR_BYTES_PER_SECOND / 5);
+        load.run_for(120 * SECOND).await;
+        assert!(!is_up(&load.cluster.client.log.latest().catalog, "delta-2"));
+        load.narrow("delta-2", u64::MAX);
+        assert!(load.run_until(30 * SECOND, |catalog| is_up(catalog, "delta-2")).await);
+        assert_eq!(load.truncations.load(Relaxed), 1);
+        load.check().await;
+    });
+}
+
+/// No checkpoint can finish without it then, so nothing overtakes its rebuild.
+#[test]
+fn a_hopeless_replica_rebuilds_at_once_when_it_is_the_last() {
+    simulate(async {
+        let mut load = Load::start().await;
+        load.narrow("delta-2", FLOOR_BYTES_PER_SECOND / 2);
+        load.run_for(60 * SECOND).await;
+        load.cluster.machines.kill("delta-1").await;
+        load.run_for(20 * SECOND).await;
+        assert!(load.cluster.machines.delta_node("delta-2").unwrap().applied() > Lsn::ZERO);
+        assert_eq!(load.truncations.load(Relaxed), 1);
+    });
+}
+
+/// None of the tables is heavy, and neither is any write.
+#[test]
+fn a_load_over_many_equal_tables_is_slowed_too() {
+    simulate(async {
+        let mut load = Load::start().await;
+        for number in 1..20 {
+            load.tables.push(Table::create(&load.cluster, &format!("t{number}"), false).await);
+        }
+        load.narrow("delta-2", SLOW_BYTES_PER_SECOND);
+        load.run_for(600 * SECOND).await;
+        println!("{}", load.summary());
+        assert_eq!(load.truncations.load(Relaxed), 0);
+        assert!(load.writes > 1500 && load.longest_write < 3 * SECOND, "the load should go at the link's speed");
+        load.check().await;
+    });
+}
+
+fn is_up(catalog: &Catalog, node: &str) -> bool {
+    catalog.members[&NodeName::from(node)].state == MemberState::Up
 }

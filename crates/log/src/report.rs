@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::Member;
-use silt_core::{Lsn, TableId};
+use silt_core::{Lsn, NodeName, TableId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
@@ -73,7 +73,9 @@ pub struct Progress {
     pub read_through: Lsn,
     /// Whether some rebuilt tablets have yet to draw level with those that it serves, so that it reads the log twice.
     pub is_chasing: bool,
-    /// The changes, packs and key indexes that it has received since it started.
+    /// Whether it has put off a rebuild because it was given up, and reads the log only to show its speed.
+    pub is_resting: bool,
+    /// The changes, packs and key indexes that have reached it since it started, including copies that it did not use.
     pub received_bytes: u64,
     pub budget_bytes: u64,
 }
@@ -100,6 +102,10 @@ pub struct Reports {
     /// The oldest [`Progress::needs_after`] of the delta nodes that are worth waiting for. Finishing a checkpoint at a
     /// later LSN would make that node start its rebuild again.
     pub awaited: Option<Lsn>,
+    /// The delta nodes that have fallen far behind, and need all of their links to catch up.
+    pub lagging: Vec<NodeName>,
+    /// Those of them that are too slow to be waited for. Checkpoints would overtake a rebuild that they began now.
+    pub given_up: Vec<NodeName>,
 }
 
 impl Reports {

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
@@ -13,7 +14,7 @@ use metrics::counter;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
-use object_store::{ClientConfigKey, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{ClientConfigKey, GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
 use silt_core::{Error, Extent, ObjectName, Result, UnixMillis};
 use silt_host::Random;
 use silt_host::stall::waiting_for;
@@ -38,6 +39,7 @@ pub struct Store {
     pub(crate) sender: Arc<RequestSender>,
     random: Random,
     priority: Priority,
+    received_bytes: Option<Arc<AtomicU64>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,7 +59,15 @@ impl Store {
     /// Any store, such as one in memory or a simulated one.
     pub fn new(objects: Arc<dyn ObjectStore>, random: Random) -> Self {
         let sender = Arc::new(RequestSender::new(StoreSettings::default(), random.clone()));
-        Self { objects, s3: None, prefix: Path::default(), sender, random, priority: Priority::Query }
+        Self {
+            objects,
+            s3: None,
+            prefix: Path::default(),
+            sender,
+            random,
+            priority: Priority::Query,
+            received_bytes: None,
+        }
     }
 
     /// `s3://bucket/prefix`, with the usual `AWS_*` variables, or the path of a folder.
@@ -93,6 +103,13 @@ impl Store {
     #[must_use]
     pub fn background(&self) -> Self {
         Self { priority: Priority::Background, ..self.clone() }
+    }
+
+    /// The same store, which adds to `received_bytes` as bytes arrive. That includes the bytes of hedges and of attempts
+    /// that fail, so it measures the link.
+    #[must_use]
+    pub fn counting(&self, received_bytes: Arc<AtomicU64>) -> Self {
+        Self { received_bytes: Some(received_bytes), ..self.clone() }
     }
 
     /// A whole object, which must exist.
@@ -204,7 +221,7 @@ impl Store {
                 Err(error) => return Err(error.into()),
             };
             let (object_bytes, promised) = (reply.meta.size, reply.range.end - reply.range.start);
-            let bytes = reply.bytes().await?;
+            let bytes = self.receive(reply).await?;
             counter!("silt_store_read_bytes_total").increment(bytes.len() as u64);
             if bytes.len() as u64 != promised {
                 return Err(AttemptFailure::Transient(format!("got {} bytes of {promised}", bytes.len())));
@@ -214,6 +231,15 @@ impl Store {
         let request = self.request("get", range.end - range.start, true);
         let fragment = waiting_for(|| format!("object {name}"), self.sender.send(request, read)).await;
         fragment.map_err(|error| error.context(name))
+    }
+
+    async fn receive(&self, reply: GetResult) -> object_store::Result<Bytes> {
+        let Some(received_bytes) = &self.received_bytes else { return reply.bytes().await };
+        let size_bytes = reply.range.end - reply.range.start;
+        let pieces = reply.into_stream().inspect_ok(|piece| {
+            received_bytes.fetch_add(piece.len() as u64, Ordering::Relaxed);
+        });
+        object_store::collect_bytes(pieces, Some(size_bytes)).await
     }
 
     async fn list_pages(&self, s3: &AmazonS3, folder: &Path) -> Result<Vec<ObjectMeta>> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use object_store::ObjectStore;
 use silt_core::catalog::{Catalog, Member, MemberState, Role};
-use silt_core::{Lsn, Result};
+use silt_core::{Lsn, NodeName, Result};
 use silt_delta::{DeltaClient, DeltaNode, LogFeed};
 use silt_fold::{Context, Scheduler};
 use silt_host::Host;
@@ -100,6 +100,10 @@ impl LogFeed for Tapped {
 
     async fn follow(&self, after: Lsn) -> Result<Feed> {
         self.0.follow(after).await.inspect(|feed| self.1.iter().for_each(|tap| tap(after, feed)))
+    }
+
+    async fn given_up(&self) -> Result<Vec<NodeName>> {
+        self.0.given_up().await
     }
 
     async fn keep_reporting(&self, report: impl FnMut() -> Report + Send) -> Infallible {

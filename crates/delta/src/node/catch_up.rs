@@ -20,6 +20,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::follower::{Follower, FollowerScope};
 use super::progress::Second;
+use super::rest::until_rebuild_can_succeed;
 use super::tail::{rebuild, truncated};
 use super::{DeltaState, LogFeed, Served};
 
@@ -38,7 +39,9 @@ pub async fn follow_for_ever(node: &Arc<DeltaState>, log: &impl LogFeed) -> Infa
         metrics::counter!("silt_delta_full_rebuilds_total").increment(1);
         node.served.send_replace(Served::NOTHING);
         node.read_progress.set_second(None);
+        node.read_progress.set_resting(false);
         node.pause().await;
+        until_rebuild_can_succeed(node, log).await;
     }
 }
 
@@ -103,8 +106,7 @@ async fn follow(node: &Arc<DeltaState>, log: &impl LogFeed) -> Result<Infallible
                 Err(error) => {
                     tracing::warn!(%error, "cannot rebuild the missing tablets yet");
                     checked = Instant::now();
-                    chase = scope_of_missing(&follower)
-                        .map(|scope| node.pause().then(move |()| run_after(node, log, scope)).boxed());
+                    chase = scope_of_missing(&follower).map(|scope| run_after_again(node, log, scope).boxed());
                 }
             }
         }
@@ -157,6 +159,13 @@ async fn run_after(node: &Arc<DeltaState>, log: &impl LogFeed, scope: FollowerSc
             return Ok(chaser);
         }
     }
+}
+
+/// Like [`run_after`], once an earlier attempt has failed.
+async fn run_after_again(node: &Arc<DeltaState>, log: &impl LogFeed, scope: FollowerScope) -> Result<Follower> {
+    node.pause().await;
+    until_rebuild_can_succeed(node, log).await;
+    run_after(node, log, scope).await
 }
 
 pub async fn run_to(node: &DeltaState, log: &impl LogFeed, mut follower: Follower, target: Lsn) -> Result<Follower> {

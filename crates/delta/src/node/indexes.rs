@@ -50,7 +50,7 @@ struct IndexContext {
     /// By the serial number of an [`OnDisk`]. A name would not do, because a damaged file is replaced under its name.
     open_files: Cache<u64, Arc<dyn disk::DiskFile>>,
     next_serial: AtomicU64,
-    received_bytes: AtomicU64,
+    received_bytes: Arc<AtomicU64>,
 }
 
 /// An index that is on its way to the disk, or there.
@@ -101,7 +101,7 @@ impl Indexes {
             room: PageBudget::new(settings.index_cache_bytes),
             open_files: Cache::new(settings.max_open_indexes),
             next_serial: AtomicU64::new(0),
-            received_bytes: AtomicU64::new(0),
+            received_bytes: Arc::default(),
         };
         Self {
             shared: Arc::new(shared),
@@ -233,13 +233,15 @@ impl LocalCopy {
 
     async fn download(self: &Arc<Self>) -> Result<IndexReader> {
         let (IndexContext { host, store, .. }, KeyIndex { object, size_bytes, .. }) = (&*self.shared, &self.index);
+        // A node that fetches the same index again and again, as with a full disk, must not seem to be making progress.
+        let is_set_back = self.setback.get().is_some();
+        let store = if is_set_back { store.clone() } else { store.counting(self.shared.received_bytes.clone()) };
         let this = self.clone();
         let file = host.cores.foreground(move || this.shared.host.disk.create(&this.name)).await?;
         for start in (0..*size_bytes).step_by(READ_BYTES as usize) {
             let extent = Extent { object: object.clone(), bytes: start..(start + READ_BYTES).min(*size_bytes) };
             let (bytes, file) = (store.get_extent(&extent).await?, file.clone());
             host.cores.foreground(move || file.write_at(start, &bytes)).await?;
-            self.shared.received_bytes.fetch_add(extent.size_bytes(), Ordering::Relaxed);
         }
         metrics::counter!("silt_delta_index_fetched_bytes_total").increment(*size_bytes);
         let this = self.clone();

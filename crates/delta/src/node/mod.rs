@@ -17,6 +17,7 @@ mod mailbox;
 mod pack_writer;
 mod progress;
 mod rehydrations;
+mod rest;
 mod restore;
 mod serve;
 mod spill;
@@ -65,6 +66,10 @@ pub trait LogFeed: Send + Sync + 'static {
     }
     /// What comes after `after`. Waits a little if there is nothing yet.
     fn follow(&self, after: Lsn) -> impl Future<Output = Result<Feed>> + Send;
+    /// The delta nodes that the leader does not wait for. A stand-in waits for all.
+    fn given_up(&self) -> impl Future<Output = Result<Vec<NodeName>>> + Send {
+        std::future::ready(Ok(Vec::new()))
+    }
     /// Sends heartbeats until it is dropped.
     fn keep_reporting(&self, report: impl FnMut() -> Report + Send) -> impl Future<Output = Infallible> + Send;
 }
@@ -84,6 +89,10 @@ impl LogFeed for LogClient {
 
     async fn follow(&self, after: Lsn) -> Result<Feed> {
         self.follow(after).await
+    }
+
+    async fn given_up(&self) -> Result<Vec<NodeName>> {
+        Ok(self.reports().await?.given_up)
     }
 
     async fn keep_reporting(&self, report: impl FnMut() -> Report + Send) -> Infallible {

@@ -3,19 +3,22 @@
 //! There may be two followers (see [`catch_up`](super::catch_up)), and the heartbeat tells of whichever is behind.
 //! While a follower's checkpoint is being read, the copy of the [tail](super::tail) reads the log for it.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use silt_core::{Lsn, Result};
 use silt_log::{Feed, Progress, Step};
+use silt_store::Store;
 
 use super::{DeltaState, LogFeed};
 
 pub struct ReadProgress {
     first_read_through: Mutex<Lsn>,
     second: Mutex<Option<Second>>,
-    /// Of changes and packs. The indexes count their own.
-    received_bytes: AtomicU64,
+    /// Of changes and checkpoints. The indexes count their own.
+    received_bytes: Arc<AtomicU64>,
+    is_resting: AtomicBool,
 }
 
 /// What the second follower is doing, and how far the log has been read for it.
@@ -27,7 +30,12 @@ pub enum Second {
 
 impl ReadProgress {
     pub fn new() -> Self {
-        Self { first_read_through: Mutex::new(Lsn::ZERO), second: Mutex::new(None), received_bytes: AtomicU64::new(0) }
+        Self {
+            first_read_through: Mutex::new(Lsn::ZERO),
+            second: Mutex::new(None),
+            received_bytes: Arc::default(),
+            is_resting: AtomicBool::new(false),
+        }
     }
 
     pub fn set_first(&self, read_through: Lsn) {
@@ -38,7 +46,16 @@ impl ReadProgress {
         *self.second.lock() = second;
     }
 
-    pub fn count_received(&self, size_bytes: u64) {
+    pub fn set_resting(&self, is_resting: bool) {
+        self.is_resting.store(is_resting, Ordering::Relaxed);
+    }
+
+    /// The store, with whatever is read from it counted as received.
+    pub fn counting(&self, store: &Store) -> Store {
+        store.counting(self.received_bytes.clone())
+    }
+
+    fn count_received(&self, size_bytes: u64) {
         self.received_bytes.fetch_add(size_bytes, Ordering::Relaxed);
     }
 }
@@ -57,6 +74,7 @@ impl DeltaState {
             needs_after,
             read_through,
             is_chasing: matches!(second, Some(Second::Chasing(_))),
+            is_resting: self.read_progress.is_resting.load(Ordering::Relaxed),
             received_bytes: self.read_progress.received_bytes.load(Ordering::Relaxed) + self.indexes.received_bytes(),
             budget_bytes: self.settings.budget_bytes,
         }

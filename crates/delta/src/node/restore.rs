@@ -38,7 +38,8 @@ pub async fn restore(
     purpose: Purpose,
     holds: impl Fn(&catalog::Tablet) -> bool,
 ) -> Result<(Catalog, BTreeMap<TabletId, Arc<Mailbox>>)> {
-    let bytes = read(node, || node.store.get(&checkpoint.manifest)).await?;
+    let store = node.read_progress.counting(&node.store);
+    let bytes = read(node, || store.get(&checkpoint.manifest)).await?;
     let of = checkpoint.clone();
     let Manifest { state, mut tablets } = node.host.cores.foreground(move || Manifest::decode(&bytes, &of)).await?;
     let held = state.catalog.tablets.values().filter(|tablet| holds(tablet)).collect_vec();
@@ -82,10 +83,11 @@ pub async fn restore(
 
 /// The published tombstones of each file. Those that do not fit in memory go straight to local disk.
 async fn published(node: &Arc<DeltaState>, files: &[&Arc<File>]) -> Result<Vec<Tombstones>> {
+    let store = node.read_progress.counting(&node.store);
     let mut all = Vec::<Tombstones>::new();
     for files in files.chunks(BITMAPS_AT_ONCE) {
         let extents = files.iter().filter_map(|file| Some(file.bitmap.as_ref()?.extent.clone())).collect_vec();
-        let mut bitmaps = read(node, || node.store.get_extents(&extents)).await?.into_iter();
+        let mut bitmaps = read(node, || store.get_extents(&extents)).await?.into_iter();
         let mut resident_bytes: u64 = all.iter().map(|tombstones| tombstones.dead.resident_bytes()).sum();
         let (shared, files) = (node.clone(), files.iter().copied().cloned().collect_vec());
         let decode = move |file: Arc<File>| {
@@ -122,8 +124,8 @@ fn batches(wanted: Vec<StreamToLoad>, batch_bytes: u64) -> Vec<Vec<StreamToLoad>
 async fn load(node: &DeltaState, batch: Vec<StreamToLoad>) -> Result<()> {
     let extents: Vec<Extent> =
         batch.iter().flat_map(|wanted| &wanted.pieces).map(|piece| piece.extent.clone()).collect();
-    let found: Vec<Bytes> = read(node, || node.store.get_extents(&extents)).await?;
-    node.read_progress.count_received(extents.iter().map(Extent::size_bytes).sum());
+    let store = node.read_progress.counting(&node.store);
+    let found: Vec<Bytes> = read(node, || store.get_extents(&extents)).await?;
     let restoring = node.host.cores.foreground(move || {
         let mut found = found.iter();
         batch.into_iter().try_for_each(|StreamToLoad { mailbox, stream, first_item, pieces }| {

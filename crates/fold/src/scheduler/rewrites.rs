@@ -12,7 +12,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use itertools::{Either, Itertools};
 use silt_core::catalog::{Catalog, Job, MemberState, Role};
-use silt_core::{Error, JobId, Lsn, Result, TabletId, UnixMillis};
+use silt_core::{Error, JobId, Lsn, NodeName, Result, TabletId, UnixMillis};
 use silt_log::{Maintenance, Reports, Snapshot};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -100,11 +100,10 @@ impl Rewrites<'_> {
         let wanted = wanted.filter(|_| self.folded_through < wanted);
         let now = host.clock.now();
         let budgets = reports.members.iter().filter_map(|report| Some(report.delta.as_ref()?.budget_bytes));
-        let runners = catalog.members_with(Role::Delta).filter(|member| member.state == MemberState::Up);
         let planner = JobPlanner {
             catalog,
             plan_stats: &known.iter().map(|&id| (id, self.monitors[&id].plan_stats(now, wanted, settings))).collect(),
-            runners: &runners.map(|member| member.name.clone()).collect_vec(),
+            runners: &runners(catalog, &reports),
             running: &self.running.values().map(|running| &running.order).collect_vec(),
             pressure: reports.delta_pressure,
             budget_bytes: budgets.min().unwrap_or(u64::MAX),
@@ -274,6 +273,15 @@ impl Rewrites<'_> {
         metrics::histogram!("silt_job_seconds", "kind" => kind).record(took);
         self.monitors.entry(plan.tablet).and_modify(|monitor| monitor.job_ended(&order, begun, outcome));
     }
+}
+
+/// The delta nodes that may be given jobs. One that lags is spared if there are others, because a job's input would take
+/// the bandwidth that it needs to catch up, and the job would be slow too.
+fn runners(catalog: &Catalog, reports: &Reports) -> Vec<NodeName> {
+    let up = catalog.members_with(Role::Delta).filter(|member| member.state == MemberState::Up);
+    let (lagging, keeping_up): (Vec<_>, Vec<_>) =
+        up.map(|member| member.name.clone()).partition(|name| reports.lagging.contains(name));
+    if keeping_up.is_empty() { lagging } else { keeping_up }
 }
 
 /// Asks the runner to run the job, and waits until it ends, times out, or turns out to be lost.

@@ -27,6 +27,8 @@ use crate::{Accepted, LogSettings, Maintenance, Snapshot, too_busy};
 pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// Time for an answer to arrive, beyond what the node may take on purpose.
 const CALL_MARGIN: Duration = Duration::from_secs(3);
+/// The most that is added to the deadline for a page of the feed, on a slow link.
+const MAX_EXTRA_WAIT: Duration = Duration::from_secs(30);
 const FAILURE_REMEMBERED: Duration = Duration::from_secs(5);
 /// A request that the leader keeps queueing is given this many times the usual timeout.
 const TIMEOUTS_WHEN_QUEUED: u32 = 6;
@@ -60,6 +62,9 @@ struct FeedRouting {
     last_piece: Option<Instant>,
     /// When a follower last failed to supply a page.
     last_failure: Option<Instant>,
+    /// How much longer than usual a page may take, because the last was slow to arrive. With a fixed deadline, no page
+    /// at all would cross a link below some speed.
+    extra_wait: Duration,
 }
 
 impl LeaderLink {
@@ -255,8 +260,9 @@ impl LeaderLink {
     }
 
     async fn follow_a_follower(&self, after: Lsn) -> Option<FeedPage> {
-        let FeedRouting { last_piece, last_failure } = *self.feed_routing.lock();
-        if last_piece?.elapsed() > POLL_WAIT || last_failure.is_some_and(|at| at.elapsed() < FAILURE_REMEMBERED) {
+        let FeedRouting { last_piece, last_failure, extra_wait } = *self.feed_routing.lock();
+        let has_failed = last_failure.is_some_and(|at| at.elapsed() < FAILURE_REMEMBERED);
+        if last_piece?.elapsed() > POLL_WAIT || has_failed || !extra_wait.is_zero() {
             return None;
         }
         let leader = self.leader.borrow().as_ref()?.address.clone();
@@ -275,14 +281,20 @@ impl LeaderLink {
     async fn follow_the_leader(&self, after: Lsn) -> Result<Option<FeedPage>> {
         let request = Follow { after };
         let began = Instant::now();
-        let wait = POLL_WAIT + CALL_MARGIN;
         loop {
+            let wait = POLL_WAIT + CALL_MARGIN + self.feed_routing.lock().extra_wait;
+            let asked = Instant::now();
             let leader = self.leader.borrow().as_ref().map(|leader| leader.address.clone());
             let stand_in = self.stand_in(leader.as_ref());
             let result = match &stand_in {
                 Some(address) => self.host.rpc.call(address, &request, wait).await,
                 None => self.try_leader_within(&request, wait).await,
             };
+            // A timeout suggests a slow link only if the same node goes on answering polls, which are small.
+            let source = stand_in.as_ref().or(leader.as_ref());
+            if result.is_ok() || source.is_some_and(|address| self.is_answering(address)) {
+                self.feed_routing.lock().extra_wait = asked.elapsed().saturating_sub(2 * POLL_WAIT).min(MAX_EXTRA_WAIT);
+            }
             match result {
                 Err(_) if began.elapsed() < self.request_timeout() => {
                     // A node may answer polls and yet be unable to read its disk, so try another next.
@@ -293,6 +305,10 @@ impl LeaderLink {
                 result => return Ok(result?),
             }
         }
+    }
+
+    fn is_answering(&self, address: &str) -> bool {
+        self.in_touch.lock().get(address).is_some_and(|(at, _)| at.elapsed() < 3 * POLL_WAIT)
     }
 
     /// `None` if the leader is in touch.

@@ -60,9 +60,14 @@ impl History {
         self.position(lsn).checked_sub(1).map_or(self.before_start, |last| self.entries[last].totals)
     }
 
+    /// Of all the entries since this history began, including those that it has forgotten.
+    pub fn totals(&self) -> Totals {
+        self.totals_through(self.end())
+    }
+
     /// Of the entries after `lsn`.
     pub fn totals_after(&self, lsn: Lsn) -> Totals {
-        let all = self.totals_through(self.end());
+        let all = self.totals();
         let before = self.totals_through(lsn);
         Totals {
             entries: all.entries - before.entries,
@@ -73,7 +78,7 @@ impl History {
 
     pub fn push(&mut self, at: UnixMillis, decisions: Vec<Decision>, log_bytes: u64, cost_bytes: u64) {
         let lsn = self.end().next();
-        let before = self.totals_through(self.end());
+        let before = self.totals();
         for decision in &decisions {
             if let Decision::Edit(edit) = decision {
                 self.edits.push_back((lsn, edit.clone()));

@@ -4,7 +4,7 @@
 //! needed them must rebuild, which takes more of its link than following did, so under a load it would never recover.
 //! The leader therefore judges each delta node by its heartbeats:
 //!
-//! | the node | checkpoints | heavy writes |
+//! | the node | checkpoints | writes |
 //! |---|---|---|
 //! | keeps up, or is gaining on the log | wait for it | pass |
 //! | has lost much ground, but receives at a fair speed | wait for it | are throttled until it has caught up |
@@ -14,8 +14,12 @@
 //! throughout, so over time a load goes at the speed of that link. A node that is chasing reads the log twice, so
 //! writes get only a quarter, and are throttled sooner.
 //!
-//! Writers always get their share of the slowest speed that is waited for, and a hopeless node is found out within two
-//! windows. None of this is replicated, and no answer depends on it.
+//! A fair speed is the floor in the settings, or twice the speed of the writes if that is less. A node below it is
+//! *given up*, and does not begin a rebuild until it has been taken back. For that it must show half as much again as a
+//! fair speed, so a link that is close to the limit does not alternate between the two.
+//!
+//! Writers always get their share of the floor, and a hopeless node is found out within two windows. None of this is
+//! replicated, and no answer depends on it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -31,7 +35,8 @@ const REPLICA_WINDOW: Duration = Duration::from_secs(10);
 const THROTTLE_LAG_RATIO: f64 = 0.125;
 /// A node is near the log's end when its lag is this fraction of the lag that is far.
 const NEAR_DIVISOR: u64 = 8;
-/// A node that is given up is ignored for two windows, and twice as long each further time, up to this many doublings.
+/// Until the load ends, a node that is given up is ignored for two windows, and twice as long each further time, up to
+/// this many doublings.
 const MOST_DOUBLINGS: u32 = 6;
 
 #[derive(Default)]
@@ -45,6 +50,25 @@ pub(super) struct ReplicaLag {
     pub end: Lsn,
     /// What the entries that the node has yet to read will cost it.
     pub lag_bytes: u64,
+    /// The same cost for all the entries that this leader has applied, which only ever grows.
+    pub written_bytes: u64,
+}
+
+/// Heavy writes are the first to wait while writers are throttled.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum WriteWeight {
+    Heavy,
+    Light,
+}
+
+/// What writers may still send while they are throttled. One large write may overdraw it.
+///
+/// Light writes have an account of their own, so that they never wait for a heavy write's debt to be paid off. That
+/// account matters only for a load that is spread over so many tables that none of them is heavy.
+#[derive(Default)]
+struct Credit {
+    all_bytes: i64,
+    light_bytes: i64,
 }
 
 struct Replica {
@@ -57,8 +81,8 @@ struct Replica {
     next_chance: Instant,
     /// The closest that it has come to the log's end, since it last went back to a checkpoint.
     least_lag_bytes: u64,
-    /// What writers may still send, while they are throttled for this node. One large write may overdraw it.
-    credit_bytes: Option<i64>,
+    /// Present while writers are throttled for this node.
+    credit: Option<Credit>,
 }
 
 /// How things stood when the present measurement began.
@@ -66,6 +90,7 @@ struct SpeedWindow {
     began: Instant,
     log_end: Lsn,
     received_bytes: u64,
+    written_bytes: u64,
     /// Whether it has gone back to a checkpoint since then.
     has_rebuilt: bool,
 }
@@ -76,6 +101,10 @@ impl FlowControl {
         let has_restarted = progress.received_bytes < replica.progress.received_bytes;
         if has_restarted {
             *replica = Replica::new(progress, position);
+        }
+        if replica.heard_at.elapsed() >= settings.down_after {
+            // A node that was paused or cut off has not shown that its link is slow.
+            replica.window = SpeedWindow::new(progress, position);
         }
         replica.judge(name, progress, position, settings);
         replica.throttle(name, progress, position, settings);
@@ -92,15 +121,29 @@ impl FlowControl {
         awaited.map(|replica| replica.progress.needs_after).min()
     }
 
-    /// Whether a heavy write may go now. If so, it is charged for.
-    pub fn try_spend(&mut self, size_bytes: u64, settings: &LogSettings) -> bool {
+    /// See [`Reports::given_up`](crate::Reports::given_up).
+    pub fn given_up(&self) -> Vec<NodeName> {
+        self.names_where(|replica| replica.is_hopeless)
+    }
+
+    /// See [`Reports::lagging`](crate::Reports::lagging).
+    pub fn lagging(&self) -> Vec<NodeName> {
+        self.names_where(|replica| replica.is_hopeless || replica.credit.is_some())
+    }
+
+    fn names_where(&self, is_wanted: impl Fn(&Replica) -> bool) -> Vec<NodeName> {
+        self.nodes.iter().filter(|(_, replica)| is_wanted(replica)).map(|(name, _)| name.clone()).collect()
+    }
+
+    /// Whether a write may go now. If so, it is charged for.
+    pub fn try_spend(&mut self, size_bytes: u64, weight: WriteWeight, settings: &LogSettings) -> bool {
         let awaited = self.nodes.values_mut().filter(|replica| replica.is_awaited(settings));
-        let credits = Vec::from_iter(awaited.filter_map(|replica| replica.credit_bytes.as_mut()));
-        if credits.iter().any(|credit| **credit <= 0) {
+        let credits = Vec::from_iter(awaited.filter_map(|replica| replica.credit.as_mut()));
+        if !credits.iter().all(|credit| credit.allows(weight)) {
             return false;
         }
         for credit in credits {
-            *credit = credit.saturating_sub_unsigned(size_bytes);
+            credit.spend(size_bytes, weight);
         }
         true
     }
@@ -116,7 +159,7 @@ impl Replica {
             times_given_up: 0,
             next_chance: Instant::now(),
             least_lag_bytes: position.lag_bytes,
-            credit_bytes: None,
+            credit: None,
         }
     }
 
@@ -127,27 +170,40 @@ impl Replica {
     /// At the end of each window, decides whether it is worth waiting for.
     fn judge(&mut self, name: &NodeName, progress: Progress, position: ReplicaLag, settings: &LogSettings) {
         self.window.has_rebuilt |= progress.needs_after < self.progress.needs_after;
-        let length = REPLICA_WINDOW;
-        if self.window.began.elapsed() < length {
+        if self.window.began.elapsed() < REPLICA_WINDOW {
             return;
         }
         let window = std::mem::replace(&mut self.window, SpeedWindow::new(progress, position));
         let received_bytes = progress.received_bytes - window.received_bytes;
+        let written_bytes = position.written_bytes.saturating_sub(window.written_bytes);
+        let fair_bytes = least_bytes_in(window.began.elapsed(), settings).min(2 * written_bytes);
         if progress.needs_after >= window.log_end {
             // A rebuild skips ahead to the last checkpoint, which says nothing of the node's speed.
-            if !window.has_rebuilt {
+            if !window.has_rebuilt && (!self.is_hopeless || self.may_be_taken_back(written_bytes)) {
                 self.is_hopeless = false;
-                self.times_given_up = 0;
+                if self.next_chance.elapsed() > REPLICA_WINDOW * (1 << MOST_DOUBLINGS) {
+                    self.times_given_up = 0;
+                }
             }
-        } else if received_bytes >= least_bytes_in(window.began.elapsed(), settings) {
-            self.is_hopeless &= Instant::now() < self.next_chance;
-        } else if !self.is_hopeless {
+        } else if self.is_hopeless {
+            let is_fast_enough = received_bytes >= fair_bytes + fair_bytes / 2;
+            let is_stuck = received_bytes == 0 && !progress.is_resting;
+            if is_fast_enough && !is_stuck && self.may_be_taken_back(written_bytes) {
+                tracing::info!(node = %name, received_bytes, "a delta node is worth waiting for again");
+                self.is_hopeless = false;
+            }
+        } else if received_bytes < fair_bytes.max(1) {
             tracing::warn!(node = %name, received_bytes, "a delta node is behind, and too slow to be waited for");
             metrics::counter!("silt_log_replicas_given_up_total").increment(1);
             self.is_hopeless = true;
             self.times_given_up += 1;
-            self.next_chance = Instant::now() + length * (1 << self.times_given_up.min(MOST_DOUBLINGS));
+            self.next_chance = Instant::now() + REPLICA_WINDOW * (1 << self.times_given_up.min(MOST_DOUBLINGS));
         }
+    }
+
+    /// The backoff protects writers, so it does not apply while there are none.
+    fn may_be_taken_back(&self, written_bytes: u64) -> bool {
+        written_bytes == 0 || Instant::now() >= self.next_chance
     }
 
     /// Starts or ends the throttling, and gives writers their share of what has arrived since the last heartbeat.
@@ -164,16 +220,38 @@ impl Replica {
             self.least_lag_bytes = position.lag_bytes;
         }
         if self.is_hopeless || has_caught_up {
-            self.credit_bytes = None;
-        } else if let Some(credit) = &mut self.credit_bytes {
+            self.credit = None;
+        } else if let Some(credit) = &mut self.credit {
             let received_bytes = progress.received_bytes - self.progress.received_bytes;
             let earned_bytes = received_bytes.max(least_bytes_in(self.heard_at.elapsed(), settings));
-            // Credit that was not used lapses, or a pause in the load would be followed by a burst.
-            *credit = (*credit).min(0).saturating_add_unsigned(earned_bytes / received_per_written);
+            credit.earn(earned_bytes / received_per_written);
         } else if position.lag_bytes > self.least_lag_bytes + tolerated_bytes {
-            tracing::info!(node = %name, position.lag_bytes, "throttling heavy writes until a delta node catches up");
-            self.credit_bytes = Some(0);
+            tracing::info!(node = %name, position.lag_bytes, "throttling writes until a delta node catches up");
+            self.credit = Some(Credit { all_bytes: 0, light_bytes: 1 });
         }
+    }
+}
+
+impl Credit {
+    fn allows(&self, weight: WriteWeight) -> bool {
+        match weight {
+            WriteWeight::Heavy => self.all_bytes > 0,
+            WriteWeight::Light => self.light_bytes > 0,
+        }
+    }
+
+    fn spend(&mut self, size_bytes: u64, weight: WriteWeight) {
+        self.all_bytes = self.all_bytes.saturating_sub_unsigned(size_bytes);
+        if weight == WriteWeight::Light {
+            self.light_bytes = self.light_bytes.saturating_sub_unsigned(size_bytes);
+        }
+    }
+
+    /// Credit that was not used lapses, or a pause in the load would be followed by a burst. Light writes may take only
+    /// three quarters of it, so they cannot starve the heavy ones.
+    fn earn(&mut self, size_bytes: u64) {
+        self.all_bytes = self.all_bytes.min(0).saturating_add_unsigned(size_bytes);
+        self.light_bytes = self.light_bytes.min(0).saturating_add_unsigned(size_bytes / 4 * 3);
     }
 }
 
@@ -183,6 +261,7 @@ impl SpeedWindow {
             began: Instant::now(),
             log_end: position.end,
             received_bytes: progress.received_bytes,
+            written_bytes: position.written_bytes,
             has_rebuilt: false,
         }
     }
@@ -198,12 +277,14 @@ mod tests {
 
     const MIB: u64 = 1 << 20;
 
-    /// One node that stays at LSN 1 while the log ends at 100.
+    /// One node that stays at LSN 1 while the log ends at 100, under a load of 100 MiB a second.
     #[derive(Default)]
     struct Laggard {
         flow: FlowControl,
         settings: LogSettings,
         received_bytes: u64,
+        written_bytes: u64,
+        has_load_ended: bool,
     }
 
     impl Laggard {
@@ -212,21 +293,24 @@ mod tests {
             for _ in 0..seconds {
                 tokio::time::advance(Duration::from_secs(1)).await;
                 self.received_bytes += mib_per_second * MIB;
+                self.written_bytes += if self.has_load_ended { 0 } else { 100 * MIB };
                 let progress = Progress {
                     needs_after: Lsn(1),
                     read_through: Lsn(1),
                     is_chasing: false,
+                    is_resting: false,
                     received_bytes: self.received_bytes,
                     budget_bytes: 8 << 30,
                 };
-                let position = ReplicaLag { end: Lsn(100), lag_bytes: lag_mib * MIB };
+                let position =
+                    ReplicaLag { end: Lsn(100), lag_bytes: lag_mib * MIB, written_bytes: self.written_bytes };
                 self.flow.hear(&"a".into(), progress, position, &self.settings);
             }
         }
 
         /// How many writes of one MiB pass at once, up to a thousand.
         fn passing_writes(&mut self) -> usize {
-            (0..1000).take_while(|_| self.flow.try_spend(MIB, &self.settings)).count()
+            (0..1000).take_while(|_| self.flow.try_spend(MIB, WriteWeight::Heavy, &self.settings)).count()
         }
 
         fn is_awaited(&self) -> bool {
@@ -264,6 +348,29 @@ mod tests {
             node.receives(5, 60, lag_mib).await;
             assert_eq!(node.passing_writes(), passing, "at a lag of {lag_mib} MiB");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_hovers_around_the_floor_stays_given_up_until_the_load_ends() {
+        let mut node = Laggard::default();
+        node.receives(11, 7, 2000).await;
+        for mib_per_second in [9, 7, 11, 9] {
+            node.receives(100, mib_per_second, 2000).await;
+            assert_eq!(node.flow.given_up(), ["a".into()]);
+        }
+        node.has_load_ended = true;
+        node.receives(10, 7, 2000).await;
+        assert!(node.is_awaited());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn light_writes_have_a_bound_but_do_not_wait_for_heavy_ones() {
+        let mut node = Laggard::default();
+        node.receives(1, 64, 0).await;
+        node.receives(5, 64, 2000).await;
+        assert!(node.flow.try_spend(1000 * MIB, WriteWeight::Heavy, &node.settings));
+        let light_writes = (0..1000).take_while(|_| node.flow.try_spend(MIB, WriteWeight::Light, &node.settings));
+        assert_eq!(light_writes.count(), 24);
     }
 
     #[tokio::test(start_paused = true)]

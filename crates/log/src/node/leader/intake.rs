@@ -2,7 +2,7 @@
 //!
 //! A write passes three checks, in this order:
 //!
-//! 1. [`flow_control`](super::flow_control) throttles a heavy write while a delta node is falling behind.
+//! 1. [`flow_control`](super::flow_control) throttles it while a delta node is falling behind.
 //! 2. [`admission`](super::admission) slows or refuses it while the delta or the log is near its budget.
 //! 3. [`lock_queue`](super::lock_queue) makes it wait while one of its tables is locked.
 //!
@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::LeaderContext;
 use super::admission::{Admission, BudgetUse, HEAVY_TABLE_SHARE, Pressure};
+use super::flow_control::WriteWeight;
 use super::lock_queue::{LockQueue, LockTicket};
 use crate::messages::{AdmissionOptions, GrantedLock, LockTables, Propose, Proposed};
 use crate::proposal::{BatchHeader, Command, Commit, Proposal, Reply, StagingPiece};
@@ -181,7 +182,7 @@ impl LeaderContext {
         }
         let total_bytes = piece.total_bytes;
         // A transaction that needs staging is heavy, whatever its table.
-        let has_credit = || self.leadership.flow.lock().try_spend(total_bytes, &self.node.settings);
+        let has_credit = || self.leadership.flow.lock().try_spend(total_bytes, WriteWeight::Heavy, &self.node.settings);
         if !resent && options.lock.is_none() && !self.wait_for_throttle(has_credit).await {
             return Ok(Proposed::Later);
         }
@@ -219,10 +220,11 @@ impl LeaderContext {
         true
     }
 
-    /// Only writes to heavy tables are throttled. A write that passes spends its size from the throttle's credit.
+    /// A write that passes spends its size from the throttle's credit.
     fn passes_throttle(&self, pressure: &Pressure, tables: &[TableId], size_bytes: u64) -> bool {
         let is_heavy = tables.iter().any(|table| pressure.heavy_tables.contains(table));
-        !is_heavy || self.leadership.flow.lock().try_spend(size_bytes, &self.node.settings)
+        let weight = if is_heavy { WriteWeight::Heavy } else { WriteWeight::Light };
+        self.leadership.flow.lock().try_spend(size_bytes, weight, &self.node.settings)
     }
 
     async fn wait_for_throttle(&self, mut passes: impl FnMut() -> bool) -> bool {

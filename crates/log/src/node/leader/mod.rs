@@ -184,8 +184,8 @@ impl LeaderContext {
         let (members, complete) = self.leadership.members.lock().reports(&catalog);
         let oldest_pin = members.iter().filter_map(|report| report.oldest_pinned).min();
         // Checkpoints stop waiting for a slow delta node once the log is filling up.
-        let awaited =
-            self.leadership.flow.lock().awaited(&self.node.settings).filter(|_| log_pressure < SLOW_HEAVY_FROM);
+        let flow = self.leadership.flow.lock();
+        let awaited = flow.awaited(&self.node.settings).filter(|_| log_pressure < SLOW_HEAVY_FROM);
         Reports {
             members,
             oldest_pin,
@@ -196,6 +196,8 @@ impl LeaderContext {
             log_pressure,
             untruncated_bytes,
             awaited,
+            lagging: flow.lagging(),
+            given_up: flow.given_up(),
         }
     }
 
@@ -219,7 +221,7 @@ impl LeaderContext {
             let position = {
                 let applied = self.node.applier.applied();
                 let lag_bytes = applied.history.totals_after(progress.read_through).cost_bytes;
-                ReplicaLag { end: applied.state().lsn(), lag_bytes }
+                ReplicaLag { end: applied.state().lsn(), lag_bytes, written_bytes: applied.history.totals().cost_bytes }
             };
             self.leadership.flow.lock().hear(&member.name, progress, position, &self.node.settings);
         }
