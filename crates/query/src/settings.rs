@@ -33,6 +33,9 @@ pub struct QuerySettings {
     pub time_zone: TimeZone,
     pub reuse_aggregates: Reuse,
     pub distribute: Distribute,
+    /// Only the coordinator reads it.
+    #[serde(skip)]
+    pub hedge: Hedge,
     /// Whether filters, joins and aggregates may run inside the scan.
     pub fuse: bool,
     /// Whether hash joins build on their larger sides, without key filters. It is for testing, and only planning reads it.
@@ -53,6 +56,7 @@ impl Default for QuerySettings {
             time_zone: TimeZone::utc(),
             reuse_aggregates: Reuse::On,
             distribute: Distribute::Auto,
+            hedge: Hedge::Auto,
             fuse: true,
             worst_join_sides: false,
             plan_cache_mode: PlanCacheMode::Auto,
@@ -87,6 +91,31 @@ impl FromStr for Distribute {
                 SqlState::INVALID_PARAMETER,
                 "silt.distribute must be auto, always, shuffle or never",
             )),
+        }
+    }
+}
+
+/// The setting `silt.hedge`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Hedge {
+    /// Work that is late is run again on other nodes.
+    #[default]
+    Auto,
+    /// Every assignment and every attempt is run twice at once, and either may win. It is for testing.
+    Always,
+    /// A query waits for its workers until one is lost, and is then run again.
+    Never,
+}
+
+impl FromStr for Hedge {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        match text.to_ascii_lowercase().as_str() {
+            "auto" => Ok(Self::Auto),
+            "always" => Ok(Self::Always),
+            "never" => Ok(Self::Never),
+            _ => Err(Error::invalid(SqlState::INVALID_PARAMETER, "silt.hedge must be auto, always or never")),
         }
     }
 }

@@ -22,7 +22,7 @@ const MAX_VARIABLES: usize = 256;
 const MAX_BYTES: usize = 4_096;
 
 /// Each with its default.
-const KNOWN: [(&str, &str); 34] = [
+const KNOWN: [(&str, &str); 35] = [
     ("application_name", ""),
     ("bytea_output", "hex"),
     ("client_encoding", "UTF8"),
@@ -49,6 +49,7 @@ const KNOWN: [(&str, &str); 34] = [
     ("session_authorization", USER),
     ("silt.distribute", "auto"),
     ("silt.fuse", "on"),
+    ("silt.hedge", "auto"),
     ("silt.join_sides", "best"),
     ("silt.reuse_aggregates", "on"),
     ("silt.source", ""),
@@ -129,6 +130,10 @@ impl SessionVariables {
             "silt.fuse" => {
                 query.fuse = boolean(name, value)?;
                 on_off(query.fuse).to_owned()
+            }
+            "silt.hedge" => {
+                query.hedge = value.parse()?;
+                value.to_ascii_lowercase()
             }
             "silt.join_sides" => {
                 query.worst_join_sides = match &*lower {

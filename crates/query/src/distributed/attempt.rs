@@ -5,10 +5,16 @@
 //! after it has failed. The heartbeat also renews their [leases](super::lease). A worker that does not answer is left out
 //! of the next attempt, and out of other queries until the log has had time to notice too.
 //!
+//! An attempt *relies on* the workers that it cannot replace: all those of a query in stages, and those that have sent
+//! some pages of an assignment. If one of them is lost the attempt fails, and if one lags the attempt is
+//! [hedged](super::hedging) by a second one, which runs beside it.
+//!
 //! The invariant is that a client sees the rows of at most one attempt. An attempt therefore buffers the start of its
-//! result, and can be retried only while it has released none of it.
+//! result, and releases it only if it can claim the query's [`ResultOwner`]. A query can be hedged or retried only while
+//! no attempt has done so.
 
-use std::sync::{Arc, OnceLock};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use datafusion::arrow::array::RecordBatch;
@@ -25,13 +31,16 @@ use silt_core::{Error, NodeName, Result};
 use silt_host::stall::waiting_for;
 use silt_sql::scratch;
 use tokio::sync::{SetOnce, mpsc};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 use super::Distribution;
-use super::lease::{AttemptId, LeaseUpdate};
+use super::hedging::{self, AfterFailure, Condition, Ownership, Runner};
+use super::lease::{AttemptId, LeaseUpdate, TaskId};
 use super::task_root::decode_error;
 use super::worker_set::WorkerSet;
 use crate::runtime::QueryId;
-use crate::settings::QuerySettings;
+use crate::settings::{Hedge, QuerySettings};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(1250);
@@ -39,6 +48,10 @@ const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(1250);
 const HEARTBEAT_TIMEOUT_AFTER_RELEASE: Duration = Duration::from_secs(4);
 /// A result of up to this many rows is buffered until it is complete, so that its query can always be run again.
 const BUFFERED_ROWS: usize = 4096;
+/// A hedge repeats all that an attempt has done, so a worker's silence must last for one part in this many of that.
+const PARTS_PER_SILENCE: u32 = 4;
+/// An attempt that has run for longer than this is not hedged merely because a worker is thought to be slow.
+const SLOW_WORKER_WINDOW: Duration = Duration::from_secs(1);
 
 /// What an [`Attempt`] shares with the operators of its plan, on the coordinator.
 pub(super) struct AttemptState {
@@ -48,24 +61,73 @@ pub(super) struct AttemptState {
     pub settings: Arc<QuerySettings>,
     pub with_metrics: bool,
     /// The attempt counts as load on its replica group for as long as this is kept.
-    pub _workers: Arc<WorkerSet>,
+    pub _workers: Option<Arc<WorkerSet>>,
     /// Why a plan did not reach its worker. The error is retryable if the network failed, and is not if the plan could
     /// not be encoded or decoded.
     pub delivery_error: Arc<SetOnce<Error>>,
-    /// Each other node, once for every task that it has not finished. Only these need heartbeats, or need stopping.
-    pub busy_workers: Mutex<Vec<Arc<Member>>>,
+    /// The unfinished tasks on other nodes. Only their workers need heartbeats, or need stopping.
+    pub tasks: Mutex<BTreeMap<TaskId, UnfinishedTask>>,
+    /// The worker of every task that has been started, whether or not it has ended.
+    pub workers_tried: Mutex<Vec<NodeName>>,
+}
+
+pub(super) struct UnfinishedTask {
+    worker: Arc<Member>,
+    is_relied_on: bool,
 }
 
 impl AttemptState {
-    pub fn task_started(&self, worker: &Arc<Member>) {
-        self.busy_workers.lock().push(worker.clone());
+    pub fn new_task_id(&self) -> TaskId {
+        TaskId(self.distribution.0.host.random.next_u64())
     }
 
-    pub fn task_ended(&self, worker: &Member) {
-        let mut busy = self.busy_workers.lock();
-        if let Some(index) = busy.iter().position(|member| member.name == worker.name) {
-            busy.swap_remove(index);
+    pub fn task_started(&self, task: TaskId, worker: &Arc<Member>) {
+        self.workers_tried.lock().push(worker.name.clone());
+        self.tasks.lock().insert(task, UnfinishedTask { worker: worker.clone(), is_relied_on: false });
+    }
+
+    /// Records that no other node can take the task over any more. It does nothing if the task has ended.
+    pub fn rely_on(&self, task: TaskId) {
+        self.tasks.lock().entry(task).and_modify(|task| task.is_relied_on = true);
+    }
+
+    /// Returns whether the task was still unfinished.
+    pub fn task_ended(&self, task: TaskId) -> bool {
+        self.tasks.lock().remove(&task).is_some()
+    }
+
+    fn workers_of(&self, test: fn(&UnfinishedTask) -> bool) -> Vec<Arc<Member>> {
+        let tasks = self.tasks.lock();
+        let workers = tasks.values().filter(|task| test(task)).map(|task| &task.worker);
+        workers.unique_by(|worker| &worker.name).cloned().collect()
+    }
+
+    fn busy_workers(&self) -> Vec<Arc<Member>> {
+        self.workers_of(|_| true)
+    }
+
+    fn workers_relied_on(&self) -> Vec<Arc<Member>> {
+        self.workers_of(|task| task.is_relied_on)
+    }
+
+    /// Whether this worker is holding the attempt up, and other nodes have its blocks cached. Silence that does so
+    /// counts against the worker, as a late assignment would.
+    fn is_held_up_by(&self, worker: &Arc<Member>, elapsed: Duration) -> bool {
+        let detector = &self.distribution.0.detector;
+        let condition = detector.condition(&worker.name);
+        let is_lagging = match condition {
+            Condition::Silent(silence) => silence * PARTS_PER_SILENCE >= elapsed.saturating_sub(silence),
+            Condition::Slow => elapsed < SLOW_WORKER_WINDOW,
+            Condition::Lost => true,
+            Condition::Healthy => false,
+        };
+        detector.probe(worker);
+        let has_standby = || self.distribution.standby(&worker.name, &self.settings).is_some_and(|it| it.is_warm);
+        let is_held_up = is_lagging && has_standby();
+        if is_held_up && matches!(condition, Condition::Silent(_)) {
+            detector.health().was_late(&worker.name, Instant::now());
         }
+        is_held_up
     }
 
     /// Records that a plan did not reach its worker, and returns the same error.
@@ -75,22 +137,58 @@ impl AttemptState {
     }
 }
 
-/// A distributed plan that is ready to run once. Dropping it stops the tasks that it has started.
+/// Says which of the attempts that run side by side gives the query its rows. Cheap to clone.
+#[derive(Clone, Default)]
+pub struct ResultOwner {
+    ownership: Arc<Mutex<Ownership>>,
+    /// It is cancelled once there is an owner, so that the other attempt can stop.
+    decided: CancellationToken,
+}
+
+impl ResultOwner {
+    /// Whether this runner's rows go to the client.
+    fn claim(&self, runner: Runner) -> bool {
+        let is_granted = self.ownership.lock().claim(runner);
+        if is_granted {
+            self.decided.cancel();
+        }
+        is_granted
+    }
+
+    fn is(&self, runner: Runner) -> bool {
+        self.ownership.lock().owner() == Some(runner)
+    }
+
+    async fn until_other_than(&self, runner: Runner) {
+        self.decided.cancelled().await;
+        if self.is(runner) {
+            std::future::pending().await
+        }
+    }
+}
+
+/// A plan that is ready to run once. Dropping it stops the tasks that it has started.
 pub struct Attempt {
     state: Arc<AttemptState>,
     plan: Arc<dyn ExecutionPlan>,
     context: Arc<TaskContext>,
-    fate: Arc<OnceLock<ResultFate>>,
     /// Whether workers may be running its tasks.
     is_under_way: bool,
 }
 
-/// Whether an attempt's rows go to the client. This is decided only once, because an attempt that is being stopped may
-/// still run for a moment, and must not send rows beside those of the next.
-#[derive(Clone, Copy, PartialEq)]
-enum ResultFate {
-    Released,
-    Discarded,
+/// An attempt that has been entered for the query's result.
+pub struct EnteredAttempt {
+    attempt: Attempt,
+    result: ResultOwner,
+    runner: Runner,
+}
+
+/// How an attempt ended, if it did not fail.
+pub enum AttemptOutcome {
+    /// It has sent the whole result. This is the plan that ran, with its metrics.
+    Complete(Arc<dyn ExecutionPlan>),
+    /// It has sent no rows, and the outcome of the other attempt counts instead.
+    Yielded,
 }
 
 /// Why an attempt failed, by what can be done about it.
@@ -107,18 +205,46 @@ pub enum FailedAttempt {
 
 impl Attempt {
     pub(super) fn new(state: Arc<AttemptState>, plan: Arc<dyn ExecutionPlan>, context: Arc<TaskContext>) -> Self {
-        Self { state, plan, context, fate: Arc::default(), is_under_way: false }
+        Self { state, plan, context, is_under_way: false }
     }
 
     pub fn plan(&self) -> &Arc<dyn ExecutionPlan> {
         &self.plan
     }
 
+    /// Returns `None` if another attempt already owns the result, or has failed for the whole query.
+    pub fn enter(self, result: &ResultOwner) -> Option<EnteredAttempt> {
+        let runner = result.ownership.lock().enter()?;
+        Some(EnteredAttempt { attempt: self, result: result.clone(), runner })
+    }
+
+    /// Waits until the attempt is worth hedging, which may be never. Call it as the attempt starts.
+    pub fn until_late(&self, result: &ResultOwner) -> impl Future<Output = ()> + use<> {
+        let state = self.state.clone();
+        let decided = result.decided.clone();
+        let started = Instant::now();
+        async move {
+            while state.settings.hedge == Hedge::Auto && !decided.is_cancelled() {
+                hedging::next_check(started.elapsed()).await;
+                if state.workers_relied_on().iter().any(|worker| state.is_held_up_by(worker, started.elapsed())) {
+                    return;
+                }
+            }
+            if state.settings.hedge != Hedge::Always {
+                std::future::pending().await
+            }
+        }
+    }
+}
+
+impl EnteredAttempt {
     /// Runs the plan and sends its rows. The caller chooses the threads for this, and hands it to [`Self::supervise`].
     pub fn send_rows(&self, to: mpsc::Sender<RecordBatch>) -> impl Future<Output = Result<()>> + Send + use<> {
-        let plan = self.plan.clone();
-        let context = self.context.clone();
-        let fate = self.fate.clone();
+        let plan = self.attempt.plan.clone();
+        let context = self.attempt.context.clone();
+        let state = self.attempt.state.clone();
+        let result = self.result.clone();
+        let runner = self.runner;
         async move {
             let mut stream = scratch::counted_in(context.memory_pool(), || execute_stream(plan, context.clone()))
                 .map_err(decode_error)?;
@@ -132,12 +258,15 @@ impl Attempt {
                     buffered.push(batch);
                 }
                 if is_over || row_count > BUFFERED_ROWS {
-                    // This races with `classify`, which discards the result. Whichever comes first decides.
-                    let fate = *fate.get_or_init(|| ResultFate::Released);
-                    if fate == ResultFate::Released {
-                        for batch in buffered.drain(..) {
-                            to.send(batch).await.ok();
-                        }
+                    if state.settings.hedge == Hedge::Always && !result.is(runner) {
+                        hedging::random_handicap(&state.distribution.0.host.random).await;
+                    }
+                    // This races with the other attempt, and with `classify`. Whichever comes first decides.
+                    if !result.claim(runner) {
+                        return Ok(());
+                    }
+                    for batch in buffered.drain(..) {
+                        to.send(batch).await.ok();
                     }
                 }
                 if is_over || to.is_closed() {
@@ -148,82 +277,84 @@ impl Attempt {
     }
 
     /// Sends heartbeats to the workers while `work` runs. If it fails or is dropped, their leases are ended.
-    pub async fn supervise(mut self, work: impl Future<Output = Result<()>>) -> Result<(), FailedAttempt> {
-        self.is_under_way = true;
+    pub async fn supervise(mut self, work: impl Future<Output = Result<()>>) -> Result<AttemptOutcome, FailedAttempt> {
+        self.attempt.is_under_way = true;
+        let state = self.attempt.state.clone();
         let (error, has_lost_worker) = tokio::select! {
             biased;
+            () = self.result.until_other_than(self.runner) => return Ok(AttemptOutcome::Yielded),
             outcome = work => match outcome {
-                Ok(()) => {
+                Ok(()) if self.result.claim(self.runner) => {
                     // Stages end by themselves. A gather's task does not if some of its rows were not wanted.
-                    self.is_under_way = !self.plan.is::<DistributedExec>() && !self.busy_workers().is_empty();
-                    return Ok(());
+                    let plan = self.attempt.plan.clone();
+                    self.attempt.is_under_way = !plan.is::<DistributedExec>() && !state.busy_workers().is_empty();
+                    return Ok(AttemptOutcome::Complete(plan));
                 }
+                Ok(()) => return Ok(AttemptOutcome::Yielded),
                 Err(error) => (error, false),
             },
-            error = self.state.delivery_error.wait() => (error.clone(), false),
+            error = state.delivery_error.wait() => (error.clone(), false),
             name = self.until_a_worker_is_lost() => (Error::retry(format!("lost the worker {name}")), true),
         };
-        let failure = self.classify(error, has_lost_worker).await;
+        let after_failure = self.result.ownership.lock().fail(self.runner);
+        let failure = match after_failure {
+            AfterFailure::OthersGoOn => return Ok(AttemptOutcome::Yielded),
+            AfterFailure::OwnerFailed => FailedAttempt::Final(error),
+            AfterFailure::NobodyLeft => self.classify(error, has_lost_worker).await,
+        };
         if !matches!(failure, FailedAttempt::Final(_)) {
             counter!("silt_query_failed_attempts_total").increment(1);
         }
         Err(failure)
     }
 
-    /// Discards the result, unless it is too late for that, and decides what can be done about `error`.
+    /// Decides what can be done about `error`, given that no rows have been released.
     async fn classify(&self, error: Error, has_lost_worker: bool) -> FailedAttempt {
-        let fate = *self.fate.get_or_init(|| ResultFate::Discarded);
-        if fate == ResultFate::Released {
-            return FailedAttempt::Final(error);
-        }
-        if let Some(cause) = self.state.delivery_error.get().filter(|cause| !cause.is_retry()) {
+        let state = &self.attempt.state;
+        if let Some(cause) = state.delivery_error.get().filter(|cause| !cause.is_retry()) {
             return FailedAttempt::Unsendable(cause.clone());
         }
         if !error.is_retry() {
             return FailedAttempt::Final(error);
         }
-        if has_lost_worker || self.heartbeat().await.is_some() {
+        let is_lost = |worker: &NodeName| state.distribution.0.detector.condition(worker) == Condition::Lost;
+        if has_lost_worker || state.workers_tried.lock().iter().any(is_lost) || !self.heartbeat().await.is_empty() {
             FailedAttempt::LostWorker(error)
         } else {
             FailedAttempt::Transient(error)
         }
     }
 
-    fn busy_workers(&self) -> Vec<Arc<Member>> {
-        self.state.busy_workers.lock().iter().unique_by(|member| &member.name).cloned().collect()
-    }
-
+    /// Keeps sending heartbeats, and returns if a worker that the attempt relies on does not answer one.
     async fn until_a_worker_is_lost(&self) -> NodeName {
+        let state = &self.attempt.state;
         loop {
             let describe =
-                || format!("the workers {}", self.busy_workers().iter().map(|worker| &worker.name).join(", "));
+                || format!("the workers {}", state.busy_workers().iter().map(|worker| &worker.name).join(", "));
             waiting_for(describe, tokio::time::sleep(HEARTBEAT_INTERVAL)).await;
-            if let Some(name) = self.heartbeat().await {
-                return name;
+            let lost = self.heartbeat().await;
+            if let Some(worker) = state.workers_relied_on().iter().find(|worker| lost.contains(&worker.name)) {
+                return worker.name.clone();
             }
         }
     }
 
-    /// Renews every lease of the attempt, and has this node avoid each worker that does not answer. Returns the first
-    /// of those.
-    async fn heartbeat(&self) -> Option<NodeName> {
-        let node = &self.state.distribution.0;
-        let timeout = match self.fate.get() {
-            Some(ResultFate::Released) => HEARTBEAT_TIMEOUT_AFTER_RELEASE,
-            _ => HEARTBEAT_TIMEOUT,
-        };
-        let renewal = LeaseUpdate { attempt: self.state.id, is_wanted: true };
+    /// Renews every lease of the attempt. Returns the workers that do not answer, which later queries will avoid.
+    async fn heartbeat(&self) -> Vec<NodeName> {
+        let state = &self.attempt.state;
+        let node = &state.distribution.0;
+        let timeout = if self.result.is(self.runner) { HEARTBEAT_TIMEOUT_AFTER_RELEASE } else { HEARTBEAT_TIMEOUT };
+        let renewal = LeaseUpdate { attempt: state.id, is_wanted: true };
         node.leases.update(renewal);
-        let workers = self.busy_workers();
-        let calls = workers.iter().map(|worker| node.host.rpc.call(&worker.rpc, &renewal, timeout)).collect_vec();
-        let mut first_lost = None;
-        for (worker, answer) in workers.iter().zip(join_all(calls).await) {
-            if answer.is_err() {
-                self.state.distribution.avoid(&worker.name);
-                first_lost.get_or_insert_with(|| worker.name.clone());
-            }
+        let renew = |worker: Arc<Member>| async move {
+            let is_lost = node.host.rpc.call(&worker.rpc, &renewal, timeout).await.is_err();
+            is_lost.then(|| worker.name.clone())
+        };
+        let lost = join_all(state.busy_workers().into_iter().map(renew)).await.into_iter().flatten().collect_vec();
+        for worker in &lost {
+            node.detector.health().lost(worker, Instant::now());
         }
-        first_lost
+        lost
     }
 }
 
@@ -233,7 +364,7 @@ impl Drop for Attempt {
             return;
         }
         let node = self.state.distribution.0.clone();
-        let workers = self.busy_workers();
+        let workers = self.state.busy_workers();
         let end = LeaseUpdate { attempt: self.state.id, is_wanted: false };
         node.leases.update(end);
         // This task outlives the query on purpose. The timeout of its calls bounds it.

@@ -5,7 +5,7 @@ use silt_formats::Record;
 
 use super::gather::messages;
 use super::stages::worker;
-use super::{codec, lease, warming};
+use super::{codec, hedging, lease, warming};
 use crate::activity::ListQueries;
 
 /// These libraries encode plans and rows, and may do so differently in each major version.
@@ -16,7 +16,9 @@ fn query_messages() {
     let mut record = Record::sent("query")
         .request::<messages::RunAssignment>()
         .request::<messages::NextPage>()
+        .request::<messages::DropPages>()
         .request::<lease::LeaseUpdate>()
+        .request::<hedging::probes::Ping>()
         .request::<warming::RecentScans>()
         .request::<ListQueries>()
         .postcard::<codec::Operator>("operator")

@@ -23,6 +23,10 @@ const TERM: Duration = Duration::from_secs(5);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct AttemptId(pub u64);
 
+/// Names one task on another node. The coordinator draws it at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TaskId(pub u64);
+
 /// The coordinator's heartbeat. It renews the attempt's lease if `is_wanted`, and otherwise ends it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct LeaseUpdate {

@@ -10,6 +10,7 @@
 //! - [`stages`] runs any other plan, shuffling rows between workers. [`codec`] encodes plans of both kinds.
 //! - [`attempt`] lets the coordinator notice a lost worker. [`lease`] and [`task_root`] stop a worker that has lost its
 //!   coordinator.
+//! - [`hedging`] runs late work again on other nodes, so that a query does not wait for a slow or stopped worker.
 //! - [`warming`] fills the caches before queries need them, and [`membership`] makes joining and leaving wait for it.
 //!
 //! No module outside this one uses the library datafusion-distributed.
@@ -21,6 +22,7 @@ mod codec;
 #[cfg(test)]
 mod formats;
 mod gather;
+mod hedging;
 mod lease;
 mod membership;
 #[allow(dead_code, reason = "hedging, warming and look-ups are about to use the rest")]
@@ -31,7 +33,6 @@ mod task_root;
 mod warming;
 mod worker_set;
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
@@ -56,12 +57,13 @@ use tokio::runtime::Handle;
 use tokio::time::Instant;
 
 use self::attempt::AttemptState;
-pub(crate) use self::attempt::{Attempt, FailedAttempt};
+pub(crate) use self::attempt::{Attempt, AttemptOutcome, FailedAttempt, ResultOwner};
 use self::balancing::{Balancer, GroupLoad};
 use self::codec::{Codec, DividedScan};
 use self::gather::{GatherExec, PendingPages};
+use self::hedging::{Condition, FailureDetector, HedgeBudget};
 use self::lease::{AttemptId, LeaseUpdate, Leases};
-use self::placement::Placement;
+use self::placement::{Placement, Standby};
 use self::routing::Router;
 use self::stages::channels::Channels;
 use self::stages::worker::{TaskHeader, TaskSessions};
@@ -70,11 +72,8 @@ use self::warming::{RecentScans, WarmingPermits};
 use self::worker_set::WorkerSet;
 use crate::activity::{ListQueries, RunningQuery};
 use crate::runtime::{QueryId, Sessions, TaskThreads};
-use crate::settings::{Distribute, QuerySettings};
+use crate::settings::{Distribute, Hedge, QuerySettings};
 
-/// How long a worker that missed a heartbeat is left out of queries. By then the log has marked it `Down`, unless only
-/// this node cannot reach it.
-const AVOID_FOR: Duration = Duration::from_secs(3);
 const LIST_QUERIES_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// This node's part in distributed queries, as coordinator and as worker. Cheap to clone.
@@ -94,8 +93,8 @@ struct DistributionState {
     stage_worker: Worker,
     channels: Channels,
     leases: Arc<Leases>,
-    /// The workers that have missed a heartbeat, and until when each is left out of queries.
-    avoided_until: Mutex<HashMap<NodeName, Instant>>,
+    detector: FailureDetector,
+    hedge_budget: Mutex<HedgeBudget>,
     /// The last placement that was made, and the catalog that it was made from.
     placement: Mutex<Option<(Arc<Catalog>, Arc<Placement>)>>,
     balancer: Balancer,
@@ -129,6 +128,7 @@ impl Distribution {
             leases: leases.clone(),
             channels: channels.clone(),
         };
+        let detector = FailureDetector::new(host.rpc.clone(), network.clone(), routes);
         let this = Self(Arc::new(DistributionState {
             host,
             me: Arc::new(me),
@@ -141,7 +141,8 @@ impl Distribution {
             stage_worker: Worker::from_session_builder(tasks),
             channels,
             leases,
-            avoided_until: Mutex::default(),
+            detector,
+            hedge_budget: Mutex::new(HedgeBudget::new(Instant::now())),
             placement: Mutex::default(),
             balancer: Balancer::default(),
             loaded_version: AtomicU64::default(),
@@ -150,6 +151,7 @@ impl Distribution {
         routes.on(&this, Self::warm_output);
         routes.on(&this, Self::run_assignment);
         routes.on(&this, Self::next_page);
+        routes.on(&this, Self::drop_pages);
         this
     }
 
@@ -179,13 +181,23 @@ impl Distribution {
     }
 
     /// Chooses the nodes to run a query on. Returns `None` if this one had better run it alone.
-    pub(crate) fn choose_workers(&self, estimate: &Estimate, mode: Distribute) -> Option<WorkerSet> {
-        WorkerSet::choose(|rows| self.available_nodes(rows, mode), &self.0.me, estimate, mode)
+    pub(crate) fn choose_workers(&self, estimate: &Estimate, mode: Distribute, hedge: Hedge) -> Option<WorkerSet> {
+        WorkerSet::choose(|rows| self.available_nodes(rows, mode, hedge), &self.0.me, estimate, mode)
     }
 
     /// The nodes for a query that scans this many rows: one replica group, unless `mode` asks for every node.
-    fn available_nodes(&self, rows: u64, mode: Distribute) -> (Router, Option<GroupLoad>) {
-        let placement = self.placement();
+    fn available_nodes(&self, rows: u64, mode: Distribute, hedge: Hedge) -> (Router, Option<GroupLoad>) {
+        let mut placement = self.placement();
+        let lagging = if hedge == Hedge::Never || mode == Distribute::Always {
+            Vec::new()
+        } else {
+            self.0.detector.health().lagging(Instant::now())
+        };
+        for worker in lagging {
+            if placement.standby(&worker).is_some_and(|standby| standby.is_warm) {
+                placement = Arc::new(placement.without(&worker));
+            }
+        }
         if mode != Distribute::Auto {
             return (placement.router_of_all(), None);
         }
@@ -193,7 +205,7 @@ impl Distribution {
         (router, Some(load))
     }
 
-    /// Where blocks are cached now. The workers that this node is avoiding are absent from it.
+    /// Where blocks are cached now. The workers that this node has lost are absent from it.
     fn placement(&self) -> Arc<Placement> {
         let catalog = self.0.reader.latest_catalog();
         let mut placement = match &mut *self.0.placement.lock() {
@@ -204,13 +216,25 @@ impl Distribution {
             }
             last => last.insert((catalog.clone(), Arc::new(Placement::new(&catalog)))).1.clone(),
         };
-        let now = Instant::now();
-        let mut avoided = self.0.avoided_until.lock();
-        avoided.retain(|_, until| *until > now);
-        for worker in avoided.keys() {
-            placement = Arc::new(placement.without(worker));
+        let lost = self.0.detector.health().workers(|condition| condition == Condition::Lost, Instant::now());
+        for worker in lost {
+            // If the log has not lost it too, it may soon answer again.
+            if let Some(member) = catalog.members.get(&worker).filter(|member| member.state != MemberState::Down) {
+                self.0.detector.probe(member);
+            }
+            placement = Arc::new(placement.without(&worker));
         }
         placement
+    }
+
+    /// The nodes that can do a worker's part of a query. None of them is silent.
+    fn standby(&self, worker: &NodeName, settings: &QuerySettings) -> Option<Standby> {
+        let silent = self.0.detector.health().workers(|it| matches!(it, Condition::Silent(_)), Instant::now());
+        let others = silent.iter().filter(|other| *other != worker);
+        let placement = others.fold(self.placement(), |placement, other| Arc::new(placement.without(other)));
+        let standby = placement.standby(worker)?;
+        // That mode is for tests that expect every node to take part, however busy the machine is.
+        Some(Standby { is_warm: standby.is_warm && settings.distribute != Distribute::Always, ..standby })
     }
 
     pub(crate) fn new_query_id(&self) -> QueryId {
@@ -234,16 +258,7 @@ impl Distribution {
             return Ok(None);
         }
         let workers = Arc::new(workers);
-        let attempt = Arc::new(AttemptState {
-            distribution: self.clone(),
-            query,
-            id: AttemptId(self.0.host.random.next_u64()),
-            settings: state.config().get_extension::<QuerySettings>().unwrap_or_default(),
-            with_metrics,
-            _workers: workers.clone(),
-            delivery_error: Arc::default(),
-            busy_workers: Mutex::default(),
-        });
+        let attempt = self.new_attempt(query, context, Some(workers.clone()), with_metrics);
         // An error here means that the plan cannot be encoded. Stages will meet the same error, and report it in a way
         // that makes the query run on this node alone.
         if workers.may_gather()
@@ -252,6 +267,36 @@ impl Distribution {
             return Ok(Some(Attempt::new(attempt, gathered, context.clone())));
         }
         self.plan_stages(plan, &workers, attempt, state, context).await
+    }
+
+    /// An attempt that runs all of a plan on this node. It is for a hedge that finds no other nodes worth using.
+    pub(crate) fn attempt_alone(
+        &self,
+        query: QueryId,
+        plan: Arc<dyn ExecutionPlan>,
+        context: &Arc<TaskContext>,
+    ) -> Attempt {
+        Attempt::new(self.new_attempt(query, context, None, false), plan, context.clone())
+    }
+
+    fn new_attempt(
+        &self,
+        query: QueryId,
+        context: &TaskContext,
+        workers: Option<Arc<WorkerSet>>,
+        with_metrics: bool,
+    ) -> Arc<AttemptState> {
+        Arc::new(AttemptState {
+            distribution: self.clone(),
+            query,
+            id: AttemptId(self.0.host.random.next_u64()),
+            settings: context.session_config().get_extension::<QuerySettings>().unwrap_or_default(),
+            with_metrics,
+            _workers: workers,
+            delivery_error: Arc::default(),
+            tasks: Mutex::default(),
+            workers_tried: Mutex::default(),
+        })
     }
 
     async fn plan_stages(
@@ -268,7 +313,9 @@ impl Distribution {
         }
         // The library does not say when a task ends, so every worker counts as busy for the whole attempt.
         for worker in workers.others() {
-            attempt.task_started(worker);
+            let task = attempt.new_task_id();
+            attempt.task_started(task, worker);
+            attempt.rely_on(task);
         }
         let header = TaskHeader {
             epoch: self.0.reader.latest_catalog().epoch,
@@ -304,10 +351,6 @@ impl Distribution {
 
     fn codec(&self, divided: DividedScan) -> Codec {
         Codec { reader: self.0.reader.clone(), functions: self.0.sessions.functions().clone(), divided }
-    }
-
-    fn avoid(&self, worker: &NodeName) {
-        self.0.avoided_until.lock().insert(worker.clone(), Instant::now() + AVOID_FOR);
     }
 
     /// Closes the connections to nodes that have left the cluster.

@@ -1,8 +1,10 @@
-//! Takes a logical plan to rows: it optimises the plan, chooses where it runs, runs it, and retries it if a worker is lost.
+//! Takes a logical plan to rows: it optimises the plan, chooses where it runs, runs it, and runs it again if a worker
+//! lags or is lost.
 //!
 //! A query's subqueries and key filters are queries in their own right. They go through the same [`Execution`], so they
 //! share its settings and its memory pool.
 
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 
 use datafusion::arrow::array::{ArrayRef, RecordBatch, StringViewArray};
@@ -14,6 +16,7 @@ use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::statistics::{StatisticsArgs, StatisticsContext};
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use futures::TryStreamExt;
+use futures::future::{Either, select};
 use silt_core::{Error, Result};
 use silt_scan::leaf::Estimate;
 use silt_sql::error::from_datafusion;
@@ -21,7 +24,7 @@ use silt_sql::scratch;
 use tokio::sync::mpsc;
 
 use super::{Engine, subqueries};
-use crate::distributed::{self, Attempt, Distribution, FailedAttempt};
+use crate::distributed::{self, Attempt, AttemptOutcome, Distribution, FailedAttempt, ResultOwner};
 use crate::joins::{self, Runner};
 use crate::planner::WantedResult;
 use crate::planner::plan_cache::BoundPlan;
@@ -129,7 +132,8 @@ impl Execution {
     ) -> Result<Placement> {
         let estimate = Estimate::of(plan).await?;
         let distribution = self.engine.0.distribution.get();
-        let workers = distribution.and_then(|distribution| distribution.choose_workers(&estimate, mode));
+        let workers =
+            distribution.and_then(|distribution| distribution.choose_workers(&estimate, mode, self.settings.hedge));
 
         let mut state = self.state.clone();
         estimate.configure(state.config_mut(), workers.as_ref().map_or(1, |workers| workers.size()));
@@ -184,11 +188,10 @@ impl Execution {
                 Placement::Local(physical) => return self.stream_locally(physical, batches).await,
                 Placement::Distributed(attempt) => attempt,
             };
-            let physical = attempt.plan().clone();
-            let work = attempt.send_rows(batches.clone());
+            let place_again = || Box::pin(self.place(plan, bound, mode, with_metrics));
             attempts += 1;
-            match attempt.supervise(self.engine.0.threads.run_large(work)).await {
-                Ok(()) => return Ok(physical),
+            match self.run_hedged(attempt, place_again, &batches).await {
+                Ok(physical) => return Ok(physical),
                 Err(FailedAttempt::LostWorker(_)) if attempts < MAX_ATTEMPTS => {}
                 Err(FailedAttempt::Transient(_)) if attempts == 1 => {}
                 Err(FailedAttempt::Unsendable(why)) => {
@@ -200,6 +203,51 @@ impl Execution {
                 ) => return Err(error),
             }
         }
+    }
+
+    /// Runs an attempt. If a worker holds it up, runs a second one beside it, and the first to have rows for the client
+    /// goes on. Fails only once neither can succeed.
+    async fn run_hedged<F: Future<Output = Result<Placement>>>(
+        &self,
+        primary: Attempt,
+        place_again: impl FnOnce() -> F,
+        batches: &mpsc::Sender<RecordBatch>,
+    ) -> Result<Arc<dyn ExecutionPlan>, FailedAttempt> {
+        let threads = &self.engine.0.threads;
+        let result = ResultOwner::default();
+        let late = primary.until_late(&result);
+        let primary = primary.enter(&result).expect("the result is new");
+        let work = primary.send_rows(batches.clone());
+        let primary = pin!(primary.supervise(threads.run_large(work)));
+
+        let hedge = pin!(async {
+            late.await;
+            let attempt = place_again().await.ok().and_then(|placement| self.attempt_of(placement));
+            let Some(hedge) = attempt.and_then(|attempt| attempt.enter(&result)) else {
+                return Ok(AttemptOutcome::Yielded);
+            };
+            metrics::counter!("silt_query_hedged_attempts_total").increment(1);
+            let work = hedge.send_rows(batches.clone());
+            hedge.supervise(threads.run_admitted(work)).await
+        });
+
+        let outcome = match select(primary, hedge).await {
+            Either::Left((Ok(AttemptOutcome::Yielded), hedge)) => hedge.await,
+            Either::Right((Ok(AttemptOutcome::Yielded), primary)) => primary.await,
+            Either::Left((outcome, _)) | Either::Right((outcome, _)) => outcome,
+        };
+        match outcome? {
+            AttemptOutcome::Complete(physical) => Ok(physical),
+            AttemptOutcome::Yielded => unreachable!("an attempt yields only to one that is still running"),
+        }
+    }
+
+    fn attempt_of(&self, placement: Placement) -> Option<Attempt> {
+        let distribution = self.engine.0.distribution.get()?;
+        Some(match placement {
+            Placement::Distributed(attempt) => attempt,
+            Placement::Local(physical) => distribution.attempt_alone(self.id(distribution), physical, &self.context),
+        })
     }
 
     /// Runs a plan on this node alone. A small one stays on the thread that planned it, and a large one goes through

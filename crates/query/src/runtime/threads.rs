@@ -104,6 +104,15 @@ impl Threads {
         task.await
     }
 
+    /// Starts `work` at once in the pool for large queries. It is for the hedge of a query that was already admitted,
+    /// which must not queue behind the queries that are waiting for the same worker. Dropping the future stops it.
+    pub(crate) async fn run_admitted<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        self.spawn(&self.large, Instant::now(), work).await
+    }
+
     fn spawn<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
         &self,
         pool: &ThreadPool,

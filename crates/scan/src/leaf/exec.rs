@@ -127,6 +127,16 @@ impl ScanExec {
         }
     }
 
+    /// Whether this node has cached at least three quarters of the blocks that the scan would read from the store. To
+    /// find those it plans the scan, which may fetch footers and tombstones.
+    pub async fn is_mostly_cached(&self) -> Result<bool> {
+        let planned = self.plan_blocks().await?;
+        let context = &self.shared.get_or_init(|| self.start()).context;
+        let blocks = || planned.iter().flatten();
+        let missing = blocks().filter(|block| context.needs_store(&block.id, &self.spec.columns)).count();
+        Ok(missing * 4 <= blocks().count())
+    }
+
     /// Reads blocks, as the second half of [`Self::blocks`]. They may be any blocks of the scan's parts, under any
     /// masks.
     pub fn read(&self, planned: Vec<PlannedBlock>) -> BoxStream<'static, Result<ScanBlock>> {

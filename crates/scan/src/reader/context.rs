@@ -203,6 +203,14 @@ impl ReadContext {
         probation.note((block.part.id, block.block), keys, size_bytes).iter().for_each(|key| cache.remove(key));
     }
 
+    /// Whether reading these columns of a block would go to the store. A small file is cached with its footer.
+    pub fn needs_store(&self, block: &BlockId, columns: &[Column]) -> bool {
+        let is_large_file =
+            matches!(&block.part.origin, PartOrigin::File { footer, .. } if footer.bytes.end > SMALL_FILE_BYTES);
+        let is_cached = |column: &Column| self.reader.0.cache.contains(&self.vector_key(&(block.clone(), column.id)));
+        is_large_file && !written(std::slice::from_ref(block), columns).all(|(_, column)| is_cached(column))
+    }
+
     /// Brings these columns of these chunks into the cache, without returning them.
     pub async fn fetch_chunks(&self, chunks: &[BlockId], columns: &[Column]) -> Result<()> {
         let ids = written(chunks, columns).map(|(chunk, column)| (chunk.clone(), column.id));

@@ -202,10 +202,11 @@ impl Cluster {
         self.status().await.emulator.expect("the cluster needs --store=emulator").url
     }
 
-    /// The sum of a node's metric over all its labels.
+    /// The sum of a node's metric over all its labels, or the one sample if `name` has labels.
     pub async fn metric(&self, node: &str, name: &str) -> f64 {
         let (_, text) = get(&self.node(node).await.http, "/metrics").await;
-        let samples = text.lines().filter(|line| line.split([' ', '{']).next() == Some(name));
+        let samples =
+            text.lines().filter(|line| line.strip_prefix(name).is_some_and(|rest| rest.starts_with([' ', '{'])));
         samples.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum()
     }
 

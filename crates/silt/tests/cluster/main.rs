@@ -13,6 +13,7 @@ mod delta_nodes;
 mod durability;
 mod elastic;
 mod fused;
+mod hedging;
 mod local_files;
 mod log_disks;
 mod memory;

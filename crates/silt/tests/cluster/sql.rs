@@ -17,27 +17,32 @@ const QUERY_NODES: u16 = 3;
 
 #[tokio::test]
 async fn by_the_simple_protocol() {
-    run_files(Protocol::Simple, ("silt.distribute", "never"), "force_generic_plan").await;
+    run_files(Protocol::Simple, &[("silt.distribute", "never")], "force_generic_plan").await;
 }
 
 #[tokio::test]
 async fn by_the_extended_protocol() {
-    run_files(Protocol::Extended, ("silt.distribute", "never"), "force_custom_plan").await;
+    run_files(Protocol::Extended, &[("silt.distribute", "never")], "force_custom_plan").await;
 }
 
 #[tokio::test]
 async fn spread_over_several_nodes() {
-    run_files(Protocol::Simple, ("silt.distribute", "always"), "force_generic_plan").await;
+    run_files(Protocol::Simple, &[("silt.distribute", "always")], "force_generic_plan").await;
 }
 
 #[tokio::test]
 async fn shuffled_among_several_nodes() {
-    run_files(Protocol::Simple, ("silt.distribute", "shuffle"), "auto").await;
+    run_files(Protocol::Simple, &[("silt.distribute", "shuffle")], "auto").await;
+}
+
+#[tokio::test]
+async fn with_everything_hedged() {
+    run_files(Protocol::Simple, &[("silt.distribute", "always"), ("silt.hedge", "always")], "auto").await;
 }
 
 #[tokio::test]
 async fn from_summaries() {
-    run_files(Protocol::Simple, ("silt.reuse_aggregates", "always"), "auto").await;
+    run_files(Protocol::Simple, &[("silt.reuse_aggregates", "always")], "auto").await;
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -46,7 +51,7 @@ enum Protocol {
     Extended,
 }
 
-async fn run_files(protocol: Protocol, setting: (&'static str, &'static str), plans: &'static str) {
+async fn run_files(protocol: Protocol, settings: &[(&'static str, &'static str)], plans: &'static str) {
     let cluster = Cluster::with(&[&format!("--query-nodes={QUERY_NODES}")]).await;
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/sql");
     let mut files = Vec::from_iter(folder.read_dir().unwrap().map(|entry| entry.unwrap().path()));
@@ -59,7 +64,7 @@ async fn run_files(protocol: Protocol, setting: (&'static str, &'static str), pl
         let mut ports = (0..QUERY_NODES).map(|node| cluster.port + node).cycle();
         let mut runner = Runner::new(|| {
             let port = ports.next().unwrap();
-            let settings = [setting, ("plan_cache_mode", plans)];
+            let settings = [settings, &[("plan_cache_mode", plans)]].concat();
             async move { Ok(Session { wire: Wire::connect_with(port, &settings).await, protocol }) }
         });
         runner.add_label(if protocol == Protocol::Simple { "simple" } else { "extended" });

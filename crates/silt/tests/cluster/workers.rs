@@ -154,18 +154,24 @@ async fn compare_with_one_node(cluster: &Cluster, spread: &Client) {
 
 #[tokio::test]
 async fn a_worker_that_is_lost_in_mid_query_costs_a_retry() {
-    lose_workers("always").await;
+    lose_workers("always", "never").await;
+}
+
+#[tokio::test]
+async fn with_hedging_it_costs_a_failover() {
+    lose_workers("always", "auto").await;
 }
 
 #[tokio::test]
 async fn so_does_one_that_is_lost_in_mid_shuffle() {
-    lose_workers("shuffle").await;
+    lose_workers("shuffle", "auto").await;
 }
 
-async fn lose_workers(distribute: &str) {
+async fn lose_workers(distribute: &str, hedge: &str) {
     let cluster = with_table(3000).await;
     let client = spreading(&cluster, 3).await;
     rows(&client, &format!("SET silt.distribute = {distribute}")).await;
+    rows(&client, &format!("SET silt.hedge = {hedge}")).await;
     // Each needs a column that nobody has cached, so the store's outage holds it up.
     for (sql, answer, worker) in [("SELECT max(w) FROM t", "w9", "query-2"), ("SELECT min(w) FROM u", "w0", "query-3")]
     {
@@ -174,7 +180,11 @@ async fn lose_workers(distribute: &str) {
         rows(&client, &format!("CREATE TABLE {table} (k BIGINT PRIMARY KEY, v BIGINT, w TEXT)")).await;
         fill(&client, table, 0..3000).await;
         rows(&client, "CHECKPOINT").await;
-        let failed = async || cluster.metric("query-1", "silt_query_failed_attempts_total").await;
+        let counter = match (distribute, hedge) {
+            ("always", "auto") => r#"silt_query_hedges_total{cause="lost"}"#,
+            _ => "silt_query_failed_attempts_total",
+        };
+        let failed = async || cluster.metric("query-1", counter).await;
         let failed_before = failed().await;
         cluster.faults(r#"{"outage": true}"#).await;
         let fault = async {

@@ -1,27 +1,49 @@
-//! The coordinator's side of a gather: it starts each assignment, and reads its rows.
+//! The coordinator's side of a gather: it starts each assignment, [hedges](crate::distributed::hedging) it if it is late,
+//! and reads its rows.
 //!
-//! The coordinator's own assignment runs in place, and its rows are never encoded.
+//! A hedge divides the assignment's own slices among the nodes of its worker's standby, so it reads exactly the same rows.
+//! These *pieces* stand or fall together. The hedge has answered once every piece has returned a page, and it fails if any
+//! piece does:
+//!
+//! ```text
+//! primary   query-2: stripes 1 4 7 ──────────── (stopped) ─────────────╳ cancelled
+//! hedge                            query-1: stripes 1 7 ─────── page ┬─ owns the assignment
+//!                                  query-3: stripe 4 ─── page ───────┘
+//! ```
+//!
+//! Whichever of the two answers first owns the assignment, and the other is cancelled before any of its rows is read. If
+//! the owner fails later, its stream ends with the error, and that fails the whole attempt.
 
 use std::sync::{Arc, OnceLock};
-use std::task::Poll;
-use std::time::Duration;
 
 use bytes::Bytes;
 use datafusion::execution::TaskContext;
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use datafusion::execution::memory_pool::MemoryConsumer;
+use datafusion::physical_plan::metrics::{BaselineMetrics, ExecutionPlanMetricsSet};
+use datafusion::physical_plan::sorts::sort_preserving_merge::SortPreservingMergeExec;
+use datafusion::physical_plan::sorts::streaming_merge::StreamingMergeBuilder;
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use futures::future::BoxFuture;
+use futures::stream::{self, FuturesUnordered};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
+use itertools::Itertools;
+use metrics::counter;
+use parking_lot::Mutex;
+use silt_core::Result;
 use silt_core::catalog::Member;
-use silt_core::{Error, Result};
+use silt_sql::error::{from_datafusion, to_datafusion};
+use tokio::time::Instant;
 
-use super::messages::{NextPage, PageReply, RunAssignment};
-use super::pages;
-use super::worker::{BatchStream, execute, metrics_of};
+use super::messages::RunAssignment;
+use super::run::{AnsweredRun, FailedRun, then_call};
+use super::worker::BatchStream;
+use crate::Plan;
 use crate::distributed::assignment::Assignment;
 use crate::distributed::attempt::AttemptState;
+use crate::distributed::hedging::{self, AfterFailure, Condition, Ownership, Pace, Runner, Timeliness};
+use crate::settings::Hedge;
 
-/// An assignment may take any time. It is the attempt's heartbeat that notices a worker that is gone.
-const CALL_TIMEOUT: Duration = Duration::from_hours(24 * 7);
-
-/// One assignment, and the node that runs it.
+/// One assignment, and the node that runs it first.
 #[derive(Clone)]
 pub(super) struct GatherTask {
     pub member: Arc<Member>,
@@ -30,96 +52,263 @@ pub(super) struct GatherTask {
     pub report: Arc<OnceLock<String>>,
 }
 
-enum PageRequest {
-    First(RunAssignment),
-    Next(NextPage),
+/// What the assignments of one gather have in common.
+#[derive(Clone)]
+pub(super) struct Gather {
+    pub attempt: Arc<AttemptState>,
+    pub fragment: Plan,
+    pub encoded: Bytes,
+    pub pace: Arc<Mutex<Pace>>,
+    pub context: Arc<TaskContext>,
+}
+
+/// Why an assignment is hedged, from the weakest reason to the strongest. Each gives rise to at most one hedge.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Cause {
+    /// It is late, although its worker seemed healthy.
+    Late,
+    /// Its worker is known to be slow, and is behind the others again.
+    Slow,
+    Silent,
+    /// The session has `silt.hedge = always`.
+    Forced,
+    /// Its worker is gone, so the hedge is a failover.
+    Lost,
+}
+
+impl Cause {
+    fn label(self) -> &'static str {
+        match self {
+            Self::Late => "late",
+            Self::Slow => "slow",
+            Self::Silent => "silent",
+            Self::Forced => "forced",
+            Self::Lost => "lost",
+        }
+    }
+
+    /// Whether the primary is making progress, so that a hedge which needed the store would not be worth its requests.
+    fn needs_warm_nodes(self) -> bool {
+        matches!(self, Self::Late | Self::Slow)
+    }
+}
+
+/// The primary, which has no cause, or a hedge.
+#[derive(Clone, Copy)]
+struct Entrant {
+    runner: Runner,
+    cause: Option<Cause>,
+}
+
+type Answer = Result<Vec<(Arc<Member>, AnsweredRun)>, FailedRun>;
+
+/// One assignment, until it has an owner. At most one hedge runs at a time.
+struct Race {
+    gather: Gather,
+    task: GatherTask,
+    rows: u64,
+    started: Instant,
+    ownership: Ownership,
+    running: FuturesUnordered<BoxFuture<'static, (Entrant, Answer)>>,
+    /// The cause of the last hedge.
+    hedged_for: Option<Cause>,
 }
 
 impl GatherTask {
     /// The task's rows. Nothing is sent or run until the stream is polled.
-    pub fn rows(&self, attempt: &Arc<AttemptState>, fragment: Bytes, context: &Arc<TaskContext>) -> BatchStream {
-        let request = RunAssignment {
-            query: attempt.query,
-            attempt: attempt.id,
-            settings: attempt.settings.clone(),
-            with_metrics: attempt.with_metrics,
-            fragment,
-            assignment: self.assignment.clone(),
+    pub fn rows(&self, gather: Gather) -> BatchStream {
+        let task = self.clone();
+        async move { Race::new(gather, task).run().await }.try_flatten_stream().boxed()
+    }
+}
+
+impl Race {
+    fn new(gather: Gather, task: GatherTask) -> Self {
+        Self {
+            gather,
+            rows: task.assignment.rows_visited(),
+            task,
+            started: Instant::now(),
+            ownership: Ownership::default(),
+            running: FuturesUnordered::new(),
+            hedged_for: None,
+        }
+    }
+
+    /// Waits for an owner, and returns its rows. The other runner is dropped with the race, which cancels it.
+    async fn run(mut self) -> Result<BatchStream> {
+        let mode = self.gather.attempt.settings.hedge;
+        self.gather.attempt.distribution.0.hedge_budget.lock().earn(self.rows, self.started);
+        self.enter(None, vec![(self.task.member.clone(), self.task.assignment.clone())]);
+        if mode == Hedge::Always {
+            self.hedge(Cause::Forced);
+        }
+        loop {
+            let may_hedge = mode == Hedge::Auto && self.running.len() == 1;
+            tokio::select! {
+                biased;
+                Some((entrant, answer)) = self.running.next() => match answer {
+                    Ok(pieces) => return self.win(entrant, pieces),
+                    Err(failure) => self.fail(entrant, failure)?,
+                },
+                () = hedging::next_check(self.started.elapsed()), if may_hedge => {
+                    if let Some(cause) = self.cause_to_hedge() {
+                        self.hedge(cause);
+                    }
+                }
+            }
+        }
+    }
+
+    fn timeliness(&self) -> Option<Timeliness> {
+        self.gather.pace.lock().judge(self.rows, self.started.elapsed())
+    }
+
+    fn cause_to_hedge(&self) -> Option<Cause> {
+        match self.gather.attempt.distribution.0.detector.condition(&self.task.member.name) {
+            Condition::Silent(_) => Some(Cause::Silent),
+            Condition::Slow => (self.timeliness() != Some(Timeliness::Ahead)).then_some(Cause::Slow),
+            Condition::Healthy => (self.timeliness() >= Some(Timeliness::Late)).then_some(Cause::Late),
+            // The primary's run is about to fail by itself.
+            Condition::Lost => None,
+        }
+    }
+
+    /// Starts a hedge, if there is a place and a budget for one. Returns whether it did.
+    fn hedge(&mut self, cause: Cause) -> bool {
+        if self.hedged_for >= Some(cause) {
+            return false;
+        }
+        let attempt = &self.gather.attempt;
+        let node = &attempt.distribution.0;
+        let Some(standby) = attempt.distribution.standby(&self.task.member.name, &attempt.settings) else {
+            return false;
         };
-        let attempt = attempt.clone();
-        let report = self.report.clone();
-        if self.member.name == attempt.distribution.0.me.name {
-            let context = context.clone();
-            async move { run_here(&attempt, request, context, report) }.try_flatten_stream().boxed()
-        } else {
-            run_remotely(attempt, self.member.clone(), request, report)
+        // A pause is usually over before cold nodes could have fetched the rows, and fetching would evict their own.
+        if !standby.is_warm && cause < Cause::Forced {
+            return false;
+        }
+        if cause == Cause::Late && !node.hedge_budget.lock().try_spend(self.rows) {
+            return false;
+        }
+        let slices = standby.router.divide(&self.task.assignment.slices);
+        let pieces = self.task.assignment.in_pieces(slices).into_iter();
+        let pieces = pieces.map(|(index, piece)| (standby.router.members()[index].clone(), piece));
+        // The coordinator comes last, so that the others are under way before it starts on its own piece.
+        let pieces = pieces.sorted_by_key(|(member, _)| member.name == node.me.name).collect();
+        counter!("silt_query_hedges_total", "cause" => cause.label()).increment(1);
+        self.hedged_for = Some(cause);
+        self.enter(Some(cause), pieces);
+        true
+    }
+
+    fn enter(&mut self, cause: Option<Cause>, pieces: Vec<(Arc<Member>, Assignment)>) {
+        let runner = self.ownership.enter().expect("the race ends as soon as it has an owner");
+        let answer = self.gather.clone().answer(pieces, cause.is_some_and(Cause::needs_warm_nodes));
+        self.running.push(answer.map(move |answer| (Entrant { runner, cause }, answer)).boxed());
+    }
+
+    /// Returns an error if the failure is that of the whole assignment.
+    fn fail(&mut self, entrant: Entrant, failure: FailedRun) -> Result<()> {
+        match failure {
+            // Any other node would meet the same error, or else it is for the attempt to deal with.
+            FailedRun::Error(error) if entrant.cause.is_none() => return Err(error),
+            FailedRun::Declined => counter!("silt_query_hedges_declined_total").increment(1),
+            FailedRun::Error(_) | FailedRun::Lost(_) => {}
+        }
+        match self.ownership.fail(entrant.runner) {
+            AfterFailure::OthersGoOn => Ok(()),
+            AfterFailure::NobodyLeft => {
+                self.ownership = Ownership::default();
+                let may_fail_over = self.gather.attempt.settings.hedge != Hedge::Never;
+                if may_fail_over && self.hedge(Cause::Lost) { Ok(()) } else { Err(failure.into_error()) }
+            }
+            AfterFailure::OwnerFailed => unreachable!("the race ends as soon as it has an owner"),
+        }
+    }
+
+    fn win(mut self, entrant: Entrant, pieces: Vec<(Arc<Member>, AnsweredRun)>) -> Result<BatchStream> {
+        assert!(self.ownership.claim(entrant.runner), "the rows of two runners must never be mixed");
+        self.record_outcome(entrant);
+        let reports = pieces.iter().map(|(member, run)| (member.name.clone(), run.report.clone())).collect_vec();
+        let rows = self.gather.combine(pieces.into_iter().map(|(_, run)| run.into_rows()).collect())?;
+        if !self.gather.attempt.with_metrics {
+            return Ok(rows);
+        }
+        let report = self.task.report;
+        Ok(then_call(rows, move || {
+            let mut reports = reports.iter().filter_map(|(name, text)| match entrant.cause {
+                None => text.get().cloned(),
+                Some(cause) => Some(format!("Hedged ({}) on {name}:\n{}", cause.label(), text.get()?)),
+            });
+            report.get_or_init(|| reports.join(""));
+        }))
+    }
+
+    /// Lets the other assignments and later queries learn from how this one went.
+    fn record_outcome(&self, winner: Entrant) {
+        let timeliness = self.timeliness();
+        match winner.cause {
+            None => self.gather.pace.lock().record(self.rows, self.started.elapsed()),
+            Some(cause) => counter!("silt_query_hedges_won_total", "cause" => cause.label()).increment(1),
+        }
+        let worker = &self.task.member.name;
+        let mut health = self.gather.attempt.distribution.0.detector.health();
+        match (winner.cause, timeliness) {
+            (Some(Cause::Late | Cause::Slow | Cause::Silent), _) | (None, Some(Timeliness::VeryLate)) => {
+                health.was_late(worker, Instant::now());
+            }
+            (None, Some(Timeliness::Ahead | Timeliness::Prompt)) => health.was_prompt(worker),
+            _ => {}
         }
     }
 }
 
-fn run_here(
-    attempt: &AttemptState,
-    request: RunAssignment,
-    context: Arc<TaskContext>,
-    report: Arc<OnceLock<String>>,
-) -> Result<BatchStream> {
-    let plan = match attempt.distribution.decode_fragment(&request.fragment, request.assignment, &context) {
-        Ok(plan) => plan,
-        Err(error) => return Err(attempt.fail_delivery(error)),
-    };
-    let rows = execute(&plan, context)?;
-    // This stream is empty. It is polled once the rows have ended, which is when the metrics are complete.
-    let record_metrics = stream::poll_fn(move |_| {
-        if request.with_metrics {
-            report.get_or_init(|| metrics_of(&plan));
+impl Gather {
+    /// Runs each piece on its node, until all have returned a page or one has failed.
+    async fn answer(self, pieces: Vec<(Arc<Member>, Assignment)>, only_if_warm: bool) -> Answer {
+        let Self { attempt, encoded, context, .. } = &self;
+        let start = |(member, assignment): (Arc<Member>, Assignment)| {
+            let request = RunAssignment {
+                query: attempt.query,
+                attempt: attempt.id,
+                task: attempt.new_task_id(),
+                settings: attempt.settings.clone(),
+                with_metrics: attempt.with_metrics,
+                only_if_warm,
+                fragment: encoded.clone(),
+                assignment,
+            };
+            async move { Ok((member.clone(), AnsweredRun::start(attempt, &member, request, context).await?)) }
+        };
+        let runs: FuturesUnordered<_> = pieces.into_iter().map(start).collect();
+        let answer = runs.try_collect().await;
+        if attempt.settings.hedge == Hedge::Always {
+            hedging::random_handicap(&attempt.distribution.0.host.random).await;
         }
-        Poll::Ready(None)
-    });
-    Ok(rows.chain(record_metrics).boxed())
-}
+        answer
+    }
 
-fn run_remotely(
-    attempt: Arc<AttemptState>,
-    worker: Arc<Member>,
-    request: RunAssignment,
-    report: Arc<OnceLock<String>>,
-) -> BatchStream {
-    attempt.task_started(&worker);
-    let pages = stream::try_unfold(Some(PageRequest::First(request)), move |request| {
-        let attempt = attempt.clone();
-        let worker = worker.clone();
-        let report = report.clone();
-        async move {
-            let Some(request) = request else { return Ok::<_, Error>(None) };
-            let (rows, next) = fetch_page(&attempt, &worker, request, &report).await?;
-            let batches = stream::iter(pages::read(rows)?).map(Ok);
-            Ok(Some((batches, next.map(PageRequest::Next))))
+    /// Makes one stream of the rows of an assignment's pieces. If the fragment sorts them, they stay sorted.
+    fn combine(&self, mut pieces: Vec<BatchStream>) -> Result<BatchStream> {
+        if pieces.len() == 1 {
+            return Ok(pieces.remove(0));
         }
-    });
-    pages.try_flatten().boxed()
-}
-
-/// Returns one page, and the request for the next unless it was the last.
-async fn fetch_page(
-    attempt: &AttemptState,
-    worker: &Member,
-    request: PageRequest,
-    report: &OnceLock<String>,
-) -> Result<(Bytes, Option<NextPage>)> {
-    let rpc = &attempt.distribution.0.host.rpc;
-    let reply = match request {
-        PageRequest::First(request) => rpc.call(&worker.rpc, &request, CALL_TIMEOUT).await?,
-        PageRequest::Next(request) => rpc.call(&worker.rpc, &request, CALL_TIMEOUT).await?,
-    };
-    match reply {
-        PageReply::Partial { rows, next } => Ok((rows, Some(next))),
-        PageReply::Last { rows, report: text } => {
-            if let Some(text) = text {
-                report.set(text).ok();
-            }
-            attempt.task_ended(worker);
-            Ok((rows, None))
-        }
-        PageReply::Undecodable(error) => Err(attempt.fail_delivery(error)),
+        let Some(sorted) = self.fragment.downcast_ref::<SortPreservingMergeExec>() else {
+            return Ok(stream::select_all(pieces).boxed());
+        };
+        let schema = self.fragment.schema();
+        let adapt = |rows: BatchStream| {
+            Box::pin(RecordBatchStreamAdapter::new(schema.clone(), rows.map_err(to_datafusion))) as _
+        };
+        let merged = StreamingMergeBuilder::new()
+            .with_streams(pieces.into_iter().map(adapt).collect())
+            .with_schema(schema.clone())
+            .with_expressions(sorted.expr())
+            .with_metrics(BaselineMetrics::new(&ExecutionPlanMetricsSet::new(), 0))
+            .with_batch_size(self.context.session_config().batch_size())
+            .with_reservation(MemoryConsumer::new("the pieces of a hedge").register(self.context.memory_pool()))
+            .build();
+        Ok(merged.map_err(from_datafusion)?.map_err(from_datafusion).boxed())
     }
 }

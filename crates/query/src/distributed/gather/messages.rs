@@ -2,7 +2,7 @@
 //!
 //! [`RunAssignment`] carries the plan and the rows to scan, and its reply carries the result. That is the whole
 //! exchange, unless the result is longer than one [page](super::pages). Then the coordinator asks for each further
-//! page with [`NextPage`].
+//! page with [`NextPage`], or says with [`DropPages`] that it wants no more.
 
 use std::sync::Arc;
 
@@ -12,7 +12,7 @@ use silt_core::Error;
 use silt_host::rpc::{Lane, Request};
 
 use crate::distributed::assignment::Assignment;
-use crate::distributed::lease::AttemptId;
+use crate::distributed::lease::{AttemptId, TaskId};
 use crate::runtime::QueryId;
 use crate::settings::QuerySettings;
 
@@ -23,8 +23,12 @@ pub struct RunAssignment {
     pub query: QueryId,
     /// Names the lease that the work runs under.
     pub attempt: AttemptId,
+    /// Names the result, if it has more than one page.
+    pub task: TaskId,
     pub settings: Arc<QuerySettings>,
     pub with_metrics: bool,
+    /// Whether the worker should decline rather than read much from the store.
+    pub only_if_warm: bool,
     /// The encoded plan, which is the same for every worker.
     pub fragment: Bytes,
     pub assignment: Assignment,
@@ -36,9 +40,9 @@ impl Request for RunAssignment {
     type Reply = PageReply;
 }
 
-/// Asks for the next page of the result that the worker keeps under this number.
+/// Asks for the next page of a task's result.
 #[derive(Serialize, Deserialize)]
-pub struct NextPage(pub u64);
+pub struct NextPage(pub TaskId);
 
 impl Request for NextPage {
     const METHOD: &'static str = "query.more";
@@ -46,12 +50,23 @@ impl Request for NextPage {
     type Reply = PageReply;
 }
 
+/// Stops a task whose further pages are not wanted.
+#[derive(Serialize, Deserialize)]
+pub struct DropPages(pub TaskId);
+
+impl Request for DropPages {
+    const METHOD: &'static str = "query.drop";
+    type Reply = ();
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum PageReply {
     /// The end of the result. If metrics were asked for, `report` is the plan that ran, with its metrics.
     Last { rows: Bytes, report: Option<String> },
-    /// A page, and the request that fetches the one after it.
-    Partial { rows: Bytes, next: NextPage },
+    /// A page that is not the last.
+    Partial { rows: Bytes },
     /// The worker could not decode the plan, so the coordinator should run the query alone.
     Undecodable(Error),
+    /// The worker was asked to run the assignment only if it is warm, and it is not.
+    Declined,
 }

@@ -9,8 +9,8 @@
 //!                                         ╚═ Partial aggregate ◀─ Filter ◀─ Scan of query-2's assignment
 //! ```
 //!
-//! This file finds the fragments. [`coordinator`] and [`worker`] are the two ends that run them, and exchange
-//! [`messages`] that carry [`pages`] of rows. [`merge`] is the final step of an aggregate.
+//! This file finds the fragments. [`coordinator`] decides where and how often each assignment is [`run`], and [`worker`]
+//! is the other end. They exchange [`messages`] that carry [`pages`] of rows. [`merge`] is the final step of an aggregate.
 //!
 //! Any other plan needs rows to move between workers, and is divided into [stages](super::stages).
 
@@ -18,6 +18,7 @@ mod coordinator;
 mod merge;
 pub(super) mod messages;
 mod pages;
+mod run;
 mod worker;
 
 use std::fmt;
@@ -46,17 +47,19 @@ use datafusion::physical_plan::{
 use datafusion_proto::bytes::physical_plan_to_bytes_with_extension_codec;
 use futures::{TryStreamExt, stream};
 use itertools::Itertools;
+use parking_lot::Mutex;
 use silt_scan::fused::FusedExec;
 use silt_scan::join_output::JoinOutputExec;
 use silt_scan::leaf::{ScanExec, ScanSpec};
 use silt_sql::error::to_datafusion;
 
-use self::coordinator::GatherTask;
+use self::coordinator::{Gather, GatherTask};
 use self::merge::MergeExec;
 pub(super) use self::worker::PendingPages;
 use super::assignment::Assignment;
 use super::attempt::AttemptState;
 use super::codec::DividedScan;
+use super::hedging::Pace;
 use super::stages::is_identical_on_every_node;
 use super::worker_set::WorkerSet;
 use crate::Plan;
@@ -145,6 +148,7 @@ pub struct GatherExec {
     /// The fragment is encoded once for all nodes, without the slices of its divided scan.
     encoded: Bytes,
     tasks: Vec<GatherTask>,
+    pace: Arc<Mutex<Pace>>,
     attempt: Arc<AttemptState>,
     properties: Arc<PlanProperties>,
 }
@@ -177,7 +181,8 @@ impl GatherExec {
         let properties = Arc::new(PlanProperties::clone(fragment.properties()).with_partitioning(partitioning));
         let codec = attempt.distribution.codec(DividedScan::Encoding(scan.clone()));
         let encoded = physical_plan_to_bytes_with_extension_codec(fragment.clone(), &codec)?;
-        Ok(Arc::new(Self { fragment, encoded, tasks, attempt: attempt.clone(), properties }))
+        let pace = Arc::new(Mutex::new(Pace::new(tasks.len())));
+        Ok(Arc::new(Self { fragment, encoded, tasks, pace, attempt: attempt.clone(), properties }))
     }
 
     /// What each node ran, with its metrics, if they were asked for. Otherwise, the fragment that they all would run.
@@ -218,7 +223,14 @@ impl ExecutionPlan for GatherExec {
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         let tasks = self.tasks.iter().skip(partition).step_by(self.properties.partitioning.partition_count());
-        let rows = tasks.map(|task| task.rows(&self.attempt, self.encoded.clone(), &context));
+        let gather = Gather {
+            attempt: self.attempt.clone(),
+            fragment: self.fragment.clone(),
+            encoded: self.encoded.clone(),
+            pace: self.pace.clone(),
+            context,
+        };
+        let rows = tasks.map(|task| task.rows(gather.clone()));
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), stream::select_all(rows).map_err(to_datafusion))))
     }
 }

@@ -1,0 +1,93 @@
+//! The failure detector, which tells a worker that has stopped from one that is merely busy.
+//!
+//! A paused process closes no connection, so its assignment looks like a long one. But a busy worker answers a [`Ping`] in
+//! a millisecond, because the threads that serve its network go before its scans, and a stopped one answers nothing.
+//!
+//! A worker is probed only while a query waits for it or avoids it, and by one probe at a time, however many queries do.
+//! So an idle fleet sends none.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
+use serde::{Deserialize, Serialize};
+use silt_core::NodeName;
+use silt_core::catalog::Member;
+use silt_host::rpc::{Request, Routes, Rpc};
+use tokio::runtime::Handle;
+use tokio::time::Instant;
+
+use super::health::{Condition, Health, QUIET};
+use super::next_check;
+
+const PROBE_TIMEOUT: Duration = Duration::from_millis(1250);
+/// A probe's patience is spent in this many sleeps. If this node is itself paused, that ends only one of them, and the
+/// answer that was waiting for it is read before the next.
+const PATIENCE_STEPS: u32 = 3;
+
+#[derive(Serialize, Deserialize)]
+pub struct Ping;
+
+impl Request for Ping {
+    const METHOD: &'static str = "query.ping";
+    type Reply = ();
+}
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct FailureDetector {
+    rpc: Rpc,
+    /// Probes are timed on the runtime that serves the network, where no scan delays them.
+    network: Handle,
+    health: Arc<Mutex<Health>>,
+}
+
+impl FailureDetector {
+    pub fn new(rpc: Rpc, network: Handle, routes: &mut Routes) -> Self {
+        routes.on(&(), |(), Ping| async { Ok(()) });
+        Self { rpc, network, health: Arc::default() }
+    }
+
+    pub fn health(&self) -> MutexGuard<'_, Health> {
+        self.health.lock()
+    }
+
+    pub fn condition(&self, worker: &NodeName) -> Condition {
+        self.health().condition(worker, Instant::now())
+    }
+
+    /// Sends the worker a probe in the background, unless it has just been heard from or probed.
+    pub fn probe(&self, worker: &Arc<Member>) {
+        let patience = self.health().begin_probe(&worker.name, Instant::now());
+        if let Some(patience) = patience {
+            // This task outlives the query on purpose. The timeout of its call bounds it.
+            self.network.spawn(self.clone().send_probe(worker.clone(), patience));
+        }
+    }
+
+    /// Keeps probing the worker whenever it is quiet, and returns if it is lost.
+    pub async fn until_lost(&self, worker: &Arc<Member>) {
+        let started = Instant::now();
+        tokio::time::sleep(QUIET).await;
+        while self.condition(&worker.name) != Condition::Lost {
+            self.probe(worker);
+            next_check(started.elapsed()).await;
+        }
+    }
+
+    async fn send_probe(self, worker: Arc<Member>, patience: Duration) {
+        let notice_silence = async {
+            for _ in 0..PATIENCE_STEPS {
+                tokio::time::sleep(patience / PATIENCE_STEPS).await;
+            }
+            self.health().probe_overdue(&worker.name);
+            std::future::pending().await
+        };
+        let answer = tokio::select! {
+            biased;
+            answer = self.rpc.call(&worker.rpc, &Ping, PROBE_TIMEOUT) => answer,
+            never = notice_silence => never,
+        };
+        self.health().end_probe(&worker.name, answer.is_ok(), Instant::now());
+    }
+}
