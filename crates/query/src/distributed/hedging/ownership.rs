@@ -206,7 +206,7 @@ mod tests {
 
     #[test]
     fn the_exploration_catches_a_runner_that_delivers_out_of_turn() {
-        let ignores_the_answer: MayDeliver = |ownership, runner| ownership.claim(runner) || true;
+        let ignores_the_answer: MayDeliver = |ownership, runner| ownership.claim(runner) || ownership.owner().is_some();
         let takes_over_from_the_owner: MayDeliver = |ownership, runner| {
             if ownership.owner().is_some() {
                 ownership.state = State::Owned(runner);
