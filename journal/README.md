@@ -25,6 +25,7 @@ Many early figures come from a machine that was busy with other work, and say so
 **Reading**
 - [The object client](object-client.md), [the cache](cache.md), and [why it holds no LSNs](counts-not-snapshots.md)
 - [Sharing a load among waiters](single-flight.md), and saying what a stalled statement waits for
+- [A heat map, and where a new node gets its rows](heat-and-warming.md)
 - [Scan the delta at the readers, or on the delta nodes?](where-to-scan-the-delta.md)
 - [Spreading a query](spreading-a-query.md), and [planning a shape once](generic-plans.md)
 - [Filters, joins and groups inside the scan](inside-the-scan.md), and [sums straight from the codes](sums-on-codes.md)

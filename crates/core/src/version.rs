@@ -25,7 +25,8 @@ use crate::{Error, Result};
 /// 1. The first version.
 /// 2. The header of a proposal has an envelope, and so a version of its own.
 /// 3. The catalog has the rosters of the query nodes, and `cluster.json` has the memory of its nodes.
-pub const DATA_VERSION: u16 = 3;
+/// 4. The catalog has a heat map.
+pub const DATA_VERSION: u16 = 4;
 
 /// The version of the messages between nodes. It need not be raised together with [`DATA_VERSION`].
 pub const PROTOCOL_VERSION: u16 = 5;

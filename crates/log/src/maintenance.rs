@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use silt_core::catalog::{Checkpoint, Edit, Job, JobOutput, Member, Rosters};
+use silt_core::catalog::{Checkpoint, Edit, HeatMap, Job, JobOutput, Member, Rosters};
 use silt_core::{FileId, HashRange, JobId, Lsn, NodeName, TabletId};
 use silt_host::rpc::Request;
 
@@ -70,6 +70,8 @@ pub enum Maintenance {
     AbortStaging(StagingId),
     /// Replaces the rosters. It is refused unless their version is the one after the catalog's.
     SetRosters(Arc<Rosters>),
+    /// Adds the scans that one query node has recorded to the heat map.
+    AddHeat(HeatMap),
 }
 
 impl Maintenance {
@@ -85,7 +87,7 @@ impl Maintenance {
                 | FinishCheckpoint(_)
                 | RaiseHorizon { .. }
                 | ForgetRetired { .. }
-        ) || matches!(self, Pin { .. } | SavePin { .. } | Unpin(_))
+        ) || matches!(self, Pin { .. } | SavePin { .. } | Unpin(_) | AddHeat(_))
     }
 }
 

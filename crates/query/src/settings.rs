@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_scan::fused::Reuse;
+use silt_scan::warming::WarmingSettings;
 use silt_sql::types::TimeZone;
 
 silt_core::settings! {
@@ -24,6 +25,8 @@ silt_core::settings! {
         pub threads: usize = 0,
         /// A query that reads more rows than this runs on separate threads, so that it does not delay small queries.
         pub small_query_rows: usize = 1 << 20,
+        /// Cache warming.
+        pub warming: WarmingSettings = WarmingSettings::default(),
     }
 }
 

@@ -6,6 +6,7 @@
 //! 2. [`leaf`] is the scan operator at the foot of every plan. It prunes parts and blocks, and drops dead rows.
 //! 3. [`join_output`] wraps DataFusion's joins, so that they can be cancelled and their output stays small.
 //! 4. [`fused`] does the work of the filters, joins and aggregates above a scan, before its columns are decoded.
+//! 5. [`warming`] fills the cache before queries need it.
 //!
 //! `docs/architecture/scan.md` follows one query through them.
 
@@ -13,4 +14,5 @@ pub mod fused;
 pub mod join_output;
 pub mod leaf;
 pub mod reader;
+pub mod warming;
 mod yielding;

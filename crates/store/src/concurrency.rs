@@ -9,9 +9,12 @@ use tokio::time::Instant;
 /// Requests that were in flight together are refused together, and count as one signal.
 const SHRINK_INTERVAL: Duration = Duration::from_millis(100);
 const SUCCESSES_PER_PERMIT: u32 = 16;
+/// The limit doubles for each such period in which the store has not throttled.
+const DOUBLING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A bound on requests in flight, first come first served. It halves when the store throttles, and grows by
-/// one permit for every few successes.
+/// one permit for every few successes. It also recovers with time alone, or a process that was throttled once would
+/// meet its next burst of work, however much later, with the lowest limit.
 pub(crate) struct ConcurrencyLimit {
     free: Semaphore,
     max: usize,
@@ -24,6 +27,8 @@ struct LimitState {
     owed: usize,
     successes: u32,
     shrunk_at: Option<Instant>,
+    /// How often the limit has doubled since it shrank.
+    doublings: u32,
 }
 
 pub(crate) struct RequestPermit<'a> {
@@ -34,11 +39,12 @@ pub(crate) struct RequestPermit<'a> {
 impl ConcurrencyLimit {
     pub fn new(max: usize) -> Self {
         let max = max.max(1);
-        let state = LimitState { size: max, owed: 0, successes: 0, shrunk_at: None };
+        let state = LimitState { size: max, owed: 0, successes: 0, shrunk_at: None, doublings: 0 };
         Self { free: Semaphore::new(max), max, state: Mutex::new(state) }
     }
 
     pub async fn acquire(&self) -> RequestPermit<'_> {
+        self.recover(&mut self.state.lock());
         RequestPermit { limit: self, permit: self.free.acquire().await.ok() }
     }
 
@@ -51,15 +57,30 @@ impl ConcurrencyLimit {
         state.size -= lost;
         state.owed += lost - self.free.forget_permits(lost);
         state.shrunk_at = Some(Instant::now());
+        state.doublings = 0;
     }
 
     pub fn succeeded(&self) {
         let mut state = self.state.lock();
         state.successes = (state.successes + 1) % SUCCESSES_PER_PERMIT;
-        if state.successes == 0 && state.size < self.max {
-            state.size += 1;
-            self.free.add_permits(1);
+        if state.successes == 0 {
+            self.grow(&mut state, 1);
         }
+        self.recover(&mut state);
+    }
+
+    fn recover(&self, state: &mut LimitState) {
+        let Some(shrunk_at) = state.shrunk_at else { return };
+        while state.size < self.max && shrunk_at.elapsed() >= DOUBLING_INTERVAL * (state.doublings + 1) {
+            state.doublings += 1;
+            self.grow(state, state.size);
+        }
+    }
+
+    fn grow(&self, state: &mut LimitState, permits: usize) {
+        let permits = permits.min(self.max - state.size);
+        state.size += permits;
+        self.free.add_permits(permits);
     }
 }
 

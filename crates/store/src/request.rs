@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::StoreSettings;
 use crate::concurrency::ConcurrencyLimit;
 use crate::hedging::{Hedging, LatencyClass};
+use crate::pacing::Pacer;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
@@ -31,6 +32,8 @@ const MOST_HEDGES: u32 = 2;
 pub(crate) enum Priority {
     Query,
     Background,
+    /// Background work that also waits for the [`Pacer`].
+    Paced,
 }
 
 #[derive(Clone, Copy)]
@@ -71,6 +74,7 @@ pub(crate) struct RequestSender {
     all: ConcurrencyLimit,
     /// Background work passes through this first, so it can never fill `all`, nor queue far ahead of a query.
     background: ConcurrencyLimit,
+    pacer: Pacer,
     hedging: Mutex<Hedging>,
     random: Random,
 }
@@ -80,6 +84,7 @@ impl RequestSender {
         Self {
             all: ConcurrencyLimit::new(settings.max_requests),
             background: ConcurrencyLimit::new(settings.max_background_requests),
+            pacer: Pacer::new(),
             hedging: Mutex::new(Hedging::new(settings.max_hedge_percent)),
             settings,
             random,
@@ -90,6 +95,8 @@ impl RequestSender {
     where
         F: Future<Output = Result<T, AttemptFailure>>,
     {
+        // The wait for a first turn is our own doing, so it does not count towards the deadline.
+        self.pace(request).await;
         let mut last_failure = String::from("no reply");
         let keep_trying = async {
             let mut backoff = FIRST_BACKOFF;
@@ -101,6 +108,7 @@ impl RequestSender {
                 };
                 counter!("silt_store_retries_total", "kind" => request.kind).increment(1);
                 sleep(self.random.jitter(backoff)).await;
+                self.pace(request).await;
                 backoff = LONGEST_BACKOFF.min(backoff * 2);
             }
         };
@@ -111,13 +119,19 @@ impl RequestSender {
         })
     }
 
+    async fn pace(&self, request: StoreRequest) {
+        if request.priority == Priority::Paced {
+            self.pacer.wait_for_turn().await;
+        }
+    }
+
     /// An attempt, and its hedges if it needs them. They share one permit.
     async fn send_hedged<T, F>(&self, request: StoreRequest, attempt: &impl Fn() -> F) -> Result<T, AttemptFailure>
     where
         F: Future<Output = Result<T, AttemptFailure>>,
     {
         let _background_permit =
-            if request.priority == Priority::Background { Some(self.background.acquire().await) } else { None };
+            if request.priority != Priority::Query { Some(self.background.acquire().await) } else { None };
         let _permit = self.all.acquire().await;
         let class = LatencyClass::of(request.kind, request.size_bytes);
         let started = Instant::now();
@@ -176,7 +190,11 @@ impl RequestSender {
             outcome.unwrap_or_else(|_| Err(AttemptFailure::Transient(format!("no reply within {allowed:?}"))));
         if let Err(AttemptFailure::Throttled(_)) = outcome {
             counter!("silt_store_throttled_total").increment(1);
-            self.all.throttled();
+            // Background work gives way whoever was refused. Queries give way only to their own refusals.
+            if request.priority == Priority::Query {
+                self.all.throttled();
+            }
+            self.pacer.throttled();
             self.background.throttled();
             self.hedging.lock().throttled();
         }

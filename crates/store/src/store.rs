@@ -112,6 +112,17 @@ impl Store {
         Self { received_bytes: Some(received_bytes), ..self.clone() }
     }
 
+    /// The same store, for filling a cache ahead of need. Its requests are background work, and are also
+    /// [paced](crate::pacing), because many nodes may be doing the same.
+    #[must_use]
+    pub fn paced(&self) -> Self {
+        Self { priority: Priority::Paced, ..self.clone() }
+    }
+
+    pub fn is_paced(&self) -> bool {
+        self.priority == Priority::Paced
+    }
+
     /// A whole object, which must exist.
     pub async fn get(&self, name: &ObjectName) -> Result<Bytes> {
         self.get_if_present(name).await?.ok_or_else(|| missing(name))

@@ -58,7 +58,7 @@ pub async fn start(node: &Context, workload: &Workload, routes: &mut Routes, tas
         ..CacheSettings::default()
     };
     let reader = TableReader::open(&host, store, log.clone(), delta.clone(), Path::new(""), cache).await;
-    reader.lend_to_peers(routes);
+    reader.lend_to_peers(routes, u64::MAX);
     let small_query_rows = *[10, 1 << 20].choose(&mut random).unwrap();
     // With more threads DataFusion repartitions, and then wakes its outputs in the order of a randomly seeded hash map.
     let settings = EngineSettings { threads: 1, small_query_rows, ..Default::default() };

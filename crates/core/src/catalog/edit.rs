@@ -7,8 +7,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Checkpoint, Job, JobOutput, Member, Pin, Relation, Retired, Rosters, Split, Table, Tablet, View};
-use crate::{HashRange, JobId, Lsn, NodeName, ObjectName, Schema, TableId, TabletId};
+use super::{
+    Catalog, Checkpoint, HeatMap, Job, JobOutput, Member, Pin, Relation, Retired, Rosters, Split, Table, Tablet, View,
+};
+use crate::{HashRange, JobId, Lsn, NodeName, ObjectName, Schema, TableId, TabletId, UnixMillis};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Edit {
@@ -94,6 +96,10 @@ pub enum Edit {
     },
     SetFolding(bool),
     SetRosters(Arc<Rosters>),
+    AddHeat {
+        recorded: HeatMap,
+        now: UnixMillis,
+    },
 }
 
 impl Catalog {
@@ -125,6 +131,7 @@ impl Catalog {
                 self.retire_tablets(lsn, *table);
                 self.names.remove(&self.tables[table].name);
                 self.tables.remove(table);
+                self.heat.tables.remove(table);
             }
             Edit::NoteRekeying { table } => Arc::make_mut(&mut self.tables[table]).rekeyed_at = lsn,
             Edit::PutView { name, view } => {
@@ -184,6 +191,7 @@ impl Catalog {
             }
             Edit::SetFolding(on) => self.folding = *on,
             Edit::SetRosters(rosters) => self.rosters = rosters.clone(),
+            Edit::AddHeat { recorded, now } => self.heat.add(recorded, *now),
         }
     }
 

@@ -7,6 +7,7 @@
 
 mod edit;
 mod file;
+mod heat;
 mod member;
 mod roster;
 mod rules;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::edit::Edit;
 pub use self::file::{Bitmap, ColumnStats, File, KeyIndex};
+pub use self::heat::{Heat, HeatMap, SCAN_HEAT, TableHeat, Window};
 pub use self::member::{Member, MemberState, Role};
 pub use self::roster::{Duty, NextRoster, ReplicaGroup, Roster, Rosters};
 pub use self::rules::Rules;
@@ -57,6 +59,8 @@ pub struct Catalog {
     /// Whether the scheduler may start folds.
     pub folding: bool,
     pub next: NextIds,
+    #[serde(deserialize_with = "crate::version::since::<4, _, _>")]
+    pub heat: HeatMap,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -146,6 +150,7 @@ impl Catalog {
             open_checkpoint: None,
             retired: Vector::new(),
             folding: true,
+            heat: HeatMap::default(),
             next: NextIds { table: TableId(1), tablet: TabletId(1), job: JobId(1) },
         }
     }

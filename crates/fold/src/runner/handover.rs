@@ -9,27 +9,39 @@
 //! | some do not, in time | answers | swap: the trouble is their own, and must not stop all folding |
 //! | some do not, in time | is away | the job fails, and is done again when the store is back |
 //!
+//! A reader is waited for only until `warm_timeout`, or until the log marks it down. None is waited for while the delta is
+//! under pressure, since the swap is what relieves that.
+//!
 //! No answer depends on any of this.
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use itertools::Itertools;
-use silt_core::catalog::{Job, JobOutput, MemberState, Role};
+use silt_core::catalog::{Catalog, Job, JobOutput, Member, MemberState, Role};
 use silt_core::{Extent, Result};
 use silt_log::WarmOutput;
+use tokio::time::sleep;
 
 use crate::Context;
 
 pub(super) async fn wait(context: &Context, job: &Arc<Job>, output: &Arc<JobOutput>) -> Result<()> {
-    let Context { host, log, delta, store, settings, .. } = context;
+    let Context { log, delta, store, settings, .. } = context;
     let catalog = log.latest().catalog;
     let request = WarmOutput { job: job.clone(), output: output.clone() };
     let readers = catalog.members_with(Role::Query).filter(|member| member.state == MemberState::Up);
-    let readers = readers.map(|reader| host.rpc.call(&reader.rpc, &request, settings.warm_timeout)).collect_vec();
-    let (have_indexes, warm) =
-        futures::join!(delta.await_indexes(&catalog, job, output, settings.index_timeout), join_all(readers));
-    if have_indexes && warm.iter().all(Result::is_ok) {
+    let readers = join_all(readers.map(|reader| is_warm(context, reader, &request)).collect_vec());
+    let readers = async {
+        tokio::select! {
+            biased;
+            answers = readers => answers.into_iter().all(|is_warm| is_warm),
+            () = until_pressed(context) => false,
+        }
+    };
+    let (have_indexes, are_warm) =
+        futures::join!(delta.await_indexes(&catalog, job, output, settings.index_timeout), readers);
+    if have_indexes && are_warm {
         return Ok(());
     }
     // Someone is not ready. Reading one byte tells whether the store is to blame.
@@ -38,4 +50,25 @@ pub(super) async fn wait(context: &Context, job: &Arc<Job>, output: &Arc<JobOutp
         store.get_extent(&Extent { object: object.clone(), bytes: 0..1 }).await?;
     }
     Ok(())
+}
+
+async fn is_warm(context: &Context, reader: &Member, request: &WarmOutput) -> bool {
+    let mut catalogs = context.log.watch();
+    let is_gone =
+        |catalog: &Arc<Catalog>| catalog.members.get(&reader.name).is_none_or(|it| it.state == MemberState::Down);
+    tokio::select! {
+        biased;
+        answer = context.host.rpc.call(&reader.rpc, request, context.settings.warm_timeout) => answer.is_ok(),
+        _ = catalogs.wait_for(is_gone).map(drop) => false,
+    }
+}
+
+/// Returns once some delta node is under pressure. Most handovers end before it first asks.
+async fn until_pressed(context: &Context) {
+    loop {
+        sleep(context.settings.scheduler_interval).await;
+        if context.log.reports().await.is_ok_and(|reports| reports.delta_pressure >= context.settings.pressure_ratio) {
+            return;
+        }
+    }
 }

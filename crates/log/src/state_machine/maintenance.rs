@@ -165,6 +165,11 @@ impl StateMachine {
                 require(is_sound, "a group or a node is listed twice")?;
                 Some(Edit::SetRosters(rosters))
             }
+            Maintenance::AddHeat(mut recorded) => {
+                recorded.tables =
+                    recorded.tables.into_iter().filter(|(id, _)| catalog.tables.contains_key(id)).collect();
+                Some(Edit::AddHeat { recorded, now: self.now })
+            }
         })
     }
 }

@@ -11,7 +11,7 @@ use parquet::errors::ParquetError;
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 use parquet::file::reader::{ChunkReader, Length};
 use silt_core::error::contain_panics;
-use silt_core::{ColumnId, ColumnType, Error, Result};
+use silt_core::{Class, ColumnId, ColumnType, Error, Result, Value};
 
 use super::{CONTENTS_KEY, StoredVector, TableOfContents};
 use crate::{BLOCK_ROWS, Bounds, Vector, arrow_type};
@@ -82,6 +82,23 @@ impl FileLayout {
     /// In the type that the column was written as.
     pub fn bounds(&self, block: u32, column: ColumnId) -> Option<&Bounds> {
         self.stored(block, column).map(|(_, stored)| &stored.bounds)
+    }
+
+    /// About how much memory the result of [`Self::decode`] holds. It is exact enough for integers, and a guess for text.
+    pub fn vector_bytes(&self, block: u32, column: ColumnId) -> Option<u64> {
+        let (index, StoredVector { bounds, is_dictionary, .. }) = self.stored(block, column)?;
+        let rows = u64::from(bounds.rows);
+        let code_bytes = |highest: u128| (u64::from(highest.checked_ilog2().unwrap_or(0)) / 8 + 1).next_power_of_two();
+        let unpacked = || self.plain.metadata().row_group(block as usize).column(index).uncompressed_size() as u64;
+        let values = match (self.contents.columns[index].1.class(), &bounds.min, &bounds.max) {
+            (Class::Bytes, ..) if *is_dictionary => unpacked().max(rows),
+            (Class::Bytes, ..) => unpacked().max(4 * rows),
+            (_, Value::Int(min), Value::Int(max)) => rows * code_bytes(max.abs_diff(*min).into()),
+            (_, Value::Decimal(min), Value::Decimal(max)) => rows * code_bytes(max.abs_diff(*min)),
+            (Class::Float, ..) => rows * 8,
+            _ => rows,
+        };
+        Some(values + if bounds.nulls > 0 { rows / 8 } else { 0 })
     }
 
     /// Checks and decodes the bytes of [`Self::byte_range`]. The vector does not keep them alive.

@@ -5,7 +5,7 @@ use silt_formats::Record;
 
 use super::gather::messages;
 use super::stages::worker;
-use super::{codec, hedging, lease, warming};
+use super::{codec, hedging, lease};
 use crate::activity::ListQueries;
 
 /// These libraries encode plans and rows, and may do so differently in each major version.
@@ -19,7 +19,6 @@ fn query_messages() {
         .request::<messages::DropPages>()
         .request::<lease::LeaseUpdate>()
         .request::<hedging::probes::Ping>()
-        .request::<warming::RecentScans>()
         .request::<ListQueries>()
         .postcard::<codec::Operator>("operator")
         .json::<worker::TaskHeader>("task-header")

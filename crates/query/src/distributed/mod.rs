@@ -52,6 +52,7 @@ use silt_host::Host;
 use silt_host::rpc::Routes;
 use silt_scan::leaf::Estimate;
 use silt_scan::reader::TableReader;
+use silt_scan::warming::{Loader, WarmingSettings};
 use silt_sql::error::from_datafusion;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
@@ -68,7 +69,7 @@ use self::routing::Router;
 use self::stages::channels::Channels;
 use self::stages::worker::{TaskHeader, TaskSessions};
 use self::stages::{StagePlanner, url_of};
-use self::warming::{RecentScans, WarmingPermits};
+use self::warming::Warming;
 use self::worker_set::WorkerSet;
 use crate::activity::{ListQueries, RunningQuery};
 use crate::runtime::{QueryId, Sessions, TaskThreads};
@@ -100,7 +101,7 @@ struct DistributionState {
     balancer: Balancer,
     /// The latest version of the rosters under which this node has loaded its share.
     loaded_version: AtomicU64,
-    warming: WarmingPermits,
+    warming: Warming,
 }
 
 impl Distribution {
@@ -111,6 +112,7 @@ impl Distribution {
         reader: TableReader,
         sessions: Sessions,
         threads: TaskThreads,
+        warming: WarmingSettings,
         routes: &mut Routes,
     ) -> Self {
         let network = Handle::current();
@@ -120,8 +122,8 @@ impl Distribution {
             leases.update(update);
             Ok(())
         });
-        reader.lend_to_peers(routes);
-        routes.on(&reader, |reader, RecentScans| async move { Ok(reader.usage().lately()) });
+        reader.lend_to_peers(routes, warming.max_lent_bytes_per_second);
+        let loader = Loader::new(reader.clone(), me.name.clone(), host.random.clone(), warming);
         let tasks = TaskSessions {
             sessions: sessions.clone(),
             reader: reader.clone(),
@@ -146,7 +148,7 @@ impl Distribution {
             placement: Mutex::default(),
             balancer: Balancer::default(),
             loaded_version: AtomicU64::default(),
-            warming: WarmingPermits::default(),
+            warming: Warming::new(loader),
         }));
         routes.on(&this, Self::warm_output);
         routes.on(&this, Self::run_assignment);

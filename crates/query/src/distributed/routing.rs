@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use silt_core::catalog::{Catalog, Member, MemberState, Role};
+use silt_core::catalog::Member;
 use silt_core::{NodeName, PartId};
 use silt_part::BLOCK_ROWS;
 use xxhash_rust::xxh3::xxh3_64;
@@ -117,11 +117,6 @@ impl Router {
     /// A router to other members. A stripe whose owner is among them keeps that owner, unless members were added.
     pub fn among(&self, members: impl IntoIterator<Item = Arc<Member>>) -> Self {
         Self { preferred: self.preferred.clone(), is_spread: self.is_spread, ..Self::new(members) }
-    }
-
-    /// The query nodes that take work.
-    pub fn up_in(catalog: &Catalog) -> impl Iterator<Item = Arc<Member>> {
-        catalog.members_with(Role::Query).filter(|member| member.state == MemberState::Up).cloned()
     }
 
     pub fn members(&self) -> &[Arc<Member>] {
@@ -233,6 +228,7 @@ mod tests {
     use std::collections::BTreeMap;
 
     use proptest::prelude::*;
+    use silt_core::catalog::{MemberState, Role};
 
     use super::*;
 

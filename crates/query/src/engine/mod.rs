@@ -93,8 +93,17 @@ impl Engine {
         let EngineState { reader, sessions, threads, distribution, .. } = &*self.0;
         let sessions = sessions.clone();
         routes.on(self, |engine, ListQueries| async move { Ok(engine.0.activity.running()) });
-        distribution
-            .get_or_init(|| Distribution::new(host.clone(), me, reader.clone(), sessions, threads.for_tasks(), routes))
+        distribution.get_or_init(|| {
+            Distribution::new(
+                host.clone(),
+                me,
+                reader.clone(),
+                sessions,
+                threads.for_tasks(),
+                self.0.settings.warming.clone(),
+                routes,
+            )
+        })
     }
 
     /// Says how to fill `silt.node_settings`. Only the binary knows the settings of every crate.

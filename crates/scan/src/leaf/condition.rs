@@ -156,6 +156,33 @@ impl Condition {
         }
     }
 
+    /// The lowest and highest values that it may allow in `column`. A null is no bound.
+    pub fn range_of(&self, column: ColumnId) -> (Value, Value) {
+        let order = |a: &Value, b: &Value| a.as_datum().total_cmp(b.as_datum());
+        let ranges = |members: &[Self]| -> (Vec<_>, Vec<_>) { members.iter().map(|it| it.range_of(column)).unzip() };
+        let is_bound = |value: &Value| *value != Value::Null;
+        let (low, high) = match self {
+            Self::All(all) => {
+                let (lows, highs) = ranges(all);
+                (lows.into_iter().filter(is_bound).max_by(order), highs.into_iter().min_by(order))
+            }
+            Self::Any(any) => {
+                let (lows, highs) = ranges(any);
+                let is_bounded = lows.iter().all(is_bound);
+                (lows.into_iter().min_by(order).filter(|_| is_bounded), highs.into_iter().max_by(order))
+            }
+            Self::Within(id, low, high) if *id == column => {
+                let value = |bound: &Bound<Value>| match bound {
+                    Included(value) | Excluded(value) => Some(value.clone()),
+                    Unbounded => None,
+                };
+                (value(low), value(high))
+            }
+            Self::Within(..) | Self::IsNull(_) => (None, None),
+        };
+        (low.unwrap_or(Value::Null), high.unwrap_or(Value::Null))
+    }
+
     /// The encoded primary keys of all rows that can meet the condition, if it fixes every key column and allows at
     /// most [`MAX_KEYS`] of them.
     pub fn keys(&self, schema: &Schema) -> Option<Vec<Bytes>> {
@@ -272,6 +299,19 @@ mod tests {
         let added_later = ZoneMap::of_backfill(&column);
         assert!(at_least(900).may_hold(&|_| Some(added_later)));
         assert!(!Condition::IsNull(ColumnId(1)).may_hold(&|_| Some(added_later)));
+    }
+
+    #[test]
+    fn a_range_covers_every_branch() {
+        let range = |filter: Expr| Condition::from_filters(&[filter], &schema()).range_of(ColumnId(1));
+        let between = |low: i64, high: i64| col("a").gt_eq(lit(low)).and(col("a").lt(lit(high)));
+        assert_eq!(
+            range(between(1, 9).and(between(3, 12)).and(col("v").eq(lit(0_i64)))),
+            (Value::Int(3), Value::Int(9))
+        );
+        assert_eq!(range(between(1, 2).or(between(5, 6))), (Value::Int(1), Value::Int(6)));
+        assert_eq!(range(between(1, 2).or(col("a").gt(lit(7_i64)))), (Value::Int(1), Value::Null));
+        assert_eq!(range(between(1, 2).or(col("v").eq(lit(0_i64)))), (Value::Null, Value::Null));
     }
 
     #[test]

@@ -51,7 +51,7 @@ impl Estimate {
             match node {
                 LogicalPlan::TableScan(scan) => {
                     match source_as_provider(&scan.source).ok().and_then(SiltTable::from_provider) {
-                        Some(table) => scans.push((table, &scan.filters)),
+                        Some(table) => scans.push((table, scan)),
                         None => is_complete = false,
                     }
                 }
@@ -64,7 +64,12 @@ impl Estimate {
         });
         visited.map_err(from_datafusion)?;
         let groups = aggregates.iter().map(|aggregate| groups_of(aggregate, scans.iter().map(|scan| &*scan.0))).max();
-        let scans = try_join_all(scans.iter().map(|(table, filters)| table.prune(filters))).await?;
+        let specs = try_join_all(scans.iter().map(|(table, scan)| table.prune(&scan.filters))).await?;
+        // A scan with a limit stops after its first few blocks, so it says nothing of the rest.
+        for ((table, scan), spec) in scans.iter().zip(&specs).filter(|((_, scan), _)| scan.fetch.is_none()) {
+            table.record_heat(spec, scan.projection.as_ref());
+        }
+        let scans = specs;
         let rows = scans.iter().map(|scan| scan.rows_visited()).sum();
         Ok(Self { scans, groups: groups.unwrap_or(0).min(rows), is_complete })
     }

@@ -167,7 +167,7 @@ impl ScanExec {
         let context = self.reader.read_context(spec.at, counters.reads.clone()).with_priority(priority);
         context.touch(spec.slices.iter().map(|slice| &*slice.part));
         if !spec.is_lookup() {
-            self.reader.usage().record(spec.table, spec.columns.iter().map(|column| column.id), spec.is_of_big_table());
+            self.reader.usage().record(spec.table, spec.columns.iter().map(|column| column.id));
         }
         let planning = {
             let context = context.clone();

@@ -22,6 +22,9 @@ pub struct ScanSpec {
     pub table_name: String,
     /// The rows in all of the table's parts, dead or alive, pruned or not. Zero for a look-up by key.
     pub table_rows: u64,
+    /// The highest value of the sort key, if the filters bound that from below. Only the coordinator knows it.
+    #[serde(skip)]
+    pub newest: Option<i64>,
     pub at: Lsn,
     pub columns: Vec<Column>,
     /// The table's primary key.

@@ -11,7 +11,7 @@ use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use silt_core::catalog::Table;
+use silt_core::catalog::{Table, Window};
 use silt_core::{Result, TableId, Value};
 use silt_sql::error::to_datafusion;
 
@@ -80,6 +80,16 @@ impl SiltTable {
         Ok(spec)
     }
 
+    /// Adds a scan that [`Self::prune`] has planned to the heat map. A look-up by key adds nothing.
+    pub(super) fn record_heat(&self, spec: &ScanSpec, projection: Option<&Vec<usize>>) {
+        let schema = &self.table.schema;
+        let Some(&sort_column) = schema.order_by.first().filter(|_| !spec.is_lookup()) else { return };
+        let (low, high) = spec.condition.range_of(sort_column);
+        let is_read = |index: &usize| projection.is_none_or(|indexes| indexes.contains(index));
+        let columns = (0..schema.columns.len()).filter(is_read).map(|index| schema.columns[index].id);
+        self.reader.record_heat(self.table.id, &Window::of_scan(low, high, spec.newest), columns);
+    }
+
     /// A limit on the number of distinct values in a column, if the catalog gives one. Integers that lie between the
     /// same multiples of `step` count as one.
     pub fn most_values(&self, name: &str, step: u64) -> Option<u64> {
@@ -103,6 +113,7 @@ impl SiltTable {
             table: self.table.id,
             table_name: self.table.name.clone(),
             table_rows: 0,
+            newest: None,
             at: self.snapshot.lsn(),
             columns: Vec::new(),
             key: schema.key.clone(),
@@ -122,7 +133,10 @@ impl SiltTable {
                 self.reader.locate(&self.snapshot, &self.table, &keys).await?.into_iter().map(slice).collect();
             return Ok(spec);
         }
-        for part in self.reader.describe(&self.snapshot, &self.table, &spec.condition.columns()).await?.parts() {
+        let view = self.reader.describe(&self.snapshot, &self.table, &spec.condition.columns()).await?;
+        let sort_column = schema.order_by.first().filter(|&&column| spec.condition.range_of(column).0 != Value::Null);
+        spec.newest = sort_column.and_then(|&column| view.newest(column));
+        for part in view.parts() {
             spec.table_rows += u64::from(part.rows());
             let may_match = spec.condition.may_hold(&|column| ZoneMap::of_part(schema.column(column)?, part));
             let unpruned = if may_match { part.to_part() } else { None };

@@ -81,7 +81,7 @@ fn written<'a>(blocks: &'a [BlockId], columns: &'a [Column]) -> impl Iterator<It
 }
 
 /// One column of one block.
-pub(super) type VectorId = (BlockId, ColumnId);
+pub(crate) type VectorId = (BlockId, ColumnId);
 
 /// The reader, together with the snapshot and the counters of one scan. It is cheap to clone.
 #[derive(Clone)]
@@ -156,8 +156,8 @@ impl ReadContext {
         let _permit = self
             .reserve_fetch(if footer.bytes.end <= SMALL_FILE_BYTES { footer.bytes.end } else { footer.size_bytes() })
             .await;
-        let reader = self.reader.clone();
-        let fetch = async move || Ok(reader.read_or_borrow(&[key], read).await?.remove(0));
+        let context = self.clone();
+        let fetch = async move || Ok(context.read_or_borrow(&[key], read).await?.remove(0));
         let entry = waiting_for(|| self.describe_parts([part]), self.reader.0.cache.get_or_fetch(key, fetch)).await;
         Ok(Some(entry.map_err(|error| error.context(part.id))?.into_footer()))
     }
@@ -236,12 +236,12 @@ impl ReadContext {
             }
             let ids = missing;
             let parts = this.describe_parts(ids.iter().map(|(block, _)| &*block.part));
-            waiting_for(|| parts, this.reader.read_or_borrow(&absent, this.decode_from_store(ids))).await
+            waiting_for(|| parts, this.read_or_borrow(&absent, this.decode_from_store(ids))).await
         };
         self.reader.0.cache.get_or_fetch_many(&keys, fetch).await
     }
 
-    async fn decode_from_store(&self, ids: Vec<VectorId>) -> Result<Vec<CacheEntry>> {
+    pub(super) async fn decode_from_store(&self, ids: Vec<VectorId>) -> Result<Vec<CacheEntry>> {
         let extent = |(block, column): &VectorId| {
             let PartOrigin::File { footer, .. } = &block.part.origin else {
                 unreachable!("only files are in the store")

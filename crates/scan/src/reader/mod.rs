@@ -15,7 +15,8 @@
 //!    those fetches, and [`tombstones`] turns the tombstones into masks of live rows.
 //!
 //! Three more steer the cache: [`cached_parts`] evicts retired parts, [`probation`] evicts blocks that only one look-up
-//! has read, and [`usage`] records which columns are worth prefetching.
+//! has read, and [`usage`] records which columns this node has just scanned. For cache warming, [`recorder`] adds to the
+//! heat map, and [`preload`] fetches entries that no query has asked for yet.
 
 mod cached_parts;
 mod context;
@@ -28,7 +29,9 @@ mod parts;
 mod peers;
 mod pins;
 mod prefixes;
+mod preload;
 mod probation;
+mod recorder;
 mod tails;
 mod tombstones;
 mod usage;
@@ -47,6 +50,7 @@ use silt_store::{CacheSettings, Store};
 use tokio::sync::watch;
 
 use self::cached_parts::CachedParts;
+pub(crate) use self::context::VectorId;
 pub use self::context::{BlockId, ReadContext, ReadCounters};
 pub use self::entry::Footer;
 use self::entry::PartCache;
@@ -54,11 +58,14 @@ use self::in_flight::InFlight;
 pub use self::in_flight::{FetchPermit, ReadPriority};
 pub use self::keys::LocatedKeys;
 use self::parts::PartListings;
+pub(crate) use self::parts::newest_value;
 pub use self::parts::{Part, PartView, TableView};
+pub(crate) use self::peers::Urgency;
 use self::pins::Pins;
 pub use self::pins::{DeferredPin, ReadSnapshot};
 use self::prefixes::Prefixes;
 use self::probation::Probation;
+use self::recorder::HeatRecorder;
 pub use self::tombstones::{LiveMask, TombstonePrefix};
 pub use self::usage::{ColumnUsage, TableUse};
 
@@ -86,6 +93,7 @@ struct ReaderState {
     probation: Probation,
     pins: Pins,
     usage: ColumnUsage,
+    recorder: HeatRecorder,
 }
 
 impl TableReader {
@@ -120,6 +128,7 @@ impl TableReader {
             probation: Probation::new(size.memory_bytes),
             pins: Pins::default(),
             usage: ColumnUsage::default(),
+            recorder: HeatRecorder::default(),
         }))
     }
 
@@ -173,6 +182,11 @@ impl TableReader {
         self.read_context(at, ReadCounters::default()).with_priority(ReadPriority::Warming)
     }
 
+    /// A context for loading a share, whose requests to the object store are also [paced](Store::paced).
+    pub(crate) fn paced_context(&self, at: Lsn) -> ReadContext {
+        ReadContext { store: self.0.store.paced(), ..self.prefetch_context(at) }
+    }
+
     /// Whether this node has read the part, and has not yet found it retired.
     pub fn has_read(&self, part: PartId) -> bool {
         self.0.cached_parts.contains(part)
@@ -215,10 +229,6 @@ impl TableReader {
 }
 
 impl ReadContext {
-    pub fn bytes_fetched(&self) -> u64 {
-        (self.counters.store_bytes.value() + self.counters.delta_bytes.value()) as u64
-    }
-
     /// Records that these parts are in use, so that they are evicted from the cache once they retire.
     pub fn touch<'a>(&self, parts: impl Iterator<Item = &'a Part>) {
         self.reader.0.cached_parts.touch(self.at, parts);

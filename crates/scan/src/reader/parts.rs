@@ -10,7 +10,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Bitmap, ColumnStats, File, Table, Tablet};
-use silt_core::{ColumnId, ColumnType, Extent, Lsn, PartId, Result, TableId, TabletId};
+use silt_core::{ColumnId, ColumnType, Extent, Lsn, PartId, Result, TableId, TabletId, Value};
 use silt_delta::{ChunkView, DeltaClient, TabletView};
 use silt_host::Flight;
 use silt_host::stall::waiting_for;
@@ -139,11 +139,29 @@ pub struct TableView {
 
 impl TableView {
     pub fn parts(&self) -> impl Iterator<Item = PartView<'_>> {
-        self.tablets.iter().zip(self.views.iter()).flat_map(|(tablet, view)| {
+        self.parts_by_tablet().flatten()
+    }
+
+    /// The [newest value](newest_value) of the table's sort column, which the listing must have bounds for.
+    pub fn newest(&self, column: ColumnId) -> Option<i64> {
+        newest_value(self.parts_by_tablet().map(|parts| parts.filter_map(|part| Some(&part.stats(column)?.max))))
+    }
+
+    fn parts_by_tablet(&self) -> impl Iterator<Item = impl Iterator<Item = PartView<'_>>> {
+        self.tablets.iter().zip(self.views.iter()).map(|(tablet, view)| {
             let files = tablet.files.values().filter(|file| file.rows > 0).map(|file| PartKind::File(file));
             files.chain(view.chunks.iter().map(PartKind::Chunk)).map(move |kind| PartView { tablet: view, kind })
         })
     }
+}
+
+/// Where a table's sort column has got to, given the maximum of each part of each tablet. It is `None` unless the column
+/// is held as integers. Rows are spread over tablets by hash, so all tablets end at about the same value. Taking their
+/// median keeps one stray row, such as a date in the year 9999, from counting as the present.
+pub(crate) fn newest_value<'a>(tablets: impl Iterator<Item = impl Iterator<Item = &'a Value>>) -> Option<i64> {
+    let as_int = |value: &Value| if let Value::Int(int) = value { Some(*int) } else { None };
+    let highest = tablets.filter_map(|maxima| maxima.filter_map(as_int).max()).sorted().collect_vec();
+    highest.get(highest.len().checked_sub(1)? / 2).copied()
 }
 
 /// The most recent listing of each table's parts.

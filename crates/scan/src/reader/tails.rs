@@ -151,7 +151,7 @@ impl ReadContext {
             Ok(vec![CacheEntry::Tombstones(tombstones)])
         };
         let keys = [self.key(part, CacheItem::Tombstones, bitmap.dead)];
-        let mut entries = waiting_for(|| self.describe_parts([part]), self.reader.read_or_borrow(&keys, read)).await?;
+        let mut entries = waiting_for(|| self.describe_parts([part]), self.read_or_borrow(&keys, read)).await?;
         Ok(entries.remove(0).into_tombstones())
     }
 

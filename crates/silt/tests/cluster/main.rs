@@ -4,6 +4,7 @@ mod damage;
 mod harness;
 mod load;
 mod upkeep;
+mod warming;
 mod wire;
 
 mod benchmark;

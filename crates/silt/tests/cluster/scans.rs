@@ -9,6 +9,9 @@ use tokio_postgres::Client;
 
 use crate::harness::{Cluster, error_code, eventually, rows, rows_with_retry};
 
+/// For a test that counts what queries fetch, and so must not have it fetched for them between two statements.
+pub const NO_TOP_UPS: &str = "--set=engine.warming.top_up_interval=1h";
+
 /// One counter of `EXPLAIN ANALYZE`, for each scan on each node. Big ones are rounded.
 pub async fn counters<const N: usize>(client: &Client, sql: &str, names: [&str; N]) -> [Vec<f64>; N] {
     let plan = rows(client, &format!("EXPLAIN ANALYZE {sql}")).await;
@@ -34,7 +37,7 @@ pub async fn fill(client: &Client, table: &str, keys: std::ops::Range<u32>) {
 
 #[tokio::test]
 async fn a_scan_fetches_only_what_it_lacks() {
-    let cluster = Cluster::with(&["--store=emulator", "--calm", "--query-nodes=1"]).await;
+    let cluster = Cluster::with(&["--store=emulator", "--calm", "--query-nodes=1", NO_TOP_UPS]).await;
     let client = cluster.client(0).await;
     rows(&client, "CREATE TABLE t (k BIGINT PRIMARY KEY, v BIGINT, w TEXT) WITH (tablets = 1)").await;
     fill(&client, "t", 0..400_000).await;

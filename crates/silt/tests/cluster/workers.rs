@@ -256,11 +256,13 @@ async fn nodes_come_warm_and_go_unnoticed() {
         }
     };
     let rescale = async {
+        let is_hot = async || cluster.metric("query-1", "silt_cache_working_set_bytes").await > 0.0;
+        eventually("the query to be in the heat map", async || is_hot().await.then_some(())).await;
         cluster.scale(8).await;
         let (mut warmed, mut fetched) = (0.0, 0.0);
         for node in (4..=8).map(|number| format!("query-{number}")) {
             warmed += cluster.metric(&node, "silt_scan_blocks_warmed_total").await;
-            fetched += cluster.metric(&node, "silt_scan_store_bytes_total").await;
+            fetched += cluster.metric(&node, "silt_cache_loaded_bytes_total").await;
         }
         assert!(warmed > 0.0 && fetched > 0.0, "the new nodes were up before they had fetched anything");
         cluster.scale(1).await;

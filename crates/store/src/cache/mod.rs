@@ -131,6 +131,23 @@ impl<K: CacheKey, V: Cached> Cache<K, V> {
         self.0.memory.insert(key, value);
     }
 
+    /// As [`Self::insert`], for a value that came from the store or a peer other than through [`Self::get_or_fetch`].
+    pub fn insert_fetched(&self, key: K, value: V) {
+        count_fetched(&value);
+        self.insert(key, value);
+    }
+
+    /// The memory that a value holds, if it is in memory. This does not count as a use.
+    pub fn weight_bytes(&self, key: &K) -> Option<u64> {
+        self.0.memory.peek(key).map(|value| value.weight_bytes() as u64)
+    }
+
+    /// Whether inserting this many bytes would lose nothing. A twentieth is kept free, because shards fill unevenly. What
+    /// memory evicts is not lost if there is a disk, and then the caller must keep its own count.
+    pub fn has_room_for(&self, size_bytes: u64) -> bool {
+        self.0.disk.is_some() || self.memory_bytes() + size_bytes < self.0.memory.capacity() / 20 * 19
+    }
+
     /// Frees the memory of a value that nobody will ask for again.
     pub fn remove(&self, key: &K) {
         self.0.memory.remove(key);
@@ -212,6 +229,10 @@ impl<K: CacheKey, V: Cached> Cache<K, V> {
     }
 }
 
+fn count_fetched(value: &impl Cached) {
+    counter!("silt_cache_loaded_bytes_total").increment(value.weight_bytes() as u64);
+}
+
 enum ValueOrigin<V> {
     Memory(V),
     Load { load: usize, index: usize },
@@ -242,6 +263,7 @@ impl<K: CacheKey, V: Cached> ClaimedKeys<K, V> {
         if fetched.len() != wanted {
             return Err(Error::internal(format!("fetched {} values for {wanted} keys", fetched.len())));
         }
+        fetched.iter().for_each(count_fetched);
         let mut fetched = fetched.into_iter();
         let values: Arc<[V]> = on_disk.into_iter().filter_map(|value| value.or_else(|| fetched.next())).collect();
         for (key, value) in self.keys.iter().zip(values.iter()) {

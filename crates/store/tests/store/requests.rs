@@ -141,6 +141,77 @@ async fn throttling_lowers_the_load_for_a_while() {
     assert!(join_all((0..200).map(|_| timed(&store))).await.into_iter().all(|took| took < 2 * USUAL));
 }
 
+/// Throttles every request for the first few seconds, during which `store` keeps trying to read.
+async fn after_throttling(choose: fn(&Store) -> Store) -> Store {
+    let start = Instant::now();
+    let is_over = move || start.elapsed() > Duration::from_secs(5);
+    let (_, store) =
+        Scripted::start(move |_, _| if is_over() { Fate::Takes(USUAL) } else { Fate::Fails("503 SlowDown") }).await;
+    let throttled = choose(&store);
+    join_all((0..20).map(|_| timed(&throttled))).await;
+    store
+}
+
+#[tokio::test(start_paused = true)]
+async fn queries_recover_from_throttling_with_time_alone_and_do_not_pay_for_background_work() {
+    let is_unhindered =
+        async |store| join_all((0..200).map(|_| timed(&store))).await.iter().all(|took| *took < 2 * USUAL);
+    let store = after_throttling(Store::clone).await;
+    sleep(Duration::from_secs(10)).await;
+    assert!(is_unhindered(store).await);
+    assert!(is_unhindered(after_throttling(Store::background).await).await);
+}
+
+/// For a minute, many nodes load from one store that allows so many requests a second, while one more node reads for
+/// queries. Returns the fraction of the allowance that was used, and the fraction of the queries' reads that were refused.
+async fn share_a_throttle(nodes: usize, per_second: f64, loader: fn(&Store) -> Store) -> (f64, f64) {
+    let (start, seconds) = (Instant::now(), 60);
+    let bucket = parking_lot::Mutex::new((0.0, start));
+    let served = Arc::new(AtomicUsize::new(0));
+    let counted = served.clone();
+    let (scripted, queries) = Scripted::start(move |_, _| {
+        let (tokens, as_of) = &mut *bucket.lock();
+        *tokens = (per_second / 4.0).min(*tokens + as_of.elapsed().as_secs_f64() * per_second);
+        *as_of = Instant::now();
+        if *tokens < 1.0 {
+            return Fate::Fails("503 SlowDown");
+        }
+        *tokens -= 1.0;
+        counted.fetch_add(1, SeqCst);
+        Fate::Takes(USUAL)
+    })
+    .await;
+    let loaders =
+        Vec::from_iter((0..nodes).map(|seed| loader(&Store::new(scripted.clone(), Random::seeded(seed as u64)))));
+    let load = async |store: &Store| loop {
+        store.get(&x()).await.ok();
+    };
+    let mut refused = Vec::new();
+    let query = async {
+        while start.elapsed().as_secs() < seconds {
+            // A read that is refused is sent again after a pause, and so takes longer than usual.
+            refused.push(tokio::time::timeout(USUAL * 11 / 10, queries.get(&x())).await.is_err());
+            sleep(USUAL).await;
+        }
+    };
+    tokio::select! {
+        _ = join_all(loaders.iter().flat_map(|store| (0..16).map(move |_| load(store)))) => {}
+        () = query => {}
+    }
+    let used = served.load(SeqCst) as f64 / per_second / start.elapsed().as_secs_f64();
+    (used, refused.iter().filter(|refused| **refused).count() as f64 / refused.len() as f64)
+}
+
+#[tokio::test(start_paused = true)]
+async fn paced_loaders_use_the_stores_rate_and_leave_room_for_queries() {
+    for (nodes, per_second) in [(40, 160.0), (40, 1100.0)] {
+        let unpaced = share_a_throttle(nodes, per_second, Store::background).await;
+        let (used, refused) = share_a_throttle(nodes, per_second, Store::paced).await;
+        println!("{nodes} nodes at {per_second}: unpaced {unpaced:.2?}, paced ({used:.2}, {refused:.2})");
+        assert!(used > 0.8 && refused < 0.15, "{used} used, {refused} refused");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn background_work_does_not_hold_up_a_query() {
     let (_, store) = Scripted::start(|_, _| Fate::Takes(USUAL)).await;

@@ -1,0 +1,76 @@
+//! Records the scans that this node coordinates, and adds them to the catalog's [heat map](silt_core::catalog::HeatMap).
+//!
+//! All nodes see when the map last changed, and each waits until it has been still for a while. So the log takes about
+//! one entry a second while queries read things that the map lacks, and two a minute otherwise, however many nodes there
+//! are. What a node has not yet published is lost if it dies, which only makes the map a little colder.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use silt_core::catalog::{Heat, HeatMap, SCAN_HEAT, Window};
+use silt_core::{ColumnId, TableId, UnixMillis};
+use silt_log::Maintenance;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+
+use super::TableReader;
+
+const NEWS_INTERVAL: Duration = Duration::from_secs(1);
+const USUAL_INTERVAL: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(super) struct HeatRecorder {
+    unpublished: Mutex<HeatMap>,
+    has_recorded: Notify,
+    /// The time of the last addition to the catalog's map, and when this node first saw it. Only the second is compared
+    /// with the present, so the nodes' clocks need not agree.
+    last_addition: Mutex<Option<(UnixMillis, Instant)>>,
+}
+
+impl TableReader {
+    pub(crate) fn record_heat(&self, table: TableId, window: &Window, columns: impl IntoIterator<Item = ColumnId>) {
+        self.0.recorder.unpublished.lock().record(table, window, &Heat::of_scan(columns));
+        self.0.recorder.has_recorded.notify_one();
+    }
+
+    /// Whether some node of the cluster has run a query in the last minute or two.
+    pub fn has_cluster_been_queried(&self) -> bool {
+        self.heat_still_for() < 3 * USUAL_INTERVAL
+    }
+
+    /// Publishes what is recorded, until the future is dropped. It sleeps while there is nothing.
+    pub async fn publish_heat(&self) -> Infallible {
+        let recorder = &self.0.recorder;
+        loop {
+            recorder.has_recorded.notified().await;
+            while !recorder.unpublished.lock().tables.is_empty() {
+                let is_news = is_news(&recorder.unpublished.lock(), &self.latest_catalog().heat);
+                if self.heat_still_for() >= if is_news { NEWS_INTERVAL } else { USUAL_INTERVAL } {
+                    let recorded = std::mem::take(&mut *recorder.unpublished.lock());
+                    if let Err(error) = self.0.log.propose(Maintenance::AddHeat(recorded)).await {
+                        tracing::debug!(%error, "dropped some heat");
+                    }
+                }
+                sleep(self.0.random.jitter(NEWS_INTERVAL)).await;
+            }
+        }
+    }
+
+    fn heat_still_for(&self) -> Duration {
+        let added_at = self.latest_catalog().heat.added_at;
+        let mut last = self.0.recorder.last_addition.lock();
+        last.take_if(|(known, _)| *known != added_at);
+        last.get_or_insert((added_at, Instant::now())).1.elapsed()
+    }
+}
+
+/// Whether `recorded` has a window or a column that, as far as the catalog knows, has not been scanned more than once.
+fn is_news(recorded: &HeatMap, known: &HeatMap) -> bool {
+    recorded.tables.iter().any(|(table, heat)| {
+        heat.windows.iter().any(|(window, heat)| {
+            let Some(known) = known.tables.get(table).and_then(|known| known.of(window)) else { return true };
+            known.rows <= SCAN_HEAT || heat.columns.keys().any(|it| known.columns.get(it) <= Some(&SCAN_HEAT))
+        })
+    })
+}

@@ -1,0 +1,148 @@
+//! Caches are filled before queries need them, with what those queries need. These tests count bytes, and time nothing.
+
+use tokio_postgres::Client;
+
+use crate::harness::{Cluster, eventually, rows, rows_with_retry};
+use crate::scans::{NO_TOP_UPS, counters};
+
+const CALM_STORE: [&str; 2] = ["--store=emulator", "--calm"];
+/// Enough for a table to be spread over the nodes.
+const ROWS: u64 = 2_400_000;
+const MISSES: [&str; 3] = ["store_bytes", "delta_bytes", "cache_misses"];
+
+async fn add_events(client: &Client, times: std::ops::Range<u64>) {
+    for first in times.step_by(400_000) {
+        let series = format!("generate_series({first}, {}) AS s (n)", first + 399_999);
+        let insert = format!("INSERT INTO events SELECT n, n, n % 5, n * 7919 % 1000003, sqrt(n) FROM {series}");
+        rows_with_retry(client, &insert).await;
+    }
+    rows_with_retry(client, "CHECKPOINT").await;
+}
+
+async fn with_events(options: &[&str]) -> (Cluster, Client) {
+    let cluster = Cluster::with(&[&CALM_STORE, options].concat()).await;
+    let client = cluster.client(0).await;
+    let columns = "id BIGINT PRIMARY KEY, at BIGINT, kind INT, amount BIGINT, unread DOUBLE PRECISION";
+    rows(&client, &format!("CREATE TABLE events ({columns}) WITH (order_by = 'at', tablets = 2)")).await;
+    rows(&client, "CREATE TABLE kinds (kind INT PRIMARY KEY, name TEXT)").await;
+    rows(&client, "INSERT INTO kinds SELECT n, 'kind ' || n FROM generate_series(0, 4) AS s (n)").await;
+    add_events(&client, 0..ROWS).await;
+    (cluster, client)
+}
+
+fn report_since(time: u64) -> String {
+    format!("SELECT name, sum(amount) FROM events JOIN kinds USING (kind) WHERE at >= {time} GROUP BY name")
+}
+
+/// Repeats a query until this node has loaded something by it, which shows that it is in the heat map.
+async fn make_hot(cluster: &Cluster, client: &Client, sql: &str) {
+    rows(client, "SET silt.reuse_aggregates = off").await;
+    eventually("the heat to be published", async || {
+        rows(client, sql).await;
+        (cluster.metric("query-1", "silt_cache_working_set_bytes").await > 1e6).then_some(())
+    })
+    .await;
+}
+
+async fn assert_is_warm(client: &Client, sql: &str) {
+    let misses = counters(client, sql, MISSES).await;
+    assert!(misses.iter().all(|scans| !scans.is_empty() && scans.iter().all(|count| *count == 0.0)), "{misses:?}");
+}
+
+#[tokio::test]
+async fn a_fleet_that_is_replaced_loads_the_newest_rows_and_little_else() {
+    let (cluster, client) = with_events(&["--query-nodes=1"]).await;
+    make_hot(&cluster, &client, &report_since(ROWS - 300_000)).await;
+
+    // Time moves on with no queries, until the window that was scanned is all in the past.
+    let now = ROWS + 800_000;
+    add_events(&client, ROWS..now).await;
+    rows(&client, &format!("DELETE FROM events WHERE id IN ({}, {})", now - 10, now - 20)).await;
+    rows(&client, "CHECKPOINT").await;
+    rows(&client, "ALTER SYSTEM SET folding = off").await;
+    rows(&client, &format!("INSERT INTO events VALUES ({}, {now}, 1, 1, 1)", now - 30)).await;
+    cluster.kill("query-1").await;
+    cluster.wipe("query-1");
+    cluster.up().await;
+
+    // Its three columns take nine bytes a row. That leaves room for whole blocks at the window's edge, and for footers.
+    let loaded = cluster.metric("query-1", "silt_cache_loaded_bytes_total").await;
+    let share = cluster.metric("query-1", "silt_cache_share_bytes").await;
+    assert!(loaded < 1.2 * share && share < 9.0 * 800_000.0, "{loaded} loaded for a share of {share}");
+    let estimate = cluster.metric("query-1", "silt_cache_working_set_bytes").await;
+    assert!((0.5 * share..1.2 * share).contains(&estimate), "{estimate} estimated for {share}");
+    assert_is_warm(&cluster.client(0).await, &report_since(now - 300_000)).await;
+}
+
+#[tokio::test]
+async fn nodes_that_join_together_fetch_only_their_shares_and_some_of_those_from_peers() {
+    let (cluster, client) = with_events(&["--query-nodes=2"]).await;
+    rows(&client, "ALTER SYSTEM SET folding = off").await;
+    make_hot(&cluster, &client, &report_since(0)).await;
+    cluster.scale(5).await;
+    let mut copied = 0.0;
+    for node in ["query-1", "query-2"] {
+        copied += cluster.metric(node, "silt_scan_lent_bytes_total").await;
+    }
+    assert!(copied > 0.0);
+    for node in ["query-3", "query-4", "query-5"] {
+        let loaded = cluster.metric(node, "silt_cache_loaded_bytes_total").await;
+        let share = cluster.metric(node, "silt_cache_share_bytes").await;
+        assert!(loaded > 0.0 && loaded < 1.2 * share, "{node} loaded {loaded} for a share of {share}");
+    }
+    for node in 2..5 {
+        let client = cluster.client(node).await;
+        assert_is_warm(&client, &report_since(0)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_share_larger_than_the_cache_is_loaded_once_and_hottest_first() {
+    let options = ["--query-nodes=1", "--cache-size=12MiB", "--set=engine.warming.top_up_interval=100ms"];
+    let (cluster, client) = with_events(&options).await;
+    rows(&client, "ALTER SYSTEM SET folding = off").await;
+    let recent = report_since(ROWS - 200_000);
+    for sql in [&report_since(0); 2].into_iter().chain([&recent; 20]) {
+        rows(&client, sql).await;
+    }
+    let sees_everything = async || cluster.metric("query-1", "silt_cache_working_set_bytes").await > 15e6;
+    eventually("the heat to be published", async || sees_everything().await.then_some(())).await;
+    cluster.kill("query-1").await;
+    cluster.up().await;
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    let loaded = cluster.metric("query-1", "silt_cache_loaded_bytes_total").await;
+    assert!((6e6..12.6e6).contains(&loaded), "{loaded}");
+    assert_is_warm(&cluster.client(0).await, &recent).await;
+}
+
+#[tokio::test]
+async fn a_node_with_no_queries_follows_the_changes_that_others_read() {
+    let cluster = Cluster::with(&CALM_STORE).await;
+    let (busy, idle) = (cluster.client(0).await, cluster.client(1).await);
+    let fill = "INSERT INTO t SELECT n, n * 7919 % 1000003 FROM generate_series(1, 50000) AS s (n)";
+    rows(&busy, &format!("CREATE TABLE t (k BIGINT PRIMARY KEY, v BIGINT) WITH (tablets = 1); {fill}")).await;
+    rows(&busy, "CHECKPOINT").await;
+    rows(&busy, "ALTER SYSTEM SET folding = off").await;
+    rows(&busy, fill).await;
+    rows(&busy, "DELETE FROM t WHERE k IN (1, 2, 3)").await;
+    eventually("the idle node to have fetched as much as the busy one", async || {
+        rows(&busy, "SELECT sum(v) FROM t").await;
+        (cluster.metric("query-2", "silt_scan_delta_bytes_total").await > 150_000.0).then_some(())
+    })
+    .await;
+    assert_is_warm(&idle, "SELECT sum(v) FROM t").await;
+}
+
+/// Each `CHECKPOINT` here would wait an hour for the paused node, but for the reason that the other setting gives.
+#[tokio::test]
+async fn a_swap_waits_neither_for_a_silent_node_nor_under_pressure() {
+    for reason in ["--set=log.down_after=8s", "--set=log.down_after=1h,fold.pressure_ratio=0"] {
+        let cluster = Cluster::with(&["--set=fold.warm_timeout=1h,fold.job_timeout=1h", NO_TOP_UPS, reason]).await;
+        let client = cluster.client(0).await;
+        rows(&client, "CREATE TABLE t (k BIGINT PRIMARY KEY)").await;
+        cluster.pause("query-2").await;
+        rows(&client, "INSERT INTO t VALUES (1)").await;
+        rows(&client, "CHECKPOINT").await;
+        cluster.resume("query-2").await;
+    }
+}
