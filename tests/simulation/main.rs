@@ -5,6 +5,7 @@
 //! - [`histories`] run one random history under many settings and faults.
 //! - [`scheduling`] checks what a cluster does when it is left to itself.
 //! - [`random_faults`] runs many clients at once under every fault that we know of.
+//! - [`rosters`] changes the query nodes while log nodes fail.
 //! - [`slow_links`] has delta nodes that cannot read the log as fast as it is written.
 //! - [`single_faults`] are faults that are scripted by hand, one at a time.
 //! - [`stalls`] are statements that are stuck, and must say why.
@@ -13,6 +14,7 @@
 mod harness;
 mod histories;
 mod random_faults;
+mod rosters;
 mod scheduling;
 mod single_faults;
 mod slow_links;

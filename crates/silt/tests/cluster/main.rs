@@ -24,6 +24,7 @@ mod plans;
 mod protocol;
 mod races;
 mod reuse;
+mod rosters;
 mod scans;
 mod sql;
 mod tpch;

@@ -138,19 +138,20 @@ impl Nodes<'_> {
         self.catalog.members.get(node).map_or(MemberState::Down, |member| member.state)
     }
 
-    fn is_live(&self, node: &NodeName) -> bool {
-        self.state(node) != MemberState::Down
+    /// Whether the group has a node that is running and has loaded its share.
+    fn has_warm_node(&self, group: &ReplicaGroup) -> bool {
+        group.serving.nodes.iter().any(|node| matches!(self.state(node), MemberState::Up | MemberState::Draining))
     }
 
     fn may_promote(&self, rosters: &Rosters, group: &ReplicaGroup, next: &NextRoster, is_overdue: bool) -> bool {
         let others = || rosters.groups.iter().filter(|other| other.number != group.number);
-        let has_live_node = |group: &ReplicaGroup| group.serving.nodes.iter().any(|node| self.is_live(node));
-        if !rosters.groups.iter().any(has_live_node) {
+        let is_warm = |group: &ReplicaGroup| self.has_warm_node(group);
+        if !rosters.groups.iter().any(is_warm) {
             // No cache is in use, so there is nothing to wait for.
             return true;
         }
         let is_dissolving = next.roster.nodes.is_empty();
-        if is_dissolving && has_live_node(group) && !self.staying.is_empty() && !others().any(has_live_node) {
+        if is_dissolving && is_warm(group) && !self.staying.is_empty() && !others().any(is_warm) {
             return false;
         }
         // A node that moves to another group serves this one until it serves that.

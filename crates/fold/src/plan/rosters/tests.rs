@@ -108,7 +108,7 @@ impl Model {
     fn check_make_before_break(&self, new: &Rosters) {
         let old = &self.catalog.rosters;
         let serving = |rosters: &Rosters| self.loaded.keys().filter(|node| rosters.serves(node)).collect_vec();
-        if serving(old).is_empty() {
+        if serving(old).iter().all(|node| self.state(node) == MemberState::Starting) {
             return;
         }
         let is_staying = |node: &&NodeName| self.state(node) != MemberState::Draining;
@@ -242,6 +242,17 @@ fn a_joiner_or_a_leaver_that_dies_holds_up_nobody() {
     model.kill([3]);
     model.run_for(Duration::from_secs(4));
     assert_eq!((model.sizes(), model.serves(3)), (vec![6], false));
+}
+
+#[test]
+fn the_first_node_of_a_cold_fleet_does_not_load_everything() {
+    let mut model = Model::new(0, 28);
+    model.stuck.extend((0..8).map(name));
+    model.start([0]);
+    model.run_for(Duration::from_secs(3));
+    model.start(1..8);
+    model.run_for(Duration::from_secs(3));
+    assert_eq!(model.sizes(), [8]);
 }
 
 #[derive(Clone, Debug)]
