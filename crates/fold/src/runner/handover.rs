@@ -30,7 +30,12 @@ pub(super) async fn wait(context: &Context, job: &Arc<Job>, output: &Arc<JobOutp
     let Context { log, delta, store, settings, .. } = context;
     let catalog = log.latest().catalog;
     let request = WarmOutput { job: job.clone(), output: output.clone() };
-    let readers = catalog.members_with(Role::Query).filter(|member| member.state == MemberState::Up);
+    let needs_output = |member: &&Arc<Member>| match member.state {
+        MemberState::Up => true,
+        MemberState::Draining => catalog.rosters.serves(&member.name),
+        MemberState::Starting | MemberState::Down => false,
+    };
+    let readers = catalog.members_with(Role::Query).filter(needs_output);
     let readers = join_all(readers.map(|reader| is_warm(context, reader, &request)).collect_vec());
     let readers = async {
         tokio::select! {

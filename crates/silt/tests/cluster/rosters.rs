@@ -131,7 +131,7 @@ async fn a_wave_of_nodes_forms_groups_that_share_one_coordinators_queries() {
 /// Until it is marked as down, a paused node holds up the change, so that the others can be caught halfway through it.
 #[tokio::test]
 async fn a_joiner_and_a_leaver_that_die_halfway_cost_no_cold_read() {
-    let fleet = Fleet::warm("rosters.gather_quiet=4s,rosters.gather_timeout=1m,rosters.lost_after=1h").await;
+    let fleet = Fleet::warm("rosters.gather_quiet=4s,rosters.gather_timeout=60s,rosters.lost_after=600s").await;
     let cluster = &fleet.cluster;
     let watcher = cluster.client(1).await;
     let until_listed = async |what: &str, count: &str| {

@@ -65,7 +65,8 @@ impl RosterPlanner {
         };
         let mut rosters = Rosters { version: catalog.rosters.version + 1, groups: catalog.rosters.groups.clone() };
 
-        let has_nothing_to_load = fleet.working_set_bytes == 0 || fleet.nodes.is_empty();
+        let has_had_no_query = fleet.working_set_bytes == 0 && catalog.heat.tables.is_empty();
+        let has_nothing_to_load = has_had_no_query || fleet.nodes.is_empty();
         let is_gathered = |&mut (first, last): &mut (Duration, Duration)| {
             has_nothing_to_load || now >= last + settings.gather_quiet || now >= first + settings.gather_timeout
         };
