@@ -46,5 +46,5 @@ Many early figures come from a machine that was busy with other work, and say so
 - [The simulation](the-storm.md), [chaos and fuzzing](chaos-and-fuzzing.md), and [bad disks](real-disks.md)
 
 **Measuring**
-- [Two billion rows, and two hundred nodes](two-hundred-nodes.md)
+- [Two billion rows, and two hundred nodes](two-hundred-nodes.md), and [the cost of a larger fleet](cost-of-a-larger-fleet.md)
 - [The baseline](baseline.md), [checking every answer](checking-every-answer.md), and [the peers](peers.md)

@@ -20,6 +20,8 @@ silt_core::settings! {
         pub spill_bytes: u64 = 32 << 30,
         /// Memory for the partial aggregates that are kept between queries. A node derives it from `--memory`.
         pub reuse_bytes: u64 = 256 << 20,
+        /// Memory for the layouts of joins' small tables that are kept between queries. A node derives it from `--memory`.
+        pub layout_bytes: u64 = 128 << 20,
         /// How many cores queries use. Zero means all that the process may use. A node allows one for each 128 MiB
         /// of `--memory`.
         pub threads: usize = 0,
@@ -41,6 +43,14 @@ pub struct QuerySettings {
     pub hedge: Hedge,
     /// Whether filters, joins and aggregates may run inside the scan.
     pub fuse: bool,
+    /// Whether a join may start from the layout of its small table that an earlier query left.
+    pub keep_layouts: bool,
+    /// Whether the coordinator prunes blocks before it chooses the workers. Only planning reads it.
+    #[serde(skip)]
+    pub prune_blocks: bool,
+    /// Whether workers may send only their highest groups to a top-k. Only planning reads it.
+    #[serde(skip)]
+    pub top_groups: bool,
     /// Whether hash joins build on their larger sides, without key filters. It is for testing, and only planning reads it.
     #[serde(skip)]
     pub worst_join_sides: bool,
@@ -61,6 +71,9 @@ impl Default for QuerySettings {
             distribute: Distribute::Auto,
             hedge: Hedge::Auto,
             fuse: true,
+            keep_layouts: true,
+            prune_blocks: true,
+            top_groups: true,
             worst_join_sides: false,
             plan_cache_mode: PlanCacheMode::Auto,
             connection: 0,

@@ -17,6 +17,7 @@ mod builder;
 mod codes;
 mod concat;
 mod interleave;
+mod patch;
 mod scatter;
 mod short_words;
 mod strings;

@@ -22,7 +22,7 @@ const MAX_VARIABLES: usize = 256;
 const MAX_BYTES: usize = 4_096;
 
 /// Each with its default.
-const KNOWN: [(&str, &str); 35] = [
+const KNOWN: [(&str, &str); 38] = [
     ("application_name", ""),
     ("bytea_output", "hex"),
     ("client_encoding", "UTF8"),
@@ -51,8 +51,11 @@ const KNOWN: [(&str, &str); 35] = [
     ("silt.fuse", "on"),
     ("silt.hedge", "auto"),
     ("silt.join_sides", "best"),
+    ("silt.keep_layouts", "on"),
+    ("silt.prune_blocks", "on"),
     ("silt.reuse_aggregates", "on"),
     ("silt.source", ""),
+    ("silt.top_groups", "on"),
     ("standard_conforming_strings", "on"),
     ("statement_timeout", "0"),
     ("synchronous_commit", "on"),
@@ -134,6 +137,18 @@ impl SessionVariables {
             "silt.hedge" => {
                 query.hedge = value.parse()?;
                 value.to_ascii_lowercase()
+            }
+            "silt.keep_layouts" => {
+                query.keep_layouts = boolean(name, value)?;
+                on_off(query.keep_layouts).to_owned()
+            }
+            "silt.prune_blocks" => {
+                query.prune_blocks = boolean(name, value)?;
+                on_off(query.prune_blocks).to_owned()
+            }
+            "silt.top_groups" => {
+                query.top_groups = boolean(name, value)?;
+                on_off(query.top_groups).to_owned()
             }
             "silt.join_sides" => {
                 query.worst_join_sides = match &*lower {

@@ -20,6 +20,7 @@ use silt_sql::error::to_datafusion;
 
 use super::assignment::Assignment;
 use super::task_root::TaskRootExec;
+use super::top_groups::{HeadsExec, Ranking};
 use crate::windows::CountedWindowExec;
 
 #[derive(Debug)]
@@ -51,6 +52,7 @@ pub(super) enum Operator {
     Yield,
     Fused,
     CountedWindow,
+    Heads(Ranking),
 }
 
 impl PhysicalExtensionCodec for Codec {
@@ -75,6 +77,8 @@ impl PhysicalExtensionCodec for Codec {
             Operator::Fused
         } else if node.is::<CountedWindowExec>() {
             Operator::CountedWindow
+        } else if let Some(heads) = node.downcast_ref::<HeadsExec>() {
+            Operator::Heads(heads.ranking)
         } else {
             return not_impl_err!("{} cannot be sent to another node", node.name());
         };
@@ -99,6 +103,7 @@ impl PhysicalExtensionCodec for Codec {
             (Ok(Operator::Yield), [input]) => Ok(JoinOutputExec::over(input.clone())),
             (Ok(Operator::Fused), [input]) => Ok(FusedExec::over(input.clone())),
             (Ok(Operator::CountedWindow), [input]) => Ok(CountedWindowExec::over(input.clone())),
+            (Ok(Operator::Heads(ranking)), [input]) => Ok(HeadsExec::over(input.clone(), ranking)),
             _ => Err(to_datafusion(Error::corrupt("a plan holds an operator that this node does not know"))),
         }
     }

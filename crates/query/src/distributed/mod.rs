@@ -7,6 +7,7 @@
 //! - [`routing`] says which of some nodes reads which rows. [`placement`] applies that to the catalog's rosters.
 //! - [`balancing`] chooses the replica group for one attempt, and [`worker_set`] chooses the nodes within it.
 //! - [`gather`] runs the common kind of plan, with one request to each worker for its [`assignment`].
+//!   [`top_groups`] spares it most of the groups of an aggregate that is sorted and limited.
 //! - [`stages`] runs any other plan, shuffling rows between workers. [`codec`] encodes plans of both kinds.
 //! - [`attempt`] lets the coordinator notice a lost worker. [`lease`] and [`task_root`] stop a worker that has lost its
 //!   coordinator.
@@ -30,6 +31,7 @@ mod placement;
 mod routing;
 mod stages;
 mod task_root;
+mod top_groups;
 mod warming;
 mod worker_set;
 

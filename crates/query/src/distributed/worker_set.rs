@@ -9,7 +9,8 @@
 use std::sync::Arc;
 
 use silt_core::catalog::Member;
-use silt_scan::leaf::{Estimate, PartSlice, ScanSpec};
+use silt_part::BLOCK_ROWS;
+use silt_scan::leaf::{Estimate, PartSlice, ScanSpec, SliceRows};
 
 use super::balancing::GroupLoad;
 use super::routing::Router;
@@ -17,8 +18,8 @@ use crate::settings::Distribute;
 
 /// A node that is not needed for its cache is added only for every this many rows scanned.
 const WORKER_ROWS: u64 = 1 << 19;
-/// The coordinator scans up to this many rows itself. Caching them twice costs less than a call to the node that has
-/// them.
+/// The coordinator scans up to this many rows of chunks and small files itself. Caching them twice costs less than a call
+/// to the node that has them.
 const LOCAL_ROWS: u64 = 1 << 16;
 /// A *merger* is a node that runs the final step of an aggregate. One of them merges this many partial groups sooner
 /// than several could be set up.
@@ -26,12 +27,19 @@ const MERGER_ROWS: u64 = 1 << 22;
 /// Every merger has a stream from every scanner, and a stream is worth opening only if it carries this many rows.
 const STREAM_ROWS: u64 = 1 << 16;
 
+/// Whether it scans a file of several blocks, which only its owners have cached.
+fn is_of_large_file(slice: &PartSlice) -> bool {
+    matches!(slice.rows, SliceRows::LiveIn(_)) && slice.part.rows > BLOCK_ROWS
+}
+
 pub struct WorkerSet {
     /// It has two or more members. The coordinator need not be one of them.
     pub router: Router,
     /// How many members, counting from the first, are given rows to scan.
     scanners: usize,
     pub coordinator: Arc<Member>,
+    /// An estimate of how many groups the query's largest aggregate has.
+    groups: u64,
     /// An estimate of how many partial groups the scanners make between them.
     partial_groups: u64,
     /// How many rows are worth one thread.
@@ -53,7 +61,7 @@ impl WorkerSet {
         let rows = big_scans().map(|scan| scan.rows_visited()).sum::<u64>();
         let is_worth_spreading = match mode {
             Distribute::Always | Distribute::Shuffle => !estimate.scans.is_empty(),
-            Distribute::Auto => rows > LOCAL_ROWS,
+            Distribute::Auto => rows > LOCAL_ROWS || big_scans().flat_map(|scan| &scan.slices).any(is_of_large_file),
             Distribute::Never => false,
         };
         if !is_worth_spreading {
@@ -78,6 +86,7 @@ impl WorkerSet {
             router,
             scanners,
             coordinator: coordinator.clone(),
+            groups: estimate.groups,
             partial_groups: estimate.groups.saturating_mul(scanners as u64).min(rows),
             partition_rows: estimate.partition_rows(),
             mode,
@@ -102,6 +111,11 @@ impl WorkerSet {
     pub fn mergers(&self) -> usize {
         let worth_their_streams = self.partial_groups / (self.scanners as u64 * STREAM_ROWS);
         self.partial_groups.div_ceil(MERGER_ROWS).min(worth_their_streams).max(1) as usize
+    }
+
+    /// Whether one node could hold all the groups of an aggregate, however many partial groups they are merged from.
+    pub fn has_groups_for_one_node(&self) -> bool {
+        self.groups <= MERGER_ROWS
     }
 
     /// How many partitions one node's assignment is worth.

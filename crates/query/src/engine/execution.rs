@@ -130,7 +130,7 @@ impl Execution {
         mode: Distribute,
         with_metrics: bool,
     ) -> Result<Placement> {
-        let estimate = Estimate::of(plan).await?;
+        let estimate = Estimate::of(plan, self.settings.prune_blocks).await?;
         let distribution = self.engine.0.distribution.get();
         let workers =
             distribution.and_then(|distribution| distribution.choose_workers(&estimate, mode, self.settings.hedge));

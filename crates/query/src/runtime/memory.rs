@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use silt_core::Result;
 use silt_host::{ByteBudget, Reservation};
-use silt_scan::fused::SummaryCache;
+use silt_scan::fused::{LayoutCache, SummaryCache};
 use silt_sql::error::from_datafusion;
 
 use crate::settings::EngineSettings;
@@ -50,6 +50,8 @@ pub(crate) struct QueryMemory {
     shared: RuntimeEnv,
     /// The partial aggregates that are kept between queries. They have a bound of their own.
     pub(crate) summary_cache: Arc<SummaryCache>,
+    /// So do the layouts of small tables.
+    pub(crate) layout_cache: Arc<LayoutCache>,
 }
 
 impl QueryMemory {
@@ -70,7 +72,14 @@ impl QueryMemory {
             RuntimeEnvBuilder::new().with_disk_manager_builder(disk).with_object_store_registry(Arc::new(stores));
         let node = ByteBudget::new(settings.memory_bytes as u64);
         let summary_cache = Arc::new(SummaryCache::new(settings.reuse_bytes));
-        Ok(Self { node, pools: Arc::default(), shared: shared.build().map_err(from_datafusion)?, summary_cache })
+        let layout_cache = Arc::new(LayoutCache::new(settings.layout_bytes));
+        Ok(Self {
+            node,
+            pools: Arc::default(),
+            shared: shared.build().map_err(from_datafusion)?,
+            summary_cache,
+            layout_cache,
+        })
     }
 
     /// An environment with a new pool, for a query that this node coordinates.

@@ -7,6 +7,7 @@ use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder, SessionStateDefaults, TaskContext};
 use datafusion::logical_expr::planner::ExprPlanner;
 use datafusion::prelude::SessionConfig;
+use silt_scan::fused::KeepLayouts;
 use silt_sql::functions::lists::{LISTS, Registered};
 
 use super::collecting;
@@ -77,6 +78,7 @@ fn apply(mut state: SessionState, settings: &Arc<QuerySettings>) -> SessionState
 fn configure(config: &mut SessionConfig, settings: &Arc<QuerySettings>) {
     config.set_extension(Arc::clone(settings));
     config.set_extension(Arc::new(settings.reuse_aggregates));
+    config.set_extension(Arc::new(KeepLayouts(settings.keep_layouts)));
     if settings.worst_join_sides {
         config.options_mut().extensions.insert(JoinOptions { worst_sides: true });
     }
@@ -107,6 +109,7 @@ impl Sessions {
         let functions = Arc::new(build(threads, memory.for_query()));
         let mut base = with_aggregates(builder(threads, memory.for_query()));
         base.config_mut().set_extension(memory.summary_cache.clone());
+        base.config_mut().set_extension(memory.layout_cache.clone());
         Self { threads, functions, base: Arc::new(base), memory }
     }
 
@@ -144,7 +147,8 @@ impl Sessions {
         let extensions = std::mem::take(&mut config.options_mut().extensions);
         *config.options_mut() = ConfigOptions::clone(state.config_options());
         config.options_mut().extensions = extensions;
-        *state.config_mut() = config.with_extension(self.memory.summary_cache.clone());
+        *state.config_mut() =
+            config.with_extension(self.memory.summary_cache.clone()).with_extension(self.memory.layout_cache.clone());
         apply(state, settings)
     }
 }

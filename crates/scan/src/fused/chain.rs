@@ -4,9 +4,11 @@
 
 use std::sync::Arc;
 
+use datafusion::arrow::array::BooleanBufferBuilder;
+use datafusion::arrow::buffer::BooleanBuffer;
 use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::common::tree_node::TreeNode;
-use datafusion::common::{JoinSide, JoinType, Result};
+use datafusion::common::{DataFusionError, JoinSide, JoinType, Result};
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::physical_expr::expressions::{CastExpr, Column, LambdaExpr};
@@ -19,14 +21,16 @@ use futures::future::try_join_all;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use itertools::Itertools;
+use metrics::counter;
 use silt_core::{Class, ColumnType};
 use silt_host::Flight;
 use silt_part::{Vector, arrow_type};
 use silt_sql::error::{from_datafusion, to_datafusion};
 
-use super::direct_join::SmallTable;
+use super::direct_join::Layout;
 use super::filter::CodeFilter;
 use super::formula::{Frame, FrameFormula, StoredColumn, substitute, truths};
+use super::layouts::{KeepLayouts, LayoutCache};
 use super::mask::SelectionMask;
 use super::{Expr, Plan};
 use crate::join_output::JoinOutputExec;
@@ -233,42 +237,74 @@ impl Chain {
     }
 
     pub fn start(self, context: &TaskContext) -> RunningChain {
+        let config = context.session_config();
+        let is_kept = config.get_extension::<KeepLayouts>().is_some_and(|setting| setting.0);
+        let layouts = config.get_extension::<LayoutCache>().filter(|_| is_kept);
         let load = |(table, key): (&Arc<Self>, StoredColumn)| {
-            let partitions = 0..table.scan().spec().partitions;
-            let columns = table.stored.clone();
-            let table = table.clone();
-            let blocks = partitions.map(|partition| table.scan().blocks(partition)).collect_vec();
-            let blocks = futures::stream::select_all(blocks).map_err(to_datafusion);
-            let block_filter = BlockFilter { chain: table, tables: Arc::new([]) };
-            let blocks = blocks.map_ok(move |block| block_filter.apply(block));
-            load_small_table(
-                blocks.boxed(),
-                columns,
-                key,
-                MemoryConsumer::new("SmallTable").register(context.memory_pool()),
-            )
+            let memory = MemoryConsumer::new("SmallTable").register(context.memory_pool());
+            SmallTable::load(table.clone(), key, layouts.clone(), memory)
         };
         let tables = try_join_all(self.joins().map(load).collect_vec()).map_ok(Arc::from).map_err(from_datafusion);
         RunningChain { tables: Flight::new(tables), chain: Arc::new(self) }
     }
 }
 
-/// Reads all the blocks of a join's small table, and builds it.
-async fn load_small_table(
-    mut blocks: BoxStream<'static, Result<FilteredBlock>>,
-    columns: Vec<StoredColumn>,
-    key: StoredColumn,
-    memory: MemoryReservation,
-) -> Result<SmallTable> {
-    let mut frames = Vec::new();
-    let mut rows_read = 0;
-    while let Some(mut block) = blocks.try_next().await? {
-        let size_bytes: usize = block.vectors.iter().map(|vector| vector.size_bytes()).sum();
-        memory.try_grow(size_bytes + block.count() * 2 * size_of::<u32>())?;
-        rows_read += block.vectors[key.vector].len() as u64;
-        frames.extend(block.next_frame(usize::MAX, &mut Vec::new())?);
+/// The build side of a join: the small table's live rows that passed its filters.
+struct SmallTable {
+    layout: Layout,
+    _memory: MemoryReservation,
+}
+
+impl SmallTable {
+    async fn load(
+        table: Arc<Chain>,
+        key: StoredColumn,
+        layouts: Option<Arc<LayoutCache>>,
+        memory: MemoryReservation,
+    ) -> Result<Self> {
+        let filter = BlockFilter { chain: table.clone(), tables: Arc::new([]) };
+        let kept = match layouts {
+            Some(layouts) => layouts.layout_of(table.scan(), &table.stored, key, &memory).await,
+            None => Ok(None),
+        };
+        let layout = match kept {
+            Ok(Some(layout)) if table.has_steps() => {
+                let filled = layout.filled();
+                let passing = filter.apply_to(filled.len(), Some(filled), layout.vectors.clone()).into_passing()?;
+                layout.only(passing)
+            }
+            Ok(Some(layout)) => layout,
+            // The rows that pass the filters may fit in memory, even if all the rows did not.
+            Ok(None) | Err(DataFusionError::ResourcesExhausted(_)) => {
+                memory.free();
+                Self::lay_out_passing_rows(&filter, key, &memory).await?
+            }
+            Err(error) => return Err(error),
+        };
+        memory.try_resize(layout.size_bytes())?;
+        Ok(Self { layout, _memory: memory })
     }
-    SmallTable::build(&frames, rows_read, &columns, key, memory)
+
+    async fn lay_out_passing_rows(
+        filter: &BlockFilter,
+        key: StoredColumn,
+        memory: &MemoryReservation,
+    ) -> Result<Layout> {
+        let scan = filter.chain.scan();
+        let partitions = (0..scan.spec().partitions).map(|partition| scan.blocks(partition)).collect_vec();
+        let mut blocks = futures::stream::select_all(partitions);
+        let mut frames = Vec::new();
+        let mut rows_read = 0;
+        while let Some(block) = blocks.try_next().await.map_err(to_datafusion)? {
+            let mut block = filter.apply(block);
+            let size_bytes: usize = block.vectors.iter().map(|vector| vector.size_bytes()).sum();
+            memory.try_grow(size_bytes + block.count() * 2 * size_of::<u32>())?;
+            rows_read += block.vectors[key.vector].len() as u64;
+            frames.extend(block.next_frame(usize::MAX, &mut Vec::new())?);
+        }
+        counter!("silt_join_rows_laid_out_total").increment(frames.iter().map(|frame| frame.len() as u64).sum());
+        Layout::build(&frames, rows_read, &filter.chain.stored, key, memory)
+    }
 }
 
 /// A chain, and the small tables that its partitions share.
@@ -322,7 +358,11 @@ impl BlockFilter {
     /// Applies the filters that can work on codes to the rows of `block.live`. The other steps run as frames are taken
     /// from the result.
     pub fn apply(&self, block: ScanBlock) -> FilteredBlock {
-        let mut mask = SelectionMask::new(block.id.rows as usize, block.live.as_ref());
+        self.apply_to(block.id.rows as usize, block.live.as_ref(), block.vectors)
+    }
+
+    fn apply_to(&self, rows: usize, live: Option<&BooleanBuffer>, vectors: Vec<Arc<Vector>>) -> FilteredBlock {
+        let mut mask = SelectionMask::new(rows, live);
         let mut is_left = vec![true; self.chain.steps.len()];
         let code_filters = self.chain.steps.iter().zip(&mut is_left).filter_map(|(step, is_left)| match step {
             ChainStep::Filter { predicate, code_filter: Some(code_filter), .. } => {
@@ -331,14 +371,14 @@ impl BlockFilter {
             _ => None,
         });
         for (predicate, code_filter, is_left) in
-            code_filters.sorted_by_key(|(_, code_filter, _)| code_filter.cost(&block.vectors))
+            code_filters.sorted_by_key(|(_, code_filter, _)| code_filter.cost(&vectors))
         {
-            let is_done = mask.count() == 0 || code_filter.apply(predicate, &block.vectors, &mut mask);
+            let is_done = mask.count() == 0 || code_filter.apply(predicate, &vectors, &mut mask);
             *is_left = !is_done;
         }
-        let joined = self.tables.iter().flat_map(|table| table.vectors.iter().cloned());
+        let joined = self.tables.iter().flat_map(|table| table.layout.vectors.iter().cloned());
         FilteredBlock {
-            vectors: block.vectors.into_iter().chain(joined).collect(),
+            vectors: vectors.into_iter().chain(joined).collect(),
             mask,
             is_left,
             block_filter: self.clone(),
@@ -367,6 +407,20 @@ impl FilteredBlock {
         code_filter.apply(predicate, &self.vectors, &mut mask).then_some(mask)
     }
 
+    /// A bit for each row of the first vector, set if it passes every step.
+    fn into_passing(self) -> Result<BooleanBuffer> {
+        let rows = self.vectors[0].len();
+        if !self.is_left.contains(&true) {
+            return Ok(self.mask.into_buffer(rows));
+        }
+        let mut passing = BooleanBufferBuilder::new(rows);
+        passing.append_n(rows, false);
+        for frame in self.frames() {
+            frame?.rows[0].iter().for_each(|&row| passing.set_bit(row as usize, true));
+        }
+        Ok(passing.finish())
+    }
+
     /// The rows that pass every step. No frame is empty.
     pub fn frames(mut self) -> impl Iterator<Item = Result<Frame>> {
         std::iter::from_fn(move || self.next_frame(FRAME_ROWS, &mut Vec::new()).transpose())
@@ -391,7 +445,9 @@ impl FilteredBlock {
                 ChainStep::Filter { predicate, .. } => {
                     frame = frame.pick(&truths(&predicate.evaluate(&frame)?[0]).set_indices_u32().collect_vec());
                 }
-                ChainStep::Join { key, .. } => frame = self.block_filter.tables[frame.rows.len() - 1].join(frame, *key),
+                ChainStep::Join { key, .. } => {
+                    frame = self.block_filter.tables[frame.rows.len() - 1].layout.join(frame, *key)
+                }
             }
         }
         Ok(frame)

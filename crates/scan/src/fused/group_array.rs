@@ -6,7 +6,7 @@
 //! ```text
 //! GROUP BY country, upper(platform)
 //!
-//! bucket = country's ordinal × 8 + platform's ordinal     sums[bucket] += amount
+//! bucket = platform's ordinal × 64 + country's ordinal    sums[bucket] += amount
 //! ```
 //!
 //! The grouping expressions are evaluated only at the end, once for each bucket that got a row. An array is used until
@@ -80,12 +80,14 @@ impl GroupArray {
         };
         let columns: Vec<_> = grouping.calls.iter().map(column).try_collect()?;
         let has_fallback = columns.iter().any(|column| matches!(column, CallAccumulator::DataFusion(_)));
+        // The key with the most values varies fastest, so that groups are emitted in the long stretches that make them
+        // cheap to [merge](super::merge).
+        let mut keys = keys.into_iter().map(|key| (key, 0)).collect_vec();
         let mut stride = buckets as u32;
-        let keys = keys.into_iter().map(|key| {
+        for (key, own_stride) in keys.iter_mut().sorted_by_key(|(key, _)| key.radix) {
             stride /= key.radix;
-            (key, stride)
-        });
-        let keys = keys.collect();
+            *own_stride = stride;
+        }
         let numbers = vec![UNSEEN; if has_fallback { groups } else { 0 }];
         Ok(Self {
             grouping,

@@ -38,6 +38,10 @@ impl SelectionMask {
         self.count
     }
 
+    pub fn into_buffer(self, rows: usize) -> BooleanBuffer {
+        BooleanBuffer::new(self.words.into(), 0, rows)
+    }
+
     fn recount(&mut self) {
         self.count = widest(
             #[inline(always)]

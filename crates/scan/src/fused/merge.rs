@@ -1,143 +1,327 @@
-//! The final step of an aggregate over one integer key, with an array in place of its hash table.
+//! Merges the partial states of an aggregate whose last key is an integer, with arrays in place of a hash table.
 //!
 //! A [group array](super::group_array) emits its groups in the order of their keys. So merging a million groups
-//! from several nodes walks through the array, where a hash table would miss the processor's cache for each.
+//! from several nodes walks through an array, where a hash table would miss the processor's cache for each. If the
+//! aggregate has other keys before the integer, each combination of their values is a *prefix*, and has an array of its
+//! own. Rows come in long stretches with the same prefix, and only the first row of a stretch is hashed.
 //!
 //! If the keys turn out to lie too far apart, or memory is short, what has been merged so far goes back in front of
-//! the rest of the input, and the ordinary operator starts on that. It can spill.
+//! the rest of the input. The caller then starts again on that in another way, such as the ordinary operator, which can
+//! spill.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch};
-use datafusion::arrow::compute::{cast, max, min};
-use datafusion::arrow::datatypes::{DataType, Int64Type, SchemaRef};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch, UInt32Array};
+use datafusion::arrow::compute::{cast, max, min, partition, take_arrays};
+use datafusion::arrow::datatypes::{DataType, Int64Type, Schema, SchemaRef};
 use datafusion::common::Result;
-use datafusion::execution::TaskContext;
-use datafusion::execution::memory_pool::MemoryConsumer;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
+use datafusion::physical_plan::aggregates::group_values::{GroupValues, new_group_values};
+use datafusion::physical_plan::aggregates::order::GroupOrdering;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::metrics::Time;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{ExecutionPlan, InputOrderMode};
-use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 
-use super::Plan;
 use super::groups::{MAX_GROUPS, in_batches};
 use super::hashed::merge_states;
-use super::stream_input::run_on;
 
-/// The aggregate, if `plan` is one that can be merged this way.
-pub fn mergeable(plan: &Plan) -> Option<&AggregateExec> {
-    plan.downcast_ref::<AggregateExec>().filter(|aggregate| {
-        matches!(aggregate.mode(), AggregateMode::Final | AggregateMode::FinalPartitioned)
-            && aggregate.group_expr().num_group_exprs() == 1
-            && !aggregate.group_expr().has_grouping_set()
-            && aggregate.schema().field(0).data_type().is_signed_integer()
-            && *aggregate.input_order_mode() == InputOrderMode::Linear
-            && aggregate.limit_options().is_none()
-            && aggregate.aggr_expr().iter().all(|it| it.groups_accumulator_supported() && it.order_bys().is_empty())
-    })
+/// The most entries in all the arrays together.
+const MAX_ENTRIES: usize = 2 * MAX_GROUPS;
+const MAX_PREFIXES: usize = 1 << 10;
+/// With several prefixes, the arrays may have this many entries for each row that has come.
+const ENTRIES_PER_ROW: usize = 64;
+
+/// Whether the aggregate's partial states can be merged here, in arrays or by hashing.
+pub fn has_mergeable_states(aggregate: &AggregateExec) -> bool {
+    !aggregate.group_expr().is_empty()
+        && !aggregate.group_expr().has_grouping_set()
+        && *aggregate.input_order_mode() == InputOrderMode::Linear
+        && aggregate.limit_options().is_none()
+        && aggregate.aggr_expr().iter().all(|it| it.groups_accumulator_supported() && it.order_bys().is_empty())
 }
 
-/// One partition of a [`mergeable`] plan.
-pub async fn merge(
-    plan: Plan,
-    partition: usize,
-    context: Arc<TaskContext>,
-    time: Time,
-) -> Result<BoxStream<'static, Result<RecordBatch>>> {
-    let aggregate = mergeable(&plan).expect("the caller has asked");
+/// Whether it is a final aggregate whose groups may fit in arrays.
+pub fn may_merge_in_arrays(aggregate: &AggregateExec) -> bool {
+    matches!(aggregate.mode(), AggregateMode::Final | AggregateMode::FinalPartitioned)
+        && has_mergeable_states(aggregate)
+        && ArrayNumbers::suit(&keys_of(aggregate))
+}
+
+fn keys_of(aggregate: &AggregateExec) -> SchemaRef {
+    Arc::new(Schema::new(&aggregate.schema().fields()[..aggregate.group_expr().num_group_exprs()]))
+}
+
+/// How far a merge got.
+pub enum Merged {
+    /// Each group once, in the schema of the aggregate: final values for a final one, and states for a partial one.
+    Whole(RecordBatch, MemoryReservation),
+    /// Partial states that stand for the whole input. A group may have several.
+    Unfinished(SendableRecordBatchStream),
+}
+
+/// The groups of a finished merge, in batches. Their memory is held until the last of them has gone.
+pub fn stream_of(groups: RecordBatch, memory: MemoryReservation) -> SendableRecordBatchStream {
+    let schema = groups.schema();
+    let batches = stream::iter(in_batches(groups)).map(move |batch| {
+        let _held = &memory;
+        Ok(batch)
+    });
+    Box::pin(RecordBatchStreamAdapter::new(schema, batches))
+}
+
+/// Merges partial states in arrays, if their keys allow. The aggregate must [have mergeable states](has_mergeable_states).
+pub async fn merge_in_arrays(
+    aggregate: &AggregateExec,
+    states: SendableRecordBatchStream,
+    context: &TaskContext,
+    time: &Time,
+) -> Result<Merged> {
+    let keys = keys_of(aggregate);
+    if !ArrayNumbers::suit(&keys) {
+        return Ok(Merged::Unfinished(states));
+    }
+    merge(aggregate, GroupNumbers::InArrays(ArrayNumbers::new(&keys)?), states, context, time).await
+}
+
+/// The same in a hash table, which takes any keys. It is unfinished only if memory is short.
+pub async fn merge_by_hashing(
+    aggregate: &AggregateExec,
+    states: SendableRecordBatchStream,
+    context: &TaskContext,
+    time: &Time,
+) -> Result<Merged> {
+    let numbers = GroupNumbers::Hashed(new_group_values(keys_of(aggregate), &GroupOrdering::None)?);
+    merge(aggregate, numbers, states, context, time).await
+}
+
+async fn merge(
+    aggregate: &AggregateExec,
+    mut numbers: GroupNumbers,
+    mut states: SendableRecordBatchStream,
+    context: &TaskContext,
+    time: &Time,
+) -> Result<Merged> {
     let memory = MemoryConsumer::new("Merge").with_can_spill(true).register(context.memory_pool());
-    let mut input = aggregate.input().execute(partition, context.clone())?;
-    let mut numbers = GroupNumbers::default();
     let mut accumulators: Vec<_> =
         aggregate.aggr_expr().iter().map(|function| function.create_groups_accumulator()).try_collect()?;
-    let finish = |numbers: GroupNumbers, accumulators: Vec<Box<dyn GroupsAccumulator>>, schema: SchemaRef, is_final| {
-        if numbers.keys.is_empty() {
-            return Ok(stream::iter(Vec::new()));
-        }
-        let mut arrays = vec![cast(&numbers.into_keys(), schema.field(0).data_type())?];
-        for mut it in accumulators {
-            arrays.extend(if is_final { vec![it.evaluate(EmitTo::All)?] } else { it.state(EmitTo::All)? });
-        }
-        Result::<_>::Ok(stream::iter(in_batches(RecordBatch::try_new(schema, arrays)?).map(Ok).collect_vec()))
-    };
-
-    while let Some(batch) = input.try_next().await? {
+    while let Some(batch) = states.try_next().await? {
         let _timer = time.timer();
-        let keys = cast(batch.column(0), &DataType::Int64)?;
+        let (keys, partials) = batch.columns().split_at(aggregate.group_expr().num_group_exprs());
         let size_bytes = numbers.size_bytes() + accumulators.iter().map(|it| it.size()).sum::<usize>();
-        let Some(groups) = memory.try_resize(size_bytes).ok().and_then(|()| numbers.number(&keys)) else {
-            let schema = input.schema();
-            let merged = finish(numbers, accumulators, schema.clone(), false)?;
-            let all = RecordBatchStreamAdapter::new(schema, merged.chain(stream::iter([Ok(batch)])).chain(input));
-            return Ok(run_on(&plan, Box::pin(all), context)?.boxed());
+        let groups = if memory.try_resize(size_bytes).is_ok() { numbers.number(keys)? } else { None };
+        let Some(groups) = groups else {
+            let schema = states.schema();
+            let merged = in_batches(finish(numbers, accumulators, schema.clone(), false)?);
+            let all = stream::iter(merged.chain([batch]).map(Ok)).chain(states);
+            return Ok(Merged::Unfinished(Box::pin(RecordBatchStreamAdapter::new(schema, all))));
         };
-        let functions = aggregate.aggr_expr().iter().zip(&mut accumulators);
-        merge_states(functions, &batch.columns()[1..], &groups, numbers.keys.len())?;
+        merge_states(aggregate.aggr_expr().iter().zip(&mut accumulators), partials, &groups, numbers.groups())?;
     }
     let _timer = time.timer();
-    let batches = finish(numbers, accumulators, plan.schema(), true)?;
-    // The memory is held until the last of them has gone.
-    Ok(batches.inspect(move |_| _ = &memory).boxed())
+    let is_final = *aggregate.mode() != AggregateMode::Partial;
+    Ok(Merged::Whole(finish(numbers, accumulators, aggregate.schema(), is_final)?, memory))
+}
+
+fn finish(
+    numbers: GroupNumbers,
+    accumulators: Vec<Box<dyn GroupsAccumulator>>,
+    schema: SchemaRef,
+    is_final: bool,
+) -> Result<RecordBatch> {
+    if numbers.groups() == 0 {
+        return Ok(RecordBatch::new_empty(schema));
+    }
+    let mut arrays = match numbers {
+        GroupNumbers::InArrays(numbers) => numbers.into_keys()?,
+        GroupNumbers::Hashed(mut numbers) => numbers.emit(EmitTo::All)?,
+    };
+    for mut it in accumulators {
+        arrays.extend(if is_final { vec![it.evaluate(EmitTo::All)?] } else { it.state(EmitTo::All)? });
+    }
+    Ok(RecordBatch::try_new(schema, arrays)?)
 }
 
 /// Numbers groups in the order that their keys first come.
-#[derive(Default)]
-struct GroupNumbers {
-    least: i64,
-    /// For each key from the least, one more than its group. Zero if it has none yet.
-    groups: Vec<u32>,
-    null_group: Option<usize>,
-    keys: Vec<i64>,
+enum GroupNumbers {
+    InArrays(ArrayNumbers),
+    Hashed(Box<dyn GroupValues>),
 }
 
 impl GroupNumbers {
-    /// Each row's group, unless some key is out of reach. Then nothing has been numbered.
-    fn number(&mut self, keys: &ArrayRef) -> Option<Vec<usize>> {
-        let keys = keys.as_primitive::<Int64Type>();
-        if let Some((low, high)) = min(keys).zip(max(keys)) {
-            self.reach(low, high)?;
+    /// Each row's group, unless some key is out of reach. Then no group has been numbered.
+    fn number(&mut self, keys: &[ArrayRef]) -> Result<Option<Vec<usize>>> {
+        match self {
+            Self::InArrays(numbers) => numbers.number(keys),
+            Self::Hashed(numbers) => {
+                let mut groups = Vec::new();
+                numbers.intern(keys, &mut groups)?;
+                Ok(Some(groups))
+            }
         }
-        let number = |(row, &key): (usize, &i64)| {
-            let fresh = self.keys.len();
-            let group = if keys.is_null(row) {
-                *self.null_group.get_or_insert(fresh)
-            } else {
-                let group = &mut self.groups[key.abs_diff(self.least) as usize];
-                *group = if *group == 0 { fresh as u32 + 1 } else { *group };
-                *group as usize - 1
-            };
-            self.keys.push(key);
-            self.keys.truncate(fresh + usize::from(group == fresh));
-            group
-        };
-        Some(keys.values().iter().enumerate().map(number).collect())
     }
 
-    fn reach(&mut self, low: i64, high: i64) -> Option<()> {
-        let len = self.groups.len();
+    fn groups(&self) -> usize {
+        match self {
+            Self::InArrays(numbers) => numbers.integers.len(),
+            Self::Hashed(numbers) => numbers.len(),
+        }
+    }
+
+    fn size_bytes(&self) -> usize {
+        match self {
+            Self::InArrays(numbers) => numbers.size_bytes(),
+            Self::Hashed(numbers) => numbers.size(),
+        }
+    }
+}
+
+struct ArrayNumbers {
+    /// Numbers the prefixes. It is `None` if the integer is the only key.
+    prefixes: Option<Box<dyn GroupValues>>,
+    /// One for each prefix.
+    arrays: Vec<PrefixArray>,
+    integer_type: DataType,
+    /// Each group's integer, and the number of its prefix if there are prefixes.
+    integers: Vec<i64>,
+    prefix_numbers: Vec<u32>,
+    rows_seen: usize,
+    entries: usize,
+}
+
+/// The groups that have one prefix.
+#[derive(Default)]
+struct PrefixArray {
+    least: i64,
+    /// For each integer from the least, one more than its group. Zero if it has none yet.
+    entries: Vec<u32>,
+    /// The same for a null.
+    null_entry: u32,
+}
+
+impl ArrayNumbers {
+    fn suit(keys: &Schema) -> bool {
+        let Some((last, prefix)) = keys.fields().split_last() else { return false };
+        last.data_type().is_signed_integer() && prefix.iter().all(|key| !key.data_type().is_nested())
+    }
+
+    fn new(keys: &Schema) -> Result<Self> {
+        let (last, prefix) = keys.fields().split_last().expect("the keys suit arrays");
+        let prefixes = (!prefix.is_empty()).then(|| Arc::new(Schema::new(prefix)));
+        Ok(Self {
+            prefixes: prefixes.map(|schema| new_group_values(schema, &GroupOrdering::None)).transpose()?,
+            arrays: Vec::new(),
+            integer_type: last.data_type().clone(),
+            integers: Vec::new(),
+            prefix_numbers: Vec::new(),
+            rows_seen: 0,
+            entries: 0,
+        })
+    }
+
+    fn number(&mut self, keys: &[ArrayRef]) -> Result<Option<Vec<usize>>> {
+        let (integers, prefix) = keys.split_last().expect("the keys suit arrays");
+        let integers = cast(integers, &DataType::Int64)?;
+        let integers = integers.as_primitive::<Int64Type>();
+        let stretches = self.stretches(prefix, integers.len())?;
+        self.rows_seen += integers.len();
+        if self.make_room(&stretches, integers).is_none() {
+            return Ok(None);
+        }
+        let mut groups = Vec::with_capacity(integers.len());
+        for (prefix, rows) in stretches {
+            let array = &mut self.arrays[prefix];
+            groups.extend(rows.map(|row| {
+                let integer = integers.value(row);
+                let entry = match integers.is_null(row) {
+                    true => &mut array.null_entry,
+                    false => &mut array.entries[integer.abs_diff(array.least) as usize],
+                };
+                // Whether the group is new cannot be predicted, so this has no branch on it.
+                let fresh = self.integers.len();
+                *entry = if *entry == 0 { fresh as u32 + 1 } else { *entry };
+                let group = *entry as usize - 1;
+                self.integers.push(integer);
+                self.integers.truncate(fresh + usize::from(group == fresh));
+                group
+            }));
+            if self.prefixes.is_some() {
+                self.prefix_numbers.resize(self.integers.len(), prefix as u32);
+            }
+        }
+        Ok(Some(groups))
+    }
+
+    /// Divides the rows into stretches with one prefix, and gives the number of each one's prefix.
+    fn stretches(&mut self, prefix: &[ArrayRef], rows: usize) -> Result<Vec<(usize, Range<usize>)>> {
+        let Some(prefixes) = &mut self.prefixes else { return Ok(vec![(0, 0..rows)]) };
+        let ranges = partition(prefix)?.ranges();
+        let firsts = UInt32Array::from_iter_values(ranges.iter().map(|range| range.start as u32));
+        let mut numbers = Vec::new();
+        prefixes.intern(&take_arrays(prefix, &firsts, None)?, &mut numbers)?;
+        Ok(numbers.into_iter().zip(ranges).collect())
+    }
+
+    /// Grows each array to reach the integers of its stretches, unless that would take too many entries.
+    fn make_room(&mut self, stretches: &[(usize, Range<usize>)], integers: &Int64Array) -> Option<()> {
+        let prefixes = self.prefixes.as_ref().map_or(1, |prefixes| prefixes.len());
+        if prefixes > MAX_PREFIXES {
+            return None;
+        }
+        self.arrays.resize_with(prefixes, PrefixArray::default);
+        let most_entries = if prefixes == 1 { MAX_ENTRIES } else { MAX_ENTRIES.min(self.rows_seen * ENTRIES_PER_ROW) };
+        for (prefix, rows) in stretches {
+            let integers = integers.slice(rows.start, rows.len());
+            let Some((low, high)) = min(&integers).zip(max(&integers)) else { continue };
+            let array = &mut self.arrays[*prefix];
+            let in_others = self.entries - array.entries.len();
+            array.reach(low, high, most_entries.saturating_sub(in_others))?;
+            self.entries = in_others + array.entries.len();
+        }
+        Some(())
+    }
+
+    fn into_keys(self) -> Result<Vec<ArrayRef>> {
+        let null_groups = self.arrays.iter().filter_map(|array| array.null_entry.checked_sub(1)).collect_vec();
+        let valid = (!null_groups.is_empty()).then(|| {
+            let mut valid = vec![true; self.integers.len()];
+            null_groups.into_iter().for_each(|group| valid[group as usize] = false);
+            valid.into()
+        });
+        let mut keys = match self.prefixes {
+            Some(mut all) => take_arrays(&all.emit(EmitTo::All)?, &UInt32Array::from(self.prefix_numbers), None)?,
+            None => Vec::new(),
+        };
+        keys.push(cast(&Int64Array::new(self.integers.into(), valid), &self.integer_type)?);
+        Ok(keys)
+    }
+
+    fn size_bytes(&self) -> usize {
+        let entries: usize = self.arrays.iter().map(|array| array.entries.capacity()).sum();
+        (entries + self.prefix_numbers.capacity()) * size_of::<u32>()
+            + self.integers.capacity() * size_of::<i64>()
+            + self.prefixes.as_ref().map_or(0, |prefixes| prefixes.size())
+    }
+}
+
+impl PrefixArray {
+    fn reach(&mut self, low: i64, high: i64, most_entries: usize) -> Option<()> {
+        let len = self.entries.len();
         let (least, greatest) = if len == 0 { (low, high) } else { (self.least, self.least + (len as i64 - 1)) };
         // Growing downwards moves everything, so it leaves as much room again.
         let first = if low < least { low.saturating_sub(len as i64) } else { least };
         let last = high.max(greatest).abs_diff(first);
-        if last >= 2 * MAX_GROUPS as u64 {
+        if last >= most_entries as u64 {
             return None;
         }
-        self.groups.splice(..0, std::iter::repeat_n(0, least.abs_diff(first) as usize));
-        self.groups.resize(last as usize + 1, 0);
+        self.entries.splice(..0, std::iter::repeat_n(0, least.abs_diff(first) as usize));
+        self.entries.resize(last as usize + 1, 0);
         self.least = first;
         Some(())
-    }
-
-    fn into_keys(self) -> Int64Array {
-        let valid = self.null_group.map(|null| (0..self.keys.len()).map(|group| group != null).collect());
-        Int64Array::new(self.keys.into(), valid)
-    }
-
-    fn size_bytes(&self) -> usize {
-        self.groups.capacity() * size_of::<u32>() + self.keys.capacity() * size_of::<i64>()
     }
 }

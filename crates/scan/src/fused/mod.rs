@@ -7,7 +7,8 @@
 //!
 //! 1. [`filter`] tests codes, and clears the bits of the rows that fail.
 //! 2. [`mask`] turns the remaining bits into lists of row numbers.
-//! 3. [`direct_join`] finds each row's match in a small table, by subtracting from its key.
+//! 3. [`direct_join`] finds each row's match in a small table, by subtracting from its key. [`layouts`] keeps those
+//!    tables ready from one query to the next.
 //! 4. [`group_key`] and [`group_array`] compute each row's bucket in an array of groups, without hashing.
 //! 5. [`term`] and [`accumulator`] compute the aggregates' arguments and add them to their buckets.
 //!
@@ -29,6 +30,7 @@ mod group_key;
 mod grouping;
 mod groups;
 mod hashed;
+mod layouts;
 mod mask;
 mod merge;
 mod reuse;
@@ -60,6 +62,10 @@ use self::chain::{Chain, RunningChain};
 use self::formula::{Frame, FrameFormula};
 use self::grouping::Grouping;
 use self::groups::{MAX_GROUPS, PartialGroups};
+pub use self::layouts::{KeepLayouts, LayoutCache};
+pub use self::merge::{
+    Merged, has_mergeable_states, may_merge_in_arrays, merge_by_hashing, merge_in_arrays, stream_of,
+};
 use self::reuse::Reusing;
 pub use self::reuse::{Reuse, SummaryCache};
 pub use self::stream_input::{read_once, read_once_in_order};
@@ -85,11 +91,30 @@ pub fn fuse(plan: Plan, groups: u64) -> Result<Plan> {
         };
         Ok(Transformed::new(fused, true, TreeNodeRecursion::Jump))
     };
-    let merge = |plan: Plan| match merge::mergeable(&plan) {
+    let merge = |plan: Plan| match as_merge(&plan) {
         Some(_) if (MERGED_GROUPS..=MAX_GROUPS as u64).contains(&groups) => Ok(Transformed::yes(FusedExec::over(plan))),
         _ => Ok(Transformed::no(plan)),
     };
     plan.transform_down(fuse)?.data.transform_up(merge).data()
+}
+
+/// The operator, if it is a final aggregate that can be [merged in arrays](merge).
+fn as_merge(plan: &Plan) -> Option<&AggregateExec> {
+    plan.downcast_ref().filter(|aggregate| may_merge_in_arrays(aggregate))
+}
+
+/// Runs one partition of such an aggregate.
+async fn run_merge(
+    plan: Plan,
+    partition: usize,
+    context: Arc<TaskContext>,
+    time: Time,
+) -> Result<SendableRecordBatchStream> {
+    let aggregate = as_merge(&plan).expect("the caller has asked");
+    match merge_in_arrays(aggregate, aggregate.input().execute(partition, context.clone())?, &context, &time).await? {
+        Merged::Whole(groups, memory) => Ok(stream_of(groups, memory)),
+        Merged::Unfinished(states) => stream_input::run_on(&plan, states, context),
+    }
 }
 
 /// Splits an aggregate into a fused partial step and an ordinary final step. A partial step may emit its groups at any
@@ -178,9 +203,9 @@ impl ExecutionPlan for FusedExec {
     }
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        if merge::mergeable(&self.operators).is_some() {
+        if as_merge(&self.operators).is_some() {
             let metrics = BaselineMetrics::new(&self.metrics, partition);
-            let batches = merge::merge(self.operators.clone(), partition, context, metrics.elapsed_compute().clone());
+            let batches = run_merge(self.operators.clone(), partition, context, metrics.elapsed_compute().clone());
             let batches = batches.try_flatten_stream().map_ok(move |batch| batch.record_output(&metrics));
             return Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)));
         }

@@ -25,7 +25,7 @@ use super::chain::{Chain, FilteredBlock, RunningChain};
 use super::filter::keep_within;
 use super::formula::{Frame, StoredColumn, retain};
 use super::term::Term;
-use crate::leaf::{PlannedBlock, ScanSpec};
+use crate::leaf::{PlannedBlock, ScanBlock, ScanSpec};
 
 /// The largest k. Past it, selecting the best values again for each block costs more than it saves.
 const MAX_ROWS: usize = 4096;
@@ -76,7 +76,9 @@ impl TopK {
                     best_scores.by_ref().take(blocks).filter(|(best_score, _)| *best_score >= threshold.load(Relaxed));
                 chain.scan().read(candidates.map(|(_, block)| block).collect()).map_err(to_datafusion)
             });
-            blocks.try_filter_map(move |block| ready(self.narrow(block_filter.apply(block))))
+            blocks.try_filter_map(move |block| {
+                ready(if self.may_reach(&block) { self.narrow(block_filter.apply(block)) } else { Ok(None) })
+            })
         });
         frames.try_flatten_stream()
     }
@@ -89,6 +91,18 @@ impl TopK {
             Datum::Int(int) => Some(self.score(int)),
             Datum::Decimal(decimal) => Some(self.score(decimal.try_into().ok()?)),
             _ => None,
+        }
+    }
+
+    /// Whether a block that has been read may have a row that reaches the threshold. The threshold has probably risen
+    /// since the block was requested, and this spares it the query's filters.
+    fn may_reach(&self, block: &ScanBlock) -> bool {
+        let keys = &block.vectors[self.key.vector];
+        match *keys.values() {
+            Values::Ints { min, max, .. } if keys.nulls().is_none() => {
+                self.score(min).max(self.score(max)) >= self.threshold.load(Relaxed)
+            }
+            _ => true,
         }
     }
 

@@ -12,6 +12,7 @@ use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 use datafusion::scalar::ScalarValue;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
+use silt_core::catalog::File;
 use silt_core::{Column, ColumnId, ColumnType, Datum, Schema, Value, key};
 use silt_part::Bounds;
 
@@ -50,6 +51,12 @@ impl<'a> ZoneMap<'a> {
         let stats = part.stats(column.id)?;
         let has_values = part.is_open() || stats.nulls < part.rows();
         Some(Self::widened(column, stats.ty, [&stats.min, &stats.max], stats.nulls > 0, has_values))
+    }
+
+    /// Returns `None` for a column that the file lacks.
+    pub fn of_file(column: &Column, file: &'a File) -> Option<Self> {
+        let stats = file.columns.iter().find(|stats| stats.id == column.id)?;
+        Some(Self::widened(column, stats.ty, [&stats.min, &stats.max], stats.nulls > 0, stats.nulls < file.rows))
     }
 
     pub fn of_block(column: &Column, written_as: ColumnType, bounds: &'a Bounds) -> Self {
@@ -139,6 +146,16 @@ impl Condition {
                     is_known && reaches(min, low, Ordering::Greater) && reaches(max, high, Ordering::Less)
                 })
             }
+        }
+    }
+
+    /// What it demands of one column, whatever the others hold.
+    pub fn on(&self, column: ColumnId) -> Self {
+        match self {
+            Self::All(all) => Self::All(all.iter().map(|member| member.on(column)).collect()),
+            Self::Any(any) => Self::Any(any.iter().map(|member| member.on(column)).collect()),
+            Self::Within(id, ..) | Self::IsNull(id) if *id == column => self.clone(),
+            Self::Within(..) | Self::IsNull(_) => ALWAYS,
         }
     }
 

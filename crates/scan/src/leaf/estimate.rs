@@ -43,7 +43,8 @@ pub struct Estimate {
 }
 
 impl Estimate {
-    pub async fn of(plan: &LogicalPlan) -> Result<Self> {
+    /// `prunes_blocks` is the setting `silt.prune_blocks`.
+    pub async fn of(plan: &LogicalPlan, prunes_blocks: bool) -> Result<Self> {
         let mut scans = Vec::new();
         let mut aggregates = Vec::new();
         let mut is_complete = true;
@@ -64,7 +65,10 @@ impl Estimate {
         });
         visited.map_err(from_datafusion)?;
         let groups = aggregates.iter().map(|aggregate| groups_of(aggregate, scans.iter().map(|scan| &*scan.0))).max();
-        let specs = try_join_all(scans.iter().map(|(table, scan)| table.prune(&scan.filters))).await?;
+        let specs = scans.iter().map(|(table, scan)| async move {
+            if prunes_blocks { table.prune_blocks(&scan.filters).await } else { table.prune(&scan.filters).await }
+        });
+        let specs = try_join_all(specs.collect::<Vec<_>>()).await?;
         // A scan with a limit stops after its first few blocks, so it says nothing of the rest.
         for ((table, scan), spec) in scans.iter().zip(&specs).filter(|((_, scan), _)| scan.fetch.is_none()) {
             table.record_heat(spec, scan.projection.as_ref());

@@ -11,11 +11,13 @@
 //!
 //! The first step runs on the coordinator, and the others on whichever nodes the spec is sent to. A fused operator,
 //! which can work on narrow codes, skips the last step by calling [`ScanExec::blocks`]. [`estimate`] takes the first
-//! step before physical planning, to size the plan.
+//! step before physical planning, to size the plan. So that it wakes only the nodes that have something to read, it also
+//! prunes the blocks of a few files, which are the scan's [`edges`].
 
 mod blocks;
 mod condition;
 mod counters;
+mod edges;
 mod estimate;
 mod exec;
 mod key_filter;

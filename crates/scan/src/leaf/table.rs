@@ -16,10 +16,11 @@ use silt_core::{Result, TableId, Value};
 use silt_sql::error::to_datafusion;
 
 use super::condition::{Condition, ZoneMap};
+use super::edges;
 use super::exec::{ScanExec, arrow_schema_of};
 use super::key_filter::KeyFilter;
 use super::spec::{PartSlice, ScanSpec, SliceRows};
-use crate::reader::{LocatedKeys, ReadSnapshot, TableReader};
+use crate::reader::{LocatedKeys, ReadCounters, ReadSnapshot, TableReader};
 
 /// A partition is a task, and in most plans a hash table. It is not worth having for fewer rows than this.
 const MIN_PARTITION_ROWS: u64 = 1 << 17;
@@ -78,6 +79,18 @@ impl SiltTable {
         let spec = Arc::new(self.spec(condition).await?);
         self.pruned.lock().push(spec.clone());
         Ok(spec)
+    }
+
+    /// As [`Self::prune`], but it also prunes blocks at the scan's [`edges`]. Later calls of either give the same spec.
+    pub async fn prune_blocks(&self, filters: &[Expr]) -> Result<Arc<ScanSpec>> {
+        let spec = self.prune(filters).await?;
+        let context = self.reader.read_context(spec.at, ReadCounters::default());
+        let Some(pruned) = edges::prune(&spec, &self.table, self.snapshot.catalog(), &context) else { return Ok(spec) };
+        let pruned = Arc::new(pruned);
+        for known in self.pruned.lock().iter_mut().filter(|known| known.condition == pruned.condition) {
+            *known = pruned.clone();
+        }
+        Ok(pruned)
     }
 
     /// Adds a scan that [`Self::prune`] has planned to the heat map. A look-up by key adds nothing.

@@ -162,6 +162,24 @@ impl ReadContext {
         Ok(Some(entry.map_err(|error| error.context(part.id))?.into_footer()))
     }
 
+    /// Returns a file's footer if it is in memory. Otherwise it starts to fetch the footer for a later call, unless many
+    /// such fetches are under way.
+    pub fn footer_if_cached(&self, part: &Arc<Part>) -> Option<Arc<Footer>> {
+        if let Some(entry) = self.reader.0.cache.get(&self.key(part, CacheItem::Footer, 0)) {
+            return Some(entry.into_footer());
+        }
+        let permit = self.reader.0.footer_prefetches.clone().try_acquire_owned().ok()?;
+        self.touch([&**part].into_iter());
+        let this = self.clone();
+        let part = part.clone();
+        // This task outlives the query on purpose. The store's timeouts bound it, and whoever needs the file reports its errors.
+        tokio::spawn(async move {
+            this.footer(&part).await.ok();
+            drop(permit);
+        });
+        None
+    }
+
     /// Returns, for each block, a vector of each column in the column's present type. A column that was added after the
     /// part was written is filled with its backfill value.
     pub async fn vectors(&self, blocks: &[BlockId], columns: &[Column]) -> Result<Vec<Vec<Arc<Vector>>>> {

@@ -47,7 +47,7 @@ use silt_delta::DeltaClient;
 use silt_host::{Cores, Host, Random, Rpc};
 use silt_log::{LogClient, Snapshot};
 use silt_store::{CacheSettings, Store};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
 use self::cached_parts::CachedParts;
 pub(crate) use self::context::VectorId;
@@ -69,6 +69,7 @@ use self::recorder::HeatRecorder;
 pub use self::tombstones::{LiveMask, TombstonePrefix};
 pub use self::usage::{ColumnUsage, TableUse};
 
+const MAX_FOOTER_PREFETCHES: usize = 32;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A query node's access to table data. Each query node has one, and its clones share one cache.
@@ -91,6 +92,7 @@ struct ReaderState {
     listings: PartListings,
     cached_parts: CachedParts,
     probation: Probation,
+    footer_prefetches: Arc<Semaphore>,
     pins: Pins,
     usage: ColumnUsage,
     recorder: HeatRecorder,
@@ -126,6 +128,7 @@ impl TableReader {
             listings: PartListings::new(),
             cached_parts: CachedParts::default(),
             probation: Probation::new(size.memory_bytes),
+            footer_prefetches: Arc::new(Semaphore::new(MAX_FOOTER_PREFETCHES)),
             pins: Pins::default(),
             usage: ColumnUsage::default(),
             recorder: HeatRecorder::default(),

@@ -22,6 +22,7 @@ mod objects;
 mod outages;
 mod plans;
 mod protocol;
+mod query_cost;
 mod races;
 mod reuse;
 mod rosters;

@@ -2,7 +2,8 @@
 //!
 //! One thread merges a few groups sooner than they could be repartitioned among several, so such a plan has no exchange.
 //! But the estimate can be far too low, because nothing tells how many values a text column or an expression has. So
-//! [`MergeExec`] counts the rows that arrive, and repartitions them after all if there are many.
+//! [`MergeExec`] counts the rows that arrive, and if there are many it merges them in arrays, or else
+//! repartitions them after all.
 
 use std::fmt;
 use std::sync::Arc;
@@ -21,9 +22,11 @@ use datafusion::physical_plan::{
 };
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
-use silt_scan::fused::read_once;
+use datafusion::physical_plan::metrics::Time;
+use silt_scan::fused::{Merged, may_merge_in_arrays, merge_in_arrays, read_once, stream_of};
 
 use crate::Plan;
+use crate::settings::QuerySettings;
 
 /// One thread merges this many partial groups in a millisecond or two.
 const FEW_ROWS: usize = 1 << 16;
@@ -57,7 +60,16 @@ async fn merge(plan: Plan, context: Arc<TaskContext>) -> Result<SendableRecordBa
         rows += batch.num_rows();
         first.push(Ok(batch));
     }
-    let all = read_once(Box::pin(RecordBatchStreamAdapter::new(schema, stream::iter(first).chain(input))))?;
+    let mut states: SendableRecordBatchStream =
+        Box::pin(RecordBatchStreamAdapter::new(schema, stream::iter(first).chain(input)));
+    let may_fuse = context.session_config().get_extension::<QuerySettings>().is_some_and(|settings| settings.fuse);
+    if rows > FEW_ROWS && may_fuse && may_merge_in_arrays(aggregate) {
+        states = match merge_in_arrays(aggregate, states, &context, &Time::new()).await? {
+            Merged::Whole(groups, memory) => return Ok(stream_of(groups, memory)),
+            Merged::Unfinished(states) => states,
+        };
+    }
+    let all = read_once(states)?;
     let threads = context.session_config().target_partitions();
     if rows <= FEW_ROWS || threads == 1 {
         let keep = ReplaceChildrenOptions::new(ChildrenPropertiesMode::Keep);

@@ -11,6 +11,7 @@
 //!
 //! This file finds the fragments. [`coordinator`] decides where and how often each assignment is [`run`], and [`worker`]
 //! is the other end. They exchange [`messages`] that carry [`pages`] of rows. [`merge`] is the final step of an aggregate.
+//! An aggregate of which only the [top groups](super::top_groups) are wanted has a fragment of its own kind.
 //!
 //! Any other plan needs rows to move between workers, and is divided into [stages](super::stages).
 
@@ -61,6 +62,7 @@ use super::attempt::AttemptState;
 use super::codec::DividedScan;
 use super::hedging::Pace;
 use super::stages::is_identical_on_every_node;
+use super::top_groups::{HeadsExec, Ranking, ThresholdExec};
 use super::worker_set::WorkerSet;
 use crate::Plan;
 
@@ -77,6 +79,9 @@ pub fn distribute(plan: &Plan, workers: &WorkerSet, attempt: &Arc<AttemptState>)
 fn distribute_children(plan: &Plan, workers: &WorkerSet, attempt: &Arc<AttemptState>) -> Result<Option<Plan>> {
     if let Some(scan) = plan.downcast_ref::<ScanExec>() {
         return Ok((!workers.spreads(scan.spec())).then(|| plan.clone()));
+    }
+    if let Some(ranked) = gather_top_groups(plan, workers, attempt)? {
+        return Ok(Some(ranked));
     }
     let mut children = Vec::new();
     for child in plan.children() {
@@ -98,6 +103,30 @@ fn distribute_children(plan: &Plan, workers: &WorkerSet, attempt: &Arc<AttemptSt
     }
     let keep = ReplaceChildrenOptions::new(ChildrenPropertiesMode::Keep);
     Ok(Some(MergeExec::over(plan.clone().replace_children(children, keep)?)))
+}
+
+/// If `plan` keeps the top groups of an aggregate, gathers that aggregate's highest partial groups first.
+fn gather_top_groups(plan: &Plan, workers: &WorkerSet, attempt: &Arc<AttemptState>) -> Result<Option<Plan>> {
+    let ranked = Ranking::read(plan).filter(|_| attempt.settings.top_groups && workers.has_groups_for_one_node());
+    let Some((ranking, exchange)) = ranked.filter(|(_, exchange)| repartitions_groups(exchange)) else {
+        return Ok(None);
+    };
+    let partial = exchange.children()[0];
+    let Some(scan) = divided_scan(partial, workers) else { return Ok(None) };
+
+    let gather = GatherExec::plan(HeadsExec::over(coalesced(partial), ranking), scan, usize::MAX, workers, attempt)?;
+    let tasks = &gather.downcast_ref::<GatherExec>().expect("it was just made").tasks;
+    let rows_visited = tasks.iter().map(|task| task.assignment.rows_visited()).collect();
+    with_descendant(plan, partial, ThresholdExec::over(gather, ranking, rows_visited)?).map(Some)
+}
+
+/// Puts `new` in the place of `old`, which is below `plan` in a line of operators that have one child each.
+fn with_descendant(plan: &Plan, old: &Plan, new: Plan) -> Result<Plan> {
+    if Arc::ptr_eq(plan, old) {
+        return Ok(new);
+    }
+    let child = with_descendant(plan.children()[0], old, new)?;
+    plan.clone().replace_children(vec![child], ReplaceChildrenOptions::new(ChildrenPropertiesMode::Keep))
 }
 
 fn coalesced(plan: &Plan) -> Plan {

@@ -25,7 +25,8 @@ pub struct RowPage {
     pub is_last: bool,
 }
 
-/// Encodes rows until the page is full, the rows end, or [`LINGER`] has passed.
+/// Encodes rows until the page is full, the rows end, or [`LINGER`] has passed. An operator can also end the page, by
+/// emitting an empty batch.
 pub async fn fill(rows: &mut (impl Stream<Item = Result<RecordBatch>> + Unpin)) -> Result<RowPage> {
     let Some(first) = rows.try_next().await? else { return Ok(RowPage { rows: Bytes::new(), is_last: true }) };
     let mut page = StreamWriter::try_new(Vec::new(), first.schema_ref()).map_err(Error::internal)?;
@@ -38,6 +39,9 @@ pub async fn fill(rows: &mut (impl Stream<Item = Result<RecordBatch>> + Unpin)) 
         }
         let Ok(next) = timeout_at(deadline, rows.try_next()).await else { break false };
         let Some(next) = next? else { break true };
+        if next.num_rows() == 0 {
+            break false;
+        }
         batch = next;
     };
     Ok(RowPage { rows: page.into_inner().map_err(Error::internal)?.into(), is_last })

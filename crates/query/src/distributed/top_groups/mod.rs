@@ -1,0 +1,99 @@
+//! Distributed top-k over groups, for `GROUP BY … ORDER BY sum(…) DESC LIMIT k`, and the same with `count`.
+//!
+//! With a million groups, every node has a partial sum for most of them. Sending them all has a cost that grows with the
+//! fleet, though the query wants only a few. So each node sends its highest groups first, as its *head*, and the
+//! coordinator asks for the *tails* only if the heads do not settle the answer:
+//!
+//! ```text
+//!            head                        so any other group has at most
+//! query-1    a 90   b 70   c 9           9
+//! query-2    b 80   a 60   d 8           8
+//!
+//! a = 150 and b = 150 are exact, c ≤ 17, d ≤ 17, and any unseen group ≤ 17. So a and b are the top two.
+//! ```
+//!
+//! This is the test of Fagin's threshold algorithms. It succeeds when a few groups stand out, which is usually why somebody
+//! asks for the top ones. When it fails nothing is scanned again, because the tails are the next pages of the same results.
+//!
+//! [`heads`] is the workers' operator, and [`threshold`] is the coordinator's. Together they only drop groups that cannot be
+//! in the result, and the ordinary final aggregate and sort run above them. `SET silt.top_groups = off` leaves them out.
+
+mod heads;
+mod threshold;
+
+use datafusion::arrow::array::{Array, ArrayRef, AsArray};
+use datafusion::arrow::buffer::ScalarBuffer;
+use datafusion::arrow::datatypes::{DataType, Decimal128Type, Int64Type};
+use datafusion::physical_expr::expressions::Column;
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
+use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
+use serde::{Deserialize, Serialize};
+use silt_scan::fused::{FusedExec, has_mergeable_states};
+
+pub use self::heads::HeadsExec;
+pub use self::threshold::ThresholdExec;
+use crate::Plan;
+
+/// The largest k. The heads grow with it, and one thread compares them.
+const MAX_LIMIT: usize = 1 << 10;
+const LEAST_HEAD_ROWS: usize = 2048;
+const HEAD_ROWS_PER_RESULT: usize = 16;
+
+/// Which groups a query wants. A group's *score* is the value that it is sorted by, highest first.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Ranking {
+    /// How many of the partial aggregate's columns are keys.
+    keys: usize,
+    /// The column of the partial aggregate whose values add up to the score.
+    score: usize,
+    limit: usize,
+}
+
+impl Ranking {
+    /// If `plan` keeps the top groups of a final aggregate, returns their ranking, and that aggregate's input.
+    pub fn read(plan: &Plan) -> Option<(Self, &Plan)> {
+        let sort = plan.downcast_ref::<SortExec>()?;
+        let limit = sort.fetch().filter(|limit| (1..=MAX_LIMIT).contains(limit))?;
+        let first = Some(sort.expr().first()).filter(|first| first.options.descending)?;
+        let mut column = first.expr.downcast_ref::<Column>()?.index();
+        let mut below = sort.input();
+        let aggregate = loop {
+            if let Some(projection) = below.downcast_ref::<ProjectionExec>() {
+                column = projection.expr()[column].expr.downcast_ref::<Column>()?.index();
+            } else if !below.is::<FusedExec>() {
+                break below.downcast_ref::<AggregateExec>()?;
+            }
+            below = below.children()[0];
+        };
+        if *aggregate.mode() != AggregateMode::FinalPartitioned || !has_mergeable_states(aggregate) {
+            return None;
+        }
+        let keys = aggregate.group_expr().num_group_exprs();
+        let (before, [scored, ..]) = aggregate.aggr_expr().split_at(column.checked_sub(keys)?) else { return None };
+        let states_before = before.iter().map(|call| Some(call.state_fields().ok()?.len())).sum::<Option<usize>>()?;
+        // A sum of floats depends on the order of its terms, so no bound on it is exact.
+        let is_exact = match &scored.state_fields().ok()?[..] {
+            [state] => matches!(state.data_type(), DataType::Int64 | DataType::Decimal128(..)),
+            _ => false,
+        };
+        let adds_up = matches!(scored.fun().name(), "sum" | "count") && !scored.is_distinct();
+        (is_exact && adds_up).then(|| (Self { keys, score: keys + states_before, limit }, aggregate.input()))
+    }
+
+    /// How many groups a head has, unless it has all of its node's.
+    fn head_rows(self) -> usize {
+        LEAST_HEAD_ROWS + self.limit * HEAD_ROWS_PER_RESULT
+    }
+}
+
+/// Returns `None` if any score is null, since nulls may be sorted first.
+fn scores_of(column: &ArrayRef) -> Option<ScalarBuffer<i128>> {
+    if column.null_count() > 0 {
+        return None;
+    }
+    match column.as_primitive_opt::<Int64Type>() {
+        Some(ints) => Some(ints.values().iter().map(|&int| i128::from(int)).collect()),
+        None => Some(column.as_primitive_opt::<Decimal128Type>()?.values().clone()),
+    }
+}

@@ -1,0 +1,3 @@
+# The cost of a larger fleet
+
+The measurements are being written up.
