@@ -84,6 +84,8 @@ longer cut into stages.
 
 ## What is left
 
+These were left at the time. We did later count in the allocator, and [that backstop](one-memory-budget.md) now stops them.
+
 - A batch is bounded in rows and not in bytes. A join that repeats an array of 20,000 numbers for each row
   still took a node past 3 GB.
 - A moving frame's earlier rows are counted only for their strings. One with 50 million of them grew by 450 MiB in 8 s.

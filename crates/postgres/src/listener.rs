@@ -12,6 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::PostgresSettings;
 use crate::session::{self, Cancels, Server};
+use crate::wire::LongMessages;
 
 /// Serves SQL until `drain` is cancelled. Then each session is closed as soon as it is between transactions, and this
 /// returns when none is left or their time is up.
@@ -28,6 +29,7 @@ pub async fn serve(
         engine,
         transactions,
         sql_writer: SqlWriter::default(),
+        long_messages: LongMessages::new(settings.message_buffer_bytes),
         settings,
         cancels: Cancels::default(),
         drain,

@@ -8,6 +8,8 @@ silt_core::settings! {
         pub max_connections: usize = 10_000,
         /// The size of the longest statement or set of parameters. `COPY` data is streamed, and has no such limit.
         pub max_message_bytes: usize = 64 << 20,
+        /// Memory for the long messages of all clients together, which wait for it. A node derives it from `--memory`.
+        pub message_buffer_bytes: u64 = 1 << 30,
         /// A client that reads none of its results for this long is disconnected, which frees its query.
         pub send_timeout: Duration = Duration::from_secs(600),
         /// How long open transactions have to finish when the node is shutting down.

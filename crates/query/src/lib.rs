@@ -27,6 +27,7 @@ pub use self::distributed::Distribution;
 pub use self::engine::{Engine, RowStream};
 pub use self::planner::{TypedRows, parse};
 pub use self::request::{Query, QueryDescription, QueryScope, ResultColumn, Sql, arrow_schema};
+pub use self::runtime::ParsePermit;
 pub use self::settings::{Distribute, EngineSettings, PlanCacheMode, QuerySettings};
 pub use self::system::FetchSettings;
 

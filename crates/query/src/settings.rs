@@ -18,6 +18,8 @@ silt_core::settings! {
         pub memory_bytes: usize = 4 << 30,
         /// Local disk for queries that spill because they have run out of memory.
         pub spill_bytes: u64 = 32 << 30,
+        /// Memory for the syntax trees of long statements, which wait for it. A node derives it from `--memory`.
+        pub parse_bytes: u64 = 2 << 30,
         /// Memory for the partial aggregates that are kept between queries. A node derives it from `--memory`.
         pub reuse_bytes: u64 = 256 << 20,
         /// Memory for the layouts of joins' small tables that are kept between queries. A node derives it from `--memory`.

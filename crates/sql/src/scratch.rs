@@ -3,11 +3,9 @@
 //! DataFusion gives a function no access to the query's pool, so the pool travels with the task instead. Each task of
 //! a query has a [`TaskMemory`] in that pool, which is freed when the task ends.
 
-use std::any::Any;
 use std::sync::Arc;
 
 use datafusion::common::Result;
-use datafusion::common::runtime::{JoinSetTracer, set_join_set_tracer};
 use datafusion::execution::SendableRecordBatchStream;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
@@ -63,28 +61,10 @@ pub fn counted_in(
     Ok(Box::pin(RecordBatchStreamAdapter::new(schema, counted)))
 }
 
-/// Has DataFusion give each task that it spawns a [`TaskMemory`] in its parent's pool. It may be called more than once.
-pub fn follow_spawned_tasks() {
-    set_join_set_tracer(&Inherit).ok();
-}
-
-struct Inherit;
-
-type ScratchResult = Box<dyn Any + Send>;
-
-impl JoinSetTracer for Inherit {
-    fn trace_future(&self, task: BoxFuture<'static, ScratchResult>) -> BoxFuture<'static, ScratchResult> {
-        match SCRATCH.try_with(|parent| TaskMemory::beside(&parent.kept)) {
-            Ok(scratch) => SCRATCH.scope(scratch, task).boxed(),
-            Err(_) => task,
-        }
-    }
-
-    /// Blocking work only reads and writes spilled files.
-    fn trace_block(
-        &self,
-        work: Box<dyn FnOnce() -> ScratchResult + Send>,
-    ) -> Box<dyn FnOnce() -> ScratchResult + Send> {
-        work
+/// Gives a task that is about to be spawned a [`TaskMemory`] in its parent's pool.
+pub fn inherit<T: 'static>(task: BoxFuture<'static, T>) -> BoxFuture<'static, T> {
+    match SCRATCH.try_with(|parent| TaskMemory::beside(&parent.kept)) {
+        Ok(scratch) => SCRATCH.scope(scratch, task).boxed(),
+        Err(_) => task,
     }
 }

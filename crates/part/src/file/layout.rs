@@ -79,6 +79,12 @@ impl FileLayout {
         self.stored(block, column).map(|(_, stored)| stored.bytes.clone())
     }
 
+    /// How large those bytes are once they are decompressed, by the footer's account.
+    pub fn uncompressed_bytes(&self, block: u32, column: ColumnId) -> Option<u64> {
+        let chunk = self.plain.metadata().row_groups().get(block as usize)?.columns().get(self.index_of(column)?)?;
+        Some(chunk.uncompressed_size().clamp(0, u32::MAX.into()) as u64)
+    }
+
     /// In the type that the column was written as.
     pub fn bounds(&self, block: u32, column: ColumnId) -> Option<&Bounds> {
         self.stored(block, column).map(|(_, stored)| &stored.bounds)

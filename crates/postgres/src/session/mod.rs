@@ -54,7 +54,7 @@ use self::prepared::Prepared;
 pub(crate) use self::startup::Cancels;
 use self::variables::SessionVariables;
 use crate::PostgresSettings;
-use crate::wire::{Client, ClientMessage, Severity, violation};
+use crate::wire::{Client, ClientMessage, LongMessages, Severity, violation};
 
 /// How long a new connection has to complete its handshake.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(30);
@@ -68,6 +68,7 @@ pub(crate) struct Server {
     pub sql_writer: SqlWriter,
     pub settings: PostgresSettings,
     pub cancels: Cancels,
+    pub long_messages: LongMessages,
     pub drain: CancellationToken,
 }
 
@@ -93,7 +94,7 @@ struct Session {
 
 pub(crate) async fn run(socket: TcpStream, server: Arc<Server>) {
     let (cancel, cancelled) = watch::channel(());
-    let mut client = Client::new(socket, cancelled, &server.settings);
+    let mut client = Client::new(socket, cancelled, &server.settings, server.long_messages.clone());
     let greeted = timeout(STARTUP_TIMEOUT, startup::greet(&mut client, cancel, &server));
     let ending = match greeted.await.unwrap_or_else(|_| Err(violation("the connection took too long to start"))) {
         Ok(Some((_registration, variables))) => {

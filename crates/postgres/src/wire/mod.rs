@@ -4,6 +4,7 @@
 //! transaction that arrives in one packet is answered in one. Memory follows the bytes that have arrived, never a
 //! length that a client claims.
 
+mod long_messages;
 mod reply;
 mod request;
 
@@ -18,6 +19,8 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+pub(crate) use self::long_messages::LongMessages;
+use self::long_messages::MessageRoom;
 pub(crate) use self::reply::{ReplyBuffer, Severity};
 pub(crate) use self::request::{Bind, ClientMessage, Formats, Greeting, NamedObject, violation};
 use crate::PostgresSettings;
@@ -37,6 +40,10 @@ pub(crate) struct Client {
     copy_bytes_left: usize,
     pub replies: ReplyBuffer,
     max_message_bytes: usize,
+    long_messages: LongMessages,
+    /// Room for the long message that is arriving, and then for the one that is being answered.
+    arriving: Option<MessageRoom>,
+    answering: Option<MessageRoom>,
     stalled: Duration,
     /// Changes when another connection asks to cancel this one's statement.
     cancel: watch::Receiver<()>,
@@ -46,7 +53,12 @@ pub(crate) struct Client {
 }
 
 impl Client {
-    pub fn new(socket: TcpStream, cancel: watch::Receiver<()>, settings: &PostgresSettings) -> Self {
+    pub fn new(
+        socket: TcpStream,
+        cancel: watch::Receiver<()>,
+        settings: &PostgresSettings,
+        long_messages: LongMessages,
+    ) -> Self {
         socket.set_nodelay(true).ok();
         socket2::SockRef::from(&socket).set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(KEEPALIVE)).ok();
         Self {
@@ -55,6 +67,9 @@ impl Client {
             copy_bytes_left: 0,
             replies: ReplyBuffer::default(),
             max_message_bytes: settings.max_message_bytes,
+            long_messages,
+            arriving: None,
+            answering: None,
             stalled: settings.send_timeout,
             cancel,
             deadline: None,
@@ -85,6 +100,7 @@ impl Client {
 
     /// May be dropped half way without losing input.
     pub async fn request(&mut self) -> Result<ClientMessage> {
+        self.answering = None;
         if self.copy_bytes_left == 0 {
             self.fill(HEADER_BYTES).await?;
             let tag = self.input[0];
@@ -112,14 +128,30 @@ impl Client {
             let message = format!("a message of {bytes} bytes is longer than the limit of {}", self.max_message_bytes);
             return Err(self.fatal(Error::invalid(SqlState::LIMIT_EXCEEDED, message)));
         }
+        if bytes > BUFFER_BYTES {
+            self.fill_long_message(bytes).await?;
+        }
         self.fill(HEADER_BYTES + bytes).await?;
         self.input.advance(HEADER_BYTES);
         let body = self.input.split_to(bytes).freeze();
-        if bytes > 4 * BUFFER_BYTES {
+        if bytes > BUFFER_BYTES {
             // Do not keep a large buffer for the life of the connection.
             self.input = BytesMut::from(&self.input[..]);
         }
         Ok(body)
+    }
+
+    async fn fill_long_message(&mut self, bytes: usize) -> Result<()> {
+        let deadline = match &self.arriving {
+            Some(room) => room.deadline,
+            None => {
+                self.flush().await?;
+                self.arriving.insert(self.long_messages.reserve(bytes).await).deadline
+            }
+        };
+        let filled = tokio::time::timeout_at(deadline, self.fill(HEADER_BYTES + bytes)).await;
+        self.answering = self.arriving.take();
+        filled.unwrap_or_else(|_| Err(self.fatal(violation("a long message took too long to arrive"))))
     }
 
     pub fn has_sent_more(&self) -> bool {

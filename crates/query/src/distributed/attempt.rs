@@ -29,7 +29,6 @@ use parking_lot::Mutex;
 use silt_core::catalog::Member;
 use silt_core::{Error, NodeName, Result};
 use silt_host::stall::waiting_for;
-use silt_sql::scratch;
 use tokio::sync::{SetOnce, mpsc};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -39,7 +38,7 @@ use super::hedging::{self, AfterFailure, Condition, Ownership, Runner};
 use super::lease::{AttemptId, LeaseUpdate, TaskId};
 use super::task_root::decode_error;
 use super::worker_set::WorkerSet;
-use crate::runtime::QueryId;
+use crate::runtime::{QueryId, execute_counted};
 use crate::settings::{Hedge, QuerySettings};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
@@ -246,7 +245,7 @@ impl EnteredAttempt {
         let result = self.result.clone();
         let runner = self.runner;
         async move {
-            let mut stream = scratch::counted_in(context.memory_pool(), || execute_stream(plan, context.clone()))
+            let mut stream = execute_counted(context.memory_pool(), || execute_stream(plan, context.clone()))
                 .map_err(decode_error)?;
             let mut buffered = Vec::new();
             let mut row_count = 0;

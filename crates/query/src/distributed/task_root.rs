@@ -19,9 +19,9 @@ use futures::StreamExt;
 use metrics::{Gauge, gauge};
 use silt_core::Error;
 use silt_sql::error::from_datafusion;
-use silt_sql::scratch;
 
 use super::lease::Lease;
+use crate::runtime::execute_counted;
 
 const ERROR_PREFIX: &str = "silt error: ";
 
@@ -89,7 +89,7 @@ impl ExecutionPlan for TaskRootExec {
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> DataFusionResult<SendableRecordBatchStream> {
         let lease = context.session_config().get_extension::<Lease>();
-        let batches = scratch::counted_in(context.memory_pool(), || self.input.execute(partition, context.clone()));
+        let batches = execute_counted(context.memory_pool(), || self.input.execute(partition, context.clone()));
         let batches = batches.map_err(|error| encode_error(&decode_error(error)))?;
         let batches = AssertUnwindSafe(batches).catch_unwind().map(|batch| match batch {
             Ok(batch) => batch.map_err(decode_error),

@@ -20,7 +20,6 @@ use futures::future::{Either, select};
 use silt_core::{Error, Result};
 use silt_scan::leaf::Estimate;
 use silt_sql::error::from_datafusion;
-use silt_sql::scratch;
 use tokio::sync::mpsc;
 
 use super::{Engine, subqueries};
@@ -28,7 +27,7 @@ use crate::distributed::{self, Attempt, AttemptOutcome, Distribution, FailedAtte
 use crate::joins::{self, Runner};
 use crate::planner::WantedResult;
 use crate::planner::plan_cache::BoundPlan;
-use crate::runtime::{QueryId, sessions};
+use crate::runtime::{QueryId, execute_counted, sessions};
 use crate::settings::{Distribute, QuerySettings};
 use crate::windows;
 
@@ -260,7 +259,7 @@ impl Execution {
         let running = Arc::clone(&physical);
         let context = Arc::clone(&self.context);
         let work = async move {
-            let mut stream = scratch::counted_in(context.memory_pool(), || execute_stream(running, context.clone()))
+            let mut stream = execute_counted(context.memory_pool(), || execute_stream(running, context.clone()))
                 .map_err(from_datafusion)?;
             while let Some(batch) = stream.try_next().await.map_err(from_datafusion)? {
                 if batch.num_rows() > 0 && batches.send(batch).await.is_err() {

@@ -36,7 +36,7 @@ use crate::distributed::Distribution;
 use crate::planner::plan_cache::{BoundPlan, CacheLookup, GenericPlan, PlanCache, QueryShape};
 use crate::planner::{self, Relations, Sources, WantedResult};
 use crate::request::{Query, QueryDescription, QueryScope, ResultColumn, Sql};
-use crate::runtime::{QueryMemory, Sessions, Threads};
+use crate::runtime::{ParseBudget, ParsePermit, QueryMemory, Sessions, Threads};
 use crate::settings::{EngineSettings, PlanCacheMode};
 use crate::system::{FetchSettings, Introspection};
 
@@ -52,6 +52,7 @@ struct EngineState {
     sessions: Sessions,
     plan_cache: PlanCache,
     memory: QueryMemory,
+    parsing: ParseBudget,
     threads: Threads,
     activity: Activity,
     /// Without it, every query runs on this node alone.
@@ -68,7 +69,6 @@ impl Engine {
         settings: EngineSettings,
         spill_folder: Option<PathBuf>,
     ) -> Result<Self> {
-        silt_sql::scratch::follow_spawned_tasks();
         let memory = QueryMemory::new(&settings, spill_folder.as_deref())?;
         let threads = Threads::start(settings.threads, reader.cores())?;
         let sessions = Sessions::new(threads.count(), memory.clone());
@@ -76,6 +76,7 @@ impl Engine {
             reader,
             log,
             delta,
+            parsing: ParseBudget::new(settings.parse_bytes),
             settings,
             sessions,
             plan_cache: PlanCache::new(),
@@ -128,10 +129,23 @@ impl Engine {
         Sources { reader: &self.0.reader, functions: self.0.sessions.functions(), system: Arc::new(self.clone()) }
     }
 
+    /// Waits until the node has memory for a statement with this text. Keep the permit for as long as its syntax tree.
+    pub async fn admit(&self, sql: &str) -> Result<ParsePermit> {
+        silt_host::memory::admit().await?;
+        self.0.parsing.reserve(sql).await
+    }
+
+    /// A query that is already parsed is part of a write statement, which has been admitted.
+    async fn admit_query(&self, query: &Query) -> Result<Option<ParsePermit>> {
+        let Sql::Text(text) = &query.sql else { return Ok(None) };
+        self.admit(text).await.map(Some)
+    }
+
     /// Returns once the query is planned and its columns are known. Dropping the future or the rows stops it.
     pub async fn run(&self, mut query: Query) -> Result<RowStream> {
+        let _permit = self.admit_query(&query).await?;
         let engine = self.clone();
-        RowStream::from_task(&self.0.threads, async move |output| {
+        RowStream::from_task(&self.0.threads, self.0.memory.new_account(), async move |output| {
             let _registration = engine.0.activity.register(&query);
             let state = engine.0.sessions.for_query(&query.settings);
             if let Some(bound) = engine.generic_plan(&mut query, &state).await? {
@@ -155,6 +169,7 @@ impl Engine {
     /// Plans a query to find its columns and the types of its parameters. The values of the parameters are not used,
     /// and their types may be missing.
     pub async fn describe(&self, query: Query) -> Result<QueryDescription> {
+        let _permit = self.admit_query(&query).await?;
         let engine = self.clone();
         let task = self.0.threads.spawn_small(async move {
             let (syntax, wanted, scope) = engine.parse_and_take_snapshot(query.sql, query.scope).await?;

@@ -7,6 +7,7 @@ use datafusion::arrow::array::RecordBatch;
 use futures::future::BoxFuture;
 use futures::{FutureExt, Stream};
 use silt_core::{Error, Result};
+use silt_host::memory::MemoryAccount;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::request::ResultColumn;
@@ -38,14 +39,19 @@ impl RowSender {
 }
 
 impl RowStream {
-    /// Spawns `query`, and waits until it has announced its columns or has failed.
-    pub(super) async fn from_task<F>(threads: &Threads, query: impl FnOnce(RowSender) -> F) -> Result<Self>
+    /// Spawns `query` on `account`, and waits until it has announced its columns or has failed.
+    pub(super) async fn from_task<F>(
+        threads: &Threads,
+        account: MemoryAccount,
+        query: impl FnOnce(RowSender) -> F,
+    ) -> Result<Self>
     where
         F: Future<Output = Result<()>> + Send + 'static,
     {
         let (columns, planned) = oneshot::channel();
         let (sender, batches) = mpsc::channel(BATCHES_AHEAD);
-        let task = threads.spawn_small(query(RowSender { columns, batches: sender })).boxed();
+        let query = Box::pin(query(RowSender { columns, batches: sender }));
+        let task = threads.spawn_small(async move { account.run(query).await }).boxed();
         match planned.await {
             Ok(columns) => Ok(Self { columns, batches, task: Some(task) }),
             Err(_) => {

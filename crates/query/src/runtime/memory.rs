@@ -6,6 +6,9 @@
 //!
 //! A query has one pool on each node. All of its tasks there draw on it, whichever stage, subquery or attempt they
 //! belong to, and on its coordinator so do the operators that run in place.
+//!
+//! Each pool comes with a [`MemoryAccount`], which counts what the query really allocates. It stops the queries whose
+//! memory is in something that reserves nothing.
 
 use std::collections::HashMap;
 use std::fmt;
@@ -14,16 +17,21 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use datafusion::common::{Result as DataFusionResult, resources_datafusion_err};
+use datafusion::execution::SendableRecordBatchStream;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryLimit, MemoryPool, MemoryReservation};
 use datafusion::execution::object_store::{DefaultObjectStoreRegistry, ObjectStoreRegistry};
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use silt_core::Result;
+use silt_host::memory::MemoryAccount;
 use silt_host::{ByteBudget, Reservation};
 use silt_scan::fused::{LayoutCache, SummaryCache};
-use silt_sql::error::from_datafusion;
+use silt_sql::error::{from_datafusion, to_datafusion};
+use silt_sql::scratch;
 
 use crate::settings::EngineSettings;
 
@@ -36,6 +44,9 @@ const MAX_FILES_MERGED: usize = 8;
 /// their bookkeeping outweighs their rows.
 const UNDERSTATED: [&str; 4] = ["HashJoinInput", "CrossJoinExec", "NestedLoopJoinLoad", "RecursiveQuery"];
 
+/// What a query may allocate for the batches between its operators, however small the operators' budget is.
+const BATCHES_BYTES: u64 = 64 << 20;
+
 /// Names a query that runs on several nodes. Its coordinator draws it at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct QueryId(pub u64);
@@ -44,6 +55,7 @@ pub struct QueryId(pub u64);
 #[derive(Clone)]
 pub(crate) struct QueryMemory {
     node: ByteBudget,
+    account_limit_bytes: u64,
     /// The pools of the distributed queries that have work on this node.
     pools: Arc<Mutex<HashMap<QueryId, Weak<dyn MemoryPool>>>>,
     /// What the queries' environments share: the spill folder.
@@ -73,8 +85,12 @@ impl QueryMemory {
         let node = ByteBudget::new(settings.memory_bytes as u64);
         let summary_cache = Arc::new(SummaryCache::new(settings.reuse_bytes));
         let layout_cache = Arc::new(LayoutCache::new(settings.layout_bytes));
+        // A query may reserve half of the node's budget, and operators overshoot between two checks. It is also charged
+        // for the summaries and layouts that it leaves behind.
+        let account_limit_bytes = node.limit_bytes() + settings.reuse_bytes + settings.layout_bytes + BATCHES_BYTES;
         Ok(Self {
             node,
+            account_limit_bytes,
             pools: Arc::default(),
             shared: shared.build().map_err(from_datafusion)?,
             summary_cache,
@@ -82,9 +98,13 @@ impl QueryMemory {
         })
     }
 
-    /// An environment with a new pool, for a query that this node coordinates.
+    pub(crate) fn new_account(&self) -> MemoryAccount {
+        MemoryAccount::new(self.account_limit_bytes)
+    }
+
+    /// An environment with a new pool, for the query that this node coordinates and this task is running.
     pub(crate) fn for_query(&self) -> Arc<RuntimeEnv> {
-        self.environment(self.new_pool())
+        self.environment(self.new_pool(MemoryAccount::current().unwrap_or_else(|| self.new_account())))
     }
 
     /// Makes a query's pool, on its coordinator, the one that its tasks on this node will be given.
@@ -94,7 +114,7 @@ impl QueryMemory {
 
     /// An environment for one task of a distributed query, with that query's pool on this node.
     pub(crate) fn for_task(&self, query: QueryId) -> Arc<RuntimeEnv> {
-        self.environment(self.pool_of(query, || self.new_pool()))
+        self.environment(self.pool_of(query, || self.new_pool(self.new_account())))
     }
 
     fn pool_of(&self, query: QueryId, first: impl FnOnce() -> Arc<dyn MemoryPool>) -> Arc<dyn MemoryPool> {
@@ -111,8 +131,13 @@ impl QueryMemory {
         pool
     }
 
-    fn new_pool(&self) -> Arc<dyn MemoryPool> {
-        Arc::new(QueryPool { reservation: self.node.reserve(0), understated_bytes: 0.into(), spillers: 0.into() })
+    fn new_pool(&self, account: MemoryAccount) -> Arc<dyn MemoryPool> {
+        Arc::new(QueryPool {
+            account,
+            reservation: self.node.reserve(0),
+            understated_bytes: 0.into(),
+            spillers: 0.into(),
+        })
     }
 
     fn environment(&self, memory_pool: Arc<dyn MemoryPool>) -> Arc<RuntimeEnv> {
@@ -120,9 +145,29 @@ impl QueryMemory {
     }
 }
 
+/// Starts a stream of a query's batches. What it allocates is charged to the query that `pool` belongs to, and it ends with
+/// an error if that query's account fails.
+pub(crate) fn execute_counted(
+    pool: &Arc<dyn MemoryPool>,
+    start: impl FnOnce() -> DataFusionResult<SendableRecordBatchStream>,
+) -> DataFusionResult<SendableRecordBatchStream> {
+    let Some(QueryPool { account, .. }) = pool.downcast_ref() else { return scratch::counted_in(pool, start) };
+    let batches = account.charge(|| scratch::counted_in(pool, start))?;
+    let schema = batches.schema();
+    let counted = stream::unfold(Some((batches, account.clone())), async |running| {
+        let (mut batches, account) = running?;
+        match account.run(batches.next().map(Ok)).await {
+            Ok(batch) => Some((batch?, Some((batches, account)))),
+            Err(error) => Some((Err(to_datafusion(error)), None)),
+        }
+    });
+    Ok(Box::pin(RecordBatchStreamAdapter::new(schema, counted.fuse())))
+}
+
 /// One query's reservations on this node. Each is also counted in the node's budget.
 #[derive(Debug)]
 struct QueryPool {
+    account: MemoryAccount,
     /// The query's bytes in the node's budget.
     reservation: Reservation,
     /// How much of that is held by the [`UNDERSTATED`] operators.

@@ -4,10 +4,13 @@
 
 mod collecting;
 mod memory;
+mod parsing;
 mod queue_length;
 pub(crate) mod sessions;
 mod threads;
 
-pub(crate) use self::memory::{QueryId, QueryMemory};
+pub(crate) use self::memory::{QueryId, QueryMemory, execute_counted};
+pub(crate) use self::parsing::ParseBudget;
+pub use self::parsing::ParsePermit;
 pub(crate) use self::sessions::Sessions;
 pub(crate) use self::threads::{TaskThreads, Threads};

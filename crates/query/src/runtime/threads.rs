@@ -18,8 +18,9 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use silt_core::Result;
 use silt_host::stall::{self, waiting_for};
-use silt_host::{Cores, ThreadPriority};
+use silt_host::{Cores, ThreadPriority, memory};
 use silt_sql::error::from_join;
+use silt_sql::scratch;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
@@ -55,7 +56,7 @@ pub(crate) struct Threads {
 impl Threads {
     pub(crate) fn start(count: usize, cores: &Cores) -> Result<Self> {
         // It fails only if another engine in this process has set the same tracer.
-        set_join_set_tracer(&InheritWaits).ok();
+        set_join_set_tracer(&Inherit).ok();
         let count = if count > 0 { count } else { std::thread::available_parallelism()?.get() };
         let small = ThreadPool::start("small-query", count, cores, || {})?;
         let large = ThreadPool::start("large-query", count, cores, || ThreadPriority::Scan.adopt())?;
@@ -120,23 +121,24 @@ impl Threads {
         work: F,
     ) -> impl Future<Output = Result<T>> + use<T, F> {
         let queue = Arc::clone(&self.queue);
-        let task = pool.handle.spawn(stall::inherit(async move {
+        let task = pool.handle.spawn(stall::inherit(memory::inherit(async move {
             metrics::histogram!("silt_query_queue_seconds").record(queued.elapsed());
             queue.lock().add_wait(Instant::now(), queued.elapsed());
             work.await
-        }));
+        })));
         AbortOnDropHandle::new(task).map(|joined| joined.unwrap_or_else(|error| Err(from_join(&error))))
     }
 }
 
-/// Counts what DataFusion's own tasks wait for as waits of the statement that spawned them.
-struct InheritWaits;
+/// Makes DataFusion's own tasks part of the statement that spawned them: their waits, their functions' results and their
+/// allocations all count as its. A process can have only one such tracer.
+struct Inherit;
 
 type Erased = Box<dyn Any + Send>;
 
-impl JoinSetTracer for InheritWaits {
+impl JoinSetTracer for Inherit {
     fn trace_future(&self, task: BoxFuture<'static, Erased>) -> BoxFuture<'static, Erased> {
-        stall::inherit(task).boxed()
+        stall::inherit(memory::inherit(scratch::inherit(task))).boxed()
     }
 
     fn trace_block(&self, work: Box<dyn FnOnce() -> Erased + Send>) -> Box<dyn FnOnce() -> Erased + Send> {

@@ -1,9 +1,10 @@
-//! An operator that stands above each of DataFusion's joins and does two things to its output.
+//! An operator that stands above each of DataFusion's joins and does three things to its output.
 //!
 //! - It yields now and then. A query can be cancelled, and its thread given to another, only when it yields. Scans
 //!   yield between blocks, but a join can make hours of work out of one block, and DataFusion yields only once in 128
 //!   batches of a leaf.
 //! - It prunes the lists of [`string_buffers`], which would otherwise multiply from one join to the next.
+//! - If the join carries arrays, it asks for short batches. A join copies an array once for each row that it matches.
 //!
 //! It never changes a row, so [`crate::fused`] skips it when it takes over a join.
 
@@ -22,6 +23,9 @@ use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Pla
 use futures::StreamExt;
 
 use crate::yielding::yield_periodically;
+
+/// The rows in a batch of a join that carries arrays or records.
+const NESTED_BATCH_ROWS: usize = 64;
 
 /// Puts a [`JoinOutputExec`] above every hash join, cross join and nested-loop join in the plan.
 pub fn wrap_joins(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
@@ -69,9 +73,24 @@ impl ExecutionPlan for JoinOutputExec {
     }
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        let is_nested = self.schema().fields().iter().any(|field| field.data_type().is_nested());
+        let context = if is_nested { with_short_batches(&context) } else { context };
         let batches = self.input.execute(partition, context)?.map(|batch| string_buffers::prune(batch?));
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), yield_periodically(batches))))
     }
+}
+
+fn with_short_batches(context: &TaskContext) -> Arc<TaskContext> {
+    Arc::new(TaskContext::new(
+        context.task_id(),
+        context.session_id(),
+        context.session_config().clone().with_batch_size(NESTED_BATCH_ROWS),
+        context.scalar_functions().clone(),
+        context.higher_order_functions().clone(),
+        context.aggregate_functions().clone(),
+        context.window_functions().clone(),
+        context.runtime_env(),
+    ))
 }
 
 impl DisplayAs for JoinOutputExec {

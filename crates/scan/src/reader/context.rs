@@ -12,8 +12,8 @@ use itertools::{Either, Itertools};
 use metrics::counter;
 use silt_core::{Class, Column, ColumnId, ColumnType, Error, ErrorKind, Extent, Lsn, Result, TableId, TabletId};
 use silt_delta::{Fetched, Want};
-use silt_host::Reservation;
 use silt_host::stall::{note_progress, waiting_for};
+use silt_host::{Reservation, memory};
 use silt_part::Vector;
 use silt_store::Store;
 
@@ -57,7 +57,9 @@ impl BlockId {
     pub fn estimated_bytes(&self, column: ColumnId) -> u64 {
         let rows = u64::from(self.rows);
         let guess = match (&self.footer, self.written_as(column)) {
-            (Some(_), _) => 2 * self.stored_bytes(column),
+            (Some(footer), _) => {
+                footer.layout.uncompressed_bytes(self.block, column).unwrap_or(0).max(2 * self.stored_bytes(column))
+            }
             (None, Some(ty)) if ty.class() == Class::Bytes => 16 * rows,
             (None, _) => 0,
         };
@@ -111,10 +113,26 @@ impl ReadContext {
     ///
     /// It comes before their keys are claimed in the cache. Otherwise a query could find them claimed by a load that is
     /// still waiting at a lower priority.
-    pub(super) async fn reserve_vectors(&self, ids: &[VectorId]) -> Option<FetchPermit> {
-        let missing = ids.iter().filter(|id| !self.reader.0.cache.is_in_memory(&self.vector_key(id)));
-        let bytes = missing.map(|(block, column)| block.stored_bytes(*column) + block.estimated_bytes(*column)).sum();
-        if bytes == 0 { None } else { Some(self.reserve_fetch(bytes).await) }
+    pub(super) async fn reserve_vectors(&self, ids: &[VectorId]) -> Result<Option<FetchPermit>> {
+        let mut bytes = 0;
+        let mut largest_bytes = 0;
+        for (block, column) in ids.iter().filter(|id| !self.reader.0.cache.is_in_memory(&self.vector_key(id))) {
+            bytes += block.stored_bytes(*column) + block.estimated_bytes(*column);
+            largest_bytes = largest_bytes.max(block.estimated_bytes(*column));
+        }
+        if bytes == 0 {
+            return Ok(None);
+        }
+        loop {
+            // Vectors are decoded one at a time, each by way of a temporary copy.
+            let permit = self.reserve_fetch(bytes + largest_bytes).await;
+            if !memory::is_full() {
+                return Ok(Some(permit));
+            }
+            // Scans that are stalled may each be holding a block, so a full node must stop fetching.
+            drop(permit);
+            memory::admit().await?;
+        }
     }
 
     /// An empty reservation, for a batch of blocks that a scan holds before it needs them.
@@ -240,7 +258,7 @@ impl ReadContext {
         if let Some(entries) = keys.iter().map(|key| self.reader.0.cache.get(key)).collect() {
             return Ok(entries);
         }
-        let _permit = self.reserve_vectors(&ids).await;
+        let _permit = self.reserve_vectors(&ids).await?;
         let this = self.clone();
         let fetch = async move |absent: Vec<PartCacheKey>| {
             missed.add(absent.len());

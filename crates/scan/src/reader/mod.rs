@@ -44,6 +44,7 @@ use std::time::Duration;
 use silt_core::catalog::{Catalog, Table};
 use silt_core::{ColumnId, Epoch, Lsn, PartId, Result, TableId};
 use silt_delta::DeltaClient;
+use silt_host::memory::ElasticCache;
 use silt_host::{Cores, Host, Random, Rpc};
 use silt_log::{LogClient, Snapshot};
 use silt_store::{CacheSettings, Store};
@@ -206,6 +207,11 @@ impl TableReader {
     /// The cache's capacity, in memory and on disk together.
     pub fn cache_bytes(&self) -> u64 {
         self.0.cache_bytes
+    }
+
+    /// The cache's memory, for the governor to shrink when the node is short of it.
+    pub fn elastic_cache(&self) -> Box<dyn ElasticCache> {
+        Box::new(self.0.cache.clone())
     }
 
     /// The newest catalog that this node has seen. It decides where requests are sent, and no answer depends on it.

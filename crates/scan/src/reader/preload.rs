@@ -37,7 +37,7 @@ impl ReadContext {
     pub(crate) async fn preload_from_store(&self, ids: &[VectorId]) -> Result<()> {
         let ids = ids.iter().filter(|id| !self.has_vector(id)).cloned().collect_vec();
         let keys = ids.iter().map(|id| self.vector_key(id)).collect_vec();
-        let _permit = self.reserve_vectors(&ids).await;
+        let _permit = self.reserve_vectors(&ids).await?;
         for (key, entry) in keys.into_iter().zip(self.decode_from_store(ids).await?) {
             self.reader.0.cache.insert_fetched(key, entry);
         }
@@ -47,7 +47,7 @@ impl ReadContext {
     /// Copies those of these vectors of files that are not cached from a peer. Returns whether they all are now.
     pub(crate) async fn copy_vectors(&self, peer: &Member, ids: &[VectorId], urgency: Urgency) -> bool {
         let keys = ids.iter().filter(|id| !self.has_vector(id)).map(|id| self.vector_key(id)).collect_vec();
-        let _permit = self.reserve_vectors(ids).await;
+        let Ok(_permit) = self.reserve_vectors(ids).await else { return false };
         keys.is_empty() || self.copy(peer, keys, urgency).await
     }
 

@@ -45,6 +45,7 @@ impl MemoryLimit {
         cache.in_flight_bytes = sixty_fourths(8);
 
         engine.memory_bytes = sixty_fourths(24) as usize;
+        engine.parse_bytes = sixty_fourths(12);
         engine.reuse_bytes = sixty_fourths(2);
         engine.layout_bytes = sixty_fourths(2);
         engine.threads = self.cores();
@@ -53,6 +54,7 @@ impl MemoryLimit {
         txn.working_bytes = sixty_fourths(12);
         // Every open writer holds a batch or two that no budget counts.
         txn.batch_bytes = txn.batch_bytes.min((self.bytes() / (16 * KIB)) as usize);
+        postgres.message_buffer_bytes = sixty_fourths(6);
         postgres.max_connections = postgres.max_connections.min((self.bytes() / (512 * KIB)) as usize);
         postgres.max_message_bytes = postgres.max_message_bytes.min((self.bytes() / 32) as usize);
     }

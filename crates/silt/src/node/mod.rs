@@ -60,6 +60,7 @@ pub async fn run(options: NodeOptions) -> Result<()> {
             .with_context(|| options.store.clone())?
             .with_settings(settings.store.clone()),
         member,
+        memory: options.memory(),
         join: options.join,
         folder: options.data_dir,
         settings,

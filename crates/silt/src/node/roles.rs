@@ -19,6 +19,7 @@ use silt_core::NodeName;
 use silt_core::catalog::{Catalog, Member, MemberState, Role};
 use silt_delta::{DeltaClient, DeltaNode};
 use silt_fold::Scheduler;
+use silt_host::memory::{Governor, QueryNodeMemory};
 use silt_host::{Host, grpc};
 use silt_log::{LogClient, LogNode, Maintenance, Report};
 use silt_query::Engine;
@@ -29,6 +30,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use super::{NodeStatus, Vitals};
+use crate::memory::{MemoryLimit, allocator};
 use crate::settings::{Settings, report};
 
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -37,6 +39,7 @@ pub struct RunningNode {
     pub host: Host,
     pub store: Store,
     pub member: Member,
+    pub memory: MemoryLimit,
     pub join: Vec<String>,
     pub folder: PathBuf,
     pub settings: Settings,
@@ -78,6 +81,7 @@ impl RunningNode {
     }
 
     async fn delta(&self, rpc: TcpListener) -> Result<()> {
+        Governor::start(self.memory.bytes(), allocator::purge, None)?;
         let (log, mut routes) = (self.connect().await, self.host.rpc.routes());
         let (store, settings) = (self.store.clone(), self.settings.delta.clone());
         let (node, running) =
@@ -111,6 +115,7 @@ impl RunningNode {
         let (store, cache) = (self.store.clone(), self.folder.join("cache"));
         let reader =
             TableReader::open(&self.host, store, log.clone(), delta.clone(), &cache, self.settings.cache).await;
+        self.govern_query_node(&reader)?;
         let spill_folder = Some(self.folder.join("spill"));
         let engine = Engine::new(reader.clone(), log.clone(), delta, self.settings.engine.clone(), spill_folder)?;
         engine.fetch_settings_with(report::fetcher()?);
@@ -164,6 +169,15 @@ impl RunningNode {
     /// Without this it stays listed for a while, as down; that is no reason to wait for a quorum.
     async fn leave(&self, log: &LogClient) {
         timeout(FAREWELL_TIMEOUT, log.propose(Maintenance::RemoveMember { name: self.member.name.clone() })).await.ok();
+    }
+
+    fn govern_query_node(&self, reader: &TableReader) -> Result<()> {
+        let memory = QueryNodeMemory {
+            cache: reader.elastic_cache(),
+            overflow_folder: self.folder.clone(),
+            overflow_bytes: self.settings.engine.spill_bytes,
+        };
+        Ok(Governor::start(self.memory.bytes(), allocator::purge, Some(memory))?)
     }
 
     fn fold_context(&self, log: LogClient) -> silt_fold::Context {

@@ -20,6 +20,7 @@ use quick_cache::{DefaultHashBuilder, Lifecycle, OptionsBuilder, Weighter};
 use serde::Serialize;
 use silt_core::settings::{GIB, MIB};
 use silt_core::{Error, Result};
+use silt_host::memory::ElasticCache;
 use silt_host::{Flight, WeakFlight};
 
 use self::spill::Spill;
@@ -231,6 +232,21 @@ impl<K: CacheKey, V: Cached> Cache<K, V> {
 
 fn count_fetched(value: &impl Cached) {
     counter!("silt_cache_loaded_bytes_total").increment(value.weight_bytes() as u64);
+}
+
+impl<K: CacheKey, V: Cached> ElasticCache for Cache<K, V> {
+    fn used_bytes(&self) -> u64 {
+        self.memory_bytes()
+    }
+
+    fn capacity_bytes(&self) -> u64 {
+        self.0.memory.capacity()
+    }
+
+    fn set_capacity(&self, bytes: u64) {
+        self.0.memory.set_capacity(bytes);
+        gauge!("silt_cache_memory_bytes").set(self.memory_bytes() as f64);
+    }
 }
 
 enum ValueOrigin<V> {

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{self, SetExpr, Statement};
 use silt_core::Result;
-use silt_query::{QuerySettings, ResultColumn};
+use silt_query::{ParsePermit, QuerySettings, ResultColumn};
 use silt_sql::types::{Parameter, PgType};
 
 use self::cache::ParseCache;
@@ -72,7 +72,7 @@ impl SqlWriter {
         settings: &Arc<QuerySettings>,
     ) -> Result<Done> {
         let workspace = transaction.workspace();
-        let statement = self.cache.statement(sql, &workspace.resources().host.cores).await?;
+        let (statement, _permit) = self.parse(workspace, sql).await?;
         let bindings = workspace.begin_statement(parameters, settings);
         let mut done = perform(workspace, &statement, &bindings).await;
         if workspace.may_be_stale(&done) {
@@ -96,7 +96,7 @@ impl SqlWriter {
             return Ok(done);
         }
         transaction.workspace().make_lone();
-        let statement = self.cache.statement(sql, &transaction.workspace().resources().host.cores).await?;
+        let (statement, _permit) = self.parse(transaction.workspace(), sql).await?;
         let (mut workspace, mut commit) = transaction.begin_commit();
         loop {
             let bindings = workspace.begin_statement(parameters, settings);
@@ -119,6 +119,7 @@ impl SqlWriter {
         sql: &str,
         settings: &Arc<QuerySettings>,
     ) -> Result<CopyIn> {
+        let _permit = transaction.workspace().resources().engine.admit(sql).await?;
         CopyIn::begin(transaction, &self.cache.copy(sql)?, settings).await
     }
 
@@ -135,7 +136,7 @@ impl SqlWriter {
         settings: &Arc<QuerySettings>,
     ) -> Result<StatementTypes> {
         let workspace = transaction.workspace();
-        let statement = self.cache.statement(sql, &workspace.resources().host.cores).await?;
+        let (statement, _permit) = self.parse(workspace, sql).await?;
         let bindings = workspace.begin_statement(&[], settings);
         let (with, statement) = split_with(&statement);
         let catalog = workspace.fresh_catalog().await?;
@@ -176,6 +177,13 @@ impl SqlWriter {
             }
         }
         Ok((types, columns))
+    }
+
+    /// Waits until the node has memory for the statement, and parses it.
+    async fn parse(&self, workspace: &mut Workspace, sql: &str) -> Result<(Arc<Statement>, ParsePermit)> {
+        let resources = workspace.resources();
+        let permit = resources.engine.admit(sql).await?;
+        Ok((self.cache.statement(sql, &resources.host.cores).await?, permit))
     }
 }
 

@@ -48,6 +48,7 @@ impl Distribution {
         let RunAssignment { query, attempt, task, settings, with_metrics, only_if_warm, fragment, assignment } =
             request;
         let lease = self.0.leases.acquire(attempt);
+        silt_host::memory::admit().await?;
         let context = self.0.sessions.context(query, &settings, lease.clone());
         let plan = match self.decode_fragment(&fragment, assignment, &context) {
             Ok(plan) => plan,

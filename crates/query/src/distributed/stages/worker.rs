@@ -71,6 +71,7 @@ impl WorkerSessionBuilder for TaskSessions {
         if header.epoch != self.reader.latest_catalog().epoch {
             return Err(to_datafusion(Error::retry("a query of another epoch")));
         }
+        silt_host::memory::admit().await.map_err(to_datafusion)?;
         metrics::counter!("silt_query_tasks_total").increment(1);
         let mut config = task.builder.config().take().unwrap_or_default();
         config.set_extension(self.leases.acquire(header.attempt));

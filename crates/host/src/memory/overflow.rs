@@ -1,0 +1,184 @@
+//! A file that serves the large allocations of queries that have been failed, until they notice.
+//!
+//! One call into Arrow can build gigabytes: it may repeat a long string for each row of a batch, say. It cannot be
+//! interrupted, and its allocations cannot be refused. But they can be swapped. These blocks are in a shared mapping of a
+//! file, and a thread of its own drops their pages from the process every few milliseconds. The kernel keeps their contents, in its
+//! page cache or on the disk, so the call ends normally and its query is then dropped.
+//!
+//! Allocating and freeing a block run inside the global allocator, so they must not use it.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
+
+use nix::libc;
+
+/// Every block starts and ends on a multiple of this, which is a multiple of any page size.
+const GRAIN_BYTES: usize = 64 << 10;
+const MAX_BLOCKS: usize = 1 << 15;
+const SWAP_INTERVAL: Duration = Duration::from_millis(1);
+/// A block that lasts this long is no longer being filled. It has found its way into some cache.
+const BUSY_TIME: Duration = Duration::from_secs(300);
+
+pub(super) struct Overflow {
+    file: File,
+    /// The addresses of the mapping. Only the parts that are in blocks have a place in the file.
+    mapping: Range<usize>,
+    /// The offsets of the live blocks, in order. It never outgrows its first capacity. The lock is the standard library's,
+    /// because `parking_lot` allocates when it waits. It is held while the disk is slow, so swapping must not need it.
+    blocks: Mutex<Vec<Range<usize>>>,
+    used_bytes: AtomicUsize,
+    allocations: AtomicUsize,
+    swapper: OnceLock<Thread>,
+}
+
+impl Overflow {
+    /// The file has no name, and takes no space until it is used.
+    pub fn create(folder: &Path, size_bytes: u64) -> io::Result<Self> {
+        let path = folder.join("overflow");
+        let file = File::options().read(true).write(true).create(true).truncate(true).open(&path)?;
+        std::fs::remove_file(&path)?;
+        let size_bytes = (size_bytes as usize).max(GRAIN_BYTES);
+        let access = libc::PROT_READ | libc::PROT_WRITE;
+        // SAFETY: the kernel chooses the addresses, and the mapping is never removed.
+        let start =
+            unsafe { libc::mmap(std::ptr::null_mut(), size_bytes, access, libc::MAP_SHARED, file.as_raw_fd(), 0) };
+        if start == libc::MAP_FAILED {
+            return Err(io::Error::last_os_error());
+        }
+        let start = start.expose_provenance();
+        Ok(Self {
+            file,
+            mapping: start..start + size_bytes,
+            blocks: Mutex::new(Vec::with_capacity(MAX_BLOCKS)),
+            used_bytes: 0.into(),
+            allocations: 0.into(),
+            swapper: OnceLock::new(),
+        })
+    }
+
+    /// Starts the thread that swaps the blocks out for as long as they are being filled.
+    pub fn start_swapping(&'static self) -> io::Result<()> {
+        let swap = move || {
+            let mut allocations = 0;
+            let mut last_allocated = Instant::now();
+            loop {
+                if self.allocations.load(Relaxed) != allocations {
+                    allocations = self.allocations.load(Relaxed);
+                    last_allocated = Instant::now();
+                }
+                self.swap_out();
+                let used_bytes = self.used_bytes.load(Relaxed);
+                metrics::gauge!("silt_memory_overflow_bytes").set(used_bytes as f64);
+                if used_bytes > 0 && last_allocated.elapsed() < BUSY_TIME {
+                    thread::sleep(SWAP_INTERVAL);
+                } else {
+                    thread::park();
+                }
+            }
+        };
+        let swapper = thread::Builder::new().name("overflow".into()).spawn(swap)?;
+        self.swapper.get_or_init(|| swapper.thread().clone());
+        Ok(())
+    }
+
+    /// Returns a block of zeroes that is aligned to a page, or `None` if the file or its disk is full.
+    pub fn allocate(&self, bytes: usize) -> Option<*mut u8> {
+        let bytes = bytes.next_multiple_of(GRAIN_BYTES);
+        let mut blocks = self.blocks();
+        let mut start = 0;
+        let mut index = 0;
+        while let Some(next) = blocks.get(index).filter(|next| next.start - start < bytes) {
+            start = next.end;
+            index += 1;
+        }
+        if start + bytes > self.mapping.len() || blocks.len() == MAX_BLOCKS {
+            return None;
+        }
+        // Space is taken now, because a write to the mapping that finds the disk full would end the process.
+        if !self.set_backed(start..start + bytes, true) {
+            self.set_backed(start..start + bytes, false);
+            return None;
+        }
+        blocks.insert(index, start..start + bytes);
+        self.used_bytes.fetch_add(bytes, Relaxed);
+        self.allocations.fetch_add(1, Relaxed);
+        if let Some(swapper) = self.swapper.get() {
+            swapper.unpark();
+        }
+        Some(std::ptr::with_exposed_provenance_mut(self.mapping.start + start))
+    }
+
+    pub fn contains(&self, block: *mut u8) -> bool {
+        self.mapping.contains(&block.addr())
+    }
+
+    pub fn free(&self, block: *mut u8) {
+        let find =
+            |blocks: &[Range<usize>]| blocks.partition_point(|live| live.start < block.addr() - self.mapping.start);
+        let offsets = {
+            let blocks = self.blocks();
+            blocks[find(&blocks)].clone()
+        };
+        self.used_bytes.fetch_sub(offsets.len(), Relaxed);
+        // This can be slow, so it is done without the lock. If it fails, the space is not zeroes and is never used again.
+        if self.set_backed(offsets, false) {
+            let mut blocks = self.blocks();
+            let index = find(&blocks);
+            blocks.remove(index);
+        }
+    }
+
+    /// Takes the blocks' pages out of the resident size.
+    fn swap_out(&self) {
+        let start = std::ptr::with_exposed_provenance_mut(self.mapping.start);
+        // SAFETY: the range is a shared mapping, whose contents this leaves as they are.
+        unsafe { libc::madvise(start, self.mapping.len(), libc::MADV_DONTNEED) };
+    }
+
+    fn blocks(&self) -> MutexGuard<'_, Vec<Range<usize>>> {
+        self.blocks.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Gives a range of the file its space on the disk, or takes that away again. Returns whether it did.
+    #[cfg(target_os = "linux")]
+    fn set_backed(&self, offsets: Range<usize>, is_backed: bool) -> bool {
+        let mode = if is_backed { 0 } else { libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE };
+        // SAFETY: it takes no pointer.
+        unsafe { libc::fallocate(self.file.as_raw_fd(), mode, offsets.start as i64, offsets.len() as i64) == 0 }
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn set_backed(&self, _: Range<usize>, _: bool) -> bool {
+        false
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_block_keeps_its_contents_when_swapped_out_and_is_zeroes_when_used_again() {
+        let overflow = Overflow::create(&std::env::temp_dir(), 3 * GRAIN_BYTES as u64).unwrap();
+        let first = overflow.allocate(GRAIN_BYTES + 1).unwrap();
+        let second = overflow.allocate(1).unwrap();
+        assert!(overflow.contains(second) && overflow.allocate(1).is_none());
+        // SAFETY: each block is live when it is used.
+        unsafe {
+            first.write(7);
+            second.write(9);
+            overflow.swap_out();
+            assert_eq!(first.read(), 7);
+            overflow.free(first);
+            assert_eq!(overflow.allocate(2 * GRAIN_BYTES), Some(first));
+            assert_eq!((first.read(), second.read()), (0, 9));
+        }
+    }
+}

@@ -1,0 +1,3 @@
+# One memory budget for a node
+
+[Memory](../docs/architecture/memory.md) describes the design.
