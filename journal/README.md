@@ -42,6 +42,7 @@ Many early figures come from a machine that was busy with other work, and say so
 **Keeping the promises**
 - [A snapshot that outlasts its replicas](lasting-snapshots.md)
 - [Formats that cannot change unnoticed](format-versions.md)
+- [Roles, passwords and TLS](security.md)
 - [Settings that are declared once](settings.md)
 - [Every bug found](bugs-found.md), and [twelve that others shipped](bugs-of-others.md)
 - [The simulation](the-storm.md), [chaos and fuzzing](chaos-and-fuzzing.md), and [bad disks](real-disks.md)

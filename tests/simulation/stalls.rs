@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use silt_core::access::RoleId;
 use silt_core::{ColumnId, Result, Value};
 use silt_fold::Context;
 use silt_host::stall::StallWatch;
 use silt_log::{CommitDelay, ReadSet, ReadSetKind};
-use silt_query::{Engine, Query};
+use silt_query::{Engine, Query, QuerySettings};
 use silt_scan::reader::TableReader;
 use silt_txn::{SqlWriter, TransactionManager};
 use tokio::time::{sleep, timeout};
@@ -31,7 +32,14 @@ async fn start() -> (Cluster, Table, Engine) {
 
 async fn select(engine: &Engine) -> Result<()> {
     let sql = "SELECT a, count(*) FROM orders GROUP BY a".into();
-    let rows = engine.run(Query { sql, parameters: Vec::new(), settings: Arc::default(), scope: None }).await?;
+    let rows = engine
+        .run(Query {
+            sql,
+            parameters: Vec::new(),
+            settings: Arc::new(QuerySettings { role: RoleId::ADMIN, ..QuerySettings::default() }),
+            scope: None,
+        })
+        .await?;
     rows.try_for_each(async |_| Ok(())).await
 }
 
@@ -84,7 +92,7 @@ fn an_update_names_the_lock_that_it_waits_for() {
         let settings = Arc::default();
         let sql_writer = SqlWriter::default();
         let update = sql_writer.execute_and_commit(
-            transactions.begin(CommitDelay::Off),
+            transactions.begin(RoleId::ADMIN, CommitDelay::Off),
             "UPDATE orders SET a = 1",
             &[],
             &settings,

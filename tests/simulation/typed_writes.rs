@@ -7,9 +7,10 @@ use datafusion::arrow::array::{ArrayRef, Int32Array, RecordBatch, StringArray};
 use datafusion::arrow::util::display::array_value_to_string;
 use futures::TryStreamExt;
 use itertools::Itertools;
+use silt_core::access::{Object, Privileges, RoleId};
 use silt_core::{ColumnId, ColumnType, Schema, Value};
-use silt_log::{Alteration, CommitDelay, Ddl, SourcePosition};
-use silt_query::{Engine, Query};
+use silt_log::{AccessDdl, Alteration, CommitDelay, Ddl, SourcePosition};
+use silt_query::{Engine, Query, QuerySettings};
 use silt_scan::reader::TableReader;
 use silt_txn::WriteMode::{Delete, PartialUpdate, Upsert};
 use silt_txn::{Transaction, TransactionManager};
@@ -47,12 +48,17 @@ impl Database {
     }
 
     fn begin(&self) -> Transaction {
-        self.transactions.begin(CommitDelay::Off)
+        self.transactions.begin(RoleId::ADMIN, CommitDelay::Off)
     }
 
     async fn rows(&self) -> Vec<String> {
         let sql = "SELECT * FROM t ORDER BY k".into();
-        let query = Query { sql, parameters: Vec::new(), settings: Arc::default(), scope: None };
+        let query = Query {
+            sql,
+            parameters: Vec::new(),
+            settings: Arc::new(QuerySettings { role: RoleId::ADMIN, ..QuerySettings::default() }),
+            scope: None,
+        };
         let batches: Vec<_> = self.engine.run(query).await.unwrap().try_collect().await.unwrap();
         let line = |batch: &RecordBatch, row| {
             batch.columns().iter().map(|column| array_value_to_string(column, row).unwrap()).join(",")
@@ -146,5 +152,35 @@ fn values_and_constraints_are_checked() {
         let alterations = vec![Alteration::SetNotNull { table, column: ColumnId(2), name: "n".into() }];
         let alter = Ddl::AlterTable { name: "t".into(), if_exists: false, alterations };
         assert_eq!(transaction.apply_ddl(alter).await.unwrap_err().sql_state().as_str(), "23502");
+    });
+}
+
+#[test]
+fn the_typed_api_needs_the_same_privileges_as_sql() {
+    simulate(async {
+        let database = Database::start().await;
+        let mut setup = database.begin();
+        let grant = AccessDdl::SetPrivileges {
+            object: Object::Relation("t".into()),
+            privileges: Some(Privileges::INSERT),
+            grantee: "feed".into(),
+            is_granted: true,
+        };
+        for change in [AccessDdl::CreateRole { name: "feed".into(), options: Vec::new() }, grant] {
+            setup.apply_ddl(Ddl::Access(change)).await.unwrap();
+        }
+        setup.commit().await.unwrap();
+        let feed = database.begin().catalog().await.unwrap().access.id_of("feed").unwrap();
+
+        let mut transaction = database.transactions.begin(feed, CommitDelay::Off);
+        for mode in [PartialUpdate, Delete] {
+            let error = transaction.write_rows("t", mode, ALL, &[row(1, 1, "a")]).await.unwrap_err();
+            assert_eq!(error.sql_state().as_str(), "42501");
+        }
+        let error = transaction.apply_ddl(Ddl::Truncate { name: "t".into() }).await.unwrap_err();
+        assert_eq!(error.sql_state().as_str(), "42501");
+        transaction.write_rows("t", Upsert, ALL, &[row(1, 1, "a")]).await.unwrap();
+        transaction.commit().await.unwrap();
+        assert_eq!(database.rows().await, ["1,1,a"]);
     });
 }

@@ -3,6 +3,7 @@
 //! Read [`ids`] first, then [`schema`], [`change`] (what a write carries) and [`catalog`] (what exists, and the
 //! edits that change it).
 
+pub mod access;
 pub mod catalog;
 pub mod change;
 pub mod envelope;

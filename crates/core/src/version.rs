@@ -26,7 +26,8 @@ use crate::{Error, Result};
 /// 2. The header of a proposal has an envelope, and so a version of its own.
 /// 3. The catalog has the rosters of the query nodes, and `cluster.json` has the memory of its nodes.
 /// 4. The catalog has a heat map.
-pub const DATA_VERSION: u16 = 4;
+/// 5. The catalog has roles and privileges, and a transaction names its role.
+pub const DATA_VERSION: u16 = 5;
 
 /// The version of the messages between nodes. It need not be raised together with [`DATA_VERSION`].
 pub const PROTOCOL_VERSION: u16 = 6;

@@ -1,7 +1,10 @@
 //! The real network: each call is a unary gRPC call to `/silt/{method}`, whose payload gRPC does not interpret.
+//!
+//! All traffic between nodes goes through [`channel`] and [`serve`]. So [`require_tls`] secures all of it at once, and a new
+//! kind of call cannot be left out by mistake.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -13,9 +16,10 @@ use tokio::net::TcpListener;
 use tonic::Status;
 use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
 use tonic::transport::server::TcpIncoming;
-use tonic::transport::{Channel, Endpoint, Server};
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity, Server, ServerTlsConfig};
 
 use crate::rpc::{CallError, Lane, Network, Routes};
+use crate::tls::{Certificates, NODE_NAME};
 
 const MAX_MESSAGE_BYTES: usize = 1 << 30;
 const STREAM_WINDOW_BYTES: u32 = 16 << 20;
@@ -25,10 +29,28 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A peer that is paused or cut off closes nothing, so only an unanswered ping reveals it.
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 const PING_TIMEOUT: Duration = Duration::from_secs(5);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+static TLS: OnceLock<(ClientTlsConfig, ServerTlsConfig)> = OnceLock::new();
+
+/// From now on this process calls and answers only over TLS, and only peers with a certificate from the same authority.
+pub fn require_tls(certificates: &Certificates) -> Result<()> {
+    let authority = Certificate::from_pem(&certificates.authority);
+    let identity = Identity::from_pem(&certificates.node.certificate, &certificates.node.key);
+    let client = ClientTlsConfig::new().ca_certificate(authority.clone()).identity(identity.clone());
+    let client = client.domain_name(NODE_NAME).timeout(HANDSHAKE_TIMEOUT);
+    let server = ServerTlsConfig::new().client_ca_root(authority).identity(identity).timeout(HANDSHAKE_TIMEOUT);
+    // This finds a bad certificate now, and not at the first call.
+    Server::builder().tls_config(server.clone()).map_err(Error::internal)?;
+    TLS.set((client, server)).map_err(|_| Error::internal("the process has certificates already"))
+}
 
 /// A lazy connection to `host:port` that reconnects by itself.
 pub fn channel(address: &str) -> Result<Channel> {
-    let endpoint = Endpoint::from_shared(format!("http://{address}"));
+    let endpoint = match TLS.get() {
+        Some((tls, _)) => Endpoint::from_shared(format!("https://{address}")).and_then(|it| it.tls_config(tls.clone())),
+        None => Endpoint::from_shared(format!("http://{address}")),
+    };
     Ok(endpoint
         .map_err(|error| Error::internal(error).context(address))?
         .tcp_nodelay(true)
@@ -90,7 +112,11 @@ fn failed_to_connect(status: &Status) -> bool {
 /// Answers `routes`, and any `other` gRPC services, until it is dropped.
 pub async fn serve(listener: TcpListener, routes: Routes, other: tonic::service::Routes) -> Result<()> {
     let ours = axum::routing::post(answer).with_state(Arc::new(routes));
-    Server::builder()
+    let mut server = Server::builder();
+    if let Some((_, tls)) = TLS.get() {
+        server = server.tls_config(tls.clone()).map_err(Error::internal)?;
+    }
+    server
         .http2_keepalive_interval(Some(PING_INTERVAL))
         .http2_keepalive_timeout(Some(PING_TIMEOUT))
         .initial_stream_window_size(STREAM_WINDOW_BYTES)

@@ -16,6 +16,7 @@ mod random;
 pub mod rpc;
 pub mod simulated;
 pub mod stall;
+pub mod tls;
 pub mod watch;
 
 use std::path::Path;

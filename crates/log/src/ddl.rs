@@ -1,17 +1,20 @@
 //! Statements that change what exists, and the edits that they come to.
 //!
 //! They name things as the user did, and are checked against the catalog at their own LSN. So two that race behave as
-//! if one had run first.
+//! if one had run first. The rights of the role that runs them are checked then too.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use silt_core::access::{AccessEdit, Acl, Object, Privileges, RoleId};
 use silt_core::catalog::{Catalog, Edit, MemberState, Relation, Role, Table, View};
 use silt_core::error::SqlState;
 use silt_core::{
     Class, Column, ColumnDefault, ColumnId, ColumnType, Error, Lsn, NodeName, Result, Schema, TableId, Value,
 };
+
+use crate::AccessDdl;
 
 const MAX_COLUMNS: usize = 1600;
 const MAX_TABLETS: u32 = 1024;
@@ -52,6 +55,14 @@ pub enum Ddl {
         name: String,
         if_exists: bool,
         cascade: bool,
+    },
+    Access(AccessDdl),
+    /// Changes a view's text to follow an `AlterTable` of the same transaction, which must have been checked instead: the
+    /// view may belong to another role. It fails if `owner` is no longer the view's owner.
+    RewriteView {
+        name: String,
+        view: View,
+        owner: RoleId,
     },
 }
 
@@ -119,15 +130,51 @@ impl Ddl {
 
     /// Does to a transaction's private copy of the catalog what the log would, so that later statements can see it. A
     /// new table goes by its alias. Returns false if `IF [NOT] EXISTS` left nothing to do.
-    pub fn preview(&self, catalog: &mut Catalog) -> Result<bool> {
+    pub fn preview(&self, catalog: &mut Catalog, role: RoleId) -> Result<bool> {
         let id = if let Self::CreateTable { alias, .. } = self { *alias } else { catalog.next.table };
-        let edits = self.edits(catalog, id)?;
+        let edits = self.edits(catalog, id, role)?;
         edits.iter().for_each(|edit| catalog.apply(Lsn::ZERO, edit));
         Ok(!edits.is_empty())
     }
 
-    /// `id` is for the new table, if there is one.
-    pub(crate) fn edits(&self, catalog: &Catalog, id: TableId) -> Result<Vec<Edit>> {
+    /// Checks that `role` may run the statement, and returns its edits. `id` is for the new table, if there is one.
+    pub(crate) fn edits(&self, catalog: &Catalog, id: TableId, role: RoleId) -> Result<Vec<Edit>> {
+        self.authorize(catalog, role)?;
+        let mut edits = self.authorized_edits(catalog, id, role)?;
+        if let Self::CreateTable { name, .. } | Self::CreateView { name, .. } = self
+            && role != RoleId::ADMIN
+            && !catalog.names.contains_key(name)
+        {
+            edits.push(Edit::Access(AccessEdit::PutAcl(Object::Relation(name.clone()), Arc::new(Acl::owned_by(role)))));
+        }
+        Ok(edits)
+    }
+
+    /// Checks that `role` may run a statement about a table or view. One that names something absent passes.
+    pub fn authorize(&self, catalog: &Catalog, role: RoleId) -> Result<()> {
+        let access = &catalog.access;
+        let exists = |name: &String| catalog.names.contains_key(name);
+        let check_owner = |name: &String| access.check_owner(role, &Object::Relation(name.clone()));
+        match self {
+            Self::CreateView { name, or_replace: true, .. } if exists(name) => check_owner(name),
+            Self::CreateTable { .. } | Self::CreateView { .. } => access.check_schema(role, Privileges::CREATE),
+            Self::Truncate { name } if exists(name) => access.check_named(role, name, Privileges::TRUNCATE),
+            Self::AlterTable { name, alterations, .. } if exists(name) => {
+                check_owner(name)?;
+                let renames = alterations.iter().any(|it| matches!(it, Alteration::RenameTable { .. }));
+                if renames { access.check_schema(role, Privileges::CREATE) } else { Ok(()) }
+            }
+            Self::DropTable { name, .. } | Self::DropView { name, .. } if exists(name) => check_owner(name),
+            Self::AlterTable { .. } | Self::Truncate { .. } | Self::DropTable { .. } | Self::DropView { .. } => Ok(()),
+            Self::RewriteView { name, owner, .. } if exists(name) && access.relation(name).owner == *owner => Ok(()),
+            Self::RewriteView { name, .. } => {
+                Err(Error::retry(format!("view \"{name}\" was changed meanwhile; nothing was written")))
+            }
+            Self::Access(_) => access.acting(role).map(drop),
+        }
+    }
+
+    fn authorized_edits(&self, catalog: &Catalog, id: TableId, role: RoleId) -> Result<Vec<Edit>> {
         let exists = |name: &String| catalog.names.contains_key(name);
         match self {
             Self::CreateTable { name, if_not_exists: true, .. } if exists(name) => Ok(vec![]),
@@ -171,6 +218,11 @@ impl Ddl {
                 Relation::View(_) => drop_with_views(catalog, name, *cascade, Edit::DropView { name: name.clone() }),
                 Relation::Table(_) => Err(wrong_kind(name, "view")),
             },
+            Self::RewriteView { name, view, .. } => {
+                let replacement = Self::CreateView { name: name.clone(), view: view.clone(), or_replace: true };
+                replacement.authorized_edits(catalog, id, role)
+            }
+            Self::Access(ddl) => Ok(ddl.edits(catalog, role)?.into_iter().map(Edit::Access).collect()),
         }
     }
 }

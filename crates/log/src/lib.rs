@@ -11,6 +11,7 @@
 //! Read [`transaction`] and [`maintenance`] for what can be asked, [`StateMachine`] for how it is decided, [`record`]
 //! for what consumers of the log see, and then [`LogClient`] and [`LogNode`].
 
+mod access;
 mod client;
 mod commit_delay;
 pub mod ddl;
@@ -25,6 +26,7 @@ mod snapshot;
 mod state_machine;
 pub mod transaction;
 
+pub use self::access::{AccessDdl, PUBLIC, RoleOption};
 pub use self::client::{DurablePin, Incoming, LogClient, Stager, TableLock};
 pub use self::commit_delay::CommitDelay;
 pub use self::ddl::{Alteration, Ddl};

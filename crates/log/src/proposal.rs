@@ -127,6 +127,7 @@ impl ProposalBuilder {
         let ops = transaction.ops.iter().map(|op| match op {
             Op::Ddl(ddl) => Op::Ddl(ddl.clone()),
             Op::Rekey(table) => Op::Rekey(*table),
+            Op::ActAs { role, needs } => Op::ActAs { role: *role, needs: needs.clone() },
             Op::Write(batch) => Op::Write(self.batch_header(batch)),
             Op::Staged { id, void } => Op::Staged { id: *id, void: void.clone() },
         });

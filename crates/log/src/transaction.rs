@@ -9,6 +9,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use silt_core::access::{Privileges, RoleId};
 use silt_core::change::{Batch, KeyHashes};
 use silt_core::{Error, Lsn, TableId};
 
@@ -50,6 +51,12 @@ pub enum Op<B = Batch> {
     },
     /// Declares that the transaction's writes to this table change the primary keys of rows.
     Rekey(TableId),
+    /// Says that the transaction belongs to this role, which must still have the privileges that its writes needed. It
+    /// comes first. A transaction without it belongs to `silt`.
+    ActAs {
+        role: RoleId,
+        needs: Vec<(TableId, Privileges)>,
+    },
 }
 
 impl From<Ddl> for Op {

@@ -9,4 +9,6 @@ mod settings;
 mod wire;
 
 pub use self::listener::serve;
+pub use self::session::ClientSecurity;
 pub use self::settings::PostgresSettings;
+pub use self::wire::ClientTls;

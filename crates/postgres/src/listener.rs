@@ -3,15 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use silt_host::Host;
 use silt_query::Engine;
-use silt_txn::{SqlWriter, TransactionManager, TxnSettings};
+use silt_txn::{SqlWriter, TransactionManager};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use crate::PostgresSettings;
-use crate::session::{self, Cancels, Server};
+use crate::session::{self, ClientSecurity, Server, SessionList};
 use crate::wire::LongMessages;
 
 /// Serves SQL until `drain` is cancelled. Then each session is closed as soon as it is between transactions, and this
@@ -19,19 +18,19 @@ use crate::wire::LongMessages;
 pub async fn serve(
     listener: TcpListener,
     engine: Engine,
-    host: Host,
+    transactions: TransactionManager,
     settings: PostgresSettings,
-    txn_settings: TxnSettings,
+    security: ClientSecurity,
     drain: CancellationToken,
 ) {
-    let transactions = TransactionManager::new(engine.clone(), host, txn_settings);
     let server = Arc::new(Server {
         engine,
         transactions,
         sql_writer: SqlWriter::default(),
         long_messages: LongMessages::new(settings.message_buffer_bytes),
         settings,
-        cancels: Cancels::default(),
+        security,
+        sessions: SessionList::default(),
         drain,
     });
     let mut sessions = JoinSet::new();

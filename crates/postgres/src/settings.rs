@@ -6,6 +6,10 @@ silt_core::settings! {
     pub struct PostgresSettings {
         /// How many clients may be connected to one query node.
         pub max_connections: usize = 10_000,
+        /// How long a new connection has to finish its TLS handshake and to log in.
+        pub login_timeout: Duration = Duration::from_secs(30),
+        /// No statement runs for longer than this, whatever its session's `statement_timeout`. Zero means no limit.
+        pub max_statement_timeout: Duration = Duration::ZERO,
         /// The size of the longest statement or set of parameters. `COPY` data is streamed, and has no such limit.
         pub max_message_bytes: usize = 64 << 20,
         /// Memory for the long messages of all clients together, which wait for it. A node derives it from `--memory`.

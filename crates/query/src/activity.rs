@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use silt_core::access::{RoleId, before_password};
 use silt_host::rpc::Request;
 
 use crate::request::{Query, Sql};
@@ -32,6 +33,7 @@ impl Request for ListQueries {
 pub(crate) struct RunningQuery {
     pub id: u64,
     pub connection: i32,
+    pub role: RoleId,
     /// How long it had been running when the list was made.
     pub elapsed: Duration,
     /// This is absent for the query that an `INSERT`, `UPDATE` or `DELETE` runs to find its rows.
@@ -50,16 +52,27 @@ impl Activity {
         let mut state = self.0.lock();
         state.last_id += 1;
         let id = state.last_id;
-        let running = RunningQuery { id, connection: query.settings.connection, elapsed: Duration::ZERO, text };
+        let running = RunningQuery {
+            id,
+            connection: query.settings.connection,
+            role: query.settings.role,
+            elapsed: Duration::ZERO,
+            text,
+        };
         state.running.insert(id, (Instant::now(), running));
         metrics::gauge!("silt_queries_running").set(state.running.len() as f64);
         ActivityEntry { activity: self, id }
     }
 
     pub(crate) fn running(&self) -> Vec<RunningQuery> {
-        let listed =
-            |(started, query): &(Instant, RunningQuery)| RunningQuery { elapsed: started.elapsed(), ..query.clone() };
-        self.0.lock().running.values().map(listed).collect()
+        let running: Vec<_> = self.0.lock().running.values().cloned().collect();
+        let shown = |text: Arc<str>| before_password(&text).map(|safe| format!("{safe} …").into()).unwrap_or(text);
+        let listed = |(started, query): (Instant, RunningQuery)| RunningQuery {
+            elapsed: started.elapsed(),
+            text: query.text.map(shown),
+            ..query
+        };
+        running.into_iter().map(listed).collect()
     }
 }
 

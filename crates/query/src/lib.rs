@@ -9,7 +9,7 @@
 //! | `runtime` | The node's threads, memory budget and DataFusion sessions. |
 //! | `planner` | Gives a query PostgreSQL's meaning. The workarounds for DataFusion's bugs are here. |
 //! | `system`, `joins`, `windows` | The system tables, key filters and build sides for joins, and windows that count their memory. |
-//! | `activity` | The list of running queries. |
+//! | `activity`, `rights` | The list of running queries, and the check that a role may read what its query reads. |
 //! | `request`, `settings` | What a caller hands to the engine. |
 
 mod activity;
@@ -18,6 +18,7 @@ mod engine;
 mod joins;
 mod planner;
 mod request;
+mod rights;
 mod runtime;
 mod settings;
 mod system;

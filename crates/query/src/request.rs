@@ -50,11 +50,13 @@ pub struct QueryScope {
     /// These are read in place of the tables of the same names, inside views too. A transaction sees its own writes
     /// this way.
     pub substitutes: Vec<(String, Arc<dyn TableProvider>)>,
+    /// Whether the snapshot was taken during this statement. If not, the engine looks up the present privileges.
+    pub is_fresh: bool,
 }
 
 impl QueryScope {
     pub fn at(snapshot: ReadSnapshot) -> Self {
-        Self { catalog: Arc::clone(snapshot.catalog()), snapshot, substitutes: Vec::new() }
+        Self { catalog: Arc::clone(snapshot.catalog()), snapshot, substitutes: Vec::new(), is_fresh: false }
     }
 }
 

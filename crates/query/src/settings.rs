@@ -5,6 +5,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use silt_core::access::RoleId;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_scan::fused::Reuse;
@@ -37,6 +38,9 @@ silt_core::settings! {
 /// The part of a session that its queries can see.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct QuerySettings {
+    /// The role whose rights the query has. By default it has none. Rights are checked before a plan leaves its node.
+    #[serde(skip)]
+    pub role: RoleId,
     pub time_zone: TimeZone,
     pub reuse_aggregates: Reuse,
     pub distribute: Distribute,
@@ -65,9 +69,17 @@ pub struct QuerySettings {
     pub variables: Arc<BTreeMap<String, String>>,
 }
 
+impl QuerySettings {
+    /// The same settings for a query of this role.
+    pub fn with_role(self: &Arc<Self>, role: RoleId) -> Arc<Self> {
+        if self.role == role { Arc::clone(self) } else { Arc::new(Self { role, ..Self::clone(self) }) }
+    }
+}
+
 impl Default for QuerySettings {
     fn default() -> Self {
         Self {
+            role: RoleId::default(),
             time_zone: TimeZone::utc(),
             reuse_aggregates: Reuse::On,
             distribute: Distribute::Auto,

@@ -1,5 +1,6 @@
 //! The one binary: a node of any role, the commands that run a cluster of them on one machine, and the S3 emulator.
 
+mod certs;
 mod emulator;
 mod local;
 mod memory;
@@ -44,6 +45,8 @@ enum Subcommands {
     Down(local::Down),
     /// Run one node in the foreground, for a cluster on many machines
     Node(node::NodeOptions),
+    /// Make the certificates with which nodes trust each other, and clients trust them
+    Certs(certs::Certs),
     /// What `silt up --autoscale` leaves running
     #[command(hide = true)]
     Autoscaler(local::autoscale::Autoscaler),
@@ -65,6 +68,7 @@ impl Subcommands {
             Self::Start(start) => process::run(start.run()),
             Self::Down(down) => process::run(down.run()),
             Self::Node(options) => process::run_on(node::thread_counts(&options), node::run(options)),
+            Self::Certs(certs) => certs.run(),
             Self::Autoscaler(autoscaler) => process::run(autoscaler.run()),
             Self::Emulator(options) => process::run(emulator::run(options)),
             Self::Chaos(args) => process::run(silt_chaos::run(args)),

@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use silt_core::Result;
+use silt_core::access::RoleId;
 use silt_core::catalog::Catalog;
 use silt_log::{Ddl, Snapshot};
 
@@ -38,7 +39,7 @@ impl CatalogView {
     }
 
     /// Returns false if `IF [NOT] EXISTS` left nothing to do.
-    pub fn apply(&mut self, ddl: &Ddl) -> Result<bool> {
-        ddl.preview(Arc::make_mut(&mut self.catalog))
+    pub fn apply(&mut self, ddl: &Ddl, role: RoleId) -> Result<bool> {
+        ddl.preview(Arc::make_mut(&mut self.catalog), role)
     }
 }

@@ -32,11 +32,14 @@ mod write_set;
 use std::sync::Arc;
 use std::time::Duration;
 
+use silt_core::Result;
+use silt_core::access::{RoleId, denied, stored_source_name};
 use silt_host::Host;
-use silt_log::CommitDelay;
+use silt_log::{CommitDelay, Maintenance, SourcePosition};
 use silt_query::Engine;
 
 use self::buffer::Budgets;
+pub use self::ddl::access::verifier_of;
 use self::resources::Resources;
 pub use self::sql::{CopyFormat, CopyHeader, CopyIn, CopyOptions, Done, Returned, SqlWriter};
 pub use self::table_writer::WriteMode;
@@ -77,8 +80,31 @@ impl TransactionManager {
         Self(Arc::new(Resources { engine, host, budgets: Budgets::new(&settings), settings }))
     }
 
-    /// Costs nothing until the first statement.
-    pub fn begin(&self, commit_delay: CommitDelay) -> Transaction {
-        Transaction::new(self.0.clone(), commit_delay)
+    /// Begins a transaction that has the rights of `role`. It costs nothing until the first statement.
+    pub fn begin(&self, role: RoleId, commit_delay: CommitDelay) -> Transaction {
+        Transaction::new(self.0.clone(), role, commit_delay)
+    }
+
+    /// Whether the log has already committed this position of one of the role's sources.
+    pub async fn is_resend(&self, role: RoleId, source: SourcePosition) -> Result<bool> {
+        self.0.engine.log().is_resend(SourcePosition { name: stored_source_name(role, source.name), ..source }).await
+    }
+
+    /// Folds everything that has been written so far.
+    pub async fn checkpoint(&self, role: RoleId) -> Result<()> {
+        let log = self.0.engine.log();
+        if role != RoleId::ADMIN && !log.snapshot().await?.catalog.access.has_rights_of(role, RoleId::CHECKPOINT) {
+            return Err(denied("permission denied for CHECKPOINT: this needs SUPERUSER or the role pg_checkpoint"));
+        }
+        log.fold_everything().await
+    }
+
+    /// Pauses or resumes folds and compactions in the whole cluster.
+    pub async fn set_folding(&self, role: RoleId, is_on: bool) -> Result<()> {
+        let log = self.0.engine.log();
+        if role != RoleId::ADMIN && !log.snapshot().await?.catalog.access.is_superuser(role) {
+            return Err(denied("permission denied for ALTER SYSTEM: this needs SUPERUSER"));
+        }
+        log.propose(Maintenance::SetFolding(is_on)).await.map(drop)
     }
 }

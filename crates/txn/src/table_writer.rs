@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::RecordBatch;
+use silt_core::access::Privileges;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result, Value};
 
@@ -51,6 +52,12 @@ impl<'a> TableWriter<'a> {
                 Ok((table, columns))
             })
             .await?;
+        let needed = match mode {
+            WriteMode::Upsert => Privileges::INSERT,
+            WriteMode::PartialUpdate => Privileges::INSERT | Privileges::UPDATE,
+            WriteMode::Delete => Privileges::DELETE,
+        };
+        workspace.authorize(&table, needed).await?;
         let schema = &table.schema;
         let named = partial_update::named_columns(schema, |index| columns.contains(&index));
         let is_missing = |&index: &usize| {

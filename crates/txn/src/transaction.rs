@@ -8,6 +8,7 @@ use std::sync::atomic::AtomicBool;
 
 use datafusion::arrow::array::RecordBatch;
 use datafusion::sql::sqlparser::ast::Statement;
+use silt_core::access::{RoleId, stored_source_name};
 use silt_core::catalog::Catalog;
 use silt_core::{Error, Result, Value};
 use silt_log::{Alteration, CommitDelay, Ddl, SourcePosition};
@@ -30,13 +31,18 @@ pub struct Transaction {
 }
 
 impl Transaction {
-    pub(crate) fn new(resources: Arc<Resources>, commit_delay: CommitDelay) -> Self {
+    pub(crate) fn new(resources: Arc<Resources>, role: RoleId, commit_delay: CommitDelay) -> Self {
         Self {
-            workspace: Workspace::new(resources, commit_delay),
+            workspace: Workspace::new(resources, role, commit_delay),
             source: None,
             commit_delay,
             commit_in_flight: Arc::default(),
         }
+    }
+
+    /// The role whose rights it has.
+    pub fn role(&self) -> RoleId {
+        self.workspace.role()
     }
 
     /// Whether it has nothing to write so far.
@@ -76,6 +82,7 @@ impl Transaction {
     /// Returns false if `IF [NOT] EXISTS` left nothing to do. The `alias` of a new table is chosen here, and a column to
     /// be made `NOT NULL` is found by its name and searched for nulls, after the other alterations.
     pub async fn apply_ddl(&mut self, mut ddl: Ddl) -> Result<bool> {
+        syntax::refuse(matches!(ddl, Ddl::RewriteView { .. }), "rewriting a view other than by altering its table")?;
         let bindings = self.workspace.begin_statement(&[], &Arc::default());
         let mut not_null = Vec::new();
         if let Ddl::AlterTable { alterations, .. } = &mut ddl {
@@ -90,9 +97,9 @@ impl Transaction {
     }
 
     /// Gives the transaction its position in a source's stream. That makes the commit idempotent: if the log has already
-    /// committed this position, it acknowledges the transaction and writes nothing.
+    /// committed this position, it acknowledges the transaction and writes nothing. Each role has its own sources.
     pub fn set_source(&mut self, source: SourcePosition) {
-        self.source = Some(source);
+        self.source = Some(SourcePosition { name: stored_source_name(self.role(), source.name), ..source });
     }
 
     pub fn savepoint(&mut self) -> Savepoint {

@@ -3,15 +3,17 @@
 //! It joins a [`WriteSet`] to a [`CatalogView`], and keeps them in step: whenever the view moves to a new snapshot, the
 //! write set is rebased on that snapshot first.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast;
 use futures::future::BoxFuture;
-use silt_core::catalog::Catalog;
+use silt_core::access::{Privileges, RoleId};
+use silt_core::catalog::{Catalog, Table};
 use silt_core::change::Batch;
-use silt_core::{Error, ErrorKind, Result};
+use silt_core::{Error, ErrorKind, Result, TableId};
 use silt_host::Reservation;
-use silt_log::{CommitDelay, Ddl, Snapshot};
+use silt_log::{CommitDelay, Ddl, Op, Snapshot};
 use silt_query::{QueryScope, QuerySettings, RowStream};
 use silt_scan::reader::ReadSnapshot;
 use silt_sql::types::Parameter;
@@ -25,6 +27,9 @@ use crate::write_set::{Savepoint, WriteSet};
 
 pub(crate) struct Workspace {
     resources: Arc<Resources>,
+    role: RoleId,
+    /// The privileges that its writes have needed. The log checks them again at the commit.
+    needs: BTreeMap<TableId, Privileges>,
     writes: WriteSet,
     /// Absent until the first statement, and after a rollback.
     view: Option<CatalogView>,
@@ -51,11 +56,13 @@ pub(crate) trait Redo: Send + Sync {
 }
 
 impl Workspace {
-    pub fn new(resources: Arc<Resources>, commit_delay: CommitDelay) -> Self {
+    pub fn new(resources: Arc<Resources>, role: RoleId, commit_delay: CommitDelay) -> Self {
         Self {
             began_micros: resources.host.clock.now_micros(),
             writes: WriteSet::new(&resources),
             resources,
+            role,
+            needs: BTreeMap::new(),
             view: None,
             commit_delay,
             overlay_memory: None,
@@ -66,6 +73,39 @@ impl Workspace {
 
     pub fn resources(&self) -> &Arc<Resources> {
         &self.resources
+    }
+
+    pub fn role(&self) -> RoleId {
+        self.role
+    }
+
+    /// Checks that the role may write to a table in this way. Every write passes through here.
+    ///
+    /// A blind write takes no snapshot of its own, so it may miss a `REVOKE` of the last few milliseconds. Its commit then
+    /// fails instead.
+    pub async fn authorize(&mut self, table: &Table, needed: Privileges) -> Result<()> {
+        if self.role == RoleId::ADMIN {
+            return Ok(());
+        }
+        let role = self.role;
+        let check = |catalog: &Catalog| match catalog.tables.get(&table.id) {
+            Some(table) => catalog.access.check_named(role, &table.name, needed),
+            None => Err(Error::retry(format!("{} was dropped meanwhile; nothing was written", table.name))),
+        };
+        let latest = self.resources.engine.log().latest();
+        let is_up_to_date = |view: &&CatalogView| Arc::ptr_eq(&view.snapshot().catalog.access, &latest.catalog.access);
+        if self.view.as_ref().filter(is_up_to_date).is_none_or(|view| check(view.catalog()).is_err()) {
+            check(&*Box::pin(self.fresh_catalog()).await?)?;
+        }
+        let needs = self.needs.entry(table.id).or_default();
+        *needs = *needs | needed;
+        Ok(())
+    }
+
+    /// The operation that tells the log whose transaction this is. One of `silt` needs none.
+    pub fn act_as(&self) -> Option<Op> {
+        let needs = || self.needs.iter().map(|(&table, &needed)| (table, needed)).collect();
+        (self.role != RoleId::ADMIN).then(|| Op::ActAs { role: self.role, needs: needs() })
     }
 
     pub fn writes(&self) -> &WriteSet {
@@ -112,9 +152,14 @@ impl Workspace {
         self.writes = WriteSet::new(&self.resources);
     }
 
+    /// The statement's queries run as the transaction's role, whichever role `settings` names.
     pub fn begin_statement(&mut self, parameters: &[Parameter], settings: &Arc<QuerySettings>) -> Bindings {
         self.expire_snapshot();
-        Bindings { parameters: parameters.to_vec(), settings: settings.clone(), now_micros: self.began_micros }
+        Bindings {
+            parameters: parameters.to_vec(),
+            settings: settings.with_role(self.role),
+            now_micros: self.began_micros,
+        }
     }
 
     /// Makes the next read take a new snapshot.
@@ -165,7 +210,7 @@ impl Workspace {
     }
 
     pub async fn move_to(&mut self, snapshot: Snapshot) -> Result<Arc<Catalog>> {
-        let catalog = self.writes.rebase(&self.resources, &snapshot).await?;
+        let catalog = self.writes.rebase(&self.resources, &snapshot, self.role).await?;
         self.view = Some(CatalogView::fresh(snapshot, catalog.clone()));
         Ok(catalog)
     }
@@ -174,7 +219,7 @@ impl Workspace {
     pub async fn push_ddl(&mut self, ddl: Ddl) -> Result<bool> {
         self.fresh_catalog().await?;
         let view = self.view.as_mut().expect("a refresh leaves a view");
-        let has_effect = view.apply(&ddl)?;
+        let has_effect = view.apply(&ddl, self.role)?;
         if has_effect {
             self.writes.push_ddl(ddl, view.catalog());
         }
@@ -202,7 +247,7 @@ impl Workspace {
             substitutes.extend(self.overlay().substitute(table, &snapshot, keys, &memory).await?);
         }
         self.overlay_memory = Some(memory);
-        Ok(QueryScope { snapshot, catalog, substitutes })
+        Ok(QueryScope { snapshot, catalog, substitutes, is_fresh: true })
     }
 
     /// Runs a query that sees the steps so far.

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use silt_core::access::RoleId;
 use silt_core::catalog::Catalog;
 use silt_core::change::Batch;
 use silt_core::error::SqlState;
@@ -153,14 +154,14 @@ impl WriteSet {
 
     /// Brings the steps in line with the DDL that others have committed by this snapshot. Returns the snapshot's catalog
     /// with the transaction's own DDL on top.
-    pub async fn rebase(&mut self, resources: &Resources, snapshot: &Snapshot) -> Result<Arc<Catalog>> {
+    pub async fn rebase(&mut self, resources: &Resources, snapshot: &Snapshot, role: RoleId) -> Result<Arc<Catalog>> {
         let mut catalog = snapshot.catalog.clone();
         for step in &mut self.steps {
             let write = match step {
                 WriteStep::Write(write) => write,
                 WriteStep::Ddl(ddl, truncated) => {
                     *truncated = truncated_by(ddl, &catalog);
-                    ddl.preview(Arc::make_mut(&mut catalog))?;
+                    ddl.preview(Arc::make_mut(&mut catalog), role)?;
                     continue;
                 }
             };

@@ -22,12 +22,13 @@ use parking_lot::MutexGuard;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use silt_core::access::RoleId;
 use silt_core::catalog::Table;
 use silt_core::{ColumnId, Error, ErrorKind, Lsn, Result, Value};
 use silt_fold::Context;
 use silt_host::rpc::Routes;
 use silt_log::{CommitDelay, SourcePosition};
-use silt_query::{Engine, EngineSettings, Query, QueryScope};
+use silt_query::{Engine, EngineSettings, Query, QueryScope, QuerySettings};
 use silt_scan::reader::{ReadSnapshot, TableReader};
 use silt_store::CacheSettings;
 use silt_txn::{SqlWriter, Transaction, TransactionManager};
@@ -158,7 +159,8 @@ impl Client {
 
     /// Runs a few statements in one transaction. Later ones see the rows of earlier ones.
     async fn transact(&mut self) -> Result<()> {
-        let (mut transaction, mut intent) = (self.transactions.begin(CommitDelay::Off), Intent::default());
+        let (mut transaction, mut intent) =
+            (self.transactions.begin(RoleId::ADMIN, CommitDelay::Off), Intent::default());
         for _ in 0..self.random.random_range(1..4) {
             let (Statement { sql, rows, effect }, settings) = (self.statement(), Arc::default());
             let done = timeout(self.patience(), self.sql_writer.execute(&mut transaction, &sql, &[], &settings)).await;
@@ -201,7 +203,7 @@ impl Client {
             model.write(&Write::Upsert(counted));
         });
         self.oracle().intend(Intent { effects: vec![("receipts", effect)], ..Intent::default() });
-        self.commit(self.transactions.begin(CommitDelay::Off), number, &sql).await
+        self.commit(self.transactions.begin(RoleId::ADMIN, CommitDelay::Off), number, &sql).await
     }
 
     /// Runs the statement that writes the receipt, commits, and tells the oracle what the client may conclude.
@@ -346,7 +348,12 @@ impl Client {
 
     async fn query(&self, snapshot: &ReadSnapshot, sql: &str) -> Result<Vec<Vec<Value>>> {
         let scope = Some(QueryScope::at(snapshot.clone()));
-        let query = Query { sql: sql.into(), parameters: Vec::new(), settings: Arc::default(), scope };
+        let query = Query {
+            sql: sql.into(),
+            parameters: Vec::new(),
+            settings: Arc::new(QuerySettings { role: RoleId::ADMIN, ..QuerySettings::default() }),
+            scope,
+        };
         let batches: Vec<RecordBatch> = self.engine.run(query).await?.try_collect().await?;
         Ok(batches.iter().flat_map(|batch| (0..batch.num_rows()).map(|row| values_at(batch, row))).collect())
     }

@@ -82,7 +82,7 @@ pub struct Args {
     #[arg(long, value_name = "NAME=VALUE", help_heading = ALTER)]
     pub session_setting: Vec<String>,
 
-    /// The query nodes of a running cluster, instead of starting one. PGUSER and PGPASSWORD are honoured
+    /// The query nodes of a running cluster, instead of starting one. PGUSER, PGPASSWORD and PGSSLROOTCERT are honoured
     #[arg(long, value_name = "HOST:PORT,…", help_heading = REMOTE, value_delimiter = ',')]
     pub connect: Vec<String>,
     /// Its store, if that is the emulator, for the counters

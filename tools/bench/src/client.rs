@@ -3,6 +3,7 @@
 //! Requests are queued, sent in one write, and their replies read together. That is how a source's transaction,
 //! with its several `COPY`s, takes one round trip; the usual drivers stop and wait at each `COPY`.
 
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 use std::{fmt, io};
 
@@ -13,6 +14,12 @@ use postgres_protocol::message::frontend;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_postgres::fallible_iterator::FallibleIterator;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
+use tokio_util::either::Either;
 
 use crate::workload::text::{Row, Rows};
 
@@ -62,8 +69,41 @@ impl From<io::Error> for Failure {
     }
 }
 
+type Socket = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+
+/// Connections use TLS if `PGSSLROOTCERT` names the authority to verify the nodes with.
+static TLS: LazyLock<Option<Result<TlsConnector, String>>> = LazyLock::new(|| {
+    let path = std::env::var("PGSSLROOTCERT").ok()?;
+    Some(tls_connector(&path).map_err(|error| format!("{path}: {error}")))
+});
+
+fn tls_connector(authority_path: &str) -> anyhow::Result<TlsConnector> {
+    let mut roots = RootCertStore::empty();
+    for certificate in CertificateDer::pem_file_iter(authority_path)? {
+        roots.add(certificate?)?;
+    }
+    let config = ClientConfig::builder_with_provider(Arc::new(crypto::aws_lc_rs::default_provider()));
+    Ok(Arc::new(config.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth())
+        .into())
+}
+
+async fn connect(address: &str) -> io::Result<Socket> {
+    let mut socket = TcpStream::connect(address).await?;
+    socket.set_nodelay(true)?;
+    let Some(tls) = TLS.clone().transpose().map_err(io::Error::other)? else { return Ok(Either::Left(socket)) };
+    let mut request = BytesMut::new();
+    frontend::ssl_request(&mut request);
+    socket.write_all(&request).await?;
+    if socket.read_u8().await? != b'S' {
+        return Err(io::Error::other("PGSSLROOTCERT is set, but the server does not offer TLS"));
+    }
+    let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
+    let host = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
+    Ok(Either::Right(Box::new(tls.connect(host, socket).await?)))
+}
+
 pub struct Connection {
-    socket: TcpStream,
+    socket: Socket,
     input: BytesMut,
     output: BytesMut,
     unanswered: usize,
@@ -75,8 +115,7 @@ impl Connection {
     /// Connects as `PGUSER` to `PGDATABASE`, both `silt` by default, with `PGPASSWORD` if one is asked for.
     pub async fn open(address: &str) -> Result<Connection, Failure> {
         let open = async {
-            let socket = TcpStream::connect(address).await?;
-            socket.set_nodelay(true)?;
+            let socket = connect(address).await?;
             let (input, output) = (BytesMut::new(), BytesMut::new());
             let mut connection = Connection { socket, input, output, unanswered: 1, idle: false };
             connection.log_in().await?;
@@ -142,7 +181,8 @@ impl Connection {
     }
 
     pub async fn flush(&mut self) -> Result<(), Failure> {
-        Ok(self.socket.write_all_buf(&mut self.output).await?)
+        self.socket.write_all_buf(&mut self.output).await?;
+        Ok(self.socket.flush().await?)
     }
 
     /// Sends what is queued and reads all its replies. Each row is passed as a line of text, with the number of the

@@ -77,6 +77,7 @@ impl Cluster {
                     format!("--listen={}:{RPC_PORT}", machine.address()),
                     format!("--data-dir={}", folder.display()),
                     "--store=s3://silt".into(),
+                    "--insecure".into(),
                 ];
                 arguments.extend_from_slice(options);
                 machine.plug_in()?;

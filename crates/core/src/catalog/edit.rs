@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Catalog, Checkpoint, HeatMap, Job, JobOutput, Member, Pin, Relation, Retired, Rosters, Split, Table, Tablet, View,
 };
+use crate::access::AccessEdit;
 use crate::{HashRange, JobId, Lsn, NodeName, ObjectName, Schema, TableId, TabletId, UnixMillis};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -100,6 +101,7 @@ pub enum Edit {
         recorded: HeatMap,
         now: UnixMillis,
     },
+    Access(AccessEdit),
 }
 
 impl Catalog {
@@ -119,8 +121,9 @@ impl Catalog {
                 let table = Arc::make_mut(&mut self.tables[id]);
                 self.names.remove(&table.name);
                 self.names.insert(name.clone(), Relation::Table(*id));
-                table.name = name.clone();
+                let old_name = std::mem::replace(&mut table.name, name.clone());
                 table.schema = schema.clone();
+                self.move_acl(&old_name, Some(name));
             }
             Edit::TruncateTable { table } => {
                 for old in self.retire_tablets(lsn, *table) {
@@ -129,7 +132,9 @@ impl Catalog {
             }
             Edit::DropTable { table } => {
                 self.retire_tablets(lsn, *table);
-                self.names.remove(&self.tables[table].name);
+                let name = self.tables[table].name.clone();
+                self.names.remove(&name);
+                self.move_acl(&name, None);
                 self.tables.remove(table);
                 self.heat.tables.remove(table);
             }
@@ -139,7 +144,9 @@ impl Catalog {
             }
             Edit::DropView { name } => {
                 self.names.remove(name);
+                self.move_acl(name, None);
             }
+            Edit::Access(edit) => Arc::make_mut(&mut self.access).apply(edit),
 
             Edit::BeginJob(job) => {
                 self.next.job = job.id.next();
@@ -192,6 +199,15 @@ impl Catalog {
             Edit::SetFolding(on) => self.folding = *on,
             Edit::SetRosters(rosters) => self.rosters = rosters.clone(),
             Edit::AddHeat { recorded, now } => self.heat.add(recorded, *now),
+        }
+    }
+
+    /// Privileges are kept by name, so they must follow a relation that is renamed, and go with one that is dropped.
+    fn move_acl(&mut self, from: &str, to: Option<&str>) {
+        if to != Some(from) && self.access.relations.contains_key(from) {
+            let relations = &mut Arc::make_mut(&mut self.access).relations;
+            let acl = relations.remove(from);
+            relations.extend(to.map(str::to_owned).zip(acl));
         }
     }
 

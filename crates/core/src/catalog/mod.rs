@@ -1,4 +1,4 @@
-//! What exists at one LSN: tables, their tablets and files, open jobs, views and nodes.
+//! What exists at one LSN: tables, their tablets and files, open jobs, views, roles and nodes.
 //!
 //! The log decides each [`Edit`] once, and everyone else replays it, so all copies of the catalog at an LSN are
 //! equal. The collections are persistent: a clone is free, and a query keeps its own for as long as it runs.
@@ -25,6 +25,7 @@ pub use self::member::{Member, MemberState, Role};
 pub use self::roster::{Duty, NextRoster, ReplicaGroup, Roster, Rosters};
 pub use self::rules::Rules;
 pub use self::tablet::{Job, JobOutput, Split, Tablet};
+use crate::access::Access;
 use crate::{Epoch, JobId, KeyHash, Lsn, NodeName, ObjectName, Schema, TableId, TabletId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,6 +46,8 @@ pub struct Catalog {
     pub members: OrdMap<NodeName, Arc<Member>>,
     #[serde(deserialize_with = "crate::version::since::<3, _, _>")]
     pub rosters: Arc<Rosters>,
+    #[serde(deserialize_with = "crate::version::since::<5, _, _>")]
+    pub access: Arc<Access>,
     /// The oldest LSN that any snapshot can still be read at. Only a pinned snapshot may be older.
     pub horizon: Lsn,
     /// The pinned snapshots, keyed by the LSN of the entry that made each pin.
@@ -144,6 +147,7 @@ impl Catalog {
             jobs: OrdMap::new(),
             members: OrdMap::new(),
             rosters: Arc::default(),
+            access: Arc::default(),
             horizon: Lsn::ZERO,
             pins: OrdMap::new(),
             checkpoint: None,

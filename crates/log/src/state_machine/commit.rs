@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use silt_core::access::{RoleId, role_and_source_name};
 use silt_core::catalog::{Catalog, Edit};
 use silt_core::change::KeyHashes;
 use silt_core::error::SqlState;
@@ -90,6 +91,7 @@ impl StateMachine {
         if name.len() > MAX_SOURCE_NAME_BYTES || (last == 0 && self.sources.len() >= MAX_SOURCES) {
             return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "too many sources, or too long a name for one"));
         }
+        let (_, name) = role_and_source_name(name);
         match previous.unwrap_or(sequence - 1) {
             previous if previous == last => Ok(()),
             previous => Err(Error::invalid(
@@ -136,6 +138,7 @@ impl StateMachine {
 
         let mut plan = CommitPlan { catalog: self.catalog.clone(), decisions: Vec::new() };
         let mut aliases: Vec<(TableId, TableId)> = Vec::new();
+        let mut actor = RoleId::ADMIN;
         for op in &commit.ops {
             let resolve = |named: TableId, schema| {
                 let id = aliases.iter().rfind(|(alias, _)| *alias == named).map_or(named, |(_, id)| *id);
@@ -143,8 +146,17 @@ impl StateMachine {
                 if current { Ok(id) } else { Err(schema_changed(named)) }
             };
             match op {
+                Op::ActAs { role, needs } => {
+                    actor = *role;
+                    plan.catalog.access.acting(actor)?;
+                    // A write to a table that has been dropped is refused below.
+                    for (table, needed) in needs.iter().filter_map(|(id, it)| Some((plan.catalog.tables.get(id)?, it)))
+                    {
+                        plan.catalog.access.check_named(actor, &table.name, *needed)?;
+                    }
+                }
                 Op::Ddl(ddl) => {
-                    for edit in ddl.edits(&plan.catalog, plan.catalog.next.table)? {
+                    for edit in ddl.edits(&plan.catalog, plan.catalog.next.table, actor)? {
                         if let (Ddl::CreateTable { alias, .. }, Edit::CreateTable { table, .. }) = (&**ddl, &edit) {
                             aliases.push((*alias, *table));
                         }

@@ -179,6 +179,9 @@ impl Session {
         if self.block.pinned.is_some() || self.isolation() == Isolation::Serializable {
             return Err(self.mixed_read_and_write());
         }
+        if self.block.writes.as_ref().is_some_and(|writes| writes.role() != self.role()) {
+            return Err(Error::unsupported("a transaction cannot write as more than one role"));
+        }
         Ok(self.block.writes.take().unwrap_or_else(|| self.begin_writes()))
     }
 
@@ -186,7 +189,9 @@ impl Session {
     /// back to back, so only one that pauses between transactions gets it.
     fn begin_writes(&mut self) -> Transaction {
         let pause = std::mem::replace(&mut self.last_began_writing, Instant::now()).elapsed();
-        self.server.transactions.begin(if pause > COMMIT_DELAY_AFTER { CommitDelay::On } else { CommitDelay::Off })
+        self.server
+            .transactions
+            .begin(self.role(), if pause > COMMIT_DELAY_AFTER { CommitDelay::On } else { CommitDelay::Off })
     }
 
     fn mixed_read_and_write(&self) -> Error {

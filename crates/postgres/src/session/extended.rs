@@ -108,7 +108,7 @@ impl Session {
         if let Some(described) = prepared.described.get() {
             return Ok(described);
         }
-        self.client.begin_statement(self.variables.statement_timeout);
+        self.begin_statement();
         let underlying = self.underlying(prepared)?;
         let (mut inferred, columns) = self.infer(&underlying).await?;
         if !Arc::ptr_eq(&underlying, prepared) {
@@ -136,7 +136,7 @@ impl Session {
                 (description.parameters.into_iter().map(Some).collect(), columns)
             }
             Statement::Write(sql) => {
-                let mut fresh = self.server.transactions.begin(CommitDelay::Off);
+                let mut fresh = self.server.transactions.begin(self.role(), CommitDelay::Off);
                 let writes = self.block.writes.as_mut().unwrap_or(&mut fresh);
                 match self.client.watch(self.server.sql_writer.describe(writes, sql, &self.variables.query)).await {
                     Ok(description) => description,
@@ -166,7 +166,7 @@ impl Session {
         );
         let is_last =
             depends_on_position && self.block.state == BlockState::Implicit && self.client.sync_is_next().await?;
-        self.client.begin_statement(self.variables.statement_timeout);
+        self.begin_statement();
         let position = StatementPosition { is_first: self.block.is_blank(), is_last };
         let outcome = self.perform(&portal.prepared.statement, &portal.parameters, position).await?;
         // The client decodes rows by the types that it was told, perhaps before an `ALTER TABLE`.
@@ -183,7 +183,7 @@ impl Session {
 
     pub(super) async fn execute(&mut self, name: String, max_rows: u64) -> Result<()> {
         let mut portal = self.take_portal(&name)?;
-        self.client.begin_statement(self.variables.statement_timeout);
+        self.begin_statement();
         self.start(&mut portal).await?;
         if let Some(outcome) = &mut portal.outcome {
             match self.send(outcome, &portal.formats, max_rows).await? {

@@ -2,7 +2,7 @@
 //!
 //! The loop in this file reads a message, answers it, and decides when to flush the replies. An error is reported and
 //! aborts the transaction block. The session itself ends only if the client can no longer be understood, if it idles too
-//! long inside a transaction, or if the node shuts down.
+//! long inside a transaction, if its role is dropped, or if the node shuts down.
 //!
 //! Each layer uses only those below it:
 //!
@@ -11,8 +11,10 @@
 //! | the two protocols | [`simple`], [`extended`] |
 //! | running a statement of any kind | [`perform`] |
 //! | the kinds of statement | [`copy`], [`read`], [`write`](mod@write), [`savepoints`] |
-//! | what is kept between statements | [`resend`], [`block`], [`portal`], [`prepared`] |
+//! | what is kept between statements | [`role`], [`resend`], [`block`], [`portal`], [`prepared`] |
 //! | a statement's text, settings and rows | [`statement`], [`words`], [`variables`], [`cursor`] |
+//!
+//! Before any of that, [`startup`] greets the client, and [`login`] establishes its role.
 //!
 //! So a `SELECT` goes from `Session::simple_query` through `perform` to `query`, and `send` writes out its rows.
 
@@ -20,11 +22,13 @@ mod block;
 mod copy;
 mod cursor;
 mod extended;
+mod login;
 mod perform;
 mod portal;
 mod prepared;
 mod read;
 mod resend;
+mod role;
 mod savepoints;
 mod simple;
 mod startup;
@@ -45,19 +49,20 @@ use silt_query::Engine;
 use silt_txn::{SqlWriter, TransactionManager};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use self::block::{BlockState, TransactionBlock};
+pub use self::login::ClientSecurity;
+use self::login::Login;
 use self::portal::Portal;
 use self::prepared::Prepared;
-pub(crate) use self::startup::Cancels;
+use self::role::LoginWatch;
+pub(crate) use self::startup::SessionList;
 use self::variables::SessionVariables;
 use crate::PostgresSettings;
 use crate::wire::{Client, ClientMessage, LongMessages, Severity, violation};
 
-/// How long a new connection has to complete its handshake.
-const STARTUP_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a session that is ending may take to send its last replies.
 const FINAL_FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -67,7 +72,8 @@ pub(crate) struct Server {
     pub transactions: TransactionManager,
     pub sql_writer: SqlWriter,
     pub settings: PostgresSettings,
-    pub cancels: Cancels,
+    pub security: ClientSecurity,
+    pub sessions: SessionList,
     pub long_messages: LongMessages,
     pub drain: CancellationToken,
 }
@@ -75,6 +81,7 @@ pub(crate) struct Server {
 struct Session {
     server: Arc<Server>,
     client: Client,
+    login: LoginWatch,
     block: TransactionBlock,
     variables: Arc<SessionVariables>,
     /// The variables that the session started with, to which `RESET` goes back.
@@ -94,11 +101,19 @@ struct Session {
 
 pub(crate) async fn run(socket: TcpStream, server: Arc<Server>) {
     let (cancel, cancelled) = watch::channel(());
-    let mut client = Client::new(socket, cancelled, &server.settings, server.long_messages.clone());
-    let greeted = timeout(STARTUP_TIMEOUT, startup::greet(&mut client, cancel, &server));
+    let deadline = Instant::now() + server.settings.login_timeout;
+    let accepted = Box::pin(Client::accept(
+        socket,
+        server.security.tls.as_ref(),
+        cancelled,
+        &server.settings,
+        server.long_messages.clone(),
+    ));
+    let Ok(Ok(mut client)) = timeout_at(deadline, accepted).await else { return };
+    let greeted = timeout_at(deadline, Box::pin(startup::greet(&mut client, cancel, &server)));
     let ending = match greeted.await.unwrap_or_else(|_| Err(violation("the connection took too long to start"))) {
-        Ok(Some((_registration, variables))) => {
-            let mut session = Session::new(server, client, variables);
+        Ok(Some((_registration, login, variables))) => {
+            let mut session = Session::new(server, client, login, variables);
             let ending = session.serve().await;
             client = session.client;
             ending
@@ -120,10 +135,11 @@ async fn sleep_or_never(duration: Option<Duration>) {
 }
 
 impl Session {
-    fn new(server: Arc<Server>, mut client: Client, variables: Arc<SessionVariables>) -> Self {
+    fn new(server: Arc<Server>, mut client: Client, login: Login, variables: Arc<SessionVariables>) -> Self {
         variables.report(None, &mut client.replies);
         client.replies.ready(b'I');
         Self {
+            login: LoginWatch::new(login, server.engine.log().watch()),
             server,
             client,
             block: TransactionBlock::default(),
@@ -166,6 +182,7 @@ impl Session {
                 | ClientMessage::Malformed { is_extended: false, .. } => true,
                 _ => false,
             };
+            self.check_login()?;
             self.is_idle = false;
             self.is_skipping = false;
             let answered = stalls.run(self.variables.query.connection, pin!(self.answer(request))).await;

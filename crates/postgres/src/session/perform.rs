@@ -6,7 +6,6 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
-use silt_log::Maintenance;
 use silt_sql::Parameter;
 use silt_sql::types::output::Printer;
 
@@ -15,6 +14,7 @@ use super::block::BlockState;
 use super::portal::StatementOutcome;
 use super::prepared::Prepared;
 use super::statement::Statement;
+use super::variables::SessionVariables;
 
 /// Where a statement stands among those that the client sent together.
 #[derive(Clone, Copy)]
@@ -39,6 +39,7 @@ impl Session {
     ) -> Result<StatementOutcome> {
         self.refuse_if_failed(statement)?;
         let is_alone = position.is_first && position.is_last && self.block.state == BlockState::Implicit;
+        let role = self.role();
         let tag = match statement {
             Statement::Empty => "",
             Statement::Query(sql) => {
@@ -46,6 +47,7 @@ impl Session {
                 return Ok(StatementOutcome::Rows { cursor, verb: "SELECT" });
             }
             Statement::Write(sql) => return Box::pin(self.write(sql, parameters, position.is_last)).await,
+            Statement::Access(sql) => return Box::pin(self.change_access(sql)).await,
             Statement::CopyIn(sql) => return Ok(copied(Box::pin(self.copy_in(sql)).await?)),
             Statement::CopyOut(sql) => return Ok(copied(Box::pin(self.copy_out(sql)).await?)),
             Statement::Begin(modes) => self.begin(*modes).map(|()| "BEGIN")?,
@@ -79,9 +81,22 @@ impl Session {
                     .warning(SqlState::NO_TRANSACTION, "SET LOCAL can only be used in transaction blocks");
                 "SET"
             }
+            Statement::Set { name, value, is_local } if name == "role" => {
+                Box::pin(self.set_role(value.as_deref(), *is_local)).await.map(|()| "SET")?
+            }
+            Statement::Reset(Some(name)) if name == "role" => {
+                Box::pin(self.set_role(None, false)).await.map(|()| "RESET")?
+            }
             Statement::Set { name, value, is_local } => self.set(name, value.as_deref(), *is_local).map(|()| "SET")?,
             Statement::Reset(Some(name)) => self.set(name, None, false).map(|()| "RESET")?,
-            Statement::Reset(None) => self.reset_all().map(|()| "RESET")?,
+            Statement::Reset(None) => {
+                // As in PostgreSQL, this keeps the role.
+                let first = Arc::clone(&self.initial_variables);
+                let reset = |now: &SessionVariables| {
+                    Ok(first.with_role(now.query.role, now.get("role")?, now.get("is_superuser")? == "on"))
+                };
+                self.change_variables(false, reset).map(|()| "RESET")?
+            }
             Statement::Show(name) => {
                 if name.as_deref() == Some("folding") {
                     // The answer is in the catalog, and taking a snapshot brings this node's copy of that up to date.
@@ -99,13 +114,11 @@ impl Session {
                 if self.block.writes.is_some() {
                     self.commit_if_implicit().await?;
                 }
-                self.client.watch(Box::pin(self.server.engine.log().fold_everything())).await.map(|()| "CHECKPOINT")?
+                self.client.watch(Box::pin(self.server.transactions.checkpoint(role))).await.map(|()| "CHECKPOINT")?
             }
             Statement::SetFolding(folding) => {
                 self.refuse_in_block("ALTER SYSTEM")?;
-                Box::pin(self.server.engine.log().propose(Maintenance::SetFolding(*folding)))
-                    .await
-                    .map(|_| "ALTER SYSTEM")?
+                Box::pin(self.server.transactions.set_folding(role, *folding)).await.map(|()| "ALTER SYSTEM")?
             }
             Statement::Prepare { name, types, statement } => {
                 let prepared = Prepared::new((**statement).clone(), types.iter().map(|ty| ty.oid()).collect());

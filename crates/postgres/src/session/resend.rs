@@ -20,10 +20,11 @@ impl Session {
     /// Returns a write's error, unless the block turns out to be a resend. In that case its writes are dropped.
     pub(super) async fn fail_unless_resend(&mut self, error: Error) -> Result<()> {
         let would_recur = matches!(error.kind, ErrorKind::Invalid(code) if code != SqlState::CANCELLED);
+        let role = self.role();
         if would_recur
             && !self.client.is_broken()
             && let Ok(Some(source)) = self.source()
-            && self.client.watch(Box::pin(self.server.engine.log().is_resend(source.clone()))).await?
+            && self.client.watch(Box::pin(self.server.transactions.is_resend(role, source.clone()))).await?
         {
             self.block.writes = None;
             self.block.resent = Some(source);

@@ -17,7 +17,8 @@ impl Session {
         while let Some(text) = statements.next() {
             let position = StatementPosition { is_first, is_last: statements.peek().is_none() };
             let statement = Statement::classify(text)?;
-            self.client.begin_statement(self.variables.statement_timeout);
+            self.check_login().map_err(|error| self.client.fatal(error))?;
+            self.begin_statement();
             let mut outcome = self.perform(&statement, &[], position).await?;
             if let Some(columns) = self.columns_of(&outcome) {
                 let columns = columns.to_vec();

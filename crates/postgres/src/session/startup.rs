@@ -4,18 +4,29 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use silt_core::access::RoleId;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_query::DATABASE;
 use tokio::sync::watch;
 
 use super::Server;
-use super::variables::{SessionVariables, USER};
-use crate::wire::{Client, Greeting, violation};
+use super::login::{Login, log_in};
+use super::variables::SessionVariables;
+use crate::wire::{Client, Greeting};
 
-/// This node's sessions, by their numbers: each one's secret, and the way to interrupt it.
+const RESERVED_CONNECTIONS: usize = 3;
+
+/// This node's sessions, by their numbers.
 #[derive(Default)]
-pub(crate) struct Cancels(Mutex<HashMap<i32, (i32, watch::Sender<()>)>>);
+pub(crate) struct SessionList(Mutex<HashMap<i32, ListedSession>>);
+
+struct ListedSession {
+    role: RoleId,
+    /// Only its own client is told this, and a request to cancel must quote it.
+    secret: i32,
+    cancel: watch::Sender<()>,
+}
 
 /// A session's place among them, until it is dropped.
 pub(super) struct Registration {
@@ -25,62 +36,63 @@ pub(super) struct Registration {
 
 impl Drop for Registration {
     fn drop(&mut self) {
-        self.server.cancels.0.lock().remove(&self.connection);
+        self.server.sessions.0.lock().remove(&self.connection);
     }
 }
 
-/// Returns the session's first settings, or `None` if the client only came to cancel.
+/// Returns the session's role and first settings, or `None` if the client only came to cancel.
 pub(super) async fn greet(
     client: &mut Client,
     cancel: watch::Sender<()>,
     server: &Arc<Server>,
-) -> Result<Option<(Registration, Arc<SessionVariables>)>> {
-    // A client may ask for each of two kinds of encryption before it starts.
-    for _ in 0..3 {
-        match client.greeting().await? {
-            Greeting::Encrypt => client.replies.refuse_encryption(),
-            Greeting::Cancel { connection, secret } => {
-                let sessions = server.cancels.0.lock();
-                if let Some((_, cancel)) = sessions.get(&connection).filter(|(known, _)| *known == secret) {
-                    cancel.send_replace(());
-                }
-                return Ok(None);
+) -> Result<Option<(Registration, Login, Arc<SessionVariables>)>> {
+    let (minor_version, options) = match client.greeting().await? {
+        Greeting::Start { minor_version, options } => (minor_version, options),
+        Greeting::Cancel { connection, secret } => {
+            if let Some(session) = server.sessions.0.lock().get(&connection).filter(|it| it.secret == secret) {
+                session.cancel.send_replace(());
             }
-            Greeting::Start { minor_version, options } => {
-                let extensions: Vec<_> =
-                    options.iter().map(|(name, _)| &**name).filter(|name| name.starts_with("_pq_.")).collect();
-                if minor_version > 0 || !extensions.is_empty() {
-                    client.replies.negotiate_version(&extensions);
-                }
-                let secret = rand::random();
-                let registration = register(server, secret, cancel)?;
-                let values = initial_variables(registration.connection, &options)?;
-                client.replies.welcome(registration.connection, secret);
-                return Ok(Some((registration, values)));
-            }
+            return Ok(None);
         }
+    };
+    let extensions: Vec<_> = options.iter().map(|(name, _)| &**name).filter(|name| name.starts_with("_pq_.")).collect();
+    if minor_version > 0 || !extensions.is_empty() {
+        client.replies.negotiate_version(&extensions);
     }
-    Err(violation("encryption was refused, and asked for again"))
+    let user = option(&options, "user").unwrap_or_default();
+    let login = log_in(client, user, &server.security, server.engine.log()).await?;
+    let secret = rand::random();
+    let registration = register(server, &login, ListedSession { role: login.role, secret, cancel })?;
+    let values = initial_variables(registration.connection, &login, &options)?;
+    client.replies.welcome(registration.connection, secret);
+    Ok(Some((registration, login, values)))
 }
 
-fn register(server: &Arc<Server>, secret: i32, cancel: watch::Sender<()>) -> Result<Registration> {
-    let mut sessions = server.cancels.0.lock();
-    if sessions.len() >= server.settings.max_connections {
+fn register(server: &Arc<Server>, login: &Login, session: ListedSession) -> Result<Registration> {
+    let mut sessions = server.sessions.0.lock();
+    let role = &login.attributes;
+    // Other roles cannot take the last few places, so that they cannot lock the administrators out.
+    let reserved = if role.is_superuser { 0 } else { RESERVED_CONNECTIONS };
+    if sessions.len() + reserved >= server.settings.max_connections {
         return Err(Error::invalid(SqlState::TOO_MANY_CONNECTIONS, "this node has too many connections"));
+    }
+    let is_reached = |limit: u32| sessions.values().filter(|it| it.role == login.role).count() >= limit as usize;
+    if !role.is_superuser && role.max_connections.is_some_and(is_reached) {
+        let message = format!("too many connections for role \"{}\"", role.name);
+        return Err(Error::invalid(SqlState::TOO_MANY_CONNECTIONS, message));
     }
     let mut numbers = std::iter::repeat_with(|| rand::random_range(1..i32::MAX));
     let connection = numbers.find(|number| !sessions.contains_key(number)).unwrap_or_default();
-    sessions.insert(connection, (secret, cancel));
+    sessions.insert(connection, session);
     Ok(Registration { server: Arc::clone(server), connection })
 }
 
-fn initial_variables(connection: i32, options: &[(String, String)]) -> Result<Arc<SessionVariables>> {
-    let option = |wanted: &str| options.iter().find(|(name, _)| name == wanted).map(|(_, value)| &**value);
-    let user = option("user").unwrap_or_default();
-    if user != USER {
-        let message = format!("role \"{user}\" does not exist; connect as \"{USER}\"");
-        return Err(Error::invalid(SqlState::INVALID_AUTHORIZATION, message));
-    }
+fn option<'a>(options: &'a [(String, String)], wanted: &str) -> Option<&'a str> {
+    options.iter().find(|(name, _)| name == wanted).map(|(_, value)| &**value)
+}
+
+fn initial_variables(connection: i32, login: &Login, options: &[(String, String)]) -> Result<Arc<SessionVariables>> {
+    let option = |wanted| option(options, wanted);
     if let Some(database) = option("database").filter(|&database| !database.is_empty() && database != DATABASE) {
         let message = format!("database \"{database}\" does not exist; connect to \"{DATABASE}\"");
         return Err(Error::invalid(SqlState::UNDEFINED_DATABASE, message));
@@ -92,5 +104,7 @@ fn initial_variables(connection: i32, options: &[(String, String)]) -> Result<Ar
     let settings = options.iter().map(|(name, value)| (&**name, &**value)).filter(|(name, _)| is_setting(name));
     flags
         .chain(settings)
-        .try_fold(SessionVariables::new(connection), |values, (name, value)| values.with(&name.to_lowercase(), value))
+        .try_fold(SessionVariables::new(connection, login.role, &login.attributes), |values, (name, value)| {
+            values.with(&name.to_lowercase(), value)
+        })
 }

@@ -5,6 +5,8 @@
 
 use std::sync::Arc;
 
+use silt_core::access::before_password;
+use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_sql::PgType;
 
@@ -17,6 +19,8 @@ pub(super) enum Statement {
     Query(Arc<str>),
     /// DDL, `INSERT`, `UPDATE` or `DELETE`.
     Write(Arc<str>),
+    /// A statement about roles, privileges or owners. Its text may hold a password.
+    Access(Arc<str>),
     CopyIn(Arc<str>),
     CopyOut(Arc<str>),
     Begin(Modes),
@@ -72,6 +76,15 @@ pub(super) struct Modes {
 
 impl Statement {
     pub fn classify(sql: &str) -> Result<Self> {
+        Self::read(sql).map_err(|error| match before_password(sql) {
+            Some(_) if error.sql_state() == SqlState::SYNTAX_ERROR => {
+                Error::invalid(SqlState::SYNTAX_ERROR, "syntax error in a statement that may hold a password")
+            }
+            _ => error,
+        })
+    }
+
+    fn read(sql: &str) -> Result<Self> {
         let mut words = StatementWords::new(sql);
         let at_start = words.clone();
         let Some(first) = words.next() else { return Ok(Self::Empty) };
@@ -81,6 +94,8 @@ impl Statement {
         verb.make_ascii_lowercase();
         let statement = match &*verb {
             b"alter" if words.eat("system") => alter_system(&mut words)?,
+            b"grant" | b"revoke" | b"reassign" => return Ok(Self::Access(sql.into())),
+            b"create" | b"alter" | b"drop" if concerns_access(words.clone()) => return Ok(Self::Access(sql.into())),
             b"insert" | b"update" | b"delete" | b"create" | b"alter" | b"drop" | b"truncate" => {
                 return Ok(Self::Write(sql.into()));
             }
@@ -121,8 +136,8 @@ impl Statement {
             b"unlisten" => return Ok(Self::Needless("UNLISTEN")),
             b"savepoint" => Self::Savepoint(words.text()?.into_owned()),
             b"release" => Self::Release(savepoint(&mut words)?),
-            b"grant" | b"revoke" | b"listen" | b"notify" | b"lock" | b"merge" | b"call" | b"do" | b"comment"
-            | b"refresh" | b"reindex" | b"cluster" | b"move" | b"load" | b"import" => {
+            b"listen" | b"notify" | b"lock" | b"merge" | b"call" | b"do" | b"comment" | b"refresh" | b"reindex"
+            | b"cluster" | b"move" | b"load" | b"import" => {
                 return Err(Error::unsupported(format!("{} is not supported", first.to_uppercase())));
             }
             _ => return Err(at_start.unexpected()),
@@ -133,13 +148,30 @@ impl Statement {
     /// How much of the client's text it holds.
     pub fn size_bytes(&self) -> usize {
         match self {
-            Self::Query(sql) | Self::Write(sql) | Self::CopyIn(sql) | Self::CopyOut(sql) => sql.len(),
+            Self::Query(sql) | Self::Write(sql) | Self::Access(sql) | Self::CopyIn(sql) | Self::CopyOut(sql) => {
+                sql.len()
+            }
             Self::Declare { query: sql, .. } | Self::Execute { arguments: Some(sql), .. } => sql.len(),
             Self::Prepare { statement, .. } => statement.size_bytes(),
             Self::Set { value, .. } => value.as_ref().map_or(0, String::len),
             _ => 0,
         }
     }
+}
+
+/// Whether the words after `CREATE`, `ALTER` or `DROP` are about a role or an owner.
+fn concerns_access(mut words: StatementWords<'_>) -> bool {
+    if words.eat_any(&["role", "user", "group", "owned", "default privileges"]) {
+        return true;
+    }
+    // A column may be called `owner`, as in `RENAME owner TO keeper`, so the words must come right after the name.
+    if !words.eat_any(&["table", "view"]) {
+        return false;
+    }
+    words.eat("if exists");
+    words.eat("only");
+    while words.next().is_some() && words.eat(".") {}
+    words.eat("owner to")
 }
 
 fn end(words: &mut StatementWords<'_>, statement: Statement) -> Result<Statement> {
@@ -186,7 +218,7 @@ fn set(words: &mut StatementWords<'_>) -> Result<Statement> {
         return modes(words).map(Statement::SetTransaction);
     }
     let name = variable(words)?;
-    if !words.eat_any(&["=", "to"]) && !["timezone", "client_encoding"].contains(&&*name) {
+    if !words.eat_any(&["=", "to"]) && !["timezone", "client_encoding", "role"].contains(&&*name) {
         return Err(words.unexpected());
     }
     let value = if words.eat_any(&["default", "local"]) { None } else { Some(value(words)?) };

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use silt_core::access::{RoleId, SqlRole};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_query::{POSTGRES_VERSION, QuerySettings};
@@ -14,15 +15,15 @@ use silt_sql::TimeZone;
 
 use crate::wire::ReplyBuffer;
 
-/// The name of the only role.
-pub(super) const USER: &str = "silt";
+/// The value of `role` until `SET ROLE` chooses one.
+pub(super) const NO_ROLE: &str = "none";
 
 /// Names with a dot are the application's own, so there could be any number of them.
 const MAX_VARIABLES: usize = 256;
 const MAX_BYTES: usize = 4_096;
 
 /// Each with its default.
-const KNOWN: [(&str, &str); 38] = [
+const KNOWN: &[(&str, &str)] = &[
     ("application_name", ""),
     ("bytea_output", "hex"),
     ("client_encoding", "UTF8"),
@@ -40,13 +41,15 @@ const KNOWN: [(&str, &str); 38] = [
     ("lock_timeout", "0"),
     ("max_identifier_length", "63"),
     ("max_index_keys", "32"),
+    ("password_encryption", "scram-sha-256"),
     ("plan_cache_mode", "auto"),
+    ("role", NO_ROLE),
     ("row_security", "on"),
     ("search_path", "public"),
     ("server_encoding", "UTF8"),
     ("server_version", POSTGRES_VERSION),
     ("server_version_num", "150000"),
-    ("session_authorization", USER),
+    ("session_authorization", ""),
     ("silt.distribute", "auto"),
     ("silt.fuse", "on"),
     ("silt.hedge", "auto"),
@@ -90,16 +93,28 @@ pub(super) struct SessionVariables {
 }
 
 impl SessionVariables {
-    pub fn new(connection: i32) -> Arc<Self> {
-        let variables = Arc::new(KNOWN.iter().map(|&(name, value)| (name.to_owned(), value.to_owned())).collect());
+    pub fn new(connection: i32, role: RoleId, attributes: &SqlRole) -> Arc<Self> {
+        let defaults = KNOWN.iter().copied().chain([("session_authorization", &*attributes.name)]);
+        let variables = Arc::new(defaults.map(|(name, value)| (name.to_owned(), value.to_owned())).collect());
         let query = Arc::new(QuerySettings { connection, variables, ..QuerySettings::default() });
-        Arc::new(Self {
+        let values = Self {
             query,
             statement_timeout: None,
             idle_timeout: None,
             isolation: Isolation::default(),
             read_only: false,
-        })
+        };
+        values.with_role(role, NO_ROLE, attributes.is_superuser)
+    }
+
+    /// The caller must have checked that the session may take this role. `shown` is what `SHOW role` gives.
+    pub fn with_role(&self, role: RoleId, shown: &str, is_superuser: bool) -> Arc<Self> {
+        let mut values = self.clone();
+        let query = Arc::make_mut(&mut values.query);
+        query.role = role;
+        let shown = [("role", shown), ("is_superuser", if is_superuser { "on" } else { "off" })];
+        Arc::make_mut(&mut query.variables).extend(shown.map(|(name, value)| (name.to_owned(), value.to_owned())));
+        Arc::new(values)
     }
 
     pub fn all(&self) -> &BTreeMap<String, String> {

@@ -17,6 +17,7 @@ use tokio::time::timeout;
 use super::block::BlockState;
 use super::cursor::ResultCursor;
 use super::portal::StatementOutcome;
+use super::words::StatementWords;
 use super::{Session, resend};
 
 /// How often a cancelled write checks whether its commit is still in flight.
@@ -44,6 +45,20 @@ impl Session {
         }
         // The block is a resend, so the write is skipped.
         Ok(StatementOutcome::Done(resend::tag_of(sql).into()))
+    }
+
+    /// Runs a statement about roles or privileges.
+    pub(super) async fn change_access(&mut self, sql: &str) -> Result<StatementOutcome> {
+        if self.block.resent.is_none() {
+            let mut writes = self.take_writes()?;
+            let done = self.client.watch(self.server.sql_writer.execute_access(&mut writes, sql)).await;
+            self.block.writes = Some(writes);
+            match done {
+                Ok(done) => return Ok(self.outcome_of(done)),
+                Err(error) => self.fail_unless_resend(error).await?,
+            }
+        }
+        Ok(StatementOutcome::Done(StatementWords::new(sql).next().unwrap_or_default().to_uppercase().into()))
     }
 
     async fn add_write(&mut self, mut writes: Transaction, sql: &str, parameters: &[Parameter]) -> Result<Done> {

@@ -4,6 +4,7 @@
 //! transaction that arrives in one packet is answered in one. Memory follows the bytes that have arrived, never a
 //! length that a client claims.
 
+mod encryption;
 mod long_messages;
 mod reply;
 mod request;
@@ -19,14 +20,17 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+pub use self::encryption::ClientTls;
+use self::encryption::Socket;
 pub(crate) use self::long_messages::LongMessages;
 use self::long_messages::MessageRoom;
 pub(crate) use self::reply::{ReplyBuffer, Severity};
-pub(crate) use self::request::{Bind, ClientMessage, Formats, Greeting, NamedObject, violation};
+pub(crate) use self::request::{Bind, ClientMessage, Formats, Greeting, NamedObject, SaslStart, violation};
 use crate::PostgresSettings;
 
 /// How much is read or sent at a time.
 const BUFFER_BYTES: usize = 64 << 10;
+/// The limit on each message of a client that has not yet logged in.
 const MAX_GREETING_BYTES: usize = 10_000;
 /// A tag and a length.
 const HEADER_BYTES: usize = 5;
@@ -34,7 +38,8 @@ const HEADER_BYTES: usize = 5;
 const KEEPALIVE: Duration = Duration::from_secs(60);
 
 pub(crate) struct Client {
-    socket: TcpStream,
+    socket: Socket,
+    is_on_loopback: bool,
     input: BytesMut,
     /// What has yet to arrive of a large `CopyData`, which is passed on in pieces.
     copy_bytes_left: usize,
@@ -53,17 +58,22 @@ pub(crate) struct Client {
 }
 
 impl Client {
-    pub fn new(
+    /// Takes a new connection as far as its greeting, through the TLS handshake if the client asks for one.
+    pub async fn accept(
         socket: TcpStream,
+        tls: Option<&ClientTls>,
         cancel: watch::Receiver<()>,
         settings: &PostgresSettings,
         long_messages: LongMessages,
-    ) -> Self {
+    ) -> std::io::Result<Self> {
+        let is_on_loopback = socket.peer_addr()?.ip().to_canonical().is_loopback();
         socket.set_nodelay(true).ok();
         socket2::SockRef::from(&socket).set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(KEEPALIVE)).ok();
-        Self {
+        let (socket, input) = encryption::negotiate(socket, tls).await?;
+        Ok(Self {
             socket,
-            input: BytesMut::new(),
+            is_on_loopback,
+            input,
             copy_bytes_left: 0,
             replies: ReplyBuffer::default(),
             max_message_bytes: settings.max_message_bytes,
@@ -74,7 +84,15 @@ impl Client {
             cancel,
             deadline: None,
             is_broken: false,
-        }
+        })
+    }
+
+    pub fn is_on_loopback(&self) -> bool {
+        self.is_on_loopback
+    }
+
+    pub fn is_encrypted(&self) -> bool {
+        matches!(self.socket, Socket::Right(_))
     }
 
     pub fn is_broken(&self) -> bool {
@@ -96,6 +114,16 @@ impl Client {
         }
         self.fill(length).await?;
         Greeting::decode(self.input.split_to(length).freeze().slice(4..))
+    }
+
+    /// The body of the client's next message in a login.
+    pub async fn sasl_message(&mut self) -> Result<Bytes> {
+        self.fill(HEADER_BYTES).await?;
+        let length = (&self.input[1..]).get_u32() as usize;
+        if self.input[0] != b'p' || !(4..=MAX_GREETING_BYTES).contains(&length) {
+            return Err(violation("expected a SASL response of at most 10,000 bytes"));
+        }
+        self.body(length - 4).await
     }
 
     /// May be dropped half way without losing input.
@@ -177,9 +205,15 @@ impl Client {
 
     pub async fn flush(&mut self) -> Result<()> {
         while !self.replies.unsent().is_empty() {
-            let write = waiting_for(|| "the client to read".to_owned(), self.socket.write(self.replies.unsent()));
+            // TLS keeps what the kernel has no room for, until it is flushed.
+            let write = async {
+                let sent = self.socket.write(self.replies.unsent()).await?;
+                self.replies.sent(sent, 2 * BUFFER_BYTES);
+                self.socket.flush().await.map(|()| sent)
+            };
+            let write = waiting_for(|| "the client to read".to_owned(), write);
             match tokio::time::timeout(self.stalled, write).await {
-                Ok(Ok(sent @ 1..)) => self.replies.sent(sent, 2 * BUFFER_BYTES),
+                Ok(Ok(1..)) => {}
                 _ => {
                     self.replies = ReplyBuffer::default();
                     return Err(self.fatal(gone()));
@@ -246,7 +280,7 @@ impl Client {
 }
 
 /// Says whether the client is still there.
-async fn read_more(socket: &mut TcpStream, input: &mut BytesMut) -> bool {
+async fn read_more(socket: &mut Socket, input: &mut BytesMut) -> bool {
     if input.capacity() - input.len() < BUFFER_BYTES / 4 {
         input.reserve(BUFFER_BYTES);
     }

@@ -56,8 +56,23 @@ impl ReplyBuffer {
         })
     }
 
-    pub fn refuse_encryption(&mut self) {
-        self.bytes.push(b'N');
+    pub fn offer_sasl(&mut self, mechanisms: &[&str]) {
+        self.authentication(10, &format!("{}\0\0", mechanisms.join("\0")));
+    }
+
+    pub fn continue_sasl(&mut self, challenge: &str) {
+        self.authentication(11, challenge);
+    }
+
+    pub fn finish_sasl(&mut self, signature: &str) {
+        self.authentication(12, signature);
+    }
+
+    fn authentication(&mut self, step: u32, data: &str) {
+        self.message(b'R', |body| {
+            body.put_u32(step);
+            body.put_slice(data.as_bytes());
+        });
     }
 
     /// Says that we speak version 3.0, without the extensions that the client named.
@@ -70,7 +85,7 @@ impl ReplyBuffer {
     }
 
     pub fn welcome(&mut self, connection: i32, secret: i32) {
-        self.message(b'R', |body| body.put_u32(0));
+        self.authentication(0, "");
         self.message(b'K', |body| [connection, secret].into_iter().for_each(|number| body.put_i32(number)));
     }
 

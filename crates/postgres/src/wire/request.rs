@@ -5,13 +5,23 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
 const CANCEL: u32 = 80_877_102;
-const SSL: u32 = 80_877_103;
-const GSS: u32 = 80_877_104;
 
 pub(crate) enum Greeting {
-    Encrypt,
     Cancel { connection: i32, secret: i32 },
     Start { minor_version: u16, options: Vec<(String, String)> },
+}
+
+/// The first message of a login: the mechanism that the client has chosen, and that mechanism's first message.
+pub(crate) struct SaslStart {
+    pub mechanism: String,
+    pub message: Bytes,
+}
+
+impl SaslStart {
+    pub fn decode(body: Bytes) -> Result<Self> {
+        let mut body = MessageBody(body);
+        Ok(Self { mechanism: body.string()?, message: body.value()?.unwrap_or_default() })
+    }
 }
 
 pub(crate) enum ClientMessage {
@@ -77,7 +87,6 @@ impl Greeting {
     pub(super) fn decode(body: Bytes) -> Result<Self> {
         let mut body = MessageBody(body);
         Ok(match body.u32()? {
-            SSL | GSS => Self::Encrypt,
             CANCEL => Self::Cancel { connection: body.u32()? as i32, secret: body.u32()? as i32 },
             version if version >> 16 == 3 => {
                 let mut options = Vec::new();

@@ -3,7 +3,7 @@
 //! A query is one task on the engine's own threads. So it cannot stall the network or outlive its [`RowStream`], and a
 //! panic in it fails only that query. It goes through these steps:
 //!
-//! 1. The [planner](crate::planner) makes a logical plan with PostgreSQL's meaning.
+//! 1. The [planner](crate::planner) makes a logical plan with PostgreSQL's meaning, and the role's [rights](crate::rights) are checked.
 //! 2. [`subqueries`] runs the plan's scalar subqueries, and puts their values in their place.
 //! 3. DataFusion optimises the plan.
 //! 4. [`execution`] finds the key filters of its joins, chooses the nodes, and runs it.
@@ -36,6 +36,7 @@ use crate::distributed::Distribution;
 use crate::planner::plan_cache::{BoundPlan, CacheLookup, GenericPlan, PlanCache, QueryShape};
 use crate::planner::{self, Relations, Sources, WantedResult};
 use crate::request::{Query, QueryDescription, QueryScope, ResultColumn, Sql};
+use crate::rights::Rights;
 use crate::runtime::{ParseBudget, ParsePermit, QueryMemory, Sessions, Threads};
 use crate::settings::{EngineSettings, PlanCacheMode};
 use crate::system::{FetchSettings, Introspection};
@@ -148,14 +149,19 @@ impl Engine {
         RowStream::from_task(&self.0.threads, self.0.memory.new_account(), async move |output| {
             let _registration = engine.0.activity.register(&query);
             let state = engine.0.sessions.for_query(&query.settings);
-            if let Some(bound) = engine.generic_plan(&mut query, &state).await? {
+            let rights = Rights::of(&query, &engine.0.log).await?;
+            if let Some(bound) = engine.generic_plan(&mut query, &state, &rights).await? {
                 let rows = output.begin(bound.generic.columns.clone());
                 return Execution::new(engine.clone(), state).send_bound_rows(bound, rows).await;
             }
             let (syntax, wanted, scope) = engine.parse_and_take_snapshot(query.sql, query.scope).await?;
             let (plan, columns) = {
                 let relations = Relations::new(engine.sources(), &state, &query.settings, scope.as_ref());
-                planner::plan(syntax, &query.parameters, &relations)?
+                let planned = planner::plan(syntax, &query.parameters, &relations)?;
+                if let Some(scope) = &scope {
+                    rights.check(&relations.named().reads, &scope.catalog)?;
+                }
+                planned
             };
             let execution = Execution::new(engine.clone(), state);
             match wanted {
@@ -167,7 +173,7 @@ impl Engine {
     }
 
     /// Plans a query to find its columns and the types of its parameters. The values of the parameters are not used,
-    /// and their types may be missing.
+    /// and their types may be missing. As in PostgreSQL, this needs no privilege: the names and types of columns are public.
     pub async fn describe(&self, query: Query) -> Result<QueryDescription> {
         let _permit = self.admit_query(&query).await?;
         let engine = self.clone();
@@ -185,7 +191,12 @@ impl Engine {
 
     /// Returns the cached plan for the query's shape, bound to its values, if there is one or it is time to make one. A
     /// snapshot that this takes is left in `query`, so that ordinary planning need not take another.
-    async fn generic_plan(&self, query: &mut Query, state: &SessionState) -> Result<Option<BoundPlan>> {
+    async fn generic_plan(
+        &self,
+        query: &mut Query,
+        state: &SessionState,
+        rights: &Rights,
+    ) -> Result<Option<BoundPlan>> {
         let cache = &self.0.plan_cache;
         let Some(shape) = cacheable_shape(query) else { return Ok(None) };
         let settings = &query.settings;
@@ -210,7 +221,9 @@ impl Engine {
                 made
             }
         };
-        Ok(plan.and_then(|plan| plan.bind(&shape, &settings.time_zone, &self.0.reader, &scope.snapshot)))
+        let Some(plan) = plan else { return Ok(None) };
+        rights.check(&plan.reads, &scope.catalog)?;
+        Ok(plan.bind(&shape, &settings.time_zone, &self.0.reader, &scope.snapshot))
     }
 
     /// Parses a query. It also takes a snapshot, unless the query has one already or names no table or view.

@@ -43,6 +43,7 @@ use super::tree::parse::parse;
 use super::typing::operands::TypeNames;
 use super::workarounds::{frames, grouping, ignored, using};
 use crate::request::QueryScope;
+use crate::rights::RelationRead;
 use crate::settings::QuerySettings;
 use crate::system::{self, Introspection};
 
@@ -55,6 +56,8 @@ pub struct Named {
     pub directly: BTreeSet<String>,
     /// Those, and the ones behind its views.
     pub all: BTreeSet<String>,
+    /// Each use of one, for the check of privileges.
+    pub(crate) reads: BTreeSet<RelationRead>,
 }
 
 /// Where the planner finds the things that names refer to. This is all that it knows of the node.
@@ -242,7 +245,16 @@ impl NameLookup for Relations<'_> {
 
 impl ContextProvider for Relations<'_> {
     fn get_table_source(&self, name: TableReference) -> DataFusionResult<Arc<dyn TableSource>> {
-        self.find(&name).map(provider_as_source).map_err(to_datafusion)
+        let table = self.find(&name).map_err(to_datafusion)?;
+        // This is the only way for a relation to get into a plan.
+        if name.schema().is_none_or(|schema| schema == "public")
+            && self.catalog().is_some_and(|catalog| catalog.names.contains_key(name.table()))
+        {
+            let read =
+                RelationRead { name: name.table().to_owned(), through: self.open_views.borrow().last().cloned() };
+            self.named.borrow_mut().reads.insert(read);
+        }
+        Ok(provider_as_source(table))
     }
 
     fn get_table_function_source(&self, name: &str, arguments: Vec<Expr>) -> DataFusionResult<Arc<dyn TableSource>> {
@@ -279,7 +291,7 @@ impl ContextProvider for Relations<'_> {
         self.sources.functions.scalar_functions().get(name).cloned().or_else(|| {
             let latest = || self.sources.system.log().latest().catalog;
             let catalog = self.scope.map_or_else(latest, |scope| Arc::clone(&scope.catalog));
-            let function = system::function(name, catalog)?;
+            let function = system::function(name, catalog, self.settings.role)?;
             self.session.was_asked.set(true);
             Some(function)
         })

@@ -7,6 +7,7 @@ use datafusion::arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::ScalarUDF;
 use itertools::Itertools;
+use silt_core::access::RoleId;
 use silt_core::catalog::{Catalog, Relation, Table};
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result, TableId};
@@ -15,8 +16,11 @@ use silt_sql::error::from_datafusion;
 use silt_sql::functions::{Call, Function, Nulls};
 use silt_sql::types::PgType;
 
+use super::roles::{has_privilege, has_role, inquiry};
+
 /// PostgreSQL keeps the OIDs below this for itself.
 const FIRST_OID: i64 = 16_384;
+const PUBLIC_SCHEMA_OID: &str = "2200";
 const FIRST_VIEW_OID: i64 = 1 << 30;
 
 pub(super) fn table_oid(table: TableId) -> i64 {
@@ -62,23 +66,43 @@ fn key_columns(table: &Table) -> String {
 }
 
 /// These read one catalog, so unlike other functions they are made for each query.
-pub(crate) fn function(name: &str, catalog: Arc<Catalog>) -> Option<Arc<ScalarUDF>> {
+pub(crate) fn function(name: &str, catalog: Arc<Catalog>, asker: RoleId) -> Option<Arc<ScalarUDF>> {
+    let access = Arc::clone(&catalog.access);
     let (yes, nothing) = (ScalarValue::from(true), ScalarValue::Utf8View(None));
     Some(match name {
         "pg_table_is_visible" | "pg_type_is_visible" | "pg_function_is_visible" => constant("is_visible", yes),
-        "has_table_privilege"
-        | "has_schema_privilege"
-        | "has_database_privilege"
-        | "has_column_privilege"
-        | "has_any_column_privilege"
-        | "pg_has_role" => constant("has_privilege", yes),
+        // A privilege is always on all of a table's columns.
+        "has_table_privilege" | "has_any_column_privilege" | "has_column_privilege" => {
+            let (name, argument_count) =
+                if name == "has_column_privilege" { ("has_column_privilege", 3) } else { ("has_table_privilege", 2) };
+            inquiry(name, argument_count, access, asker, move |access, role, table, right| {
+                let oid = oid_of(&catalog, table).ok_or_else(|| no_such_relation(table))?;
+                match relation_name(&catalog, oid) {
+                    Some(name) => has_privilege(access, role, access.relation(name), right),
+                    None => Ok(right.eq_ignore_ascii_case("select")),
+                }
+            })
+        }
+        "has_schema_privilege" => {
+            inquiry("has_schema_privilege", 2, access, asker, |access, role, schema, right| match schema {
+                "public" | PUBLIC_SCHEMA_OID => has_privilege(access, role, &access.schema, right),
+                _ => Ok(right.eq_ignore_ascii_case("usage")),
+            })
+        }
+        "has_database_privilege" => inquiry("has_database_privilege", 2, access, asker, |access, role, _, right| {
+            has_privilege(access, role, &access.database, right)
+        }),
+        "pg_has_role" => inquiry("pg_has_role", 2, access, asker, has_role),
         "pg_is_in_recovery" => constant("pg_is_in_recovery", false.into()),
         "obj_description"
         | "col_description"
         | "shobj_description"
         | "pg_get_partkeydef"
         | "pg_get_serial_sequence" => constant("no_description", nothing),
-        "pg_get_userbyid" => constant("pg_get_userbyid", "silt".into()),
+        "pg_get_userbyid" => by_oid("pg_get_userbyid", move |oid| {
+            let name = u32::try_from(oid).ok().and_then(|oid| access.name_of(RoleId(oid)));
+            Some(name.map_or_else(|| format!("unknown (OID={oid})"), str::to_owned))
+        }),
         "pg_encoding_to_char" => constant("pg_encoding_to_char", "UTF8".into()),
         "pg_get_expr" => text("pg_get_expr", |call| call.array_as(0, &DataType::Utf8View)),
         "format_type" => text("format_type", format_type),
@@ -144,17 +168,22 @@ fn other_form(types: &[&DataType]) -> Option<DataType> {
 fn oids(call: &Call, catalog: &Catalog, must_exist: bool) -> Result<Int64Array> {
     let names = call.array_as(0, &DataType::Utf8View)?;
     let oid = |name: &str| match oid_of(catalog, name) {
-        None if must_exist => {
-            Err(Error::invalid(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist")))
-        }
+        None if must_exist => Err(no_such_relation(name)),
         oid => Ok(oid),
     };
     names.as_string_view().iter().map(|name| name.map_or(Ok(None), oid)).collect()
 }
 
+fn no_such_relation(name: &str) -> Error {
+    Error::invalid(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"))
+}
+
+fn relation_name(catalog: &Catalog, oid: i64) -> Option<&String> {
+    table_of(catalog, oid).map(|table| &table.name).or_else(|| Some(view_of(catalog, oid)?.0))
+}
+
 fn relation_names(oids: &Int64Array, catalog: &Catalog) -> ArrayRef {
-    let name = |oid| table_of(catalog, oid).map(|table| &table.name).or_else(|| Some(view_of(catalog, oid)?.0));
-    Arc::new(oids.iter().map(|oid| name(oid?)).collect::<StringViewArray>())
+    Arc::new(oids.iter().map(|oid| relation_name(catalog, oid?)).collect::<StringViewArray>())
 }
 
 fn format_type(call: &Call) -> Result<ArrayRef> {

@@ -5,6 +5,7 @@
 //! [`functions`].
 
 mod functions;
+mod roles;
 mod tables;
 
 use async_trait::async_trait;

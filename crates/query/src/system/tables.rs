@@ -1,4 +1,7 @@
 //! The tables of schema `silt`. Each is a list of columns and a function that makes its rows when it is scanned.
+//!
+//! As in PostgreSQL, every role may see what exists and how it is defined. What would tell of the data is shown only to those
+//! who may read it, and what a role is doing is shown only to that role. Members of `pg_read_all_stats` see both.
 
 use std::sync::Arc;
 
@@ -13,6 +16,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use itertools::Itertools;
 use silt_core::ColumnType::{self, BigInt, Boolean, Double, Int, SmallInt, Text, TimestampTz};
+use silt_core::access::{Access, Object, Privileges, RoleId, denied, role_and_source_name};
 use silt_core::catalog::{Catalog, Duty, Relation, Table, Tablet};
 use silt_core::{Column, ColumnDefault, ColumnId, Result, TableId};
 use silt_part::{Vector, arrow_type};
@@ -36,7 +40,7 @@ macro_rules! row {
 }
 
 #[rustfmt::skip]
-const TABLES: [(&str, ColumnList, Fill); 13] = [
+const TABLES: [(&str, ColumnList, Fill); 16] = [
     ("nodes", &[("name", Text), ("role", Text), ("state", Text), ("leader", Boolean), ("rpc", Text), ("http", Text),
         ("sql", Text), ("replica_group", BigInt), ("duty", Text)], |source| source.nodes().boxed()),
     ("tables", &[("name", Text), ("live_rows", BigInt), ("dead_rows", BigInt), ("delta_bytes", BigInt),
@@ -46,16 +50,23 @@ const TABLES: [(&str, ColumnList, Fill); 13] = [
     ("files", &[("table_name", Text), ("tablet", BigInt), ("file", Text), ("object", Text), ("rows", BigInt),
         ("published_dead_rows", BigInt), ("size_bytes", BigInt), ("index_bytes", BigInt)],
         |source| source.files().boxed()),
-    ("sources", &[("name", Text), ("sequence", BigInt)], |source| source.sources().boxed()),
+    ("sources", &[("name", Text), ("sequence", BigInt), ("role", Text)], |source| source.sources().boxed()),
     ("jobs", &[("job", BigInt), ("kind", Text), ("table_name", Text), ("tablet", BigInt), ("node", Text),
         ("input_files", BigInt), ("begun_lsn", BigInt), ("begun_at", TimestampTz)], |source| source.jobs().boxed()),
-    ("queries", &[("id", BigInt), ("connection", Int), ("elapsed_seconds", Double), ("query", Text), ("node", Text)],
-        |source| source.queries().boxed()),
+    ("queries", &[("id", BigInt), ("connection", Int), ("elapsed_seconds", Double), ("query", Text), ("node", Text),
+        ("role", Text)], |source| source.queries().boxed()),
     ("settings", &[("name", Text), ("value", Text)], |source| source.settings().boxed()),
     ("node_settings", &[("node", Text), ("name", Text), ("value", Text), ("default_value", Text)],
         |source| source.node_settings().boxed()),
     ("relations", &[("oid", BigInt), ("name", Text), ("kind", Text), ("table_oid", BigInt), ("key", Text),
-        ("options", Text), ("definition", Text)], |source| source.relations().boxed()),
+        ("options", Text), ("definition", Text), ("owner_oid", BigInt), ("acl", Text)],
+        |source| source.relations().boxed()),
+    ("roles", &[("oid", BigInt), ("name", Text), ("superuser", Boolean), ("login", Boolean), ("create_roles", Boolean),
+        ("inherit", Boolean), ("connection_limit", Int), ("max_statement_seconds", Double)],
+        |source| source.roles().boxed()),
+    ("role_members", &[("role_oid", BigInt), ("member_oid", BigInt)], |source| source.role_members().boxed()),
+    ("grants", &[("kind", Text), ("name", Text), ("owner", Text), ("grantee", Text), ("privilege", Text)],
+        |source| source.grants().boxed()),
     ("columns", &[("table_oid", BigInt), ("table_name", Text), ("position", SmallInt), ("name", Text),
         ("type_oid", BigInt), ("type_modifier", Int), ("nullable", Boolean), ("default_value", Text),
         ("key_position", SmallInt)], |source| source.columns().boxed()),
@@ -166,6 +177,66 @@ impl RowSource {
         self.stored().tables.get(&table).map(|table| &*table.name)
     }
 
+    fn access(&self) -> &Access {
+        &self.scope.catalog.access
+    }
+
+    fn sees_all_stats(&self) -> bool {
+        self.access().has_rights_of(self.settings.role, RoleId::READ_ALL_STATS)
+    }
+
+    fn sees_work_of(&self, role: RoleId) -> bool {
+        self.sees_all_stats() || self.access().has_rights_of(self.settings.role, role)
+    }
+
+    fn sees_stats_of(&self, table: TableId) -> bool {
+        let access = &self.stored().access;
+        let may_read = |name| access.has(self.settings.role, access.relation(name), Privileges::SELECT);
+        self.sees_all_stats() || self.name_of(table).is_some_and(may_read)
+    }
+
+    fn visible_tablets(&self) -> impl Iterator<Item = &Arc<Tablet>> {
+        self.stored().tablets.values().filter(|tablet| self.sees_stats_of(tablet.table))
+    }
+
+    async fn roles(&self) -> Result<Vec<SystemRow>> {
+        let rows = self.access().roles.iter().map(|(id, role)| {
+            let connections = role.max_connections.map_or(-1, i64::from);
+            let seconds = role.max_statement_timeout.map(|limit| limit.as_secs_f64());
+            let name = &*role.name;
+            row![
+                id.0,
+                name,
+                role.is_superuser,
+                role.can_log_in,
+                role.can_create_roles,
+                role.inherits,
+                connections,
+                seconds
+            ]
+        });
+        Ok(rows.collect())
+    }
+
+    async fn role_members(&self) -> Result<Vec<SystemRow>> {
+        let roles = self.access().roles.iter();
+        Ok(roles.flat_map(|(id, role)| role.member_of.iter().map(|group| row![group.0, id.0])).collect())
+    }
+
+    async fn grants(&self) -> Result<Vec<SystemRow>> {
+        let access = self.access();
+        let relations = self.scope.catalog.names.keys().map(|name| ("relation", &**name, access.relation(name)));
+        let others = [("schema", "public", &*access.schema), ("database", crate::DATABASE, &*access.database)];
+        let mut rows = Vec::new();
+        for (kind, name, acl) in relations.chain(others) {
+            for (grantee, privileges) in &acl.grants {
+                let (owner, grantee) = (access.name_of(acl.owner), access.name_of(*grantee).unwrap_or("PUBLIC"));
+                rows.extend(privileges.names().map(|privilege| row![kind, name, owner, grantee, privilege]));
+            }
+        }
+        Ok(rows)
+    }
+
     async fn nodes(&self) -> Result<Vec<SystemRow>> {
         let leader = self.node.log().leader();
         let catalog = self.stored();
@@ -199,7 +270,7 @@ impl RowSource {
             }
             Some([rows - dead, dead, stats.delta_bytes])
         };
-        let rows = catalog.tables.values().map(|table| {
+        let rows = catalog.tables.values().filter(|table| self.sees_stats_of(table.id)).map(|table| {
             let counts = catalog.tablets_of(table).map(|tablet| counts(tablet)).collect_vec();
             let [live, dead, delta_bytes] =
                 [0, 1, 2].map(|n| counts.iter().map(|c| Some((*c)?[n])).sum::<Option<u64>>());
@@ -212,7 +283,7 @@ impl RowSource {
     }
 
     async fn tablets(&self) -> Result<Vec<SystemRow>> {
-        let rows = self.stored().tablets.values().flat_map(|tablet| {
+        let rows = self.visible_tablets().flat_map(|tablet| {
             let (table, files, splitting) =
                 (self.name_of(tablet.table), tablet.files.len() as u64, tablet.split.is_some());
             let row = move |node: &silt_core::NodeName| {
@@ -224,8 +295,7 @@ impl RowSource {
     }
 
     async fn files(&self) -> Result<Vec<SystemRow>> {
-        let files =
-            self.stored().tablets.values().flat_map(|tablet| tablet.files.values().map(move |file| (tablet, file)));
+        let files = self.visible_tablets().flat_map(|tablet| tablet.files.values().map(move |file| (tablet, file)));
         let rows = files.filter_map(|(tablet, file)| {
             let (table, object) = (self.name_of(tablet.table), file.footer.as_ref()?.object.to_string());
             let (dead, size_bytes) = (file.published_dead(), file.size_bytes());
@@ -244,7 +314,12 @@ impl RowSource {
     }
 
     async fn sources(&self) -> Result<Vec<SystemRow>> {
-        Ok(self.node.log().sources().await?.into_iter().map(|(name, sequence)| row![name, sequence]).collect())
+        let sources = self.node.log().sources().await?;
+        let rows = sources.iter().filter_map(|(stored, sequence)| {
+            let (role, name) = role_and_source_name(stored);
+            self.sees_work_of(role).then(|| row![name, *sequence, self.access().name_of(role)])
+        });
+        Ok(rows.collect())
     }
 
     async fn jobs(&self) -> Result<Vec<SystemRow>> {
@@ -265,8 +340,13 @@ impl RowSource {
                     query.id,
                     query.connection,
                     query.elapsed.as_secs_f64(),
-                    query.text.as_deref(),
-                    node.as_ref().map(|it| it.as_str())
+                    if self.sees_work_of(query.role) {
+                        query.text.as_deref()
+                    } else {
+                        Some("<insufficient privilege>")
+                    },
+                    node.as_ref().map(|it| it.as_str()),
+                    self.access().name_of(query.role)
                 ]
             },
         );
@@ -274,6 +354,9 @@ impl RowSource {
     }
 
     async fn node_settings(&self) -> Result<Vec<SystemRow>> {
+        if !self.sees_all_stats() {
+            return Err(denied("permission denied for silt.node_settings: this needs the role pg_read_all_stats"));
+        }
         let Some(fetch) = self.node.fetch_settings() else { return Ok(Vec::new()) };
         let members = &self.stored().members;
         let replies = join_all(members.values().map(|member| fetch(member))).await;
@@ -306,12 +389,14 @@ impl RowSource {
             let (oid, schema) = (table_oid(table.id), &table.schema);
             let key = schema.key.iter().filter_map(|&id| Some(schema.index_of(id)? + 1)).join(",");
             let (key, key_name) = (format!("{{{key}}}"), format!("{}_pkey", table.name));
-            rows.push(row![oid, &*table.name, "table", oid, &*key, options(table), none]);
-            rows.push(row![key_oid(table.id), key_name, "key", oid, key, none, none]);
+            let (owner, acl) = owner_and_acl(&catalog.access, &table.name);
+            rows.push(row![oid, &*table.name, "table", oid, &*key, options(table), none, owner, acl.as_deref()]);
+            rows.push(row![key_oid(table.id), key_name, "key", oid, key, none, none, owner, none]);
         }
         for (name, relation) in &catalog.names {
             if let Relation::View(view) = relation {
-                rows.push(row![view_oid(name), &**name, "view", view_oid(name), none, none, &*view.query]);
+                let (oid, (owner, acl)) = (view_oid(name), owner_and_acl(&catalog.access, name));
+                rows.push(row![oid, &**name, "view", oid, none, none, &*view.query, owner, acl.as_deref()]);
             }
         }
         Ok(rows)
@@ -354,6 +439,18 @@ impl RowSource {
         }
         Ok(rows)
     }
+}
+
+/// A relation's owner, and its grants as the text of an array like `{ann=arwdDxt/ann,bob=r/ann}`, unless it has none.
+fn owner_and_acl(access: &Access, name: &str) -> (u32, Option<String>) {
+    let acl = access.relation(name);
+    let shown = |role| access.name_of(role).unwrap_or_default().replace('\\', "\\\\").replace('"', "\\\"");
+    let item =
+        |(role, held): (RoleId, Privileges)| format!("\"{}={}/{}\"", shown(role), held.letters(), shown(acl.owner));
+    let owned = (acl.owner, Object::Relation(name.to_owned()).all_privileges());
+    let granted = acl.grants.iter().map(|(role, held)| (*role, *held)).filter(|(role, _)| *role != acl.owner);
+    let items = [owned].into_iter().chain(granted).map(item).join(",");
+    (acl.owner.0, (!acl.grants.is_empty()).then(|| format!("{{{items}}}")))
 }
 
 /// As the text of an array.

@@ -6,14 +6,14 @@ SELECT oid::oid, nspname, 10::oid AS nspowner, NULL::text[] AS nspacl
 FROM (VALUES (11, 'pg_catalog'), (2200, 'public'), (13000, 'information_schema'), (13001, 'silt')) v (oid, nspname);
 
 CREATE VIEW pg_catalog.pg_class AS
-SELECT oid, name AS relname, 2200::oid AS relnamespace, 0::oid AS reltype, 0::oid AS reloftype, 10::oid AS relowner,
+SELECT oid, name AS relname, 2200::oid AS relnamespace, 0::oid AS reltype, 0::oid AS reloftype, owner_oid AS relowner,
        (CASE kind WHEN 'table' THEN 2 WHEN 'key' THEN 403 ELSE 0 END)::oid AS relam, 0::oid AS reltablespace,
        0 AS relpages, -1::real AS reltuples, 0::oid AS reltoastrelid, kind = 'table' AS relhasindex,
        false AS relisshared, 'p' AS relpersistence,
        CASE kind WHEN 'table' THEN 'r' WHEN 'key' THEN 'i' ELSE 'v' END AS relkind, 0::smallint AS relchecks,
        false AS relhasrules, false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity,
        false AS relforcerowsecurity, true AS relispopulated, 'd' AS relreplident, false AS relispartition,
-       NULL::text[] AS relacl, options::text[] AS reloptions, NULL::text AS relpartbound
+       acl::text[] AS relacl, options::text[] AS reloptions, NULL::text AS relpartbound
 FROM silt.relations;
 
 CREATE VIEW pg_catalog.pg_attribute AS
@@ -64,20 +64,29 @@ CREATE VIEW pg_catalog.pg_tablespace AS
 SELECT 1663::oid AS oid, 'pg_default' AS spcname, 10::oid AS spcowner;
 
 CREATE VIEW pg_catalog.pg_roles AS
-SELECT 10::oid AS oid, 'silt' AS rolname, true AS rolsuper, true AS rolinherit, false AS rolcreaterole,
-       false AS rolcreatedb, true AS rolcanlogin, false AS rolreplication, -1 AS rolconnlimit,
-       NULL::timestamptz AS rolvaliduntil, false AS rolbypassrls;
+SELECT oid, name AS rolname, superuser AS rolsuper, inherit AS rolinherit, create_roles AS rolcreaterole,
+       false AS rolcreatedb, login AS rolcanlogin, false AS rolreplication, connection_limit AS rolconnlimit,
+       '********' AS rolpassword, NULL::timestamptz AS rolvaliduntil, false AS rolbypassrls
+FROM silt.roles;
+
+CREATE VIEW pg_catalog.pg_user AS
+SELECT name AS usename, oid AS usesysid, false AS usecreatedb, superuser AS usesuper, false AS userepl,
+       false AS usebypassrls, '********' AS passwd, NULL::timestamptz AS valuntil
+FROM silt.roles WHERE login;
+
+CREATE VIEW pg_catalog.pg_auth_members AS
+SELECT role_oid AS roleid, member_oid AS member, 10::oid AS grantor, false AS admin_option FROM silt.role_members;
 
 CREATE VIEW pg_catalog.pg_settings AS
 SELECT name, value AS setting, NULL::text AS unit FROM silt.settings;
 
 CREATE VIEW pg_catalog.pg_tables AS
-SELECT 'public' AS schemaname, name AS tablename, 'silt' AS tableowner, NULL::text AS tablespace, true AS hasindexes,
-       false AS hasrules, false AS hastriggers, false AS rowsecurity
+SELECT 'public' AS schemaname, name AS tablename, pg_get_userbyid(owner_oid) AS tableowner,
+       NULL::text AS tablespace, true AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
 FROM silt.relations WHERE kind = 'table';
 
 CREATE VIEW pg_catalog.pg_views AS
-SELECT 'public' AS schemaname, name AS viewname, 'silt' AS viewowner, definition
+SELECT 'public' AS schemaname, name AS viewname, pg_get_userbyid(owner_oid) AS viewowner, definition
 FROM silt.relations WHERE kind = 'view';
 
 CREATE VIEW pg_catalog.pg_description AS
@@ -99,6 +108,11 @@ CREATE VIEW information_schema.tables AS
 SELECT current_database() AS table_catalog, 'public' AS table_schema, name AS table_name,
        CASE kind WHEN 'table' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type
 FROM silt.relations WHERE kind <> 'key';
+
+CREATE VIEW information_schema.table_privileges AS
+SELECT owner AS grantor, grantee, current_database() AS table_catalog, 'public' AS table_schema, name AS table_name,
+       privilege AS privilege_type, 'NO' AS is_grantable
+FROM silt.grants WHERE kind = 'relation';
 
 CREATE VIEW information_schema.views AS
 SELECT current_database() AS table_catalog, 'public' AS table_schema, name AS table_name,

@@ -47,6 +47,8 @@ pub struct Daemon {
     pub rpc: String,
     pub http: String,
     pub sql: Option<String>,
+    /// The file with the first password of the role `silt`, for a query node that is given one.
+    pub password_file: Option<PathBuf>,
     pub arguments: Vec<String>,
     pub variables: Vec<(String, Option<String>)>,
 }

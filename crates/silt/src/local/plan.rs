@@ -55,6 +55,10 @@ pub struct ClusterSpec {
     pub query_memory: Option<MemoryLimit>,
     #[serde(default, deserialize_with = "silt_core::version::since::<3, _, _>")]
     pub delta_memory: Option<MemoryLimit>,
+    #[serde(default, deserialize_with = "silt_core::version::since::<5, _, _>")]
+    pub certs: Option<PathBuf>,
+    #[serde(default, deserialize_with = "silt_core::version::since::<5, _, _>")]
+    pub admin_password_file: Option<PathBuf>,
     pub overrides: Vec<String>,
 }
 
@@ -175,6 +179,8 @@ impl ClusterSpec {
             ("delta-budget", self.delta_budget_bytes.map(|bytes| bytes.to_string())),
             ("cache-size", self.cache_bytes.map(|bytes| bytes.to_string())),
             ("memory", Some(self.memory_of(role, memory::machine_bytes()).bytes().to_string())),
+            ("certs", self.certs.as_ref().map(|path| path.display().to_string())),
+            ("admin-password-file", daemon.password_file.as_ref().map(|path| path.display().to_string())),
             ("set", (!self.overrides.is_empty()).then(|| self.overrides.join(","))),
         ];
         daemon.arguments.extend(flags.into_iter().filter_map(|(flag, value)| Some(format!("--{flag}={}", value?))));
@@ -209,6 +215,7 @@ impl ClusterSpec {
             rpc,
             http,
             sql: None,
+            password_file: self.admin_password_file.clone().filter(|_| role == Some(Role::Query)),
             pid_file,
             arguments,
             variables: vec![],

@@ -6,8 +6,10 @@ use anyhow::{Result, bail};
 use futures::future::try_join_all;
 use silt_core::catalog::{MemberState, Role};
 use tokio::time::{Instant, sleep, timeout};
+use tokio_postgres::error::SqlState;
 
 use super::daemon::Daemon;
+use crate::node::read_password;
 use crate::process::POLL_INTERVAL;
 
 /// Long enough for delta nodes to rebuild a full delta from a slow store.
@@ -35,12 +37,18 @@ pub async fn wait_until_up(nodes: &[Daemon]) -> Result<()> {
 async fn answers_sql(node: &Daemon, all: &[Daemon]) -> bool {
     let url = format!("postgresql://silt@{}/silt", node.sql.as_deref().unwrap_or_default());
     let ask = async {
-        let (client, connection) = tokio_postgres::connect(&url, tokio_postgres::NoTls).await?;
+        let mut config: tokio_postgres::Config = url.parse()?;
+        if let Some(password) = node.password_file.as_deref().and_then(|path| read_password(path).ok()) {
+            config.password(password);
+        }
+        let (client, connection) = config.connect(tokio_postgres::NoTls).await?;
         tokio::spawn(connection);
         client.query("SELECT name FROM silt.nodes WHERE state = 'up'", &[]).await
     };
     match timeout(SQL_TIMEOUT, ask).await {
         Ok(Ok(up)) => all.iter().all(|node| up.iter().any(|row| row.get::<_, &str>(0) == node.name)),
+        // The password has been changed since the first one was set.
+        Ok(Err(error)) if error.code() == Some(&SqlState::INVALID_PASSWORD) => true,
         // This is how the client says that it was asked for a password, which is an answer too.
         Ok(Err(error)) => error.to_string().contains("invalid configuration"),
         Err(_) => false,

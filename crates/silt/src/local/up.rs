@@ -1,5 +1,7 @@
 //! `silt up`: make or amend the plan, start whatever of it is not running, and wait for SQL.
 
+use std::path::PathBuf;
+
 use anyhow::{Context, Result, ensure};
 use silt_core::ObjectName;
 use silt_core::catalog::Role;
@@ -53,12 +55,23 @@ pub struct Up {
     /// The memory of each delta node; at least 1GiB [default: they share a quarter of the machine]
     #[arg(long, env = "SILT_DELTA_MEMORY", value_name = "SIZE")]
     delta_memory: Option<MemoryLimit>,
+    /// A node's folder made by `silt certs`. Nodes then accept only each other, over TLS, and offer TLS to clients
+    #[arg(long, env = "SILT_CERTS", value_name = "FOLDER", value_parser = existing_path)]
+    certs: Option<PathBuf>,
+    /// A file with the password to give the role silt, if that has none yet
+    #[arg(long, env = "SILT_ADMIN_PASSWORD_FILE", value_name = "FILE", value_parser = existing_path)]
+    admin_password_file: Option<PathBuf>,
     #[command(flatten)]
     overrides: Overrides,
 }
 
 fn count(most: u16) -> impl clap::builder::TypedValueParser<Value = u16> {
     clap::value_parser!(u16).range(1..=i64::from(most))
+}
+
+fn existing_path(text: &str) -> std::io::Result<PathBuf> {
+    std::fs::metadata(text)?;
+    std::path::absolute(text)
 }
 
 type Autoscale = Option<AutoscaleRange>;
@@ -115,6 +128,8 @@ impl Up {
             calm_emulator: false,
             delta_budget_bytes: None,
             cache_bytes: None,
+            certs: None,
+            admin_password_file: None,
             query_memory: None,
             delta_memory: None,
             overrides,
@@ -139,6 +154,11 @@ impl Up {
         Settings::default().with(&new.overrides).context(advice)?;
         ensure!(new.port == old.port, "this cluster has --port {}, which cannot change", old.port);
         ensure!(new.store == old.store, "this cluster has --store {}, which cannot change", old.store);
+        if new.certs != old.certs {
+            for node in old.all_nodes() {
+                ensure!(node.look().await.pid.is_none(), "--certs can only change after `silt down`");
+            }
+        }
         scale::check_delta_nodes(old, new.delta_nodes)?;
         // Those that are to go must first run, to hand over their tablets.
         new.delta_nodes = new.delta_nodes.max(old.delta_nodes);
@@ -162,6 +182,8 @@ impl Up {
         plan.store = self.store.clone().unwrap_or(plan.store);
         plan.calm_emulator |= self.calm;
         plan.delta_budget_bytes = self.delta_budget.or(plan.delta_budget_bytes);
+        plan.certs = self.certs.clone().or(plan.certs);
+        plan.admin_password_file = self.admin_password_file.clone().or(plan.admin_password_file);
         plan.cache_bytes = self.cache_size.or(plan.cache_bytes);
         plan.query_memory = self.query_memory.or(plan.query_memory);
         plan.delta_memory = self.delta_memory.or(plan.delta_memory);

@@ -6,6 +6,7 @@
 mod http;
 mod options;
 mod roles;
+mod security;
 
 use anyhow::{Context, Result};
 use silt_core::catalog::Role;
@@ -15,6 +16,7 @@ use silt_store::Store;
 pub use self::http::{Health, NodeStatus, Vitals, serve as serve_http};
 pub use self::options::NodeOptions;
 use self::roles::RunningNode;
+pub use self::security::read_password;
 use crate::pid_file;
 use crate::process::{self, ThreadCounts};
 
@@ -37,6 +39,7 @@ pub async fn run(options: NodeOptions) -> Result<()> {
         process::exit_on_panic();
     }
     let settings = options.settings()?;
+    let credentials = options.security.apply(&options.listen_addresses()).await?;
     let folder = &options.data_dir;
     std::fs::create_dir_all(folder).with_context(|| folder.display().to_string())?;
     for path in options.pid_file.iter().chain([&folder.join("lock")]) {
@@ -64,6 +67,7 @@ pub async fn run(options: NodeOptions) -> Result<()> {
         join: options.join,
         folder: options.data_dir,
         settings,
+        credentials,
         vitals,
         stop,
         retire,

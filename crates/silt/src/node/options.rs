@@ -9,6 +9,7 @@ use silt_core::catalog::{Member, MemberState, Role};
 use silt_core::settings::parse_size;
 use tokio::net::{TcpListener, UdpSocket};
 
+use super::security::SecurityOptions;
 use crate::memory::MemoryLimit;
 use crate::process;
 use crate::settings::{Overrides, Settings};
@@ -59,6 +60,8 @@ pub struct NodeOptions {
     #[arg(long, env = "SILT_PID_FILE", value_name = "FILE")]
     pub pid_file: Option<PathBuf>,
     #[command(flatten)]
+    pub security: SecurityOptions,
+    #[command(flatten)]
     overrides: Overrides,
 }
 
@@ -83,6 +86,11 @@ impl NodeOptions {
         settings.delta.budget_bytes = self.delta_budget.unwrap_or(settings.delta.budget_bytes);
         self.memory().divide(self.role, self.cache_size, &mut settings);
         settings.with(&self.overrides.read()?.unwrap_or_default())
+    }
+
+    /// The addresses that it was told to listen on. Its other ports are on the first one's host.
+    pub fn listen_addresses(&self) -> Vec<&str> {
+        [&self.listen].into_iter().chain(&self.http_listen).chain(&self.sql_listen).map(String::as_str).collect()
     }
 
     /// Opens the node's ports, and says how others are to find them.

@@ -25,10 +25,12 @@ use silt_log::{LogClient, LogNode, Maintenance, Report};
 use silt_query::Engine;
 use silt_scan::reader::TableReader;
 use silt_store::Store;
+use silt_txn::TransactionManager;
 use tokio::net::TcpListener;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
+use super::security::{Credentials, set_first_password};
 use super::{NodeStatus, Vitals};
 use crate::memory::{MemoryLimit, allocator};
 use crate::settings::{Settings, report};
@@ -43,6 +45,7 @@ pub struct RunningNode {
     pub join: Vec<String>,
     pub folder: PathBuf,
     pub settings: Settings,
+    pub credentials: Credentials,
     pub vitals: Vitals,
     pub stop: CancellationToken,
     pub retire: CancellationToken,
@@ -144,9 +147,14 @@ impl RunningNode {
             NodeStatus { group: catalog.rosters.duty_of(&me.name), ..catalog.shown_state(&me).into() }
         });
         let Settings { postgres, txn, rosters, .. } = self.settings.clone();
+        let transactions = TransactionManager::new(engine.clone(), self.host.clone(), txn);
+        if let Some(verifier) = &self.credentials.first_password {
+            self.stop.run_until_cancelled(set_first_password(&transactions, verifier)).await.transpose()?;
+        }
         let serving = async {
+            let security = self.credentials.clients.clone();
             let clients =
-                silt_postgres::serve(sql, engine.clone(), self.host.clone(), postgres, txn, self.stop.clone());
+                silt_postgres::serve(sql, engine.clone(), transactions, postgres, security, self.stop.clone());
             let peers = async {
                 self.stop.cancelled().await;
                 distribution.hand_over(rosters.leave_timeout).await;

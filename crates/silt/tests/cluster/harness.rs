@@ -21,6 +21,7 @@ use std::time::Duration;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde::Deserialize;
+use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
@@ -317,4 +318,17 @@ pub async fn get(address: &str, path: &str) -> (u16, String) {
         Ok(reply) => (reply.status().as_u16(), reply.text().await.unwrap()),
         Err(error) => (0, error.to_string()),
     }
+}
+
+/// Runs psql's commands until one fails. Returns what it printed, or its error. Its standard input is `input`.
+pub async fn psql(connection: &str, commands: &[&str], input: &str) -> Result<String, String> {
+    // In a session of its own it has no terminal, so it reads passwords from its input.
+    let mut psql = Command::new("setsid");
+    psql.args(["--wait", "psql", "--no-psqlrc", "--no-align", "--tuples-only", "--set=ON_ERROR_STOP=1", connection]);
+    psql.args(commands.iter().map(|command| format!("--command={command}")));
+    let mut child = psql.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    child.stdin.take().unwrap().write_all(input.as_bytes()).await.ok();
+    let output = timeout(PATIENCE, child.wait_with_output()).await.expect("psql did not return").unwrap();
+    let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).trim().to_owned();
+    if output.status.success() { Ok(text(&output.stdout)) } else { Err(text(&output.stderr)) }
 }

@@ -123,7 +123,10 @@ async fn a_broken_client_writes_nothing_and_hurts_no_one_else() {
         assert_eq!(wire.talk(&[bytes.to_vec()]).await, error);
     }
     assert_eq!(Wire::open(cluster.port).await.talk(&[b"GET / HTTP/1.1\r\n\r\n".to_vec()]).await, "E(08P01)");
-    assert_eq!(Wire::open(cluster.port).await.talk(&[untagged(b"\0\x03\0\0user\0root\0\0")]).await, "E(28000)");
+    assert_eq!(
+        Wire::open(cluster.port).await.talk(&[untagged(b"\0\x03\0\0user\0root\0\0"), sync()]).await,
+        "R E(08P01)"
+    );
 
     // These are framed soundly, so the session goes on.
     let mut wire = Wire::connect(cluster.port).await;

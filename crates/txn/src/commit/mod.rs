@@ -167,10 +167,12 @@ async fn ops(
     memory: &Reservation,
 ) -> Result<Vec<Op>> {
     let resources = workspace.resources().clone();
+    let act_as = workspace.act_as();
     let writes = workspace.writes_mut();
     let total_bytes = writes.table_writes_mut().map(|write| write.size_bytes()).sum();
     let Resources { engine, host, settings, .. } = &*resources;
-    let mut ops = Vec::with_capacity(writes.len());
+    let mut ops = Vec::with_capacity(writes.len() + 1);
+    ops.extend(act_as);
     for step in writes.steps_mut() {
         let write = match step {
             WriteStep::Write(write) => write,

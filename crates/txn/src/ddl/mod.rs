@@ -1,6 +1,7 @@
 //! DDL, from its syntax to the log's [`Ddl`]. The log decides what is allowed; what it has no word for is refused here,
 //! never ignored.
 
+pub(crate) mod access;
 mod not_null;
 mod table;
 mod view;
@@ -67,6 +68,7 @@ pub(crate) async fn define(
             | Ddl::Truncate { name }
             | Ddl::DropTable { name, .. }
             | Ddl::DropView { name, .. } => format!("relation \"{name}\" does not exist, skipping"),
+            Ddl::Access(_) | Ddl::RewriteView { .. } => unreachable!("no statement above makes these"),
         };
         if !apply(workspace, ddl, &not_null, bindings).await? {
             notice = Some(skipped);
@@ -84,6 +86,11 @@ pub(crate) async fn apply(
     bindings: &Bindings,
 ) -> Result<bool> {
     let catalog = workspace.fresh_catalog().await?;
+    if let Ddl::Access(change) = ddl {
+        return access::apply(workspace, change).await;
+    }
+    // The log checks this too, but an ALTER rewrites views before it gets that far.
+    ddl.authorize(&catalog, workspace.role())?;
     if let Ddl::CreateTable { alias, .. } = &mut ddl {
         *alias = workspace.writes().next_alias();
     }

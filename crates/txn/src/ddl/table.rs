@@ -142,7 +142,7 @@ async fn type_after(
 ) -> Result<ColumnType> {
     let mut catalog = (*workspace.catalog().await?).clone();
     Ddl::AlterTable { name: table.to_owned(), if_exists: false, alterations: alterations.to_vec() }
-        .preview(&mut catalog)?;
+        .preview(&mut catalog, workspace.role())?;
     let table = syntax::table(&catalog, table)?;
     Ok(table.schema.columns[syntax::column(&table, column)?].ty)
 }

@@ -122,17 +122,23 @@ pub(super) async fn alter_under_views(
             if alterations.iter().any(|alteration| matches!(alteration, Alteration::RenameTable { .. })));
     for (name, view, _) in views.iter().filter(|_| renames) {
         let view = View { query: view.query.clone(), depends_on: Default::default() };
-        workspace.push_ddl(Ddl::CreateView { name: name.clone(), view, or_replace: true }).await?;
+        rewrite_view(workspace, name, view).await?;
     }
     let has_effect = workspace.push_ddl(alter).await?;
     let after = workspace.catalog().await?.tables[&before.id].clone();
     let (old_name, before) = (&before.name, &Table { name: after.name.clone(), ..before.clone() });
     for (name, mut view, columns) in views {
+        // Names are about to be printed into SQL that runs with the view's rights, and the parser's printer does not always
+        // escape a quote. So another role must not be able to put one there.
+        let has_quote = |table: &Table| table.schema.columns.iter().any(|column| column.name.contains('"'));
+        let has_quote = has_quote(before) || has_quote(&after) || old_name.contains('"') || after.name.contains('"');
+        let access = workspace.catalog().await?.access.clone();
+        if has_quote && !access.has_rights_of(workspace.role(), access.relation(&name).owner) {
+            return Err(in_the_way(&name, old_name));
+        }
         if renames {
             view = Arc::new(renamed(&name, &view, old_name, &after.name)?);
-            workspace
-                .push_ddl(Ddl::CreateView { name: name.clone(), view: View::clone(&view), or_replace: true })
-                .await?;
+            rewrite_view(workspace, &name, View::clone(&view)).await?;
         }
         if view_columns(workspace, &view.query, bindings).await? == columns {
             continue;
@@ -145,9 +151,14 @@ pub(super) async fn alter_under_views(
         if view_columns(workspace, &view.query, bindings).await? != columns {
             return Err(in_the_way(&name, old_name));
         }
-        workspace.push_ddl(Ddl::CreateView { name, view, or_replace: true }).await?;
+        rewrite_view(workspace, &name, view).await?;
     }
     Ok(has_effect)
+}
+
+async fn rewrite_view(workspace: &mut Workspace, name: &str, view: View) -> Result<()> {
+    let owner = workspace.catalog().await?.access.relation(name).owner;
+    workspace.push_ddl(Ddl::RewriteView { name: name.to_owned(), view, owner }).await.map(drop)
 }
 
 fn in_the_way(view: &str, table: &str) -> Error {

@@ -3,8 +3,11 @@
 
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast::{self, Expr, Insert, SelectItem, SetExpr, TableObject};
+use datafusion::sql::sqlparser::ast::{
+    self, Expr, Insert, OnConflictAction, OnInsert, SelectItem, SetExpr, TableObject,
+};
 use futures::TryStreamExt;
+use silt_core::access::Privileges;
 use silt_core::catalog::{Catalog, Table};
 use silt_core::{Column, Error, Result, Value};
 
@@ -122,6 +125,7 @@ pub(super) async fn insert(
         target = InsertTarget::read(&*workspace.fresh_catalog().await?, insert, with)?;
         on_conflict = OnConflict::read(&target.table, insert)?;
     }
+    workspace.authorize(&target.table, privileges_for(insert)).await?;
     let mut write = TableWrite::new(&target.table, None);
     let resources = workspace.resources().clone();
     let start = |values| -> Result<_> {
@@ -170,6 +174,16 @@ pub(super) async fn insert(
     let count = write.len() as u64;
     workspace.writes_mut().push(write);
     Ok(Done::counted("INSERT 0", count))
+}
+
+/// What an `INSERT` needs on its own table. The engine checks whatever else it reads.
+fn privileges_for(insert: &Insert) -> Privileges {
+    match &insert.on {
+        Some(OnInsert::OnConflict(clause)) if clause.action != OnConflictAction::DoNothing => {
+            Privileges::INSERT | Privileges::UPDATE | Privileges::SELECT
+        }
+        _ => Privileges::INSERT,
+    }
 }
 
 /// The values of these rows, one row after another. Only those that are not literals go to the engine.

@@ -14,6 +14,7 @@ use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{self, SetExpr, Statement};
 use silt_core::Result;
+use silt_core::access::Privileges;
 use silt_query::{ParsePermit, QuerySettings, ResultColumn};
 use silt_sql::types::{Parameter, PgType};
 
@@ -112,6 +113,12 @@ impl SqlWriter {
         }
     }
 
+    /// Runs a statement about roles, privileges or owners. Its text may hold a password, so it is never cached or quoted.
+    pub async fn execute_access(&self, transaction: &mut Transaction, sql: &str) -> Result<Done> {
+        let (verb, notice) = ddl::access::define(transaction.workspace(), sql).await?;
+        Ok(Done { verb, rows: None, notice, returned: None })
+    }
+
     /// Starts a `COPY … FROM STDIN`.
     pub async fn copy_in(
         &self,
@@ -192,6 +199,7 @@ async fn perform(workspace: &mut Workspace, statement: &Statement, bindings: &Bi
     if Returning::is_in(statement)
         && let Some(returning) = Returning::read(&*workspace.fresh_catalog().await?, statement, with)?
     {
+        workspace.authorize(&returning.table, Privileges::SELECT).await?;
         let scope = workspace.scope_of(&returning.query).await?;
         // The savepoint keeps this statement's changes in steps of their own.
         workspace.writes_mut().savepoint();

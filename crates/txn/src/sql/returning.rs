@@ -30,7 +30,7 @@ const MAX_COLUMNS: usize = 1600;
 
 pub(super) struct Returning {
     pub query: ast::Query,
-    table: Arc<Table>,
+    pub table: Arc<Table>,
     deletes: bool,
 }
 

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use datafusion::sql::sqlparser::ast::{self, Statement};
 use futures::TryStreamExt;
 use futures::future::BoxFuture;
+use silt_core::access::{Privileges, RoleId};
 use silt_core::catalog::Table;
 use silt_core::error::SqlState;
 use silt_core::{Datum, Error, Result, Value, key};
@@ -67,6 +68,8 @@ pub(super) async fn update(
     bindings: &Bindings,
 ) -> Result<Done> {
     let request = UpdateRequest::read(&*workspace.fresh_catalog().await?, statement, with)?;
+    let needed = if request.assignments.is_some() { Privileges::UPDATE } else { Privileges::DELETE };
+    workspace.authorize(&request.table, needed).await?;
     let update = Arc::new(prepare(workspace, &request, bindings).await?);
     let repair = match (workspace.is_lone(), update.moves_keys) {
         (false, _) => ConflictRepair::Verify,
@@ -127,8 +130,15 @@ pub(super) async fn prepare(
         outputs.len() - 1
     });
     let query = request.query(outputs)?;
+    // A statement such as `DELETE FROM t` shows its client nothing of the rows, so it needs no SELECT privilege. None of
+    // the client's text is in its query, which can therefore run with every right.
+    let computes = columns.iter().any(|(_, source)| matches!(source, ColumnSource::Computed(_)));
+    let mut bindings = bindings.clone();
+    if !computes && request.filter.is_none() && request.others.is_empty() && request.with.is_none() {
+        bindings.settings = bindings.settings.with_role(RoleId::ADMIN);
+    }
     // So that the cost of a statement on one key does not grow with the transaction's other changes.
-    let keys = point::keys_read(&query, request, bindings);
+    let keys = point::keys_read(&query, request, &bindings);
     let scope = workspace.scope_for(&query, &keys).await?;
     let is_promised = workspace.is_lone() && !request.is_given_rows;
     Ok(PreparedUpdate {
@@ -142,7 +152,7 @@ pub(super) async fn prepare(
         deletes: assignments.is_none(),
         moves_keys,
         joins: !request.others.is_empty(),
-        bindings: bindings.clone(),
+        bindings,
     })
 }
 

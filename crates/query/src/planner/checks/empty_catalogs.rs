@@ -6,8 +6,7 @@ use crate::planner::tree::names;
 use crate::planner::tree::syntax::{last_name, name_of, null, quoted};
 
 /// PostgreSQL's catalogs of things that Silt never has.
-const EMPTY: [&str; 19] = [
-    "pg_auth_members",
+const EMPTY: [&str; 18] = [
     "pg_collation",
     "pg_depend",
     "pg_description",

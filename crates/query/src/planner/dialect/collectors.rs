@@ -8,12 +8,13 @@ use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::functions_aggregate::array_agg::array_agg_udaf;
 use datafusion::logical_expr::{self as logical, ExprSchemable};
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, DuplicateTreatment, Expr, Function, FunctionArgumentClause, FunctionArguments, OrderByExpr,
+    BinaryOperator, DuplicateTreatment, Expr, Function, FunctionArgumentClause, FunctionArguments, GroupByExpr,
+    OrderByExpr, Query, SelectItem, SetExpr,
 };
 use silt_sql::functions::aggregates::collected::JOINED;
 use silt_sql::functions::records::RECORD;
 
-use crate::planner::tree::syntax::{arguments, binary, call, last_name, string};
+use crate::planner::tree::syntax::{arguments, binary, call, last_name, mark, string};
 
 pub(crate) fn respell(function: &mut Function) -> Option<Expr> {
     let FunctionArguments::List(list) = &function.args else { return None };
@@ -46,6 +47,23 @@ pub(crate) fn respell(function: &mut Function) -> Option<Expr> {
         }
         _ => return None,
     })
+}
+
+/// `ARRAY(SELECT column FROM … WHERE …)`, with no other clause, as a subquery that aggregates.
+pub(crate) fn array_of(query: &Query) -> Option<Expr> {
+    let mut query = query.clone();
+    let Query { body, order_by: None, limit_clause: None, fetch: None, .. } = &mut query else { return None };
+    let SetExpr::Select(select) = &mut **body else { return None };
+    let is_grouped = select.group_by != GroupByExpr::Expressions(Vec::new(), Vec::new()) || select.having.is_some();
+    let [SelectItem::UnnamedExpr(column) | SelectItem::ExprWithAlias { expr: column, .. }] = &mut select.projection[..]
+    else {
+        return None;
+    };
+    if is_grouped || select.distinct.is_some() || !matches!(column, Expr::Identifier(_) | Expr::CompoundIdentifier(_)) {
+        return None;
+    }
+    *column = call("array_agg", [column.clone()]);
+    Some(mark(&mut call("coalesce", [Expr::Subquery(Box::new(query)), string("{}")])))
 }
 
 fn sorted_array(value: &Expr, is_distinct: bool, filter: Option<Expr>, order: Option<&OrderByExpr>) -> Expr {

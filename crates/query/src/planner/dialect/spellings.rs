@@ -224,6 +224,9 @@ impl Dialect<'_> {
         }
         let variable = |name: &str| self.session.settings().variables.get(&name.to_lowercase()).map(string);
         Ok(match &*last_name(&function.name) {
+            "current_user" | "user" | "current_role" if variable("role").is_some_and(|role| role != string("none")) => {
+                variable("role")
+            }
             "current_user" | "session_user" | "user" | "current_role" => variable("session_authorization"),
             "current_database" | "current_catalog" => Some(string(crate::DATABASE)),
             "current_schema" => Some(string("public")),
@@ -254,7 +257,8 @@ impl Dialect<'_> {
                 {
                     Some(cast(string("{}"), data_type("text[]")?))
                 }
-                _ => return Err(Error::unsupported("ARRAY(SELECT …) is not supported; use array_agg")),
+                ast::FunctionArguments::Subquery(query) if let Some(array) = collectors::array_of(query) => Some(array),
+                _ => return Err(Error::unsupported("this ARRAY(SELECT …) is not supported; use array_agg")),
             },
             // DataFusion's are unsigned, and would make decimals of the integers beside them.
             "row_number" | "rank" | "dense_rank" => {

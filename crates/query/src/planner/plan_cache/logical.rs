@@ -1,6 +1,7 @@
 //! An optimised plan with placeholders for its values, and stand-ins for its tables.
 
 use std::any::Any;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
@@ -20,10 +21,13 @@ use super::stand_ins::{Layouts, StandIn};
 use crate::planner::parameters::index_in;
 use crate::planner::{Relations, analyse};
 use crate::request::ResultColumn;
+use crate::rights::RelationRead;
 
 pub(crate) struct GenericPlan {
     pub(super) plan: LogicalPlan,
     pub columns: Vec<ResultColumn>,
+    /// All roles share the plan, so each query checks its own rights to these.
+    pub reads: BTreeSet<RelationRead>,
     /// Of the placeholders.
     pub(super) types: Vec<DataType>,
     /// What each name in it meant, and each table's schema. It holds for as long as they do.
@@ -55,7 +59,7 @@ impl GenericPlan {
         let names: Vec<_> = relations.named().all.iter().map(meaning).collect::<Option<_>>()?;
         let schemas = names.iter().filter_map(|(name, _)| catalog.table_named(name));
         let schemas = schemas.map(|table| (table.id, table.schema.clone())).collect();
-        Some(Self { plan, columns, types, names, schemas, layouts: Layouts::default() })
+        Some(Self { plan, columns, reads: relations.named().reads, types, names, schemas, layouts: Layouts::default() })
     }
 
     pub fn holds_in(&self, catalog: &Catalog) -> bool {

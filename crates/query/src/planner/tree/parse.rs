@@ -9,6 +9,7 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Whitespace};
 use itertools::Itertools;
+use silt_core::access::before_password;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
@@ -23,7 +24,12 @@ const MAX_TEXT_BYTES: usize = 16 << 20;
 
 /// Parses one statement.
 pub fn parse(sql: &str) -> Result<Statement> {
-    parse_tokens(tokens(sql)?)
+    tokens(sql).and_then(parse_tokens).map_err(|error| match before_password(sql) {
+        Some(_) if error.sql_state() == SqlState::SYNTAX_ERROR => {
+            syntax_error("the details are left out, because the statement may hold a password")
+        }
+        _ => error,
+    })
 }
 
 /// They must have come from [`tokens`], which bounds their depth.

@@ -13,6 +13,7 @@ mod tests;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use silt_core::access::Privileges;
 use silt_core::catalog::Table;
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Datum, Error, Result};
@@ -62,6 +63,9 @@ impl CopyIn {
                 Loader::new(statement, &syntax::table(catalog, &statement.table)?, bindings.zone(), &resources.settings)
             })
             .await?;
+        let may_delete = loader.row.columns.contains(&None);
+        let needed = if may_delete { Privileges::INSERT | Privileges::DELETE } else { Privileges::INSERT };
+        workspace.authorize(&loader.row.writer.table, needed).await?;
         Ok(Self { write: TableWrite::new(&loader.row.writer.table, None), loader, bindings })
     }
 

@@ -1,0 +1,265 @@
+//! Who may do what: the roles, the owner of each object, and the privileges that have been granted on it.
+//!
+//! The rules are PostgreSQL's, and they are all here. The engine, the transaction manager and the log ask this module, so
+//! a protocol only has to establish which role its client is.
+//!
+//! - A superuser may do anything. The role `silt` always exists, and is always a superuser.
+//! - A role has the rights of `PUBLIC`, and those of the roles that it is a member of, unless it is `NOINHERIT`.
+//! - An owner has every privilege on its object, and only an owner may alter it, drop it or grant privileges on it.
+//! - A role that has been dropped has no rights at all. Its id is never given to another.
+//! - A table or view with no [`Acl`] belongs to `silt` alone. That is how a catalog from before roles existed is read.
+
+mod password;
+mod privileges;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+pub use self::password::{Secret, Verifier, before_password};
+pub use self::privileges::{Acl, Object, Privileges};
+use crate::error::SqlState;
+use crate::{Error, Result};
+
+/// A role, whatever it is called. It is also the role's OID. The default is no role, which may do nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RoleId(pub u32);
+
+impl RoleId {
+    /// Stands for every role, as the receiver of a grant.
+    pub const PUBLIC: Self = Self(1);
+    /// The role `silt`.
+    pub const ADMIN: Self = Self(10);
+    pub const READ_ALL_DATA: Self = Self(11);
+    pub const WRITE_ALL_DATA: Self = Self(12);
+    pub const READ_ALL_STATS: Self = Self(13);
+    pub const CHECKPOINT: Self = Self(14);
+    const FIRST_CREATED: Self = Self(16_384);
+
+    /// Built-in roles cannot be dropped or renamed.
+    pub fn is_built_in(self) -> bool {
+        self < Self::FIRST_CREATED
+    }
+}
+
+/// The name of [`RoleId::ADMIN`].
+pub const ADMIN_NAME: &str = "silt";
+
+/// A user or a group of users. (A [`Role`](crate::catalog::Role) is the kind of a node.)
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SqlRole {
+    pub name: String,
+    pub is_superuser: bool,
+    pub can_log_in: bool,
+    pub can_create_roles: bool,
+    /// Whether it has the rights of the roles that it is a member of without `SET ROLE`.
+    pub inherits: bool,
+    /// How many sessions it may have on each query node.
+    pub max_connections: Option<u32>,
+    /// A limit on its sessions' statements, which they can lower with `statement_timeout` but cannot raise.
+    pub max_statement_timeout: Option<Duration>,
+    pub password: Option<Verifier>,
+    pub member_of: BTreeSet<RoleId>,
+}
+
+impl SqlRole {
+    /// A role with PostgreSQL's default attributes.
+    pub fn named(name: &str) -> Self {
+        Self { name: name.to_owned(), inherits: true, ..Self::default() }
+    }
+}
+
+/// The part of the catalog that holds roles and privileges.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Access {
+    #[serde(deserialize_with = "crate::envelope::bounded_map")]
+    pub roles: OrdMap<RoleId, Arc<SqlRole>>,
+    /// The tables and views, by name.
+    #[serde(deserialize_with = "crate::envelope::bounded_map")]
+    pub relations: OrdMap<String, Arc<Acl>>,
+    pub schema: Arc<Acl>,
+    pub database: Arc<Acl>,
+    pub next_role: RoleId,
+    /// The key from which a login makes up a salt for a role that does not exist. It is set with the first password.
+    pub decoy_key: Option<Secret>,
+}
+
+/// A change to [`Access`] that the log has already checked.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AccessEdit {
+    PutRole(RoleId, Arc<SqlRole>),
+    DropRole(RoleId),
+    PutAcl(Object, Arc<Acl>),
+    SetDecoyKey(Secret),
+}
+
+impl Default for Access {
+    fn default() -> Self {
+        let admin =
+            SqlRole { is_superuser: true, can_log_in: true, can_create_roles: true, ..SqlRole::named(ADMIN_NAME) };
+        let roles = [
+            (RoleId::ADMIN, admin),
+            (RoleId::READ_ALL_DATA, SqlRole::named("pg_read_all_data")),
+            (RoleId::WRITE_ALL_DATA, SqlRole::named("pg_write_all_data")),
+            (RoleId::READ_ALL_STATS, SqlRole::named("pg_read_all_stats")),
+            (RoleId::CHECKPOINT, SqlRole::named("pg_checkpoint")),
+        ];
+        let open_to_all =
+            |privileges| Arc::new(Acl { owner: RoleId::ADMIN, grants: BTreeMap::from([(RoleId::PUBLIC, privileges)]) });
+        Self {
+            roles: roles.into_iter().map(|(id, role)| (id, Arc::new(role))).collect(),
+            relations: OrdMap::new(),
+            schema: open_to_all(Privileges::USAGE),
+            database: open_to_all(Privileges::CONNECT),
+            next_role: RoleId::FIRST_CREATED,
+            decoy_key: None,
+        }
+    }
+}
+
+/// The error `42501`.
+pub fn denied(message: impl ToString) -> Error {
+    Error::invalid(SqlState::NOT_ALLOWED, message)
+}
+
+impl Access {
+    pub fn apply(&mut self, edit: &AccessEdit) {
+        match edit {
+            AccessEdit::PutRole(id, role) => {
+                self.next_role = self.next_role.max(RoleId(id.0 + 1));
+                self.roles.insert(*id, role.clone());
+            }
+            AccessEdit::DropRole(id) => drop(self.roles.remove(id)),
+            AccessEdit::PutAcl(Object::Relation(name), acl) => drop(self.relations.insert(name.clone(), acl.clone())),
+            AccessEdit::PutAcl(Object::Schema, acl) => self.schema = acl.clone(),
+            AccessEdit::PutAcl(Object::Database, acl) => self.database = acl.clone(),
+            AccessEdit::SetDecoyKey(key) => self.decoy_key = Some(key.clone()),
+        }
+    }
+
+    pub fn find(&self, name: &str) -> Option<(RoleId, &Arc<SqlRole>)> {
+        self.roles.iter().find(|(_, role)| role.name == name).map(|(id, role)| (*id, role))
+    }
+
+    /// The same as [`Self::find`], with PostgreSQL's error.
+    pub fn id_of(&self, name: &str) -> Result<RoleId> {
+        let missing = || Error::invalid(SqlState::UNDEFINED_OBJECT, format!("role \"{name}\" does not exist"));
+        self.find(name).map(|(id, _)| id).ok_or_else(missing)
+    }
+
+    pub fn name_of(&self, role: RoleId) -> Option<&str> {
+        self.roles.get(&role).map(|role| &*role.name)
+    }
+
+    /// The role that a statement runs as, which may have been dropped since its session began.
+    pub fn acting(&self, role: RoleId) -> Result<&SqlRole> {
+        self.roles.get(&role).map(|role| &**role).ok_or_else(|| denied("permission denied: this role has been dropped"))
+    }
+
+    pub fn acl(&self, object: &Object) -> &Acl {
+        match object {
+            Object::Relation(name) => self.relation(name),
+            Object::Schema => &self.schema,
+            Object::Database => &self.database,
+        }
+    }
+
+    pub fn relation(&self, name: &str) -> &Acl {
+        static ADMIN_ONLY: Acl = Acl::owned_by(RoleId::ADMIN);
+        self.relations.get(name).map_or(&ADMIN_ONLY, |acl| acl)
+    }
+
+    pub fn is_superuser(&self, role: RoleId) -> bool {
+        self.roles.get(&role).is_some_and(|role| role.is_superuser)
+    }
+
+    /// The role itself, and those that it is a member of through a chain of roles that all pass `is_followed`.
+    fn reachable(&self, role: RoleId, is_followed: impl Fn(&SqlRole) -> bool) -> Vec<RoleId> {
+        let mut found = Vec::from_iter(self.roles.contains_key(&role).then_some(role));
+        let mut explored = 0;
+        while let Some(id) = found.get(explored) {
+            explored += 1;
+            for group in self.roles.get(id).filter(|role| is_followed(role)).iter().flat_map(|role| &role.member_of) {
+                if !found.contains(group) {
+                    found.push(*group);
+                }
+            }
+        }
+        found
+    }
+
+    /// Whether `role` is `group`, or has been granted it directly or through other roles.
+    pub fn is_member(&self, role: RoleId, group: RoleId) -> bool {
+        self.reachable(role, |_| true).contains(&group)
+    }
+
+    /// Whether `role` may `SET ROLE` to `other`.
+    pub fn may_become(&self, role: RoleId, other: RoleId) -> bool {
+        self.is_superuser(role) || self.is_member(role, other)
+    }
+
+    /// Whether `role` has the rights of `other` without `SET ROLE`.
+    pub fn has_rights_of(&self, role: RoleId, other: RoleId) -> bool {
+        self.is_superuser(role) || self.reachable(role, |role| role.inherits).contains(&other)
+    }
+
+    /// Whether the role has all of these privileges on the object that `acl` belongs to.
+    pub fn has(&self, role: RoleId, acl: &Acl, wanted: Privileges) -> bool {
+        if self.is_superuser(role) {
+            return true;
+        }
+        let granted = |role| acl.grants.get(&role).copied().unwrap_or_default();
+        let held = self.reachable(role, |role| role.inherits).into_iter().map(|role| {
+            let implied = match role {
+                _ if role == acl.owner => wanted,
+                RoleId::READ_ALL_DATA => Privileges::SELECT | Privileges::USAGE,
+                RoleId::WRITE_ALL_DATA => Privileges::WRITE | Privileges::USAGE,
+                _ => Privileges::NONE,
+            };
+            implied | granted(role) | granted(RoleId::PUBLIC)
+        });
+        held.fold(Privileges::NONE, |all, some| all | some).contains(wanted)
+    }
+
+    pub fn check_relation(&self, role: RoleId, name: &str, wanted: Privileges) -> Result<()> {
+        if self.has(role, self.relation(name), wanted) {
+            return Ok(());
+        }
+        self.acting(role)?;
+        Err(denied(format!("permission denied for relation {name}: this needs {wanted}")))
+    }
+
+    pub fn check_schema(&self, role: RoleId, wanted: Privileges) -> Result<()> {
+        if self.has(role, &self.schema, wanted) {
+            return Ok(());
+        }
+        self.acting(role)?;
+        Err(denied(format!("permission denied for schema public: this needs {wanted}")))
+    }
+
+    /// Checks a table or view that a statement itself names, which also takes `USAGE` of the schema.
+    pub fn check_named(&self, role: RoleId, name: &str, wanted: Privileges) -> Result<()> {
+        self.check_schema(role, Privileges::USAGE)?;
+        self.check_relation(role, name, wanted)
+    }
+
+    pub fn check_owner(&self, role: RoleId, object: &Object) -> Result<()> {
+        let owns = self.has_rights_of(role, self.acl(object).owner);
+        if owns { Ok(()) } else { Err(denied(format!("must be owner of {object}"))) }
+    }
+}
+
+/// The name under which the log keeps a role's source. Each role has its own sources, so that none can use up another's
+/// sequence numbers. Those of `silt` have their plain names, as they did before there were roles.
+pub fn stored_source_name(role: RoleId, name: String) -> String {
+    if role == RoleId::ADMIN { name } else { format!("{name}\0{}", role.0) }
+}
+
+/// The reverse of [`stored_source_name`].
+pub fn role_and_source_name(stored: &str) -> (RoleId, &str) {
+    let qualified = stored.rsplit_once('\0').and_then(|(name, role)| Some((RoleId(role.parse().ok()?), name)));
+    qualified.unwrap_or((RoleId::ADMIN, stored))
+}

@@ -1,0 +1,252 @@
+//! Statements that change roles, owners and privileges, and who may make them.
+//!
+//! Like other DDL, they are checked against the catalog at their own LSN, so they cannot race with each other.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use silt_core::access::{Access, AccessEdit, Acl, Object, Privileges, RoleId, Secret, SqlRole, Verifier, denied};
+use silt_core::catalog::Catalog;
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+
+const MAX_ROLES: usize = 10_000;
+const MAX_NAME_BYTES: usize = 63;
+
+/// The name that stands for every role in a grant. No role can have it.
+pub const PUBLIC: &str = "public";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AccessDdl {
+    CreateRole {
+        name: String,
+        options: Vec<RoleOption>,
+    },
+    AlterRole {
+        name: String,
+        options: Vec<RoleOption>,
+    },
+    DropRole {
+        name: String,
+        if_exists: bool,
+    },
+    SetMembership {
+        group: String,
+        member: String,
+        is_member: bool,
+    },
+    /// Grants or revokes. `privileges` is `None` for `ALL`.
+    SetPrivileges {
+        object: Object,
+        privileges: Option<Privileges>,
+        grantee: String,
+        is_granted: bool,
+    },
+    SetOwner {
+        relation: String,
+        owner: String,
+    },
+    /// Has no effect if the cluster has a key already.
+    OfferDecoyKey(Secret),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RoleOption {
+    Superuser(bool),
+    Login(bool),
+    CreateRoles(bool),
+    Inherit(bool),
+    MaxConnections(Option<u32>),
+    MaxStatementTimeout(Option<Duration>),
+    Password(Option<Verifier>),
+    Name(String),
+}
+
+impl AccessDdl {
+    /// Checks that `actor` may run the statement, and returns the edits that it comes to.
+    pub(crate) fn edits(&self, catalog: &Catalog, actor: RoleId) -> Result<Vec<AccessEdit>> {
+        let access = &*catalog.access;
+        match self {
+            Self::CreateRole { name, options } => {
+                check_name(access, name)?;
+                let role = with_options(access, SqlRole::named(name), options)?;
+                check_manages(access, actor, &role)?;
+                if access.roles.len() >= MAX_ROLES {
+                    return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "there are too many roles"));
+                }
+                Ok(vec![AccessEdit::PutRole(access.next_role, Arc::new(role))])
+            }
+            Self::AlterRole { name, options } => alter_role(access, actor, access.id_of(name)?, options),
+            Self::DropRole { name, if_exists: true } if access.find(name).is_none() => Ok(Vec::new()),
+            Self::DropRole { name, .. } => drop_role(access, actor, access.id_of(name)?),
+            Self::SetMembership { group, member, is_member } => {
+                set_membership(access, actor, access.id_of(group)?, access.id_of(member)?, *is_member)
+            }
+            Self::SetPrivileges { object, privileges, grantee, is_granted } => {
+                let mut acl = owned_acl(catalog, actor, object)?;
+                let privileges = privileges.unwrap_or(object.all_privileges());
+                if !object.all_privileges().contains(privileges) {
+                    let wrong = privileges.without(object.all_privileges());
+                    return Err(invalid_grant(format!("invalid privilege type {wrong} for {object}")));
+                }
+                let grantee = if grantee == PUBLIC { RoleId::PUBLIC } else { access.id_of(grantee)? };
+                let held = acl.grants.entry(grantee).or_default();
+                *held = if *is_granted { *held | privileges } else { held.without(privileges) };
+                acl.grants.retain(|_, held| *held != Privileges::NONE);
+                Ok(vec![AccessEdit::PutAcl(object.clone(), Arc::new(acl))])
+            }
+            Self::SetOwner { relation, owner: name } => {
+                let object = Object::Relation(relation.clone());
+                let acl = owned_acl(catalog, actor, &object)?;
+                let owner = access.id_of(name)?;
+                // A view runs with its owner's rights, so giving one away would otherwise be a way to borrow them.
+                if !access.may_become(actor, owner) {
+                    return Err(denied(format!("must be member of role \"{name}\"")));
+                }
+                if !access.is_superuser(actor) {
+                    access.check_schema(owner, Privileges::CREATE)?;
+                }
+                Ok(vec![AccessEdit::PutAcl(object, Arc::new(Acl { owner, ..acl }))])
+            }
+            Self::OfferDecoyKey(_) if access.decoy_key.is_some() => Ok(Vec::new()),
+            Self::OfferDecoyKey(key) => Ok(vec![AccessEdit::SetDecoyKey(key.clone())]),
+        }
+    }
+}
+
+/// A copy of the list of an object that exists and that `actor` owns.
+fn owned_acl(catalog: &Catalog, actor: RoleId, object: &Object) -> Result<Acl> {
+    if matches!(object, Object::Relation(name) if !catalog.names.contains_key(name)) {
+        return Err(Error::invalid(SqlState::UNDEFINED_TABLE, format!("{object} does not exist")));
+    }
+    catalog.access.check_owner(actor, object)?;
+    Ok(catalog.access.acl(object).clone())
+}
+
+/// A superuser manages every role. A role with `CREATEROLE` manages those that are not superusers.
+fn check_manages(access: &Access, actor: RoleId, role: &SqlRole) -> Result<()> {
+    let actor = access.acting(actor)?;
+    if actor.is_superuser || (actor.can_create_roles && !role.is_superuser) {
+        return Ok(());
+    }
+    let needed = if role.is_superuser { "SUPERUSER" } else { "CREATEROLE" };
+    Err(denied(format!("permission denied for role \"{}\": this needs {needed}", role.name)))
+}
+
+fn check_name(access: &Access, name: &str) -> Result<()> {
+    if access.find(name).is_some() {
+        return Err(Error::invalid(SqlState::DUPLICATE_OBJECT, format!("role \"{name}\" already exists")));
+    }
+    if ["", "none", PUBLIC].contains(&name) || name.starts_with("pg_") {
+        return Err(reserved(name));
+    }
+    if name.len() > MAX_NAME_BYTES {
+        let message = format!("a role's name can have at most {MAX_NAME_BYTES} bytes");
+        return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, message));
+    }
+    Ok(())
+}
+
+fn with_options(access: &Access, mut role: SqlRole, options: &[RoleOption]) -> Result<SqlRole> {
+    for option in options {
+        match option.clone() {
+            RoleOption::Superuser(on) => role.is_superuser = on,
+            RoleOption::Login(on) => role.can_log_in = on,
+            RoleOption::CreateRoles(on) => role.can_create_roles = on,
+            RoleOption::Inherit(on) => role.inherits = on,
+            RoleOption::MaxConnections(limit) => role.max_connections = limit,
+            RoleOption::MaxStatementTimeout(limit) => role.max_statement_timeout = limit,
+            RoleOption::Password(verifier) => role.password = verifier,
+            RoleOption::Name(name) => {
+                check_name(access, &name)?;
+                role.name = name;
+            }
+        }
+    }
+    Ok(role)
+}
+
+fn alter_role(access: &Access, actor: RoleId, id: RoleId, options: &[RoleOption]) -> Result<Vec<AccessEdit>> {
+    let old = &*access.roles[&id];
+    let new = with_options(access, old.clone(), options)?;
+    let sets_own_password = id == actor && options.iter().all(|option| matches!(option, RoleOption::Password(_)));
+    if !sets_own_password {
+        check_manages(access, actor, old)?;
+        check_manages(access, actor, &new)?;
+    }
+    if new.max_statement_timeout != old.max_statement_timeout && !access.is_superuser(actor) {
+        return Err(denied("permission denied to set silt.max_statement_timeout: this needs SUPERUSER"));
+    }
+    if id.is_built_in() && (id != RoleId::ADMIN || new.name != old.name) {
+        return Err(reserved(&old.name));
+    }
+    // There must always be a way to administer the cluster.
+    if id == RoleId::ADMIN && !(new.is_superuser && new.can_log_in) {
+        return Err(denied(format!("role \"{}\" must keep SUPERUSER and LOGIN", old.name)));
+    }
+    Ok(vec![AccessEdit::PutRole(id, Arc::new(new))])
+}
+
+fn drop_role(access: &Access, actor: RoleId, id: RoleId) -> Result<Vec<AccessEdit>> {
+    let role = &access.roles[&id];
+    check_manages(access, actor, role)?;
+    if id == actor {
+        return Err(Error::invalid(SqlState::OBJECT_IN_USE, "current user cannot be dropped"));
+    }
+    let in_the_way = |why: String| {
+        Error::invalid(SqlState::DEPENDENT_OBJECTS, format!("role \"{}\" cannot be dropped because {why}", role.name))
+    };
+    if id.is_built_in() {
+        return Err(in_the_way("it is built in".to_owned()));
+    }
+    let relations = access.relations.keys().cloned().map(Object::Relation);
+    for object in relations.chain([Object::Schema, Object::Database]) {
+        let acl = access.acl(&object);
+        if acl.owner == id {
+            return Err(in_the_way(format!("it owns {object}; see REASSIGN OWNED")));
+        }
+        if acl.grants.contains_key(&id) {
+            return Err(in_the_way(format!("it has privileges on {object}; see DROP OWNED")));
+        }
+    }
+    let members = access.roles.iter().filter(|(_, member)| member.member_of.contains(&id));
+    let departures = members.map(|(member, _)| membership_edit(access, id, *member, false));
+    Ok(departures.chain([AccessEdit::DropRole(id)]).collect())
+}
+
+fn set_membership(
+    access: &Access,
+    actor: RoleId,
+    group: RoleId,
+    member: RoleId,
+    is_member: bool,
+) -> Result<Vec<AccessEdit>> {
+    // A member can become any role above the group, so each of those must be the actor's to give.
+    for (_, above) in access.roles.iter().filter(|(above, _)| access.is_member(group, **above)) {
+        check_manages(access, actor, above)?;
+    }
+    if is_member && access.is_member(group, member) {
+        let [group, member] = [group, member].map(|id| &access.roles[&id].name);
+        return Err(invalid_grant(format!("role \"{group}\" is a member of role \"{member}\"")));
+    }
+    Ok(vec![membership_edit(access, group, member, is_member)])
+}
+
+fn membership_edit(access: &Access, group: RoleId, member: RoleId, is_member: bool) -> AccessEdit {
+    let mut role = SqlRole::clone(&access.roles[&member]);
+    if is_member {
+        role.member_of.insert(group);
+    } else {
+        role.member_of.remove(&group);
+    }
+    AccessEdit::PutRole(member, Arc::new(role))
+}
+
+fn reserved(name: &str) -> Error {
+    Error::invalid(SqlState::RESERVED_NAME, format!("role name \"{name}\" is reserved"))
+}
+
+fn invalid_grant(message: String) -> Error {
+    Error::invalid(SqlState::INVALID_GRANT, message)
+}

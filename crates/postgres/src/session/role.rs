@@ -1,0 +1,90 @@
+//! The roles of a session: the one that logged in, and the one that `SET ROLE` chose.
+//!
+//! Privileges are not checked here, but by the engine and the transaction manager for each statement. The session only
+//! follows its role's limits, and ends once its role is gone.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use silt_core::access::{Access, RoleId, denied};
+use silt_core::catalog::Catalog;
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+use tokio::sync::watch;
+
+use super::Session;
+use super::login::{Login, passwordless};
+use super::variables::NO_ROLE;
+
+/// Keeps a session's login up to date with the catalog.
+pub(super) struct LoginWatch {
+    login: Login,
+    catalog: watch::Receiver<Arc<Catalog>>,
+}
+
+impl LoginWatch {
+    pub fn new(login: Login, mut catalog: watch::Receiver<Arc<Catalog>>) -> Self {
+        // The role may have changed while its client was proving its password.
+        catalog.mark_changed();
+        Self { login, catalog }
+    }
+
+    /// Fails if the session must end. Unless the catalog has changed, it costs one atomic load.
+    fn refresh(&mut self, current_role: RoleId) -> Result<()> {
+        if !self.catalog.has_changed().unwrap_or(false) {
+            return Ok(());
+        }
+        let access = Arc::clone(&self.catalog.borrow_and_update().access);
+        let ended = |why: &str| Err(Error::invalid(SqlState::INVALID_AUTHORIZATION, why));
+        let Some(attributes) = access.roles.get(&self.login.role) else { return ended("this role has been dropped") };
+        if self.login.is_provisional && passwordless(&access, &attributes.name).is_none() {
+            return ended("this role now needs a password; connect again");
+        }
+        if !access.may_become(self.login.role, current_role) {
+            return ended("the role that SET ROLE chose has been revoked");
+        }
+        self.login.attributes = Arc::clone(attributes);
+        Ok(())
+    }
+}
+
+impl Session {
+    /// The role whose rights the next statement has.
+    pub(super) fn role(&self) -> RoleId {
+        self.variables.query.role
+    }
+
+    pub(super) fn check_login(&mut self) -> Result<()> {
+        self.login.refresh(self.variables.query.role)
+    }
+
+    /// Starts a statement's clock, with the least of the session's own timeout, its role's limit and the node's.
+    pub(super) fn begin_statement(&mut self) {
+        let node_limit = Some(self.server.settings.max_statement_timeout).filter(|limit| *limit != Duration::ZERO);
+        let limits = [self.variables.statement_timeout, self.login.login.attributes.max_statement_timeout, node_limit];
+        self.client.begin_statement(limits.into_iter().flatten().min());
+    }
+
+    /// `SET ROLE`. Without a name, it goes back to the role that logged in.
+    pub(super) async fn set_role(&mut self, name: Option<&str>, is_local: bool) -> Result<()> {
+        let login = &self.login.login;
+        let (role, name, is_superuser) = match name.filter(|&name| name != NO_ROLE) {
+            None => (login.role, NO_ROLE, login.attributes.is_superuser),
+            Some(name) => {
+                let catalog = self.client.watch(Box::pin(self.server.engine.log().snapshot())).await?.catalog;
+                let role = assumable(&catalog.access, login.role, name)?;
+                (role, name, catalog.access.is_superuser(role))
+            }
+        };
+        self.change_variables(is_local, |variables| Ok(variables.with_role(role, name, is_superuser)))
+    }
+}
+
+fn assumable(access: &Access, login: RoleId, name: &str) -> Result<RoleId> {
+    let role = access.id_of(name).map_err(|unknown| Error::invalid(SqlState::INVALID_PARAMETER, unknown))?;
+    if access.may_become(login, role) {
+        Ok(role)
+    } else {
+        Err(denied(format!("permission denied to set role \"{name}\"")))
+    }
+}

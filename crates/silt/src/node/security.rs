@@ -1,0 +1,90 @@
+//! A node's credentials, and the rule that it stays on loopback without them.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use silt_core::access::{ADMIN_NAME, RoleId, Verifier};
+use silt_core::{Error, ErrorKind};
+use silt_host::grpc;
+use silt_host::tls::Certificates;
+use silt_log::{AccessDdl, CommitDelay, Ddl, RoleOption};
+use silt_postgres::{ClientSecurity, ClientTls};
+use silt_txn::TransactionManager;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+pub struct SecurityOptions {
+    /// A folder made by `silt certs`. Nodes then accept only each other, over TLS, and offer TLS to clients
+    #[arg(long, env = "SILT_CERTS", value_name = "FOLDER")]
+    certs: Option<PathBuf>,
+    /// A file with the password that a query node gives the role silt, if that has none yet
+    #[arg(long, env = "SILT_ADMIN_PASSWORD_FILE", value_name = "FILE")]
+    admin_password_file: Option<PathBuf>,
+    /// Listen beyond loopback even without --certs, and trust every client as if it were on this machine
+    #[arg(long, env = "SILT_INSECURE", value_parser = clap::builder::BoolishValueParser::new())]
+    insecure: bool,
+}
+
+/// What a query node needs to let clients in.
+pub struct Credentials {
+    pub clients: ClientSecurity,
+    pub first_password: Option<Verifier>,
+}
+
+impl SecurityOptions {
+    /// Call this before the node listens on `addresses`, or calls any other node.
+    pub async fn apply(&self, addresses: &[&str]) -> Result<Credentials> {
+        let mut clients = ClientSecurity { tls: None, is_insecure: self.insecure };
+        if let Some(folder) = &self.certs {
+            let certificates = Certificates::load(folder)?;
+            let in_folder = || format!("cannot use the certificates in {}", folder.display());
+            clients.tls = Some(ClientTls::new(&certificates.sql).with_context(in_folder)?);
+            grpc::require_tls(&certificates).with_context(in_folder)?;
+        } else if !self.insecure {
+            for address in addresses {
+                let mut resolved =
+                    tokio::net::lookup_host(address).await.with_context(|| format!("cannot listen on {address}"))?;
+                ensure!(
+                    resolved.all(|address| address.ip().to_canonical().is_loopback()),
+                    "{address} is not on loopback, so anyone who reaches it could read and change everything. \
+                     Give --certs (see `silt certs --help`), or --insecure if you trust the whole network"
+                );
+            }
+        }
+        let password = self.admin_password_file.as_deref().map(read_password).transpose()?;
+        let first_password = password.map(|password| silt_txn::verifier_of(&password)).transpose()?.flatten();
+        Ok(Credentials { clients, first_password })
+    }
+}
+
+/// The password is the file's first line.
+pub fn read_password(path: &Path) -> Result<String> {
+    let text = std::fs::read_to_string(path).with_context(|| path.display().to_string())?;
+    match text.lines().next() {
+        Some(password) if !password.is_empty() => Ok(password.to_owned()),
+        _ => bail!("{} holds no password", path.display()),
+    }
+}
+
+/// Gives `silt` this password unless it has one. It waits for as long as the log is away, because the node must not let
+/// anyone in before this is done.
+pub async fn set_first_password(transactions: &TransactionManager, verifier: &Verifier) -> Result<()> {
+    let attempt = async || -> Result<(), Error> {
+        let mut transaction = transactions.begin(RoleId::ADMIN, CommitDelay::Off);
+        if transaction.catalog().await?.access.acting(RoleId::ADMIN)?.password.is_none() {
+            let options = vec![RoleOption::Password(Some(verifier.clone()))];
+            transaction.apply_ddl(Ddl::Access(AccessDdl::AlterRole { name: ADMIN_NAME.to_owned(), options })).await?;
+        }
+        transaction.commit().await
+    };
+    loop {
+        match attempt().await {
+            Err(Error { kind: ErrorKind::Retry | ErrorKind::OverBudget | ErrorKind::OutcomeUnknown, .. }) => {
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+            outcome => return outcome.context("cannot set the first password"),
+        }
+    }
+}
