@@ -30,7 +30,7 @@ pub struct Group {
     owners: Arc<Owners>,
     has_second_holders: bool,
     /// The nodes of the roster that can be given work.
-    present: Router,
+    present: Arc<Router>,
 }
 
 /// The nodes among which a late node's slices can be divided again.
@@ -57,7 +57,7 @@ impl Placement {
                 number,
                 owners: Arc::new(Owners::new(&roster.nodes)),
                 has_second_holders: roster.has_second_holders,
-                present: Router::new(present.cloned()),
+                present: Arc::new(Router::new(present.cloned())),
             }
         };
         let serving = |is_present: &dyn Fn(MemberState) -> bool| {
@@ -88,8 +88,11 @@ impl Placement {
     /// The same placement, with this node absent too.
     pub fn without(&self, node: &NodeName) -> Self {
         let others = |group: &Group| {
+            if !group.owners.has(node) {
+                return group.clone();
+            }
             let members = group.present.members().iter().filter(|member| member.name != *node);
-            Group { present: Router::new(members.cloned()), ..group.clone() }
+            Group { present: Arc::new(Router::new(members.cloned())), ..group.clone() }
         };
         Self::of_usable(self.rosters.clone(), self.groups.iter().map(others).collect())
     }
@@ -100,13 +103,13 @@ impl Placement {
 
     /// Routes a query that runs in one of [`Self::groups`].
     pub fn router(&self, group: &Group) -> Router {
-        match self.twin_of(group.number).filter(|_| !group.has_every_block()) {
-            None => group.present.clone(),
-            Some(twin) => {
-                let members = group.present.members().iter().chain(twin.present.members()).cloned();
-                Router::new(members).preferring(vec![group.owners.clone(), twin.owners.clone()])
-            }
+        if group.has_every_block() {
+            return Router::clone(&group.present);
         }
+        let twins = self.twins_of(group.number).take_while_inclusive(|twin| twin.absent() > 0);
+        let groups = std::iter::once(group).chain(twins).collect_vec();
+        let members = groups.iter().flat_map(|group| group.present.members()).cloned();
+        Router::new(members).preferring(groups.iter().map(|group| group.owners.clone()).collect())
     }
 
     /// Routes a query that uses every group at once. Each stripe still goes to a node that has it cached.
@@ -123,7 +126,8 @@ impl Placement {
         let rest = self.without(late);
         let own = rest.groups.iter().find(|group| group.owners.has(late));
         let number = self.groups.iter().find(|group| group.owners.has(late)).map_or(0, |group| group.number);
-        let group = own.filter(|own| own.has_every_block()).or_else(|| rest.twin_of(number)).or(rest.groups.first())?;
+        let group =
+            own.filter(|own| own.has_every_block()).or_else(|| rest.twins_of(number).next()).or(rest.groups.first())?;
         Some(Standby { router: rest.router(group), is_warm: group.has_every_block() || rest.groups.len() > 1 })
     }
 
@@ -131,19 +135,9 @@ impl Placement {
     pub fn holder(&self, part: &Part, block: u32, asker: &NodeName) -> Option<Arc<Member>> {
         let group = self.groups.iter().find(|group| group.owners.has(asker)).or(self.groups.last())?;
         if group.has_every_block() {
-            group.present.owner_of(part, block).cloned()
-        } else {
-            self.router(group).owner_of(part, block).cloned()
+            return group.present.owner_of(part, block).cloned();
         }
-    }
-
-    /// The nodes that are present, and should have this block cached now. Those of the oldest group are first.
-    pub fn holders(&self, part: &Part, block: u32) -> Vec<Arc<Member>> {
-        let in_group = |group: &Group| {
-            let names = group.owners.holders(part, block).take(copies(group.has_second_holders));
-            names.filter_map(|name| group.present.members().iter().find(|it| it.name == *name).cloned()).collect_vec()
-        };
-        self.groups.iter().flat_map(in_group).unique_by(|member| member.name.clone()).collect()
+        self.router(group).owner_of(part, block).cloned()
     }
 
     /// What a node should cache, under the serving and the next rosters together. It depends on the rosters alone, and
@@ -153,10 +147,11 @@ impl Placement {
         Share { node: node.clone(), rosters: rosters.collect() }
     }
 
-    /// The group that stands in for the one with this number: the next in a circle, and a whole one if there is any.
-    fn twin_of(&self, number: u32) -> Option<&Group> {
+    /// The groups that stand in for the one with this number, the best first. They follow it in a circle, so that no one
+    /// group stands in for all, but those that lack nothing come before the others.
+    fn twins_of(&self, number: u32) -> impl Iterator<Item = &Group> {
         let others = self.groups.iter().filter(|group| group.number != number);
-        others.min_by_key(|group| (!group.has_every_block(), group.number.wrapping_sub(number)))
+        others.sorted_by_key(|group| (!group.has_every_block(), group.number.wrapping_sub(number)))
     }
 }
 

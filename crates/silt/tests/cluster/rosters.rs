@@ -81,10 +81,11 @@ impl Fleet {
         }
     }
 
-    async fn until_groups_are(&self, sizes: &[&str]) {
-        let client = self.cluster.client(0).await;
-        let is_so = async || (rows_with_retry(&client, GROUPS).await == sizes).then_some(());
-        eventually(&format!("groups of {sizes:?}"), is_so).await;
+    /// Waits until this many rows of `silt.nodes` meet the condition.
+    async fn until_listed(&self, condition: &str, count: &str) {
+        let client = self.cluster.client(1).await;
+        let sql = format!("SELECT count(*) FROM silt.nodes WHERE {condition}");
+        eventually(condition, async || (rows_with_retry(&client, &sql).await == [count]).then_some(())).await
     }
 }
 
@@ -120,6 +121,7 @@ async fn a_wave_of_nodes_forms_groups_that_share_one_coordinators_queries() {
     // Another group stands in for a leaver that is killed.
     let shrink = async {
         cluster.signal("query-9", Signal::SIGTERM).await;
+        fleet.until_listed("state = 'draining' AND duty = 'serving'", "1").await;
         cluster.kill("query-9").await;
         cluster.scale(3).await;
     };
@@ -133,26 +135,21 @@ async fn a_wave_of_nodes_forms_groups_that_share_one_coordinators_queries() {
 async fn a_joiner_and_a_leaver_that_die_halfway_cost_no_cold_read() {
     let fleet = Fleet::warm("rosters.gather_quiet=4s,rosters.gather_timeout=60s,rosters.lost_after=600s").await;
     let cluster = &fleet.cluster;
-    let watcher = cluster.client(1).await;
-    let until_listed = async |what: &str, count: &str| {
-        let sql = format!("SELECT count(*) FROM silt.nodes WHERE {what}");
-        eventually(what, async || (rows_with_retry(&watcher, &sql).await == [count]).then_some(())).await
-    };
 
     let kill_a_joiner = async {
-        until_listed("role = 'query'", "6").await;
+        fleet.until_listed("role = 'query'", "6").await;
         cluster.pause("query-6").await;
-        until_listed("state = 'starting' AND duty = 'loading'", "3").await;
+        fleet.until_listed("state = 'starting' AND duty = 'loading'", "3").await;
         assert_eq!(get(&cluster.node("query-4").await.http, "/readyz").await.0, 503);
         assert!(cluster.silt(&["status"]).await.contains("1 loading"));
         cluster.kill("query-6").await;
-        fleet.until_groups_are(&["5"]).await;
+        fleet.until_listed("duty = 'serving'", "5").await;
     };
     // `silt scale` fails when its node dies.
     fleet.stays_warm_during(async { tokio::join!(cluster.try_silt(&["scale", "6"]), kill_a_joiner).1 }).await;
 
     let kill_a_leaver = async {
-        until_listed("state = 'draining' AND duty = 'serving'", "2").await;
+        fleet.until_listed("state = 'draining' AND duty = 'serving'", "2").await;
         cluster.kill("query-5").await;
     };
     fleet.stays_warm_during(async { tokio::join!(cluster.scale(3), kill_a_leaver).1 }).await;

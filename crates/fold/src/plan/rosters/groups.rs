@@ -165,14 +165,17 @@ impl Division<'_> {
     }
 
     /// Numbers the new groups, and decides whether the oldest has second holders. The others need none, since they stand
-    /// in for each other.
+    /// in for each other. While the working set is not known, as after a restart, a group stays as it is.
     fn finish(self) -> Vec<(u32, Roster)> {
         let old = |number: u32| self.rosters.groups.iter().find(|group| group.number == number);
         let mut unused = (1..).filter(|&number| old(number).is_none());
         let finish = |(index, Draft { number, nodes })| {
-            let had_second_holders = number.and_then(old).is_some_and(|group| group.latest().has_second_holders);
-            let fill = if had_second_holders { TIGHT_FILL } else { self.settings.second_copy_ratio };
-            let has_room = self.settings.second_copy_ratio > 0.0 && nodes.len() >= self.fleet.nodes_for(2, fill);
+            let has_room = match number.and_then(old).map(|group| group.latest().has_second_holders) {
+                _ if self.settings.second_copy_ratio <= 0.0 => false,
+                Some(had_room) if self.fleet.working_set_bytes == 0 => had_room,
+                Some(true) => nodes.len() >= self.fleet.nodes_for(2, TIGHT_FILL),
+                Some(false) | None => nodes.len() >= self.fleet.nodes_for(2, self.settings.second_copy_ratio),
+            };
             let number = number.or_else(|| unused.next()).expect("the numbers do not run out");
             (number, Roster { nodes, has_second_holders: index == 0 && has_room })
         };

@@ -155,6 +155,17 @@ fn without_a_second_copy_the_standby_is_cold_and_a_restarted_node_keeps_its_work
 }
 
 #[test]
+fn a_block_that_two_groups_lack_is_read_in_a_third() {
+    let states = (0..9).map(|node| if node % 3 == 0 { MemberState::Down } else { MemberState::Up });
+    let catalog = catalog(states, [0..3, 3..6, 6..9].map(|nodes| (roster(nodes, false), None)).into());
+    let placement = Placement::new(&catalog);
+    for (&(_, block), (part, node)) in &readers(&placement.router(&placement.groups()[0]), &files()) {
+        let holds = |node: &NodeName| placement.share_of(node).holds(part, block);
+        assert!(holds(node) || [0, 3, 6].map(name).iter().all(holds));
+    }
+}
+
+#[test]
 fn a_query_on_all_groups_gives_each_node_about_as_much() {
     let slices = (0..500).map(|job| PartSlice::whole(&Arc::new(Part::made_up(job, 16 * BLOCK_ROWS)))).collect_vec();
     let readers = readers(&of_groups(&[0..4, 4..20]).router_of_all(), &slices);
