@@ -26,11 +26,11 @@ use crate::{Error, Result};
 /// 2. The header of a proposal has an envelope, and so a version of its own.
 /// 3. The catalog has the rosters of the query nodes, and `cluster.json` has the memory of its nodes.
 /// 4. The catalog has a heat map.
-/// 5. The catalog has roles and privileges, and a transaction names its role.
+/// 5. The catalog has roles and privileges, and a transaction names its role. Key indexes have page directories.
 pub const DATA_VERSION: u16 = 5;
 
 /// The version of the messages between nodes. It need not be raised together with [`DATA_VERSION`].
-pub const PROTOCOL_VERSION: u16 = 6;
+pub const PROTOCOL_VERSION: u16 = 7;
 
 thread_local! {
     /// Serde has no way to hand context to a nested field. Decoding never yields, so the thread can carry it.

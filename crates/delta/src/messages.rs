@@ -73,6 +73,8 @@ pub enum Want {
     Rows { chunk: ChunkId, columns: Vec<ColumnId>, rows: Range<u32> },
     /// By their number in the order of death. A file's published tombstones count too.
     Tombstones { part: PartId, dead: Range<u32> },
+    /// The page directory of one block of a file, from its key index.
+    PageDirectory { file: FileId, block: u32 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,6 +84,8 @@ pub enum Fetched {
     Tombstones(Vec<Position>),
     /// The first of those tombstones have left the delta. Load the file's published bitmap, and ask for the rest.
     Gone,
+    /// An encoded `PageDirectory`, or `None` if the file is too old to have any.
+    PageDirectory(Option<Bytes>),
 }
 
 /// Where a row is.

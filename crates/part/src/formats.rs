@@ -70,6 +70,11 @@ fn key_indexes() {
         .check();
 }
 
+#[test]
+fn page_directories() {
+    Record::stored("page-directory").envelope::<crate::PageDirectory>(file::directory::DIRECTORY).check();
+}
+
 /// Parquet describes its own pages and compression, so those may change freely. What Silt relies on is recorded: the
 /// Parquet type and field id of each column, the size of a block, and the table of contents.
 #[test]

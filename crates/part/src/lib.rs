@@ -15,7 +15,9 @@ mod prefetch;
 pub mod vector;
 
 pub use bitmap::DeleteBitmap;
-pub use file::{BlockEncoder, EncodedBlock, FileLayout, FileWriter, WrittenFile};
+pub use file::{
+    BlockEncoder, ColumnPages, EncodedBlock, FileLayout, FileWriter, PageDirectory, PageLocation, WrittenFile,
+};
 pub use prefetch::{prefetch, prefetch_ahead};
 pub use vector::{Bounds, Vector, VectorBuilder, arrow_type};
 

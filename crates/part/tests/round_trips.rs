@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use silt_core::{Class, ColumnId, ColumnType, Datum, KeyHash, Schema, Value};
-use silt_part::{BLOCK_ROWS, Bounds, FileLayout, FileWriter, Vector, VectorBuilder};
+use silt_part::{BLOCK_ROWS, Bounds, FileLayout, FileWriter, PageDirectory, Vector, VectorBuilder};
 
 fn value(ty: ColumnType) -> BoxedStrategy<Value> {
     let bytes = |bytes: Vec<u8>| Value::Bytes(bytes.into());
@@ -46,10 +46,34 @@ fn bounded(bounds: &Bounds, values: &[Value]) -> bool {
         && (bounds.max == Value::Null || present().all(|datum| bounds.max.as_datum().total_cmp(datum).is_ge()))
 }
 
+/// Reads a column a page at a time, with nothing but the directory. Damage to a page or its dictionary must be noticed.
+fn assert_pages_hold(file: &[u8], directory: &PageDirectory, column: ColumnId, expected: &Vector) {
+    let directory = PageDirectory::decode(&directory.encode()).unwrap();
+    let pages = directory.column(column).unwrap();
+    let read = |range: &std::ops::Range<u64>| file[range.start as usize..range.end as usize].to_vec();
+    let mut row = 0;
+    while row < expected.len() as u32 {
+        let location = pages.page_of(row).unwrap();
+        let intact = [read(&location.dictionary_bytes), read(&location.bytes)];
+        let page = pages.decode(&location, &intact[0], &intact[1]).unwrap();
+        let values = location.rows.clone().map(|row| expected.get(row as usize).to_value());
+        assert!(holds(&page, &Vec::from_iter(values)), "rows {:?}", location.rows);
+        for part in [0, 1] {
+            let mut damaged = intact.clone();
+            let Some(last) = damaged[part].last_mut() else { continue };
+            *last ^= 1;
+            assert!(pages.decode(&location, &damaged[0], &damaged[1]).is_err());
+        }
+        row = location.rows.end;
+    }
+    assert!(pages.page_of(row).is_err());
+}
+
 fn through_a_file(ty: ColumnType, vector: Vector) -> (Vector, Bounds) {
     let mut writer = FileWriter::new(&Schema::new(&[("a.b", ty)], 0)).unwrap();
-    writer.write_block(&[vector]).unwrap();
+    let directory = writer.write_block(std::slice::from_ref(&vector)).unwrap();
     let file = writer.finish().unwrap();
+    assert_pages_hold(&file.bytes, &directory, ColumnId(1), &vector);
     let layout = FileLayout::parse(file.bytes.slice(file.footer.start as usize..), file.footer_checksum).unwrap();
     let range = layout.byte_range(0, ColumnId(1)).unwrap();
     let vector = layout.decode(0, ColumnId(1), file.bytes.slice(range.start as usize..range.end as usize)).unwrap();
@@ -114,19 +138,29 @@ fn long_columns_of_text_survive_a_builder_and_a_file() {
 
 #[test]
 fn a_file_of_several_blocks_is_streamed_and_checked() {
-    let schema = Schema::new(&[("id", ColumnType::BigInt), ("word", ColumnType::Text)], 1);
+    use ColumnType::{BigInt, Double, Int, Text};
+    let schema = Schema::new(&[("id", BigInt), ("word", Text), ("sparse", Int), ("few", Double), ("many", Double)], 1);
     let block = |rows: std::ops::Range<u32>| {
         let words: Vec<_> = rows.clone().map(|row| format!("a rather long word {}", row / 4)).collect();
         [
-            Vector::from_datums(Class::Int, rows.map(|row| Datum::Int(row.into()))),
+            Vector::from_datums(Class::Int, rows.clone().map(|row| Datum::Int(row.into()))),
             Vector::from_datums(Class::Bytes, words.iter().map(|word| Datum::Bytes(word.as_bytes()))),
+            // Its first page has nothing but nulls.
+            Vector::from_datums(
+                Class::Int,
+                rows.clone().map(|row| if row < 20_000 || row % 3 == 0 { Datum::Null } else { Datum::Int(row.into()) }),
+            ),
+            // The library keeps a dictionary for the first of these, and gives up on it for the second.
+            Vector::from_datums(Class::Float, rows.clone().map(|row| Datum::Float((row % 10).into()))),
+            Vector::from_datums(Class::Float, rows.map(|row| Datum::Float(row.into()))),
         ]
     };
     let blocks = [block(0..BLOCK_ROWS), block(BLOCK_ROWS..BLOCK_ROWS + 10)];
     let (mut writer, mut object) = (FileWriter::new(&schema).unwrap(), Vec::new());
+    let mut directories = Vec::new();
     for block in &blocks {
         object.extend(writer.take_bytes());
-        writer.write_block(block).unwrap();
+        directories.push(writer.write_block(block).unwrap());
     }
     let file = writer.finish().unwrap();
     object.extend(&file.bytes);
@@ -138,6 +172,7 @@ fn a_file_of_several_blocks_is_streamed_and_checked() {
     let layout = FileLayout::parse(read(file.footer).into(), file.footer_checksum).unwrap();
     for (block, vectors) in (0..).zip(&blocks) {
         for (column, vector) in schema.columns.iter().zip(vectors) {
+            assert_pages_hold(&object, &directories[block as usize], column.id, vector);
             let mut bytes = read(layout.byte_range(block, column.id).unwrap());
             assert_eq!(&layout.decode(block, column.id, bytes.clone().into()).unwrap(), vector);
             *bytes.last_mut().unwrap() ^= 1;

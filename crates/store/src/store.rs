@@ -141,7 +141,12 @@ impl Store {
 
     /// The bytes of each extent, in the order given. Neighbours are read together, and then share a buffer.
     pub async fn get_extents(&self, extents: &[Extent]) -> Result<Vec<Bytes>> {
-        let spans = coalesce(extents, COALESCE_GAP_BYTES);
+        self.get_extents_with_gaps(extents, COALESCE_GAP_BYTES).await
+    }
+
+    /// As [`Self::get_extents`], for a caller that says how large a gap is worth reading in order to save a request.
+    pub async fn get_extents_with_gaps(&self, extents: &[Extent], gap_bytes: u64) -> Result<Vec<Bytes>> {
+        let spans = coalesce(extents, gap_bytes);
         let reads = Vec::from_iter(spans.iter().map(|span| self.get_extent(&span.extent)));
         let reads = gather(reads, self.sender.settings.max_requests / 4).await?;
         let mut found = vec![Bytes::new(); extents.len()];

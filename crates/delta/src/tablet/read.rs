@@ -72,6 +72,10 @@ impl DeltaTablet {
                 let positions = tombstones.get(dead.clone()).ok_or_else(absent)?;
                 Ok(Found::Ready(Fetched::Tombstones(positions.to_vec())))
             }
+            Want::PageDirectory { file, block } => {
+                let directory = self.files.get(file).ok_or_else(absent)?.index.page_directory(*block)?;
+                Ok(Found::Ready(Fetched::PageDirectory(directory)))
+            }
         }
     }
 

@@ -11,7 +11,7 @@ use silt_core::catalog::File;
 use silt_core::{Datum, Error, Extent, FileId, HashRange, ObjectName, Position, Result, Schema};
 use silt_delta::Marker;
 use silt_part::index::{Entry, IndexWriter};
-use silt_part::{BLOCK_ROWS, EncodedBlock, FileWriter};
+use silt_part::{BLOCK_ROWS, EncodedBlock, FileWriter, PageDirectory};
 
 use super::merge::OutputBlock;
 
@@ -19,6 +19,7 @@ pub(super) struct FileBuilder {
     schema: Arc<Schema>,
     hashes: HashRange,
     parquet: Box<FileWriter>,
+    directories: Vec<PageDirectory>,
     block_bytes: u64,
     rows_are_ended: bool,
     key_bytes: Vec<u8>,
@@ -35,7 +36,16 @@ struct IndexKey {
 impl FileBuilder {
     pub fn new(schema: Arc<Schema>, hashes: HashRange) -> Result<Self> {
         let parquet = Box::new(FileWriter::new(&schema)?);
-        Ok(Self { schema, hashes, parquet, block_bytes: 0, rows_are_ended: false, key_bytes: vec![], keys: vec![] })
+        Ok(Self {
+            schema,
+            hashes,
+            parquet,
+            directories: vec![],
+            block_bytes: 0,
+            rows_are_ended: false,
+            key_bytes: vec![],
+            keys: vec![],
+        })
     }
 
     pub fn keys(&self) -> u64 {
@@ -67,7 +77,7 @@ impl FileBuilder {
         self.block_bytes = self.block_bytes.max(block.plain_bytes);
         self.rows_are_ended = block.picks.len() < BLOCK_ROWS as usize;
         let is_first_of_many = self.parquet.rows() == 0 && !self.rows_are_ended;
-        self.parquet.append(encoded)?;
+        self.directories.push(self.parquet.append(encoded)?);
         if is_first_of_many {
             // Growing by doubling would write the file to fresh memory twice over.
             let block_bytes = self.parquet.size_bytes();
@@ -131,6 +141,7 @@ impl FileBuilder {
             a.prefix.cmp(&b.prefix).then_with(|| bytes(a).cmp(bytes(b))).then_with(|| rank(a).cmp(&rank(b)))
         });
         let mut writer = IndexWriter::default();
+        writer.set_directories(std::mem::take(&mut self.directories));
         for same in self.keys.chunk_by(|a, b| a.prefix == b.prefix && bytes(a) == bytes(b)) {
             if same.get(1).is_some_and(|second| rank(second).is_none()) {
                 return Err(Error::internal(format!("the key {:02x?} has two live rows", bytes(&same[0]))));

@@ -13,7 +13,7 @@ use parquet::file::reader::{ChunkReader, Length};
 use silt_core::error::contain_panics;
 use silt_core::{Class, ColumnId, ColumnType, Error, Result, Value};
 
-use super::{CONTENTS_KEY, StoredVector, TableOfContents};
+use super::{CONTENTS_KEY, StoredVector, TableOfContents, dictionary_type};
 use crate::{BLOCK_ROWS, Bounds, Vector, arrow_type};
 
 /// A parsed footer. Columns go by id; one that the file was written without has no type, bytes or bounds.
@@ -46,10 +46,9 @@ impl FileLayout {
         {
             return Err(Error::corrupt("a file's table of contents disagrees with its footer"));
         }
-        let dictionary = DataType::Dictionary(Box::new(DataType::Int32), Box::new(DataType::Utf8));
         Ok(Self {
             plain: reader_metadata(&parquet, &contents, &DataType::Utf8View)?,
-            dictionary: reader_metadata(&parquet, &contents, &dictionary)?,
+            dictionary: reader_metadata(&parquet, &contents, &dictionary_type())?,
             contents,
         })
     }

@@ -3,24 +3,38 @@
 //! Columns carry their ids as field ids. One key of the footer's metadata adds what Silt needs and Parquet's writer
 //! does not give: a checksum for each column of each block, and bounds that stay true when there are NaNs. The
 //! catalog holds the checksum of the footer, so every byte that is read is checked before it is decoded.
+//!
+//! Scans start from the footer ([`layout`]). Look-ups read single pages, and start from a [`directory`] instead.
 
+pub(crate) mod directory;
 mod layout;
 mod packing;
 mod pages;
 mod writer;
 
+use arrow::datatypes::DataType;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use serde::{Deserialize, Serialize};
 use silt_core::envelope::Format;
 use silt_core::{ColumnId, ColumnType, Error, Result};
 
+pub use self::directory::{ColumnPages, PageDirectory, PageLocation};
 pub use self::layout::FileLayout;
 pub use self::writer::{BlockEncoder, EncodedBlock, FileWriter, WrittenFile};
 use crate::Bounds;
 
 pub(crate) const CONTENTS_KEY: &str = "silt.contents";
 pub(crate) const CONTENTS: Format = Format { name: "a file's table of contents", magic: *b"SFIL" };
+
+/// The most rows in a page of numbers. Smaller pages would save a look-up few bytes, because it reads the gaps between
+/// pages that are close together.
+const PAGE_ROWS: usize = 1 << 14;
+
+/// How text with few distinct values is read.
+fn dictionary_type() -> DataType {
+    DataType::Dictionary(Box::new(DataType::Int32), Box::new(DataType::Utf8))
+}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct TableOfContents {

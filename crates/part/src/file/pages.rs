@@ -15,7 +15,7 @@ use parquet::file::writer::{SerializedPageWriter, TrackedWrite};
 use parquet::schema::types::ColumnDescPtr;
 use silt_core::{Class, Value};
 
-use super::packing;
+use super::{PAGE_ROWS, packing};
 use crate::vector::{Code, Codes, Strings, Values};
 use crate::{Bounds, Vector, with_codes};
 
@@ -29,19 +29,21 @@ const TRIAL_BYTES: usize = 64 << 10;
 pub struct Pages {
     pub bytes: Bytes,
     pub described: ColumnCloseResult,
+    pub sizes: Vec<PageSize>,
+}
+
+/// The size of a page of rows, with its header. These pages end their column, after any dictionary page.
+pub struct PageSize {
+    pub rows: u32,
+    pub size_bytes: u32,
 }
 
 /// `None` if the column is not of a type that is written here.
 pub fn encode(vector: &Vector, bounds: &Bounds, column: ColumnDescPtr) -> Option<Result<Pages>> {
-    let all_rows = |encoding, put: &dyn Fn(&mut Vec<u8>)| data_page(vector, 0..vector.len(), encoding, put);
     Some(match (vector.values(), column.physical_type()) {
         (Values::Ints { min, offsets, .. }, ty @ (Type::INT32 | Type::INT64)) if vector.class() == Class::Int => {
             let ints = not_null(vector, offsets, |offset| min.wrapping_add_unsigned(offset));
-            let page = all_rows(Encoding::DELTA_BINARY_PACKED, &|out| match ty {
-                Type::INT32 => packing::put_deltas(&ints, |a, b| (a as i32).wrapping_sub(b as i32).into(), out),
-                _ => packing::put_deltas(&ints, i64::wrapping_sub, out),
-            });
-            write([page].into_iter(), vector, bounds, column)
+            write(int_pages(vector, &ints, ty), vector, bounds, column)
         }
         (Values::Dictionary { words, codes }, Type::BYTE_ARRAY) => {
             let mut buf = Vec::new();
@@ -49,7 +51,8 @@ pub fn encode(vector: &Vector, bounds: &Bounds, column: ColumnDescPtr) -> Option
             let (buf, num_values) = (buf.into(), words.len() as u32);
             let dictionary = Page::DictionaryPage { buf, num_values, encoding: Encoding::PLAIN, is_sorted: false };
             let put = |out: &mut _| packing::put_codes(not_null(vector, codes, |code| code), words.len(), out);
-            write([dictionary, all_rows(Encoding::RLE_DICTIONARY, &put)].into_iter(), vector, bounds, column)
+            let codes = data_page(vector, 0..vector.len(), Encoding::RLE_DICTIONARY, &put);
+            write([dictionary, codes].into_iter(), vector, bounds, column)
         }
         (Values::Strings(strings), Type::BYTE_ARRAY) => write(text_pages(vector, strings), vector, bounds, column),
         _ => return None,
@@ -60,6 +63,19 @@ fn not_null<T>(vector: &Vector, codes: &Codes, value: impl Fn(u64) -> T) -> Vec<
     with_codes!(codes, codes => match vector.nulls() {
         None => codes.iter().map(|code| value(code.wide())).collect(),
         Some(nulls) => nulls.valid_indices().map(|row| value(codes[row].wide())).collect(),
+    })
+}
+
+/// `ints` are the values of the rows that are not null.
+fn int_pages(vector: &Vector, mut ints: &[i64], ty: Type) -> impl Iterator<Item = Page> {
+    (0..vector.len()).step_by(PAGE_ROWS).map(move |start| {
+        let rows = start..(start + PAGE_ROWS).min(vector.len());
+        let nulls = vector.nulls().map_or(0, |nulls| nulls.slice(start, rows.len()).null_count());
+        let own = ints.split_off(..rows.len() - nulls).expect("each row is null or has a value");
+        data_page(vector, rows, Encoding::DELTA_BINARY_PACKED, &|out| match ty {
+            Type::INT32 => packing::put_deltas(own, |a, b| (a as i32).wrapping_sub(b as i32).into(), out),
+            _ => packing::put_deltas(own, i64::wrapping_sub, out),
+        })
     })
 }
 
@@ -121,6 +137,7 @@ fn write(
     let mut encodings = vec![Encoding::RLE];
     let mut uncompressed_bytes = 0;
     let mut dictionary_bytes = None;
+    let mut sizes = Vec::new();
     for page in tried.chain(rest) {
         let page = page?;
         let is_dictionary = page.compressed_page().is_dictionary_page();
@@ -128,6 +145,9 @@ fn write(
         let written = writer.write_page(page)?;
         uncompressed_bytes += written.uncompressed_size;
         dictionary_bytes = dictionary_bytes.or(is_dictionary.then_some(written.bytes_written));
+        if !is_dictionary {
+            sizes.push(PageSize { rows: written.num_values, size_bytes: written.bytes_written as u32 });
+        }
     }
     let bytes = Bytes::from(sink.into_inner()?);
     let metadata = ColumnChunkMetaData::builder(column.clone())
@@ -148,7 +168,7 @@ fn write(
         column_index: None,
         offset_index: None,
     };
-    Ok(Pages { bytes, described })
+    Ok(Pages { bytes, described, sizes })
 }
 
 fn uncompressed(page: Page) -> CompressedPage {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema as ArrowSchema, SchemaRef};
 use bytes::Bytes;
+use itertools::izip;
 use parquet::arrow::arrow_writer::{ArrowColumnChunk, ArrowRowGroupWriterFactory, ArrowWriterOptions, compute_leaves};
 use parquet::arrow::{ArrowWriter, PARQUET_FIELD_ID_META_KEY};
 use parquet::basic::Compression;
@@ -15,8 +16,9 @@ use parquet::schema::types::SchemaDescriptor;
 use silt_core::catalog::ColumnStats;
 use silt_core::{ColumnType, Error, Result, Schema};
 
-use super::pages::{self, Pages};
-use super::{CONTENTS_KEY, StoredVector, TableOfContents};
+use super::directory::{ColumnPages, PageDirectory, StoredPage};
+use super::pages::{self, PageSize, Pages};
+use super::{CONTENTS_KEY, PAGE_ROWS, StoredVector, TableOfContents};
 use crate::vector::Values;
 use crate::{BLOCK_ROWS, Bounds, Vector, arrow_type};
 
@@ -48,7 +50,7 @@ pub struct EncodedBlock {
 
 enum EncodedColumn {
     Ours(Pages),
-    Library(ArrowColumnChunk),
+    Library(ArrowColumnChunk, Vec<PageSize>),
 }
 
 /// A finished file, and what the catalog should say of it.
@@ -105,33 +107,41 @@ impl FileWriter {
     }
 
     /// Encodes and appends a block: a vector for each column, in schema order.
-    pub fn write_block(&mut self, vectors: &[Vector]) -> Result<()> {
+    pub fn write_block(&mut self, vectors: &[Vector]) -> Result<PageDirectory> {
         self.append(self.encoder.encode(vectors)?)
     }
 
-    /// Only a file's last block may be short of [`BLOCK_ROWS`].
-    pub fn append(&mut self, block: EncodedBlock) -> Result<()> {
+    /// Only a file's last block may be short of [`BLOCK_ROWS`]. The directory that it returns belongs in the key index.
+    pub fn append(&mut self, block: EncodedBlock) -> Result<PageDirectory> {
         assert!(self.rows.is_multiple_of(BLOCK_ROWS), "a block follows one that was not full");
         let mut group = self.parquet.next_row_group().map_err(Error::internal)?;
         let mut described = Vec::new();
         for (chunk, bounds, is_dictionary) in block.columns {
-            let appended = match chunk {
-                EncodedColumn::Ours(pages) => group.append_column(&pages.bytes, pages.described),
-                EncodedColumn::Library(chunk) => chunk.append_to_row_group(&mut group),
+            let (appended, sizes) = match chunk {
+                EncodedColumn::Ours(pages) => (group.append_column(&pages.bytes, pages.described), pages.sizes),
+                EncodedColumn::Library(chunk, sizes) => (chunk.append_to_row_group(&mut group), sizes),
             };
             appended.map_err(Error::internal)?;
-            described.push((bounds, is_dictionary));
+            described.push((bounds, is_dictionary, sizes));
         }
         let group = group.close().map_err(Error::internal)?;
         self.parquet.flush()?;
-        let stored = group.columns().iter().zip(described).map(|(chunk, (bounds, is_dictionary))| {
+        let mut vectors = Vec::new();
+        let mut columns = Vec::new();
+        for (chunk, (bounds, is_dictionary, sizes), &(id, ty)) in
+            izip!(group.columns(), described, &self.contents.columns)
+        {
             let (start, len) = chunk.byte_range();
             let written = &self.parquet.inner()[(start - self.taken_bytes) as usize..][..len as usize];
-            StoredVector { bytes: start..start + len, checksum: crc32fast::hash(written), bounds, is_dictionary }
-        });
-        self.contents.blocks.push(stored.collect());
+            let checksum = crc32fast::hash(written);
+            vectors.push(StoredVector { bytes: start..start + len, checksum, bounds, is_dictionary });
+            let (dictionary, pages) = stored_pages(written, &sizes);
+            let is_compressed = chunk.compression() != Compression::UNCOMPRESSED;
+            columns.push(ColumnPages { id, ty, is_compressed, is_dictionary, start, dictionary, pages });
+        }
+        self.contents.blocks.push(vectors);
         self.rows += block.rows;
-        Ok(())
+        Ok(PageDirectory { columns })
     }
 
     /// The bytes written since the last call, for a caller that uploads as it goes.
@@ -178,18 +188,42 @@ impl BlockEncoder {
             for leaf in compute_leaves(self.schema.field(index), &vector.to_arrow(ty)?).map_err(Error::internal)? {
                 writer.write(&leaf).map_err(Error::internal)?;
             }
-            Ok((EncodedColumn::Library(writer.close().map_err(Error::internal)?), bounds, is_dictionary))
+            let mut chunk = writer.close().map_err(Error::internal)?;
+            let sizes = take_page_sizes(&mut chunk, rows as u32);
+            Ok((EncodedColumn::Library(chunk, sizes), bounds, is_dictionary))
         });
         Ok(EncodedBlock { rows: rows as u32, columns: columns.collect::<Result<_>>()? })
     }
+}
+
+/// Takes the library's offset index out of a column, because the page directory has the same and the checksums too.
+fn take_page_sizes(chunk: &mut ArrowColumnChunk, rows: u32) -> Vec<PageSize> {
+    let index = chunk.close_mut().offset_index.take().expect("the writer's properties ask for an offset index");
+    let ends = index.page_locations.iter().skip(1).map(|next| next.first_row_index as u32).chain([rows]);
+    let sizes = index.page_locations.iter().zip(ends).map(|(page, end)| PageSize {
+        rows: end - page.first_row_index as u32,
+        size_bytes: page.compressed_page_size as u32,
+    });
+    sizes.collect()
+}
+
+/// Divides a column's bytes into its dictionary page, if it has one, and its other pages.
+fn stored_pages(column: &[u8], sizes: &[PageSize]) -> (Option<StoredPage>, Vec<StoredPage>) {
+    let stored =
+        |rows, bytes: &[u8]| StoredPage { rows, size_bytes: bytes.len() as u32, checksum: crc32fast::hash(bytes) };
+    let page_bytes: usize = sizes.iter().map(|page| page.size_bytes as usize).sum();
+    let (dictionary, mut rest) = column.split_at(column.len() - page_bytes);
+    let pages = sizes.iter().map(|page| {
+        stored(page.rows, rest.split_off(..page.size_bytes as usize).expect("the sizes add up to what is left"))
+    });
+    ((!dictionary.is_empty()).then(|| stored(0, dictionary)), pages.collect())
 }
 
 fn properties() -> WriterProperties {
     WriterProperties::builder()
         .set_compression(Compression::LZ4_RAW)
         .set_statistics_enabled(EnabledStatistics::Chunk)
-        .set_offset_index_disabled(true)
-        .set_data_page_row_count_limit(BLOCK_ROWS as usize)
+        .set_data_page_row_count_limit(PAGE_ROWS)
         .set_dictionary_page_size_limit(DICTIONARY_PAGE_BYTES)
         .build()
 }

@@ -3,13 +3,16 @@
 //! It is a tree of three levels of pages, each in its own checksummed envelope:
 //!
 //! ```text
-//! leaf leaf … branch   leaf leaf … branch   …   root   the root's size (4)
+//! leaf leaf … branch   leaf leaf … branch   …   directory directory …   root   the root's size (4)
 //! └─ 8,192 keys ───┘
 //! ```
 //!
 //! A leaf has 256 keys with their entries. A branch has the first key of each of its leaves, and a filter over all
 //! their keys. No page need stay in memory. Filters follow key ranges, so where keys rise with time, those of
 //! old keys go cold and can be evicted. A key that is absent nearly always stops at the branch.
+//!
+//! The index also carries the [page directory](crate::PageDirectory) of each of the file's blocks. The root has no
+//! filter, and in its place has the offsets that bound those directories. An index from before data version 5 has none.
 
 mod filter;
 pub(crate) mod page;

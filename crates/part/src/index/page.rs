@@ -155,6 +155,12 @@ impl Page {
     }
 
     #[inline]
+    /// For the root: where the page directory of each block is.
+    pub(super) fn directory_bounds(&self) -> impl Iterator<Item = Range<u64>> {
+        let (offsets, _) = self.slice(&self.header.filter).as_chunks::<8>();
+        offsets.as_chunks::<2>().0.iter().map(|&[start, end]| u64::from_le_bytes(start)..u64::from_le_bytes(end))
+    }
+
     pub(super) fn filter_block(&self, hash: KeyHash) -> FilterBlock<'_> {
         FilterBlock::of(self.slice(&self.header.filter), hash)
     }

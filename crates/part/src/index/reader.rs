@@ -9,7 +9,7 @@ use silt_core::{Error, KeyHash, Position, Result, UnixMillis};
 use super::page::{Page, head};
 use super::resident::{Children, PageBudget, ResidentPage};
 use super::{DELETED_AT, Entry, MARKER, OFFSET, POSITION, SIZE, VERSION};
-use crate::prefetch;
+use crate::{PageDirectory, prefetch};
 
 /// How many keys descend the tree together (group prefetching). What is prefetched for them fits in the L1 cache.
 const KEYS_PER_GROUP: usize = 128;
@@ -82,9 +82,26 @@ impl IndexReader {
         })
     }
 
+    /// The encoded [`PageDirectory`] of one of the file's blocks, or `None` if the index is too old to have any.
+    pub fn page_directory(&self, block: u32) -> Result<Option<Bytes>> {
+        let bounds = self.noting_damage(self.read_root())?.directory_bounds().nth(block as usize);
+        self.noting_damage(bounds.map(|bounds| self.read_directory(bounds)).transpose())
+    }
+
     /// Checks every checksum.
     pub fn verify(&self) -> Result<()> {
+        for bounds in self.read_root()?.directory_bounds() {
+            self.read_directory(bounds)?;
+        }
         self.for_each_leaf(|_| {})
+    }
+
+    fn read_directory(&self, bounds: Range<u64>) -> Result<Bytes> {
+        if bounds.is_empty() || bounds.end > self.size_bytes {
+            return Err(Error::corrupt("a key index points past its end"));
+        }
+        let bytes = self.source.read(bounds)?;
+        PageDirectory::decode(&bytes).map(|_| bytes)
     }
 
     fn for_each_leaf(&self, mut visit: impl FnMut(&Page)) -> Result<()> {
@@ -98,7 +115,7 @@ impl IndexReader {
         Ok(())
     }
 
-    fn noting_damage(&self, page: Result<Page>) -> Result<Page> {
+    fn noting_damage<T>(&self, page: Result<T>) -> Result<T> {
         if page.is_err() {
             self.source.note_damage();
         }

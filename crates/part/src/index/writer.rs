@@ -8,6 +8,7 @@ use silt_core::{Error, KeyHash, ObjectName, Result};
 
 use super::page::PageBuilder;
 use super::{DELETED_AT, Entry, MARKER, POSITION, filter};
+use crate::PageDirectory;
 
 const LEAF_KEYS: usize = 256;
 /// Ends a leaf of long keys early, so that a probe never reads much.
@@ -24,6 +25,7 @@ pub struct IndexWriter {
     first_key: Option<Bytes>,
     last_key: Vec<u8>,
     markers: u32,
+    directories: Vec<PageDirectory>,
 }
 
 impl IndexWriter {
@@ -50,11 +52,17 @@ impl IndexWriter {
         Ok(())
     }
 
+    /// Gives the page directory of each of the file's blocks, in order.
+    pub fn set_directories(&mut self, directories: Vec<PageDirectory>) {
+        self.directories = directories;
+    }
+
     /// The index, and what the catalog should say of it once it is stored as `object`.
     pub fn finish(mut self, object: ObjectName) -> (Bytes, KeyIndex) {
         self.end_branch();
+        let directory_bounds = self.write_directories();
         let start = self.out.len();
-        self.root.write(&[], &mut self.out);
+        self.root.write(&directory_bounds, &mut self.out);
         let root_bytes = (self.out.len() - start) as u32;
         self.out.extend_from_slice(&root_bytes.to_le_bytes());
         let index = KeyIndex {
@@ -65,6 +73,17 @@ impl IndexWriter {
             last_key: self.last_key.into(),
         };
         (self.out.into(), index)
+    }
+
+    /// Returns the offsets at which each directory starts and ends, as eight bytes each.
+    fn write_directories(&mut self) -> Vec<u8> {
+        let mut bounds = Vec::new();
+        for directory in &self.directories {
+            bounds.extend_from_slice(&(self.out.len() as u64).to_le_bytes());
+            self.out.extend_from_slice(&directory.encode());
+            bounds.extend_from_slice(&(self.out.len() as u64).to_le_bytes());
+        }
+        bounds
     }
 
     fn end_leaf(&mut self) {

@@ -153,6 +153,11 @@ impl Distribution {
             warming: Warming::new(loader),
         }));
         routes.on(&this, Self::warm_output);
+        let weak = Arc::downgrade(&this.0);
+        this.0.reader.share_lookups(routes, move |part, block| {
+            let this = Self(weak.upgrade()?);
+            this.placement().holder(part, block, &this.0.me.name).filter(|holder| holder.name != this.0.me.name)
+        });
         routes.on(&this, Self::run_assignment);
         routes.on(&this, Self::next_page);
         routes.on(&this, Self::drop_pages);

@@ -22,7 +22,8 @@ use crate::reader::{BlockId, Footer, LiveMask, Part, ReadContext, TombstonePrefi
 /// How much of the tablets' last chunks a scan fetches before it has planned its blocks.
 const NEWEST_CHUNKS_BYTES: u64 = 128 << 20;
 
-/// Some columns of one block at one snapshot, still in their narrow codes.
+/// Some columns of one block at one snapshot, still in their narrow codes. For a look-up by key it has only the rows
+/// that were found, and `id.rows` is their number.
 pub struct ScanBlock {
     pub id: BlockId,
     /// One for each column of the scan, in the column's present type. A vector may go on past `id.rows`, if a later
@@ -67,9 +68,10 @@ pub(super) async fn plan_blocks(
     context: &ReadContext,
     counters: &ScanCounters,
 ) -> Result<BlocksByPartition> {
-    // A count of rows needs nothing from a file but its tombstones.
+    // A count of rows needs nothing from a file but its tombstones, and a look-up may do without the footer.
+    let needs_footers = !spec.columns.is_empty() && !spec.is_lookup();
     let footer = async |slice: &PartSlice| {
-        if spec.columns.is_empty() { Ok(None) } else { context.footer(&slice.part).await }
+        if needs_footers { context.footer(&slice.part).await } else { Ok(None) }
     };
     let masked = spec.slices.iter().filter(|slice| matches!(slice.rows, SliceRows::LiveIn(_)));
     let masked: Vec<_> = masked.map(|slice| slice.part.clone()).collect();
@@ -98,7 +100,8 @@ pub(super) async fn plan_blocks(
             }
             counters.dead_rows_skipped.add(dead);
             if live_rows > 0 {
-                planned.push(PlannedBlock { size_bytes: guess_size(spec, &id), id, live, live_rows });
+                let size_bytes = if needs_footers { guess_size(spec, &id) } else { 0 };
+                planned.push(PlannedBlock { size_bytes, id, live, live_rows });
             }
         }
         if planned.len() > before {

@@ -130,6 +130,10 @@ impl ScanExec {
     /// Whether this node has cached at least three quarters of the blocks that the scan would read from the store. To
     /// find those it plans the scan, which may fetch footers and tombstones.
     pub async fn is_mostly_cached(&self) -> Result<bool> {
+        // A look-up costs about the same on any node, and its blocks have no footers to ask.
+        if self.spec.is_lookup() {
+            return Ok(true);
+        }
         let planned = self.plan_blocks().await?;
         let context = &self.shared.get_or_init(|| self.start()).context;
         let blocks = || planned.iter().flatten();

@@ -17,7 +17,7 @@ use silt_host::Reservation;
 
 use super::blocks::{PlannedBlock, ScanBlock};
 use super::spec::ScanSpec;
-use crate::reader::ReadContext;
+use crate::reader::{BLOCKS_AT_ONCE, BlockId, BlockRows, ReadContext};
 
 /// Blocks are fetched in batches of about this size.
 const BATCH_BYTES: u64 = 4 << 20;
@@ -51,6 +51,9 @@ pub(super) fn read(
     context: ReadContext,
     planned: Vec<PlannedBlock>,
 ) -> BoxStream<'static, Result<ScanBlock>> {
+    if spec.is_lookup() {
+        return read_picked(spec, context, planned);
+    }
     let largest_batch = planned.iter().map(|block| block.size_bytes).fold(BATCH_BYTES, u64::max);
     let max_batches = (READ_AHEAD_BYTES / largest_batch / spec.partitions as u64).max(MIN_WINDOW_BATCHES) as usize;
     let window = Window { spec, context, rest: planned.into(), batches: VecDeque::new(), max_batches, consuming: None };
@@ -61,6 +64,29 @@ pub(super) fn read(
         Ok(Some((stream::iter(blocks), window)))
     });
     batches.try_flatten().boxed()
+}
+
+/// Reads the rows that a look-up has found. Each block that it returns has only those rows.
+fn read_picked(
+    spec: Arc<ScanSpec>,
+    context: ReadContext,
+    planned: Vec<PlannedBlock>,
+) -> BoxStream<'static, Result<ScanBlock>> {
+    let shared = spec.clone();
+    let load = move |PlannedBlock { id, live, .. }| {
+        let (spec, context) = (shared.clone(), context.clone());
+        let load = async move {
+            let rows = live.map_or_else(|| (0..id.rows).collect(), |live| live.set_indices_u32().collect());
+            let wanted = BlockRows { table: spec.table, part: id.part.clone(), block: id.block, rows };
+            let vectors = context.pick_rows(&wanted, &spec.columns).await?.into_iter().map(Arc::new).collect();
+            Ok(vec![ScanBlock { id: BlockId { rows: wanted.rows.len() as u32, ..id }, vectors, live: None }])
+        };
+        start_eagerly(load.boxed())
+    };
+    let blocks = stream::iter(planned).map(load).buffered(BLOCKS_AT_ONCE).map_ok(move |blocks| {
+        stream::iter(Vec::from_iter(blocks.into_iter().filter_map(|block| apply_key_filters(&spec, block).map(Ok))))
+    });
+    blocks.try_flatten().boxed()
 }
 
 impl Window {
@@ -113,11 +139,6 @@ impl Window {
             let (ids, masks): (Vec<_>, Vec<_>) = batch.into_iter().map(|block| (block.id, block.live)).unzip();
             let vectors = context.vectors(&ids, &spec.columns).await?;
             assert_eq!(vectors.len(), ids.len(), "a block without vectors would be skipped silently");
-            if spec.is_lookup() {
-                for (id, read) in ids.iter().zip(&vectors) {
-                    context.note_lookup(spec.table, id, &spec.columns, read);
-                }
-            }
             Ok(itertools::izip!(ids, vectors, masks)
                 .map(|(id, vectors, live)| ScanBlock { id, vectors, live })
                 .collect())

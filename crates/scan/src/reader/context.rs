@@ -10,20 +10,20 @@ use datafusion::physical_plan::metrics::Count;
 use futures::future::{try_join, try_join_all};
 use itertools::{Either, Itertools};
 use metrics::counter;
-use silt_core::{Class, Column, ColumnId, ColumnType, Error, ErrorKind, Extent, Lsn, Result, TableId, TabletId};
+use silt_core::{Class, Column, ColumnId, ColumnType, Error, ErrorKind, Extent, Lsn, Result, TabletId};
 use silt_delta::{Fetched, Want};
 use silt_host::stall::{note_progress, waiting_for};
 use silt_host::{Reservation, memory};
 use silt_part::Vector;
 use silt_store::Store;
 
+use super::TableReader;
 use super::entry::{CacheEntry, CacheItem, Footer, PartCacheKey};
 use super::in_flight::{FetchPermit, ReadPriority};
 use super::parts::{Part, PartOrigin};
-use super::{ReaderState, TableReader};
 
 /// A file of up to this size is fetched whole with its footer, which costs more bytes but saves a round trip.
-const SMALL_FILE_BYTES: u64 = 2 << 20;
+pub(super) const SMALL_FILE_BYTES: u64 = 2 << 20;
 
 /// Counts where a scan's data came from. A vector that another query was already fetching counts as a cache hit.
 #[derive(Clone, Default)]
@@ -227,18 +227,6 @@ impl ReadContext {
         Ok(blocks.iter().map(|block| columns.iter().map(|column| present(block, column)).collect()).collect())
     }
 
-    /// Records that a look-up by key has read this block. The columns that no recent scan has used go on
-    /// [probation](super::probation).
-    pub fn note_lookup(&self, table: TableId, block: &BlockId, columns: &[Column], vectors: &[Arc<Vector>]) {
-        let ReaderState { usage, probation, cache, .. } = &*self.reader.0;
-        let scanned = usage.of(table).map_or(Vec::new(), |used| used.columns);
-        let unscanned =
-            columns.iter().zip(vectors).filter(|(it, _)| block.footer.is_some() && !scanned.contains(&it.id));
-        let size_bytes = unscanned.clone().map(|(_, vector)| vector.size_bytes() as u64).sum();
-        let keys = unscanned.map(|(column, _)| self.vector_key(&(block.clone(), column.id))).collect();
-        probation.note((block.part.id, block.block), keys, size_bytes).iter().for_each(|key| cache.remove(key));
-    }
-
     /// Whether reading these columns of a block would go to the store. A small file is cached with its footer.
     pub fn needs_store(&self, block: &BlockId, columns: &[Column]) -> bool {
         let is_large_file =
@@ -312,10 +300,19 @@ impl ReadContext {
     }
 
     pub(super) async fn read_store(&self, extents: &[Extent]) -> Result<Vec<Bytes>> {
+        self.await_store(extents, self.store.get_extents(extents)).await
+    }
+
+    /// Counts a read of these extents, and waits for it.
+    pub(super) async fn await_store(
+        &self,
+        extents: &[Extent],
+        read: impl Future<Output = Result<Vec<Bytes>>>,
+    ) -> Result<Vec<Bytes>> {
         let size_bytes: u64 = extents.iter().map(Extent::size_bytes).sum();
         self.counters.store_bytes.add(size_bytes as usize);
         counter!("silt_scan_store_bytes_total").increment(size_bytes);
-        self.store.get_extents(extents).await.map_err(|error| match error.kind {
+        read.await.map_err(|error| match error.kind {
             // Past the horizon, a missing object has been garbage collected rather than lost.
             ErrorKind::Corrupt if self.reader.latest_catalog().horizon > self.at => self.too_old(),
             _ => error,
@@ -338,6 +335,7 @@ impl ReadContext {
             Fetched::Rows(vectors) => vectors.iter().map(Bytes::len).sum(),
             Fetched::Tombstones(positions) => size_of_val(&positions[..]),
             Fetched::Gone => 0,
+            Fetched::PageDirectory(directory) => directory.as_ref().map_or(0, Bytes::len),
         };
         let size_bytes: usize = fetched.iter().map(size).sum();
         self.counters.delta_bytes.add(size_bytes);

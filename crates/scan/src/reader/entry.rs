@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use silt_core::{ColumnId, Epoch, Error, PartId, Result};
-use silt_part::{FileLayout, Vector};
+use silt_part::{FileLayout, PageDirectory, Vector};
 use silt_store::Cached;
 
 use super::tombstones::{FlatTombstones, TombstonePrefix};
@@ -20,15 +20,27 @@ pub(super) struct PartCacheKey {
     pub epoch: Epoch,
     pub part: PartId,
     pub item: CacheItem,
-    /// The number of rows in a vector, or the number of tombstones. It is zero for a footer.
+    /// The number of rows in a vector, or the number of tombstones. It is zero for a footer or a directory.
     pub length: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) enum CacheItem {
     Footer,
-    Vector { block: u32, column: ColumnId },
+    Vector {
+        block: u32,
+        column: ColumnId,
+    },
     Tombstones,
+    PageDirectory {
+        block: u32,
+    },
+    /// Some rows of a vector, which a look-up has read.
+    Page {
+        block: u32,
+        column: ColumnId,
+        first_row: u32,
+    },
 }
 
 #[derive(Clone)]
@@ -37,6 +49,8 @@ pub(super) enum CacheEntry {
     /// The vector has the type that the column had when the part was written, which may since have been widened.
     Vector(Arc<Vector>),
     Tombstones(TombstonePrefix),
+    /// `None` says that the file is too old to have one.
+    PageDirectory(Option<Arc<PageDirectory>>),
 }
 
 /// A file's footer, and the rest of the file too if it is small.
@@ -71,6 +85,11 @@ impl CacheEntry {
         vector
     }
 
+    pub fn into_page_directory(self) -> Option<Arc<PageDirectory>> {
+        let Self::PageDirectory(directory) = self else { unreachable!("a directory's key holds a directory") };
+        directory
+    }
+
     pub fn into_tombstones(self) -> TombstonePrefix {
         let Self::Tombstones(tombstones) = self else { unreachable!("the key of tombstones holds tombstones") };
         tombstones
@@ -83,6 +102,7 @@ pub(super) type StoredFooter = (Bytes, usize, u32);
 const FOOTER: u8 = 0;
 const VECTOR: u8 = 1;
 const TOMBSTONES: u8 = 2;
+const PAGE_DIRECTORY: u8 = 3;
 
 impl Cached for CacheEntry {
     fn weight_bytes(&self) -> usize {
@@ -90,6 +110,7 @@ impl Cached for CacheEntry {
             Self::Footer(footer) => footer.layout.size_bytes() + footer.bytes.len(),
             Self::Vector(vector) => vector.size_bytes(),
             Self::Tombstones(tombstones) => tombstones.size_bytes,
+            Self::PageDirectory(directory) => directory.as_ref().map_or(0, |directory| directory.size_bytes()),
         }
     }
 
@@ -100,6 +121,10 @@ impl Cached for CacheEntry {
             Self::Vector(vector) => {
                 out.push(VECTOR);
                 return vector.encode(out);
+            }
+            Self::PageDirectory(directory) => {
+                out.push(PAGE_DIRECTORY);
+                return out.extend(directory.iter().flat_map(|directory| directory.encode()));
             }
         };
         written.expect("writing to memory cannot fail");
@@ -115,6 +140,8 @@ impl Cached for CacheEntry {
             Some((&TOMBSTONES, rest)) => {
                 Self::Tombstones(postcard::from_bytes::<FlatTombstones>(rest).map_err(Error::corrupt)?.try_into()?)
             }
+            Some((&PAGE_DIRECTORY, [])) => Self::PageDirectory(None),
+            Some((&PAGE_DIRECTORY, rest)) => Self::PageDirectory(Some(Arc::new(PageDirectory::decode(rest)?))),
             _ => return Err(Error::corrupt("a cache entry of no known kind")),
         })
     }

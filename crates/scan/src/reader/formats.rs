@@ -7,6 +7,7 @@ use silt_part::Vector;
 use silt_store::Cached;
 
 use super::entry::{CacheEntry, StoredFooter};
+use super::holders::PickRows;
 use super::peers::Borrow;
 use super::tombstones::{FlatTombstones, TombstonePrefix};
 
@@ -23,6 +24,7 @@ fn cache_entries() {
     let round_trip = |bytes: &[u8]| -> Result<Bytes> { Ok(encode(&CacheEntry::decode(bytes)?)) };
     Record::sent("cache")
         .request::<Borrow>()
+        .request::<PickRows>()
         .postcard::<StoredFooter>("footer")
         .postcard::<FlatTombstones>("masks")
         .sample("vector", vector.clone(), vector, round_trip)

@@ -1,4 +1,4 @@
-//! Look-ups by primary key. The delta's key index gives each row's part and position, and only those blocks are read.
+//! Look-ups by primary key. The delta's key index gives each row's part and position, and only those rows are read.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,16 +8,14 @@ use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use silt_core::catalog::Table;
-use silt_core::{Column, Error, PartId, Result, TableId, Value};
+use silt_core::{Error, PartId, Result, TableId, Value};
 use silt_host::stall::waiting_for;
 use silt_part::BLOCK_ROWS;
 
-use super::{BlockId, Part, ReadContext, ReadCounters, ReadSnapshot, TableReader};
+use super::{BlockRows, Part, ReadContext, ReadCounters, ReadSnapshot, TableReader};
 
 /// How many blocks are read concurrently. A block with all its columns can be tens of megabytes.
-const BLOCKS_AT_ONCE: usize = 16;
-/// Up to this many rows of a chunk are fetched one by one, so that a node that only writes does not cache the delta.
-const FEW_ROWS: usize = 64;
+pub(crate) const BLOCKS_AT_ONCE: usize = 16;
 
 /// The keys that were found in one part.
 pub struct LocatedKeys {
@@ -40,7 +38,7 @@ impl TableReader {
         let mut reads = Vec::new();
         for LocatedKeys { part, rows } in &found {
             for rows in rows.chunk_by(|a, b| a.0 / BLOCK_ROWS == b.0 / BLOCK_ROWS) {
-                reads.push(context.rows_of_block(part, rows, &table.schema.columns));
+                reads.push(context.rows_of_block(table, part, rows));
             }
         }
         let mut reads = stream::iter(reads).buffer_unordered(BLOCKS_AT_ONCE);
@@ -92,40 +90,17 @@ impl TableReader {
 }
 
 impl ReadContext {
+    /// Reads rows that are all in one block, and returns each with the index of its key.
     async fn rows_of_block(
         &self,
+        table: &Table,
         part: &Arc<Part>,
-        rows: &[(u32, usize)],
-        columns: &[Column],
+        found: &[(u32, usize)],
     ) -> Result<Vec<(usize, Vec<Value>)>> {
-        let block = rows[0].0 / BLOCK_ROWS;
-        let id = BlockId { part: part.clone(), block, rows: part.block_rows(block), footer: self.footer(part).await? };
-        let is_cached =
-            |column: &Column| self.reader.0.prefixes.peek(&self.vector_key(&(id.clone(), column.id))).is_some();
-        if id.footer.is_none() && rows.len() <= FEW_ROWS && !columns.iter().all(is_cached) {
-            return self.rows_of_chunk(&id, rows, columns).await;
-        }
-        let vectors = self.vectors(&[id], columns).await?.remove(0);
-        let row = |position: u32| {
-            vectors.iter().map(|vector| vector.get((position % BLOCK_ROWS) as usize).to_value()).collect()
-        };
-        Ok(rows.iter().map(|&(position, key)| (key, row(position))).collect())
-    }
-
-    async fn rows_of_chunk(
-        &self,
-        id: &BlockId,
-        rows: &[(u32, usize)],
-        columns: &[Column],
-    ) -> Result<Vec<(usize, Vec<Value>)>> {
-        let written = columns.iter().filter(|column| id.written_as(column.id).is_some()).collect_vec();
-        let ids = rows.iter().cartesian_product(&written);
-        let ranges = ids.map(|(&(position, _), column)| (id.part.clone(), column.id, position..position + 1)).collect();
-        let mut fetched = self.fetch_rows(ranges).await?.into_iter();
-        let mut value = |column: &Column| match id.written_as(column.id) {
-            Some(ty) => ty.widen(fetched.next().expect("it was asked for").get(0), column.ty).to_value(),
-            None => column.backfill.clone(),
-        };
-        Ok(rows.iter().map(|&(_, key)| (key, columns.iter().map(&mut value).collect())).collect())
+        let rows = found.iter().map(|(position, _)| position % BLOCK_ROWS).collect();
+        let wanted = BlockRows { table: table.id, part: part.clone(), block: found[0].0 / BLOCK_ROWS, rows };
+        let vectors = self.pick_rows(&wanted, &table.schema.columns).await?;
+        let values = |row| vectors.iter().map(|vector| vector.get(row).to_value()).collect();
+        Ok(found.iter().enumerate().map(|(row, &(_, key))| (key, values(row))).collect())
     }
 }

@@ -14,6 +14,9 @@
 //! 4. [`tails`] fetches the rows and tombstones that the delta has gained. [`prefixes`] makes concurrent queries share
 //!    those fetches, and [`tombstones`] turns the tombstones into masks of live rows.
 //!
+//! A look-up reads only its own rows ([`picking`]): from the cache, from the node that holds their block ([`holders`]),
+//! or from single [`pages`] in the store.
+//!
 //! Three more steer the cache: [`cached_parts`] evicts retired parts, [`probation`] evicts blocks that only one look-up
 //! has read, and [`usage`] records which columns this node has just scanned. For cache warming, [`recorder`] adds to the
 //! heat map, and [`preload`] fetches entries that no query has asked for yet.
@@ -23,10 +26,13 @@ mod context;
 mod entry;
 #[cfg(test)]
 mod formats;
+mod holders;
 mod in_flight;
 mod keys;
+mod pages;
 mod parts;
 mod peers;
+mod picking;
 mod pins;
 mod prefixes;
 mod preload;
@@ -38,7 +44,7 @@ mod usage;
 
 use std::convert::Infallible;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use silt_core::catalog::{Catalog, Table};
@@ -55,13 +61,16 @@ pub(crate) use self::context::VectorId;
 pub use self::context::{BlockId, ReadContext, ReadCounters};
 pub use self::entry::Footer;
 use self::entry::PartCache;
+use self::holders::FindHolder;
 use self::in_flight::InFlight;
 pub use self::in_flight::{FetchPermit, ReadPriority};
+pub(crate) use self::keys::BLOCKS_AT_ONCE;
 pub use self::keys::LocatedKeys;
 use self::parts::PartListings;
 pub(crate) use self::parts::newest_value;
 pub use self::parts::{Part, PartView, TableView};
 pub(crate) use self::peers::Urgency;
+pub use self::picking::BlockRows;
 use self::pins::Pins;
 pub use self::pins::{DeferredPin, ReadSnapshot};
 use self::prefixes::Prefixes;
@@ -94,6 +103,7 @@ struct ReaderState {
     cached_parts: CachedParts,
     probation: Probation,
     footer_prefetches: Arc<Semaphore>,
+    find_holder: OnceLock<FindHolder>,
     pins: Pins,
     usage: ColumnUsage,
     recorder: HeatRecorder,
@@ -130,6 +140,7 @@ impl TableReader {
             cached_parts: CachedParts::default(),
             probation: Probation::new(size.memory_bytes),
             footer_prefetches: Arc::new(Semaphore::new(MAX_FOOTER_PREFETCHES)),
+            find_holder: OnceLock::new(),
             pins: Pins::default(),
             usage: ColumnUsage::default(),
             recorder: HeatRecorder::default(),

@@ -115,7 +115,9 @@ impl TableReader {
             CacheItem::Tombstones => {
                 self.0.prefixes.peek(key)?.into_tombstones().first(key.length).map(CacheEntry::Tombstones)
             }
-            CacheItem::Footer | CacheItem::Vector { .. } => self.0.cache.get_without_fetching(key).await,
+            CacheItem::Footer | CacheItem::Vector { .. } | CacheItem::PageDirectory { .. } | CacheItem::Page { .. } => {
+                self.0.cache.get_without_fetching(key).await
+            }
         }
     }
 

@@ -1,6 +1,6 @@
 //! Keeps look-ups by key from filling the cache.
 //!
-//! Reading one row of a file means reading its whole block, which may be megabytes in columns that no scan uses. One
+//! Reading one row of a file means reading a page of each column, or even its whole block, which no scan may use. One
 //! random look-up a second would soon take more memory than all the dashboards. So a block that has had only one
 //! look-up is on probation, and all such blocks together get a small fraction of the cache, first in, first out. A
 //! second look-up promotes the block to an ordinary cache entry.

@@ -76,7 +76,7 @@ impl ReadContext {
         let fetched = waiting_for(|| self.describe_parts(ranges.iter().map(|range| &*range.0)), self.read_delta(wants));
         let mut encoded = fetched.await?.into_iter().flat_map(|fetched| match fetched {
             Fetched::Rows(vectors) => vectors,
-            Fetched::Tombstones(_) | Fetched::Gone => Vec::new(),
+            Fetched::Tombstones(_) | Fetched::Gone | Fetched::PageDirectory(_) => Vec::new(),
         });
         let decode =
             |(part, _, rows): (Arc<Part>, _, Range<u32>)| match encoded.next().map(|bytes| Vector::decode(&bytes)) {

@@ -18,6 +18,7 @@ mod hedging;
 mod local_files;
 mod log_disks;
 mod logins;
+mod lookups;
 mod memory;
 mod memory_limit;
 mod objects;

@@ -1,0 +1,121 @@
+//! What a look-up by key costs when it misses the caches, by the counters of the store's emulator.
+
+use std::time::Duration;
+
+use tokio_postgres::Client;
+
+use crate::harness::{Cluster, eventually, rows};
+use crate::scans::NO_TOP_UPS;
+
+const ROWS: i64 = 200_000;
+/// Narrow and wide integers, nulls, a dictionary, long text, and types that the Parquet library encodes.
+const COLUMNS: &str = "k::bigint AS k, (k * 2654435761 % 1000003)::int AS a, \
+    CASE WHEN k % 3 > 0 THEN k * k * 7919 % 2147483647 END::bigint AS b, 'word ' || (k % 50)::text AS c, \
+    md5(k::text) AS d, CASE WHEN k % 7 > 0 THEN md5((k + 1)::text) || md5((k + 2)::text) END AS e, \
+    k::double precision / 7 AS f, (k * 37 % 100003)::numeric(20, 2) AS g, k % 2 = 0 AS h";
+
+/// A cluster with one table, in one large file that no query node has read.
+async fn with_a_folded_table() -> (Cluster, Client) {
+    let cluster =
+        Cluster::with(&["--store=emulator", "--calm", "--query-nodes=3", "--set=fold.max_tablets=1", NO_TOP_UPS]).await;
+    let client = cluster.client(0).await;
+    let create = "CREATE TABLE t (k BIGINT PRIMARY KEY, a INT, b BIGINT, c TEXT, d TEXT, e TEXT, \
+        f DOUBLE PRECISION, g NUMERIC(20, 2), h BOOLEAN) WITH (tablets = 1)";
+    rows(&client, create).await;
+    rows(&client, &format!("INSERT INTO t SELECT {COLUMNS} FROM generate_series(0, {ROWS} - 1) k")).await;
+    rows(&client, "CHECKPOINT").await;
+    (cluster, client)
+}
+
+/// How many reads the store has served, and how many bytes.
+async fn reads(cluster: &Cluster) -> (u64, u64) {
+    let stats = cluster.emulator_stats().await;
+    (stats["gets"].as_u64().unwrap(), stats["bytes_read"].as_u64().unwrap())
+}
+
+async fn look_up(client: &Client, keys: &[i64]) {
+    let keys = Vec::from_iter(keys.iter().map(i64::to_string)).join(", ");
+    let expected = format!("SELECT {COLUMNS} FROM unnest(ARRAY[{keys}]::bigint[]) k ORDER BY 1");
+    assert_eq!(
+        rows(client, &format!("SELECT * FROM t WHERE k IN ({keys}) ORDER BY k")).await,
+        rows(client, &expected).await
+    );
+}
+
+#[tokio::test]
+async fn a_cold_lookup_waits_for_the_store_once_and_reads_little() {
+    let (cluster, client) = with_a_folded_table().await;
+    for key in [5, 70_000, ROWS - 1] {
+        let before = reads(&cluster).await;
+        look_up(&client, &[key]).await;
+        let after = reads(&cluster).await;
+        println!("key {key}: {} requests and {} bytes", after.0 - before.0, after.1 - before.1);
+        assert!(after.1 > before.1 && after.1 - before.1 < 2_000_000);
+        look_up(&client, &[key]).await;
+        assert_eq!(reads(&cluster).await, after, "the pages should have been cached");
+    }
+
+    // Every byte that the look-up needs is asked for while the store answers nothing, so none depends on another.
+    let asked_bytes = async || cluster.metric("query-2", "silt_scan_store_bytes_total").await;
+    let other = cluster.client(1).await;
+    let before = asked_bytes().await;
+    cluster.faults(r#"{"outage": true}"#).await;
+    let meanwhile = async {
+        eventually("the store is asked", async || (asked_bytes().await > before).then_some(())).await;
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        let asked = asked_bytes().await;
+        cluster.faults(r#"{"outage": false}"#).await;
+        asked
+    };
+    let ((), asked_at_once) = tokio::join!(look_up(&other, &[140_000]), meanwhile);
+    assert_eq!(asked_bytes().await, asked_at_once);
+
+    // These are the first and last rows of pages and blocks. Then come too many rows for pages to be worth reading.
+    look_up(&other, &[0, 1, 16_383, 16_384, 32_768, 65_535, 65_536, 131_071, 196_608]).await;
+    look_up(&other, &Vec::from_iter((0..100).map(|n| 131_072 + n * 601))).await;
+
+    for settings in ["silt.distribute = always", "silt.hedge = always"] {
+        rows(&other, &format!("SET {settings}")).await;
+        look_up(&other, &[9, 90_000, 190_000]).await;
+    }
+
+    for change in ["ALTER COLUMN a TYPE BIGINT", "ADD COLUMN i INT DEFAULT 7", "DROP COLUMN d"] {
+        rows(&client, &format!("ALTER TABLE t {change}")).await;
+    }
+    rows(&client, "INSERT INTO t (k, c) VALUES (40001, 'new') ON CONFLICT (k) DO UPDATE SET c = EXCLUDED.c").await;
+    let found = rows(&cluster.client(2).await, "SELECT a, c, i FROM t WHERE k IN (40001, 40002) ORDER BY k").await;
+    let a = |key: i64| key * 2_654_435_761 % 1_000_003;
+    assert_eq!(found, [format!("{}|new|7", a(40_001)), format!("{}|word 2|7", a(40_002))]);
+}
+
+#[tokio::test]
+async fn a_lookup_takes_scanned_columns_from_the_holder_of_its_block() {
+    // With this many rows and no warming, each block is cached only by the node that scanned it.
+    const ROWS: i64 = 2_200_000;
+    let cluster = Cluster::with(&["--store=emulator", "--query-nodes=4", "--set=fold.max_tablets=1", NO_TOP_UPS]).await;
+    let client = cluster.client(0).await;
+    rows(&client, "CREATE TABLE t (k BIGINT PRIMARY KEY, a BIGINT) WITH (tablets = 1)").await;
+    rows(
+        &client,
+        &format!("INSERT INTO t SELECT k, k * k % 1000003 * k % 999983 FROM generate_series(0, {ROWS} - 1) k"),
+    )
+    .await;
+    rows(&client, "CHECKPOINT").await;
+    assert_eq!(rows(&client, "SELECT size_bytes > 4000000 FROM silt.files").await, ["t"], "a small file is read whole");
+    rows(&client, "SELECT sum(k), sum(a) FROM t").await;
+
+    // A node may hold the block itself, and on a busy machine a holder may answer too late.
+    let mut attempts = 0;
+    eventually("a holder answers", async || {
+        attempts += 1;
+        let (asker, key) = (attempts % 4, attempts as i64 * 270_001 % ROWS);
+        let metric = async |name| cluster.metric(&format!("query-{}", asker + 1), name).await;
+        let lent = metric("silt_scan_columns_from_holders_total").await;
+        let read_bytes = metric("silt_scan_store_bytes_total").await;
+        let found = rows(&cluster.client(asker).await, &format!("SELECT a FROM t WHERE k = {key}")).await;
+        assert_eq!(found, [(key * key % 1_000_003 * key % 999_983).to_string()]);
+        let was_lent = metric("silt_scan_columns_from_holders_total").await == lent + 2.0;
+        (was_lent && metric("silt_scan_store_bytes_total").await == read_bytes).then_some(())
+    })
+    .await;
+}
