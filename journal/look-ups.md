@@ -26,9 +26,18 @@ rows. Pages that are within 64 KiB of each other are read with one request. The 
 several at once where it made two in a row, and it waits for the slowest.
 
 Columns that scans keep cached are taken from the block's holder, which has 20 ms to answer and never fetches on the asker's behalf.
-Files from before data version 4 have no directories, and are read as before until a compaction rewrites them.
+Files from before data version 5 have no directories, and are read as before until a compaction rewrites them.
 
-MEASURED
+We loaded 1.5 million of the benchmark's orders, restarted the cluster, and looked up 40 keys with `SELECT *` on four nodes in turn.
+
+| | before | after |
+|---|---|---|
+| Bytes for a look-up, median and most | 5.74 and 5.78 MB | 0.92 and 1.55 MB |
+| Requests, median | 2, after one for the footer if that is not cached | 9.5, all at once |
+| The table's files | 131,370,639 bytes | 131,387,470 |
+| Its key indexes | 5,567,264 bytes | 5,597,611 |
+
+The counts include hedged requests. The bytes still grow with the number of columns, so a much wider table can exceed 2 MB.
 
 `cargo test --workspace --test cluster lookups` counts the emulator's bytes. To count waits, it takes the store away, and checks that every
 byte is asked for before any has come back.
@@ -39,9 +48,17 @@ be fetched whole, its values compressed into another such file, and warming put 
 ## An idle query node
 
 We measured a query node with no client for 20 s, by the scheduler's statistics for its threads and the byte counts of its sockets. The
-stream was about 20,000 rows a second into 20 tables, through another node. The machine was busy, which inflates CPU time.
+stream was about 10,000 rows a second into 20 tables, through another node. The machine was busy, which inflates CPU time.
 
-IDLE
+| each second | CPU | wake-ups | sent | received |
+|---|---|---|---|---|
+| A quiet cluster | 5.1 ms | 77 | 1.2 kB | 1.1 kB |
+| With the stream | 6.4 ms | 75 | 1.4 kB | 1.7 kB |
+| With the stream, just after a query of the busiest table | 6.1 ms | 82 | 1.4 kB | 1.7 kB |
+
+That is about half a percent of a core, so we removed nothing. What is left is five heartbeats a second, and a poll of each of the
+three log nodes twice a second, by which failures and changes of leader are noticed. A node also keeps its share of the hot tables
+warm, which is real work at a larger size, but it stops topping up 90 s after the cluster's last query.
 
 ## The autoscaler, from end to end
 
