@@ -6,7 +6,7 @@
 //! | workaround | tests |
 //! |---|---|
 //! | [`case_types`], [`ignored`] | `structure.slt` |
-//! | [`correlated`], [`pull_up`] | `subqueries.slt` |
+//! | [`correlated`], [`correlated_casts`], [`pull_up`] | `subqueries.slt` |
 //! | [`frames`] | `windows.slt` |
 //! | [`grouping`] | `grouping.slt` |
 //! | [`optimiser`], [`ordering`], [`physical`] | `random_finds.slt` |
@@ -16,6 +16,7 @@
 
 pub(crate) mod case_types;
 pub(crate) mod correlated;
+mod correlated_casts;
 pub(crate) mod frames;
 pub(crate) mod grouping;
 pub(crate) mod ignored;

@@ -24,6 +24,7 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 use itertools::Itertools;
 
+use super::correlated_casts::ComputeCorrelatedCasts;
 use crate::planner::rewrite::each_expr;
 
 /// An alias that keeps the simplifier from seeing that two lists are side by side.
@@ -33,7 +34,7 @@ type Rule = Arc<dyn OptimizerRule + Send + Sync>;
 type RuleWrapper = fn(&Rule, LogicalPlan, &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>>;
 
 pub(crate) fn rules() -> Vec<Rule> {
-    let guard = |rule: Rule| -> Rule {
+    let wrap = |rule: Rule| -> Rule {
         match rule.name() {
             "simplify_expressions" => Arc::new(WrappedRule(rule, simplify)),
             "push_down_filter" => Arc::new(WrappedRule(rule, push_down_filter)),
@@ -44,7 +45,10 @@ pub(crate) fn rules() -> Vec<Rule> {
             _ => rule,
         }
     };
-    Optimizer::new().rules.into_iter().map(guard).collect()
+    let mut rules = Vec::from_iter(Optimizer::new().rules.into_iter().map(wrap));
+    let decorrelation = rules.iter().position(|rule| rule.name() == "decorrelate_predicate_subquery");
+    rules.insert(decorrelation.expect("DataFusion has this rule"), Arc::new(ComputeCorrelatedCasts));
+    rules
 }
 
 #[derive(Debug)]
