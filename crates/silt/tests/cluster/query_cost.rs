@@ -170,7 +170,8 @@ async fn a_big_table_is_pruned_ranked_and_merged_as_the_plain_plan_would() {
     let mut random = random(0);
     let compare_all = async {
         for _ in 0..30 {
-            rows(&client, PIN).await;
+            // A hedge makes one assignment's rows out of several nodes' results.
+            run_all(&client, &format!("SET silt.hedge = {}; {PIN}", any_of(&["auto", "always"], &mut random))).await;
             let windows = ["at > 1######", "at BETWEEN ###### AND 1######", "at < ###### OR at > 21#####", "true"];
             let window = any_of(&windows, &mut random);
             let sums = format!("SELECT count(*), sum(id), sum(cents) FROM sales WHERE ({window}) AND balance <> 3");

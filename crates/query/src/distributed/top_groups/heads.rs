@@ -5,8 +5,8 @@
 //! memory is short, it sends no head.
 //!
 //! One more column tells a head from the rest. In a head it has the number of rows that the node's scan visited, and
-//! elsewhere it is null. By that number the coordinator knows that the head speaks for a whole assignment, and not just for a
-//! part of one that was divided again.
+//! elsewhere it is null. By those numbers the coordinator knows when it has all the heads of an assignment that a hedge has
+//! divided.
 
 use std::fmt;
 use std::sync::Arc;

@@ -59,36 +59,65 @@ impl ThresholdExec {
         Ok(Arc::new(Self { input, ranking, rows_visited, properties, outputs: OnceLock::new() }))
     }
 
-    /// Reads the first batch of every partition, and then makes each one's output.
+    /// Reads the heads of every partition, and then makes each one's output.
     fn decide(&self, context: Arc<TaskContext>) -> impl Future<Output = Result<Vec<Rows>>> + use<> {
         let input = self.input.clone();
         let ranking = self.ranking;
         let rows_visited = self.rows_visited.clone();
         async move {
-            let partitions = (0..rows_visited.len()).map(|partition| input.execute(partition, context.clone()));
-            let mut partitions: Vec<_> = partitions.map_ok(StreamExt::fuse).try_collect()?;
-            let firsts = try_join_all(partitions.iter_mut().map(TryStreamExt::try_next)).await?;
-            let has_heads = firsts.iter().zip(&*rows_visited).all(|(first, &rows)| {
-                // A partition with no batch has no groups, so nothing is hidden in it.
-                first.as_ref().is_none_or(|first| is_head_of(first, rows))
-            });
-            let heads = firsts.iter().flatten().collect_vec();
-            let Some(top) = (if has_heads { top_rows(&heads, ranking)? } else { None }) else {
+            let read = |(partition, &rows)| StartedRows::read(input.execute(partition, context.clone()), rows);
+            let started = try_join_all(rows_visited.iter().enumerate().map(read).collect_vec()).await?;
+            let heads = started.iter().flat_map(|rows| &rows.batches).collect_vec();
+            let top = if started.iter().all(|rows| rows.has_every_head) { top_rows(&heads, ranking)? } else { None };
+            let Some(mut top) = top else {
                 counter!("silt_query_top_groups_unsettled_total").increment(1);
-                let all = |(first, rest)| stream::iter(Option::map(first, Ok)).chain(rest).boxed();
-                return Ok(firsts.into_iter().zip(partitions).map(all).collect());
+                return Ok(started.into_iter().map(StartedRows::into_all).collect());
             };
             counter!("silt_query_top_groups_settled_total").increment(1);
-            let mut top = top.into_iter();
-            Ok(rows_visited.iter().map(|_| stream::iter(top.next().map(Ok)).boxed()).collect())
+            // So few rows are left that the first partition can take them all.
+            Ok(started.iter().map(|_| stream::iter(std::mem::take(&mut top)).map(Ok).boxed()).collect())
         }
     }
 }
 
-/// Whether the batch is the head of a whole assignment that visits so many rows.
-fn is_head_of(batch: &RecordBatch, rows_visited: u64) -> bool {
-    let marks = batch.columns().last().and_then(|marks| marks.as_primitive_opt::<Int64Type>());
-    marks.is_some_and(|marks| !marks.is_empty() && marks.is_valid(0) && marks.value(0) == rows_visited as i64)
+/// One assignment's rows, of which the first batches have been read.
+struct StartedRows {
+    batches: Vec<RecordBatch>,
+    /// Whether those are all heads, and speak for the whole assignment.
+    has_every_head: bool,
+    rest: Rows,
+}
+
+impl StartedRows {
+    /// An assignment has one head, unless a hedge has divided it. Then each piece has its own, and they come in any order.
+    async fn read(rows: Result<SendableRecordBatchStream>, rows_visited: u64) -> Result<Self> {
+        let mut started = Self { batches: Vec::new(), has_every_head: true, rest: rows?.fuse().boxed() };
+        let mut rows_spoken_for = 0;
+        // A piece with no groups has no head. If the rows end, then nothing is hidden.
+        while let Some(batch) = started.rest.try_next().await? {
+            if batch.num_rows() == 0 {
+                continue;
+            }
+            let rows_of_head = rows_spoken_for_by(&batch);
+            started.batches.push(batch);
+            started.has_every_head = rows_of_head.is_some();
+            rows_spoken_for += rows_of_head.unwrap_or(0);
+            if !started.has_every_head || rows_spoken_for == rows_visited {
+                break;
+            }
+        }
+        Ok(started)
+    }
+
+    fn into_all(self) -> Rows {
+        stream::iter(self.batches).map(Ok).chain(self.rest).boxed()
+    }
+}
+
+/// If the batch is a head, returns how many rows its node's scan visited. The batch must not be empty.
+fn rows_spoken_for_by(batch: &RecordBatch) -> Option<u64> {
+    let marks = batch.columns().last()?.as_primitive_opt::<Int64Type>()?;
+    marks.is_valid(0).then(|| marks.value(0).unsigned_abs())
 }
 
 /// The rows of each head that may be part of the result, or `None` if rows of the tails may be too.
