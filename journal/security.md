@@ -54,3 +54,15 @@ check in place of addresses, so that an autoscaled node needs no certificate of 
 - TLS keeps the last bytes of a reply until it is flushed, which a plain socket never needs.
 - A role can be dropped while its client is in the middle of SCRAM, so a session looks at its role again before its first
   statement.
+
+## What it costs
+
+This has not been measured. A tiny run of an unoptimised build on a busy machine shows only that the benchmark passes its checks
+with TLS on every connection. To measure it, alternate the first command with the second on an idle machine:
+
+```
+silt bench --size quick
+PGPASSWORD=… PGSSLROOTCERT=certs/ca.crt silt bench --size quick -- --certs certs/node --admin-password-file password.txt
+```
+
+Both run as `silt`, whose writes skip the checks of privileges. To include those, use `--connect` and `PGUSER`.
