@@ -37,7 +37,8 @@ We loaded 1.5 million of the benchmark's orders, restarted the cluster, and look
 | The table's files | 131,370,639 bytes | 131,387,470 |
 | Its key indexes | 5,567,264 bytes | 5,597,611 |
 
-The counts include hedged requests. The bytes still grow with the number of columns, so a much wider table can exceed 2 MB.
+The counts include hedged requests. The bytes still grow with the number of columns, so a much wider table can exceed 2 MB. The time
+of a look-up, a cold scan or a fold was not compared between optimised builds.
 
 `cargo test --workspace --test cluster lookups` counts the emulator's bytes. To count waits, it takes the store away, and checks that every
 byte is asked for before any has come back.

@@ -72,7 +72,7 @@ fn key_indexes() {
 
 #[test]
 fn page_directories() {
-    Record::stored("page-directory").envelope::<crate::PageDirectory>(file::directory::DIRECTORY).check();
+    Record::stored("page-directory").envelope::<crate::PageDirectory>(crate::index::DIRECTORY).check();
 }
 
 /// Parquet describes its own pages and compression, so those may change freely. What Silt relies on is recorded: the

@@ -141,7 +141,7 @@ impl FileBuilder {
             a.prefix.cmp(&b.prefix).then_with(|| bytes(a).cmp(bytes(b))).then_with(|| rank(a).cmp(&rank(b)))
         });
         let mut writer = IndexWriter::default();
-        writer.set_directories(std::mem::take(&mut self.directories));
+        writer.set_directories(self.directories.iter().map(PageDirectory::encode).collect());
         for same in self.keys.chunk_by(|a, b| a.prefix == b.prefix && bytes(a) == bytes(b)) {
             if same.get(1).is_some_and(|second| rank(second).is_none()) {
                 return Err(Error::internal(format!("the key {:02x?} has two live rows", bytes(&same[0]))));

@@ -15,13 +15,11 @@ use parquet::basic::Compression;
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{ColumnChunkMetaData, FileMetaData, ParquetMetaData, RowGroupMetaData};
 use serde::{Deserialize, Serialize};
-use silt_core::envelope::Format;
 use silt_core::error::contain_panics;
 use silt_core::{ColumnId, ColumnType, Error, Result};
 
+use crate::index::DIRECTORY;
 use crate::{BLOCK_ROWS, Vector, arrow_type};
-
-pub(crate) const DIRECTORY: Format = Format { name: "a page directory", magic: *b"SPAG" };
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PageDirectory {
@@ -180,7 +178,7 @@ mod tests {
             writer.set_directories(directories);
             writer.finish("index".into()).0
         };
-        let bytes = index_with(vec![one_block().0, one_block().0]);
+        let bytes = index_with(vec![one_block().0.encode(); 2]);
         let index = IndexReader::from_bytes(bytes.clone()).unwrap();
         assert_eq!(index.page_directory(1).unwrap().unwrap(), one_block().0.encode());
         assert_eq!(IndexReader::from_bytes(index_with(Vec::new())).unwrap().page_directory(0).unwrap(), None);

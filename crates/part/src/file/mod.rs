@@ -6,7 +6,7 @@
 //!
 //! Scans start from the footer ([`layout`]). Look-ups read single pages, and start from a [`directory`] instead.
 
-pub(crate) mod directory;
+mod directory;
 mod layout;
 mod packing;
 mod pages;

@@ -11,7 +11,7 @@
 //! their keys. No page need stay in memory. Filters follow key ranges, so where keys rise with time, those of
 //! old keys go cold and can be evicted. A key that is absent nearly always stops at the branch.
 //!
-//! The index also carries the [page directory](crate::PageDirectory) of each of the file's blocks. The root has no
+//! The index also carries the page directory of each of the file's blocks. The root has no
 //! filter, and in its place has the offsets that bound those directories. An index from before data version 5 has none.
 
 mod filter;
@@ -20,12 +20,16 @@ mod reader;
 mod resident;
 mod writer;
 
+use silt_core::envelope::Format;
 use silt_core::{Position, UnixMillis};
 
 pub use self::page::head;
 pub use self::reader::{IndexReader, Key, Source};
 pub use self::resident::PageBudget;
 pub use self::writer::IndexWriter;
+
+/// The envelope of a page directory. An index checks it, but does not look inside.
+pub(crate) const DIRECTORY: Format = Format { name: "a page directory", magic: *b"SPAG" };
 
 /// What an index knows of a key. It has one entry for each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

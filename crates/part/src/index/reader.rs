@@ -8,8 +8,8 @@ use silt_core::{Error, KeyHash, Position, Result, UnixMillis};
 
 use super::page::{Page, head};
 use super::resident::{Children, PageBudget, ResidentPage};
-use super::{DELETED_AT, Entry, MARKER, OFFSET, POSITION, SIZE, VERSION};
-use crate::{PageDirectory, prefetch};
+use super::{DELETED_AT, DIRECTORY, Entry, MARKER, OFFSET, POSITION, SIZE, VERSION};
+use crate::prefetch;
 
 /// How many keys descend the tree together (group prefetching). What is prefetched for them fits in the L1 cache.
 const KEYS_PER_GROUP: usize = 128;
@@ -82,7 +82,7 @@ impl IndexReader {
         })
     }
 
-    /// The encoded [`PageDirectory`] of one of the file's blocks, or `None` if the index is too old to have any.
+    /// The encoded page directory of one of the file's blocks, or `None` if the index is too old to have any.
     pub fn page_directory(&self, block: u32) -> Result<Option<Bytes>> {
         let bounds = self.noting_damage(self.read_root())?.directory_bounds().nth(block as usize);
         self.noting_damage(bounds.map(|bounds| self.read_directory(bounds)).transpose())
@@ -101,7 +101,8 @@ impl IndexReader {
             return Err(Error::corrupt("a key index points past its end"));
         }
         let bytes = self.source.read(bounds)?;
-        PageDirectory::decode(&bytes).map(|_| bytes)
+        DIRECTORY.payload(&bytes)?;
+        Ok(bytes)
     }
 
     fn for_each_leaf(&self, mut visit: impl FnMut(&Page)) -> Result<()> {

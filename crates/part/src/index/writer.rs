@@ -8,7 +8,6 @@ use silt_core::{Error, KeyHash, ObjectName, Result};
 
 use super::page::PageBuilder;
 use super::{DELETED_AT, Entry, MARKER, POSITION, filter};
-use crate::PageDirectory;
 
 const LEAF_KEYS: usize = 256;
 /// Ends a leaf of long keys early, so that a probe never reads much.
@@ -25,7 +24,7 @@ pub struct IndexWriter {
     first_key: Option<Bytes>,
     last_key: Vec<u8>,
     markers: u32,
-    directories: Vec<PageDirectory>,
+    directories: Vec<Vec<u8>>,
 }
 
 impl IndexWriter {
@@ -52,8 +51,8 @@ impl IndexWriter {
         Ok(())
     }
 
-    /// Gives the page directory of each of the file's blocks, in order.
-    pub fn set_directories(&mut self, directories: Vec<PageDirectory>) {
+    /// Gives the encoded page directory of each of the file's blocks, in order.
+    pub fn set_directories(&mut self, directories: Vec<Vec<u8>>) {
         self.directories = directories;
     }
 
@@ -80,7 +79,7 @@ impl IndexWriter {
         let mut bounds = Vec::new();
         for directory in &self.directories {
             bounds.extend_from_slice(&(self.out.len() as u64).to_le_bytes());
-            self.out.extend_from_slice(&directory.encode());
+            self.out.extend_from_slice(directory);
             bounds.extend_from_slice(&(self.out.len() as u64).to_le_bytes());
         }
         bounds
