@@ -29,6 +29,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [A heat map, and where a new node gets its rows](heat-and-warming.md)
 - [Scan the delta at the readers, or on the delta nodes?](where-to-scan-the-delta.md)
 - [Spreading a query](spreading-a-query.md), and [planning a shape once](generic-plans.md)
+- [Rosters and replica groups](rosters-and-replica-groups.md)
 - [Filters, joins and groups inside the scan](inside-the-scan.md), and [sums straight from the codes](sums-on-codes.md)
 - [Reusing aggregates](reusing-aggregates.md), and why it gains little on the stand-in
 - [The slowest dashboards](the-tail.md)

@@ -56,6 +56,9 @@ async fn step(
     };
     let groups = describe(&rosters);
     context.log.propose(Maintenance::SetRosters(Arc::new(rosters))).await?;
+    // Otherwise the next step could plan from the rosters that these replace.
+    let is_shown = |now: &Arc<Catalog>| now.rosters.version > catalog.rosters.version;
+    timeout(IDLE_INTERVAL, context.log.watch().wait_for(is_shown)).await.ok();
     metrics::counter!("silt_roster_changes_total").increment(1);
     tracing::info!(groups, "the rosters have changed");
     Ok(true)

@@ -26,7 +26,6 @@ mod gather;
 mod hedging;
 mod lease;
 mod membership;
-#[allow(dead_code, reason = "hedging, warming and look-ups are about to use the rest")]
 mod placement;
 mod routing;
 mod stages;

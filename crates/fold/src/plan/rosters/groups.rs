@@ -13,7 +13,7 @@
 //! The oldest group is left alone for as long as it can hold the working set, because it is the one that usually stays.
 //! Each threshold for undoing something is looser than that for doing it, so a plan that has been carried out is stable.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use silt_core::NodeName;
@@ -29,17 +29,21 @@ const TIGHT_FILL: f64 = 0.95;
 /// The query nodes that are to be in some group, and what limits the groups.
 pub struct Fleet {
     pub nodes: BTreeSet<NodeName>,
-    /// The size of one node's cache.
+    /// The size of a typical node's cache, and that of each node that has reported it.
     pub node_bytes: u64,
+    pub bytes_by_node: BTreeMap<NodeName, u64>,
     /// It is zero until queries have shown what they read.
     pub working_set_bytes: u64,
     pub most_groups: usize,
 }
 
 impl Fleet {
-    /// How many nodes hold so many copies of the working set, with their caches this full.
-    fn nodes_for(&self, copies: u32, fill: f64) -> usize {
-        (f64::from(copies) * self.working_set_bytes as f64 / (fill * self.node_bytes as f64)).ceil() as usize
+    /// How many nodes like those of `group` hold so many copies of the working set, with their caches this full. No node
+    /// counts as smaller than a typical one, or a group of small nodes would be formed and dissolved for ever.
+    fn nodes_for(&self, group: &[NodeName], copies: u32, fill: f64) -> usize {
+        let smallest = group.iter().filter_map(|node| self.bytes_by_node.get(node)).min();
+        let node_bytes = self.node_bytes.max(smallest.copied().unwrap_or(0));
+        (f64::from(copies) * self.working_set_bytes as f64 / (fill * node_bytes as f64)).ceil() as usize
     }
 }
 
@@ -81,7 +85,7 @@ pub fn divide(rosters: &Rosters, fleet: &Fleet, settings: &RosterSettings) -> Ve
 impl Division<'_> {
     /// The fewest nodes that make a new group.
     fn smallest_size(&self) -> usize {
-        self.fleet.nodes_for(1, COMFORTABLE_FILL).max(self.settings.group_nodes / 2).max(1)
+        self.fleet.nodes_for(&[], 1, COMFORTABLE_FILL).max(self.settings.group_nodes / 2).max(1)
     }
 
     fn usual_size(&self) -> usize {
@@ -110,11 +114,13 @@ impl Division<'_> {
     /// Gives free nodes to the groups that cannot hold the working set, and dissolves those for which there are too few.
     /// It also dissolves groups that are too small to be worth a copy, and those past the limit on their number.
     fn top_up_or_dissolve(&mut self) {
-        let tight = self.fleet.nodes_for(1, TIGHT_FILL);
-        let comfortable = self.fleet.nodes_for(1, COMFORTABLE_FILL);
+        let fleet = self.fleet;
+        let is_too_small = |group: &Draft| group.nodes.len() < fleet.nodes_for(&group.nodes, 1, TIGHT_FILL);
+        let tight = fleet.nodes_for(&[], 1, TIGHT_FILL);
+        let comfortable = fleet.nodes_for(&[], 1, COMFORTABLE_FILL);
         loop {
             for group in &mut self.groups {
-                if group.nodes.len() < tight && group.nodes.len() + self.free.len() >= tight {
+                if is_too_small(group) && group.nodes.len() + self.free.len() >= tight {
                     let taken = (comfortable - group.nodes.len()).min(self.free.len());
                     group.nodes.extend(self.free.drain(..taken));
                 }
@@ -122,7 +128,7 @@ impl Division<'_> {
             let is_surplus = |&index: &usize| {
                 let size = self.groups[index].nodes.len();
                 let is_unwanted = size < self.settings.group_nodes / 4 || self.groups.len() > self.fleet.most_groups;
-                self.groups.len() > 1 && (size < tight || index > 0 && is_unwanted)
+                self.groups.len() > 1 && (is_too_small(&self.groups[index]) || index > 0 && is_unwanted)
             };
             let surplus = (0..self.groups.len()).rev().filter(is_surplus);
             let Some(smallest) = surplus.min_by_key(|&index| self.groups[index].nodes.len()) else { return };
@@ -169,12 +175,12 @@ impl Division<'_> {
     fn finish(self) -> Vec<(u32, Roster)> {
         let old = |number: u32| self.rosters.groups.iter().find(|group| group.number == number);
         let mut unused = (1..).filter(|&number| old(number).is_none());
-        let finish = |(index, Draft { number, nodes })| {
+        let finish = |(index, Draft { number, nodes }): (usize, Draft)| {
             let has_room = match number.and_then(old).map(|group| group.latest().has_second_holders) {
                 _ if self.settings.second_copy_ratio <= 0.0 => false,
                 Some(had_room) if self.fleet.working_set_bytes == 0 => had_room,
-                Some(true) => nodes.len() >= self.fleet.nodes_for(2, TIGHT_FILL),
-                Some(false) | None => nodes.len() >= self.fleet.nodes_for(2, self.settings.second_copy_ratio),
+                Some(true) => nodes.len() >= self.fleet.nodes_for(&nodes, 2, TIGHT_FILL),
+                Some(false) | None => nodes.len() >= self.fleet.nodes_for(&nodes, 2, self.settings.second_copy_ratio),
             };
             let number = number.or_else(|| unused.next()).expect("the numbers do not run out");
             (number, Roster { nodes, has_second_holders: index == 0 && has_room })

@@ -59,6 +59,7 @@ impl RosterPlanner {
         let fleet = Fleet {
             nodes: self.staying.clone(),
             node_bytes: median(reports.values().map(|report| report.memory_bytes)).max(1),
+            bytes_by_node: reports.iter().map(|(node, report)| (node.clone(), report.memory_bytes)).collect(),
             working_set_bytes: median(reports.values().map(|report| report.working_set_bytes)),
             // Those that are down count too, or restarting a delta node would dissolve groups.
             most_groups: catalog.members_with(Role::Delta).count() * settings.groups_per_delta_node,

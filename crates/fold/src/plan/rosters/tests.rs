@@ -180,6 +180,17 @@ fn a_group_is_as_large_as_the_working_set_needs_and_has_second_holders_if_there_
 }
 
 #[test]
+fn a_group_of_large_nodes_is_not_judged_by_the_small_ones_that_join() {
+    let model = Model::new(4, 5);
+    let nodes = BTreeSet::from_iter((0..44).map(name));
+    let size = |number| (name(number), if number < 4 { NODE_BYTES } else { GIB });
+    let bytes_by_node = (0..44).map(size).collect();
+    let fleet = Fleet { nodes, node_bytes: GIB, bytes_by_node, working_set_bytes: 5 * GIB, most_groups: 8 };
+    let groups = groups::divide(&model.catalog.rosters, &fleet, &model.settings);
+    assert_eq!(groups[0].1, model.catalog.rosters.groups[0].serving);
+}
+
+#[test]
 fn nodes_that_start_within_seconds_make_one_change() {
     let mut model = Model::new(4, 5);
     let version = model.catalog.rosters.version;
