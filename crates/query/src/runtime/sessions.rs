@@ -61,6 +61,7 @@ fn with_aggregates(builder: SessionStateBuilder) -> SessionState {
             drop(state.register_udaf(Arc::clone(function)));
         }
     }
+    drop(state.register_udaf(Arc::clone(&workarounds::distinct_texts::COUNT_TEXTS)));
     for name in collecting::NAMES {
         let function = state.udaf(name).expect("it is registered above");
         drop(state.register_udaf(collecting::counted(function)));

@@ -7,6 +7,8 @@
 //! |---|---|
 //! | [`case_types`], [`ignored`] | `structure.slt` |
 //! | [`correlated`], [`correlated_casts`], [`pull_up`] | `subqueries.slt` |
+//! | [`correlated`], [`pull_up`] | `subqueries.slt` |
+//! | [`distinct_texts`] | `tests/cluster/memory_limit.rs` |
 //! | [`frames`] | `windows.slt` |
 //! | [`grouping`] | `grouping.slt` |
 //! | [`optimiser`], [`ordering`], [`physical`] | `random_finds.slt` |
@@ -17,6 +19,7 @@
 pub(crate) mod case_types;
 pub(crate) mod correlated;
 mod correlated_casts;
+pub(crate) mod distinct_texts;
 pub(crate) mod frames;
 pub(crate) mod grouping;
 pub(crate) mod ignored;

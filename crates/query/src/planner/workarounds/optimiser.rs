@@ -190,7 +190,7 @@ fn count_distinct(rule: &Rule, node: LogicalPlan, config: &dyn OptimizerConfig) 
     {
         return Ok(Transformed::yes(by_bitmaps));
     }
-    rule.rewrite(node, config)
+    rule.rewrite(node, config)?.transform_data(super::distinct_texts::rewrite)
 }
 
 fn has_sets(totals: &Aggregate) -> bool {
