@@ -37,7 +37,7 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_HUGE_STALL: Duration = Duration::from_millis(500);
 /// Any other allocation may be needed to answer a heartbeat, or to consume a batch and so free it.
 const MAX_OTHER_STALL: Duration = Duration::from_millis(20);
-/// How often each thread gives up its own free memory while the usage is past the reclaim mark.
+/// How often, at most, each thread gives up its own free memory.
 const THREAD_PURGE_INTERVAL: Duration = Duration::from_millis(20);
 /// A node with less than this has no room for the slack of huge pages. A larger one has them unless its cache is shrunk.
 const MIN_LIMIT_FOR_HUGE_PAGES: u64 = 4 * GIB;
@@ -53,7 +53,8 @@ static GOVERNOR: OnceLock<Governor> = OnceLock::new();
 thread_local! {
     /// What this thread has allocated since it last looked at the usage. It is `None` on the governor's own thread.
     static UNCHECKED_BYTES: Cell<Option<u64>> = const { Cell::new(Some(0)) };
-    static LAST_PURGED: Cell<Option<Instant>> = const { Cell::new(None) };
+    /// The last request to purge that this thread has answered, and when.
+    static LAST_PURGE: Cell<Option<(u64, Instant)>> = const { Cell::new(None) };
 }
 
 /// A cache that can give up memory at any time.
@@ -96,9 +97,11 @@ pub struct Governor {
     thread: Thread,
     /// Stalling is of use only where something can be evicted or failed meanwhile.
     may_stall: bool,
-    overflow: Option<&'static Overflow>,
+    overflow: Option<Overflow>,
     /// The largest allocation that has found the usage past the reclaim mark since the last sample.
     wanted_bytes: AtomicU64,
+    /// Counts the times that every thread has been asked to purge, at its next check.
+    purge_requests: AtomicU64,
     /// Set by the threads that allocate, and cleared once in each idle interval.
     is_busy: AtomicBool,
     is_full: AtomicBool,
@@ -112,8 +115,6 @@ impl Governor {
             let created = Overflow::create(&node.overflow_folder, node.overflow_bytes);
             created.inspect_err(|error| tracing::warn!(%error, "failed queries cannot overflow to the disk")).ok()
         });
-        let overflow = overflow.map(|overflow| &*Box::leak(Box::new(overflow)));
-        overflow.map(Overflow::start_swapping).transpose()?;
         let may_stall = query_node.is_some();
         if limit_bytes < MIN_LIMIT_FOR_HUGE_PAGES {
             allow_huge_pages(false);
@@ -134,6 +135,7 @@ impl Governor {
             may_stall,
             overflow,
             wanted_bytes: 0.into(),
+            purge_requests: 0.into(),
             is_busy: false.into(),
             is_full: false.into(),
         };
@@ -172,8 +174,8 @@ impl Governor {
             if usage_bytes > self.marks.reclaim {
                 self.wanted_bytes.fetch_max(bytes, Relaxed);
                 self.thread.unpark();
-                self.purge_own_pages();
             }
+            self.purge_own_pages();
             if usage_bytes <= self.marks.stall {
                 break;
             }
@@ -187,9 +189,11 @@ impl Governor {
 
     /// The allocator keeps tens of megabytes for each thread, which only that thread can give up.
     fn purge_own_pages(&self) {
-        if LAST_PURGED.get().is_none_or(|purged| purged.elapsed() > THREAD_PURGE_INTERVAL) {
+        let request = self.purge_requests.load(Relaxed);
+        let is_due = |(answered, when): (u64, Instant)| answered < request && when.elapsed() > THREAD_PURGE_INTERVAL;
+        if request > 0 && LAST_PURGE.get().is_none_or(is_due) {
             (self.purge)();
-            LAST_PURGED.set(Some(Instant::now()));
+            LAST_PURGE.set(Some((request, Instant::now())));
         }
     }
 
@@ -199,11 +203,11 @@ impl Governor {
     }
 
     pub(super) fn overflow(&self, bytes: usize) -> Option<*mut u8> {
-        self.overflow?.allocate(bytes)
+        self.overflow.as_ref()?.allocate(bytes)
     }
 
     pub(super) fn free_if_overflow(&self, block: *mut u8) -> bool {
-        let Some(overflow) = self.overflow.filter(|overflow| overflow.contains(block)) else { return false };
+        let Some(overflow) = self.overflow.as_ref().filter(|overflow| overflow.contains(block)) else { return false };
         overflow.free(block);
         true
     }
@@ -241,11 +245,13 @@ struct Control {
 impl Control {
     fn run(mut self) -> ! {
         let governor = self.governor;
+        let overflow_bytes = gauge!("silt_memory_overflow_bytes");
         let mut was_busy = false;
         let mut last_review = Instant::now();
         loop {
             let is_full = self.make_room(governor.wanted_bytes.swap(0, Relaxed));
             governor.is_full.store(is_full, Relaxed);
+            overflow_bytes.set(governor.overflow.as_ref().map_or(0, Overflow::used_bytes) as f64);
             if last_review.elapsed() >= IDLE_INTERVAL {
                 last_review = Instant::now();
                 was_busy = governor.is_busy.swap(false, Relaxed);
@@ -263,6 +269,7 @@ impl Control {
         if self.governor.usage.bytes() + wanted_bytes <= marks.reclaim {
             return false;
         }
+        self.governor.purge_requests.fetch_add(1, Relaxed);
         let mut usage_bytes = self.usage_after_purge() + wanted_bytes;
         let Some((full_bytes, cache)) = &self.cache else { return false };
         let floor_bytes = full_bytes / CACHE_FLOOR_FRACTION;

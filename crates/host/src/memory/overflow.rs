@@ -2,8 +2,12 @@
 //!
 //! One call into Arrow can build gigabytes: it may repeat a long string for each row of a batch, say. It cannot be
 //! interrupted, and its allocations cannot be refused. But they can be swapped. These blocks are in a shared mapping of a
-//! file, and a thread of its own drops their pages from the process every few milliseconds. The kernel keeps their contents, in its
-//! page cache or on the disk, so the call ends normally and its query is then dropped.
+//! file, whose pages are dropped from the process every few milliseconds. The kernel keeps their contents, in its page
+//! cache or on the disk, so the call ends normally and its query is then dropped.
+//!
+//! The pages are dropped by a signal from a timer that counts the process's CPU time, and that runs only while there are
+//! blocks. The signal interrupts a thread that is running. A thread that slept in between would wake too late on a busy
+//! machine, since the blocks can be touched at several gigabytes a second.
 //!
 //! Allocating and freeing a block run inside the global allocator, so they must not use it.
 
@@ -14,32 +18,31 @@ use std::os::fd::AsRawFd;
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
-use std::thread::{self, Thread};
-use std::time::{Duration, Instant};
 
 use nix::libc;
+use nix::sys::signal::{SaFlags, SigAction, SigHandler, SigSet, Signal, sigaction};
 
 /// Every block starts and ends on a multiple of this, which is a multiple of any page size.
 const GRAIN_BYTES: usize = 64 << 10;
 const MAX_BLOCKS: usize = 1 << 15;
-const SWAP_INTERVAL: Duration = Duration::from_millis(1);
-/// A block that lasts this long is no longer being filled. It has found its way into some cache.
-const BUSY_TIME: Duration = Duration::from_secs(300);
+/// How much CPU time passes between two swaps. The kernel rounds it up to one tick of its clock.
+const SWAP_INTERVAL_MICROS: libc::suseconds_t = 1000;
+
+/// The addresses of the mapping, for the signal's handler.
+static MAPPING: OnceLock<Range<usize>> = OnceLock::new();
 
 pub(super) struct Overflow {
     file: File,
     /// The addresses of the mapping. Only the parts that are in blocks have a place in the file.
     mapping: Range<usize>,
     /// The offsets of the live blocks, in order. It never outgrows its first capacity. The lock is the standard library's,
-    /// because `parking_lot` allocates when it waits. It is held while the disk is slow, so swapping must not need it.
+    /// because `parking_lot` allocates when it waits.
     blocks: Mutex<Vec<Range<usize>>>,
     used_bytes: AtomicUsize,
-    allocations: AtomicUsize,
-    swapper: OnceLock<Thread>,
 }
 
 impl Overflow {
-    /// The file has no name, and takes no space until it is used.
+    /// The file has no name, and takes no space until it is used. A process can have only one.
     pub fn create(folder: &Path, size_bytes: u64) -> io::Result<Self> {
         let path = folder.join("overflow");
         let file = File::options().read(true).write(true).create(true).truncate(true).open(&path)?;
@@ -53,39 +56,16 @@ impl Overflow {
             return Err(io::Error::last_os_error());
         }
         let start = start.expose_provenance();
-        Ok(Self {
-            file,
-            mapping: start..start + size_bytes,
-            blocks: Mutex::new(Vec::with_capacity(MAX_BLOCKS)),
-            used_bytes: 0.into(),
-            allocations: 0.into(),
-            swapper: OnceLock::new(),
-        })
+        let mapping = start..start + size_bytes;
+        MAPPING.set(mapping.clone()).map_err(|_| io::Error::other("the process has an overflow already"))?;
+        let action = SigAction::new(SigHandler::Handler(swap_out), SaFlags::SA_RESTART, SigSet::empty());
+        // SAFETY: the handler reads a value that never changes again, and makes one system call.
+        unsafe { sigaction(Signal::SIGPROF, &action) }?;
+        Ok(Self { file, mapping, blocks: Mutex::new(Vec::with_capacity(MAX_BLOCKS)), used_bytes: 0.into() })
     }
 
-    /// Starts the thread that swaps the blocks out for as long as they are being filled.
-    pub fn start_swapping(&'static self) -> io::Result<()> {
-        let swap = move || {
-            let mut allocations = 0;
-            let mut last_allocated = Instant::now();
-            loop {
-                if self.allocations.load(Relaxed) != allocations {
-                    allocations = self.allocations.load(Relaxed);
-                    last_allocated = Instant::now();
-                }
-                self.swap_out();
-                let used_bytes = self.used_bytes.load(Relaxed);
-                metrics::gauge!("silt_memory_overflow_bytes").set(used_bytes as f64);
-                if used_bytes > 0 && last_allocated.elapsed() < BUSY_TIME {
-                    thread::sleep(SWAP_INTERVAL);
-                } else {
-                    thread::park();
-                }
-            }
-        };
-        let swapper = thread::Builder::new().name("overflow".into()).spawn(swap)?;
-        self.swapper.get_or_init(|| swapper.thread().clone());
-        Ok(())
+    pub fn used_bytes(&self) -> usize {
+        self.used_bytes.load(Relaxed)
     }
 
     /// Returns a block of zeroes that is aligned to a page, or `None` if the file or its disk is full.
@@ -108,9 +88,8 @@ impl Overflow {
         }
         blocks.insert(index, start..start + bytes);
         self.used_bytes.fetch_add(bytes, Relaxed);
-        self.allocations.fetch_add(1, Relaxed);
-        if let Some(swapper) = self.swapper.get() {
-            swapper.unpark();
+        if blocks.len() == 1 {
+            set_swap_timer(SWAP_INTERVAL_MICROS);
         }
         Some(std::ptr::with_exposed_provenance_mut(self.mapping.start + start))
     }
@@ -132,14 +111,10 @@ impl Overflow {
             let mut blocks = self.blocks();
             let index = find(&blocks);
             blocks.remove(index);
+            if blocks.is_empty() {
+                set_swap_timer(0);
+            }
         }
-    }
-
-    /// Takes the blocks' pages out of the resident size.
-    fn swap_out(&self) {
-        let start = std::ptr::with_exposed_provenance_mut(self.mapping.start);
-        // SAFETY: the range is a shared mapping, whose contents this leaves as they are.
-        unsafe { libc::madvise(start, self.mapping.len(), libc::MADV_DONTNEED) };
     }
 
     fn blocks(&self) -> MutexGuard<'_, Vec<Range<usize>>> {
@@ -160,6 +135,27 @@ impl Overflow {
     }
 }
 
+/// Takes the blocks' pages out of the resident size.
+extern "C" fn swap_out(_signal: libc::c_int) {
+    if let Some(mapping) = MAPPING.get() {
+        let start = std::ptr::with_exposed_provenance_mut(mapping.start);
+        // SAFETY: the range is a shared mapping, whose contents this leaves as they are.
+        unsafe { libc::madvise(start, mapping.len(), libc::MADV_DONTNEED) };
+    }
+}
+
+/// An interval of zero stops the timer.
+fn set_swap_timer(interval_micros: libc::suseconds_t) {
+    let interval = libc::timeval { tv_sec: 0, tv_usec: interval_micros };
+    let timer = libc::itimerval { it_interval: interval, it_value: interval };
+    // SAFETY: the first pointer is valid for the call, and the second may be null.
+    unsafe { setitimer(libc::ITIMER_PROF, &timer, std::ptr::null_mut()) };
+}
+
+unsafe extern "C" {
+    fn setitimer(which: libc::c_int, new: *const libc::itimerval, old: *mut libc::itimerval) -> libc::c_int;
+}
+
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
@@ -174,7 +170,7 @@ mod tests {
         unsafe {
             first.write(7);
             second.write(9);
-            overflow.swap_out();
+            swap_out(0);
             assert_eq!(first.read(), 7);
             overflow.free(first);
             assert_eq!(overflow.allocate(2 * GRAIN_BYTES), Some(first));

@@ -123,11 +123,16 @@ impl ReadContext {
         if bytes == 0 {
             return Ok(None);
         }
+        // Vectors are decoded one at a time, each by way of a temporary copy.
+        self.admit_fetch(bytes + largest_bytes).await.map(Some)
+    }
+
+    /// As [`Self::reserve_fetch`], but it also waits while the node is full, and fails if that lasts.
+    pub(super) async fn admit_fetch(&self, bytes: u64) -> Result<FetchPermit> {
         loop {
-            // Vectors are decoded one at a time, each by way of a temporary copy.
-            let permit = self.reserve_fetch(bytes + largest_bytes).await;
+            let permit = self.reserve_fetch(bytes).await;
             if !memory::is_full() {
-                return Ok(Some(permit));
+                return Ok(permit);
             }
             // Scans that are stalled may each be holding a block, so a full node must stop fetching.
             drop(permit);
@@ -159,21 +164,21 @@ impl ReadContext {
         let mut extent = footer.clone();
         let checksum = *checksum;
         let rows = part.rows;
+        let mut start = 0;
+        let whole_file = self.reader.0.in_flight.whole_file();
+        if extent.bytes.end <= SMALL_FILE_BYTES && whole_file.try_grow(extent.bytes.end) {
+            start = extent.bytes.start;
+            extent.bytes.start = 0;
+        }
+        let _permit = self.admit_fetch(extent.size_bytes()).await?;
         let read = async move {
-            let mut start = 0;
-            if extent.bytes.end <= SMALL_FILE_BYTES {
-                start = extent.bytes.start;
-                extent.bytes.start = 0;
-            }
-            let footer = Footer::parse(this.read_store(&[extent]).await?.remove(0), start as usize, checksum)?;
+            let bytes = this.read_store(&[extent]).await?.remove(0);
+            let footer = Footer::parse(bytes, start as usize, checksum)?.holding(whole_file);
             if (0..footer.layout.blocks()).map(|block| footer.layout.block_rows(block)).sum::<u32>() != rows {
                 return Err(Error::corrupt("its footer and the catalog disagree on its rows"));
             }
             Ok(vec![CacheEntry::Footer(Arc::new(footer))])
         };
-        let _permit = self
-            .reserve_fetch(if footer.bytes.end <= SMALL_FILE_BYTES { footer.bytes.end } else { footer.size_bytes() })
-            .await;
         let context = self.clone();
         let fetch = async move || Ok(context.read_or_borrow(&[key], read).await?.remove(0));
         let entry = waiting_for(|| self.describe_parts([part]), self.reader.0.cache.get_or_fetch(key, fetch)).await;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use silt_core::{ColumnId, Epoch, Error, PartId, Result};
+use silt_host::Reservation;
 use silt_part::{FileLayout, PageDirectory, Vector};
 use silt_store::Cached;
 
@@ -61,12 +62,18 @@ pub struct Footer {
     bytes: Bytes,
     /// The offset of the footer in `bytes`. It is zero unless they are the whole file.
     start: usize,
+    /// Counts a whole file for as long as the cache or any scan holds it.
+    _reservation: Option<Reservation>,
 }
 
 impl Footer {
     pub(super) fn parse(bytes: Bytes, start: usize, checksum: u32) -> Result<Self> {
         let footer = bytes.slice(start.min(bytes.len())..);
-        Ok(Self { layout: FileLayout::parse(footer, checksum)?, checksum, bytes, start })
+        Ok(Self { layout: FileLayout::parse(footer, checksum)?, checksum, bytes, start, _reservation: None })
+    }
+
+    pub(super) fn holding(self, reservation: Reservation) -> Self {
+        Self { _reservation: Some(reservation), ..self }
     }
 
     pub(super) fn whole_file(&self) -> Option<&Bytes> {

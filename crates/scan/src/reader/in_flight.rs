@@ -8,6 +8,10 @@
 //! 2. A batch that a scan has **read ahead** is held until the scan consumes it. That may be never, if the scan is the
 //!    probe side of a join whose build side is not done, so nothing waits for these bytes. A scan reads ahead only while
 //!    there is room, and may always hold the one batch that it needs next.
+//!
+//! A small file may be fetched whole with its footer, and every scan holds its footers to its end. If the cache cannot keep
+//! them, each scan has copies of its own. So whole files have a bound too, as large as either half, and beyond it only the
+//! footer is fetched.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -46,6 +50,7 @@ impl ReadPriority {
 pub(super) struct InFlight {
     fetches: Arc<Mutex<FetchQueue>>,
     read_ahead: ByteBudget,
+    whole_files: ByteBudget,
 }
 
 /// A place in the queue: the priority, and then a number that counts arrivals.
@@ -69,7 +74,11 @@ pub struct FetchPermit {
 impl InFlight {
     pub fn new(budget_bytes: u64) -> Self {
         let queue = FetchQueue { budget_bytes: budget_bytes / 2, used_bytes: 0, arrivals: 0, waiting: BTreeMap::new() };
-        Self { fetches: Arc::new(Mutex::new(queue)), read_ahead: ByteBudget::new(budget_bytes / 2) }
+        Self {
+            fetches: Arc::new(Mutex::new(queue)),
+            read_ahead: ByteBudget::new(budget_bytes / 2),
+            whole_files: ByteBudget::new(budget_bytes / 2),
+        }
     }
 
     /// Waits until there is room. A fetch that is larger than the whole budget runs alone.
@@ -89,6 +98,11 @@ impl InFlight {
             waiting_for(|| "memory to fetch into".to_owned(), granted.notified()).await;
         }
         permit
+    }
+
+    /// An empty reservation, for a small file that is kept with its footer.
+    pub fn whole_file(&self) -> Reservation {
+        self.whole_files.reserve(0)
     }
 
     /// An empty reservation, for a batch that is read ahead.

@@ -46,9 +46,8 @@ impl ReadContext {
             let bytes = lacking.iter().map(|(_, _, rows)| rows.len() as u64 * FETCHED_VALUE_BYTES).sum();
             // Queries share these loads, so none may wait at a lower priority than theirs.
             let priority = self.priority.min(ReadPriority::Query);
-            let in_flight = &self.reader.0.in_flight;
-            let _permit =
-                if bytes > SMALL_TAILS_BYTES { Some(in_flight.reserve_fetch(priority, bytes).await) } else { None };
+            let context = self.clone().with_priority(priority);
+            let _permit = if bytes > SMALL_TAILS_BYTES { Some(context.admit_fetch(bytes).await?) } else { None };
             self.fetch_rows(lacking).await?
         };
         let mut extended = Vec::with_capacity(gaps.len());

@@ -151,7 +151,7 @@ async fn eight_hundred_writers_stay_within_the_limit() {
 async fn memory_that_nothing_reserves_fails_its_query_and_not_the_node() {
     let cluster = start(&["--query-nodes=1"]).await;
     let client = cluster.client(0).await;
-    let array = "(SELECT array_agg(i) a, count(*) % 2 k FROM generate_series(1, 20000) s(i)) p";
+    let array = "(SELECT array_agg(i ORDER BY i) a, count(*) % 2 k FROM generate_series(1, 20000) s(i)) p";
     let numbers = "generate_series(1, 8000) t(j)";
     let too_large = [
         format!("SELECT max(a[j]) FROM {array}, {numbers}"),
@@ -174,4 +174,19 @@ async fn memory_that_nothing_reserves_fails_its_query_and_not_the_node() {
         assert_eq!(rows(&client, "SELECT 1").await, ["1"]);
     };
     within_limits(&cluster, queries).await;
+}
+
+#[tokio::test]
+async fn distinct_texts_are_counted_in_many_groups() {
+    let cluster = start(&[]).await;
+    let client = cluster.client(0).await;
+    rows(&client, "CREATE TABLE t (id INT PRIMARY KEY, a TEXT, b TEXT)").await;
+    let texts = "nullif(i % 3, 0)::text, 'a text of over 12 bytes ' || i % 2";
+    rows(&client, &format!("INSERT INTO t SELECT i, {texts} FROM generate_series(0, 299999) s(i)")).await;
+    let counts = "count(DISTINCT a) x, count(DISTINCT b) y, count(DISTINCT a) FILTER (WHERE id % 3 = 1) z";
+    let sql = format!("SELECT x, y, z, count(*) FROM (SELECT {counts} FROM t GROUP BY id / 6) q GROUP BY 1, 2, 3");
+    for mode in ["never", "always", "shuffle"] {
+        rows(&client, &format!("SET silt.distribute = {mode}")).await;
+        assert_eq!(within_limits(&cluster, rows(&client, &sql)).await, ["2|2|1|50000"], "{mode}");
+    }
 }

@@ -7,7 +7,6 @@
 //! |---|---|
 //! | [`case_types`], [`ignored`] | `structure.slt` |
 //! | [`correlated`], [`correlated_casts`], [`pull_up`] | `subqueries.slt` |
-//! | [`correlated`], [`pull_up`] | `subqueries.slt` |
 //! | [`distinct_texts`] | `tests/cluster/memory_limit.rs` |
 //! | [`frames`] | `windows.slt` |
 //! | [`grouping`] | `grouping.slt` |
