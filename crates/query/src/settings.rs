@@ -133,9 +133,6 @@ pub enum Hedge {
     Auto,
     /// Every assignment and every attempt is run twice at once, and either may win. It is for testing.
     Always,
-    /// As `Auto`, but each assignment is cut into one task for each node of its standby from the start, so that only the
-    /// unfinished pieces of a late one are run again.
-    Pieces,
     /// A query waits for its workers until one is lost, and is then run again.
     Never,
 }
@@ -147,7 +144,6 @@ impl FromStr for Hedge {
         match text.to_ascii_lowercase().as_str() {
             "auto" => Ok(Self::Auto),
             "always" => Ok(Self::Always),
-            "pieces" => Ok(Self::Pieces),
             "never" => Ok(Self::Never),
             _ => Err(Error::invalid(SqlState::INVALID_PARAMETER, "silt.hedge must be auto, always or never")),
         }

@@ -223,7 +223,7 @@ impl Attempt {
         let decided = result.decided.clone();
         let started = Instant::now();
         async move {
-            while matches!(state.settings.hedge, Hedge::Auto | Hedge::Pieces) && !decided.is_cancelled() {
+            while state.settings.hedge == Hedge::Auto && !decided.is_cancelled() {
                 hedging::next_check(started.elapsed()).await;
                 if state.workers_relied_on().iter().any(|worker| state.is_held_up_by(worker, started.elapsed())) {
                     return;

@@ -117,17 +117,6 @@ struct Race {
 impl GatherTask {
     /// The task's rows. Nothing is sent or run until the stream is polled.
     pub fn rows(&self, gather: Gather) -> BatchStream {
-        let attempt = &gather.attempt;
-        let is_cut = attempt.settings.hedge == Hedge::Pieces && self.member.name != attempt.distribution.0.me.name;
-        let standby = is_cut.then(|| attempt.distribution.standby(&self.member.name, &attempt.settings)).flatten();
-        let Some(standby) = standby else { return self.raced(gather) };
-        let pieces = self.assignment.in_pieces(standby.router.divide(&self.assignment.slices));
-        gather.pace.lock().split(pieces.len());
-        let rows = pieces.into_iter().map(|(_, assignment)| Self { assignment, ..self.clone() }.raced(gather.clone()));
-        std::future::ready(gather.combine(rows.collect())).try_flatten_stream().boxed()
-    }
-
-    fn raced(&self, gather: Gather) -> BatchStream {
         let task = self.clone();
         async move { Race::new(gather, task).run().await }.try_flatten_stream().boxed()
     }
@@ -155,7 +144,7 @@ impl Race {
             self.hedge(Cause::Forced);
         }
         loop {
-            let may_hedge = matches!(mode, Hedge::Auto | Hedge::Pieces) && self.running.len() == 1;
+            let may_hedge = mode == Hedge::Auto && self.running.len() == 1;
             tokio::select! {
                 biased;
                 Some((entrant, answer)) = self.running.next() => match answer {

@@ -38,11 +38,6 @@ impl Pace {
         Self { assignments, answered: Vec::new() }
     }
 
-    /// Records that one assignment has been cut into this many.
-    pub fn split(&mut self, pieces: usize) {
-        self.assignments += pieces - 1;
-    }
-
     pub fn record(&mut self, rows: u64, took: Duration) {
         self.answered.push((rows, took));
     }
