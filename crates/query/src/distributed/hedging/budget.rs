@@ -1,7 +1,7 @@
 //! The bound on work that is done twice.
 //!
 //! In a saturated fleet many assignments are late, and hedging them all would only make it slower. So a coordinator hedges
-//! at most a twentieth of the rows that it has assigned lately.
+//! at most a fiftieth of the rows that it has assigned lately.
 //!
 //! The budget counts only guesses, which are the hedges against a worker that seems healthy. One stopped node in a group
 //! of four has a quarter of all the rows, far more than the budget. But it is doing no work, so running its assignments
@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-const HEDGED_SHARE: f64 = 0.05;
+const HEDGED_SHARE: f64 = 0.02;
 /// Old work counts for less and less, so that a quiet hour does not save up for a storm of hedges.
 const HALF_LIFE: Duration = Duration::from_secs(10);
 
@@ -57,9 +57,9 @@ mod tests {
     }
 
     #[test]
-    fn a_fleet_in_which_everything_is_late_hedges_a_twentieth() {
+    fn a_fleet_in_which_everything_is_late_hedges_a_fiftieth() {
         let now = Instant::now();
-        assert_eq!(hedged(&mut HedgeBudget::new(now), now), 50);
+        assert_eq!(hedged(&mut HedgeBudget::new(now), now), 20);
     }
 
     #[test]
@@ -67,6 +67,6 @@ mod tests {
         let start = Instant::now();
         let mut budget = HedgeBudget::new(start);
         budget.earn(100_000_000, start);
-        assert!(hedged(&mut budget, start + 15 * HALF_LIFE) <= 51);
+        assert!(hedged(&mut budget, start + 15 * HALF_LIFE) <= 21);
     }
 }
