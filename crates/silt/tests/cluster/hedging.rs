@@ -79,8 +79,9 @@ async fn the_assignment_of_a_killed_worker_fails_over_alone() {
     assert_eq!(cluster.metric("query-1", "silt_query_failed_attempts_total").await, 0.0);
 }
 
-/// Each node's result is several pages long for all but the last, which also passes the rows through a write set.
-const LONG_RESULTS: [&str; 5] = [
+/// Each node's result has several pages, except for the last query, whose rows go into a write set.
+const LONG_RESULTS: [&str; 6] = [
+    "SELECT v, sum(k) FROM t GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 9",
     "SELECT k, repeat(w, 200) FROM t ORDER BY v, k",
     "SELECT k, repeat(w, 200) FROM t",
     "SELECT count(*), sum(n), sum(length(s)) FROM (SELECT repeat(w, 200) || k AS s, count(*) AS n FROM t GROUP BY 1) g",
@@ -145,6 +146,7 @@ async fn with_everything_hedged_and_workers_failing_every_row_comes_once() {
     tokio::join!(ask("always"), ask("always"), ask("shuffle"), faults);
 
     let count = async |name| cluster.metric("query-1", name).await;
+    assert!(count("silt_query_top_groups_settled_total").await > 0.0, "no query was settled by its heads");
     let won = count(r#"silt_query_hedges_won_total{cause="forced"}"#).await;
     assert!(won > 0.0 && won < count("silt_query_hedges_total").await, "primaries and hedges must both have won");
     for node in ["query-1", "query-2", "query-3", "query-4"] {
