@@ -3,7 +3,7 @@
 //!
 //! | condition | it begins when | it ends when |
 //! |---|---|---|
-//! | silent | a probe has gone unanswered for tens of milliseconds | anything is heard from the worker |
+//! | silent | a probe has gone unanswered for tens of milliseconds | the probe is answered |
 //! | lost | a call has failed, or a probe has timed out | anything is heard from the worker |
 //! | slow | several assignments were late, with few prompt ones between | a few trial assignments are prompt |
 //!
@@ -53,7 +53,7 @@ struct WorkerHealth {
     heard_at: Option<Instant>,
     probed_at: Option<Instant>,
     is_being_probed: bool,
-    is_silent: bool,
+    is_probe_overdue: bool,
     lost_at: Option<Instant>,
     /// The time that its last answered probe took.
     round_trip: Option<Duration>,
@@ -72,9 +72,11 @@ fn is_within(span: Duration, then: Option<Instant>, now: Instant) -> bool {
 
 impl WorkerHealth {
     fn condition(&self, now: Instant) -> Condition {
+        // A reply may have been sent before the worker stopped, so it excuses an overdue probe only for a moment.
+        let is_silent = self.is_probe_overdue && !is_within(QUIET, self.heard_at, now);
         if is_within(LOST_FOR, self.lost_at, now) {
             Condition::Lost
-        } else if let Some(probed_at) = self.probed_at.filter(|_| self.is_silent) {
+        } else if let Some(probed_at) = self.probed_at.filter(|_| is_silent) {
             Condition::Silent(now.saturating_duration_since(probed_at))
         } else if self.is_slow(now) {
             Condition::Slow
@@ -105,7 +107,6 @@ impl Health {
     pub fn heard(&mut self, worker: &NodeName, now: Instant) {
         let health = self.of(worker);
         health.heard_at = Some(now);
-        health.is_silent = false;
         health.lost_at = None;
     }
 
@@ -131,14 +132,13 @@ impl Health {
 
     /// Records that the probe has taken longer than [`Self::begin_probe`] allowed.
     pub fn probe_overdue(&mut self, worker: &NodeName) {
-        let health = self.of(worker);
-        health.is_silent = health.heard_at < health.probed_at;
+        self.of(worker).is_probe_overdue = true;
     }
 
     pub fn end_probe(&mut self, worker: &NodeName, is_answered: bool, now: Instant) {
         let health = self.of(worker);
         health.is_being_probed = false;
-        health.is_silent = false;
+        health.is_probe_overdue = false;
         if is_answered {
             health.round_trip = health.probed_at.map(|probed_at| now.saturating_duration_since(probed_at));
             self.heard(worker, now);
@@ -220,6 +220,19 @@ mod tests {
         assert_eq!(health.lagging(now), std::slice::from_ref(&a));
         health.end_probe(&a, true, now);
         assert_eq!(health.lagging(now), []);
+    }
+
+    #[test]
+    fn a_reply_that_is_read_late_does_not_hide_the_rest_of_a_pause() {
+        let [a, ..] = names();
+        let mut health = Health::default();
+        let start = Instant::now();
+        health.begin_probe(&a, start);
+        health.probe_overdue(&a);
+        let read_at = start + 2 * LEAST_PATIENCE;
+        health.heard(&a, read_at);
+        assert_eq!(health.condition(&a, read_at), Condition::Healthy);
+        assert!(matches!(health.condition(&a, read_at + QUIET), Condition::Silent(_)));
     }
 
     #[test]
