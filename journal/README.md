@@ -32,7 +32,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [Rosters and replica groups](rosters-and-replica-groups.md)
 - [Filters, joins and groups inside the scan](inside-the-scan.md), and [sums straight from the codes](sums-on-codes.md)
 - [Reusing aggregates](reusing-aggregates.md), and why it gains little on the stand-in
-- [The slowest dashboards](the-tail.md)
+- [The slowest dashboards](the-tail.md), and [not waiting for a slow node](hedging.md)
 - [Joins of big tables, and TPC-H](joins-by-key-filters.md), and [the memory that a query did not count](uncounted-memory.md)
 - [PostgreSQL's meaning on DataFusion](postgresql-on-datafusion.md), and [what random queries found](random-queries.md)
 - [Lists of functions, and edge values](lists-of-functions.md)
