@@ -138,8 +138,10 @@ impl Distribution {
         loop {
             sleep(loader.settings.top_up_interval).await;
             let catalog = self.0.reader.latest_catalog();
-            let is_up = catalog.members.get(&self.0.me.name).is_some_and(|me| me.state == MemberState::Up);
-            if !is_up || !self.0.reader.has_cluster_been_queried() {
+            let state = catalog.members.get(&self.0.me.name).map(|me| me.state);
+            if !matches!(state, Some(MemberState::Up | MemberState::Draining))
+                || !self.0.reader.has_cluster_been_queried()
+            {
                 continue;
             }
             let holders = RosterHolders::new(&catalog, &self.0.me.name);
@@ -161,7 +163,7 @@ impl Distribution {
     }
 
     /// Loads the files of each job that announces its output. The runner asks for that too, but only of the nodes that
-    /// are up, and only for as long as it can wait.
+    /// have loaded a share, and only for as long as it can wait.
     async fn follow_jobs(&self) -> Infallible {
         let mut catalogs = self.0.reader.watch_catalog();
         let mut before = catalogs.borrow_and_update().clone();

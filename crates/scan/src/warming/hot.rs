@@ -16,7 +16,8 @@ use crate::leaf::SMALL_TABLE_ROWS;
 use crate::reader::{BlockId, newest_value};
 
 const RAREST_SCANS: u64 = 1000;
-/// Every node loads the whole of a small table and follows its changes, so only the hottest few are worth that.
+/// Every node loads the whole of a small table and follows its changes, so only the hottest few are worth that, and only
+/// if they are not rare beside the big ones.
 const MAX_SMALL_TABLES: usize = 16;
 
 pub(super) struct HotTable {
@@ -44,11 +45,16 @@ impl HotTable {
         let by_heat = catalog.heat.tables.iter().sorted_by_cached_key(|(_, heat)| Reverse(heat.total()));
         let mut tables = Vec::new();
         let mut small_tables = 0;
+        let mut hottest_big_table = 0;
         for (id, heat) in by_heat.take_while(|(_, heat)| heat.total() > SCAN_HEAT) {
             let Some(table) = catalog.tables.get(id) else { continue };
             let is_big = is_big(catalog, table);
-            small_tables += usize::from(!is_big);
-            if is_big || small_tables <= MAX_SMALL_TABLES {
+            if is_big {
+                hottest_big_table = hottest_big_table.max(heat.total());
+            } else {
+                small_tables += 1;
+            }
+            if is_big || small_tables <= MAX_SMALL_TABLES && heat.total() >= hottest_big_table / RAREST_SCANS {
                 tables.push(Self::new(catalog, table, heat.clone()));
             }
         }

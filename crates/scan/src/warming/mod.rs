@@ -14,7 +14,7 @@ mod sources;
 
 use std::cmp::Reverse;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -36,6 +36,8 @@ const PARTS_AT_ONCE: usize = 16;
 const NEW_RUNS_AT_ONCE: usize = 8;
 /// The tombstones of this many parts, or the rows of this many chunks, are asked of the delta together.
 const PARTS_PER_CALL: usize = 32;
+/// Tables share a snapshot to spare the log, but only for this long, because it holds back the horizon.
+const SNAPSHOT_REUSE: Duration = Duration::from_secs(1);
 
 silt_core::settings! {
     pub struct WarmingSettings {
@@ -74,11 +76,20 @@ pub struct Loader {
     random: Random,
     pub settings: WarmingSettings,
     working_set_bytes: AtomicU64,
+    /// Whether the share was larger than the cache at the last pass.
+    is_overfull: AtomicBool,
 }
 
 impl Loader {
     pub fn new(reader: TableReader, node: NodeName, random: Random, settings: WarmingSettings) -> Self {
-        Self { reader, node, random, settings, working_set_bytes: AtomicU64::new(0) }
+        Self {
+            reader,
+            node,
+            random,
+            settings,
+            working_set_bytes: AtomicU64::new(0),
+            is_overfull: AtomicBool::new(false),
+        }
     }
 
     /// The cache that one copy of all hot blocks of files takes, as of the last pass. It is zero before the first.
@@ -112,7 +123,9 @@ impl Loader {
         let share = share.collect_vec();
 
         let budget_bytes = self.reader.cache_bytes() / 10 * 9;
-        let blocks = blocks.into_iter().flatten().flatten().collect();
+        let blocks = blocks.into_iter().flatten().flatten().collect_vec();
+        let is_overfull = blocks.iter().map(|block| block.size_bytes).sum::<u64>() > budget_bytes;
+        self.is_overfull.store(is_overfull, Ordering::Relaxed);
         let runs = missing_runs(blocks, budget_bytes, &fetcher.context, &self.random);
         make_room(runs.iter().flatten().map(|block| block.size_bytes).sum());
         fetcher.runs(runs).await?;
@@ -139,9 +152,14 @@ impl Loader {
 
     /// Brings the tombstones and the chunks of this node's share up to the present.
     pub async fn load_changes(&self, holders: &dyn Holders) -> Result<()> {
-        for table in HotTable::all(&self.reader.latest_catalog()) {
-            // A snapshot holds back the horizon, so each is kept only for one table.
-            self.load_changes_of(&table, &self.reader.snapshot().await?, holders).await?;
+        let tables = HotTable::all(&self.reader.latest_catalog());
+        let mut tables = tables.iter().peekable();
+        while tables.peek().is_some() {
+            let snapshot = self.reader.snapshot().await?;
+            let taken = Instant::now();
+            while let Some(table) = tables.next_if(|_| taken.elapsed() < SNAPSHOT_REUSE) {
+                self.load_changes_of(table, &snapshot, holders).await?;
+            }
         }
         Ok(())
     }
@@ -162,13 +180,13 @@ impl Loader {
         let context = &fetcher.context;
         context.touch(own.iter().map(|(part, ..)| &**part));
 
-        let lacking = own.iter().filter(|(part, ..)| context.lacks_bitmap(part) && self.reader.has_room_for(0));
+        // If the cache is full of the share itself, what is fetched here would push out what was fetched last time. Then
+        // only tombstones that need no bitmap are brought up to date, which takes next to no room.
+        let has_room = !self.is_overfull.load(Ordering::Relaxed) || self.reader.has_room_for(0);
+        let lacking = own.iter().filter(|(part, ..)| has_room && context.lacks_bitmap(part));
         let copies = lacking.map(|(part, block, _)| fetcher.bitmap_from_peers(part, *block, is_big)).collect_vec();
         stream::iter(copies).buffer_unordered(PARTS_AT_ONCE).count().await;
         for batch in own.chunks(PARTS_PER_CALL) {
-            // With a full cache, what is fetched here would push out what was fetched last time. But tombstones that are
-            // cached already take next to no room to extend.
-            let has_room = self.reader.has_room_for(0);
             let parts = batch.iter().map(|(part, ..)| part).filter(|part| has_room || !context.lacks_bitmap(part));
             context.tombstones(&parts.cloned().collect_vec()).await?;
 

@@ -13,7 +13,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use silt_core::catalog::{Member, MemberState};
 use silt_core::{PartId, Result};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::plan::{HotBlock, Run};
@@ -31,6 +31,8 @@ const MAX_REFUSALS: u32 = 20;
 const HOLDERS_PER_STORE_READ: usize = 4;
 /// How long the rest wait for that, in all, before they go to the store themselves.
 const NEW_FILE_PATIENCE: Duration = Duration::from_millis(1500);
+/// A lender that has been stopped costs each later run only this much.
+const LAST_TRY_TIMEOUT: Duration = Duration::from_millis(300);
 const NEW_FILE_POLL: Duration = Duration::from_millis(80);
 
 /// One pass of the loader.
@@ -177,7 +179,8 @@ impl Fetcher<'_> {
 
 /// Asks a peer that is itself still fetching, at least once, and again until it has what is wanted or time is up.
 async fn patiently<F: Future<Output = bool>>(began: Instant, copy: impl Fn() -> F) -> bool {
-    while !copy().await {
+    let allowed = || NEW_FILE_PATIENCE.saturating_sub(began.elapsed()).max(LAST_TRY_TIMEOUT);
+    while timeout(allowed(), copy()).await != Ok(true) {
         if began.elapsed() > NEW_FILE_PATIENCE {
             return false;
         }
