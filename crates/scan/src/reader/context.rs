@@ -294,7 +294,10 @@ impl ReadContext {
             Ok(CacheEntry::Vector(Arc::new(vector.map_err(|error| error.context(block.part.id))?)))
         };
         let footers = ids.iter().map(|(block, _)| self.key(&block.part, CacheItem::Footer, 0)).dedup().collect_vec();
-        let decoded: Result<_> = self.reader.0.cores.foreground(move || ids.iter().map(&mut decode).collect()).await;
+        let decoded: Result<_> = self
+            .reader
+            .compute(self.priority == ReadPriority::Warming, move || ids.iter().map(&mut decode).collect())
+            .await;
         // The damage may be in a small file that was cached with its footer, so evict the footers too.
         if decoded.is_err() {
             for footer in &footers {

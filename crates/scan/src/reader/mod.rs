@@ -211,6 +211,11 @@ impl TableReader {
         &self.0.cores
     }
 
+    /// Decodes or encodes on another thread, which gives way to queries if nobody is waiting for the result.
+    async fn compute<T: Send + 'static>(&self, can_wait: bool, work: impl FnOnce() -> T + Send + 'static) -> T {
+        if can_wait { self.0.cores.background(work).await } else { self.0.cores.foreground(work).await }
+    }
+
     pub fn usage(&self) -> &ColumnUsage {
         &self.0.usage
     }

@@ -89,7 +89,9 @@ impl TableReader {
                 entry.encode(&mut bytes);
                 Bytes::from(bytes)
             };
-            Ok(reader.0.cores.foreground(move || entries.into_iter().map(|it| it.map(encode)).collect()).await)
+            Ok(reader
+                .compute(urgency == Urgency::CanWait, move || entries.into_iter().map(|it| it.map(encode)).collect())
+                .await)
         });
     }
 
@@ -105,7 +107,10 @@ impl TableReader {
         if lent.len() != wanted {
             return vec![None; wanted];
         }
-        self.0.cores.foreground(|| lent.into_iter().map(|bytes| CacheEntry::decode(&bytes?).ok()).collect()).await
+        self.compute(urgency == Urgency::CanWait, || {
+            lent.into_iter().map(|bytes| CacheEntry::decode(&bytes?).ok()).collect()
+        })
+        .await
     }
 
     /// Returns an entry only if it is already cached. It must not wait for a fetch, because that fetch may be the very
