@@ -28,7 +28,7 @@ use tokio::time::Instant;
 
 use self::hot::HotTable;
 use self::plan::{HotBlock, HotFile, missing_runs};
-use self::sources::Fetcher;
+use self::sources::{Fetcher, unless_corrupt};
 use crate::leaf::SMALL_TABLE_ROWS;
 use crate::reader::{BlockId, Part, PartView, ReadPriority, ReadSnapshot, TableReader};
 
@@ -136,11 +136,12 @@ impl Loader {
         Ok(())
     }
 
-    /// Returns `None` if this node has no block of the file, or no room for its footer.
+    /// Returns `None` if this node has no block of the file, or cannot have its footer.
     async fn hot_blocks(&self, fetcher: &Fetcher<'_>, file: &HotFile<'_>) -> Result<Option<Vec<HotBlock>>> {
         let is_affordable = || fetcher.context.has_footer(&file.part) || self.reader.has_room_for(0);
         let Some(&first) = file.own_blocks.first().filter(|_| is_affordable()) else { return Ok(None) };
-        Ok(Some(file.hot_blocks(&fetcher.footer(&file.part, first, file.table.is_big).await?)))
+        let footer = unless_corrupt(fetcher.footer(&file.part, first, file.table.is_big).await)?;
+        Ok(footer.map(|footer| file.hot_blocks(&footer)))
     }
 
     fn evict_others(&self, catalog: &Catalog, tables: &[HotTable], holders: &dyn Holders) {
@@ -188,7 +189,7 @@ impl Loader {
         stream::iter(copies).buffer_unordered(PARTS_AT_ONCE).count().await;
         for batch in own.chunks(PARTS_PER_CALL) {
             let parts = batch.iter().map(|(part, ..)| part).filter(|part| has_room || !context.lacks_bitmap(part));
-            context.tombstones(&parts.cloned().collect_vec()).await?;
+            unless_corrupt(context.tombstones(&parts.cloned().collect_vec()).await)?;
 
             let chunks = batch.iter().filter(|(part, ..)| has_room && matches!(part.id, PartId::Chunk(_)));
             let chunks = chunks.collect_vec();

@@ -12,7 +12,7 @@ use futures::future::{try_join, try_join_all};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use silt_core::catalog::{Member, MemberState};
-use silt_core::{PartId, Result};
+use silt_core::{ErrorKind, PartId, Result};
 use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -88,8 +88,9 @@ impl Fetcher<'_> {
 
     async fn run_from_store(&self, run: &[HotBlock]) -> Result<()> {
         let vectors = run.iter().flat_map(|block| &block.vectors).cloned().collect_vec();
-        self.context.preload_from_store(&vectors).await?;
-        count_blocks("store", run.len());
+        if unless_corrupt(self.context.preload_from_store(&vectors).await)?.is_some() {
+            count_blocks("store", run.len());
+        }
         Ok(())
     }
 
@@ -187,6 +188,18 @@ async fn patiently<F: Future<Output = bool>>(began: Instant, copy: impl Fn() -> 
         sleep(NEW_FILE_POLL).await;
     }
     true
+}
+
+/// Passes over an object that is damaged or lost. Trying again would not help, and the rest of the share is still worth
+/// loading. The queries that need the object will report it.
+pub(super) fn unless_corrupt<T>(outcome: Result<T>) -> Result<Option<T>> {
+    match outcome {
+        Err(error) if error.kind == ErrorKind::Corrupt => {
+            tracing::debug!(%error, "left a damaged part cold");
+            Ok(None)
+        }
+        outcome => outcome.map(Some),
+    }
 }
 
 fn count_blocks(source: &'static str, blocks: usize) {
