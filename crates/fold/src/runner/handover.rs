@@ -15,16 +15,20 @@
 //! No answer depends on any of this.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
 use itertools::Itertools;
 use silt_core::catalog::{Catalog, Job, JobOutput, Member, MemberState, Role};
 use silt_core::{Extent, Result};
+use silt_host::rpc::CallError;
 use silt_log::WarmOutput;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::Context;
+
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 pub(super) async fn wait(context: &Context, job: &Arc<Job>, output: &Arc<JobOutput>) -> Result<()> {
     let Context { log, delta, store, settings, .. } = context;
@@ -61,9 +65,19 @@ async fn is_warm(context: &Context, reader: &Member, request: &WarmOutput) -> bo
     let mut catalogs = context.log.watch();
     let is_gone =
         |catalog: &Arc<Catalog>| catalog.members.get(&reader.name).is_none_or(|it| it.state == MemberState::Down);
+    let allowed = context.settings.warm_timeout;
+    // A connection breaks when its peer pauses for a few seconds, which may be sooner than the wait should end.
+    let ask = async {
+        loop {
+            match context.host.rpc.call(&reader.rpc, request, allowed).await {
+                Err(CallError::Lost(_)) => sleep(RETRY_PAUSE).await,
+                answer => return answer.is_ok(),
+            }
+        }
+    };
     tokio::select! {
         biased;
-        answer = context.host.rpc.call(&reader.rpc, request, context.settings.warm_timeout) => answer.is_ok(),
+        answer = timeout(allowed, ask) => answer == Ok(true),
         _ = catalogs.wait_for(is_gone).map(drop) => false,
     }
 }
