@@ -80,8 +80,13 @@ async fn a_bad_file_or_bitmap_fails_queries_and_is_never_rewritten_as_good() {
     };
     let sound = OldCopy::of(&cluster.dir.join("store"));
     cluster.down().await;
-    cluster.silt(&["up", "--set=fold.scheduler_interval=50ms", "--set=fold.job_timeout=2s"]).await;
+    let up = ["up", "--set=fold.scheduler_interval=50ms", "--set=fold.job_timeout=2s"];
+    cluster.silt(&up).await;
     objects(&cluster, "bitmaps").iter().for_each(|object| Damage::Flipped.apply(object));
+    // The query nodes warmed their caches from the sound bitmap as they started, and would never read the bad one.
+    cluster.kill("query-1").await;
+    cluster.kill("query-2").await;
+    cluster.silt(&up).await;
     let client = cluster.client(0).await;
     rows_with_retry(&client, "ALTER SYSTEM SET folding = on").await;
     assert_eq!(error_code(&client, "CHECKPOINT").await, "XX001");
