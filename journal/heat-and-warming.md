@@ -44,3 +44,41 @@ requests each and one node that reads for queries
 | | **paced** | 93% | 1% |
 
 Pacing costs 7% of the rate where it is not needed, and is decisive where it is.
+
+## From the store, or from peers
+
+Both are built, and settings choose between them: `engine.warming.peer_lanes=0` reads only from the store, and
+`engine.warming.store_lanes=0` goes to the store only for what the peers keep refusing. Each row is one run on an otherwise idle VM
+of 8 cores, in a development build. Forty nodes join four, and the store allows 50 reads a second.
+
+```
+silt bench --orders 10000000 --rate 8000 --sources 16 --tables 20 --dashboards 4 --run rescale --measure 30 -- --set …
+```
+
+| source | all 44 serve after | loaded, for each byte held | worst dashboard before | and while growing |
+|---|---|---|---|---|
+| the store | 77 s | 1.02 | 174 ms | 1,919 ms |
+| **both** | 23 s | 1.03 | 137 ms | 4,388 ms |
+| both, without huge pages | 22 s | 1.02 | 166 ms | 854 ms |
+
+We kept both. The store alone is bound by its requests: every holder needs each file's footer, and a block's hot columns lie in
+two ranges. Peers alone cannot be enough on real machines, by arithmetic: 50 joiners of 1 GB each would take over a minute of the
+whole links of eight nodes that are also serving. Lanes that take work from one queue need no estimate of which is faster.
+
+**None of these runs met the target** of twice the usual wait plus 100 ms. Our first guess was that lending slowed the four
+peers, since the store alone left the dashboards undisturbed until the new nodes began to serve. But the machine is shared by
+all 44 nodes, and about half of the joiners' CPU in their first work was the kernel's. With the allocator's huge pages turned off
+(`MIMALLOC_ALLOW_THP=0`), the query nodes' peak memory fell from 20.6 to 13.1 GiB. The worst dashboard then came in the five seconds
+in which the forty processes started. For the next fifteen seconds of loading, the median was 120 ms and the worst 326 ms.
+
+Since those runs, nodes with little memory do without huge pages, and a loader's decoding and lending give way to queries.
+The table was not measured again with those changes.
+
+## What else was found
+
+- **One damaged file kept every new node from serving** for two minutes, because the loader tried it again until its deadline.
+  It now passes over a part that is corrupt.
+- **A swap stopped waiting for a paused reader after six seconds,** whatever `fold.warm_timeout` said, because the connection's
+  keep-alive ended the call. A test of an outage caught it on a busy machine. The runner now asks again until the deadline.
+
+A disk cache of Parquet, in place of the present one of vectors, was not built.
