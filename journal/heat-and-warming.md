@@ -48,8 +48,8 @@ Pacing costs 7% of the rate where it is not needed, and is decisive where it is.
 ## From the store, or from peers
 
 Both are built, and settings choose between them: `engine.warming.peer_lanes=0` reads only from the store, and
-`engine.warming.store_lanes=0` goes to the store only for what the peers keep refusing. Each row is one run on an otherwise idle VM
-of 8 cores, in a development build. Forty nodes join four, and the store allows 50 reads a second.
+`engine.warming.store_lanes=0` goes to the store only for what the peers keep refusing. Each row is one run, with its own seed, on an
+otherwise idle VM of 8 cores, in a development build. Forty nodes join four, and the store allows 50 reads a second.
 
 ```
 silt bench --orders 10000000 --rate 8000 --sources 16 --tables 20 --dashboards 4 --run rescale --measure 30 -- --set …
@@ -58,12 +58,18 @@ silt bench --orders 10000000 --rate 8000 --sources 16 --tables 20 --dashboards 4
 | source | all 44 serve after | loaded, for each byte held | worst dashboard before | and while growing |
 |---|---|---|---|---|
 | the store | 77 s | 1.02 | 174 ms | 1,919 ms |
+| peers | 11 s | 1.00 | 238 ms | 2,577 ms |
 | **both** | 23 s | 1.03 | 137 ms | 4,388 ms |
+| **both,** with another seed | 21 s | 1.02 | 176 ms | 5,540 ms |
 | both, without huge pages | 22 s | 1.02 | 166 ms | 854 ms |
 
 We kept both. The store alone is bound by its requests: every holder needs each file's footer, and a block's hot columns lie in
 two ranges. Peers alone cannot be enough on real machines, by arithmetic: 50 joiners of 1 GB each would take over a minute of the
 whole links of eight nodes that are also serving. Lanes that take work from one queue need no estimate of which is faster.
+
+We had expected both together to beat either, but peers alone were twice as fast. A share here is only about 22 MB, so the four runs
+that a node's store lanes take first are a large part of it, and the load then waits for the throttled store. So the last runs are now
+asked of the peers as well. A test shows that nodes can then join while the store is away, but its effect on these times was not measured.
 
 **None of these runs met the target** of twice the usual wait plus 100 ms. Our first guess was that lending slowed the four
 peers, since the store alone left the dashboards undisturbed until the new nodes began to serve. But the machine is shared by

@@ -48,9 +48,24 @@ impl Fetcher<'_> {
         // A run is put back only while others are queued, so a queue that is once empty stays empty.
         let queue = Mutex::new(VecDeque::from_iter(runs.into_iter().map(|run| (run, 0))));
         let next = || std::iter::from_fn(|| queue.lock().pop_front()).find(|(run, _)| self.is_still_wanted(run));
+        // A throttled store may hold its last runs long after all the others are in. Those are asked of the peers too.
+        let from_store = async |run: Run| {
+            let from_peers = async {
+                sleep(PAUSE_AFTER_REFUSAL).await;
+                let is_last = || queue.lock().is_empty();
+                while !(is_last() && self.run_from_peers(&run).await) {
+                    sleep(PAUSE_AFTER_REFUSAL).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                outcome = self.run_from_store(&run) => outcome,
+                () = from_peers => Ok(()),
+            }
+        };
         let store_lane = async || {
             while let Some((run, _)) = next() {
-                self.run_from_store(&run).await?;
+                from_store(run).await?;
             }
             Ok(())
         };
@@ -67,7 +82,7 @@ impl Fetcher<'_> {
                     }
                 };
                 match kept {
-                    Some(run) => self.run_from_store(&run).await?,
+                    Some(run) => from_store(run).await?,
                     None => sleep(self.loader.random.jitter(PAUSE_AFTER_REFUSAL)).await,
                 }
             }

@@ -75,10 +75,11 @@ async fn a_fleet_that_is_replaced_loads_the_newest_rows_and_little_else() {
 }
 
 #[tokio::test]
-async fn nodes_that_join_together_fetch_only_their_shares_and_some_of_those_from_peers() {
+async fn nodes_that_join_together_fetch_only_their_shares_and_can_do_without_the_store() {
     let (cluster, client) = with_events(&["--query-nodes=2"]).await;
     rows(&client, "ALTER SYSTEM SET folding = off").await;
     make_hot(&cluster, &client, &report_since(0)).await;
+    cluster.faults(r#"{"outage": true}"#).await;
     cluster.scale(5).await;
     let mut copied = 0.0;
     for node in ["query-1", "query-2"] {
