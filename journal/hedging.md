@@ -34,13 +34,14 @@ a group of 24 by far more than here. So we kept the whole.
 The 617 ms missed the goal, which allowed 577. The worst wait of both runs came within 3 s of the first stop, and no later
 one passed 240 ms. We took that to be the second holders reading their blocks from the store for the first time.
 
-Once they loaded them in advance, one more run passed, and the first stop no longer stood out:
+Once they loaded them in advance, two more runs passed, and the first stop no longer stood out:
 
 | | undisturbed | stopped | ten times slower | killed |
 |---|---|---|---|---|
-| whole | 77, 379 | 63, 713 | 76, 203 | 58, 227 |
+| as above | 77, 379 | 63, 713 | 76, 203 | 58, 227 |
+| `silt.distribute=shuffle`, 2 dashboards a second | 250, 595 | 284, 522 | 265, 705 | 186, 499 |
 
-That pass owes something to luck. The 713 ms was one tile of a few rows, and was allowed only because the undisturbed part
+The first pass owes something to luck. The 713 ms was one tile of a few rows, and was allowed only because the undisturbed part
 had a bad wait too. No tile of another kind took over 379 ms. Such tiles took up to 474 ms with no fault in the first run,
 so it may have been a slow read of the store, but we did not trace it. Looking for a cause, we found a real gap by reading:
 a reply that was sent before a pause, and read during it, hid the rest of that pause from the failure detector. It is
