@@ -77,14 +77,22 @@ impl<'a> Resizer<'a> {
     pub async fn resize(&self, nodes: u32, lost: u32, deadline: Micros) -> anyhow::Result<Option<Micros>> {
         let before = self.status().query_nodes("up").map(|node| node.name.clone()).collect::<Vec<_>>();
         let began = announce(self.run, format!("changing to {nodes} query nodes"));
-        let complete = async {
-            if let Some(cluster) = self.cluster {
-                // `silt scale` rightly fails if a node that it started is killed.
-                cluster.scale(nodes).await.or_else(|error| if lost > 0 { Ok(()) } else { Err(error) })?;
-            }
+        let settled = async || {
             while !self.is_settled_at(nodes - lost) {
                 self.run.sleep_until(self.run.now() + POLL_INTERVAL / 5).await;
             }
+        };
+        let complete = async {
+            match self.cluster {
+                // `silt scale` cannot succeed if a node that it started is killed, so only the nodes' states count.
+                Some(cluster) if lost > 0 => tokio::select! {
+                    _ = cluster.scale(nodes) => {}
+                    () = settled() => {}
+                },
+                Some(cluster) => cluster.scale(nodes).await?,
+                None => {}
+            }
+            settled().await;
             anyhow::Ok(())
         };
         tokio::select! {
