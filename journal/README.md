@@ -9,6 +9,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [One form for columns, and two counts for a snapshot](one-form-for-columns.md)
 - [A cluster on one machine](local-cluster.md), and [nodes that come and go](nodes-come-and-go.md)
 - [Delta nodes at size](delta-nodes-at-size.md): open files, slow links and balance
+- [What stopped an independent reader](an-independent-reader.md) of the documents
 
 **Writing**
 - [Read-modify-write is validated by key](guards-by-key.md), and [what a statement does when its guard fails](when-to-hold.md)
@@ -31,7 +32,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [Spreading a query](spreading-a-query.md), and [planning a shape once](generic-plans.md)
 - [Rosters and replica groups](rosters-and-replica-groups.md)
 - [Filters, joins and groups inside the scan](inside-the-scan.md), and [sums straight from the codes](sums-on-codes.md)
-- [Reusing aggregates](reusing-aggregates.md), and why it gains little on the stand-in
+- [Reusing aggregates](reusing-aggregates.md), and why it gains little on the benchmark
 - [The slowest dashboards](the-tail.md), and [not waiting for a slow node](hedging.md)
 - [Joins of big tables, and TPC-H](joins-by-key-filters.md), and [the memory that a query did not count](uncounted-memory.md)
 - [PostgreSQL's meaning on DataFusion](postgresql-on-datafusion.md), and [what random queries found](random-queries.md)

@@ -4,13 +4,13 @@
 
 A dashboard rescans rows that it scanned four seconds ago, and parts never change. But no two queries have the same text
 or snapshot. Three quarters of the benchmark's have a filter, most often one that is new. The joined tables change. And
-on the stand-in, 1 to 2% of the week's rows die between one query of a shape and the next.
+in the benchmark, 1 to 2% of the week's rows die between one query of a shape and the next.
 
 [The tour](../docs/architecture/reuse.md) says what was built. This page says why, and what it gave: **whole-table tiles
 cost less than half, week tiles a little less, and the benchmark as a whole hardly less. `calm` does not pass.**
 
 All figures are from 8-core VMs that also ran the rest of the cluster, with four query nodes, at a quarter of the
-stand-in's size and rate.
+benchmark's size and rate.
 
 ## Knowing what changed
 
