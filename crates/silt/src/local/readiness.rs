@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use futures::future::try_join_all;
+use futures::TryStreamExt;
+use futures::stream::FuturesUnordered;
 use silt_core::catalog::{MemberState, Role};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_postgres::error::SqlState;
@@ -30,7 +31,8 @@ pub async fn wait_until_up(nodes: &[Daemon]) -> Result<()> {
         }
         sleep(POLL_INTERVAL).await;
     };
-    try_join_all(nodes.iter().map(wait)).await.map(drop)
+    // A node that has died must be reported at once, and not only after the nodes before it are ready.
+    FuturesUnordered::from_iter(nodes.iter().map(wait)).try_collect().await
 }
 
 /// The log learns of a node's state a heartbeat later than we do, and places new tablets by what it knows.
