@@ -28,10 +28,6 @@ impl Members {
         self.heard.insert(report.member.name.clone(), (Instant::now(), report));
     }
 
-    pub fn forget(&mut self, name: &NodeName) {
-        self.heard.remove(name);
-    }
-
     /// The latest report of each member that is not down, and whether there is one from them all.
     pub fn reports(&self, catalog: &Catalog) -> (Vec<Report>, bool) {
         let live = catalog.members.values().filter(|member| member.state != MemberState::Down);
@@ -71,6 +67,9 @@ impl Members {
             // This node was paused itself, so the silence says nothing about the others.
             self.listening_since = Instant::now();
         }
+        // A member is forgotten only once its removal has been applied. Any sooner, it would seem to be silent, and
+        // marking it as down would bring it back.
+        self.heard.retain(|name, (at, _)| catalog.members.contains_key(name) || at.elapsed() < down_after);
         let review = |member: &Member| {
             let silence = self.silence(member);
             if member.state != MemberState::Down {

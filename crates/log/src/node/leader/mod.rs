@@ -22,6 +22,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use openraft::impls::ProgressResponder;
 use parking_lot::Mutex;
+use silt_core::catalog::{MemberState, Role};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_host::rpc::Routes;
@@ -225,14 +226,17 @@ impl LeaderContext {
             };
             self.leadership.flow.lock().hear(&member.name, progress, position, &self.node.settings);
         }
-        self.leadership.members.lock().hear(report);
         let known = self.node.applier.applied().state().catalog().members.get(&member.name).cloned();
+        // A query node's last heartbeat can arrive after its request to be removed, and must not bring it back.
+        if known.is_none() && member.role == Role::Query && member.state == MemberState::Draining {
+            return Ok(());
+        }
+        self.leadership.members.lock().hear(report);
         if known.as_deref() == Some(&member) { Ok(()) } else { self.maintain(Maintenance::PutMember(member)).await }
     }
 
     fn note(&self, command: &Maintenance) {
         if let Maintenance::RemoveMember { name } = command {
-            self.leadership.members.lock().forget(name);
             self.leadership.flow.lock().forget(name);
         }
     }
