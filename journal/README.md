@@ -45,7 +45,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [A snapshot that outlasts its replicas](lasting-snapshots.md)
 - [Formats that cannot change unnoticed](format-versions.md)
 - [Roles, passwords and TLS](security.md)
-- [Settings that are declared once](settings.md)
+- [Settings that are declared once](settings.md), and [a crate for each idea](crates-and-words.md)
 - [Every bug found](bugs-found.md), and [twelve that others shipped](bugs-of-others.md)
 - [The simulation](the-storm.md), [chaos and fuzzing](chaos-and-fuzzing.md), and [bad disks](real-disks.md)
 
