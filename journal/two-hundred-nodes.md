@@ -123,7 +123,7 @@ Rule 1 held: the claims of all 457 answers, and the rows of the 26 that were rep
 Whether any tablet moved was not judged, since no node was left to ask. With 199 nodes the delta nodes sent up to 330 MB/s, and the
 query nodes grew to 2.5 GiB each. In the chart, a wait that was infinite is drawn at 60 s.
 
-![Nodes and waits over the run](../docs/elastic.svg)
+![Nodes and waits over the run](two-hundred-nodes.svg)
 
 ## The file count of 100 billion rows
 
