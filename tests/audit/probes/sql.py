@@ -363,3 +363,7 @@ def a_query_is_right_or_out_of_memory(cluster):
     got, _ = ask((greedy[0], "never", patient_ms))
     own_mib, all_mib = map(int, re.search(r"the query holds (\d+) .* all queries (\d+)", got).groups())
     assert all_mib - own_mib < 5, got
+    # A query that needs a fair amount of memory must work again, both on one node and on all of them.
+    modest = "SELECT count(*) FROM t a JOIN t b USING (x) WHERE a.k <= 100000 AND b.k <= 100000"
+    for spread in ("never", "always"):
+        expect(ask((modest, spread, patient_ms))[0], "[(100000,)]")
