@@ -160,7 +160,7 @@ we paused one for 5 s. Only query nodes were harmed. We ran it once.
 | The stream is held. | **No.** 19 of 58 periods fell short, most of them because of the 200 nodes. Writers fell up to 35 s behind. |
 | Dashboard p99 is under 3 s. | **No.** It was 13.9 s on 58 nodes and 12.0 s on 200. |
 | The smallest fleet is within twice its undisturbed p99. | Yes, but only because that was already 9.7 s. It was 6.5 s after shrinking. |
-| Each fleet is steady after its first third. | Yes by the rule, which means little when the steady level is this high. |
+| Each fleet is steady after its first third. | Not shown. It passed by a rule that left out the faults. An independent check found that looser than the definition, and it counts them again. |
 
 These are the figures of the last 50 s of each phase:
 

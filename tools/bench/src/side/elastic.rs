@@ -17,7 +17,7 @@ use super::resizing::{Resizer, no_node_dies};
 use super::{RELAXED_TARGET_MS, Script, kill_for, pause_for};
 use crate::cluster::Cluster;
 use crate::drive::{Demand, DriverState};
-use crate::latency::{ACK_LIMIT, Latency};
+use crate::latency::ACK_LIMIT;
 use crate::report::{Evidence, Stretch, Verdict};
 use crate::watch::total;
 use crate::workload::{Micros, SECOND};
@@ -120,11 +120,7 @@ fn thirds(period: &Range<Micros>) -> [Range<Micros>; 3] {
 fn judge_waits(evidence: &Evidence, nodes: u32, period: &Range<Micros>, limit_ms: f64) -> [Verdict; 2] {
     let whole = evidence.dashboards(period.clone()).p99_ms;
     let [settling, settled, steady] = thirds(period);
-    // The faults count towards the limit, but they say nothing about whether the change of size has settled.
-    let [settled, steady] = [settled, steady].map(|third| {
-        let is_calm = |due: &Micros| third.contains(due) && !evidence.excused.iter().any(|span| span.contains(due));
-        Latency::of(evidence.history.waits.iter().filter(|wait| is_calm(&wait.due)).map(|wait| wait.length())).p99_ms
-    });
+    let [settled, steady] = [settled, steady].map(|third| evidence.dashboards(third).p99_ms);
     [
         Verdict::new(
             format!("p99 under {limit_ms:.0} ms with {nodes} nodes"),
