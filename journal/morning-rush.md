@@ -52,7 +52,8 @@ Each cell has the wait in milliseconds during the disturbance, and in brackets t
 - **`--kill-halfway` usually misses its leaver.** It waits four seconds, and whole groups now leave in three to five. The run then fails and says so, which is why we
   killed a leaver by hand.
 - **`silt scale` did not return when one of forty joiners was killed,** although it did with one of eight. From reading the code, it waits for the
-  nodes with `try_join_all`, which reports errors only in order once it has over thirty futures. The benchmark no longer waits for that command.
+  nodes with `try_join_all`, which reports errors only in order once it has over thirty futures. The benchmark no longer waits for that command. It now reports
+  errors as they come, but that run has not been repeated.
 
 ## The machines
 

@@ -57,8 +57,9 @@ check in place of addresses, so that an autoscaled node needs no certificate of 
 
 ## What it costs
 
-This has not been measured. A tiny run of an unoptimised build on a busy machine shows only that the benchmark passes its checks
-with TLS on every connection. To measure it, alternate the first command with the second on an idle machine:
+TLS on every connection costs about 6% more CPU on the query nodes and 20% more on the log nodes, and adds 3 ms to an acknowledgment.
+[The performance page](../docs/performance.md#with-rosters-hedging-and-the-memory-limit) has the runs. They alternated these commands, with
+`--warm-up 20 --measure 50`:
 
 ```
 silt bench --size quick
