@@ -112,3 +112,10 @@ first step, so the replica that is to go is now put first in the list.
 
 Three cluster tests add, drain and lose a delta node while two clients `COPY`, the table splits and the log is truncated every second.
 Each then compares every row, once with each node paused. They found nothing, and pass on `1ec471a` too: on one machine no link is slow.
+
+## On a real link, it does not hold yet
+
+One run on two VMs, after all of the above. One delta node's link was held to 150 Mbit/s, and three clients inserted 40 million rows in
+170 s. No insert failed, and the count was right. The load was slowed to a fifth or less for most of that time. But **the node rebuilt
+itself twice, and was still not up 45 s after the load had ended.** The leader gave it up once, early on, when it had received only 38 MB
+in a window. The second rebuild followed an error in reading a checkpoint's object. We did not find out why.

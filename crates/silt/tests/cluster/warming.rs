@@ -6,6 +6,8 @@ use crate::harness::{Cluster, eventually, rows, rows_with_retry};
 use crate::scans::{NO_TOP_UPS, counters};
 
 const CALM_STORE: [&str; 2] = ["--store=emulator", "--calm"];
+/// A split would replace the files while a node is loading them, and it would rightly fetch those rows twice.
+const NO_SPLITS: &str = "--set=fold.max_tablets=2";
 /// Enough for a table to be spread over the nodes.
 const ROWS: u64 = 2_400_000;
 const MISSES: [&str; 3] = ["store_bytes", "delta_bytes", "cache_misses"];
@@ -20,7 +22,7 @@ async fn add_events(client: &Client, times: std::ops::Range<u64>) {
 }
 
 async fn with_events(options: &[&str]) -> (Cluster, Client) {
-    let cluster = Cluster::with(&[&CALM_STORE, options].concat()).await;
+    let cluster = Cluster::with(&[&CALM_STORE[..], &[NO_SPLITS], options].concat()).await;
     let client = cluster.client(0).await;
     let columns = "id BIGINT PRIMARY KEY, at BIGINT, kind INT, amount BIGINT, unread DOUBLE PRECISION";
     rows(&client, &format!("CREATE TABLE events ({columns}) WITH (order_by = 'at', tablets = 2)")).await;
