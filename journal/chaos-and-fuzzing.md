@@ -95,3 +95,8 @@ that, libFuzzer found nothing in 90 s on each of eleven targets, which on a busy
 650,000 for the slowest. That is a short run.
 
 Parquet's own decoder is not fuzzed. No byte reaches it without passing a checksum that chains from the catalog.
+
+## After the rosters, hedging and roles
+
+`silt chaos --seconds 300` ran once on each of 26 VMs of 4 cores, with seeds 61002 to 61027, on the engine of `ce8cade`. That is 130 minutes and
+2,627 faults. Every promise held, and nothing hung.

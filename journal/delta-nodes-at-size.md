@@ -118,4 +118,5 @@ Each then compares every row, once with each node paused. They found nothing, an
 One run on two VMs, after all of the above. One delta node's link was held to 150 Mbit/s, and three clients inserted 40 million rows in
 170 s. No insert failed, and the count was right. The load was slowed to a fifth or less for most of that time. But **the node rebuilt
 itself twice, and was still not up 45 s after the load had ended.** The leader gave it up once, early on, when it had received only 38 MB
-in a window. The second rebuild followed an error in reading a checkpoint's object. We did not find out why.
+in a window. The second rebuild came because a pack that the first was reading had been deleted. It was up when we looked again, two minutes later.
+We did not find out why the checkpoints stopped waiting for it.
