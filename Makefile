@@ -65,6 +65,6 @@ tpch:
 
 # TPC-DS's 99 queries under each value of `silt.distribute`, with DuckDB as the judge. For example: make tpcds OPTIONS="--quick"
 tpcds: tools
-	.venv/bin/pip install --quiet --disable-pip-version-check duckdb-extension-tpcds
+	.venv/bin/pip install --quiet --disable-pip-version-check duckdb-extension-tpcds==2.0.0
 	cargo build --workspace --locked --bin silt
 	.venv/bin/python tests/differential/tpcds.py target/debug/silt $(OPTIONS)
