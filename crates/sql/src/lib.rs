@@ -9,5 +9,6 @@ pub mod error;
 pub mod functions;
 pub mod scratch;
 pub mod types;
+pub mod walk;
 
 pub use self::types::{Parameter, PgType, TimeZone};

@@ -14,7 +14,6 @@ use datafusion::catalog::TableProvider;
 use datafusion::common::{Column as Name, JoinType, ScalarValue};
 use datafusion::datasource::{MemTable, ViewTable, provider_as_source};
 use datafusion::logical_expr::{Expr, LogicalPlanBuilder, cast, lit};
-use datafusion::sql::sqlparser::ast::{self};
 use hashbrown::HashMap;
 use silt_core::catalog::{Catalog, Relation, Table};
 use silt_core::change::{Action, Change};
@@ -25,6 +24,7 @@ use silt_query::TypedRows;
 use silt_scan::leaf::SiltTable;
 use silt_scan::reader::ReadSnapshot;
 use silt_sql::error::from_datafusion;
+use silt_sql::walk::{Tree, walk_relations};
 
 use crate::resources::Resources;
 use crate::table_write::{KeySelection, TableWrite};
@@ -347,11 +347,11 @@ pub(crate) fn table_of(schema: &Schema, rows: &[Bytes]) -> Result<Arc<dyn TableP
 }
 
 /// The tables that a statement names, itself or through views. A `WITH` query of the same name counts too, harmlessly.
-pub(crate) fn tables_behind<'a>(statement: &impl ast::Visit, catalog: &'a Catalog) -> Vec<&'a Arc<Table>> {
+pub(crate) fn tables_behind<'a>(statement: &impl Tree, catalog: &'a Catalog) -> Vec<&'a Arc<Table>> {
     let mut unexplored = Vec::new();
     let mut seen = BTreeSet::new();
     let mut tables = Vec::new();
-    let _ = ast::visit_relations(statement, |name| {
+    let _ = walk_relations(statement, |name| {
         unexplored.extend(syntax::relation(name));
         ControlFlow::<()>::Continue(())
     });

@@ -17,6 +17,7 @@ use silt_log::{CommitDelay, Ddl, Op, Snapshot};
 use silt_query::{QueryScope, QuerySettings, RowStream};
 use silt_scan::reader::ReadSnapshot;
 use silt_sql::types::Parameter;
+use silt_sql::walk::Tree;
 
 use crate::catalog_view::CatalogView;
 use crate::overlay::{self, Overlay};
@@ -232,12 +233,12 @@ impl Workspace {
     }
 
     /// What a query must read to see the steps so far.
-    pub async fn scope_of(&mut self, query: &(impl ast::Visit + Sync)) -> Result<QueryScope> {
+    pub async fn scope_of(&mut self, query: &(impl Tree + Sync)) -> Result<QueryScope> {
         self.scope_for(query, &KeySelection::All).await
     }
 
     /// The same for a query that wants only the rows of these keys. It may see others without the transaction's changes.
-    pub async fn scope_for(&mut self, query: &(impl ast::Visit + Sync), keys: &KeySelection) -> Result<QueryScope> {
+    pub async fn scope_for(&mut self, query: &(impl Tree + Sync), keys: &KeySelection) -> Result<QueryScope> {
         let catalog = self.fresh_catalog().await?;
         let snapshot = self.snapshot().await?;
         self.overlay_memory = None;

@@ -7,11 +7,12 @@ use datafusion::arrow::datatypes::DataType as ArrowType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{self as logical, LogicalPlan};
 use datafusion::sql::planner::{PlannerContext, SqlToRel};
-use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr, Value, visit_expressions_mut};
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr, Value};
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result};
 use silt_sql::error::from_datafusion;
 use silt_sql::types::{Parameter, PgType, TimeZone};
+use silt_sql::walk::walk_expressions_mut;
 
 use super::relations::Relations;
 use super::tree::syntax::{cast, data_type, flow, literal, null, outcome, string, take};
@@ -54,7 +55,7 @@ fn infer(mut query: Box<ast::Query>, types: &mut Vec<Option<PgType>>, relations:
         Ok(())
     })?;
     let mut arrays = HashSet::new();
-    outcome(visit_expressions_mut(&mut query, |expr| {
+    outcome(walk_expressions_mut(&mut query, |expr| {
         match expr {
             Expr::Cast { expr, data_type, .. } if let Some(index) = index_of(expr) => {
                 types[index] = types[index].or_else(|| named_type(data_type, relations));
@@ -132,7 +133,7 @@ fn typed(value: Expr, ty: Option<PgType>) -> Result<Expr> {
 }
 
 fn for_each_placeholder(query: &mut ast::Query, mut visit: impl FnMut(usize, &mut Expr) -> Result<()>) -> Result<()> {
-    outcome(visit_expressions_mut(query, |expr| match expr {
+    outcome(walk_expressions_mut(query, |expr| match expr {
         Expr::Value(ast::ValueWithSpan { value: Value::Placeholder(name), .. }) => {
             flow(index_in(name).ok_or_else(|| undefined(name)).and_then(|index| visit(index, expr)))
         }

@@ -24,7 +24,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::sql::planner::{SqlToRel, object_name_to_table_reference};
-use datafusion::sql::sqlparser::ast::{self, Visit, Visitor};
+use datafusion::sql::sqlparser::ast::{self, Visitor};
 use silt_core::catalog::{Catalog, Relation};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
@@ -33,6 +33,7 @@ use silt_scan::reader::TableReader;
 use silt_sql::TimeZone;
 use silt_sql::error::{from_datafusion, to_datafusion};
 use silt_sql::functions::lists::{Kind, LISTS};
+use silt_sql::walk::walk;
 
 use super::checks::{allow, listed};
 use super::dialect::spellings::SessionInputs;
@@ -214,7 +215,7 @@ pub(crate) fn names_a_relation(query: &ast::Query) -> bool {
             }
         }
     }
-    query.visit(&mut Finder).is_break()
+    walk(query, &mut Finder).is_break()
 }
 
 impl times::SeriesPlanner for Relations<'_> {

@@ -12,6 +12,7 @@ use silt_core::error::SqlState;
 use silt_core::{Column, ColumnDefault, ColumnId, ColumnType, Error, Result, Schema, SchemaVersion, Value};
 use silt_log::{Alteration, Ddl};
 use silt_sql::types::declared::declared_type;
+use silt_sql::walk::walk_expressions;
 
 use crate::defaults::draw_defaults;
 use crate::values::literal::{self, Bindings};
@@ -181,7 +182,7 @@ async fn define_default(
 ) -> Result<ColumnDefault> {
     let located = |error: Error| error.context(format_args!("the default of {table}.{}", column.name));
     let has = |test: fn(&Expr) -> bool| {
-        ast::visit_expressions(expr, |part| if test(part) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        walk_expressions(expr, |part| if test(part) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
             .is_break()
     };
     let reads = has(|part| {

@@ -9,7 +9,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{
-    self, CreateTableOptions, Expr, SelectItem, SetExpr, TableAlias, TableFactor, VisitMut, VisitorMut,
+    self, CreateTableOptions, Expr, SelectItem, SetExpr, TableAlias, TableFactor, VisitorMut,
 };
 use itertools::Itertools;
 use silt_core::catalog::{Catalog, Relation, Table, View};
@@ -17,6 +17,7 @@ use silt_core::error::SqlState;
 use silt_core::{Error, ErrorKind, Result};
 use silt_log::{Alteration, Ddl};
 use silt_query::{QueryDescription, ResultColumn};
+use silt_sql::walk::walk_mut;
 
 use crate::values::literal::{self, Bindings};
 use crate::values::syntax::{self, quoted, refuse};
@@ -144,7 +145,7 @@ pub(super) async fn alter_under_views(
             continue;
         }
         let mut query = syntax::query(&view.query)?;
-        if let ControlFlow::Break(error) = query.visit(&mut AsCreated { before, after: &after }) {
+        if let ControlFlow::Break(error) = walk_mut(&mut query, &mut AsCreated { before, after: &after }) {
             return Err(error);
         }
         let view = View { query: query.to_string(), depends_on: view.depends_on.clone() };
@@ -168,7 +169,7 @@ fn in_the_way(view: &str, table: &str) -> Error {
 
 fn renamed(name: &str, view: &View, from: &str, to: &str) -> Result<View> {
     let mut query = syntax::query(&view.query)?;
-    if query.visit(&mut Renamed { from, to }).is_break() {
+    if walk_mut(&mut query, &mut Renamed { from, to }).is_break() {
         return Err(in_the_way(name, from));
     }
     let depends_on = view.depends_on.iter().map(|used| if used == from { to } else { used }.to_owned()).collect();

@@ -6,6 +6,7 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr};
 use silt_core::{Column, ColumnType, KeyHash, Value, key};
+use silt_sql::walk::walk_relations;
 
 use super::request::UpdateRequest;
 use crate::table_write::KeySelection;
@@ -17,7 +18,7 @@ use crate::values::syntax;
 pub(super) fn keys_read(query: &ast::Query, request: &UpdateRequest<'_>, bindings: &Bindings) -> KeySelection {
     let UpdateRequest { table, alias, others, filter, is_given_rows, .. } = request;
     let mut relations = 0;
-    let _ = ast::visit_relations(query, |_| {
+    let _ = walk_relations(query, |_| {
         relations += 1;
         ControlFlow::<()>::Continue(())
     });

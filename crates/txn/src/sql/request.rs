@@ -8,6 +8,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use silt_core::catalog::{Catalog, Table};
 use silt_core::{Error, Result};
+use silt_sql::walk::walk_expressions_mut;
 
 use super::parameters::ParameterPlaces;
 use crate::values::syntax;
@@ -102,7 +103,7 @@ impl<'a> UpdateRequest<'a> {
         let from = [target].into_iter().chain(self.others.iter().cloned()).collect();
         let mut query = ast::Query { with: self.with.cloned(), ..syntax::select(outputs, from, self.filter.clone()) };
         // The target now goes by an alias, which has no schema.
-        let _ = ast::visit_expressions_mut(&mut query, |expr| {
+        let _ = walk_expressions_mut(&mut query, |expr| {
             if let Expr::CompoundIdentifier(path) = expr
                 && matches!(&path[..], [schema, table, _] if syntax::name(schema) == "public" && syntax::name(table) == self.alias)
             {

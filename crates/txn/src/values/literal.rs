@@ -7,6 +7,7 @@ use silt_core::error::SqlState;
 use silt_core::{ColumnType, Datum, Error, Result, Value};
 use silt_query::{Query, QueryScope, QuerySettings};
 use silt_sql::types::{Parameter, TimeZone, declared, input};
+use silt_sql::walk::{Tree, walk_expressions};
 
 use super::assign;
 
@@ -147,9 +148,9 @@ pub(crate) fn as_parameter(expr: &Expr) -> Option<usize> {
     }
 }
 
-pub(crate) fn parameters_in(tree: &impl ast::Visit) -> Vec<usize> {
+pub(crate) fn parameters_in(tree: &impl Tree) -> Vec<usize> {
     let mut indexes = Vec::new();
-    let _ = ast::visit_expressions(tree, |expr| {
+    let _ = walk_expressions(tree, |expr| {
         indexes.extend(as_parameter(expr));
         std::ops::ControlFlow::<()>::Continue(())
     });

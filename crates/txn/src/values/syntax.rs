@@ -8,6 +8,7 @@ use datafusion::sql::sqlparser::ast::{self, Expr, Ident, ObjectName, SelectItem,
 use silt_core::catalog::{Catalog, Relation, Table};
 use silt_core::error::SqlState;
 use silt_core::{Column, Error, Result};
+use silt_sql::walk::{Tree, walk_expressions_mut};
 
 pub(crate) fn refuse(is_used: bool, feature: impl std::fmt::Display) -> Result<()> {
     if is_used { Err(unsupported(feature)) } else { Ok(()) }
@@ -95,8 +96,8 @@ pub(crate) fn is_default_keyword(expr: &Expr) -> bool {
 }
 
 /// SQL to be stored. Left alone, `- -x` would be printed as `--x`, which is a comment.
-pub(crate) fn to_sql(mut tree: impl ast::VisitMut + std::fmt::Display) -> String {
-    let _ = ast::visit_expressions_mut(&mut tree, |expr| {
+pub(crate) fn to_sql(mut tree: impl Tree + std::fmt::Display) -> String {
+    let _ = walk_expressions_mut(&mut tree, |expr| {
         if let Expr::UnaryOp { expr: operand, .. } = expr
             && matches!(**operand, Expr::UnaryOp { .. })
         {

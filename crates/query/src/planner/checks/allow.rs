@@ -10,9 +10,10 @@ use std::ops::ControlFlow;
 
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::sql::sqlparser::ast::{Query, TableFactor, Visit, Visitor};
+use datafusion::sql::sqlparser::ast::{Query, TableFactor, Visitor};
 use silt_core::{Error, Result};
 use silt_sql::error::{from_datafusion, to_datafusion};
+use silt_sql::walk::walk;
 
 use crate::planner::tree::parse::too_complex;
 use crate::planner::tree::syntax::{last_name, name_of, outcome};
@@ -62,7 +63,7 @@ pub(crate) fn check_size(query: &Query) -> Result<()> {
         }
     }
 
-    outcome(query.visit(&mut Counter::default()))
+    outcome(walk(query, &mut Counter::default()))
 }
 
 pub(crate) fn check(plan: &LogicalPlan) -> Result<()> {

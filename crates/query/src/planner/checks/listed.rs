@@ -9,9 +9,7 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result as DataFusionResult, ScalarValue};
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator};
-use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, CastKind, TableFactor, UnaryOperator, VisitMut, VisitorMut,
-};
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator, CastKind, TableFactor, UnaryOperator, VisitorMut};
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
@@ -20,6 +18,7 @@ use silt_sql::functions::lists::{Kind, LISTS};
 use silt_sql::functions::overloads::Overloads;
 use silt_sql::functions::signature::Type;
 use silt_sql::types::PgType;
+use silt_sql::walk::walk_mut;
 
 use super::empty_catalogs;
 use crate::planner::tree::syntax::{call, flow, is_mark, last_name, outcome, take};
@@ -60,7 +59,7 @@ pub(crate) fn check_names(query: &mut ast::Query) -> Result<()> {
             })
         }
     }
-    outcome(query.visit(&mut NameChecker))
+    outcome(walk_mut(query, &mut NameChecker))
 }
 
 fn check_syntax(expr: &ast::Expr) -> Result<()> {

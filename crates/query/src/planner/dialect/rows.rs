@@ -8,11 +8,11 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Query, UnaryOperator,
-    visit_expressions_mut,
 };
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
+use silt_sql::walk::walk_expressions_mut;
 
 use crate::planner::tree::parse::too_complex;
 use crate::planner::tree::syntax::{MAX_COPIED_BYTES, arguments, binary, call, flow, last_name, narrow, outcome, take};
@@ -21,10 +21,10 @@ use crate::planner::tree::syntax::{MAX_COPIED_BYTES, arguments, binary, call, fl
 pub(crate) const MAX_COMPARED_FIELDS: usize = 32;
 
 pub(crate) fn spell_out(query: &mut Query) -> Result<()> {
-    outcome(visit_expressions_mut(query, |expr| {
+    outcome(walk_expressions_mut(query, |expr| {
         flow(comparison(expr).map(|spelled| spelled.into_iter().for_each(|spelled| *expr = spelled)))
     }))?;
-    outcome(visit_expressions_mut(query, |expr| {
+    outcome(walk_expressions_mut(query, |expr| {
         make_value(expr);
         // DataFusion would take a `count(t.*)` that is still here for `count(*)`.
         match has_table_wildcard(expr) {

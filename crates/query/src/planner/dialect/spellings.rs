@@ -6,13 +6,14 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, CharacterLength, DataType, ExactNumberInfo, Expr, LimitClause, NamedWindowDefinition,
     NamedWindowExpr, Select, SelectItem, SetExpr, SetOperator, SetQuantifier, TableAlias, TableAliasColumnDef,
-    TableFactor, UnaryOperator, Value, VisitMut, VisitorMut, WindowSpec, WindowType,
+    TableFactor, UnaryOperator, Value, VisitorMut, WindowSpec, WindowType,
 };
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_sql::types::convert::array_items;
 use silt_sql::types::input::Decimal;
+use silt_sql::walk::walk_mut;
 
 use super::{collectors, containers, rows, times};
 use crate::planner::checks::empty_catalogs;
@@ -26,7 +27,7 @@ use crate::planner::tree::syntax::{
 use crate::settings::QuerySettings;
 
 pub(crate) fn respell(query: &mut ast::Query, session: &SessionInputs<'_>) -> Result<()> {
-    outcome(query.visit(&mut Dialect { session, windows: Vec::new() }))
+    outcome(walk_mut(query, &mut Dialect { session, windows: Vec::new() }))
 }
 
 /// What a query may ask of its session and the clock. Having been asked, its plan is of no use to another.

@@ -18,10 +18,11 @@ use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
     Distinct, DuplicateTreatment, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr, OrderByKind,
     Query, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, TableAlias, TableFactor, TableWithJoins,
-    Value, Visit, VisitMut, Visitor, VisitorMut,
+    Value, Visitor, VisitorMut,
 };
 use itertools::Itertools;
 use silt_core::{Error, Result};
+use silt_sql::walk::{walk, walk_mut};
 
 use super::rows;
 use crate::planner::tree::columns::{NameLookup, Visible, VisibleColumns, label};
@@ -33,11 +34,11 @@ const PRESENCE_COLUMN: &str = "row is present";
 
 pub(crate) fn spell_out(query: &mut Query, relations: &dyn NameLookup) -> Result<()> {
     let mut survey = Survey::default();
-    let _ = Visit::visit(query, &mut survey);
+    let _ = walk(query, &mut survey);
     if !survey.has_wildcard && survey.tables.is_disjoint(&survey.bare_names) {
         return Ok(());
     }
-    outcome(VisitMut::visit(
+    outcome(walk_mut(
         query,
         &mut WholeRowRewriter {
             columns: VisibleColumns::new(relations),
@@ -145,7 +146,7 @@ impl WholeRowRewriter<'_> {
         }
         keys.retain(|key| !matches!(key, Expr::Identifier(ident) if results.contains(&name_of(ident))));
         for expr in keys.into_iter().chain(&mut select.selection).chain(&mut select.having) {
-            outcome(VisitMut::visit(expr, &mut references))?;
+            outcome(walk_mut(expr, &mut references))?;
         }
         for item in &mut select.projection {
             if let SelectItem::UnnamedExpr(expr) = item
@@ -153,9 +154,9 @@ impl WholeRowRewriter<'_> {
             {
                 *item = SelectItem::ExprWithAlias { expr: take(expr), alias: quoted(table) };
             }
-            outcome(VisitMut::visit(item, &mut references))?;
+            outcome(walk_mut(item, &mut references))?;
         }
-        outcome(VisitMut::visit(&mut select.from, &mut references))?;
+        outcome(walk_mut(&mut select.from, &mut references))?;
 
         if !references.used.is_empty() {
             list_wildcards(&mut select.projection, own);

@@ -8,8 +8,9 @@ use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    DataType, Expr, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, TrimWhereField, visit_expressions,
+    DataType, Expr, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, TrimWhereField,
 };
+use silt_sql::walk::walk_expressions;
 
 use super::syntax::{last_name, name_of, quoted, take};
 
@@ -53,7 +54,7 @@ pub(crate) fn reveal_sort_keys(query: &mut Query) {
     };
     let mentions = |expr: &Expr, name: &str, is_wanted: fn(&Expr) -> bool| {
         let is_it = |expr: &Expr| is_wanted(expr) && of_expr(expr).as_deref() == Some(name);
-        visit_expressions(expr, |expr| if is_it(expr) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        walk_expressions(expr, |expr| if is_it(expr) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
             .is_break()
     };
     for (index, item) in select.projection.iter_mut().enumerate() {

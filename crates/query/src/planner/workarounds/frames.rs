@@ -14,12 +14,13 @@ use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err};
 use datafusion::logical_expr::{
     Expr, ExprSchemable, LogicalPlan, WindowFrame, WindowFrameBound, WindowFrameUnits, cast,
 };
-use datafusion::sql::sqlparser::ast::{self, NamedWindowExpr, Value, VisitMut, VisitorMut, WindowSpec, WindowType};
+use datafusion::sql::sqlparser::ast::{self, NamedWindowExpr, Value, VisitorMut, WindowSpec, WindowType};
 use silt_core::Error;
 use silt_core::error::SqlState;
 use silt_sql::error::to_datafusion;
 use silt_sql::types::input::Decimal;
 use silt_sql::types::{BaseType, PgType, TimeZone, convert};
+use silt_sql::walk::walk_mut;
 
 use crate::planner::rewrite::each_expr;
 use crate::planner::tree::syntax::{number, string_in};
@@ -30,12 +31,15 @@ const MAX_INT_DISTANCE: i64 = 1 << 32;
 /// Runs `respell` on a query while its frames' offsets are in a form that it leaves alone, and then writes each offset
 /// as a number. DataFusion takes the text of that number, whatever it is.
 pub(crate) fn with_plain_offsets<T>(query: &mut ast::Query, respell: impl FnOnce(&mut ast::Query) -> T) -> T {
-    let _ = query.visit(&mut Offsets(|offset| Some(ast::Expr::value(Value::Placeholder(text_of(offset)?)))));
+    let _ = walk_mut(query, &mut Offsets(|offset| Some(ast::Expr::value(Value::Placeholder(text_of(offset)?)))));
     let result = respell(query);
-    let _ = query.visit(&mut Offsets(|offset| match offset {
-        ast::Expr::Value(value) if let Value::Placeholder(text) = &value.value => Some(number(text)),
-        _ => None,
-    }));
+    let _ = walk_mut(
+        query,
+        &mut Offsets(|offset| match offset {
+            ast::Expr::Value(value) if let Value::Placeholder(text) = &value.value => Some(number(text)),
+            _ => None,
+        }),
+    );
     result
 }
 

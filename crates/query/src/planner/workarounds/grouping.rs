@@ -11,12 +11,12 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Distinct, Expr, GroupByExpr, OrderBy, OrderByKind, Query, Select, SelectItem, Value, VisitMut,
-    VisitorMut, visit_expressions,
+    BinaryOperator, Distinct, Expr, GroupByExpr, OrderBy, OrderByKind, Query, Select, SelectItem, Value, VisitorMut,
 };
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
+use silt_sql::walk::{walk_expressions, walk_mut};
 
 use crate::planner::tree::names;
 use crate::planner::tree::parse::too_complex;
@@ -53,7 +53,7 @@ pub(crate) fn spell_out(query: &mut Query) -> Result<()> {
             ControlFlow::Continue(())
         }
     }
-    outcome(query.visit(&mut GroupingRewriter))
+    outcome(walk_mut(query, &mut GroupingRewriter))
 }
 
 fn respell(select: &mut Select) -> Result<()> {
@@ -240,5 +240,5 @@ fn is_constant(expr: &Expr) -> bool {
         Expr::Identifier(_) | Expr::CompoundIdentifier(_) => ControlFlow::Break(()),
         _ => ControlFlow::Continue(()),
     };
-    visit_expressions(expr, stop_at_column).is_continue()
+    walk_expressions(expr, stop_at_column).is_continue()
 }

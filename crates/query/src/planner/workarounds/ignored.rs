@@ -2,11 +2,10 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{
-    Expr, Function, FunctionArguments, Query, SetExpr, Visit, Visitor, visit_expressions, visit_relations,
-};
+use datafusion::sql::sqlparser::ast::{Expr, Function, FunctionArguments, Query, SetExpr, Visitor};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
+use silt_sql::walk::{walk, walk_expressions, walk_relations};
 
 use crate::planner::tree::columns::NameLookup;
 use crate::planner::tree::syntax::{flow, last_name, name_of, outcome};
@@ -24,7 +23,7 @@ pub(crate) fn check(query: &Query, relations: &dyn NameLookup) -> Result<()> {
             flow(if let Expr::Function(call) = expr { check_call(call, self.0) } else { Ok(()) })
         }
     }
-    outcome(query.visit(&mut Checker(relations)))
+    outcome(walk(query, &mut Checker(relations)))
 }
 
 fn check_call(call: &Function, relations: &dyn NameLookup) -> Result<()> {
@@ -32,6 +31,11 @@ fn check_call(call: &Function, relations: &dyn NameLookup) -> Result<()> {
     let name = last_name(&call.name);
     if name == "count" && list.args.len() != 1 {
         return Err(Error::invalid(SqlState::UNDEFINED_FUNCTION, "count takes one argument, or *"));
+    }
+    // DataFusion has aggregates of these names too.
+    if call.over.is_none() && ["first_value", "last_value", "nth_value"].contains(&&*name) {
+        let message = format!("window function {name} requires an OVER clause");
+        return Err(Error::invalid(SqlState::WRONG_OBJECT_TYPE, message));
     }
     let has_clauses = list.duplicate_treatment.is_some()
         || !list.clauses.is_empty()
@@ -68,12 +72,12 @@ fn is_random(query: &Query) -> bool {
         }
         _ => ControlFlow::Continue(()),
     };
-    visit_expressions(query, stop_at_random).is_break()
+    walk_expressions(query, stop_at_random).is_break()
 }
 
 fn mentions(query: &Query, table: &str) -> usize {
     let mut count = 0;
-    let _ = visit_relations(query, |name| {
+    let _ = walk_relations(query, |name| {
         count += usize::from(name.0.len() == 1 && last_name(name) == table);
         ControlFlow::<()>::Continue(())
     });

@@ -15,19 +15,19 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, OrderByKind, Query, Select, SelectItem, SetExpr, TableFactor, TableWithJoins, VisitMut, VisitorMut,
-    visit_expressions_mut,
+    Expr, OrderByKind, Query, Select, SelectItem, SetExpr, TableFactor, TableWithJoins, VisitorMut,
 };
 use silt_core::{Error, Result};
+use silt_sql::walk::{walk_expressions_mut, walk_mut};
 
 use crate::planner::tree::columns::{NameLookup, Visible, VisibleColumns, merging};
 use crate::planner::tree::syntax::{flow, name_of, outcome, quoted};
 
 pub(crate) fn spell_out(query: &mut Query, relations: &dyn NameLookup) -> Result<()> {
-    if query.visit(&mut FindsUsing).is_continue() {
+    if walk_mut(query, &mut FindsUsing).is_continue() {
         return Ok(());
     }
-    outcome(query.visit(&mut UsingRewriter { columns: VisibleColumns::new(relations), scopes: Vec::new() }))
+    outcome(walk_mut(query, &mut UsingRewriter { columns: VisibleColumns::new(relations), scopes: Vec::new() }))
 }
 
 struct FindsUsing;
@@ -97,7 +97,7 @@ impl UsingRewriter<'_> {
         let (SetExpr::Select(select), Some(order)) = (&*query.body, &mut query.order_by) else { return Ok(()) };
         let OrderByKind::Expressions(keys) = &mut order.kind else { return Ok(()) };
         let (results, columns) = (self.columns.of_select(select)?, self.columns.of_from(&mut select.from.clone())?);
-        outcome(visit_expressions_mut(keys, |expr| {
+        outcome(walk_expressions_mut(keys, |expr| {
             if let Expr::Identifier(ident) = expr
                 && !results.contains(&name_of(ident))
                 && let Some(merged) = merged(&columns, &name_of(ident))
