@@ -163,17 +163,16 @@ mod tests {
     #[test]
     fn a_field_that_was_added_later_gets_its_default_at_any_depth() {
         #[derive(Debug, PartialEq, Serialize, Deserialize)]
-        struct Account {
+        struct Sample {
             id: u8,
             #[serde(deserialize_with = "version::since::<2, _, _>")]
             roles: Vec<u8>,
             balance: u8,
         }
         let old = note_of_version(1, &vec![(1_u8, 10_u8), (2, 20)]);
-        let accounts =
-            vec![Account { id: 1, roles: vec![], balance: 10 }, Account { id: 2, roles: vec![], balance: 20 }];
+        let accounts = vec![Sample { id: 1, roles: vec![], balance: 10 }, Sample { id: 2, roles: vec![], balance: 20 }];
         assert_eq!(NOTE.decode(&old), Ok(accounts));
-        let new = Account { id: 3, roles: vec![7], balance: 30 };
+        let new = Sample { id: 3, roles: vec![7], balance: 30 };
         assert_eq!(NOTE.decode(&NOTE.encode(&new)), Ok(new));
     }
 }

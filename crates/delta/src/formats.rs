@@ -12,7 +12,7 @@ use crate::node::{staged, tail};
 fn checkpoints() {
     Record::stored("checkpoint")
         .envelope::<Manifest>(checkpoint::FORMAT)
-        .envelope::<pack::PieceContents>(pack::FORMAT)
+        .envelope::<pack::SpanContents>(pack::FORMAT)
         .check();
 }
 

@@ -24,11 +24,11 @@ const END: usize = HISTORY + 1800 * SECOND;
 fn main() {
     println!("dead share  fan-in  file MiB | written/folded  rows read/live: day  week   all | files  jobs/min");
     let defaults = FoldSettings::default;
-    let by_dead_share =
+    let by_dead_fraction =
         [2.0, 0.5, 0.4, 0.3, 0.2, 0.1].map(|max_dead_ratio| FoldSettings { max_dead_ratio, ..defaults() });
     let by_fan_in = [3, 4, 8].map(|fan_in| FoldSettings { fan_in, ..defaults() });
     let by_size = [32, 128, 256].map(|mib| FoldSettings { min_file_bytes: mib << 20, ..defaults() });
-    by_dead_share.iter().chain(&by_fan_in).chain(&by_size).for_each(play);
+    by_dead_fraction.iter().chain(&by_fan_in).chain(&by_size).for_each(play);
 }
 
 #[derive(Default)]
@@ -69,7 +69,7 @@ impl Tablet {
             block_bytes: orders.len().min(BLOCK_ROWS) as u64 * ROW_BYTES * 5 / 2,
             keys: orders.len() as u64 * SCALE,
             markers: 0,
-            dead_share: *dead as f64 / orders.len() as f64,
+            dead_fraction: *dead as f64 / orders.len() as f64,
             min: Datum::Int(orders[0] as i64),
             max: Datum::Int(orders[orders.len() - 1] as i64),
         });

@@ -32,8 +32,7 @@ pub use self::runtime::ParsePermit;
 pub use self::settings::{Distribute, EngineSettings, PlanCacheMode, QuerySettings};
 pub use self::system::FetchSettings;
 
-/// A physical plan.
-type Plan = std::sync::Arc<dyn datafusion::physical_plan::ExecutionPlan>;
+use silt_scan::fused::Plan;
 
 /// The name of the one database.
 pub const DATABASE: &str = "silt";

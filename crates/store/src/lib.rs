@@ -18,4 +18,4 @@ mod upload;
 pub use self::cache::{Cache, CacheKey, CacheSettings, Cached};
 pub use self::settings::StoreSettings;
 pub use self::store::{Listed, Store};
-pub use self::upload::Race;
+pub use self::upload::PutOutcome;

@@ -28,7 +28,7 @@ const MOST_PARTS: usize = 10_000;
 
 /// How a [`Store::put_if_absent`] ended.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Race {
+pub enum PutOutcome {
     Won,
     /// What the winner wrote.
     Lost(Bytes),
@@ -41,18 +41,20 @@ impl Store {
             return self.put_in_parts(s3, &self.path(name), &bytes).await.map_err(|error| error.context(name));
         }
         match self.put_if_absent(name, bytes.clone()).await? {
-            Race::Lost(existing) if existing != bytes => Err(Error::internal(format!("{name} was written twice"))),
+            PutOutcome::Lost(existing) if existing != bytes => {
+                Err(Error::internal(format!("{name} was written twice")))
+            }
             _ => Ok(()),
         }
     }
 
     /// Of callers that race for a name, exactly one wins, provided that their bytes differ.
-    pub async fn put_if_absent(&self, name: &ObjectName, bytes: Bytes) -> Result<Race> {
+    pub async fn put_if_absent(&self, name: &ObjectName, bytes: Bytes) -> Result<PutOutcome> {
         let (path, attempts) = (self.path(name), AtomicU32::new(0));
         let put = || async {
             attempts.fetch_add(1, Ordering::Relaxed);
             match self.objects.put_opts(&path, bytes.clone().into(), PutMode::Create.into()).await {
-                Ok(_) => return Ok(Race::Won),
+                Ok(_) => return Ok(PutOutcome::Won),
                 Err(object_store::Error::AlreadyExists { .. }) => {}
                 Err(error) => return Err(error.into()),
             }
@@ -61,7 +63,7 @@ impl Store {
             let existing =
                 existing.ok_or_else(|| AttemptFailure::Transient("another put is under way".into()))?.bytes().await?;
             let ours = attempts.load(Ordering::Relaxed) > 1 && existing == bytes;
-            Ok(if ours { Race::Won } else { Race::Lost(existing) })
+            Ok(if ours { PutOutcome::Won } else { PutOutcome::Lost(existing) })
         };
         let race = self.sender.send(self.request("put", bytes.len() as u64, true), put).await;
         let race = race.map_err(|error| error.context(name))?;

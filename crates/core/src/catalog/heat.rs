@@ -1,8 +1,8 @@
 //! The heat map: which rows and columns of each table the queries have been scanning. Query nodes load those into their
 //! caches before they are asked for them. No answer depends on it.
 //!
-//! A scan heats one [`Window`] of the table's sort key, for the columns that it reads. The heat of a block is the sum
-//! over the windows that overlap it:
+//! A scan heats one [`SortKeyRange`] of the table's sort key, for the columns that it reads. The heat of a block is the sum
+//! over the ranges that overlap it:
 //!
 //! ```text
 //!                                   oldest ──────────────────────────────▶ newest
@@ -28,7 +28,7 @@ use crate::{ColumnId, Datum, TableId, UnixMillis, Value};
 pub const SCAN_HEAT: u64 = 256;
 const HALF_LIFE_MS: u64 = 6 * 3600 * 1000;
 const MAX_TABLES: usize = 1024;
-const MAX_WINDOWS: usize = 32;
+const MAX_RANGES: usize = 32;
 /// A bound of text is left out if it is longer than this.
 const MAX_BOUND_BYTES: usize = 64;
 
@@ -42,7 +42,7 @@ pub struct HeatMap {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TableHeat {
-    pub windows: Vec<(Window, Heat)>,
+    pub ranges: Vec<(SortKeyRange, Heat)>,
 }
 
 /// How much some rows have been scanned: in all, and for each column. A count of rows scans no column.
@@ -54,21 +54,21 @@ pub struct Heat {
 
 /// A range of the first column of a table's sort key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Window {
+pub enum SortKeyRange {
     /// From this far below the table's newest value, upwards. It slides as rows arrive, as "the last week" does.
     Newest { depth: u64 },
     /// Between these values, inclusive. A null is no bound.
     Fixed { low: Value, high: Value },
 }
 
-impl Window {
+impl SortKeyRange {
     pub const EVERYTHING: Self = Self::Fixed { low: Value::Null, high: Value::Null };
 
-    /// The window of a scan between these bounds. `newest` is the table's highest value, if its sort key is an integer,
+    /// The range of a scan between these bounds. `newest` is the table's highest value, if its sort key is an integer,
     /// a date or a time.
     ///
     /// A range slides if it ends within its own length of the newest value, which is true of "the last hour" and of
-    /// "yesterday", but not of some month last year. Integers are rounded outwards, so that similar scans share a window.
+    /// "yesterday", but not of some month last year. Integers are rounded outwards, so that similar scans share a range.
     pub fn of_scan(low: Value, high: Value, newest: Option<i64>) -> Self {
         let sliding = |low: i64, newest: i64| {
             let depth = if low < newest { newest.abs_diff(low) } else { 0 };
@@ -107,7 +107,7 @@ impl Window {
         }
     }
 
-    /// Sorts similar windows next to each other: the sliding ones by depth, and then the fixed ones by their start.
+    /// Sorts similar ranges next to each other: the sliding ones by depth, and then the fixed ones by their start.
     fn order(&self, other: &Self) -> Ordering {
         match (self, other) {
             (Self::Newest { depth: a }, Self::Newest { depth: b }) => a.cmp(b),
@@ -119,7 +119,7 @@ impl Window {
         }
     }
 
-    /// The smallest window that covers this one and `next`, which sorts after it. Only two of one kind have one.
+    /// The smallest range that covers this one and `next`, which sorts after it. Only two of one kind have one.
     fn joined_with(&self, next: &Self) -> Option<Self> {
         match (self, next) {
             (Self::Newest { .. }, Self::Newest { .. }) => Some(next.clone()),
@@ -161,35 +161,35 @@ impl Heat {
 impl TableHeat {
     /// The heat of all the scans of the table.
     pub fn total(&self) -> u64 {
-        self.windows.iter().fold(0, |total, (_, heat)| total.saturating_add(heat.rows))
+        self.ranges.iter().fold(0, |total, (_, heat)| total.saturating_add(heat.rows))
     }
 
-    pub fn of(&self, window: &Window) -> Option<&Heat> {
-        self.windows.iter().find(|(known, _)| known == window).map(|(_, heat)| heat)
+    pub fn of(&self, range: &SortKeyRange) -> Option<&Heat> {
+        self.ranges.iter().find(|(known, _)| known == range).map(|(_, heat)| heat)
     }
 
-    fn add(&mut self, window: &Window, heat: &Heat) {
-        match self.windows.iter_mut().find(|(known, _)| known == window) {
+    fn add(&mut self, range: &SortKeyRange, heat: &Heat) {
+        match self.ranges.iter_mut().find(|(known, _)| known == range) {
             Some((_, sum)) => sum.add(heat),
             None => {
-                let place = self.windows.partition_point(|(known, _)| known.order(window).is_le());
-                self.windows.insert(place, (window.clone(), heat.clone()));
+                let place = self.ranges.partition_point(|(known, _)| known.order(range).is_le());
+                self.ranges.insert(place, (range.clone(), heat.clone()));
             }
         }
-        if self.windows.len() > MAX_WINDOWS {
+        if self.ranges.len() > MAX_RANGES {
             self.join_coldest_neighbours();
         }
     }
 
-    /// Makes one window of two. The map grows coarser, but no row loses any of its heat.
+    /// Makes one range of two. The map grows coarser, but no row loses any of its heat.
     fn join_coldest_neighbours(&mut self) {
-        let pairs = self.windows.windows(2).enumerate().filter_map(|(first, pair)| {
+        let pairs = self.ranges.windows(2).enumerate().filter_map(|(first, pair)| {
             Some((first, pair[0].0.joined_with(&pair[1].0)?, pair[0].1.rows.saturating_add(pair[1].1.rows)))
         });
-        let (first, joined, _) = pairs.min_by_key(|(.., heat)| *heat).expect("of many windows, two are of one kind");
-        let (_, heat) = self.windows.remove(first + 1);
-        self.windows[first].0 = joined;
-        self.windows[first].1.add(&heat);
+        let (first, joined, _) = pairs.min_by_key(|(.., heat)| *heat).expect("of many ranges, two are of one kind");
+        let (_, heat) = self.ranges.remove(first + 1);
+        self.ranges[first].0 = joined;
+        self.ranges[first].1.add(&heat);
     }
 }
 
@@ -200,12 +200,12 @@ impl Default for HeatMap {
 }
 
 impl HeatMap {
-    pub fn record(&mut self, table: TableId, window: &Window, heat: &Heat) {
+    pub fn record(&mut self, table: TableId, range: &SortKeyRange, heat: &Heat) {
         if self.tables.len() >= MAX_TABLES && !self.tables.contains_key(&table) {
             let coldest = self.tables.iter().min_by_key(|(_, heat)| heat.total()).map(|(&table, _)| table);
             self.tables.remove(&coldest.expect("the map is full"));
         }
-        Arc::make_mut(self.tables.entry(table).or_default()).add(window, heat);
+        Arc::make_mut(self.tables.entry(table).or_default()).add(range, heat);
     }
 
     /// Adds what one node has recorded. The old heat is first halved if a half-life has ended since the last addition,
@@ -216,16 +216,16 @@ impl HeatMap {
         }
         self.added_at = now;
         for (&table, heat) in &recorded.tables {
-            heat.windows.iter().for_each(|(window, heat)| self.record(table, window, heat));
+            heat.ranges.iter().for_each(|(range, heat)| self.record(table, range, heat));
         }
     }
 
     fn halve(&mut self) {
         let halved = |(&table, heat): (&TableId, &Arc<TableHeat>)| {
-            let mut windows = heat.windows.clone();
-            windows.iter_mut().for_each(|(_, heat)| heat.halve());
-            windows.retain(|(_, heat)| heat.rows > 0);
-            (!windows.is_empty()).then(|| (table, Arc::new(TableHeat { windows })))
+            let mut ranges = heat.ranges.clone();
+            ranges.iter_mut().for_each(|(_, heat)| heat.halve());
+            ranges.retain(|(_, heat)| heat.rows > 0);
+            (!ranges.is_empty()).then(|| (table, Arc::new(TableHeat { ranges })))
         };
         self.tables = self.tables.iter().filter_map(halved).collect();
     }
@@ -240,21 +240,21 @@ mod tests {
     const TABLE: TableId = TableId(1);
     const HOUR_MS: u64 = 3600 * 1000;
 
-    fn one_scan(table: TableId, window: &Window) -> HeatMap {
+    fn one_scan(table: TableId, range: &SortKeyRange) -> HeatMap {
         let mut map = HeatMap::default();
-        map.record(table, window, &Heat::of_scan([ColumnId(1)]));
+        map.record(table, range, &Heat::of_scan([ColumnId(1)]));
         map
     }
 
-    fn covers(window: &Window, value: i64, newest: i64) -> bool {
-        window.overlaps(Datum::Int(value), Datum::Int(value), Some(newest))
+    fn covers(range: &SortKeyRange, value: i64, newest: i64) -> bool {
+        range.overlaps(Datum::Int(value), Datum::Int(value), Some(newest))
     }
 
     #[test]
-    fn recent_windows_slide_and_old_ones_stay() {
+    fn recent_ranges_slide_and_old_ones_stay() {
         let covered_later = |low, high| {
-            let window = Window::of_scan(Value::Int(low), high, Some(1000));
-            [250, 850, 950, 4700, 4850, 4950].map(|value| covers(&window, value, 5000))
+            let range = SortKeyRange::of_scan(Value::Int(low), high, Some(1000));
+            [250, 850, 950, 4700, 4850, 4950].map(|value| covers(&range, value, 5000))
         };
         assert_eq!(covered_later(900, Value::Null), [false, false, false, false, false, true]);
         assert_eq!(covered_later(800, Value::Int(900)), [false, false, false, false, true, true]);
@@ -263,8 +263,8 @@ mod tests {
 
     #[test]
     fn heat_outlasts_a_day_of_other_queries_and_any_silence() {
-        let (mut map, other) = (HeatMap::default(), one_scan(TableId(2), &Window::EVERYTHING));
-        map.add(&one_scan(TABLE, &Window::EVERYTHING), UnixMillis(0));
+        let (mut map, other) = (HeatMap::default(), one_scan(TableId(2), &SortKeyRange::EVERYTHING));
+        map.add(&one_scan(TABLE, &SortKeyRange::EVERYTHING), UnixMillis(0));
         map.add(&other, UnixMillis(600 * HOUR_MS));
         assert_eq!(map.tables[&TABLE].total(), SCAN_HEAT / 2);
         (601..=630).for_each(|hour| map.add(&other, UnixMillis(hour * HOUR_MS)));
@@ -275,8 +275,8 @@ mod tests {
 
     #[test]
     fn the_coldest_tables_make_room() {
-        let mut map = one_scan(TABLE, &Window::EVERYTHING);
-        (1..3000).for_each(|table| map.add(&one_scan(TableId(table), &Window::EVERYTHING), UnixMillis(0)));
+        let mut map = one_scan(TABLE, &SortKeyRange::EVERYTHING);
+        (1..3000).for_each(|table| map.add(&one_scan(TableId(table), &SortKeyRange::EVERYTHING), UnixMillis(0)));
         assert!(map.tables.len() == MAX_TABLES && map.tables.contains_key(&TABLE));
     }
 
@@ -285,16 +285,16 @@ mod tests {
         fn a_bounded_map_gives_every_scanned_value_at_least_its_heat(
             scans in prop::collection::vec((prop::option::of(-999_i64..999), prop::option::of(0_i64..300)), 1..150),
         ) {
-            let ranges = Vec::from_iter(scans.iter().map(|&(low, length)| (low, length.map(|it| low.unwrap_or(0) + it))));
+            let bounds = Vec::from_iter(scans.iter().map(|&(low, length)| (low, length.map(|it| low.unwrap_or(0) + it))));
             let (mut map, bound) = (HeatMap::default(), |bound: Option<i64>| bound.map_or(Value::Null, Value::Int));
-            for &(low, high) in &ranges {
-                map.add(&one_scan(TABLE, &Window::of_scan(bound(low), bound(high), Some(1300))), UnixMillis(0));
+            for &(low, high) in &bounds {
+                map.add(&one_scan(TABLE, &SortKeyRange::of_scan(bound(low), bound(high), Some(1300))), UnixMillis(0));
             }
-            let windows = &map.tables[&TABLE].windows;
-            prop_assert!(windows.len() <= MAX_WINDOWS);
+            let ranges = &map.tables[&TABLE].ranges;
+            prop_assert!(ranges.len() <= MAX_RANGES);
             for value in (-1000..1300).step_by(37) {
-                let scanned = ranges.iter().filter(|(low, high)| (low.unwrap_or(value)..=high.unwrap_or(value)).contains(&value));
-                let heat: u64 = windows.iter().filter(|(window, _)| covers(window, value, 1300)).map(|(_, heat)| heat.rows).sum();
+                let scanned = bounds.iter().filter(|(low, high)| (low.unwrap_or(value)..=high.unwrap_or(value)).contains(&value));
+                let heat: u64 = ranges.iter().filter(|(range, _)| covers(range, value, 1300)).map(|(_, heat)| heat.rows).sum();
                 prop_assert!(heat >= scanned.count() as u64 * SCAN_HEAT);
             }
         }

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::edit::Edit;
 pub use self::file::{Bitmap, ColumnStats, File, KeyIndex};
-pub use self::heat::{Heat, HeatMap, SCAN_HEAT, TableHeat, Window};
+pub use self::heat::{Heat, HeatMap, SCAN_HEAT, SortKeyRange, TableHeat};
 pub use self::member::{Member, MemberState, Role};
 pub use self::roster::{Duty, NextRoster, ReplicaGroup, Roster, Rosters};
 pub use self::rules::Rules;

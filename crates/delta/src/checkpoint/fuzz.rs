@@ -8,27 +8,27 @@ use silt_fuzz::{fuzz, reseal};
 use silt_log::CheckpointState;
 use silt_part::Vector;
 
-use super::pieces::PackPiece;
+use super::spans::PackSpan;
 use super::{Manifest, StoredTablet, pack};
 use crate::tablet::DeltaTablet;
 use crate::tablet::image::{Items, Stream};
 
 const CHUNK: ChunkId = ChunkId { tablet: TabletId(1), serial: 0 };
 
-fn piece() -> PackPiece {
-    PackPiece { items: 0..2, extent: Extent { object: "pack".into(), bytes: 0..9 }, pack_bytes: 9 }
+fn span() -> PackSpan {
+    PackSpan { items: 0..2, extent: Extent { object: "pack".into(), bytes: 0..9 }, pack_bytes: 9 }
 }
 
 #[test]
 fn fuzz_pack() {
     let column = Vector::from_datums(Class::Int, [Datum::Int(1), Datum::Null]).to_bytes();
-    let pieces = [
+    let spans = [
         (Stream::Rows(CHUNK), Items::Rows(vec![column])),
         (Stream::Tombstones(PartId::Chunk(CHUNK)), Items::Tombstones(vec![Position(1), Position(0)])),
     ];
-    let examples = pieces.each_ref().map(|(stream, items)| pack::FORMAT.encode(&(stream, piece().items, items)));
+    let examples = spans.each_ref().map(|(stream, items)| pack::FORMAT.encode(&(stream, span().items, items)));
     fuzz(&examples, |input| {
-        pieces.iter().for_each(|(stream, _)| drop(pack::decode(&reseal(input), *stream, &piece())));
+        spans.iter().for_each(|(stream, _)| drop(pack::decode(&reseal(input), *stream, &span())));
     });
 }
 
@@ -41,7 +41,7 @@ fn fuzz_manifest() {
     let mut tablet =
         DeltaTablet::new(CHUNK.tablet, catalog.tablets[&CHUNK.tablet].hashes, Lsn(1), schema, Rules::default());
     tablet.capture_image(checkpoint_lsn);
-    let stored = StoredTablet { header: tablet.header(checkpoint_lsn).unwrap().clone(), pieces: vec![vec![piece()]] };
+    let stored = StoredTablet { header: tablet.header(checkpoint_lsn).unwrap().clone(), spans: vec![vec![span()]] };
     let state =
         CheckpointState { lsn: checkpoint_lsn, catalog: Arc::new(catalog), sources: vec![("source".into(), 7)] };
     let checkpoint = Checkpoint { lsn: checkpoint_lsn, manifest: "manifest".into() };

@@ -2,19 +2,19 @@
 //!
 //! ```text
 //! manifest ─┬─ the catalog (and so the files) and the sources' sequences, at the checkpoint LSN
-//!           └─ for each tablet, a header and the pieces of its streams ──▶ packs, new and inherited
+//!           └─ for each tablet, a header and the spans of its streams ──▶ packs, new and inherited
 //! ```
 //!
 //! One replica of each tablet uploads what is new into packs, which many tablets share. The number of objects therefore
-//! grows with the bytes written, and not with the number of tables. [`pieces`] decides what must be written, and
+//! grows with the bytes written, and not with the number of tables. [`spans`] decides what must be written, and
 //! [`pack`] is its format. The delta node writes the packs and restores tablets from them.
 //!
-//! A pinned snapshot that a checkpoint is about to pass gets a manifest of its own, made of mostly the same pieces.
+//! A pinned snapshot that a checkpoint is about to pass gets a manifest of its own, made of mostly the same spans.
 
 #[cfg(test)]
 mod fuzz;
 pub(crate) mod pack;
-pub(crate) mod pieces;
+pub(crate) mod spans;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -28,7 +28,7 @@ use silt_log::CheckpointState;
 use silt_store::Store;
 
 use self::pack::Pack;
-use self::pieces::PackPiece;
+use self::spans::PackSpan;
 use crate::DeltaClient;
 use crate::tablet::image::{ImageHeader, Stream};
 
@@ -107,7 +107,7 @@ pub struct Manifest {
 pub(crate) struct StoredTablet {
     pub header: ImageHeader,
     /// For each of the header's streams, in order and with no gaps.
-    pub pieces: Vec<Vec<PackPiece>>,
+    pub spans: Vec<Vec<PackSpan>>,
 }
 
 impl Manifest {
@@ -121,13 +121,13 @@ impl Manifest {
         let announced = || self.state.catalog.jobs.values().filter_map(|job| job.output.as_ref());
         let bitmaps = announced().flat_map(|output| &output.bitmaps).map(|(_, bitmap)| &bitmap.extent.object);
         let files = files.chain(announced().flat_map(|output| &output.files)).flat_map(|file| file.objects());
-        let packs = self.streams().flat_map(|(_, pieces)| pieces).map(|piece| &piece.extent.object);
+        let packs = self.streams().flat_map(|(_, spans)| spans).map(|span| &span.extent.object);
         files.chain(bitmaps).chain(packs).cloned().collect()
     }
 
-    pub(crate) fn streams(&self) -> impl Iterator<Item = (Stream, &[PackPiece])> {
-        let streams = self.tablets.values().flat_map(|stored| stored.header.streams.iter().zip(&stored.pieces));
-        streams.map(|((stream, _), pieces)| (*stream, &pieces[..]))
+    pub(crate) fn streams(&self) -> impl Iterator<Item = (Stream, &[PackSpan])> {
+        let streams = self.tablets.values().flat_map(|stored| stored.header.streams.iter().zip(&stored.spans));
+        streams.map(|((stream, _), spans)| (*stream, &spans[..]))
     }
 
     /// Compressed, because thousands of tables repeat the same few pack names and columns.

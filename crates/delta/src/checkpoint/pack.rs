@@ -1,6 +1,6 @@
 //! The format of a pack, and the request that asks a replica to write some.
 //!
-//! A pack is a sequence of pieces, each in its own checksummed envelope. Only the manifest knows where they are.
+//! A pack is a sequence of spans, each in its own checksummed envelope. Only the manifest knows where they are.
 
 use std::ops::Range;
 
@@ -11,20 +11,20 @@ use silt_core::{Error, Lsn, Result};
 use silt_host::rpc::Lane;
 
 use super::StoredTablet;
-use super::pieces::PackPiece;
+use super::spans::PackSpan;
 use crate::messages::TabletRequest;
 use crate::tablet::image::{Items, Stream};
 
-pub(crate) const FORMAT: Format = Format { name: "a piece of a pack", magic: *b"SPAK" };
+pub(crate) const FORMAT: Format = Format { name: "a span of a pack", magic: *b"SPAK" };
 
 /// What one envelope of a pack holds: which items of which stream, and those items.
-pub(crate) type PieceContents = (Stream, Range<u64>, Items);
+pub(crate) type SpanContents = (Stream, Range<u64>, Items);
 
 /// Asked at a checkpoint LSN, or at a pin before it.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Pack {
     pub open_checkpoint: Lsn,
-    /// Their pieces need not be written again.
+    /// Their spans need not be written again.
     pub others: Vec<Checkpoint>,
 }
 
@@ -35,10 +35,10 @@ impl TabletRequest for Pack {
     type Answer = StoredTablet;
 }
 
-/// Reads the piece that the manifest names, and refuses any other.
-pub(crate) fn decode(bytes: &[u8], stream: Stream, piece: &PackPiece) -> Result<Items> {
-    match FORMAT.decode::<PieceContents>(bytes).map_err(|error| error.context(&piece.extent.object))? {
-        (found, range, items) if found == stream && range == piece.items => Ok(items),
-        _ => Err(Error::corrupt(format!("{} does not hold {stream:?} where it should", piece.extent.object))),
+/// Reads the span that the manifest names, and refuses any other.
+pub(crate) fn decode(bytes: &[u8], stream: Stream, span: &PackSpan) -> Result<Items> {
+    match FORMAT.decode::<SpanContents>(bytes).map_err(|error| error.context(&span.extent.object))? {
+        (found, range, items) if found == stream && range == span.items => Ok(items),
+        _ => Err(Error::corrupt(format!("{} does not hold {stream:?} where it should", span.extent.object))),
     }
 }

@@ -1,11 +1,11 @@
 //! Follows the log, and rebuilds the tablets that the node lacks.
 //!
-//! One follower feeds the tablets that readers see. It may find that a tablet is missing, because the tablet has just
-//! been placed here or has failed. A second follower, the *chaser*, then restores that tablet from the last checkpoint
-//! and replays the log. Once the chaser is close, the first follower pauses until both are at the same LSN, and adopts
+//! One dispatcher feeds the tablets that readers see. It may find that a tablet is missing, because the tablet has just
+//! been placed here or has failed. A second dispatcher, the *chaser*, then restores that tablet from the last checkpoint
+//! and replays the log. Once the chaser is close, the first dispatcher pauses until both are at the same LSN, and adopts
 //! its tablets. The other tablets are served throughout.
 //!
-//! Heartbeats report the progress of the slower follower, so that checkpoints and writers can wait for it.
+//! Heartbeats report the progress of the slower dispatcher, so that checkpoints and writers can wait for it.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -18,13 +18,13 @@ use silt_core::{Lsn, Result};
 use silt_log::Feed;
 use tokio::time::{Instant, timeout_at};
 
-use super::follower::{Follower, FollowerScope};
+use super::dispatcher::{Dispatcher, DispatcherScope};
 use super::progress::Second;
 use super::rest::until_rebuild_can_succeed;
 use super::tail::{rebuild, truncated};
 use super::{DeltaState, LogFeed, Served};
 
-/// A follower is close once it takes less than this to get to where the first one just was.
+/// A dispatcher is close once it takes less than this to get to where the first one just was.
 const CLOSE: Duration = Duration::from_millis(50);
 /// A busy log is asked no more often than this, unless a reader is waiting. Each answer wakes several threads here and
 /// at the log, which costs more than its few rows.
@@ -53,8 +53,8 @@ pub async fn find_end(node: &DeltaState, log: &impl LogFeed) -> Infallible {
 }
 
 async fn follow(node: &Arc<DeltaState>, log: &impl LogFeed) -> Result<Infallible> {
-    let mut follower = rebuild(node, log, FollowerScope::Placed).await?;
-    let mut chase: Option<BoxFuture<'_, Result<Follower>>> = None;
+    let mut dispatcher = rebuild(node, log, DispatcherScope::Placed).await?;
+    let mut chase: Option<BoxFuture<'_, Result<Dispatcher>>> = None;
     let mut up_at = None;
     let mut log_end = None;
     let mut checked = Instant::now();
@@ -62,23 +62,23 @@ async fn follow(node: &Arc<DeltaState>, log: &impl LogFeed) -> Result<Infallible
     loop {
         let has_failures =
             || checked.elapsed() >= FAILURE_CHECK && node.may_lack_tablets.swap(false, Ordering::Relaxed);
-        if chase.is_none() && (std::mem::take(&mut follower.placement_changed) || has_failures()) {
+        if chase.is_none() && (std::mem::take(&mut dispatcher.placement_changed) || has_failures()) {
             checked = Instant::now();
-            chase = scope_of_missing(&follower).map(|scope| run_after(node, log, scope).boxed());
+            chase = scope_of_missing(&dispatcher).map(|scope| run_after(node, log, scope).boxed());
         }
         if chase.is_none() {
             node.read_progress.set_second(None);
         }
         up_at = up_at.filter(|_| chase.is_none());
-        publish(node, &mut follower, up_at, log_end);
+        publish(node, &mut dispatcher, up_at, log_end);
 
         let is_chased = chase.is_some();
         let ask = async {
-            if log_end == Some(follower.through) && !is_chased {
-                timeout_at(ask_at, node.awaited.subscribe().wait_for(|&at| at > follower.through)).await.ok();
+            if log_end == Some(dispatcher.through) && !is_chased {
+                timeout_at(ask_at, node.awaited.subscribe().wait_for(|&at| at > dispatcher.through)).await.ok();
             }
             ask_at = Instant::now() + ASK_INTERVAL;
-            node.read_log(log, follower.through).await
+            node.read_log(log, dispatcher.through).await
         };
         let (feed, chaser) = beside(&mut chase, ask).await;
         let chaser = match feed {
@@ -86,10 +86,10 @@ async fn follow(node: &Arc<DeltaState>, log: &impl LogFeed) -> Result<Infallible
                 log_end = Some(committed);
                 up_at = up_at.or(log_end).filter(|_| !is_chased);
                 // The chaser may be waiting in line for room too, so it must go on being polled.
-                let ((), later) = beside(&mut chase, follower.advance(records, through)).await;
+                let ((), later) = beside(&mut chase, dispatcher.advance(records, through)).await;
                 chaser.or(later)
             }
-            Ok(Feed::Truncated) => return Err(truncated(follower.through)),
+            Ok(Feed::Truncated) => return Err(truncated(dispatcher.through)),
             Err(error) => {
                 tracing::debug!(%error, "cannot follow the log");
                 node.pause().await;
@@ -97,16 +97,16 @@ async fn follow(node: &Arc<DeltaState>, log: &impl LogFeed) -> Result<Infallible
             }
         };
         if let Some(chaser) = chaser {
-            publish(node, &mut follower, None, log_end);
-            match async { run_to(node, log, chaser?, follower.through).await }.await {
+            publish(node, &mut dispatcher, None, log_end);
+            match async { run_to(node, log, chaser?, dispatcher.through).await }.await {
                 Ok(chaser) => {
-                    follower.adopt(chaser);
-                    follower.placement_changed = true;
+                    dispatcher.adopt(chaser);
+                    dispatcher.placement_changed = true;
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot rebuild the missing tablets yet");
                     checked = Instant::now();
-                    chase = scope_of_missing(&follower).map(|scope| run_after_again(node, log, scope).boxed());
+                    chase = scope_of_missing(&dispatcher).map(|scope| run_after_again(node, log, scope).boxed());
                 }
             }
         }
@@ -127,26 +127,26 @@ async fn beside<T, S>(side: &mut Option<BoxFuture<'_, S>>, main: impl Future<Out
     }
 }
 
-fn scope_of_missing(follower: &Follower) -> Option<FollowerScope> {
-    follower.missing().next().map(|_| FollowerScope::around(follower.missing()))
+fn scope_of_missing(dispatcher: &Dispatcher) -> Option<DispatcherScope> {
+    dispatcher.missing().next().map(|_| DispatcherScope::around(dispatcher.missing()))
 }
 
-/// Shows readers how far the follower has got.
-fn publish(node: &DeltaState, follower: &mut Follower, up_at: Option<Lsn>, log_end: Option<Lsn>) {
-    node.read_progress.set_first(follower.through);
+/// Shows readers how far the dispatcher has got.
+fn publish(node: &DeltaState, dispatcher: &mut Dispatcher, up_at: Option<Lsn>, log_end: Option<Lsn>) {
+    node.read_progress.set_first(dispatcher.through);
     node.served.send_modify(|served| {
         // Upkeep must look at each again, because one that has already expired has to be removed.
-        follower.unpublished.iter().for_each(|mailbox| mailbox.mark_dirty());
-        served.mailboxes.extend(follower.unpublished.drain(..).map(|mailbox| (mailbox.id, mailbox)));
-        served.horizon = follower.horizon();
-        served.through = follower.through;
+        dispatcher.unpublished.iter().for_each(|mailbox| mailbox.mark_dirty());
+        served.mailboxes.extend(dispatcher.unpublished.drain(..).map(|mailbox| (mailbox.id, mailbox)));
+        served.horizon = dispatcher.horizon();
+        served.through = dispatcher.through;
         served.up_at = up_at;
         served.in_step_at = served.in_step_at.or(log_end);
     });
 }
 
-/// Rebuilds some tablets, and brings them close behind the first follower.
-async fn run_after(node: &Arc<DeltaState>, log: &impl LogFeed, scope: FollowerScope) -> Result<Follower> {
+/// Rebuilds some tablets, and brings them close behind the first dispatcher.
+async fn run_after(node: &Arc<DeltaState>, log: &impl LogFeed, scope: DispatcherScope) -> Result<Dispatcher> {
     let mut chaser = rebuild(node, log, scope).await?;
     loop {
         let target = node.once_through(chaser.through, |served| served.through).await;
@@ -162,24 +162,29 @@ async fn run_after(node: &Arc<DeltaState>, log: &impl LogFeed, scope: FollowerSc
 }
 
 /// Like [`run_after`], once an earlier attempt has failed.
-async fn run_after_again(node: &Arc<DeltaState>, log: &impl LogFeed, scope: FollowerScope) -> Result<Follower> {
+async fn run_after_again(node: &Arc<DeltaState>, log: &impl LogFeed, scope: DispatcherScope) -> Result<Dispatcher> {
     node.pause().await;
     until_rebuild_can_succeed(node, log).await;
     run_after(node, log, scope).await
 }
 
-pub async fn run_to(node: &DeltaState, log: &impl LogFeed, mut follower: Follower, target: Lsn) -> Result<Follower> {
-    while follower.through < target {
-        read_on(node, log, &mut follower, target).await?;
+pub async fn run_to(
+    node: &DeltaState,
+    log: &impl LogFeed,
+    mut dispatcher: Dispatcher,
+    target: Lsn,
+) -> Result<Dispatcher> {
+    while dispatcher.through < target {
+        read_on(node, log, &mut dispatcher, target).await?;
     }
-    Ok(follower)
+    Ok(dispatcher)
 }
 
 /// Takes one reply of the log, but nothing past `target`.
-async fn read_on(node: &DeltaState, log: &impl LogFeed, follower: &mut Follower, target: Lsn) -> Result<()> {
-    match node.read_log(log, follower.through).await? {
-        Feed::Records { records, through, .. } => follower.advance(records, through.min(target)).await,
-        Feed::Truncated => return Err(truncated(follower.through)),
+async fn read_on(node: &DeltaState, log: &impl LogFeed, dispatcher: &mut Dispatcher, target: Lsn) -> Result<()> {
+    match node.read_log(log, dispatcher.through).await? {
+        Feed::Records { records, through, .. } => dispatcher.advance(records, through.min(target)).await,
+        Feed::Truncated => return Err(truncated(dispatcher.through)),
     }
     Ok(())
 }

@@ -1,7 +1,7 @@
 //! A tablet's mailbox: the tablet, its lock, and the queue of events that it has yet to apply.
 //!
 //! Each tablet has its own queue, so a big commit or a missing index delays only the tablets that it touches. An empty
-//! queue means that the tablet is as current as the follower, so an idle tablet costs nothing as the log advances.
+//! queue means that the tablet is as current as the dispatcher, so an idle tablet costs nothing as the log advances.
 //!
 //! A change is several times cheaper to apply in a batch of hundreds, and one log entry brings most tablets only a few.
 //! So writes are *deferred*: they stay in the queue until a reader needs them, enough have gathered, or a timer fires.
@@ -35,7 +35,7 @@ pub struct QueuedEvent {
     pub at: UnixMillis,
     pub event: Event,
     /// Counts against the bound on queued bytes until the event has been applied. This is the backpressure on the
-    /// follower.
+    /// dispatcher.
     pub _room: Arc<OwnedSemaphorePermit>,
 }
 
@@ -348,7 +348,7 @@ impl Mailbox {
         self.mark_dirty();
     }
 
-    /// It blocks, for as long as one piece of work may take.
+    /// It blocks, for as long as one span of work may take.
     pub fn read<T>(&self, read: impl FnOnce(&DeltaTablet) -> Result<T>) -> Result<T> {
         let outcome = self.tablet.read().as_ref().map(|tablet| timed("read", || read(tablet)));
         self.check_disk(outcome.unwrap_or_else(|| Err(self.being_rebuilt())))

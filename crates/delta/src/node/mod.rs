@@ -1,7 +1,7 @@
 //! A delta node: the thin shell around its tablets.
 //!
 //! ```text
-//! log ──▶ follower ──▶ a mailbox for each tablet ──▶ workers ──▶ tablets ◀── reads (serve)
+//! log ──▶ dispatcher ──▶ a mailbox for each tablet ──▶ workers ──▶ tablets ◀── reads (serve)
 //!            └──▶ indexes, fetched ahead of their swap              ▲
 //!                                 upkeep: count, release, spill ────┘
 //! ```
@@ -11,7 +11,7 @@
 
 mod accounts;
 mod catch_up;
-mod follower;
+mod dispatcher;
 mod indexes;
 mod mailbox;
 mod pack_writer;
@@ -190,7 +190,7 @@ pub(crate) struct DeltaState {
     awaited: watch::Sender<Lsn>,
     /// The mailboxes that upkeep must look at, including those that are still being rebuilt.
     dirty: Arc<DirtySet>,
-    /// Some tablet has failed since the follower last looked.
+    /// Some tablet has failed since the dispatcher last looked.
     may_lack_tablets: AtomicBool,
     /// Where the log truly ended when the node started. A log node that is itself replaying knows less.
     first_end: OnceLock<Lsn>,
@@ -292,7 +292,7 @@ impl DeltaState {
         reached.map_err(|_| Error::retry(format!("{} has yet to apply LSN {at}", self.name)))
     }
 
-    /// Looks at what is served, at a moment when the follower has got to `at`.
+    /// Looks at what is served, at a moment when the dispatcher has got to `at`.
     async fn once_through<T>(&self, at: Lsn, look: impl Fn(&Served) -> T) -> T {
         let mut receiver = self.served.subscribe();
         loop {

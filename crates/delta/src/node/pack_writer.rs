@@ -14,8 +14,8 @@ use silt_core::{Error, Extent, Lsn, ObjectName, Result};
 use silt_store::Store;
 
 use super::{DeltaState, Mailbox};
-use crate::checkpoint::pack::{FORMAT, Pack, PieceContents};
-use crate::checkpoint::pieces::{self, PackPiece};
+use crate::checkpoint::pack::{FORMAT, Pack, SpanContents};
+use crate::checkpoint::spans::{self, PackSpan};
 use crate::checkpoint::{Manifest, StoredTablet};
 use crate::messages::Ask;
 use crate::tablet::image::Stream;
@@ -25,7 +25,7 @@ const BUSY_ITEMS: u64 = 1 << 16;
 /// These packs are most of the memory that a checkpoint takes, and each goes up over several connections.
 const UPLOADS_AT_ONCE: usize = 4;
 
-/// A piece to be written, and where in the reply it goes.
+/// A span to be written, and where in the reply it goes.
 struct Planned {
     answer: usize,
     stream_index: usize,
@@ -64,10 +64,10 @@ pub async fn write(node: Arc<DeltaState>, ask: Ask<Pack>) -> Result<Vec<Result<S
         Ok(Some((upload(node.store.clone(), name, pack?).boxed(), (node, serial + 1, planned))))
     });
     let written: Vec<_> = packs.try_buffer_unordered(UPLOADS_AT_ONCE).try_concat().boxed().await?;
-    for (planned, piece) in written {
+    for (planned, span) in written {
         if let Ok(stored) = &mut answers[planned.answer] {
-            let pieces = &mut stored.pieces[planned.stream_index];
-            pieces.insert(pieces.partition_point(|other| other.items.start < piece.items.start), piece);
+            let spans = &mut stored.spans[planned.stream_index];
+            spans.insert(spans.partition_point(|other| other.items.start < span.items.start), span);
         }
     }
     Ok(answers)
@@ -80,9 +80,9 @@ fn plan(
     others: &[Manifest],
 ) -> (Vec<Result<StoredTablet>>, VecDeque<Planned>) {
     let others = Vec::from_iter(others.iter().map(|other| BTreeMap::from_iter(other.streams())));
-    // A pin ends too soon for it to be worth copying pieces out of mostly dead packs.
+    // A pin ends too soon for it to be worth copying spans out of mostly dead packs.
     let tidied = others.iter().filter(|_| !is_pin);
-    let mostly_dead = pieces::mostly_dead(tidied.flat_map(BTreeMap::values).copied().flatten());
+    let mostly_dead = spans::mostly_dead(tidied.flat_map(BTreeMap::values).copied().flatten());
     let mut planned = Vec::new();
     let answers = Vec::from_iter(mailboxes.into_iter().enumerate().map(|(answer, mailbox)| {
         let mailbox = mailbox?;
@@ -90,9 +90,9 @@ fn plan(
             if is_pin { tablet.header_for_reading(checkpoint_lsn) } else { tablet.header(checkpoint_lsn).cloned() }
         })?;
         let plans = header.streams.iter().map(|(stream, needed)| {
-            let old = others.iter().filter_map(|other| Some(pieces::usable(needed, other.get(stream)?)));
-            let longest = old.max_by_key(|old| old.last().map(|piece| piece.items.end));
-            pieces::plan(needed, longest.unwrap_or_default(), &mostly_dead)
+            let old = others.iter().filter_map(|other| Some(spans::usable(needed, other.get(stream)?)));
+            let longest = old.max_by_key(|old| old.last().map(|span| span.items.end));
+            spans::plan(needed, longest.unwrap_or_default(), &mostly_dead)
         });
         let (kept, new): (Vec<_>, Vec<_>) = plans.unzip();
         let busy = new.iter().flatten().map(|items| items.end - items.start).sum::<u64>() >= BUSY_ITEMS;
@@ -100,7 +100,7 @@ fn plan(
             let plan = |items| Planned { answer, stream_index, mailbox: mailbox.clone(), stream: *stream, items, busy };
             planned.extend(new.into_iter().map(plan));
         }
-        Ok(StoredTablet { header, pieces: kept })
+        Ok(StoredTablet { header, spans: kept })
     }));
     planned.sort_by_key(|planned| planned.busy);
     (answers, planned.into())
@@ -108,37 +108,37 @@ fn plan(
 
 struct Filled {
     bytes: Vec<u8>,
-    pieces: Vec<(Planned, Range<u64>)>,
+    spans: Vec<(Planned, Range<u64>)>,
 }
 
 /// Takes one pack's worth off the front.
 fn fill(checkpoint_lsn: Lsn, planned: &mut VecDeque<Planned>, pack_bytes: u64) -> Result<Filled> {
     let busy = planned[0].busy;
     let mut encoded = Vec::new();
-    let mut pieces = Vec::new();
+    let mut spans = Vec::new();
     let mut end = 0;
     while let Some(next) = planned.pop_front_if(|next| next.busy == busy && end <= pack_bytes) {
         let excerpt = next.mailbox.read(|tablet| tablet.excerpt(checkpoint_lsn, next.stream, next.items.clone()))?;
         let items = next.mailbox.check_disk(excerpt.load())?;
-        let bytes = FORMAT.encode::<PieceContents>(&(next.stream, next.items.clone(), items));
+        let bytes = FORMAT.encode::<SpanContents>(&(next.stream, next.items.clone(), items));
         let start = end;
         end += bytes.len() as u64;
         encoded.push(bytes);
-        pieces.push((next, start..end));
+        spans.push((next, start..end));
     }
-    // The pieces are joined only now, because a buffer that grew by doubling could take twice the pack's size.
-    Ok(Filled { bytes: encoded.concat(), pieces })
+    // The spans are joined only now, because a buffer that grew by doubling could take twice the pack's size.
+    Ok(Filled { bytes: encoded.concat(), spans })
 }
 
-async fn upload(store: Store, name: ObjectName, pack: Filled) -> Result<Vec<(Planned, PackPiece)>> {
+async fn upload(store: Store, name: ObjectName, pack: Filled) -> Result<Vec<(Planned, PackSpan)>> {
     let pack_bytes = pack.bytes.len() as u64;
     store.put(&name, pack.bytes.into()).await?;
     metrics::counter!("silt_delta_packs_total").increment(1);
     metrics::counter!("silt_delta_pack_bytes_total").increment(pack_bytes);
-    let pieces = pack.pieces.into_iter().map(|(planned, bytes)| {
-        let piece =
-            PackPiece { items: planned.items.clone(), extent: Extent { object: name.clone(), bytes }, pack_bytes };
-        (planned, piece)
+    let spans = pack.spans.into_iter().map(|(planned, bytes)| {
+        let span =
+            PackSpan { items: planned.items.clone(), extent: Extent { object: name.clone(), bytes }, pack_bytes };
+        (planned, span)
     });
-    Ok(pieces.collect())
+    Ok(spans.collect())
 }

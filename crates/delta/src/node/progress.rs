@@ -1,7 +1,7 @@
 //! How far the node has got with the log, for the leader's flow control.
 //!
-//! There may be two followers (see [`catch_up`](super::catch_up)), and the heartbeat tells of whichever is behind.
-//! While a follower's checkpoint is being read, the copy of the [tail](super::tail) reads the log for it.
+//! There may be two dispatchers (see [`catch_up`](super::catch_up)), and the heartbeat tells of whichever is behind.
+//! While a dispatcher's checkpoint is being read, the copy of the [tail](super::tail) reads the log for it.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -21,7 +21,7 @@ pub struct ReadProgress {
     is_resting: AtomicBool,
 }
 
-/// What the second follower is doing, and how far the log has been read for it.
+/// What the second dispatcher is doing, and how far the log has been read for it.
 #[derive(Clone, Copy)]
 pub enum Second {
     Rebuilding(Lsn),

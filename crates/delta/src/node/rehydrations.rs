@@ -20,7 +20,7 @@ use tokio::sync::{Notify, SetOnce};
 use tokio::time::{sleep, timeout};
 
 use super::catch_up::run_to;
-use super::follower::{Follower, FollowerScope};
+use super::dispatcher::{Dispatcher, DispatcherScope};
 use super::restore::restore;
 use super::{DeltaState, LogFeed, Mailbox, Purpose};
 use crate::settings::UPKEEP_INTERVAL;
@@ -121,8 +121,8 @@ impl Rehydration {
             Some(saved) if saved.lsn == at => restore(node, saved, Purpose::Rehydrated, is_wanted).await?.1,
             earlier => {
                 let scope =
-                    FollowerScope::around(log.catalog_at(at).await?.tablets.values().filter(|it| is_wanted(it)));
-                run_to(node, log, Follower::start(node, scope, Purpose::Rehydrated, earlier.as_ref()).await?, at)
+                    DispatcherScope::around(log.catalog_at(at).await?.tablets.values().filter(|it| is_wanted(it)));
+                run_to(node, log, Dispatcher::start(node, scope, Purpose::Rehydrated, earlier.as_ref()).await?, at)
                     .await?
                     .mailboxes
             }
@@ -158,7 +158,7 @@ pub async fn run(node: &Arc<DeltaState>, log: &impl LogFeed) -> Infallible {
     let (Rehydrations { state, wanted }, mut filling) = (&node.rehydrations, FuturesUnordered::new());
     loop {
         {
-            // The follower may be far from having read that a pin is saved, so this is the latest catalog.
+            // The dispatcher may be far from having read that a pin is saved, so this is the latest catalog.
             let mut state = state.lock();
             state.review(&log.catalog(), node.settings.budget_bytes);
             let count = state.unstarted.len().min(AT_ONCE - filling.len());

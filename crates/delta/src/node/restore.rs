@@ -1,6 +1,6 @@
 //! Restores tablets from a checkpoint, as they were at its LSN. Replaying the log then brings them up to date (I3).
 //!
-//! Pieces are read some tens of megabytes at a time, into tablets that the node's upkeep can already spill. So a delta
+//! Spans are read some tens of megabytes at a time, into tablets that the node's upkeep can already spill. So a delta
 //! far bigger than memory can be restored.
 
 use std::collections::BTreeMap;
@@ -15,7 +15,7 @@ use silt_core::{Extent, PartId, Result, TabletId};
 use silt_part::DeleteBitmap;
 
 use super::{DeltaState, Mailbox, Purpose};
-use crate::checkpoint::pieces::PackPiece;
+use crate::checkpoint::spans::PackSpan;
 use crate::checkpoint::{Manifest, pack};
 use crate::tablet::image::Stream;
 use crate::tablet::{DeltaTablet, Tombstones};
@@ -28,7 +28,7 @@ struct StreamToLoad {
     mailbox: Arc<Mailbox>,
     stream: Stream,
     first_item: u64,
-    pieces: Vec<PackPiece>,
+    spans: Vec<PackSpan>,
 }
 
 /// The catalog at the checkpoint LSN, and those of its tablets that `holds` picks.
@@ -58,8 +58,8 @@ pub async fn restore(
         let file = |id| opened.remove(&id).expect("every file was opened");
         let tablet = DeltaTablet::restore(&state.catalog, state.lsn, entry, &stored.header, file);
         let mailbox = node.new_mailbox(entry, Some(tablet), purpose);
-        for ((stream, items), pieces) in stored.header.streams.iter().zip(stored.pieces) {
-            wanted.push(StreamToLoad { mailbox: mailbox.clone(), stream: *stream, first_item: items.start, pieces });
+        for ((stream, items), spans) in stored.header.streams.iter().zip(stored.spans) {
+            wanted.push(StreamToLoad { mailbox: mailbox.clone(), stream: *stream, first_item: items.start, spans });
         }
         mailboxes.push((mailbox, stored.header));
     }
@@ -115,22 +115,21 @@ fn batches(wanted: Vec<StreamToLoad>, batch_bytes: u64) -> Vec<Vec<StreamToLoad>
             batches.push(Vec::new());
             bytes = 0;
         }
-        bytes += next.pieces.iter().map(|piece| piece.extent.size_bytes()).sum::<u64>();
+        bytes += next.spans.iter().map(|span| span.extent.size_bytes()).sum::<u64>();
         batches.last_mut().expect("there is one").push(next);
     }
     batches
 }
 
 async fn load(node: &DeltaState, batch: Vec<StreamToLoad>) -> Result<()> {
-    let extents: Vec<Extent> =
-        batch.iter().flat_map(|wanted| &wanted.pieces).map(|piece| piece.extent.clone()).collect();
+    let extents: Vec<Extent> = batch.iter().flat_map(|wanted| &wanted.spans).map(|span| span.extent.clone()).collect();
     let store = node.read_progress.counting(&node.store);
     let found: Vec<Bytes> = read(node, || store.get_extents(&extents)).await?;
     let restoring = node.host.cores.foreground(move || {
         let mut found = found.iter();
-        batch.into_iter().try_for_each(|StreamToLoad { mailbox, stream, first_item, pieces }| {
-            let skip = pieces.first().map_or(0, |piece| first_item.saturating_sub(piece.items.start));
-            let items = pieces.iter().zip(&mut found).map(|(piece, bytes)| pack::decode(bytes, stream, piece));
+        batch.into_iter().try_for_each(|StreamToLoad { mailbox, stream, first_item, spans }| {
+            let skip = spans.first().map_or(0, |span| first_item.saturating_sub(span.items.start));
+            let items = spans.iter().zip(&mut found).map(|(span, bytes)| pack::decode(bytes, stream, span));
             let items = items.collect::<Result<_>>()?;
             mailbox.update(|tablet| tablet.restore_stream(stream, skip as usize, items))
         })

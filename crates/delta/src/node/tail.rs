@@ -11,7 +11,7 @@ use silt_core::{Error, Lsn, Result};
 use silt_log::{Feed, Record};
 use tokio::sync::mpsc;
 
-use super::follower::{Follower, FollowerScope};
+use super::dispatcher::{Dispatcher, DispatcherScope};
 use super::progress::Second;
 use super::spill::SpillFile;
 use super::{DeltaState, LogFeed, Purpose};
@@ -20,11 +20,11 @@ pub(crate) const FORMAT: Format = Format { name: "the log's tail", magic: *b"STA
 /// Each is at most a few megabytes.
 const MAX_FEEDS: usize = 2048;
 
-/// A follower that has been rebuilt from the last checkpoint, and has caught up with what came meanwhile.
-pub async fn rebuild(node: &Arc<DeltaState>, log: &impl LogFeed, scope: FollowerScope) -> Result<Follower> {
+/// A dispatcher that has been rebuilt from the last checkpoint, and has caught up with what came meanwhile.
+pub async fn rebuild(node: &Arc<DeltaState>, log: &impl LogFeed, scope: DispatcherScope) -> Result<Dispatcher> {
     let checkpoint = log.catalog().checkpoint.clone();
     let checkpoint_lsn = checkpoint.as_ref().map_or(Lsn::ZERO, |it| it.lsn);
-    let is_first = matches!(scope, FollowerScope::Placed);
+    let is_first = matches!(scope, DispatcherScope::Placed);
     let note_read = |through| match is_first {
         true => node.read_progress.set_first(through),
         false => node.read_progress.set_second(Some(Second::Rebuilding(through))),
@@ -32,25 +32,25 @@ pub async fn rebuild(node: &Arc<DeltaState>, log: &impl LogFeed, scope: Follower
     note_read(checkpoint_lsn);
     let (keep, mut kept) = mpsc::channel::<SpillFile>(MAX_FEEDS);
     let replay = async {
-        let mut follower = Follower::start(node, scope, Purpose::Following, checkpoint.as_ref()).await?;
+        let mut dispatcher = Dispatcher::start(node, scope, Purpose::Following, checkpoint.as_ref()).await?;
         while let Ok(file) = kept.try_recv() {
             let (records, through) = node.host.cores.foreground(move || FORMAT.decode(&file.read_all()?)).await?;
-            follower.advance(records, through).await;
+            dispatcher.advance(records, through).await;
             if is_first {
-                node.served.send_modify(|served| served.horizon = follower.horizon());
+                node.served.send_modify(|served| served.horizon = dispatcher.horizon());
             }
         }
-        Ok(follower)
+        Ok(dispatcher)
     };
     tokio::select! {
         biased;
-        follower = replay => follower,
+        dispatcher = replay => dispatcher,
         Err(error) = copy(node, log, checkpoint_lsn, keep, note_read) => Err(error),
     }
 }
 
 /// Copies the log to local files. If the disk fails, it stops without an error, because the log may still have the tail
-/// when the follower needs it.
+/// when the dispatcher needs it.
 async fn copy(
     node: &DeltaState,
     log: &impl LogFeed,

@@ -17,14 +17,14 @@ use super::versioned::{Lifetime, VersionedCount};
 /// What a value counts for in an open chunk, besides any text.
 const VALUE_BYTES: usize = 8;
 
-pub type Shape = Arc<[(ColumnId, ColumnType)]>;
+pub type ColumnTypes = Arc<[(ColumnId, ColumnType)]>;
 
 #[derive(Clone)]
 pub struct Chunk {
     pub id: ChunkId,
     pub hashes: HashRange,
     pub life: Lifetime,
-    pub shape: Shape,
+    pub column_types: ColumnTypes,
     pub rows: VersionedCount,
     pub tombstones: Tombstones,
     /// The open job that has taken it.
@@ -84,13 +84,19 @@ impl Slice {
 }
 
 impl Chunk {
-    pub fn open(id: ChunkId, hashes: HashRange, born: Lsn, shape: Shape) -> Self {
-        let builders = shape.iter().map(|(_, ty)| VectorBuilder::new(ty.class())).collect();
-        Self::open_in(builders, id, hashes, born, shape)
+    pub fn open(id: ChunkId, hashes: HashRange, born: Lsn, column_types: ColumnTypes) -> Self {
+        let builders = column_types.iter().map(|(_, ty)| VectorBuilder::new(ty.class())).collect();
+        Self::open_in(builders, id, hashes, born, column_types)
     }
 
-    /// `builders` are empty, and of this shape.
-    pub fn open_in(builders: Vec<VectorBuilder>, id: ChunkId, hashes: HashRange, born: Lsn, shape: Shape) -> Self {
+    /// `builders` are empty, and of these types.
+    pub fn open_in(
+        builders: Vec<VectorBuilder>,
+        id: ChunkId,
+        hashes: HashRange,
+        born: Lsn,
+        column_types: ColumnTypes,
+    ) -> Self {
         Self {
             id,
             hashes,
@@ -101,7 +107,7 @@ impl Chunk {
             keys: KeyList::default(),
             body: ChunkBody::Open(builders),
             body_bytes: 0,
-            shape,
+            column_types,
         }
     }
 
@@ -146,7 +152,7 @@ impl Chunk {
 
     #[inline]
     pub fn most_bytes(&self, row: &[u8]) -> u64 {
-        (VALUE_BYTES * self.shape.len() + row.len()) as u64
+        (VALUE_BYTES * self.column_types.len() + row.len()) as u64
     }
 
     /// Whether the chunk would be full if it had `more_bytes` besides what it has.
@@ -219,7 +225,7 @@ impl Chunk {
     }
 
     pub fn index_of(&self, id: ColumnId) -> Option<usize> {
-        self.shape.iter().position(|&(column, _)| column == id)
+        self.column_types.iter().position(|&(column, _)| column == id)
     }
 
     pub fn stats(&self, id: ColumnId) -> Option<ColumnStats> {
@@ -228,7 +234,7 @@ impl Chunk {
             ChunkBody::Open(builders) => builders[column].bounds(),
             ChunkBody::Sealed { bounds, .. } => bounds[column].clone(),
         };
-        Some(bounds.into_stats(id, self.shape[column].1))
+        Some(bounds.into_stats(id, self.column_types[column].1))
     }
 
     pub fn slice(&self, column: usize, rows: Range<u32>) -> Slice {
@@ -242,11 +248,11 @@ impl Chunk {
     pub fn row(&self, position: Position, schema: &Schema) -> Result<Vec<Value>> {
         let row = position.0 as usize;
         let values = schema.columns.iter().enumerate().map(|(at, column)| {
-            let same_place = self.shape.get(at).is_some_and(|&(id, _)| id == column.id);
+            let same_place = self.column_types.get(at).is_some_and(|&(id, _)| id == column.id);
             let Some(index) = same_place.then_some(at).or_else(|| self.index_of(column.id)) else {
                 return Ok(column.backfill.clone());
             };
-            let widen = |datum: Datum<'_>| self.shape[index].1.widen(datum, column.ty).to_value();
+            let widen = |datum: Datum<'_>| self.column_types[index].1.widen(datum, column.ty).to_value();
             Ok(match &self.body {
                 ChunkBody::Open(builders) => widen(builders[index].get(row)),
                 ChunkBody::Sealed { columns: Columns::InMemory(vectors), .. } => widen(vectors[index].get(row)),

@@ -18,7 +18,7 @@ use silt_part::Vector;
 use silt_part::index::IndexReader;
 
 use super::DeltaTablet;
-use super::chunk::{Chunk, Shape, Slice};
+use super::chunk::{Chunk, ColumnTypes, Slice};
 use super::files::BaseFile;
 use super::key_map::RowPointer;
 use super::keys::{self, Markers};
@@ -26,7 +26,7 @@ use super::rewrite::JobStart;
 use super::tombstones::Tombstones;
 use crate::Marker;
 
-/// Names do not depend on which tablet has the part, so the children of a split find their parent's pieces.
+/// Names do not depend on which tablet has the part, so the children of a split find their parent's spans.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Stream {
     Rows(ChunkId),
@@ -76,7 +76,7 @@ pub struct ImageHeader {
 struct ChunkHeader {
     id: ChunkId,
     hashes: HashRange,
-    shape: Shape,
+    column_types: ColumnTypes,
     open: bool,
 }
 
@@ -120,8 +120,9 @@ impl DeltaTablet {
     fn parts_at(&self, at: Lsn) -> ImageHeader {
         let (mut chunks, mut streams) = (Vec::new(), Vec::new());
         for chunk in self.chunks.values().filter(|chunk| chunk.life.contains(at)) {
-            let (id, hashes, shape, rows) = (chunk.id, chunk.hashes, chunk.shape.clone(), chunk.rows.at(at));
-            chunks.push(ChunkHeader { id, hashes, shape, open: chunk.is_open() || rows < chunk.rows.now() });
+            let (id, hashes, column_types, rows) =
+                (chunk.id, chunk.hashes, chunk.column_types.clone(), chunk.rows.at(at));
+            chunks.push(ChunkHeader { id, hashes, column_types, open: chunk.is_open() || rows < chunk.rows.now() });
             streams.push((Stream::Rows(id), 0..rows.into()));
             streams.push((Stream::Tombstones(PartId::Chunk(id)), 0..chunk.tombstones.count_at(at).into()));
         }
@@ -145,7 +146,7 @@ impl DeltaTablet {
         let narrow = items.start as u32..items.end as u32;
         let excerpt = match stream {
             Stream::Rows(id) => self.chunk(id).map(|chunk| {
-                Excerpt::Rows((0..chunk.shape.len()).map(|column| chunk.slice(column, narrow.clone())).collect())
+                Excerpt::Rows((0..chunk.column_types.len()).map(|column| chunk.slice(column, narrow.clone())).collect())
             }),
             Stream::Tombstones(part) => {
                 let positions = self.tombstones(part).and_then(|tombstones| tombstones.get(narrow));
@@ -193,8 +194,8 @@ impl DeltaTablet {
         let open_in = |range| header.chunks.iter().find(|chunk| chunk.open && chunk.hashes == range);
         tablet.split_ranges =
             entry.split_ranges().iter().map(|&range| (range, open_in(range).map(|chunk| chunk.id.serial))).collect();
-        for ChunkHeader { id, hashes, shape, .. } in &header.chunks {
-            tablet.chunks.insert(id.serial, Chunk::open(*id, *hashes, checkpoint_lsn, shape.clone()));
+        for ChunkHeader { id, hashes, column_types, .. } in &header.chunks {
+            tablet.chunks.insert(id.serial, Chunk::open(*id, *hashes, checkpoint_lsn, column_types.clone()));
         }
         for (&id, entry) in &entry.files {
             let (index, published) = file(id);
@@ -206,12 +207,12 @@ impl DeltaTablet {
         tablet
     }
 
-    /// `pieces` follow one another, and the first `skip` of their items are not needed.
-    pub fn restore_stream(&mut self, stream: Stream, mut skip: usize, pieces: Vec<Items>) -> Result<()> {
+    /// `spans` follow one another, and the first `skip` of their items are not needed.
+    pub fn restore_stream(&mut self, stream: Stream, mut skip: usize, spans: Vec<Items>) -> Result<()> {
         let mut rows = Vec::new();
-        for piece in pieces {
+        for span in spans {
             let skip = std::mem::take(&mut skip);
-            match (stream, piece) {
+            match (stream, span) {
                 (Stream::Rows(_), Items::Rows(columns)) => {
                     rows.push(columns.iter().map(|bytes| Vector::decode(bytes)).collect::<Result<Vec<_>>>()?);
                 }
@@ -229,11 +230,11 @@ impl DeltaTablet {
                     let job = self.jobs.get_mut(&job).expect("the header has its jobs");
                     keys.into_iter().for_each(|key| job.note_death(key));
                 }
-                _ => return Err(Error::corrupt(format!("a piece of {stream:?} holds something else"))),
+                _ => return Err(Error::corrupt(format!("a span of {stream:?} holds something else"))),
             }
         }
         if let (Stream::Rows(id), Some(first)) = (stream, rows.first()) {
-            let column = |index| Vector::concat(&Vec::from_iter(rows.iter().map(|piece| &piece[index])));
+            let column = |index| Vector::concat(&Vec::from_iter(rows.iter().map(|span| &span[index])));
             let vectors = if rows.len() == 1 { first.clone() } else { (0..first.len()).map(column).collect() };
             let (open, schema) =
                 (self.split_ranges.iter().any(|&(_, open)| open == Some(id.serial)), self.schema.clone());

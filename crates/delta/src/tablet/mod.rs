@@ -37,7 +37,7 @@ use silt_core::catalog::Rules;
 use silt_core::{FileId, HashRange, JobId, Lsn, Result, Schema, TabletId, UnixMillis};
 use silt_part::{Vector, VectorBuilder};
 
-use self::chunk::{Chunk, Shape};
+use self::chunk::{Chunk, ColumnTypes};
 pub use self::chunk::{Slice, SpilledColumns};
 pub use self::copies::Copies;
 pub use self::dead::{NewPageFile, PageFile};
@@ -58,7 +58,7 @@ pub struct DeltaTablet {
     /// The LSNs that it can answer for. The horizon moves its start.
     life: Lifetime,
     schema: Arc<Schema>,
-    shape: Shape,
+    column_types: ColumnTypes,
     /// The hash ranges that no new chunk may straddle, each with the serial of its open chunk. There is only one,
     /// unless the tablet is being split.
     split_ranges: Vec<(HashRange, Option<u64>)>,
@@ -113,7 +113,7 @@ impl DeltaTablet {
             hashes,
             rules,
             life: Lifetime::from(born),
-            shape: shape_of(&schema),
+            column_types: column_types_of(&schema),
             schema,
             split_ranges: vec![(hashes, None)],
             chunks: BTreeMap::new(),
@@ -130,12 +130,12 @@ impl DeltaTablet {
     }
 
     pub fn alter(&mut self, schema: Arc<Schema>) {
-        let shape = shape_of(&schema);
-        if shape != self.shape {
+        let column_types = column_types_of(&schema);
+        if column_types != self.column_types {
             self.seal_open_chunks();
         }
         self.schema = schema;
-        self.shape = shape;
+        self.column_types = column_types;
     }
 
     /// Ends its life here: it was dropped, truncated, split or placed elsewhere. Older snapshots are still served.
@@ -237,6 +237,6 @@ impl DeltaTablet {
     }
 }
 
-fn shape_of(schema: &Schema) -> Shape {
+fn column_types_of(schema: &Schema) -> ColumnTypes {
     schema.columns.iter().map(|column| (column.id, column.ty)).collect()
 }

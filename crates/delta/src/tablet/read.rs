@@ -177,7 +177,7 @@ fn view(chunk: &Chunk, rows: u32, dead: u32, bounded: &[ColumnId]) -> ChunkView 
     ChunkView {
         id: chunk.id,
         hashes: chunk.hashes,
-        columns: chunk.shape.clone(),
+        columns: chunk.column_types.clone(),
         rows,
         dead,
         sealed: !chunk.is_open() && rows == chunk.rows.now(),

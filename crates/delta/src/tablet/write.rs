@@ -194,7 +194,7 @@ impl DeltaTablet {
         let place = RowPointer::new(chunk.id.serial, position);
         let pending = &mut writing.pending[range];
         prefetch(&row[..row.len().min(256)]);
-        pending.rows.push(row::RowReader::new(row, chunk.shape.len())?);
+        pending.rows.push(row::RowReader::new(row, chunk.column_types.len())?);
         pending.most_bytes += chunk.most_bytes(row);
         if pending.rows.len() == ROWS_AT_ONCE || chunk.is_full(rules, pending.most_bytes) {
             pending.flush(chunk)?;
@@ -230,8 +230,8 @@ impl DeltaTablet {
             let id = ChunkId { tablet: self.id, serial: self.next_serial };
             self.next_serial += 1;
             let chunk = match self.spare.take() {
-                Some(builders) => Chunk::open_in(builders, id, *hashes, lsn, self.shape.clone()),
-                None => Chunk::open(id, *hashes, lsn, self.shape.clone()),
+                Some(builders) => Chunk::open_in(builders, id, *hashes, lsn, self.column_types.clone()),
+                None => Chunk::open(id, *hashes, lsn, self.column_types.clone()),
             };
             self.chunks.insert(id.serial, chunk);
             *open = Some(id.serial);

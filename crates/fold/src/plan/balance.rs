@@ -2,9 +2,9 @@
 //!
 //! A weight has three measures. The bytes of its files stand for a node's disk and its compactions, and its changes for
 //! the node's cores and memory. The bare number of tablets counts a little too, so that empty and quiet ones are
-//! spread. Each is taken as a share of what the average node has.
+//! spread. Each is taken as a fraction of what the average node has.
 //!
-//! The imbalance of a fleet is the sum of the squares of those shares. Moving a weight `w` from a node with `a` to one
+//! The imbalance of a fleet is the sum of the squares of those fractions. Moving a weight `w` from a node with `a` to one
 //! with `b` lowers it by `2w(a - b - w)`. A move must lower it by a margin, so while the weights stay the same, moves
 //! come to an end, and a small change in them does not undo one.
 
@@ -14,7 +14,7 @@ use silt_core::catalog::Tablet;
 
 use crate::FoldSettings;
 
-/// After a move, the giver must still be heavier than the taker was before it, by this share of the average node.
+/// After a move, the giver must still be heavier than the taker was before it, by this fraction of the average node.
 const MARGIN: f64 = 0.1;
 /// How much the number of tablets counts, beside bytes and changes.
 const COUNT_IMPORTANCE: f64 = 0.05;
@@ -55,15 +55,15 @@ impl SubAssign for Weight {
 /// Compares weights within one fleet.
 pub(super) struct Scale {
     average: Weight,
-    /// What counts as a share of one: the average, unless that is negligible.
+    /// What counts as a fraction of one: the average, unless that is negligible.
     unit: Weight,
 }
 
 impl Scale {
-    /// For tablets of these weights, each of which is on this share of the nodes.
-    pub fn new(tablets: impl Iterator<Item = Weight>, share_of_nodes: f64, settings: &FoldSettings) -> Self {
+    /// For tablets of these weights, each of which is on this fraction of the nodes.
+    pub fn new(tablets: impl Iterator<Item = Weight>, fraction_of_nodes: f64, settings: &FoldSettings) -> Self {
         let mut average = Weight::default();
-        tablets.for_each(|tablet| average.add_times(tablet, share_of_nodes));
+        tablets.for_each(|tablet| average.add_times(tablet, fraction_of_nodes));
         let unit = Weight {
             bytes: average.bytes.max(settings.negligible_node_bytes as f64).max(1.0),
             changes_per_second: average.changes_per_second.max(settings.negligible_changes_per_second).max(1.0),

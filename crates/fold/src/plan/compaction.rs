@@ -34,7 +34,7 @@ pub struct Candidate<'a> {
     /// Its rows and markers, and its markers alone.
     pub keys: u64,
     pub markers: u64,
-    pub dead_share: f64,
+    pub dead_fraction: f64,
     /// Its bounds on the first column of the sort order. Both are null unless both are known.
     pub min: Datum<'a>,
     pub max: Datum<'a>,
@@ -51,13 +51,13 @@ impl<'a> Candidate<'a> {
         // Markers are live entries: a file of many markers and one dead row is not worth rewriting.
         let markers = u64::from(file.index.markers);
         let keys = u64::from(file.rows) + markers;
-        let dead_share = f64::from(dead) / keys.max(1) as f64;
+        let dead_fraction = f64::from(dead) / keys.max(1) as f64;
         let size_bytes = file.size_bytes() + file.index.size_bytes;
-        Self { id: file.id, size_bytes, block_bytes: file.block_bytes, keys, markers, dead_share, min, max }
+        Self { id: file.id, size_bytes, block_bytes: file.block_bytes, keys, markers, dead_fraction, min, max }
     }
 
     pub fn live_bytes(&self) -> u64 {
-        (self.size_bytes as f64 * (1.0 - self.dead_share)) as u64
+        (self.size_bytes as f64 * (1.0 - self.dead_fraction)) as u64
     }
 
     /// Whether two such files would fit in one. Wide rows and narrow ones each end a file short of its bytes.
@@ -67,7 +67,7 @@ impl<'a> Candidate<'a> {
             (self.block_bytes, settings.max_block_bytes),
             (self.keys, settings.max_file_keys),
         ];
-        limits.iter().all(|&(has, limit)| has as f64 * (1.0 - self.dead_share) < limit as f64 / 2.0)
+        limits.iter().all(|&(has, limit)| has as f64 * (1.0 - self.dead_fraction) < limit as f64 / 2.0)
     }
 
     /// Files that only touch, as the consecutive outputs of one job do, do not overlap.
@@ -116,10 +116,10 @@ pub fn one_job<'a>(
 /// Files that are nearly due come along, which makes for fewer jobs and fewer, narrower files.
 fn mostly_dead<'a>(files: &[Candidate<'a>], settings: &FoldSettings) -> Option<Vec<Candidate<'a>>> {
     let is_worth_it = |file: &&Candidate<'_>| file.size_bytes - file.live_bytes() >= settings.min_dead_bytes;
-    let due = files.iter().filter(|file| file.dead_share >= settings.max_dead_ratio).filter(is_worth_it);
-    let worst = due.max_by(|a, b| a.dead_share.total_cmp(&b.dead_share))?;
+    let due = files.iter().filter(|file| file.dead_fraction >= settings.max_dead_ratio).filter(is_worth_it);
+    let worst = due.max_by(|a, b| a.dead_fraction.total_cmp(&b.dead_fraction))?;
     let nearly_due =
-        |file: &&Candidate<'_>| file.id != worst.id && file.dead_share >= settings.max_dead_ratio * 2.0 / 3.0;
+        |file: &&Candidate<'_>| file.id != worst.id && file.dead_fraction >= settings.max_dead_ratio * 2.0 / 3.0;
     let company = files.iter().filter(nearly_due).filter(|file| file.overlaps(worst));
     Some(std::iter::once(worst).chain(company).copied().collect())
 }
@@ -158,9 +158,9 @@ mod tests {
 
     const FULL: u64 = 1 << 26;
 
-    /// Which of these `(size, dead share, min, max)` are chosen.
+    /// Which of these `(size, dead fraction, min, max)` are chosen.
     fn chosen(files: impl IntoIterator<Item = (u64, f64, i64, i64)>) -> Vec<u32> {
-        let candidate = |((size_bytes, dead_share, min, max), serial)| {
+        let candidate = |((size_bytes, dead_fraction, min, max), serial)| {
             let id = FileId { job: JobId(1), serial };
             Candidate {
                 id,
@@ -168,7 +168,7 @@ mod tests {
                 block_bytes: 1,
                 keys: 1,
                 markers: 0,
-                dead_share,
+                dead_fraction,
                 min: Datum::Int(min),
                 max: Datum::Int(max),
             }

@@ -30,7 +30,7 @@ impl LsnTimeline {
         }
     }
 
-    /// `pressure` is the share of its budget that the fullest delta node has used.
+    /// `pressure` is the fraction of its budget that the fullest delta node has used.
     pub fn horizon(&self, now: Duration, oldest_pin: Option<Lsn>, pressure: f64, settings: &FoldSettings) -> Lsn {
         let (lag, max_age) = match pressure {
             _ if pressure >= settings.unpin_ratio => (settings.horizon_lag / 3, settings.horizon_lag),

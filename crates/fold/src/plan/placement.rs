@@ -22,7 +22,7 @@ pub const REPLICAS: usize = 2;
 
 /// The delta nodes that tablets may stay on. Any other is draining or lost.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Fleet {
+pub struct DeltaNodes {
     pub up: BTreeSet<NodeName>,
     /// Starting, or down for too short a time to give up on.
     pub expected: BTreeSet<NodeName>,
@@ -40,32 +40,33 @@ pub struct TabletActivity {
 /// New lists of replicas for the tablets that need them.
 pub fn moves(
     catalog: &Catalog,
-    fleet: &Fleet,
+    delta_nodes: &DeltaNodes,
     activity: &TabletActivity,
     has_caught_up: impl Fn(TabletId, &NodeName) -> bool,
     settings: &FoldSettings,
 ) -> Vec<(TabletId, Vec<NodeName>)> {
     let weigh = |tablet: &Tablet| Weight::of(tablet, activity.changes_per_second.get(&tablet.id).map_or(0.0, |it| *it));
     let mut tablets = catalog.tablets.values().map(|tablet| (&**tablet, weigh(tablet))).collect_vec();
-    let share_of_nodes = REPLICAS as f64 / fleet.up.len().max(REPLICAS) as f64;
-    let scale = Scale::new(tablets.iter().map(|(_, weight)| *weight), share_of_nodes, settings);
+    let fraction_of_nodes = REPLICAS as f64 / delta_nodes.up.len().max(REPLICAS) as f64;
+    let scale = Scale::new(tablets.iter().map(|(_, weight)| *weight), fraction_of_nodes, settings);
     // The heaviest are placed first, and the light ones fill the gaps that they leave.
     tablets.sort_by(|(_, a), (_, b)| scale.overlap(*b, *b).total_cmp(&scale.overlap(*a, *a)));
 
-    let mut loads = Loads { nodes: fleet.up.iter().map(|node| (node, NodeLoad::default())).collect(), scale };
+    let mut loads = Loads { nodes: delta_nodes.up.iter().map(|node| (node, NodeLoad::default())).collect(), scale };
     for &(tablet, weight) in &tablets {
-        for node in fleet.keepers(tablet) {
+        for node in delta_nodes.keepers(tablet) {
             loads.add(node, weight, !has_caught_up(tablet.id, node));
         }
     }
     // Balance is judged only when the last moves have ended, and every node that is to stay can take its share.
-    let is_in_place = |tablet: &Tablet| tablet.replicas.len() == REPLICAS && fleet.keepers(tablet).len() == REPLICAS;
-    let may_balance = fleet.expected.is_empty() && tablets.iter().all(|(tablet, _)| is_in_place(tablet));
+    let is_in_place =
+        |tablet: &Tablet| tablet.replicas.len() == REPLICAS && delta_nodes.keepers(tablet).len() == REPLICAS;
+    let may_balance = delta_nodes.expected.is_empty() && tablets.iter().all(|(tablet, _)| is_in_place(tablet));
 
     let mut moves = Vec::new();
     for (tablet, weight) in tablets {
-        let keepers = fleet.keepers(tablet);
-        let is_ready = |node: &&NodeName| fleet.up.contains(*node) && has_caught_up(tablet.id, node);
+        let keepers = delta_nodes.keepers(tablet);
+        let is_ready = |node: &&NodeName| delta_nodes.up.contains(*node) && has_caught_up(tablet.id, node);
         if keepers.len() < REPLICAS {
             let Some(newcomer) = loads.lightest_without(tablet, weight, settings) else { continue };
             loads.add(newcomer, weight, true);
@@ -84,7 +85,7 @@ pub fn moves(
     moves
 }
 
-impl Fleet {
+impl DeltaNodes {
     /// The replicas that a tablet will have once its move, if any, has ended.
     fn keepers<'a>(&self, tablet: &'a Tablet) -> Vec<&'a NodeName> {
         let staying = tablet.replicas.iter().filter(|node| self.up.contains(*node) || self.expected.contains(*node));
@@ -168,10 +169,11 @@ mod tests {
     }
 
     /// Plans until nothing moves, and counts each node's replicas.
-    fn settle(catalog: &mut Catalog, fleet: &Fleet, caught_up: &str) -> Vec<(String, usize)> {
+    fn settle(catalog: &mut Catalog, delta_nodes: &DeltaNodes, caught_up: &str) -> Vec<(String, usize)> {
         let has_caught_up = |_, node: &NodeName| caught_up.contains(node.as_str());
         for _ in 0..20 {
-            let moves = moves(catalog, fleet, &TabletActivity::default(), has_caught_up, &FoldSettings::default());
+            let moves =
+                moves(catalog, delta_nodes, &TabletActivity::default(), has_caught_up, &FoldSettings::default());
             if moves.is_empty() {
                 let replicas = catalog.tablets.values().flat_map(|tablet| &tablet.replicas);
                 return replicas.map(NodeName::to_string).counts().into_iter().sorted().collect();
@@ -185,30 +187,30 @@ mod tests {
 
     #[test]
     fn new_nodes_take_their_share() {
-        let counts = settle(&mut catalog(), &Fleet { up: nodes("a b c d"), ..Fleet::default() }, "abcd");
+        let counts = settle(&mut catalog(), &DeltaNodes { up: nodes("a b c d"), ..DeltaNodes::default() }, "abcd");
         assert!(counts.len() == 4 && counts.iter().all(|(_, count)| (48..=60).contains(count)), "{counts:?}");
     }
 
     #[test]
     fn a_lost_node_is_dropped_only_once_its_heir_has_caught_up() {
-        let (mut catalog, fleet) = (catalog(), Fleet { up: nodes("b c"), ..Fleet::default() });
-        assert_eq!(settle(&mut catalog, &fleet, "b"), [("a".into(), 108), ("b".into(), 108), ("c".into(), 108)]);
-        assert_eq!(settle(&mut catalog, &fleet, "bc"), [("b".into(), 108), ("c".into(), 108)]);
+        let (mut catalog, delta_nodes) = (catalog(), DeltaNodes { up: nodes("b c"), ..DeltaNodes::default() });
+        assert_eq!(settle(&mut catalog, &delta_nodes, "b"), [("a".into(), 108), ("b".into(), 108), ("c".into(), 108)]);
+        assert_eq!(settle(&mut catalog, &delta_nodes, "bc"), [("b".into(), 108), ("c".into(), 108)]);
     }
 
     #[test]
     fn nothing_moves_for_a_restart_or_with_nowhere_to_go() {
         let unmoved = [("a".into(), 108), ("b".into(), 108)];
-        assert_eq!(settle(&mut catalog(), &Fleet { up: nodes("b c"), expected: nodes("a") }, "bc"), unmoved);
-        assert_eq!(settle(&mut catalog(), &Fleet { up: nodes("b"), ..Fleet::default() }, "b"), unmoved);
+        assert_eq!(settle(&mut catalog(), &DeltaNodes { up: nodes("b c"), expected: nodes("a") }, "bc"), unmoved);
+        assert_eq!(settle(&mut catalog(), &DeltaNodes { up: nodes("b"), ..DeltaNodes::default() }, "b"), unmoved);
     }
 
     const ONLY_FILE: FileId = FileId { job: JobId(1), serial: 0 };
 
-    /// A fleet that is all up, with tablets of given sizes and rates.
+    /// A delta_nodes that is all up, with tablets of given sizes and rates.
     struct Weighted {
         catalog: Catalog,
-        fleet: Fleet,
+        delta_nodes: DeltaNodes,
         activity: TabletActivity,
     }
 
@@ -223,14 +225,15 @@ mod tests {
                 Arc::make_mut(&mut catalog.tablets[&id]).files.insert(ONLY_FILE, Arc::new(file_of(gib << 30)));
                 activity.changes_per_second.insert(id, thousands as f64 * 1000.0);
             }
-            Self { catalog, fleet: Fleet { up: nodes(up), ..Fleet::default() }, activity }
+            Self { catalog, delta_nodes: DeltaNodes { up: nodes(up), ..DeltaNodes::default() }, activity }
         }
 
         /// Plans until nothing moves, and says how many replicas were copied.
         fn settle(&mut self) -> usize {
             let mut copies = 0;
             for _ in 0..40 {
-                let moves = moves(&self.catalog, &self.fleet, &self.activity, |_, _| true, &FoldSettings::default());
+                let moves =
+                    moves(&self.catalog, &self.delta_nodes, &self.activity, |_, _| true, &FoldSettings::default());
                 if moves.is_empty() {
                     return copies;
                 }
@@ -244,7 +247,7 @@ mod tests {
 
         fn sums(&self, measure: impl Fn(&Tablet) -> u64) -> Vec<u64> {
             let on = |node| self.catalog.tablets.values().filter(move |tablet| tablet.replicas.contains(node));
-            self.fleet.up.iter().map(|node| on(node).map(|tablet| measure(tablet)).sum()).collect()
+            self.delta_nodes.up.iter().map(|node| on(node).map(|tablet| measure(tablet)).sum()).collect()
         }
 
         fn gib(&self) -> Vec<u64> {
@@ -285,24 +288,24 @@ mod tests {
 
     #[test]
     fn bytes_do_not_make_up_for_changes() {
-        let mut fleet = Weighted::new("a b c d", &[[("a b", 10, 0); 4], [("c d", 0, 100); 4]].concat());
-        fleet.settle();
-        assert_eq!((fleet.gib(), fleet.thousands()), (vec![20; 4], vec![200; 4]));
+        let mut delta_nodes = Weighted::new("a b c d", &[[("a b", 10, 0); 4], [("c d", 0, 100); 4]].concat());
+        delta_nodes.settle();
+        assert_eq!((delta_nodes.gib(), delta_nodes.thousands()), (vec![20; 4], vec![200; 4]));
     }
 
     #[test]
     fn one_giant_is_not_passed_around_and_its_nodes_are_spared_the_rest() {
-        let mut fleet = Weighted::new("a b c d", &[&[("a b", 100, 0)][..], &[("a c", 5, 0); 10]].concat());
-        assert_eq!((fleet.settle(), fleet.gib()), (1, vec![50, 100, 50, 100]));
+        let mut delta_nodes = Weighted::new("a b c d", &[&[("a b", 100, 0)][..], &[("a c", 5, 0); 10]].concat());
+        assert_eq!((delta_nodes.settle(), delta_nodes.gib()), (1, vec![50, 100, 50, 100]));
     }
 
     #[test]
     fn a_resting_tablet_moves_only_if_its_node_is_lost() {
-        let mut fleet = Weighted::new("a b c", &[("a b", 10, 10); 6]);
-        fleet.activity.resting = fleet.catalog.tablets.keys().copied().collect();
-        assert_eq!(fleet.settle(), 0);
-        fleet.fleet.up = nodes("b c");
-        assert_eq!(fleet.settle(), 6);
+        let mut delta_nodes = Weighted::new("a b c", &[("a b", 10, 10); 6]);
+        delta_nodes.activity.resting = delta_nodes.catalog.tablets.keys().copied().collect();
+        assert_eq!(delta_nodes.settle(), 0);
+        delta_nodes.delta_nodes.up = nodes("b c");
+        assert_eq!(delta_nodes.settle(), 6);
     }
 
     /// No tablet rests here, so only the margin keeps them still.
@@ -314,18 +317,18 @@ mod tests {
             let up = ["a", "b", "c", "d", "e", "f"][..random.random_range(3..=6)].join(" ");
             let count = random.random_range(40..100);
             let tablets = (0..count).map(|_| ("a b", random.random_range(0..20), random.random_range(0..50)));
-            let mut fleet = Weighted::new(&up, &tablets.collect_vec());
-            assert!(fleet.settle() <= REPLICAS * count, "seed {seed}");
-            for sums in [fleet.gib(), fleet.thousands()] {
+            let mut delta_nodes = Weighted::new(&up, &tablets.collect_vec());
+            assert!(delta_nodes.settle() <= REPLICAS * count, "seed {seed}");
+            for sums in [delta_nodes.gib(), delta_nodes.thousands()] {
                 let average = sums.iter().sum::<u64>() as f64 / sums.len() as f64;
                 assert!(sums.iter().all(|&sum| (sum as f64) < 1.2 * average), "seed {seed}: {sums:?}");
             }
 
-            let true_rates = fleet.activity.changes_per_second.clone();
+            let true_rates = delta_nodes.activity.changes_per_second.clone();
             for _ in 0..20 {
                 let measured = true_rates.iter().map(|(&id, rate)| (id, rate * random.random_range(0.9..1.1)));
-                fleet.activity.changes_per_second = measured.collect();
-                copies_for_noise += fleet.settle();
+                delta_nodes.activity.changes_per_second = measured.collect();
+                copies_for_noise += delta_nodes.settle();
             }
             replicas += REPLICAS * count;
         }

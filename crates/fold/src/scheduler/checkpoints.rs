@@ -137,7 +137,7 @@ fn heaviest_has_folded(reports: &Reports, catalog: &Catalog, checkpoint_lsn: Lsn
     heaviest.is_some_and(|table| catalog.tablets_of(table).all(|tablet| tablet.folded_through > checkpoint_lsn))
 }
 
-/// Writes a manifest for the pin at `at`. It reuses the pieces of the previous pin or checkpoint, and of the open one.
+/// Writes a manifest for the pin at `at`. It reuses the spans of the previous pin or checkpoint, and of the open one.
 pub async fn save_pin(
     context: &Context,
     at: Lsn,

@@ -153,7 +153,7 @@ impl TabletMonitor {
 
     pub fn plan_stats(&self, now: UnixMillis, wanted: Option<Lsn>, settings: &FoldSettings) -> PlanStats {
         let stats = &self.stats;
-        let live_share = (stats.chunk_rows - stats.chunk_dead) as f64 / stats.chunk_rows.max(1) as f64;
+        let live_fraction = (stats.chunk_rows - stats.chunk_dead) as f64 / stats.chunk_rows.max(1) as f64;
         let record = |failures: &Failures| match &failures.last {
             None => LastOutcome::Good,
             Some((at, _)) if at.elapsed() < backoff(failures.count, settings) => LastOutcome::BackingOff,
@@ -162,7 +162,7 @@ impl TabletMonitor {
         PlanStats {
             has_delta: self.has_delta(),
             delta_bytes: stats.delta_bytes,
-            live_bytes: (stats.chunk_bytes as f64 * live_share) as u64,
+            live_bytes: (stats.chunk_bytes as f64 * live_fraction) as u64,
             waited: Duration::from_millis(stats.unfolded_since.map_or(0, |since| now.0.saturating_sub(since.0))),
             since_fold: self.last_fold.elapsed(),
             since_phase: since_phase(self.tablet.id, now, settings),

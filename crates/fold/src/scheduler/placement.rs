@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use super::note_failure;
 use super::traffic::Traffic;
-use crate::plan::placement::{self, Fleet, REPLICAS, TabletActivity};
+use crate::plan::placement::{self, DeltaNodes, REPLICAS, TabletActivity};
 use crate::{Context, FoldSettings};
 
 const PROPOSALS_AT_ONCE: usize = 32;
@@ -31,7 +31,7 @@ struct Balancing<'a> {
 }
 
 impl Balancing<'_> {
-    fn activity(&mut self, catalog: &Catalog, fleet: &Fleet, settings: &FoldSettings) -> TabletActivity {
+    fn activity(&mut self, catalog: &Catalog, fleet: &DeltaNodes, settings: &FoldSettings) -> TabletActivity {
         let nodes = BTreeSet::from_iter(fleet.up.union(&fleet.expected).cloned());
         self.moved.retain(|_, at| nodes == self.nodes && at.elapsed() < settings.move_cooldown);
         self.nodes = nodes;
@@ -63,7 +63,7 @@ async fn place(
     context: &Context,
     down_since: &mut BTreeMap<NodeName, Instant>,
     ready_since: &mut ReadySince,
-    settled: &mut Option<(Snapshot, Fleet)>,
+    settled: &mut Option<(Snapshot, DeltaNodes)>,
     balancing: &mut Balancing<'_>,
 ) -> Result<()> {
     let Context { log, delta, settings, .. } = context;
@@ -129,9 +129,9 @@ fn replicas(catalog: &Catalog, tablet: TabletId) -> Option<&[NodeName]> {
     Some(&catalog.tablets.get(&tablet)?.replicas)
 }
 
-fn fleet(context: &Context, catalog: &Catalog, down_since: &mut BTreeMap<NodeName, Instant>) -> Fleet {
+fn fleet(context: &Context, catalog: &Catalog, down_since: &mut BTreeMap<NodeName, Instant>) -> DeltaNodes {
     down_since.retain(|name, _| catalog.members.get(name).is_some_and(|member| member.state == MemberState::Down));
-    let mut fleet = Fleet::default();
+    let mut fleet = DeltaNodes::default();
     for member in catalog.members_with(Role::Delta) {
         let mut is_lost = || {
             down_since.entry(member.name.clone()).or_insert_with(Instant::now).elapsed() >= context.settings.lost_after

@@ -1,6 +1,6 @@
 //! The thread that holds the process to its limit, and the check that allocating threads make for it.
 //!
-//! It responds to the process's usage in steps, each at a higher [mark](Marks):
+//! It responds to the process's usage in steps, each at a higher [mark](Watermarks):
 //!
 //! ```text
 //! relaxed    the cache may grow back, up to here
@@ -73,7 +73,7 @@ pub struct QueryNodeMemory {
 }
 
 #[derive(Clone, Copy)]
-struct Marks {
+struct Watermarks {
     relaxed: u64,
     reclaim: u64,
     fail: u64,
@@ -81,7 +81,7 @@ struct Marks {
     limit: u64,
 }
 
-impl Marks {
+impl Watermarks {
     fn below(limit: u64) -> Self {
         let step = limit / 48 + 24 * MIB;
         let below = |steps: u64| limit.saturating_sub(steps * step);
@@ -91,7 +91,7 @@ impl Marks {
 
 /// What the governor's thread shares with the threads that allocate.
 pub struct Governor {
-    marks: Marks,
+    marks: Watermarks,
     usage: UsageGauge,
     purge: fn(),
     thread: Thread,
@@ -128,7 +128,7 @@ impl Governor {
             Control { governor: GOVERNOR.wait(), cache, victim: None }.run()
         };
         let governor = Self {
-            marks: Marks::below(limit_bytes),
+            marks: Watermarks::below(limit_bytes),
             usage: UsageGauge::open(),
             purge,
             thread: thread::Builder::new().name("memory".into()).spawn(govern)?.thread().clone(),

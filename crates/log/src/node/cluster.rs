@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use silt_core::envelope::Format;
 use silt_core::{Epoch, Error, NodeName, ObjectName, Result};
 use silt_host::Host;
-use silt_store::{Race, Store};
+use silt_store::{PutOutcome, Store};
 
 use super::raft::VoterId;
 use crate::Limits;
@@ -48,7 +48,7 @@ pub(super) struct AddressClaim {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Identity {
+pub(super) struct ClusterIdentity {
     pub name: NodeName,
     pub disk: u64,
     pub cluster: Option<Cluster>,
@@ -63,10 +63,10 @@ impl Cluster {
     pub async fn bootstrap(
         host: &Host,
         store: &Store,
-        founders: Vec<(String, Identity)>,
+        founders: Vec<(String, ClusterIdentity)>,
         limits: Limits,
     ) -> Result<Self> {
-        let voter = |(address, it): (String, Identity)| Voter {
+        let voter = |(address, it): (String, ClusterIdentity)| Voter {
             name: it.name,
             first_disk: it.disk,
             claim: AddressClaim { generation: 0, address },
@@ -77,7 +77,8 @@ impl Cluster {
             return Err(Error::internal(format!("two log nodes are called {}", twins[0].name)));
         }
         let ours = Self { epoch: Epoch(host.random.next_u64()), limits, voters };
-        let Race::Lost(bytes) = store.put_if_absent(&ObjectName::cluster(), CLUSTER.encode(&ours).into()).await? else {
+        let PutOutcome::Lost(bytes) = store.put_if_absent(&ObjectName::cluster(), CLUSTER.encode(&ours).into()).await?
+        else {
             return Ok(ours);
         };
         let theirs: Self = CLUSTER.decode(&bytes)?;
@@ -92,20 +93,20 @@ impl Cluster {
     }
 }
 
-/// This node's [`Identity`], kept on its disk.
+/// This node's [`ClusterIdentity`], kept on its disk.
 #[derive(Clone)]
 pub(super) struct IdentityFile {
     host: Host,
     /// As on disk.
-    known: Arc<Mutex<Identity>>,
+    known: Arc<Mutex<ClusterIdentity>>,
     writing: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl IdentityFile {
     pub async fn open(host: &Host, name: &NodeName) -> Result<Self> {
         let (disk, blank) =
-            (host.disk.clone(), Identity { name: name.clone(), disk: host.random.next_u64(), cluster: None });
-        let open = move || -> Result<Identity> {
+            (host.disk.clone(), ClusterIdentity { name: name.clone(), disk: host.random.next_u64(), cluster: None });
+        let open = move || -> Result<ClusterIdentity> {
             if let Some(identity) = IDENTITY.decode_unless_damaged(&disk.read(IDENTITY_FILE)?.unwrap_or_default())? {
                 return Ok(identity);
             }
@@ -121,7 +122,7 @@ impl IdentityFile {
         Ok(Self { host: host.clone(), known: Arc::new(Mutex::new(identity)), writing: Arc::default() })
     }
 
-    pub fn identity(&self) -> Identity {
+    pub fn identity(&self) -> ClusterIdentity {
         self.known.lock().clone()
     }
 

@@ -18,7 +18,7 @@ fn raft_state() {
     Record::stored("raft-state")
         .envelope::<raft::Vote>(wal::VOTE)
         .envelope::<applier::StateImage>(applier::IMAGE)
-        .envelope::<cluster::Identity>(cluster::IDENTITY)
+        .envelope::<cluster::ClusterIdentity>(cluster::IDENTITY)
         .envelope::<cluster::Cluster>(cluster::CLUSTER)
         .constant("files", [wal::VOTE_FILE, applier::IMAGE_FILE, cluster::IDENTITY_FILE].join("+"))
         .check();

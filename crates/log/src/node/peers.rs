@@ -318,14 +318,15 @@ mod tests {
 
     use super::*;
     use crate::LogSettings;
-    use crate::node::cluster::{Cluster, Identity};
+    use crate::node::cluster::{Cluster, ClusterIdentity};
     use crate::node::raft::{RaftEntry, genesis, log_id};
 
     #[tokio::test(start_paused = true)]
     async fn a_followers_acknowledgment_counts_only_after_the_leaders_own_sync() {
         let (world, settings) = (World::new(0), LogSettings::default());
         let host = world.host("a", &world.disk());
-        let founders = ["a", "b"].map(|it| (it.to_owned(), Identity { name: it.into(), disk: 0, cluster: None }));
+        let founders =
+            ["a", "b"].map(|it| (it.to_owned(), ClusterIdentity { name: it.into(), disk: 0, cluster: None }));
         let store = Store::new(Arc::new(InMemory::new()), world.random.clone());
         let identity_file = IdentityFile::open(&host, &"a".into()).await.unwrap();
         identity_file

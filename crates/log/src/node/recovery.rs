@@ -25,7 +25,7 @@ use silt_host::rpc::{Lane, Request};
 use silt_store::Store;
 use tokio::time::{Instant, sleep};
 
-use super::cluster::{Cluster, Identity};
+use super::cluster::{Cluster, ClusterIdentity};
 use super::raft::{LogId, Vote, VoterId, genesis};
 use super::wal::Wal;
 use super::{LogNodeState, not_ready};
@@ -50,7 +50,7 @@ pub(super) struct RecoveryQuestion {
 #[derive(Serialize, Deserialize)]
 pub(super) struct RecoveryAnswer {
     nonce: u64,
-    identity: Identity,
+    identity: ClusterIdentity,
     address: String,
     /// Its term and last entry, once it has read its disk.
     standing: Option<(u64, LogId)>,

@@ -19,18 +19,21 @@ impl Assignment {
     }
 
     /// Makes an assignment of each list of slices that is not empty, and returns them with their indexes. The lists must
-    /// be a division of this assignment's own slices. If it has none, there is still one piece, to run the fragment.
-    pub fn in_pieces(&self, slices: Vec<Vec<PartSlice>>) -> Vec<(usize, Self)> {
+    /// be a division of this assignment's own slices. If it has none, there is still one portion, to run the fragment.
+    pub fn in_portions(&self, slices: Vec<Vec<PartSlice>>) -> Vec<(usize, Self)> {
         let rows = self.rows_visited();
         let first = slices.iter().position(|slices| !slices.is_empty()).unwrap_or(0);
         let wanted = slices.into_iter().enumerate().filter(|(index, slices)| *index == first || !slices.is_empty());
-        let piece = |(index, slices): (usize, Vec<PartSlice>)| {
+        let portion = |(index, slices): (usize, Vec<PartSlice>)| {
             let partitions = self.partitions;
             (index, Self { slices, partitions, parts_pruned: if index == first { self.parts_pruned } else { 0 } })
         };
-        let pieces = Vec::from_iter(wanted.map(piece));
-        let rows_in_pieces: u64 = pieces.iter().map(|(_, piece)| piece.rows_visited()).sum();
-        assert!(!pieces.is_empty() && rows_in_pieces == rows, "the pieces of an assignment must have all of its rows");
-        pieces
+        let portions = Vec::from_iter(wanted.map(portion));
+        let rows_in_portions: u64 = portions.iter().map(|(_, portion)| portion.rows_visited()).sum();
+        assert!(
+            !portions.is_empty() && rows_in_portions == rows,
+            "the portions of an assignment must have all of its rows"
+        );
+        portions
     }
 }

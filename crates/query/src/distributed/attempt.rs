@@ -10,7 +10,7 @@
 //! [hedged](super::hedging) by a second one, which runs beside it.
 //!
 //! The invariant is that a client sees the rows of at most one attempt. An attempt therefore buffers the start of its
-//! result, and releases it only if it can claim the query's [`ResultOwner`]. A query can be hedged or retried only while
+//! result, and releases it only if it can claim the query's [`ResultRace`]. A query can be hedged or retried only while
 //! no attempt has done so.
 
 use std::collections::BTreeMap;
@@ -34,7 +34,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::Distribution;
-use super::hedging::{self, AfterFailure, Condition, Ownership, Runner};
+use super::hedging::{self, AfterFailure, Race, Racer, WorkerCondition};
 use super::lease::{AttemptId, LeaseUpdate, TaskId};
 use super::task_root::decode_error;
 use super::worker_set::WorkerSet;
@@ -115,15 +115,15 @@ impl AttemptState {
         let detector = &self.distribution.0.detector;
         let condition = detector.condition(&worker.name);
         let is_lagging = match condition {
-            Condition::Silent(silence) => silence * PARTS_PER_SILENCE >= elapsed.saturating_sub(silence),
-            Condition::Slow => elapsed < SLOW_WORKER_WINDOW,
-            Condition::Lost => true,
-            Condition::Healthy => false,
+            WorkerCondition::Silent(silence) => silence * PARTS_PER_SILENCE >= elapsed.saturating_sub(silence),
+            WorkerCondition::Slow => elapsed < SLOW_WORKER_WINDOW,
+            WorkerCondition::Lost => true,
+            WorkerCondition::Healthy => false,
         };
         detector.probe(worker);
         let has_standby = || self.distribution.standby(&worker.name, &self.settings).is_some_and(|it| it.is_warm);
         let is_held_up = is_lagging && has_standby();
-        if is_held_up && matches!(condition, Condition::Silent(_)) {
+        if is_held_up && matches!(condition, WorkerCondition::Silent(_)) {
             detector.health().was_late(&worker.name, Instant::now());
         }
         is_held_up
@@ -138,29 +138,29 @@ impl AttemptState {
 
 /// Says which of the attempts that run side by side gives the query its rows. Cheap to clone.
 #[derive(Clone, Default)]
-pub struct ResultOwner {
-    ownership: Arc<Mutex<Ownership>>,
-    /// It is cancelled once there is an owner, so that the other attempt can stop.
+pub struct ResultRace {
+    race: Arc<Mutex<Race>>,
+    /// It is cancelled once there is a winner, so that the other attempt can stop.
     decided: CancellationToken,
 }
 
-impl ResultOwner {
-    /// Whether this runner's rows go to the client.
-    fn claim(&self, runner: Runner) -> bool {
-        let is_granted = self.ownership.lock().claim(runner);
+impl ResultRace {
+    /// Whether this racer's rows go to the client.
+    fn claim(&self, racer: Racer) -> bool {
+        let is_granted = self.race.lock().claim(racer);
         if is_granted {
             self.decided.cancel();
         }
         is_granted
     }
 
-    fn is(&self, runner: Runner) -> bool {
-        self.ownership.lock().owner() == Some(runner)
+    fn is(&self, racer: Racer) -> bool {
+        self.race.lock().winner() == Some(racer)
     }
 
-    async fn until_other_than(&self, runner: Runner) {
+    async fn until_other_than(&self, racer: Racer) {
         self.decided.cancelled().await;
-        if self.is(runner) {
+        if self.is(racer) {
             std::future::pending().await
         }
     }
@@ -178,8 +178,8 @@ pub struct Attempt {
 /// An attempt that has been entered for the query's result.
 pub struct EnteredAttempt {
     attempt: Attempt,
-    result: ResultOwner,
-    runner: Runner,
+    result: ResultRace,
+    racer: Racer,
 }
 
 /// How an attempt ended, if it did not fail.
@@ -211,14 +211,14 @@ impl Attempt {
         &self.plan
     }
 
-    /// Returns `None` if another attempt already owns the result, or has failed for the whole query.
-    pub fn enter(self, result: &ResultOwner) -> Option<EnteredAttempt> {
-        let runner = result.ownership.lock().enter()?;
-        Some(EnteredAttempt { attempt: self, result: result.clone(), runner })
+    /// Returns `None` if another attempt has already won the result, or has failed for the whole query.
+    pub fn enter(self, result: &ResultRace) -> Option<EnteredAttempt> {
+        let racer = result.race.lock().enter()?;
+        Some(EnteredAttempt { attempt: self, result: result.clone(), racer })
     }
 
     /// Waits until the attempt is worth hedging, which may be never. Call it as the attempt starts.
-    pub fn until_late(&self, result: &ResultOwner) -> impl Future<Output = ()> + use<> {
+    pub fn until_late(&self, result: &ResultRace) -> impl Future<Output = ()> + use<> {
         let state = self.state.clone();
         let decided = result.decided.clone();
         let started = Instant::now();
@@ -243,7 +243,7 @@ impl EnteredAttempt {
         let context = self.attempt.context.clone();
         let state = self.attempt.state.clone();
         let result = self.result.clone();
-        let runner = self.runner;
+        let racer = self.racer;
         async move {
             let mut stream = execute_counted(context.memory_pool(), || execute_stream(plan, context.clone()))
                 .map_err(decode_error)?;
@@ -257,11 +257,11 @@ impl EnteredAttempt {
                     buffered.push(batch);
                 }
                 if is_over || row_count > BUFFERED_ROWS {
-                    if state.settings.hedge == Hedge::Always && !result.is(runner) {
+                    if state.settings.hedge == Hedge::Always && !result.is(racer) {
                         hedging::random_handicap(&state.distribution.0.host.random).await;
                     }
                     // This races with the other attempt, and with `classify`. Whichever comes first decides.
-                    if !result.claim(runner) {
+                    if !result.claim(racer) {
                         return Ok(());
                     }
                     for batch in buffered.drain(..) {
@@ -281,9 +281,9 @@ impl EnteredAttempt {
         let state = self.attempt.state.clone();
         let (error, has_lost_worker) = tokio::select! {
             biased;
-            () = self.result.until_other_than(self.runner) => return Ok(AttemptOutcome::Yielded),
+            () = self.result.until_other_than(self.racer) => return Ok(AttemptOutcome::Yielded),
             outcome = work => match outcome {
-                Ok(()) if self.result.claim(self.runner) => {
+                Ok(()) if self.result.claim(self.racer) => {
                     // Stages end by themselves. A gather's task does not if some of its rows were not wanted.
                     let plan = self.attempt.plan.clone();
                     self.attempt.is_under_way = !plan.is::<DistributedExec>() && !state.busy_workers().is_empty();
@@ -295,10 +295,10 @@ impl EnteredAttempt {
             error = state.delivery_error.wait() => (error.clone(), false),
             name = self.until_a_worker_is_lost() => (Error::retry(format!("lost the worker {name}")), true),
         };
-        let after_failure = self.result.ownership.lock().fail(self.runner);
+        let after_failure = self.result.race.lock().fail(self.racer);
         let failure = match after_failure {
             AfterFailure::OthersGoOn => return Ok(AttemptOutcome::Yielded),
-            AfterFailure::OwnerFailed => FailedAttempt::Final(error),
+            AfterFailure::WinnerFailed => FailedAttempt::Final(error),
             AfterFailure::NobodyLeft => self.classify(error, has_lost_worker).await,
         };
         if !matches!(failure, FailedAttempt::Final(_)) {
@@ -316,7 +316,7 @@ impl EnteredAttempt {
         if !error.is_retry() {
             return FailedAttempt::Final(error);
         }
-        let is_lost = |worker: &NodeName| state.distribution.0.detector.condition(worker) == Condition::Lost;
+        let is_lost = |worker: &NodeName| state.distribution.0.detector.condition(worker) == WorkerCondition::Lost;
         if has_lost_worker || state.workers_tried.lock().iter().any(is_lost) || !self.heartbeat().await.is_empty() {
             FailedAttempt::LostWorker(error)
         } else {
@@ -342,7 +342,7 @@ impl EnteredAttempt {
     async fn heartbeat(&self) -> Vec<NodeName> {
         let state = &self.attempt.state;
         let node = &state.distribution.0;
-        let timeout = if self.result.is(self.runner) { HEARTBEAT_TIMEOUT_AFTER_RELEASE } else { HEARTBEAT_TIMEOUT };
+        let timeout = if self.result.is(self.racer) { HEARTBEAT_TIMEOUT_AFTER_RELEASE } else { HEARTBEAT_TIMEOUT };
         let renewal = LeaseUpdate { attempt: state.id, is_wanted: true };
         node.leases.update(renewal);
         let renew = |worker: Arc<Member>| async move {

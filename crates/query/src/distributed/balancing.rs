@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use super::placement::{Group, Placement};
+use super::placement::{Placement, ServingGroup};
 use super::routing::Router;
 
 /// The second group must be this much better. Otherwise groups that are slightly larger would take most of the work.
@@ -34,17 +34,17 @@ impl Balancer {
     /// Chooses the nodes for a query that scans this many rows. `random` is called only if there is a choice.
     pub fn route(&self, placement: &Placement, rows: u64, mut random: impl FnMut() -> u64) -> (Router, GroupLoad) {
         let groups = placement.groups();
-        let nodes: usize = groups.iter().map(Group::size).sum();
-        let largest = groups.iter().map(Group::size).max().unwrap_or(0);
+        let nodes: usize = groups.iter().map(ServingGroup::size).sum();
+        let largest = groups.iter().map(ServingGroup::size).max().unwrap_or(0);
         let mut unfinished = self.0.lock();
         let is_huge_and_alone = rows > largest as u64 * HUGE_ROWS_PER_NODE && unfinished.values().all(|&it| it == 0);
         let (router, rows_by_group) = if groups.len() < 2 || is_huge_and_alone {
-            let portion = |group: &Group| (group.number, rows / nodes as u64 * group.size() as u64);
+            let portion = |group: &ServingGroup| (group.number, rows / nodes as u64 * group.size() as u64);
             (placement.router_of_all(), groups.iter().map(portion).collect())
         } else {
             let mut draw = || group_of_node(groups, random() as usize % nodes);
             let (first, second) = (draw(), draw());
-            let rows_per_node = |group: &Group| {
+            let rows_per_node = |group: &ServingGroup| {
                 let rows = (rows + unfinished.get(&group.number).unwrap_or(&0)) as f64;
                 rows / group.size() as f64 * if group.has_every_block() { 1.0 } else { BORROWING_COST }
             };
@@ -59,7 +59,7 @@ impl Balancer {
 }
 
 /// The group of the node at this index, when the groups' nodes are counted one group after another.
-fn group_of_node(groups: &[Group], index: usize) -> &Group {
+fn group_of_node(groups: &[ServingGroup], index: usize) -> &ServingGroup {
     let mut nodes = groups.iter().flat_map(|group| std::iter::repeat_n(group, group.size()));
     nodes.nth(index).expect("the index is below the number of nodes")
 }

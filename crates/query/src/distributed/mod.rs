@@ -59,11 +59,11 @@ use tokio::runtime::Handle;
 use tokio::time::Instant;
 
 use self::attempt::AttemptState;
-pub(crate) use self::attempt::{Attempt, AttemptOutcome, FailedAttempt, ResultOwner};
+pub(crate) use self::attempt::{Attempt, AttemptOutcome, FailedAttempt, ResultRace};
 use self::balancing::{Balancer, GroupLoad};
 use self::codec::{Codec, DividedScan};
 use self::gather::{GatherExec, PendingPages};
-use self::hedging::{Condition, FailureDetector, HedgeBudget};
+use self::hedging::{FailureDetector, HedgeBudget, WorkerCondition};
 use self::lease::{AttemptId, LeaseUpdate, Leases};
 use self::placement::{Placement, Standby};
 use self::routing::Router;
@@ -224,7 +224,7 @@ impl Distribution {
             }
             last => last.insert((catalog.clone(), Arc::new(Placement::new(&catalog)))).1.clone(),
         };
-        let lost = self.0.detector.health().workers(|condition| condition == Condition::Lost, Instant::now());
+        let lost = self.0.detector.health().workers(|condition| condition == WorkerCondition::Lost, Instant::now());
         for worker in lost {
             // If the log has not lost it too, it may soon answer again.
             if let Some(member) = catalog.members.get(&worker).filter(|member| member.state != MemberState::Down) {
@@ -237,7 +237,7 @@ impl Distribution {
 
     /// The nodes that can do a worker's part of a query. None of them is silent.
     fn standby(&self, worker: &NodeName, settings: &QuerySettings) -> Option<Standby> {
-        let silent = self.0.detector.health().workers(|it| matches!(it, Condition::Silent(_)), Instant::now());
+        let silent = self.0.detector.health().workers(|it| matches!(it, WorkerCondition::Silent(_)), Instant::now());
         let others = silent.iter().filter(|other| *other != worker);
         let placement = others.fold(self.placement(), |placement, other| Arc::new(placement.without(other)));
         let standby = placement.standby(worker)?;

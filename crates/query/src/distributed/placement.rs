@@ -20,12 +20,12 @@ use super::routing::{Owners, Router};
 pub struct Placement {
     rosters: Arc<Rosters>,
     /// The groups that can run a query. Each has at least one node that is present.
-    groups: Vec<Group>,
+    groups: Vec<ServingGroup>,
 }
 
 /// A replica group, as its serving roster stands.
 #[derive(Clone, Debug)]
-pub struct Group {
+pub struct ServingGroup {
     pub number: u32,
     owners: Arc<Owners>,
     has_second_holders: bool,
@@ -53,7 +53,7 @@ impl Placement {
         let group_of = |number, roster: &Roster, is_present: &dyn Fn(MemberState) -> bool| {
             let members = roster.nodes.iter().filter_map(|name| catalog.members.get(name));
             let present = members.filter(|member| member.role == Role::Query && is_present(member.state));
-            Group {
+            ServingGroup {
                 number,
                 owners: Arc::new(Owners::new(&roster.nodes)),
                 has_second_holders: roster.has_second_holders,
@@ -66,7 +66,7 @@ impl Placement {
         // A node that has restarted is cold, so a standby does its work while it loads. Without a standby it does that
         // work itself, because any other node would fetch the same blocks only to drop them again.
         let mut groups = serving(&|state| matches!(state, MemberState::Up | MemberState::Draining));
-        if !groups.iter().any(Group::has_every_block) {
+        if !groups.iter().any(ServingGroup::has_every_block) {
             groups = serving(&|state| state != MemberState::Down);
         }
         if groups.iter().all(|group| group.size() == 0) {
@@ -78,8 +78,8 @@ impl Placement {
     }
 
     /// Leaves out the groups that have lost half of their nodes, unless all have.
-    fn of_usable(rosters: Arc<Rosters>, mut groups: Vec<Group>) -> Self {
-        let is_usable = |group: &Group| group.size() > group.absent() || group.has_every_block();
+    fn of_usable(rosters: Arc<Rosters>, mut groups: Vec<ServingGroup>) -> Self {
+        let is_usable = |group: &ServingGroup| group.size() > group.absent() || group.has_every_block();
         let is_any_usable = groups.iter().any(is_usable);
         groups.retain(|group| if is_any_usable { is_usable(group) } else { group.size() > 0 });
         Self { rosters, groups }
@@ -87,22 +87,22 @@ impl Placement {
 
     /// The same placement, with this node absent too.
     pub fn without(&self, node: &NodeName) -> Self {
-        let others = |group: &Group| {
+        let others = |group: &ServingGroup| {
             if !group.owners.has(node) {
                 return group.clone();
             }
             let members = group.present.members().iter().filter(|member| member.name != *node);
-            Group { present: Arc::new(Router::new(members.cloned())), ..group.clone() }
+            ServingGroup { present: Arc::new(Router::new(members.cloned())), ..group.clone() }
         };
         Self::of_usable(self.rosters.clone(), self.groups.iter().map(others).collect())
     }
 
-    pub fn groups(&self) -> &[Group] {
+    pub fn groups(&self) -> &[ServingGroup] {
         &self.groups
     }
 
     /// Routes a query that runs in one of [`Self::groups`].
-    pub fn router(&self, group: &Group) -> Router {
+    pub fn router(&self, group: &ServingGroup) -> Router {
         if group.has_every_block() {
             return Router::clone(&group.present);
         }
@@ -149,13 +149,13 @@ impl Placement {
 
     /// The groups that stand in for the one with this number, the best first. They follow it in a circle, so that no one
     /// group stands in for all, but those that lack nothing come before the others.
-    fn twins_of(&self, number: u32) -> impl Iterator<Item = &Group> {
+    fn twins_of(&self, number: u32) -> impl Iterator<Item = &ServingGroup> {
         let others = self.groups.iter().filter(|group| group.number != number);
         others.sorted_by_key(|group| (!group.has_every_block(), group.number.wrapping_sub(number)))
     }
 }
 
-impl Group {
+impl ServingGroup {
     /// How many of its nodes are present.
     pub fn size(&self) -> usize {
         self.present.members().len()

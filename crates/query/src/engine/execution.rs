@@ -23,8 +23,8 @@ use silt_sql::error::from_datafusion;
 use tokio::sync::mpsc;
 
 use super::{Engine, subqueries};
-use crate::distributed::{self, Attempt, AttemptOutcome, Distribution, FailedAttempt, ResultOwner};
-use crate::joins::{self, Runner};
+use crate::distributed::{self, Attempt, AttemptOutcome, Distribution, FailedAttempt, ResultRace};
+use crate::joins::{self, KeyScanner};
 use crate::planner::WantedResult;
 use crate::planner::plan_cache::BoundPlan;
 use crate::runtime::{QueryId, execute_counted, sessions};
@@ -35,7 +35,7 @@ use crate::windows;
 const MAX_ATTEMPTS: usize = 6;
 
 /// A physical plan, and where it runs.
-enum Placement {
+enum PlacedPlan {
     Local(Arc<dyn ExecutionPlan>),
     Distributed(Attempt),
 }
@@ -86,8 +86,8 @@ impl Execution {
             physical?
         } else {
             match self.place(&plan, None, self.settings.distribute, false).await? {
-                Placement::Local(physical) => physical,
-                Placement::Distributed(attempt) => attempt.plan().clone(),
+                PlacedPlan::Local(physical) => physical,
+                PlacedPlan::Distributed(attempt) => attempt.plan().clone(),
             }
         };
         let text = distributed::explain(&physical, is_analyze).await?;
@@ -128,7 +128,7 @@ impl Execution {
         bound: Option<&BoundPlan>,
         mode: Distribute,
         with_metrics: bool,
-    ) -> Result<Placement> {
+    ) -> Result<PlacedPlan> {
         let estimate = Estimate::of(plan, self.settings.prune_blocks).await?;
         let distribution = self.engine.0.distribution.get();
         let workers =
@@ -142,11 +142,11 @@ impl Execution {
         }
         let physical = self.physical_plan(plan, bound, &state, &estimate).await.map_err(from_datafusion)?;
 
-        let Some((distribution, workers)) = distribution.zip(workers) else { return Ok(Placement::Local(physical)) };
+        let Some((distribution, workers)) = distribution.zip(workers) else { return Ok(PlacedPlan::Local(physical)) };
         let query = self.id(distribution);
         let attempt =
             distribution.plan_attempt(query, physical.clone(), workers, state, &self.context, with_metrics).await?;
-        Ok(attempt.map_or(Placement::Local(physical), Placement::Distributed))
+        Ok(attempt.map_or(PlacedPlan::Local(physical), PlacedPlan::Distributed))
     }
 
     /// Takes the operators from the plan cache or from DataFusion's planner, and then adds Silt's own.
@@ -184,8 +184,8 @@ impl Execution {
         let mut attempts = 0;
         loop {
             let attempt = match self.place(plan, bound, mode, with_metrics).await? {
-                Placement::Local(physical) => return self.stream_locally(physical, batches).await,
-                Placement::Distributed(attempt) => attempt,
+                PlacedPlan::Local(physical) => return self.stream_locally(physical, batches).await,
+                PlacedPlan::Distributed(attempt) => attempt,
             };
             let place_again = || Box::pin(self.place(plan, bound, mode, with_metrics));
             attempts += 1;
@@ -206,14 +206,14 @@ impl Execution {
 
     /// Runs an attempt. If a worker holds it up, runs a second one beside it, and the first to have rows for the client
     /// goes on. Fails only once neither can succeed.
-    async fn run_hedged<F: Future<Output = Result<Placement>>>(
+    async fn run_hedged<F: Future<Output = Result<PlacedPlan>>>(
         &self,
         primary: Attempt,
         place_again: impl FnOnce() -> F,
         batches: &mpsc::Sender<RecordBatch>,
     ) -> Result<Arc<dyn ExecutionPlan>, FailedAttempt> {
         let threads = &self.engine.0.threads;
-        let result = ResultOwner::default();
+        let result = ResultRace::default();
         let late = primary.until_late(&result);
         let primary = primary.enter(&result).expect("the result is new");
         let work = primary.send_rows(batches.clone());
@@ -241,11 +241,11 @@ impl Execution {
         }
     }
 
-    fn attempt_of(&self, placement: Placement) -> Option<Attempt> {
+    fn attempt_of(&self, placement: PlacedPlan) -> Option<Attempt> {
         let distribution = self.engine.0.distribution.get()?;
         Some(match placement {
-            Placement::Distributed(attempt) => attempt,
-            Placement::Local(physical) => distribution.attempt_alone(self.id(distribution), physical, &self.context),
+            PlacedPlan::Distributed(attempt) => attempt,
+            PlacedPlan::Local(physical) => distribution.attempt_alone(self.id(distribution), physical, &self.context),
         })
     }
 
@@ -283,7 +283,7 @@ impl subqueries::SubqueryRunner for Execution {
     }
 }
 
-impl Runner for Execution {
+impl KeyScanner for Execution {
     async fn run(&self, plan: LogicalPlan, batches: mpsc::Sender<RecordBatch>) -> Result<()> {
         self.stream(&plan, None, batches, false).await.map(drop)
     }

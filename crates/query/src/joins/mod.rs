@@ -20,4 +20,4 @@ mod sides;
 mod transfer;
 
 pub(crate) use self::sides::{ChooseSides, JoinOptions};
-pub(crate) use self::transfer::{Runner, transfer};
+pub(crate) use self::transfer::{KeyScanner, transfer};

@@ -27,14 +27,14 @@ use super::partners::{JoinInput, PartnerLink, Partners};
 const MOST_INPUTS: usize = 32;
 /// An input that gives more rows than this is given up. So is one whose keys do not fit in the query's memory.
 const MOST_ROWS: u64 = 1 << 22;
-/// A filter that passes more than this share of a table saves less than it costs.
-const USEFUL_SHARE: f64 = 0.6;
+/// A filter that passes more than this fraction of a table saves less than it costs.
+const USEFUL_FRACTION: f64 = 0.6;
 /// What a table's own filters are taken to pass, until it has been run.
-const GUESSED_SHARE: f64 = 0.25;
+const GUESSED_FRACTION: f64 = 0.25;
 /// Scanning this many rows for their keys costs about as much as shuffling and joining one.
 const SCANS_PER_JOIN: u64 = 12;
 
-pub trait Runner: Sync {
+pub trait KeyScanner: Sync {
     /// Sends the rows of an optimised plan, until nobody listens.
     fn run(&self, plan: LogicalPlan, batches: mpsc::Sender<RecordBatch>) -> impl Future<Output = Result<()>> + Send;
 
@@ -43,7 +43,7 @@ pub trait Runner: Sync {
 }
 
 /// `is_forced` takes every step that is allowed, for testing with tiny tables.
-pub async fn transfer(plan: LogicalPlan, is_forced: bool, runner: &impl Runner) -> Result<LogicalPlan> {
+pub async fn transfer(plan: LogicalPlan, is_forced: bool, runner: &impl KeyScanner) -> Result<LogicalPlan> {
     let Partners { inputs, mut links } = Partners::of(&plan);
     if links.is_empty() || inputs.len() > MOST_INPUTS {
         return Ok(plan);
@@ -102,12 +102,13 @@ impl Transfer<'_> {
         scans.iter().map(|scan| rows(&self.scans[scan])).sum()
     }
 
-    async fn step(&mut self, source: usize, links: Vec<PartnerLink>, runner: &impl Runner) -> Option<()> {
+    async fn step(&mut self, source: usize, links: Vec<PartnerLink>, runner: &impl KeyScanner) -> Option<()> {
         self.was_run.insert(source);
         let columns = links.iter().map(|link| link.from.column).unique().collect_vec();
         let plan = self.keys_of(source, &columns).ok()?;
         let of_whole_table = self.scans.get(&source).filter(|scan| !self.is_forced && !scan.spec.is_lookup());
-        let useful_rows = of_whole_table.map_or(MOST_ROWS, |scan| (scan.spec.table_rows as f64 * USEFUL_SHARE) as u64);
+        let useful_rows =
+            of_whole_table.map_or(MOST_ROWS, |scan| (scan.spec.table_rows as f64 * USEFUL_FRACTION) as u64);
 
         let (sender, batches) = mpsc::channel(16);
         let gathered = gather(batches, &columns, useful_rows.min(MOST_ROWS), runner.reservation());
@@ -121,11 +122,11 @@ impl Transfer<'_> {
         for PartnerLink { from, to } in links {
             let (keys, values) = (&found[&from.column], self.scans[&to.input].most_values(to.column));
             let values = self.scans.get(&source).map_or(values, |scan| scan.most_values(from.column).min(values));
-            let share = (keys.keys() as f64 / values.max(1) as f64).min(1.0);
+            let fraction = (keys.keys() as f64 / values.max(1) as f64).min(1.0);
             let filters = &mut self.scans.get_mut(&to.input)?.key_filters;
             let is_tighter = filters.iter().all(|old| old.column != to.column || keys.keys() < old.keys.keys());
-            if is_tighter && (self.is_forced || share <= USEFUL_SHARE) {
-                filters.push(Gained { column: to.column, keys: keys.clone(), share });
+            if is_tighter && (self.is_forced || fraction <= USEFUL_FRACTION) {
+                filters.push(Gained { column: to.column, keys: keys.clone(), fraction });
             }
         }
         Some(())
@@ -165,7 +166,7 @@ struct Gained {
     column: usize,
     keys: Arc<KeyFilter>,
     /// Of the scan's rows, that it is expected to pass.
-    share: f64,
+    fraction: f64,
 }
 
 impl<'a> Scan<'a> {
@@ -191,14 +192,14 @@ impl<'a> Scan<'a> {
     }
 
     fn expected_rows(&self) -> u64 {
-        let own_share = if self.node.filters.is_empty() { 1.0 } else { GUESSED_SHARE };
+        let own_fraction = if self.node.filters.is_empty() { 1.0 } else { GUESSED_FRACTION };
         // Filters on two columns often come from one table, and pass the same rows.
-        let share = self.key_filters.iter().map(|filter| filter.share).fold(1.0, f64::min) * own_share;
-        self.counted.unwrap_or((self.spec.live_rows() as f64 * share) as u64)
+        let fraction = self.key_filters.iter().map(|filter| filter.fraction).fold(1.0, f64::min) * own_fraction;
+        self.counted.unwrap_or((self.spec.live_rows() as f64 * fraction) as u64)
     }
 
     fn narrowed(&self) -> LogicalPlan {
-        let tightest_first = self.key_filters.iter().sorted_by(|a, b| a.share.total_cmp(&b.share));
+        let tightest_first = self.key_filters.iter().sorted_by(|a, b| a.fraction.total_cmp(&b.fraction));
         let filters = tightest_first.map(|it| (self.name_of(it.column).to_owned(), it.keys.clone()));
         let source = provider_as_source(Arc::new(self.table.narrowed(filters.collect(), self.expected_rows())));
         LogicalPlan::TableScan(TableScan { source, ..self.node.clone() })

@@ -71,7 +71,8 @@ pub use self::reuse::{Reuse, SummaryCache};
 pub use self::stream_input::{read_once, read_once_in_order};
 use self::top_k::TopK;
 
-type Plan = Arc<dyn ExecutionPlan>;
+/// A physical plan.
+pub type Plan = Arc<dyn ExecutionPlan>;
 type Expr = Arc<dyn PhysicalExpr>;
 
 /// A hash table of fewer groups stays in the processor's cache, and is left alone.

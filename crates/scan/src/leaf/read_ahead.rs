@@ -28,18 +28,18 @@ const MIN_WINDOW_BATCHES: u64 = 2;
 
 type Load = BoxFuture<'static, Result<Vec<ScanBlock>>>;
 
-enum Batch {
+enum PendingBatch {
     /// Its vectors were all in memory. They are taken only when they are needed, so it holds nothing meanwhile.
     Cached(Vec<PlannedBlock>),
     Loading(Load, Reservation),
 }
 
-struct Window {
+struct BatchesAhead {
     spec: Arc<ScanSpec>,
     context: ReadContext,
     /// The blocks that have not yet entered the window.
     rest: VecDeque<PlannedBlock>,
-    batches: VecDeque<Batch>,
+    batches: VecDeque<PendingBatch>,
     max_batches: usize,
     /// The reservation of the batch that is being consumed.
     consuming: Option<Reservation>,
@@ -56,7 +56,8 @@ pub(super) fn read(
     }
     let largest_batch = planned.iter().map(|block| block.size_bytes).fold(BATCH_BYTES, u64::max);
     let max_batches = (READ_AHEAD_BYTES / largest_batch / spec.partitions as u64).max(MIN_WINDOW_BATCHES) as usize;
-    let window = Window { spec, context, rest: planned.into(), batches: VecDeque::new(), max_batches, consuming: None };
+    let window =
+        BatchesAhead { spec, context, rest: planned.into(), batches: VecDeque::new(), max_batches, consuming: None };
     let batches = stream::try_unfold(window, async |mut window| {
         let Some(load) = window.next_batch() else { return Ok::<_, Error>(None) };
         let spec = window.spec.clone();
@@ -89,7 +90,7 @@ fn read_picked(
     blocks.try_flatten().boxed()
 }
 
-impl Window {
+impl BatchesAhead {
     /// Gives back the last batch's reservation, tops the window up, and takes its first batch.
     fn next_batch(&mut self) -> Option<Load> {
         self.consuming = None;
@@ -99,8 +100,8 @@ impl Window {
             self.batches.push_back(batch);
         }
         Some(match self.batches.pop_front()? {
-            Batch::Cached(blocks) => self.load(blocks),
-            Batch::Loading(load, reservation) => {
+            PendingBatch::Cached(blocks) => self.load(blocks),
+            PendingBatch::Loading(load, reservation) => {
                 self.consuming = Some(reservation);
                 load
             }
@@ -108,7 +109,7 @@ impl Window {
     }
 
     /// Returns `None` if there are no more blocks, or no room for them.
-    fn start_batch(&mut self) -> Option<Batch> {
+    fn start_batch(&mut self) -> Option<PendingBatch> {
         let first_bytes = self.rest.front()?.size_bytes;
         let mut size_bytes = first_bytes;
         let mut count = 1;
@@ -117,7 +118,7 @@ impl Window {
             count += 1;
         }
         if self.rest.range(..count).all(|block| self.context.is_in_memory(&block.id, &self.spec.columns)) {
-            return Some(Batch::Cached(self.rest.drain(..count).collect()));
+            return Some(PendingBatch::Cached(self.rest.drain(..count).collect()));
         }
         let reservation = self.context.read_ahead_reservation();
         if !reservation.try_grow(size_bytes) {
@@ -129,7 +130,7 @@ impl Window {
             count = 1;
         }
         let blocks = self.rest.drain(..count).collect();
-        Some(Batch::Loading(self.load(blocks), reservation))
+        Some(PendingBatch::Loading(self.load(blocks), reservation))
     }
 
     fn load(&self, batch: Vec<PlannedBlock>) -> Load {

@@ -11,7 +11,7 @@ use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use silt_core::catalog::{Table, Window};
+use silt_core::catalog::{SortKeyRange, Table};
 use silt_core::{Result, TableId, Value};
 use silt_sql::error::to_datafusion;
 
@@ -100,7 +100,7 @@ impl SiltTable {
         let (low, high) = spec.condition.range_of(sort_column);
         let is_read = |index: &usize| projection.is_none_or(|indexes| indexes.contains(index));
         let columns = (0..schema.columns.len()).filter(is_read).map(|index| schema.columns[index].id);
-        self.reader.record_heat(self.table.id, &Window::of_scan(low, high, spec.newest), columns);
+        self.reader.record_heat(self.table.id, &SortKeyRange::of_scan(low, high, spec.newest), columns);
     }
 
     /// A limit on the number of distinct values in a column, if the catalog gives one. Integers that lie between the

@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use silt_core::catalog::{Heat, HeatMap, SCAN_HEAT, Window};
+use silt_core::catalog::{Heat, HeatMap, SCAN_HEAT, SortKeyRange};
 use silt_core::{ColumnId, TableId, UnixMillis};
 use silt_log::Maintenance;
 use tokio::sync::Notify;
@@ -29,8 +29,13 @@ pub(super) struct HeatRecorder {
 }
 
 impl TableReader {
-    pub(crate) fn record_heat(&self, table: TableId, window: &Window, columns: impl IntoIterator<Item = ColumnId>) {
-        self.0.recorder.unpublished.lock().record(table, window, &Heat::of_scan(columns));
+    pub(crate) fn record_heat(
+        &self,
+        table: TableId,
+        range: &SortKeyRange,
+        columns: impl IntoIterator<Item = ColumnId>,
+    ) {
+        self.0.recorder.unpublished.lock().record(table, range, &Heat::of_scan(columns));
         self.0.recorder.has_recorded.notify_one();
     }
 
@@ -65,11 +70,11 @@ impl TableReader {
     }
 }
 
-/// Whether `recorded` has a window or a column that, as far as the catalog knows, has not been scanned more than once.
+/// Whether `recorded` has a range or a column that, as far as the catalog knows, has not been scanned more than once.
 fn is_news(recorded: &HeatMap, known: &HeatMap) -> bool {
     recorded.tables.iter().any(|(table, heat)| {
-        heat.windows.iter().any(|(window, heat)| {
-            let Some(known) = known.tables.get(table).and_then(|known| known.of(window)) else { return true };
+        heat.ranges.iter().any(|(range, heat)| {
+            let Some(known) = known.tables.get(table).and_then(|known| known.of(range)) else { return true };
             known.rows <= SCAN_HEAT || heat.columns.keys().any(|it| known.columns.get(it) <= Some(&SCAN_HEAT))
         })
     })

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use parking_lot::Mutex;
-use silt_core::catalog::{Catalog, ColumnStats, File, Heat, SCAN_HEAT, Table, TableHeat, Window};
+use silt_core::catalog::{Catalog, ColumnStats, File, Heat, SCAN_HEAT, SortKeyRange, Table, TableHeat};
 use silt_core::{Column, ColumnId, Datum, TableId, Value};
 
 use crate::leaf::SMALL_TABLE_ROWS;
@@ -26,9 +26,9 @@ pub(super) struct HotTable {
     pub is_big: bool,
     heat: Arc<TableHeat>,
     min_heat: u64,
-    /// The highest value of its sort key, going by its files alone. That trails the delta, which widens sliding windows.
+    /// The highest value of its sort key, going by its files alone. That trails the delta, which widens sliding ranges.
     newest: Option<i64>,
-    /// The result for each set of windows, as a mask of bits. Most blocks overlap one of a few sets.
+    /// The result for each set of ranges, as a mask of bits. Most blocks overlap one of a few sets.
     known: Mutex<HashMap<u64, Option<HotColumns>>>,
 }
 
@@ -69,7 +69,7 @@ impl HotTable {
     /// Makes every row of these columns hot, whatever the heat map says.
     pub fn include(&mut self, columns: &[ColumnId]) {
         let columns = columns.iter().map(|&column| (column, self.min_heat)).collect();
-        Arc::make_mut(&mut self.heat).windows.push((Window::EVERYTHING, Heat { rows: self.min_heat, columns }));
+        Arc::make_mut(&mut self.heat).ranges.push((SortKeyRange::EVERYTHING, Heat { rows: self.min_heat, columns }));
         self.known.get_mut().clear();
     }
 
@@ -110,16 +110,16 @@ impl HotTable {
 
     fn between(&self, bounds: Option<[&Value; 2]>) -> Option<HotColumns> {
         let [min, max] = bounds.map_or([Datum::Null; 2], |bounds| bounds.map(Value::as_datum));
-        let windows = &self.heat.windows;
-        let overlapping = || windows.iter().positions(|(window, _)| window.overlaps(min, max, self.newest));
+        let ranges = &self.heat.ranges;
+        let overlapping = || ranges.iter().positions(|(range, _)| range.overlaps(min, max, self.newest));
         let sum = || {
             let mut sum = Heat::default();
-            overlapping().for_each(|index| sum.add(&windows[index].1));
+            overlapping().for_each(|index| sum.add(&ranges[index].1));
             let is_hot = |column: &&Column| sum.columns.get(&column.id) >= Some(&self.min_heat);
             let columns = self.table.schema.columns.iter().filter(is_hot).cloned().collect();
             (sum.rows >= self.min_heat).then_some(HotColumns { heat: sum.rows, columns })
         };
-        assert!(windows.len() <= 64, "the heat map has fewer windows for a table than a mask has bits");
+        assert!(ranges.len() <= 64, "the heat map has fewer ranges for a table than a mask has bits");
         self.known.lock().entry(overlapping().map(|index| 1 << index).sum()).or_insert_with(sum).clone()
     }
 }

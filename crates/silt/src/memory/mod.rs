@@ -1,10 +1,10 @@
 //! `--memory`: the most that a node's process ever has resident.
 //!
-//! [`limit`] finds its default, and [`shares`] derives every other budget from it. [`allocator`] is where the process
+//! [`limit`] finds its default, and [`fractions`] derives every other budget from it. [`allocator`] is where the process
 //! gets its memory. `docs/architecture/memory.md` describes the whole design.
 
 pub mod allocator;
+mod fractions;
 mod limit;
-mod shares;
 
 pub use self::limit::{MemoryLimit, machine_bytes};

@@ -27,7 +27,7 @@ pub(super) const RENAMED: &[(&str, &str)] = &[
     ("fold.busy_changes_per_second", "fold.split_changes_per_second"),
     ("fold.collect_interval_ms", "fold.gc_interval"),
     ("fold.cut_interval_ms", "fold.checkpoint_interval"),
-    ("fold.dead_share", "fold.max_dead_ratio"),
+    ("fold.dead_fraction", "fold.max_dead_ratio"),
     ("fold.fair_bitmap_tombstones", "fold.min_bitmap_tombstones"),
     ("fold.fair_fold_bytes", "fold.min_fold_bytes"),
     ("fold.file_keys", "fold.max_file_keys"),

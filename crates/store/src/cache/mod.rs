@@ -51,7 +51,7 @@ silt_core::settings! {
         pub memory_bytes: u64 = GIB,
         /// Local disk for the cache, which may be zero. A node gives it what `--cache-size` has beyond the memory.
         pub disk_bytes: u64 = 0,
-        /// Memory for evicted values that wait to be written to the disk. A node lowers it to a share of `--memory`.
+        /// Memory for evicted values that wait to be written to the disk. A node lowers it to a fraction of `--memory`.
         pub disk_buffer_bytes: u64 = 256 * MIB,
         /// Memory for data on its way to the cache, and for what scans have read ahead. A node derives it from
         /// `--memory`.

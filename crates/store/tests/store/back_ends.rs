@@ -10,7 +10,7 @@ use object_store::memory::InMemory;
 use silt_core::{ErrorKind, Extent, ObjectName};
 use silt_emulator::{BUCKET, Emulator, FaultModel, KEY};
 use silt_host::Random;
-use silt_store::{Race, Store, StoreSettings};
+use silt_store::{PutOutcome, Store, StoreSettings};
 use tokio::net::TcpListener;
 
 /// Serves until the test's runtime ends.
@@ -66,7 +66,7 @@ async fn keeps_the_contract(store: &Store) {
         let races = try_join_all((0..16).map(|racer| store.put_if_absent(&prize, vec![racer].into()))).await.unwrap();
         let stored = store.get(&prize).await.unwrap();
         for (racer, race) in (0..).zip(races) {
-            assert_eq!(race, if stored[0] == racer { Race::Won } else { Race::Lost(stored.clone()) });
+            assert_eq!(race, if stored[0] == racer { PutOutcome::Won } else { PutOutcome::Lost(stored.clone()) });
         }
     }
 }

@@ -14,7 +14,7 @@ use object_store::path::Path;
 use object_store::*;
 use silt_core::{ErrorKind, Extent, ObjectName};
 use silt_host::Random;
-use silt_store::{Race, Store};
+use silt_store::{PutOutcome, Store};
 use tokio::time::{Instant, sleep};
 
 const USUAL: Duration = Duration::from_millis(50);
@@ -228,12 +228,12 @@ async fn background_work_does_not_hold_up_a_query() {
 async fn a_put_whose_reply_is_lost_knows_itself_from_a_rival() {
     let lose_first = |n, _| if n == 0 { Fate::LosesReply } else { Fate::Takes(USUAL) };
     let (_, store) = Scripted::start(lose_first).await;
-    assert_eq!(store.put_if_absent(&"new".into(), "ours".into()).await.unwrap(), Race::Won);
-    assert_eq!(store.put_if_absent(&"new".into(), "ours".into()).await.unwrap(), Race::Lost("ours".into()));
+    assert_eq!(store.put_if_absent(&"new".into(), "ours".into()).await.unwrap(), PutOutcome::Won);
+    assert_eq!(store.put_if_absent(&"new".into(), "ours".into()).await.unwrap(), PutOutcome::Lost("ours".into()));
     assert_eq!(store.put(&"new".into(), "other".into()).await.unwrap_err().kind, ErrorKind::Internal);
 
     let (_, store) = Scripted::start(lose_first).await;
-    assert_eq!(store.put_if_absent(&x(), "ours".into()).await.unwrap(), Race::Lost("0123456789".into()));
+    assert_eq!(store.put_if_absent(&x(), "ours".into()).await.unwrap(), PutOutcome::Lost("0123456789".into()));
 }
 
 #[tokio::test(start_paused = true)]

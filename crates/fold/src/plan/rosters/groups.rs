@@ -27,7 +27,7 @@ const COMFORTABLE_FILL: f64 = 0.75;
 const TIGHT_FILL: f64 = 0.95;
 
 /// The query nodes that are to be in some group, and what limits the groups.
-pub struct Fleet {
+pub struct GroupingInput {
     pub nodes: BTreeSet<NodeName>,
     /// The size of a typical node's cache, and that of each node that has reported it.
     pub node_bytes: u64,
@@ -37,7 +37,7 @@ pub struct Fleet {
     pub most_groups: usize,
 }
 
-impl Fleet {
+impl GroupingInput {
     /// How many nodes like those of `group` hold so many copies of the working set, with their caches this full. No node
     /// counts as smaller than a typical one, or a group of small nodes would be formed and dissolved for ever.
     fn nodes_for(&self, group: &[NodeName], copies: u32, fill: f64) -> usize {
@@ -55,7 +55,7 @@ struct Draft {
 
 struct Division<'a> {
     rosters: &'a Rosters,
-    fleet: &'a Fleet,
+    fleet: &'a GroupingInput,
     settings: &'a RosterSettings,
     /// The oldest is first.
     groups: Vec<Draft>,
@@ -65,7 +65,7 @@ struct Division<'a> {
 
 /// The roster that each group should have, by its number. A group that is left out is to be dissolved. Every node of
 /// the fleet is in exactly one of these.
-pub fn divide(rosters: &Rosters, fleet: &Fleet, settings: &RosterSettings) -> Vec<(u32, Roster)> {
+pub fn divide(rosters: &Rosters, fleet: &GroupingInput, settings: &RosterSettings) -> Vec<(u32, Roster)> {
     let groups = rosters.groups.iter().map(|group| Draft {
         number: Some(group.number),
         nodes: group.latest().nodes.iter().filter(|node| fleet.nodes.contains(node)).cloned().collect(),

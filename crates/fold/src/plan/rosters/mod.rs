@@ -24,7 +24,7 @@ use silt_core::NodeName;
 use silt_core::catalog::{Catalog, MemberState, NextRoster, ReplicaGroup, Role, Roster, Rosters};
 use silt_log::CacheReport;
 
-use self::groups::Fleet;
+use self::groups::GroupingInput;
 use crate::RosterSettings;
 
 #[derive(Default)]
@@ -56,7 +56,7 @@ impl RosterPlanner {
         settings: &RosterSettings,
     ) -> Option<Rosters> {
         self.observe(now, catalog, reports, settings);
-        let fleet = Fleet {
+        let fleet = GroupingInput {
             nodes: self.staying.clone(),
             node_bytes: median(reports.values().map(|report| report.memory_bytes)).max(1),
             bytes_by_node: reports.iter().map(|(node, report)| (node.clone(), report.memory_bytes)).collect(),

@@ -185,7 +185,7 @@ fn a_group_of_large_nodes_is_not_judged_by_the_small_ones_that_join() {
     let nodes = BTreeSet::from_iter((0..44).map(name));
     let size = |number| (name(number), if number < 4 { NODE_BYTES } else { GIB });
     let bytes_by_node = (0..44).map(size).collect();
-    let fleet = Fleet { nodes, node_bytes: GIB, bytes_by_node, working_set_bytes: 5 * GIB, most_groups: 8 };
+    let fleet = GroupingInput { nodes, node_bytes: GIB, bytes_by_node, working_set_bytes: 5 * GIB, most_groups: 8 };
     let groups = groups::divide(&model.catalog.rosters, &fleet, &model.settings);
     assert_eq!(groups[0].1, model.catalog.rosters.groups[0].serving);
 }
@@ -267,7 +267,7 @@ fn the_first_node_of_a_cold_fleet_does_not_load_everything() {
 }
 
 #[derive(Clone, Debug)]
-enum Event {
+enum FleetEvent {
     Start(u32, u32),
     Stop(u32, u32),
     Kill(u32, u32),
@@ -276,15 +276,15 @@ enum Event {
     NewLeader,
 }
 
-fn event() -> impl Strategy<Value = Event> {
+fn event() -> impl Strategy<Value = FleetEvent> {
     let nodes = || (0..80_u32, prop_oneof![1..4_u32, 1..80_u32]);
     prop_oneof![
-        3 => nodes().prop_map(|(first, count)| Event::Start(first, count)),
-        2 => nodes().prop_map(|(first, count)| Event::Stop(first, count)),
-        2 => nodes().prop_map(|(first, count)| Event::Kill(first, count)),
-        1 => (0..80_u32).prop_map(Event::Stick),
-        1 => prop_oneof![0..3_u64, 0..200_u64].prop_map(Event::WorkingSet),
-        1 => Just(Event::NewLeader),
+        3 => nodes().prop_map(|(first, count)| FleetEvent::Start(first, count)),
+        2 => nodes().prop_map(|(first, count)| FleetEvent::Stop(first, count)),
+        2 => nodes().prop_map(|(first, count)| FleetEvent::Kill(first, count)),
+        1 => (0..80_u32).prop_map(FleetEvent::Stick),
+        1 => prop_oneof![0..3_u64, 0..200_u64].prop_map(FleetEvent::WorkingSet),
+        1 => Just(FleetEvent::NewLeader),
     ]
 }
 
@@ -301,12 +301,12 @@ proptest! {
         model.settings.group_nodes = group_nodes;
         for (event, ticks) in history {
             match event {
-                Event::Start(first, count) => model.start(first..first + count),
-                Event::Stop(first, count) => model.stop(first..first + count),
-                Event::Kill(first, count) => model.kill(first..first + count),
-                Event::Stick(node) => model.stuck.extend([name(node)]),
-                Event::WorkingSet(gib) => model.working_set_bytes = gib * GIB,
-                Event::NewLeader => model.planner = RosterPlanner::default(),
+                FleetEvent::Start(first, count) => model.start(first..first + count),
+                FleetEvent::Stop(first, count) => model.stop(first..first + count),
+                FleetEvent::Kill(first, count) => model.kill(first..first + count),
+                FleetEvent::Stick(node) => model.stuck.extend([name(node)]),
+                FleetEvent::WorkingSet(gib) => model.working_set_bytes = gib * GIB,
+                FleetEvent::NewLeader => model.planner = RosterPlanner::default(),
             }
             model.run_for(TICK * ticks);
         }

@@ -2,7 +2,7 @@
 //! of the pressure and the write.
 //!
 //! ```text
-//! share of a budget    0 ─────────── 0.7 ────────── 0.9 ────────── 1
+//! fraction of a budget    0 ─────────── 0.7 ────────── 0.9 ────────── 1
 //! heavy writes             pass          slowed          refused
 //! all others               pass          pass            slowed         refused
 //! ```
@@ -18,9 +18,9 @@ use silt_core::{Error, TableId};
 
 pub(super) const SLOW_HEAVY_FROM: f64 = 0.7;
 const REFUSE_HEAVY_FROM: f64 = crate::Reports::AT_BUDGET;
-/// A table is heavy from this share of what a node uses, and a write from this share of a budget.
-pub(super) const HEAVY_TABLE_SHARE: f64 = 0.25;
-const HEAVY_WRITE_SHARE: f64 = 1.0 / 64.0;
+/// A table is heavy from this fraction of what a node uses, and a write from this fraction of a budget.
+pub(super) const HEAVY_TABLE_FRACTION: f64 = 0.25;
+const HEAVY_WRITE_FRACTION: f64 = 1.0 / 64.0;
 /// Nothing empties a delta entirely. Below this share it counts as empty, or the largest writes would never pass.
 const AS_GOOD_AS_EMPTY: f64 = 0.25;
 /// At its slowest, a write takes this long, and as long again for each of these many bytes.
@@ -50,7 +50,7 @@ pub(super) enum Admission {
 }
 
 impl BudgetUse {
-    pub fn share_with(self, more: u64) -> f64 {
+    pub fn fraction_with(self, more: u64) -> f64 {
         self.used.saturating_add(more) as f64 / self.limit.max(1) as f64
     }
 }
@@ -69,13 +69,13 @@ impl Pressure {
                     format!("a transaction of {size} bytes can never fit the {name}'s budget of {}", budget.limit);
                 return Admission::Refuse(Error::invalid(SqlState::LIMIT_EXCEEDED, why));
             }
-            let heavy = heavy_table || cost as f64 >= HEAVY_WRITE_SHARE * budget.limit as f64;
+            let heavy = heavy_table || cost as f64 >= HEAVY_WRITE_FRACTION * budget.limit as f64;
             let (slow, refuse) = if heavy { (SLOW_HEAVY_FROM, REFUSE_HEAVY_FROM) } else { (REFUSE_HEAVY_FROM, 1.0) };
-            let share = budget.share_with(cost);
-            if share > refuse && budget.share_with(0) > AS_GOOD_AS_EMPTY {
+            let fraction = budget.fraction_with(cost);
+            if fraction > refuse && budget.fraction_with(0) > AS_GOOD_AS_EMPTY {
                 full = Some(name);
             }
-            slowness = slowness.max(((share - slow) / (refuse - slow)).min(1.0));
+            slowness = slowness.max(((fraction - slow) / (refuse - slow)).min(1.0));
         }
         match full {
             Some(name) => Admission::Refuse(Error::over_budget(format!(

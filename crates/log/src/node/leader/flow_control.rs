@@ -18,7 +18,7 @@
 //! *given up*, and does not begin a rebuild until it has been taken back. For that it must show half as much again as a
 //! fair speed, so a link that is close to the limit does not alternate between the two.
 //!
-//! Writers always get their share of the floor, and a hopeless node is found out within two windows. None of this is
+//! Writers always get their fraction of the floor, and a hopeless node is found out within two windows. None of this is
 //! replicated, and no answer depends on it.
 
 use std::collections::BTreeMap;
@@ -206,7 +206,7 @@ impl Replica {
         written_bytes == 0 || Instant::now() >= self.next_chance
     }
 
-    /// Starts or ends the throttling, and gives writers their share of what has arrived since the last heartbeat.
+    /// Starts or ends the throttling, and gives writers their fraction of what has arrived since the last heartbeat.
     fn throttle(&mut self, name: &NodeName, progress: Progress, position: ReplicaLag, settings: &LogSettings) {
         let budget_bytes = progress.budget_bytes.min(settings.budget_bytes);
         let far_bytes = (budget_bytes as f64 * THROTTLE_LAG_RATIO) as u64;

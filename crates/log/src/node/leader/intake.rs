@@ -19,7 +19,7 @@ use silt_host::{ByteBudget, Reservation};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::LeaderContext;
-use super::admission::{Admission, BudgetUse, HEAVY_TABLE_SHARE, Pressure};
+use super::admission::{Admission, BudgetUse, HEAVY_TABLE_FRACTION, Pressure};
 use super::flow_control::WriteWeight;
 use super::lock_queue::{LockQueue, LockTicket};
 use crate::messages::{AdmissionOptions, GrantedLock, LockTables, Propose, Proposed};
@@ -294,7 +294,8 @@ impl LeaderContext {
             let unapplied_bytes = applied.history.totals_after(delta.applied).cost_bytes;
             deltas
                 .push(BudgetUse { used: delta.used_bytes + unapplied_bytes + coming_bytes, limit: delta.budget_bytes });
-            let heavy = delta.heaviest.iter().filter(|it| it.1 as f64 >= HEAVY_TABLE_SHARE * delta.used_bytes as f64);
+            let heavy =
+                delta.heaviest.iter().filter(|it| it.1 as f64 >= HEAVY_TABLE_FRACTION * delta.used_bytes as f64);
             heavy_tables.extend(heavy.map(|(table, _)| *table));
         }
         Pressure {

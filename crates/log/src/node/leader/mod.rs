@@ -180,8 +180,8 @@ impl LeaderContext {
         // fold.
         let wanted = self.leadership.intake.wanted_bytes();
         let pressure = self.pressure();
-        let delta_pressure = pressure.deltas.iter().map(|delta| delta.share_with(wanted)).fold(0.0, f64::max);
-        let log_pressure = pressure.log_bytes.share_with(wanted).max(pressure.log_entries.share_with(0));
+        let delta_pressure = pressure.deltas.iter().map(|delta| delta.fraction_with(wanted)).fold(0.0, f64::max);
+        let log_pressure = pressure.log_bytes.fraction_with(wanted).max(pressure.log_entries.fraction_with(0));
         let (members, complete) = self.leadership.members.lock().reports(&catalog);
         let oldest_pin = members.iter().filter_map(|report| report.oldest_pinned).min();
         // Checkpoints stop waiting for a slow delta node once the log is filling up.

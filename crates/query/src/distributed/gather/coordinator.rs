@@ -2,17 +2,17 @@
 //! and reads its rows.
 //!
 //! A hedge divides the assignment's own slices among the nodes of its worker's standby, so it reads exactly the same rows.
-//! These *pieces* stand or fall together. The hedge has answered once every piece has returned a page, and it fails if any
-//! piece does:
+//! These *portions* stand or fall together. The hedge has answered once every portion has returned a page, and it fails if any
+//! portion does:
 //!
 //! ```text
 //! primary   query-2: stripes 1 4 7 ──────────── (stopped) ─────────────╳ cancelled
-//! hedge                            query-1: stripes 1 7 ─────── page ┬─ owns the assignment
+//! hedge                            query-1: stripes 1 7 ─────── page ┬─ wins the assignment
 //!                                  query-3: stripe 4 ─── page ───────┘
 //! ```
 //!
-//! Whichever of the two answers first owns the assignment, and the other is cancelled before any of its rows is read. If
-//! the owner fails later, its stream ends with the error, and that fails the whole attempt.
+//! Whichever of the two answers first wins the assignment, and the other is cancelled before any of its rows is read. If
+//! the winner fails later, its stream ends with the error, and that fails the whole attempt.
 
 use std::sync::{Arc, OnceLock};
 
@@ -40,7 +40,7 @@ use super::worker::BatchStream;
 use crate::Plan;
 use crate::distributed::assignment::Assignment;
 use crate::distributed::attempt::AttemptState;
-use crate::distributed::hedging::{self, AfterFailure, Condition, Ownership, Pace, Runner, Timeliness};
+use crate::distributed::hedging::{self, AfterFailure, Pace, Race, Racer, Timeliness, WorkerCondition};
 use crate::settings::Hedge;
 
 /// One assignment, and the node that runs it first.
@@ -96,19 +96,19 @@ impl Cause {
 /// The primary, which has no cause, or a hedge.
 #[derive(Clone, Copy)]
 struct Entrant {
-    runner: Runner,
+    racer: Racer,
     cause: Option<Cause>,
 }
 
 type Answer = Result<Vec<(Arc<Member>, AnsweredRun)>, FailedRun>;
 
-/// One assignment, until it has an owner. At most one hedge runs at a time.
-struct Race {
+/// One assignment, until it has a winner. At most one hedge runs at a time.
+struct HedgedAssignment {
     gather: Gather,
     task: GatherTask,
     rows: u64,
     started: Instant,
-    ownership: Ownership,
+    race: Race,
     running: FuturesUnordered<BoxFuture<'static, (Entrant, Answer)>>,
     /// The cause of the last hedge.
     hedged_for: Option<Cause>,
@@ -118,24 +118,24 @@ impl GatherTask {
     /// The task's rows. Nothing is sent or run until the stream is polled.
     pub fn rows(&self, gather: Gather) -> BatchStream {
         let task = self.clone();
-        async move { Race::new(gather, task).run().await }.try_flatten_stream().boxed()
+        async move { HedgedAssignment::new(gather, task).run().await }.try_flatten_stream().boxed()
     }
 }
 
-impl Race {
+impl HedgedAssignment {
     fn new(gather: Gather, task: GatherTask) -> Self {
         Self {
             gather,
             rows: task.assignment.rows_visited(),
             task,
             started: Instant::now(),
-            ownership: Ownership::default(),
+            race: Race::default(),
             running: FuturesUnordered::new(),
             hedged_for: None,
         }
     }
 
-    /// Waits for an owner, and returns its rows. The other runner is dropped with the race, which cancels it.
+    /// Waits for a winner, and returns its rows. The other racer is dropped with the race, which cancels it.
     async fn run(mut self) -> Result<BatchStream> {
         let mode = self.gather.attempt.settings.hedge;
         self.gather.attempt.distribution.0.hedge_budget.lock().earn(self.rows, self.started);
@@ -148,7 +148,7 @@ impl Race {
             tokio::select! {
                 biased;
                 Some((entrant, answer)) = self.running.next() => match answer {
-                    Ok(pieces) => return self.win(entrant, pieces),
+                    Ok(portions) => return self.win(entrant, portions),
                     Err(failure) => self.fail(entrant, failure)?,
                 },
                 () = hedging::next_check(self.started.elapsed()), if may_hedge => {
@@ -166,11 +166,11 @@ impl Race {
 
     fn cause_to_hedge(&self) -> Option<Cause> {
         match self.gather.attempt.distribution.0.detector.condition(&self.task.member.name) {
-            Condition::Silent(_) => Some(Cause::Silent),
-            Condition::Slow => (self.timeliness() != Some(Timeliness::Ahead)).then_some(Cause::Slow),
-            Condition::Healthy => (self.timeliness() >= Some(Timeliness::Late)).then_some(Cause::Late),
+            WorkerCondition::Silent(_) => Some(Cause::Silent),
+            WorkerCondition::Slow => (self.timeliness() != Some(Timeliness::Ahead)).then_some(Cause::Slow),
+            WorkerCondition::Healthy => (self.timeliness() >= Some(Timeliness::Late)).then_some(Cause::Late),
             // The primary's run is about to fail by itself.
-            Condition::Lost => None,
+            WorkerCondition::Lost => None,
         }
     }
 
@@ -192,20 +192,20 @@ impl Race {
             return false;
         }
         let slices = standby.router.divide(&self.task.assignment.slices);
-        let pieces = self.task.assignment.in_pieces(slices).into_iter();
-        let pieces = pieces.map(|(index, piece)| (standby.router.members()[index].clone(), piece));
-        // The coordinator comes last, so that the others are under way before it starts on its own piece.
-        let pieces = pieces.sorted_by_key(|(member, _)| member.name == node.me.name).collect();
+        let portions = self.task.assignment.in_portions(slices).into_iter();
+        let portions = portions.map(|(index, portion)| (standby.router.members()[index].clone(), portion));
+        // The coordinator comes last, so that the others are under way before it starts on its own portion.
+        let portions = portions.sorted_by_key(|(member, _)| member.name == node.me.name).collect();
         counter!("silt_query_hedges_total", "cause" => cause.label()).increment(1);
         self.hedged_for = Some(cause);
-        self.enter(Some(cause), pieces);
+        self.enter(Some(cause), portions);
         true
     }
 
-    fn enter(&mut self, cause: Option<Cause>, pieces: Vec<(Arc<Member>, Assignment)>) {
-        let runner = self.ownership.enter().expect("the race ends as soon as it has an owner");
-        let answer = self.gather.clone().answer(pieces, cause.is_some_and(Cause::needs_warm_nodes));
-        self.running.push(answer.map(move |answer| (Entrant { runner, cause }, answer)).boxed());
+    fn enter(&mut self, cause: Option<Cause>, portions: Vec<(Arc<Member>, Assignment)>) {
+        let racer = self.race.enter().expect("the race ends as soon as it has a winner");
+        let answer = self.gather.clone().answer(portions, cause.is_some_and(Cause::needs_warm_nodes));
+        self.running.push(answer.map(move |answer| (Entrant { racer, cause }, answer)).boxed());
     }
 
     /// Returns an error if the failure is that of the whole assignment.
@@ -216,22 +216,22 @@ impl Race {
             FailedRun::Declined => counter!("silt_query_hedges_declined_total").increment(1),
             FailedRun::Error(_) | FailedRun::Lost(_) => {}
         }
-        match self.ownership.fail(entrant.runner) {
+        match self.race.fail(entrant.racer) {
             AfterFailure::OthersGoOn => Ok(()),
             AfterFailure::NobodyLeft => {
-                self.ownership = Ownership::default();
+                self.race = Race::default();
                 let may_fail_over = self.gather.attempt.settings.hedge != Hedge::Never;
                 if may_fail_over && self.hedge(Cause::Lost) { Ok(()) } else { Err(failure.into_error()) }
             }
-            AfterFailure::OwnerFailed => unreachable!("the race ends as soon as it has an owner"),
+            AfterFailure::WinnerFailed => unreachable!("the race ends as soon as it has a winner"),
         }
     }
 
-    fn win(mut self, entrant: Entrant, pieces: Vec<(Arc<Member>, AnsweredRun)>) -> Result<BatchStream> {
-        assert!(self.ownership.claim(entrant.runner), "the rows of two runners must never be mixed");
+    fn win(mut self, entrant: Entrant, portions: Vec<(Arc<Member>, AnsweredRun)>) -> Result<BatchStream> {
+        assert!(self.race.claim(entrant.racer), "the rows of two racers must never be mixed");
         self.record_outcome(entrant);
-        let reports = pieces.iter().map(|(member, run)| (member.name.clone(), run.report.clone())).collect_vec();
-        let rows = self.gather.combine(pieces.into_iter().map(|(_, run)| run.into_rows()).collect())?;
+        let reports = portions.iter().map(|(member, run)| (member.name.clone(), run.report.clone())).collect_vec();
+        let rows = self.gather.combine(portions.into_iter().map(|(_, run)| run.into_rows()).collect())?;
         if !self.gather.attempt.with_metrics {
             return Ok(rows);
         }
@@ -265,8 +265,8 @@ impl Race {
 }
 
 impl Gather {
-    /// Runs each piece on its node, until all have returned a page or one has failed.
-    async fn answer(self, pieces: Vec<(Arc<Member>, Assignment)>, only_if_warm: bool) -> Answer {
+    /// Runs each portion on its node, until all have returned a page or one has failed.
+    async fn answer(self, portions: Vec<(Arc<Member>, Assignment)>, only_if_warm: bool) -> Answer {
         let Self { attempt, encoded, context, .. } = &self;
         let start = |(member, assignment): (Arc<Member>, Assignment)| {
             let request = RunAssignment {
@@ -281,7 +281,7 @@ impl Gather {
             };
             async move { Ok((member.clone(), AnsweredRun::start(attempt, &member, request, context).await?)) }
         };
-        let runs: FuturesUnordered<_> = pieces.into_iter().map(start).collect();
+        let runs: FuturesUnordered<_> = portions.into_iter().map(start).collect();
         let answer = runs.try_collect().await;
         if attempt.settings.hedge == Hedge::Always {
             hedging::random_handicap(&attempt.distribution.0.host.random).await;
@@ -289,25 +289,25 @@ impl Gather {
         answer
     }
 
-    /// Makes one stream of the rows of an assignment's pieces. If the fragment sorts them, they stay sorted.
-    fn combine(&self, mut pieces: Vec<BatchStream>) -> Result<BatchStream> {
-        if pieces.len() == 1 {
-            return Ok(pieces.remove(0));
+    /// Makes one stream of the rows of an assignment's portions. If the fragment sorts them, they stay sorted.
+    fn combine(&self, mut portions: Vec<BatchStream>) -> Result<BatchStream> {
+        if portions.len() == 1 {
+            return Ok(portions.remove(0));
         }
         let Some(sorted) = self.fragment.downcast_ref::<SortPreservingMergeExec>() else {
-            return Ok(stream::select_all(pieces).boxed());
+            return Ok(stream::select_all(portions).boxed());
         };
         let schema = self.fragment.schema();
         let adapt = |rows: BatchStream| {
             Box::pin(RecordBatchStreamAdapter::new(schema.clone(), rows.map_err(to_datafusion))) as _
         };
         let merged = StreamingMergeBuilder::new()
-            .with_streams(pieces.into_iter().map(adapt).collect())
+            .with_streams(portions.into_iter().map(adapt).collect())
             .with_schema(schema.clone())
             .with_expressions(sorted.expr())
             .with_metrics(BaselineMetrics::new(&ExecutionPlanMetricsSet::new(), 0))
             .with_batch_size(self.context.session_config().batch_size())
-            .with_reservation(MemoryConsumer::new("the pieces of a hedge").register(self.context.memory_pool()))
+            .with_reservation(MemoryConsumer::new("the portions of a hedge").register(self.context.memory_pool()))
             .build();
         Ok(merged.map_err(from_datafusion)?.map_err(from_datafusion).boxed())
     }

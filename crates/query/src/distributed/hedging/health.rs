@@ -37,7 +37,7 @@ const WORKERS_PER_SUSPECT: usize = 8;
 const FORGET_AFTER: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Condition {
+pub enum WorkerCondition {
     Healthy,
     Slow,
     /// It has not answered a probe that was sent this long ago.
@@ -46,7 +46,7 @@ pub enum Condition {
 }
 
 #[derive(Default)]
-pub struct Health(BTreeMap<NodeName, WorkerHealth>);
+pub struct FleetHealth(BTreeMap<NodeName, WorkerHealth>);
 
 #[derive(Default)]
 struct WorkerHealth {
@@ -71,17 +71,17 @@ fn is_within(span: Duration, then: Option<Instant>, now: Instant) -> bool {
 }
 
 impl WorkerHealth {
-    fn condition(&self, now: Instant) -> Condition {
+    fn condition(&self, now: Instant) -> WorkerCondition {
         // A reply may have been sent before the worker stopped, so it excuses an overdue probe only for a moment.
         let is_silent = self.is_probe_overdue && !is_within(QUIET, self.heard_at, now);
         if is_within(LOST_FOR, self.lost_at, now) {
-            Condition::Lost
+            WorkerCondition::Lost
         } else if let Some(probed_at) = self.probed_at.filter(|_| is_silent) {
-            Condition::Silent(now.saturating_duration_since(probed_at))
+            WorkerCondition::Silent(now.saturating_duration_since(probed_at))
         } else if self.is_slow(now) {
-            Condition::Slow
+            WorkerCondition::Slow
         } else {
-            Condition::Healthy
+            WorkerCondition::Healthy
         }
     }
 
@@ -90,7 +90,7 @@ impl WorkerHealth {
     }
 }
 
-impl Health {
+impl FleetHealth {
     fn of(&mut self, worker: &NodeName) -> &mut WorkerHealth {
         self.0.entry(worker.clone()).or_default()
     }
@@ -99,8 +99,8 @@ impl Health {
         (self.0.len() / WORKERS_PER_SUSPECT).max(1)
     }
 
-    pub fn condition(&self, worker: &NodeName, now: Instant) -> Condition {
-        self.0.get(worker).map_or(Condition::Healthy, |health| health.condition(now))
+    pub fn condition(&self, worker: &NodeName, now: Instant) -> WorkerCondition {
+        self.0.get(worker).map_or(WorkerCondition::Healthy, |health| health.condition(now))
     }
 
     /// Records a reply of any kind.
@@ -171,7 +171,7 @@ impl Health {
     }
 
     /// The workers whose condition meets a test.
-    pub fn workers(&self, test: fn(Condition) -> bool, now: Instant) -> Vec<NodeName> {
+    pub fn workers(&self, test: fn(WorkerCondition) -> bool, now: Instant) -> Vec<NodeName> {
         self.0.iter().filter(|(_, health)| test(health.condition(now))).map(|(name, _)| name.clone()).collect()
     }
 
@@ -182,8 +182,8 @@ impl Health {
             let last_known = health.heard_at.max(health.lost_at);
             health.is_being_probed || health.is_slow(now) || is_within(FORGET_AFTER, last_known, now)
         });
-        let mut lagging = self.workers(|condition| matches!(condition, Condition::Silent(_)), now);
-        for (name, health) in self.0.iter_mut().filter(|(_, health)| health.condition(now) == Condition::Slow) {
+        let mut lagging = self.workers(|condition| matches!(condition, WorkerCondition::Silent(_)), now);
+        for (name, health) in self.0.iter_mut().filter(|(_, health)| health.condition(now) == WorkerCondition::Slow) {
             match &mut health.slowness {
                 Some(slowness) if now >= slowness.last_trial + TRIAL_INTERVAL => slowness.last_trial = now,
                 _ => lagging.push(name.clone()),
@@ -207,7 +207,7 @@ mod tests {
     #[test]
     fn a_worker_is_silent_from_an_overdue_probe_until_it_is_heard() {
         let [a, ..] = names();
-        let mut health = Health::default();
+        let mut health = FleetHealth::default();
         let start = Instant::now();
         health.heard(&a, start);
         assert_eq!(health.begin_probe(&a, start + QUIET / 2), None, "it has only just been heard");
@@ -216,7 +216,7 @@ mod tests {
 
         health.probe_overdue(&a);
         let now = start + QUIET + LEAST_PATIENCE;
-        assert_eq!(health.condition(&a, now), Condition::Silent(LEAST_PATIENCE));
+        assert_eq!(health.condition(&a, now), WorkerCondition::Silent(LEAST_PATIENCE));
         assert_eq!(health.lagging(now), std::slice::from_ref(&a));
         health.end_probe(&a, true, now);
         assert_eq!(health.lagging(now), []);
@@ -225,20 +225,20 @@ mod tests {
     #[test]
     fn a_reply_that_is_read_late_does_not_hide_the_rest_of_a_pause() {
         let [a, ..] = names();
-        let mut health = Health::default();
+        let mut health = FleetHealth::default();
         let start = Instant::now();
         health.begin_probe(&a, start);
         health.probe_overdue(&a);
         let read_at = start + 2 * LEAST_PATIENCE;
         health.heard(&a, read_at);
-        assert_eq!(health.condition(&a, read_at), Condition::Healthy);
-        assert!(matches!(health.condition(&a, read_at + QUIET), Condition::Silent(_)));
+        assert_eq!(health.condition(&a, read_at), WorkerCondition::Healthy);
+        assert!(matches!(health.condition(&a, read_at + QUIET), WorkerCondition::Silent(_)));
     }
 
     #[test]
     fn patience_follows_the_round_trips_of_the_other_workers() {
         let [a, b, _] = names();
-        let mut health = Health::default();
+        let mut health = FleetHealth::default();
         let start = Instant::now();
         health.begin_probe(&a, start);
         health.end_probe(&a, true, start + 100 * MILLISECOND);
@@ -250,53 +250,53 @@ mod tests {
     #[test]
     fn a_lost_worker_is_probed_now_and_then_and_is_not_avoided_for_ever() {
         let [a, ..] = names();
-        let mut health = Health::default();
+        let mut health = FleetHealth::default();
         let start = Instant::now();
         health.begin_probe(&a, start);
         health.end_probe(&a, false, start);
-        assert_eq!(health.condition(&a, start), Condition::Lost);
+        assert_eq!(health.condition(&a, start), WorkerCondition::Lost);
         assert_eq!(health.begin_probe(&a, start + QUIET), None);
         assert!(health.begin_probe(&a, start + LOST_PROBE_INTERVAL).is_some());
-        assert_eq!(health.condition(&a, start + LOST_FOR), Condition::Healthy);
+        assert_eq!(health.condition(&a, start + LOST_FOR), WorkerCondition::Healthy);
     }
 
     #[test]
     fn a_slow_worker_is_avoided_but_for_trials_until_those_are_prompt() {
         let [a, ..] = names();
-        let mut health = Health::default();
+        let mut health = FleetHealth::default();
         let start = Instant::now();
         (0..3).for_each(|_| health.was_late(&a, start));
         assert_eq!(health.lagging(start).len(), 1);
 
         let trial = start + TRIAL_INTERVAL;
         assert_eq!([0, 1].map(|_| health.lagging(trial).len()), [0, 1]);
-        assert_eq!(health.condition(&a, start + SLOW_FOR), Condition::Healthy, "old evidence expires");
+        assert_eq!(health.condition(&a, start + SLOW_FOR), WorkerCondition::Healthy, "old evidence expires");
         (0..2).for_each(|_| health.was_prompt(&a));
-        assert_eq!(health.condition(&a, trial), Condition::Slow);
+        assert_eq!(health.condition(&a, trial), WorkerCondition::Slow);
         health.was_prompt(&a);
-        assert_eq!(health.condition(&a, trial), Condition::Healthy);
+        assert_eq!(health.condition(&a, trial), WorkerCondition::Healthy);
     }
 
     #[test]
     fn a_worker_that_is_late_one_time_in_four_is_not_slow() {
         let [a, ..] = names();
-        let mut health = Health::default();
+        let mut health = FleetHealth::default();
         let now = Instant::now();
         for _ in 0..100 {
             health.was_late(&a, now);
-            assert_eq!(health.condition(&a, now), Condition::Healthy);
+            assert_eq!(health.condition(&a, now), WorkerCondition::Healthy);
             (0..3).for_each(|_| health.was_prompt(&a));
         }
     }
 
     #[test]
     fn when_every_worker_lags_only_one_is_avoided() {
-        let mut health = Health::default();
+        let mut health = FleetHealth::default();
         let now = Instant::now();
         for name in names() {
             (0..3).for_each(|_| health.was_late(&name, now));
         }
-        assert_eq!(names().iter().filter(|name| health.condition(name, now) == Condition::Slow).count(), 1);
+        assert_eq!(names().iter().filter(|name| health.condition(name, now) == WorkerCondition::Slow).count(), 1);
         for name in names() {
             health.begin_probe(&name, now);
             health.probe_overdue(&name);

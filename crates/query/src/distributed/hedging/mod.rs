@@ -6,7 +6,7 @@
 //! because a stage cannot be run again by itself. Either way the *hedge* reads the same rows at the same snapshot as the
 //! *primary*, so it does not matter which of them answers, as long as only one does.
 //!
-//! - [`ownership`] decides whose rows are used. It is the only part that an answer depends on.
+//! - [`race`] decides whose rows are used. It is the only part that an answer depends on.
 //! - [`lateness`] says when an assignment is late, from what the query's other assignments took.
 //! - [`health`] remembers which workers are silent, slow or lost, and [`probes`] asks them.
 //! - [`budget`] bounds the work that is done twice.
@@ -14,16 +14,16 @@
 mod budget;
 mod health;
 mod lateness;
-mod ownership;
 pub(super) mod probes;
+mod race;
 
 use std::time::Duration;
 
 pub(super) use self::budget::HedgeBudget;
-pub(super) use self::health::Condition;
+pub(super) use self::health::WorkerCondition;
 pub(super) use self::lateness::{Pace, Timeliness};
-pub(super) use self::ownership::{AfterFailure, Ownership, Runner};
 pub(super) use self::probes::FailureDetector;
+pub(super) use self::race::{AfterFailure, Race, Racer};
 
 const SHORTEST_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 const LONGEST_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -34,7 +34,7 @@ pub(super) async fn next_check(elapsed: Duration) {
     tokio::time::sleep((elapsed / 16).clamp(SHORTEST_CHECK_INTERVAL, LONGEST_CHECK_INTERVAL)).await;
 }
 
-/// Waits for a few milliseconds at random. Under `silt.hedge = always` this lets either runner win.
+/// Waits for a few milliseconds at random. Under `silt.hedge = always` this lets either racer win.
 pub(super) async fn random_handicap(random: &silt_host::Random) {
     tokio::time::sleep(Duration::from_millis(random.next_u64() % 6)).await;
 }

@@ -17,7 +17,7 @@ use silt_host::rpc::{Request, Routes, Rpc};
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 
-use super::health::{Condition, Health, QUIET};
+use super::health::{FleetHealth, QUIET, WorkerCondition};
 use super::next_check;
 
 const PROBE_TIMEOUT: Duration = Duration::from_millis(1250);
@@ -39,7 +39,7 @@ pub struct FailureDetector {
     rpc: Rpc,
     /// Probes are timed on the runtime that serves the network, where no scan delays them.
     network: Handle,
-    health: Arc<Mutex<Health>>,
+    health: Arc<Mutex<FleetHealth>>,
 }
 
 impl FailureDetector {
@@ -48,11 +48,11 @@ impl FailureDetector {
         Self { rpc, network, health: Arc::default() }
     }
 
-    pub fn health(&self) -> MutexGuard<'_, Health> {
+    pub fn health(&self) -> MutexGuard<'_, FleetHealth> {
         self.health.lock()
     }
 
-    pub fn condition(&self, worker: &NodeName) -> Condition {
+    pub fn condition(&self, worker: &NodeName) -> WorkerCondition {
         self.health().condition(worker, Instant::now())
     }
 
@@ -69,7 +69,7 @@ impl FailureDetector {
     pub async fn until_lost(&self, worker: &Arc<Member>) {
         let started = Instant::now();
         tokio::time::sleep(QUIET).await;
-        while self.condition(&worker.name) != Condition::Lost {
+        while self.condition(&worker.name) != WorkerCondition::Lost {
             self.probe(worker);
             next_check(started.elapsed()).await;
         }

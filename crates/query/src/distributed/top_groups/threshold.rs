@@ -89,11 +89,11 @@ struct StartedRows {
 }
 
 impl StartedRows {
-    /// An assignment has one head, unless a hedge has divided it. Then each piece has its own, and they come in any order.
+    /// An assignment has one head, unless a hedge has divided it. Then each portion has its own, and they come in any order.
     async fn read(rows: Result<SendableRecordBatchStream>, rows_visited: u64) -> Result<Self> {
         let mut started = Self { batches: Vec::new(), has_every_head: true, rest: rows?.fuse().boxed() };
         let mut rows_spoken_for = 0;
-        // A piece with no groups has no head. If the rows end, then nothing is hidden.
+        // A portion with no groups has no head. If the rows end, then nothing is hidden.
         while let Some(batch) = started.rest.try_next().await? {
             if batch.num_rows() == 0 {
                 continue;

@@ -72,7 +72,7 @@ pub(crate) fn tokens(sql: &str) -> Result<Vec<TokenWithSpan>> {
         return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "the statement is longer than 16 MiB"));
     }
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location().map_err(syntax_error)?;
-    let mut open = vec![Group::default()];
+    let mut open = vec![Bracketed::default()];
     let mut nots = 0;
     for token in tokens.iter().filter(|token| !matches!(token.token, Token::Whitespace(_))) {
         // The parser would call these a syntax error.
@@ -83,7 +83,7 @@ pub(crate) fn tokens(sql: &str) -> Result<Vec<TokenWithSpan>> {
             Token::LParen | Token::LBracket | Token::LBrace if nesting > MAX_NESTING => return Err(too_complex()),
             Token::LParen | Token::LBracket | Token::LBrace => {
                 group.operators += 1;
-                open.push(Group::default());
+                open.push(Bracketed::default());
                 continue;
             }
             Token::RParen | Token::RBracket | Token::RBrace if nesting > 1 => {
@@ -107,7 +107,7 @@ pub(crate) fn tokens(sql: &str) -> Result<Vec<TokenWithSpan>> {
 
 /// What is between a pair of brackets. Its items lie side by side in the tree, so only the deepest counts.
 #[derive(Default)]
-struct Group {
+struct Bracketed {
     /// In the present item.
     operators: usize,
     /// The deepest group in the present item.
@@ -117,7 +117,7 @@ struct Group {
     chained: usize,
 }
 
-impl Group {
+impl Bracketed {
     fn depth(&self) -> usize {
         self.chained + self.deepest_item.max(self.operators + self.inner)
     }

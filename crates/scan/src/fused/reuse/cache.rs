@@ -1,4 +1,4 @@
-//! What a node remembers between queries: the shapes that it has seen, and each one's account with each part.
+//! What a node remembers between queries: the definitions that it has seen, and each one's account with each part.
 //!
 //! All of it may be forgotten at any time. Summaries never change, so a query works on those that it was handed without
 //! a lock, and of two that correct the same one at once, the second to finish leaves its own.
@@ -26,24 +26,24 @@ const ENTRY_BYTES: usize = 192;
 pub struct SummaryCache(Mutex<SummaryCacheState>);
 
 struct SummaryCacheState {
-    shapes: Cache<Vec<u8>, Arc<ShapeStats>, SummaryWeighter>,
+    definitions: Cache<Vec<u8>, Arc<DefinitionStats>, SummaryWeighter>,
     accounts: Cache<(u64, PartId), PartAccount, SummaryWeighter>,
-    shapes_seen: u64,
+    definitions_seen: u64,
     swept: Instant,
 }
 
-/// A shape that has been asked for.
-pub struct ShapeStats {
+/// A definition that has been asked for.
+pub struct DefinitionStats {
     /// Never used again, so that if it is forgotten its accounts are only ever evicted.
     number: u64,
     pub rates: Mutex<Rates>,
 }
 
-/// One shape's summaries of one part, and the credit that it has earned towards making one.
+/// One definition's summaries of one part, and the credit that it has earned towards making one.
 #[derive(Clone, Default)]
 pub struct PartAccount {
     pub credit_ns: f64,
-    /// The part's rows and tombstones together, when the shape was last asked of it.
+    /// The part's rows and tombstones together, when the definition was last asked of it.
     pub changes_seen: Option<u64>,
     /// The last to be made is first.
     pub summaries: Vec<Arc<Summary>>,
@@ -51,32 +51,32 @@ pub struct PartAccount {
 
 impl SummaryCache {
     pub fn new(size_bytes: u64) -> Self {
-        let for_shapes = size_bytes / 16;
+        let for_definitions = size_bytes / 16;
         Self(Mutex::new(SummaryCacheState {
-            shapes: Cache::with_weighter(1 << 12, for_shapes, SummaryWeighter),
-            accounts: Cache::with_weighter(1 << 14, size_bytes - for_shapes, SummaryWeighter),
-            shapes_seen: 0,
+            definitions: Cache::with_weighter(1 << 12, for_definitions, SummaryWeighter),
+            accounts: Cache::with_weighter(1 << 14, size_bytes - for_definitions, SummaryWeighter),
+            definitions_seen: 0,
             swept: Instant::now(),
         }))
     }
 
     /// Also says whether it is new.
-    pub(super) fn stats(&self, name: &[u8]) -> (Arc<ShapeStats>, bool) {
+    pub(super) fn stats(&self, name: &[u8]) -> (Arc<DefinitionStats>, bool) {
         let mut inner = self.0.lock();
-        if let Some(stats) = inner.shapes.get(name) {
+        if let Some(stats) = inner.definitions.get(name) {
             return (stats.clone(), false);
         }
-        inner.shapes_seen += 1;
-        let stats = Arc::new(ShapeStats { number: inner.shapes_seen, rates: Mutex::default() });
-        inner.shapes.insert(name.to_vec(), stats.clone());
+        inner.definitions_seen += 1;
+        let stats = Arc::new(DefinitionStats { number: inner.definitions_seen, rates: Mutex::default() });
+        inner.definitions.insert(name.to_vec(), stats.clone());
         (stats, true)
     }
 
-    pub(super) fn account(&self, stats: &ShapeStats, part: PartId) -> PartAccount {
+    pub(super) fn account(&self, stats: &DefinitionStats, part: PartId) -> PartAccount {
         self.0.lock().accounts.get(&(stats.number, part)).cloned().unwrap_or_default()
     }
 
-    pub(super) fn amend(&self, stats: &ShapeStats, part: PartId, amend: impl FnOnce(&mut PartAccount)) {
+    pub(super) fn amend(&self, stats: &DefinitionStats, part: PartId, amend: impl FnOnce(&mut PartAccount)) {
         let mut inner = self.0.lock();
         let key = (stats.number, part);
         let mut account = inner.accounts.peek(&key).cloned().unwrap_or_default();
@@ -91,7 +91,7 @@ impl SummaryCache {
             inner.swept = Instant::now();
             inner.accounts.retain(|&(_, part), _| is_alive(part));
         }
-        gauge!("silt_reuse_memory_bytes").set((inner.shapes.weight() + inner.accounts.weight()) as f64);
+        gauge!("silt_reuse_memory_bytes").set((inner.definitions.weight() + inner.accounts.weight()) as f64);
     }
 }
 
@@ -106,8 +106,8 @@ impl PartAccount {
 #[derive(Clone)]
 struct SummaryWeighter;
 
-impl Weighter<Vec<u8>, Arc<ShapeStats>> for SummaryWeighter {
-    fn weight(&self, name: &Vec<u8>, _: &Arc<ShapeStats>) -> u64 {
+impl Weighter<Vec<u8>, Arc<DefinitionStats>> for SummaryWeighter {
+    fn weight(&self, name: &Vec<u8>, _: &Arc<DefinitionStats>) -> u64 {
         (ENTRY_BYTES + name.len()) as u64
     }
 }

@@ -1,6 +1,6 @@
 //! Whether to scan a part, or to correct or make a summary of it. It is pure, and no answer depends on it.
 //!
-//! Nobody knows whether a query will come again, so this is renting against buying. Each time that a shape is asked of
+//! Nobody knows whether a query will come again, so this is renting against buying. Each time that a definition is asked of
 //! a part, it is credited with what a summary would have saved. One is made when the credit covers what making it costs
 //! over a scan. So a summary that is never used again has cost at most as much again as the scans before it, and a part
 //! whose rows die too fast to be worth correcting earns nothing.
@@ -48,7 +48,7 @@ impl RowRate {
     }
 }
 
-/// What a node has seen of one shape, over all parts.
+/// What a node has seen of one definition, over all parts.
 #[derive(Clone, Copy, Default)]
 pub struct Rates {
     /// Of the queries that it could have served.
@@ -78,7 +78,7 @@ impl BlockTimings {
     }
 }
 
-/// The costs of one shape's summary of one part.
+/// The costs of one definition's summary of one part.
 pub struct Prices {
     rows: f64,
     groups: f64,
@@ -89,7 +89,7 @@ pub struct Prices {
 }
 
 impl Prices {
-    /// `like_scan` is the time that a scan takes for a row, if the shape keeps all the filters that the scan runs.
+    /// `like_scan` is the time that a scan takes for a row, if the definition keeps all the filters that the scan runs.
     pub fn new(rates: Rates, like_scan: Option<f64>, rows: u64, columns: usize, extremes: usize) -> Self {
         Self {
             rows: rows as f64,
@@ -153,12 +153,12 @@ pub fn is_worth_flattening(layers: &[usize]) -> bool {
     wasted_ns.sum::<f64>() > flatten_ns(layers.iter().sum::<usize>() as f64)
 }
 
-/// One shape's way of answering for one part.
+/// One definition's way of answering for one part.
 #[derive(Clone, Copy, Debug)]
 pub struct Offer {
     /// With the summary that there is, or a new one.
     pub now_ns: f64,
-    /// Had the last query of this shape left a summary.
+    /// Had the last query of this definition left a summary.
     pub kept_up_ns: f64,
     pub credit_ns: f64,
 }

@@ -9,7 +9,7 @@
 //! | what | where |
 //! |---|---|
 //! | Which aggregates can be corrected | [`measures`] |
-//! | Which queries share a summary | [`shape`] |
+//! | Which queries share a summary | [`definition`] |
 //! | What a summary is, and how it differs from what is wanted | [`summary`] |
 //! | Making, correcting and reading one | [`recipe`], driven by [`worker`] |
 //! | Whether that pays, part by part | [`plan`], [`cost`] |
@@ -20,10 +20,10 @@
 
 mod cache;
 mod cost;
+mod definition;
 mod measures;
 mod plan;
 mod recipe;
-mod shape;
 mod summary;
 mod worker;
 
@@ -44,14 +44,14 @@ use silt_part::BLOCK_ROWS;
 use silt_sql::error::to_datafusion;
 
 pub use self::cache::SummaryCache;
+use self::definition::is_of_scan;
 use self::measures::Measures;
 use self::plan::ReusePlan;
-use self::shape::is_of_scan;
 use self::worker::{ReuseCounters, ReuseWorker};
 use super::chain::{Chain, RunningChain};
 use super::grouping::Grouping;
 
-/// Scanning fewer rows than this takes about as long as naming a shape.
+/// Scanning fewer rows than this takes about as long as naming a definition.
 const LEAST_ROWS: u64 = 2 * BLOCK_ROWS as u64;
 
 /// The setting `silt.reuse_aggregates`.

@@ -1,7 +1,7 @@
 //! Decides, for each part that a node's scan wants, whether to scan it or go through a summary, and divides the work.
 //!
 //! A **window** is a comparison with a constant that many blocks meet in every row, as their bounds show. It is usually
-//! of the time that the table is sorted by, and its constant is never the same twice. So it is left out of the shapes,
+//! of the time that the table is sorted by, and its constant is never the same twice. So it is left out of the definitions,
 //! and the blocks on its edge are scanned.
 
 use std::sync::Arc;
@@ -9,9 +9,9 @@ use std::sync::Arc;
 use datafusion::physical_expr::expressions::{BinaryExpr, Column, Literal};
 use itertools::Itertools;
 
-use super::cache::{PartAccount, ShapeStats};
+use super::cache::{DefinitionStats, PartAccount};
 use super::cost::{Offer, Prices, choose};
-use super::shape::{StepRole, SummaryShape, is_of_scan};
+use super::definition::{StepRole, SummaryDefinition, is_of_scan};
 use super::summary::Summary;
 use super::{ReusableAggregate, Reuse};
 use crate::fused::chain::Clause;
@@ -24,15 +24,15 @@ const PARTITION_NS: f64 = 1e6;
 const SPARE_FRACTION: f64 = 0.5;
 
 pub struct ReusePlan {
-    /// The exact shape and the cube, or the one if they are the same.
-    pub candidates: Vec<CandidateShape>,
+    /// The exact definition and the cube, or the one if they are the same.
+    pub candidates: Vec<CandidateDefinition>,
     /// One for each partition.
     pub work_by_partition: Vec<PartitionWork>,
 }
 
-pub struct CandidateShape {
-    pub shape: SummaryShape,
-    pub stats: Arc<ShapeStats>,
+pub struct CandidateDefinition {
+    pub definition: SummaryDefinition,
+    pub stats: Arc<DefinitionStats>,
     is_new: bool,
     is_exact: bool,
 }
@@ -65,7 +65,7 @@ impl ReusePlan {
         let windows = Condition::All(windows.into_iter().flatten().collect());
         let spec = query.chain.scan().spec();
 
-        // Nothing is spent on a shape until its second query. The first shows what a scan costs.
+        // Nothing is spent on a definition until its second query. The first shows what a scan costs.
         let row_ns = candidates.iter().find_map(|it| it.stats.rates.lock().scan_ns.get().filter(|_| !it.is_new));
         let Some(row_ns) = row_ns.or((query.mode == Reuse::Always).then_some(1.0)) else {
             return Self::scanning(candidates, by_partition);
@@ -92,7 +92,7 @@ impl ReusePlan {
         Self { candidates, work_by_partition: divide(work, by_partition.len()) }
     }
 
-    fn scanning(candidates: Vec<CandidateShape>, by_partition: &BlocksByPartition) -> Self {
+    fn scanning(candidates: Vec<CandidateDefinition>, by_partition: &BlocksByPartition) -> Self {
         let assigned = |blocks: &Vec<PlannedBlock>| PartitionWork { tasks: Vec::new(), scanned: blocks.clone() };
         Self { candidates, work_by_partition: by_partition.iter().map(assigned).collect() }
     }
@@ -113,7 +113,7 @@ fn windows(query: &ReusableAggregate, blocks: &[&PlannedBlock]) -> Vec<Option<Co
     query.chain.clauses().map(window).collect()
 }
 
-fn candidates(query: &ReusableAggregate, windows: &[Option<Condition>]) -> Vec<CandidateShape> {
+fn candidates(query: &ReusableAggregate, windows: &[Option<Condition>]) -> Vec<CandidateDefinition> {
     let ReusableAggregate { chain, cache, .. } = query;
     let roles = |is_exact: bool| {
         let role = |(clause, window): (Clause, &Option<Condition>)| match clause {
@@ -124,16 +124,16 @@ fn candidates(query: &ReusableAggregate, windows: &[Option<Condition>]) -> Vec<C
         (is_exact, chain.clauses().zip(windows).map(role).collect_vec())
     };
     let candidate = |(is_exact, roles)| {
-        let shape = SummaryShape::new(query, roles)?;
-        let (stats, is_new) = cache.stats(&shape.name);
-        Some(CandidateShape { shape, stats, is_new, is_exact })
+        let definition = SummaryDefinition::new(query, roles)?;
+        let (stats, is_new) = cache.stats(&definition.name);
+        Some(CandidateDefinition { definition, stats, is_new, is_exact })
     };
     [true, false].map(roles).into_iter().dedup_by(|a, b| a.1 == b.1).filter_map(candidate).collect()
 }
 
 struct Chooser<'a> {
     query: &'a ReusableAggregate,
-    candidates: &'a [CandidateShape],
+    candidates: &'a [CandidateDefinition],
     /// What a scan takes for a row.
     row_ns: f64,
     spare_ns: f64,
@@ -153,7 +153,7 @@ impl Chooser<'_> {
         }
 
         let known = self.candidates.iter().enumerate().filter(|(_, it)| !it.is_new);
-        let offer = |(index, it): (usize, &CandidateShape)| {
+        let offer = |(index, it): (usize, &CandidateDefinition)| {
             let (offer, from) = self.offer(it, cache.account(&it.stats, part.id), blocks);
             (offer, (index, from))
         };
@@ -166,7 +166,7 @@ impl Chooser<'_> {
             });
         }
         let (candidate, from) = ways.swap_remove(chosen?);
-        // A shape's first summary is a trial. It may take many times longer than was guessed, and be of no use.
+        // A definition's first summary is a trial. It may take many times longer than was guessed, and be of no use.
         if self.candidates[candidate].stats.rates.lock().aggregate_ns.get().is_none() {
             self.spare_ns = 0.0;
         }
@@ -176,7 +176,7 @@ impl Chooser<'_> {
     /// With the summary that it would start from.
     fn offer(
         &self,
-        candidate: &CandidateShape,
+        candidate: &CandidateDefinition,
         account: PartAccount,
         blocks: &[PlannedBlock],
     ) -> (Offer, Option<Arc<Summary>>) {

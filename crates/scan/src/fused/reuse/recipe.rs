@@ -1,4 +1,4 @@
-//! The three things that are done with a shape's summaries. Each is a fused aggregate.
+//! The three things that are done with a definition's summaries. Each is a fused aggregate.
 //!
 //! ```text
 //! aggregate  rows of a part ─▶ a layer          the kept filters, grouped by the dimensions
@@ -23,8 +23,8 @@ use silt_core::ColumnType;
 use silt_part::{BLOCK_ROWS, Vector, arrow_type};
 use silt_sql::error::to_datafusion;
 
+use super::definition::{StepRole, SummaryDefinition};
 use super::measures::{Measures, exactly, without_empty};
-use super::shape::{StepRole, SummaryShape};
 use crate::fused::Expr;
 use crate::fused::chain::{BlockFilter, Chain};
 use crate::fused::formula::substitute;
@@ -68,33 +68,33 @@ pub struct Recipe {
 }
 
 impl Recipe {
-    pub fn new(shape: &SummaryShape, keys: &[Expr], block_filter: &BlockFilter) -> Option<Self> {
+    pub fn new(definition: &SummaryDefinition, keys: &[Expr], block_filter: &BlockFilter) -> Option<Self> {
         let chain = block_filter.chain();
-        let measures = &shape.measures.all;
-        let dimensions = shape.dimensions.len();
+        let measures = &definition.measures.all;
+        let dimensions = definition.dimensions.len();
         let scanned = chain.scan().spec().columns.iter().map(|column| column.ty).collect_vec();
-        let held = measures.iter().chain(shape.measures.extremes().map(|index| &measures[index])).collect_vec();
-        let types = shape.dimensions.iter().map(|&(_, ty)| ty).chain(held.iter().map(|it| it.ty)).collect_vec();
+        let held = measures.iter().chain(definition.measures.extremes().map(|index| &measures[index])).collect_vec();
+        let types = definition.dimensions.iter().map(|&(_, ty)| ty).chain(held.iter().map(|it| it.ty)).collect_vec();
         let column = |index| Arc::new(Column::new("", index)) as Expr;
         let combined = (dimensions..).zip(&held).map(|(index, it)| (it.combiner(), vec![column(index)], None));
 
-        let kept = chain.restated(&scanned, |index| index, |step| shape.roles[step] == StepRole::Kept)?;
-        let by = shape.dimensions.iter().map(|(expr, _)| expr.clone()).collect_vec();
+        let kept = chain.restated(&scanned, |index| index, |step| definition.roles[step] == StepRole::Kept)?;
+        let by = definition.dimensions.iter().map(|(expr, _)| expr.clone()).collect_vec();
         let calls = measures.iter().map(|it| (it.function.clone(), it.arguments.clone(), it.filter.clone()));
         let aggregate = Pass::new(block_filter, kept, &by, calls)?;
 
         let bare = chain.restated(&types, |index| index, |_| false)?;
         let flatten = Pass::new(block_filter, bare, &(0..dimensions).map(column).collect_vec(), combined.clone())?;
 
-        let place = |index: usize| shape.place_of(index).unwrap_or_else(|| types.len() + index - scanned.len());
-        let put_off = chain.restated(&types, place, |step| shape.roles[step] == StepRole::PutOff)?;
+        let place = |index: usize| definition.place_of(index).unwrap_or_else(|| types.len() + index - scanned.len());
+        let put_off = chain.restated(&types, place, |step| definition.roles[step] == StepRole::PutOff)?;
         let restate = |key: &Expr| match by.iter().position(|dimension| Arc::ptr_eq(dimension, key)) {
             Some(index) => Some(column(index)),
             None => substitute(key, |it| column(place(it.index()))),
         };
         let keys = keys.iter().map(restate).collect::<Option<Vec<_>>>()?;
         let answer = Pass::new(block_filter, put_off, &keys, combined.take(measures.len()))?;
-        Some(Self { aggregate, flatten, answer, measures: shape.measures.clone(), dimensions, types })
+        Some(Self { aggregate, flatten, answer, measures: definition.measures.clone(), dimensions, types })
     }
 
     pub fn has_extremes(&self) -> bool {

@@ -18,7 +18,7 @@ use silt_sql::error::to_datafusion;
 
 use super::ReusableAggregate;
 use super::cost::{BlockTimings, is_worth_flattening};
-use super::plan::{CandidateShape, ReusePlan, SummaryTask};
+use super::plan::{CandidateDefinition, ReusePlan, SummaryTask};
 use super::recipe::{Layer, Recipe, Sign};
 use super::summary::{Difference, Summary};
 use crate::fused::chain::BlockFilter;
@@ -81,7 +81,8 @@ impl ReuseWorker {
 
     async fn summarise(self: Arc<Self>, candidate: usize, tasks: Vec<SummaryTask>) -> Result<StateBatches> {
         let candidate = &self.plan.candidates[candidate];
-        let Some(recipe) = Recipe::new(&candidate.shape, &self.query.grouping.asked.keys, &self.block_filter) else {
+        let Some(recipe) = Recipe::new(&candidate.definition, &self.query.grouping.asked.keys, &self.block_filter)
+        else {
             return Ok(self.scan(tasks.into_iter().flat_map(|task| task.blocks).collect()));
         };
         let nothing = Summary::default();
@@ -115,7 +116,7 @@ impl ReuseWorker {
     /// The summary of just the task's rows, if one can be had. It takes the blocks of the difference from `blocks`.
     async fn update(
         &self,
-        CandidateShape { stats, .. }: &CandidateShape,
+        CandidateDefinition { stats, .. }: &CandidateDefinition,
         recipe: &Recipe,
         task: &SummaryTask,
         difference: &Difference,

@@ -32,11 +32,11 @@ pub(super) struct PatternNode {
     pub source: String,
     /// `None` if it has no quantifier or alternative.
     pub preference: Option<Preference>,
-    pub shape: PatternShape,
+    pub form: PatternForm,
     automaton: OnceCell<meta::Regex>,
 }
 
-pub(super) enum PatternShape {
+pub(super) enum PatternForm {
     /// It has no groups, so it need not be divided.
     Plain,
     Group(usize, Rc<PatternNode>),
@@ -121,12 +121,12 @@ pub(super) fn too_complex() -> Error {
 }
 
 impl PatternNode {
-    pub(super) fn new(source: String, preference: Option<Preference>, shape: PatternShape) -> Rc<Self> {
-        Rc::new(Self { source, preference, shape, automaton: OnceCell::new() })
+    pub(super) fn new(source: String, preference: Option<Preference>, form: PatternForm) -> Rc<Self> {
+        Rc::new(Self { source, preference, form, automaton: OnceCell::new() })
     }
 
     pub(super) fn has_groups(&self) -> bool {
-        !matches!(self.shape, PatternShape::Plain)
+        !matches!(self.form, PatternForm::Plain)
     }
 
     /// The end of the longest match that starts where `within` does.
@@ -170,18 +170,18 @@ impl PatternNode {
 
     /// Finds the groups within a span that this node is known to match.
     fn divide(&self, text: &str, span: Range<usize>, groups: &mut CapturedGroups) -> Result<()> {
-        match &self.shape {
-            PatternShape::Plain => Ok(()),
-            PatternShape::Group(number, inner) => {
+        match &self.form {
+            PatternForm::Plain => Ok(()),
+            PatternForm::Group(number, inner) => {
                 groups[*number] = Some(span.clone());
                 inner.divide(text, span, groups)
             }
-            PatternShape::Sequence(first, rest) => {
+            PatternForm::Sequence(first, rest) => {
                 let middle = first.split(rest, text, span.clone(), span.start)?;
                 first.divide(text, span.start..middle, groups)?;
                 rest.divide(text, middle..span.end, groups)
             }
-            PatternShape::Alternatives(branches) => {
+            PatternForm::Alternatives(branches) => {
                 for branch in branches {
                     if branch.matches_all_of(text, span.clone())? {
                         return branch.divide(text, span, groups);
@@ -189,13 +189,13 @@ impl PatternNode {
                 }
                 Err(Error::internal("no alternative matches the span of their match"))
             }
-            PatternShape::Repetition { item, .. } if span.is_empty() => {
+            PatternForm::Repetition { item, .. } if span.is_empty() => {
                 let is_used =
                     item.preference != Some(Preference::Shortest) && item.matches_all_of(text, span.clone())?;
                 if is_used { item.divide(text, span, groups) } else { Ok(()) }
             }
             // The groups are those of the last repetition.
-            PatternShape::Repetition { item, tails } => {
+            PatternForm::Repetition { item, tails } => {
                 let mut last = span.start..span.start;
                 let mut count = 0;
                 while last.end < span.end {

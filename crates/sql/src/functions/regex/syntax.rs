@@ -10,7 +10,7 @@ use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
-use super::matcher::{PatternNode, PatternShape, Preference, Regex, too_complex};
+use super::matcher::{PatternForm, PatternNode, Preference, Regex, too_complex};
 use crate::functions::text::invalid_argument;
 
 /// These bound the stack and the memory that a pattern can take.
@@ -60,7 +60,7 @@ impl Flags {
 }
 
 pub(super) fn parse(pattern: &str, flags: Flags) -> Result<Regex> {
-    let mut parser = Parser { rest: pattern, flags, group_count: 0, quantifier_count: 0, source_bytes: 0 };
+    let mut parser = PatternParser { rest: pattern, flags, group_count: 0, quantifier_count: 0, source_bytes: 0 };
     parser.read_options()?;
     let root = if parser.flags.is_literal {
         plain(parser.cased(&parser.rest.chars().map(literal).join("")))
@@ -76,7 +76,7 @@ fn invalid(reason: &str) -> Error {
 }
 
 fn plain(source: impl Into<String>) -> Rc<PatternNode> {
-    PatternNode::new(source.into(), None, PatternShape::Plain)
+    PatternNode::new(source.into(), None, PatternForm::Plain)
 }
 
 fn literal(letter: char) -> String {
@@ -90,7 +90,7 @@ enum Escape {
     Constraint(&'static str),
 }
 
-struct Parser<'a> {
+struct PatternParser<'a> {
     rest: &'a str,
     flags: Flags,
     group_count: usize,
@@ -98,7 +98,7 @@ struct Parser<'a> {
     source_bytes: usize,
 }
 
-impl Parser<'_> {
+impl PatternParser<'_> {
     fn skip(&mut self, prefix: &str) -> bool {
         let after = self.rest.strip_prefix(prefix);
         self.rest = after.unwrap_or(self.rest);
@@ -118,12 +118,12 @@ impl Parser<'_> {
         u32::from_str_radix(digits, radix).ok()
     }
 
-    fn node(&mut self, source: String, preference: Option<Preference>, shape: PatternShape) -> Result<Rc<PatternNode>> {
+    fn node(&mut self, source: String, preference: Option<Preference>, form: PatternForm) -> Result<Rc<PatternNode>> {
         self.source_bytes += source.len();
         if self.source_bytes > MAX_SOURCE_BYTES {
             Err(too_complex())
         } else {
-            Ok(PatternNode::new(source, preference, shape))
+            Ok(PatternNode::new(source, preference, form))
         }
     }
 
@@ -176,12 +176,12 @@ impl Parser<'_> {
             return Ok(branches.remove(0));
         }
         let source = format!("(?:{})", branches.iter().map(|branch| &branch.source).join("|"));
-        let shape = if branches.iter().any(|branch| branch.has_groups()) {
-            PatternShape::Alternatives(branches)
+        let form = if branches.iter().any(|branch| branch.has_groups()) {
+            PatternForm::Alternatives(branches)
         } else {
-            PatternShape::Plain
+            PatternForm::Plain
         };
-        self.node(source, Some(Preference::Longest), shape)
+        self.node(source, Some(Preference::Longest), form)
     }
 
     fn branch(&mut self, nesting: usize) -> Result<Rc<PatternNode>> {
@@ -198,7 +198,7 @@ impl Parser<'_> {
             let clashes = preference.zip(piece.preference).is_some_and(|(ours, its)| ours != its);
             if piece.has_groups() || clashes {
                 if !joined.is_empty() {
-                    parts.push(self.node(std::mem::take(&mut joined), preference.take(), PatternShape::Plain)?);
+                    parts.push(self.node(std::mem::take(&mut joined), preference.take(), PatternForm::Plain)?);
                 }
                 parts.push(piece);
             } else {
@@ -208,7 +208,7 @@ impl Parser<'_> {
         }
         let mut branch = match parts.pop_if(|_| joined.is_empty()) {
             Some(last) => last,
-            None => self.node(joined, preference, PatternShape::Plain)?,
+            None => self.node(joined, preference, PatternForm::Plain)?,
         };
         for part in parts.into_iter().rev() {
             branch = self.sequence(part, branch)?;
@@ -219,12 +219,12 @@ impl Parser<'_> {
     fn sequence(&mut self, first: Rc<PatternNode>, rest: Rc<PatternNode>) -> Result<Rc<PatternNode>> {
         let source = format!("{}{}", first.source, rest.source);
         let preference = first.preference.or(rest.preference);
-        let shape = if first.has_groups() || rest.has_groups() {
-            PatternShape::Sequence(first, rest)
+        let form = if first.has_groups() || rest.has_groups() {
+            PatternForm::Sequence(first, rest)
         } else {
-            PatternShape::Plain
+            PatternForm::Plain
         };
-        self.node(source, preference, shape)
+        self.node(source, preference, form)
     }
 
     fn starts_quantifier(&self) -> bool {
@@ -267,7 +267,7 @@ impl Parser<'_> {
             return Err(invalid("parentheses () not balanced"));
         }
         if captures {
-            self.node(inner.source.clone(), inner.preference, PatternShape::Group(number, inner))
+            self.node(inner.source.clone(), inner.preference, PatternForm::Group(number, inner))
         } else {
             Ok(inner)
         }
@@ -307,18 +307,18 @@ impl Parser<'_> {
         };
         match (least, most) {
             (_, Some(0)) => Ok(plain("")),
-            _ if !atom.has_groups() => self.node(repeated(least, most), preference, PatternShape::Plain),
+            _ if !atom.has_groups() => self.node(repeated(least, most), preference, PatternForm::Plain),
             // The groups are those of the last repetition, so the earlier ones need not be told apart.
             (1.., _) => {
                 let earlier =
-                    self.node(repeated(least - 1, most.map(|most| most - 1)), preference, PatternShape::Plain)?;
-                self.node(repeated(least, most), preference, PatternShape::Sequence(earlier, Rc::clone(&atom)))
+                    self.node(repeated(least - 1, most.map(|most| most - 1)), preference, PatternForm::Plain)?;
+                self.node(repeated(least, most), preference, PatternForm::Sequence(earlier, Rc::clone(&atom)))
             }
             (0, _) => {
                 let limits = most.map_or(vec![None], |most| (0..most).rev().map(Some).collect());
-                let tails = limits.into_iter().map(|most| self.node(repeated(0, most), None, PatternShape::Plain));
+                let tails = limits.into_iter().map(|most| self.node(repeated(0, most), None, PatternForm::Plain));
                 let tails = tails.collect::<Result<_>>()?;
-                self.node(repeated(0, most), preference, PatternShape::Repetition { item: Rc::clone(&atom), tails })
+                self.node(repeated(0, most), preference, PatternForm::Repetition { item: Rc::clone(&atom), tails })
             }
         }
     }

@@ -23,18 +23,18 @@ const MAX_CHANGES: usize = 50_000;
 
 /// Returns the statement's command tag, and what it asks of the log. `actor` is the role that runs it.
 pub(super) fn parse(sql: &str, catalog: &Catalog, actor: RoleId) -> Result<(&'static str, Vec<AccessDdl>)> {
-    let mut parser = Parser { tokens: Tokens::of(sql)?, catalog, actor };
+    let mut parser = AccessParser { tokens: Tokens::of(sql)?, catalog, actor };
     let statement = parser.statement()?;
     if parser.tokens.is_at_end() { Ok(statement) } else { Err(parser.tokens.expected("the end of the statement")) }
 }
 
-struct Parser<'a> {
+struct AccessParser<'a> {
     tokens: Tokens,
     catalog: &'a Catalog,
     actor: RoleId,
 }
 
-impl Parser<'_> {
+impl AccessParser<'_> {
     fn statement(&mut self) -> Result<(&'static str, Vec<AccessDdl>)> {
         Ok(if self.tokens.eat("create user") {
             ("CREATE ROLE", self.create_role(vec![RoleOption::Login(true)])?)

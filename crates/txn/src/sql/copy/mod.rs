@@ -35,7 +35,7 @@ use crate::workspace::Workspace;
 
 /// A `COPY` in progress. It joins its transaction only when it is done.
 pub struct CopyIn {
-    loader: Loader,
+    loader: CopyDecoder,
     write: TableWrite,
     bindings: Bindings,
 }
@@ -60,7 +60,12 @@ impl CopyIn {
         let resources = workspace.resources().clone();
         let loader = workspace
             .bind(|catalog| {
-                Loader::new(statement, &syntax::table(catalog, &statement.table)?, bindings.zone(), &resources.settings)
+                CopyDecoder::new(
+                    statement,
+                    &syntax::table(catalog, &statement.table)?,
+                    bindings.zone(),
+                    &resources.settings,
+                )
             })
             .await?;
         let may_delete = loader.row.columns.contains(&None);
@@ -100,7 +105,7 @@ impl CopyIn {
 }
 
 /// Turns bytes into changes. It does no I/O.
-struct Loader {
+struct CopyDecoder {
     input: Vec<u8>,
     consumed: usize,
     max_input_bytes: usize,
@@ -113,7 +118,7 @@ enum Decoder {
     Binary(BinaryDecoder),
 }
 
-impl Loader {
+impl CopyDecoder {
     fn new(
         statement: &Arc<CopyStatement>,
         table: &Arc<Table>,

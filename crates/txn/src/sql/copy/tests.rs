@@ -13,7 +13,7 @@ fn load<'a>(rest_of_statement: &str, messages: impl IntoIterator<Item = &'a [u8]
     let table = Arc::new(Table::new(TableId(1), "t".into(), schema));
     let statement = Arc::new(CopyStatement::parse(&format!("COPY t {rest_of_statement}"))?);
     let settings = TxnSettings { max_row_bytes: 1000, ..TxnSettings::default() };
-    let mut loader = Loader::new(&statement, &table, &TimeZone::utc(), &settings)?;
+    let mut loader = CopyDecoder::new(&statement, &table, &TimeZone::utc(), &settings)?;
     for message in messages {
         loader.push(message);
         assert!(loader.load(false)?);
@@ -182,7 +182,7 @@ fn rows_a_second() {
         let statement = Arc::new(CopyStatement::parse(&format!("COPY orders FROM STDIN (FORMAT {format})")).unwrap());
         let time_one = |_| {
             let began = std::time::Instant::now();
-            let mut loader = Loader::new(&statement, &table, &TimeZone::utc(), &TxnSettings::default()).unwrap();
+            let mut loader = CopyDecoder::new(&statement, &table, &TimeZone::utc(), &TxnSettings::default()).unwrap();
             for message in data.as_bytes().chunks(64 << 10) {
                 loader.push(message);
                 while !loader.load(false).unwrap() {

@@ -1,6 +1,6 @@
 //! What a summary holds, apart from the query that first wanted it.
 //!
-//! A shape keeps some of the query's filters, groups the rows that pass by its *dimensions*, and has the query's
+//! A definition keeps some of the query's filters, groups the rows that pass by its *dimensions*, and has the query's
 //! measures. Every other step of the query is put off until the summary is read, so the columns that those steps need
 //! become dimensions:
 //!
@@ -42,16 +42,16 @@ pub enum StepRole {
     PutOff,
 }
 
-pub struct SummaryShape {
+pub struct SummaryDefinition {
     pub roles: Vec<StepRole>,
     /// Expressions of the scan's columns.
     pub dimensions: Vec<(Expr, ColumnType)>,
     pub measures: Arc<Measures>,
-    /// Equal only for shapes that make equal summaries of equal rows.
+    /// Equal only for definitions that make equal summaries of equal rows.
     pub name: Vec<u8>,
 }
 
-impl SummaryShape {
+impl SummaryDefinition {
     pub fn new(query: &ReusableAggregate, roles: Vec<StepRole>) -> Option<Self> {
         let ReusableAggregate { chain, grouping, measures, .. } = query;
         let schema = chain.scan().schema();
@@ -74,9 +74,9 @@ impl SummaryShape {
         for index in needed.into_iter().filter(|&index| index < columns.len()).sorted().dedup() {
             dimensions.push((Arc::new(Column::new(&columns[index].name, index)), columns[index].ty));
         }
-        let mut shape = Self { roles, dimensions, measures: measures.clone(), name: Vec::new() };
-        shape.name = shape.spell(query)?;
-        Some(shape)
+        let mut definition = Self { roles, dimensions, measures: measures.clone(), name: Vec::new() };
+        definition.name = definition.spell(query)?;
+        Some(definition)
     }
 
     /// Which dimension is this column of the scan.
@@ -87,7 +87,7 @@ impl SummaryShape {
     }
 
     /// Expressions are spelt as they would be sent to a worker, which is known to lose nothing. Columns go by id and
-    /// type, so no `ALTER` can confuse two shapes, and it does not matter what else the query reads.
+    /// type, so no `ALTER` can confuse two definitions, and it does not matter what else the query reads.
     fn spell(&self, ReusableAggregate { chain, time_zone, .. }: &ReusableAggregate) -> Option<Vec<u8>> {
         let columns = &chain.scan().spec().columns;
         let spell = |expr: &Expr| {

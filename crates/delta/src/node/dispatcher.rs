@@ -1,6 +1,6 @@
 //! Follows the log for a set of tablets, and dispatches each step to the mailboxes that it concerns.
 //!
-//! A follower keeps its own catalog, as of the last record that it read. It never decodes a row.
+//! A dispatcher keeps its own catalog, as of the last record that it read. It never decodes a row.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,16 +18,16 @@ use super::staged::StagedBatch;
 use super::workers::Workers;
 use crate::tablet::{BatchContext, DeltaTablet};
 
-/// Which tablets a follower holds.
+/// Which tablets a dispatcher holds.
 #[derive(Clone)]
-pub enum FollowerScope {
+pub enum DispatcherScope {
     /// Those that the catalog places on this node.
     Placed,
     /// Those that overlap these ranges: some wanted tablets, and their ancestors and descendants.
     Ranges(BTreeMap<TableId, Vec<HashRange>>),
 }
 
-impl FollowerScope {
+impl DispatcherScope {
     pub fn around<'a>(tablets: impl Iterator<Item = &'a Arc<catalog::Tablet>>) -> Self {
         let mut ranges = BTreeMap::<_, Vec<_>>::new();
         tablets.for_each(|tablet| ranges.entry(tablet.table).or_default().push(tablet.hashes));
@@ -43,9 +43,9 @@ impl FollowerScope {
     }
 }
 
-pub struct Follower {
+pub struct Dispatcher {
     node: Arc<DeltaState>,
-    scope: FollowerScope,
+    scope: DispatcherScope,
     purpose: Purpose,
     pub catalog: Catalog,
     pub through: Lsn,
@@ -81,7 +81,7 @@ impl Dispatch {
     }
 }
 
-/// A follower may be dropped in the middle of a feed, and mailboxes that it marked as scheduled must still be run.
+/// A dispatcher may be dropped in the middle of a feed, and mailboxes that it marked as scheduled must still be run.
 struct ScheduleOnDrop<'a> {
     workers: &'a Workers,
     dispatch: Dispatch,
@@ -94,11 +94,11 @@ impl Drop for ScheduleOnDrop<'_> {
     }
 }
 
-impl Follower {
+impl Dispatcher {
     /// Starts from a checkpoint, or without one from the log's beginning.
     pub async fn start(
         node: &Arc<DeltaState>,
-        scope: FollowerScope,
+        scope: DispatcherScope,
         purpose: Purpose,
         checkpoint: Option<&Checkpoint>,
     ) -> Result<Self> {
@@ -106,7 +106,7 @@ impl Follower {
             Some(checkpoint) => restore(node, checkpoint, purpose, |tablet| scope.holds(node, tablet)).await?,
             None => (node.genesis.clone(), BTreeMap::new()),
         };
-        let mut follower = Self {
+        let mut dispatcher = Self {
             node: node.clone(),
             scope,
             purpose,
@@ -118,8 +118,8 @@ impl Follower {
             staged: BTreeMap::new(),
             announced: BTreeMap::new(),
         };
-        follower.fetch_announced();
-        Ok(follower)
+        dispatcher.fetch_announced();
+        Ok(dispatcher)
     }
 
     /// Nothing older is needed, by a snapshot or by the open checkpoint.
@@ -135,7 +135,7 @@ impl Follower {
         in_scope.filter(|tablet| self.mailboxes.get(&tablet.id).is_none_or(|mailbox| mailbox.has_failed()))
     }
 
-    /// Takes the tablets that it lacks from a follower that is at the same LSN.
+    /// Takes the tablets that it lacks from a dispatcher that is at the same LSN.
     pub fn adopt(&mut self, mut other: Self) {
         assert_eq!(self.through, other.through, "a tablet must not miss or repeat a step");
         for mailbox in Vec::from_iter(self.missing().filter_map(|tablet| other.mailboxes.remove(&tablet.id))) {
@@ -145,7 +145,7 @@ impl Follower {
         self.fetch_announced();
     }
 
-    /// Dispatches the records up to `through`. They must be all those that follow the follower's own LSN.
+    /// Dispatches the records up to `through`. They must be all those that follow the dispatcher's own LSN.
     pub async fn advance(&mut self, records: Vec<Record>, through: Lsn) {
         let steps = records.iter().flat_map(|record| &record.steps);
         let bytes = steps.map(|step| if let Step::Write(batch) = step { batch.size_bytes() } else { 64 }).sum();
@@ -280,7 +280,7 @@ impl Follower {
         self.announced = self.catalog.jobs.values().map(|job| (job.id, self.indexes_of(job))).collect();
     }
 
-    /// Starts fetching the indexes of a job's output, if it is for one of this follower's tablets.
+    /// Starts fetching the indexes of a job's output, if it is for one of this dispatcher's tablets.
     fn indexes_of(&self, job: &Job) -> Vec<Arc<Download>> {
         let output = job.output.iter().filter(|_| self.mailboxes.contains_key(&job.tablet));
         output.flat_map(|output| &output.files).map(|file| self.node.indexes.want(&file.index)).collect()

@@ -1,6 +1,6 @@
 //! Derives a node's budgets from its memory limit.
 //!
-//! The shares of a query node add up to more than the whole, because they are seldom all full at once. When they are,
+//! The fractions of a query node add up to more than the whole, because they are seldom all full at once. When they are,
 //! the cache gives way to the others.
 
 use silt_core::catalog::Role;
@@ -23,7 +23,7 @@ impl MemoryLimit {
         cores.min((self.bytes() / BYTES_PER_CORE) as usize)
     }
 
-    /// Sets each budget of this role to its share. `cache_bytes` is `--cache-size`.
+    /// Sets each budget of this role to its fraction. `cache_bytes` is `--cache-size`.
     pub fn divide(self, role: Role, cache_bytes: Option<u64>, settings: &mut Settings) {
         match role {
             Role::Query => self.divide_query_node(cache_bytes, settings),
@@ -37,10 +37,10 @@ impl MemoryLimit {
         let Settings { cache, engine, txn, postgres, .. } = settings;
         let sixty_fourths = |count: u64| (self.bytes() - BASELINE_BYTES) / 64 * count;
 
-        let cache_share = sixty_fourths(36);
-        let cache_bytes = cache_bytes.unwrap_or(2 * cache_share);
-        cache.memory_bytes = cache_bytes.min(cache_share);
-        cache.disk_bytes = cache_bytes.saturating_sub(cache_share);
+        let most_in_memory = sixty_fourths(36);
+        let cache_bytes = cache_bytes.unwrap_or(2 * most_in_memory);
+        cache.memory_bytes = cache_bytes.min(most_in_memory);
+        cache.disk_bytes = cache_bytes.saturating_sub(most_in_memory);
         cache.disk_buffer_bytes = cache.disk_buffer_bytes.min(sixty_fourths(3));
         cache.in_flight_bytes = sixty_fourths(8);
 
@@ -86,7 +86,7 @@ mod tests {
     }
 
     #[test]
-    fn a_cache_beyond_its_share_goes_to_disk() {
+    fn a_cache_beyond_its_fraction_goes_to_disk() {
         let large = divided(Role::Query, 8, Some(20 * GIB)).cache;
         assert!((4 * GIB..5 * GIB).contains(&large.memory_bytes));
         assert_eq!(large.memory_bytes + large.disk_bytes, 20 * GIB);
