@@ -25,5 +25,5 @@ pub use ids::{
 };
 pub use key::{HashRange, KeyHash};
 pub use object::{Extent, ObjectName};
-pub use schema::{Column, ColumnDefault, ColumnType, Schema};
+pub use schema::{Column, ColumnDefault, ColumnType, HIDDEN_KEY, Schema};
 pub use value::{Class, Datum, Value};

@@ -2,12 +2,18 @@
 //!
 //! A part keeps the shape that it was written in. To read it under a later schema, match columns by id, take
 //! [`Column::backfill`] for those that it lacks, and [widen](ColumnType::widen) the rest.
+//!
+//! Every table has a key. One that was declared without a primary key has a *hidden key*: one more column, which is always
+//! the last. The columns that users see are therefore a prefix of the schema, and have the same indexes in both.
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Class, ColumnId, Datum, SchemaVersion, Value};
+
+/// The name of a hidden key's column. No other column may be given it.
+pub const HIDDEN_KEY: &str = "_silt_row";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ColumnType {
@@ -168,6 +174,27 @@ impl Schema {
         let key: Vec<_> = columns[..key_columns].iter().map(|column| column.id).collect();
         let next_column = ColumnId(columns.len() as u32 + 1);
         Self { version: SchemaVersion::ZERO, columns, next_column, order_by: key.clone(), key, version_column: None }
+    }
+
+    /// Gives a schema that has no key a hidden one. Its files are then sorted by that, which is the order of insertion.
+    pub fn add_hidden_key(&mut self) {
+        assert!(self.key.is_empty(), "a table has one key");
+        let id = self.next_column;
+        self.next_column = id.next();
+        self.columns.push(Column { nullable: false, ..Column::new(id, HIDDEN_KEY, ColumnType::Uuid) });
+        self.key = vec![id];
+        if self.order_by.is_empty() {
+            self.order_by = vec![id];
+        }
+    }
+
+    pub fn has_hidden_key(&self) -> bool {
+        self.columns.last().is_some_and(|last| last.name == HIDDEN_KEY && self.key == [last.id])
+    }
+
+    /// All the columns but a hidden key.
+    pub fn visible_columns(&self) -> &[Column] {
+        &self.columns[..self.columns.len() - usize::from(self.has_hidden_key())]
     }
 
     pub fn index_of(&self, id: ColumnId) -> Option<usize> {

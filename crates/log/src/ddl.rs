@@ -311,7 +311,7 @@ fn alter(catalog: &Catalog, table: &Table, alterations: &[Alteration]) -> Result
 fn alter_column(altered: &Table, schema: &mut Schema, alteration: &Alteration) -> Result<()> {
     let table = &altered.name;
     let find = |schema: &Schema, name: &str| {
-        schema.columns.iter().position(|column| column.name == name).ok_or_else(|| {
+        schema.visible_columns().iter().position(|column| column.name == name).ok_or_else(|| {
             let message = format!("column \"{name}\" of relation \"{table}\" does not exist");
             Error::invalid(SqlState::UNDEFINED_COLUMN, message)
         })
@@ -324,7 +324,8 @@ fn alter_column(altered: &Table, schema: &mut Schema, alteration: &Alteration) -
                 let message = format!("{table}.{}: a new NOT NULL column needs a default", column.name);
                 return Err(Error::invalid(SqlState::NOT_NULL_VIOLATION, message));
             }
-            schema.columns.push(Column { id: schema.next_column, ..column.clone() });
+            let end = schema.visible_columns().len();
+            schema.columns.insert(end, Column { id: schema.next_column, ..column.clone() });
             schema.next_column = schema.next_column.next();
         }
         Alteration::DropColumn { name, .. } => {
@@ -378,7 +379,7 @@ fn alter_column(altered: &Table, schema: &mut Schema, alteration: &Alteration) -
 
 /// Everything that the layers below take for granted about a schema.
 fn check_schema(table: &str, schema: &Schema) -> Result<()> {
-    if schema.columns.len() > MAX_COLUMNS {
+    if schema.visible_columns().len() > MAX_COLUMNS {
         let message = format!("{table}: a table can have at most {MAX_COLUMNS} columns");
         return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, message));
     }

@@ -11,6 +11,7 @@ use silt_core::{Column, ColumnDefault, Result, Value};
 
 use crate::table_write::TableWrite;
 use crate::values::assign::{self, OutputColumn};
+use crate::values::hidden_keys::HiddenKeys;
 use crate::values::literal::Bindings;
 use crate::values::rows::RowWriter;
 use crate::values::syntax;
@@ -29,6 +30,9 @@ pub(crate) async fn refill(
     if writer.is_full() {
         workspace.keep(write, writer.take_batch()).await?;
         tokio::task::yield_now().await;
+    }
+    if writer.lacks_hidden_keys() {
+        writer.hidden_keys = Some(HiddenKeys::new(&workspace.resources().host));
     }
     let count = (4 * writer.rows_ended).clamp(16, MAX_DRAW);
     for (column, values) in writer.drawn.iter_mut().filter(|(_, values)| values.is_empty()) {

@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
 use datafusion::arrow::datatypes::{Field, Schema as ArrowSchema};
 use datafusion::catalog::TableProvider;
 use datafusion::common::{Column as Name, JoinType, ScalarValue};
@@ -92,7 +92,23 @@ impl<'a> Overlay<'a> {
         if own.writes.is_empty() && snapshot.catalog().tables.get(&table.id) == Some(table) {
             return Ok(None);
         }
-        Ok(Some((table.name.clone(), self.provider(&own, table, snapshot, keys, memory).await?)))
+        let columns = table.schema.visible_columns();
+        Ok(Some((table.name.clone(), self.provider(&own, table, columns, snapshot, keys, memory).await?)))
+    }
+
+    /// A table with all its columns, a hidden key included.
+    pub async fn with_key(
+        &self,
+        table: &Arc<Table>,
+        snapshot: &ReadSnapshot,
+        memory: &Reservation,
+    ) -> Result<Arc<dyn TableProvider>> {
+        let own = self.own(self.writes.len(), table.id);
+        let is_as_stored = |stored: &Arc<Table>| stored.schema == table.schema && own.keeps_stored;
+        if own.writes.is_empty() && snapshot.catalog().tables.get(&table.id).is_some_and(is_as_stored) {
+            return SiltTable::provider_with_key(self.resources.engine.reader(), snapshot, table.id);
+        }
+        self.provider(&own, table, &table.schema.columns, snapshot, &KeySelection::All, memory).await
     }
 
     /// The rows of these keys after the first `steps`, in the schema of `table`.
@@ -235,11 +251,12 @@ impl<'a> Overlay<'a> {
         Ok(overlay)
     }
 
-    /// The stored rows whose keys are untouched, and then the transaction's own.
+    /// The stored rows whose keys are untouched, and then the transaction's own. `shown` is a prefix of the columns.
     async fn provider(
         &self,
         own: &OwnWrites<'_>,
         table: &Table,
+        shown: &[Column],
         snapshot: &ReadSnapshot,
         keys: &KeySelection,
         memory: &Reservation,
@@ -249,7 +266,8 @@ impl<'a> Overlay<'a> {
         // The map's own order differs from process to process, and a simulation must replay.
         let mut entries = Vec::from_iter(&overlay);
         entries.sort_unstable_by_key(|&(key, _)| key);
-        let own_rows = table_of(schema, &Vec::from_iter(entries.iter().filter_map(|(_, entry)| entry.row.clone())))?;
+        let own_rows =
+            table_of(shown, schema, &Vec::from_iter(entries.iter().filter_map(|(_, entry)| entry.row.clone())))?;
         let Some(stored) = snapshot.catalog().tables.get(&table.id).filter(|_| own.keeps_stored) else {
             return Ok(own_rows);
         };
@@ -258,9 +276,9 @@ impl<'a> Overlay<'a> {
         let classes: Vec<_> = key.iter().map(|column| column.ty.class()).collect();
         let key_row = |bytes: &Bytes| Ok(encoded(key::decode(&classes, bytes)?.iter().map(Value::as_datum)));
         let key_rows = entries.iter().map(|(key, _)| key_row(key)).collect::<Result<Vec<_>>>()?;
-        let own_keys = table_of(&Schema { columns: key.clone(), ..Schema::clone(schema) }, &key_rows)?;
+        let own_keys = table_of(&key, &Schema { columns: key.clone(), ..Schema::clone(schema) }, &key_rows)?;
 
-        let stored_rows = SiltTable::provider(self.resources.engine.reader(), snapshot, table.id)?;
+        let stored_rows = SiltTable::provider_with_key(self.resources.engine.reader(), snapshot, table.id)?;
         let as_altered =
             schema.columns.iter().map(|column| stored_column(column, &stored.schema)).collect::<Result<Vec<_>>>()?;
         let scan = |name: &str, provider| LogicalPlanBuilder::scan(name, provider_as_source(provider), None);
@@ -276,6 +294,7 @@ impl<'a> Overlay<'a> {
                     (key_of("altered"), key_of("changed")),
                     None,
                 )?
+                .project(shown.iter().map(|column| Expr::Column(Name::new(Some("altered"), &column.name))))?
                 .union(scan("own", own_rows)?.build()?)?
                 .build()
         };
@@ -329,21 +348,23 @@ fn stored_column(column: &Column, stored: &Schema) -> Result<Expr> {
     Ok(expr.alias(&column.name))
 }
 
-/// Encoded rows, for a query to read.
-pub(crate) fn table_of(schema: &Schema, rows: &[Bytes]) -> Result<Arc<dyn TableProvider>> {
-    let fields = schema.columns.iter().map(|column| Field::new(&column.name, arrow_type(column.ty), true));
+/// Encoded rows, for a query to read. `shown` is a prefix of the schema's columns.
+pub(crate) fn table_of(shown: &[Column], schema: &Schema, rows: &[Bytes]) -> Result<Arc<dyn TableProvider>> {
+    let fields = shown.iter().map(|column| Field::new(&column.name, arrow_type(column.ty), true));
     let fields = Arc::new(ArrowSchema::new(fields.collect::<Vec<_>>()));
     let batch = |rows: &[Bytes]| {
-        let mut builders: Vec<_> = schema.columns.iter().map(|column| VectorBuilder::new(column.ty.class())).collect();
+        let mut builders: Vec<_> = shown.iter().map(|column| VectorBuilder::new(column.ty.class())).collect();
         for row in rows {
             builders.iter_mut().zip(decoded(schema, row)?).for_each(|(builder, datum)| builder.push(datum));
         }
-        let arrays = builders.iter().zip(&schema.columns).map(|(builder, column)| builder.finish().to_arrow(column.ty));
-        RecordBatch::try_new(fields.clone(), arrays.collect::<Result<_>>()?).map_err(Error::internal)
+        let arrays = builders.iter().zip(shown).map(|(builder, column)| builder.finish().to_arrow(column.ty));
+        let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
+        RecordBatch::try_new_with_options(fields.clone(), arrays.collect::<Result<_>>()?, &options)
+            .map_err(Error::internal)
     };
     let batches = rows.chunks(BATCH_ROWS).map(batch).collect::<Result<_>>()?;
     let rows = MemTable::try_new(fields, vec![batches]).map_err(from_datafusion)?;
-    Ok(Arc::new(TypedRows { rows, types: schema.columns.iter().map(|column| column.ty).collect() }))
+    Ok(Arc::new(TypedRows { rows, types: shown.iter().map(|column| column.ty).collect() }))
 }
 
 /// The tables that a statement names, itself or through views. A `WITH` query of the same name counts too, harmlessly.

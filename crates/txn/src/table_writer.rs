@@ -52,6 +52,9 @@ impl<'a> TableWriter<'a> {
                 Ok((table, columns))
             })
             .await?;
+        if mode != WriteMode::Upsert {
+            syntax::require_key(&table, "changing rows by key")?;
+        }
         let needed = match mode {
             WriteMode::Upsert => Privileges::INSERT,
             WriteMode::PartialUpdate => Privileges::INSERT | Privileges::UPDATE,

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use datafusion::catalog::TableProvider;
 use datafusion::sql::sqlparser::ast;
 use futures::future::BoxFuture;
 use silt_core::access::{Privileges, RoleId};
@@ -249,6 +250,13 @@ impl Workspace {
         }
         self.overlay_memory = Some(memory);
         Ok(QueryScope { snapshot, catalog, substitutes, is_fresh: true })
+    }
+
+    /// A table with its hidden key, as the steps so far leave it. It is for the query whose scope was made last.
+    pub async fn table_with_key(&mut self, table: &Arc<Table>) -> Result<Arc<dyn TableProvider>> {
+        let snapshot = self.snapshot().await?;
+        let memory = self.overlay_memory.as_ref().expect("a query's scope is made first");
+        self.overlay().with_key(table, &snapshot, memory).await
     }
 
     /// Runs a query that sees the steps so far.

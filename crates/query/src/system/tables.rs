@@ -388,10 +388,14 @@ impl RowSource {
         for table in catalog.tables.values() {
             let (oid, schema) = (table_oid(table.id), &table.schema);
             let key = schema.key.iter().filter_map(|&id| Some(schema.index_of(id)? + 1)).join(",");
-            let (key, key_name) = (format!("{{{key}}}"), format!("{}_pkey", table.name));
+            let key = (!schema.has_hidden_key()).then(|| format!("{{{key}}}"));
+            let (key, options) = (key.as_deref(), options(table));
             let (owner, acl) = owner_and_acl(&catalog.access, &table.name);
-            rows.push(row![oid, &*table.name, "table", oid, &*key, options(table), none, owner, acl.as_deref()]);
-            rows.push(row![key_oid(table.id), key_name, "key", oid, key, none, none, owner, none]);
+            rows.push(row![oid, &*table.name, "table", oid, key, options.as_deref(), none, owner, acl.as_deref()]);
+            if key.is_some() {
+                let key_name = format!("{}_pkey", table.name);
+                rows.push(row![key_oid(table.id), key_name, "key", oid, key, none, none, owner, none]);
+            }
         }
         for (name, relation) in &catalog.names {
             if let Relation::View(view) = relation {
@@ -422,7 +426,7 @@ impl RowSource {
                 ]);
             };
         for table in self.scope.catalog.tables.values() {
-            for (at, column) in table.schema.columns.iter().enumerate() {
+            for (at, column) in table.schema.visible_columns().iter().enumerate() {
                 let key = table.schema.key.iter().position(|&id| id == column.id);
                 add(table_oid(table.id), &table.name, at, &column.name, column.ty.into(), Some((column, key)));
             }
@@ -453,8 +457,8 @@ fn owner_and_acl(access: &Access, name: &str) -> (u32, Option<String>) {
     (acl.owner.0, (!acl.grants.is_empty()).then(|| format!("{{{items}}}")))
 }
 
-/// As the text of an array.
-fn options(table: &Table) -> String {
+/// As the text of an array. A table that is sorted by a hidden key has none to show.
+fn options(table: &Table) -> Option<String> {
     let schema = &table.schema;
     let names = |ids: &[ColumnId]| {
         ids.iter()
@@ -463,7 +467,8 @@ fn options(table: &Table) -> String {
             .join(", ")
     };
     let version = schema.version_column.map(|id| format!(",\"version_column={}\"", names(&[id])));
-    format!("{{\"order_by={}\"{}}}", names(&schema.order_by), version.unwrap_or_default())
+    let is_shown = !schema.has_hidden_key() || schema.order_by != schema.key;
+    is_shown.then(|| format!("{{\"order_by={}\"{}}}", names(&schema.order_by), version.unwrap_or_default()))
 }
 
 fn default_text(column: &Column) -> Option<String> {

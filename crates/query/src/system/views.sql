@@ -8,7 +8,7 @@ FROM (VALUES (11, 'pg_catalog'), (2200, 'public'), (13000, 'information_schema')
 CREATE VIEW pg_catalog.pg_class AS
 SELECT oid, name AS relname, 2200::oid AS relnamespace, 0::oid AS reltype, 0::oid AS reloftype, owner_oid AS relowner,
        (CASE kind WHEN 'table' THEN 2 WHEN 'key' THEN 403 ELSE 0 END)::oid AS relam, 0::oid AS reltablespace,
-       0 AS relpages, -1::real AS reltuples, 0::oid AS reltoastrelid, kind = 'table' AS relhasindex,
+       0 AS relpages, -1::real AS reltuples, 0::oid AS reltoastrelid, kind = 'table' AND key IS NOT NULL AS relhasindex,
        false AS relisshared, 'p' AS relpersistence,
        CASE kind WHEN 'table' THEN 'r' WHEN 'key' THEN 'i' ELSE 'v' END AS relkind, 0::smallint AS relchecks,
        false AS relhasrules, false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity,
@@ -82,7 +82,8 @@ SELECT name, value AS setting, NULL::text AS unit FROM silt.settings;
 
 CREATE VIEW pg_catalog.pg_tables AS
 SELECT 'public' AS schemaname, name AS tablename, pg_get_userbyid(owner_oid) AS tableowner,
-       NULL::text AS tablespace, true AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
+       NULL::text AS tablespace, key IS NOT NULL AS hasindexes, false AS hasrules, false AS hastriggers,
+       false AS rowsecurity
 FROM silt.relations WHERE kind = 'table';
 
 CREATE VIEW pg_catalog.pg_views AS
@@ -136,7 +137,7 @@ CREATE VIEW information_schema.table_constraints AS
 SELECT current_database() AS constraint_catalog, 'public' AS constraint_schema, name || '_pkey' AS constraint_name,
        current_database() AS table_catalog, 'public' AS table_schema, name AS table_name,
        'PRIMARY KEY' AS constraint_type
-FROM silt.relations WHERE kind = 'table';
+FROM silt.relations WHERE kind = 'table' AND key IS NOT NULL;
 
 CREATE VIEW information_schema.key_column_usage AS
 SELECT current_database() AS constraint_catalog, 'public' AS constraint_schema,

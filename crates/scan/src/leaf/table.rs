@@ -12,7 +12,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use silt_core::catalog::{SortKeyRange, Table};
-use silt_core::{Result, TableId, Value};
+use silt_core::{Column, Result, TableId, Value};
 use silt_sql::error::to_datafusion;
 
 use super::condition::{Condition, ZoneMap};
@@ -44,16 +44,40 @@ pub struct SiltTable {
 impl SiltTable {
     /// The table as of `snapshot`, which stays pinned for as long as the provider lives.
     pub fn provider(reader: &TableReader, snapshot: &ReadSnapshot, table: TableId) -> Result<Arc<dyn TableProvider>> {
-        let table = snapshot.table(table)?.clone();
-        Ok(Arc::new(Self {
+        let table = snapshot.table(table)?;
+        Ok(Self::showing(table.schema.visible_columns(), table, reader, snapshot))
+    }
+
+    /// The same with its hidden key as a last column, if it has one. A statement that changes rows needs that.
+    pub fn provider_with_key(
+        reader: &TableReader,
+        snapshot: &ReadSnapshot,
+        table: TableId,
+    ) -> Result<Arc<dyn TableProvider>> {
+        let table = snapshot.table(table)?;
+        Ok(Self::showing(&table.schema.columns, table, reader, snapshot))
+    }
+
+    fn showing(
+        columns: &[Column],
+        table: &Arc<Table>,
+        reader: &TableReader,
+        snapshot: &ReadSnapshot,
+    ) -> Arc<dyn TableProvider> {
+        Arc::new(Self {
             reader: reader.clone(),
             snapshot: snapshot.clone(),
-            schema: arrow_schema_of(&table.schema.columns),
-            table,
+            schema: arrow_schema_of(columns),
+            table: table.clone(),
             pruned: Arc::default(),
             key_filters: Vec::new(),
             expected_rows: None,
-        }))
+        })
+    }
+
+    /// The columns that it shows.
+    pub fn columns(&self) -> &[Column] {
+        &self.table.schema.columns[..self.schema.fields().len()]
     }
 
     /// The same table, with the runtime filters and the row estimate that join planning found for one scan of it.
@@ -99,7 +123,7 @@ impl SiltTable {
         let Some(&sort_column) = schema.order_by.first().filter(|_| !spec.is_lookup()) else { return };
         let (low, high) = spec.condition.range_of(sort_column);
         let is_read = |index: &usize| projection.is_none_or(|indexes| indexes.contains(index));
-        let columns = (0..schema.columns.len()).filter(is_read).map(|index| schema.columns[index].id);
+        let columns = (0..self.columns().len()).filter(is_read).map(|index| schema.columns[index].id);
         self.reader.record_heat(self.table.id, &SortKeyRange::of_scan(low, high, spec.newest), columns);
     }
 
@@ -185,10 +209,10 @@ impl TableProvider for SiltTable {
         _limit: Option<usize>,
     ) -> DataFusionResult<Arc<dyn ExecutionPlan>> {
         let mut spec = ScanSpec::clone(&*self.prune(filters).await.map_err(to_datafusion)?);
-        let columns = &self.table.schema.columns;
+        let columns = self.columns();
         spec.columns = match projection {
             Some(indexes) => indexes.iter().map(|&index| columns[index].clone()).collect(),
-            None => columns.clone(),
+            None => columns.to_vec(),
         };
         spec.expected_rows = self.expected_rows;
         for (name, keys) in &self.key_filters {

@@ -9,7 +9,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use itertools::Itertools;
 use silt_core::error::SqlState;
-use silt_core::{Column, ColumnDefault, ColumnId, ColumnType, Error, Result, Schema, SchemaVersion, Value};
+use silt_core::{Column, ColumnDefault, ColumnId, ColumnType, Error, HIDDEN_KEY, Result, Schema, SchemaVersion, Value};
 use silt_log::{Alteration, Ddl};
 use silt_sql::types::declared::declared_type;
 use silt_sql::walk::walk_expressions;
@@ -44,14 +44,18 @@ pub(super) async fn create_table(
     for constraint in &create.constraints {
         keys.push(key_columns(constraint)?);
     }
-    let key = keys.into_iter().exactly_one().map_err(|_| {
-        Error::invalid(SqlState::INVALID_TABLE_DEFINITION, format!("{name} needs exactly one primary key"))
+    let key = keys.into_iter().at_most_one().map_err(|_| {
+        Error::invalid(SqlState::INVALID_TABLE_DEFINITION, format!("{name} cannot have more than one primary key"))
     })?;
     let next_column = ColumnId(columns.len() as u32 + 1);
-    let key = ids(&name, &columns, key)?;
+    let key = ids(&name, &columns, key.unwrap_or_default())?;
     let mut schema =
         Schema { version: SchemaVersion::ZERO, columns, next_column, order_by: key.clone(), key, version_column: None };
     let tablets = apply_options(&name, &create.table_options, &mut schema)?;
+    if schema.key.is_empty() {
+        refuse(schema.version_column.is_some(), "a version_column in a table with no primary key")?;
+        schema.add_hidden_key();
+    }
     for column in &mut schema.columns {
         column.nullable &= !schema.key.contains(&column.id) && schema.version_column != Some(column.id);
     }
@@ -200,9 +204,11 @@ async fn define_default(
 }
 
 fn column_name(ident: &ast::Ident) -> Result<String> {
-    let reserved =
-        || Error::invalid(SqlState::DUPLICATE_COLUMN, format!("{DELETED} is the name of COPY's pseudo-column"));
-    Some(syntax::name(ident)).filter(|name| name != DELETED).ok_or_else(reserved)
+    let name = syntax::name(ident);
+    if [DELETED, HIDDEN_KEY].contains(&name.as_str()) {
+        return Err(Error::invalid(SqlState::DUPLICATE_COLUMN, format!("{name} is the name of a system column")));
+    }
+    Ok(name)
 }
 
 /// Whether a `USING` says no more than the change of type does.

@@ -239,8 +239,13 @@ impl AsCreated<'_> {
 
     fn rewrite(&self, factor: &mut TableFactor) -> Result<()> {
         if let Some(alias) = self.alias_in(factor).filter(|_| !self.is_marked(factor)) {
-            let names =
-                self.before.schema.columns.iter().map(|column| format!("{0} AS {0}", quoted(&column.name))).join(", ");
+            let names = self
+                .before
+                .schema
+                .visible_columns()
+                .iter()
+                .map(|column| format!("{0} AS {0}", quoted(&column.name)))
+                .join(", ");
             let table = quoted(&self.before.name);
             let mark = quoted(Self::MARK);
             let alias = alias.map_or_else(|| format!("AS {table}"), ToString::to_string);

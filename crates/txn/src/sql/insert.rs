@@ -49,7 +49,7 @@ impl<'a> InsertTarget<'a> {
         let has_list = !insert.columns.is_empty();
         let columns = match has_list {
             true => syntax::columns(&table, insert.columns.iter().map(|name| syntax::parts(name).join(".")))?,
-            false => (0..table.schema.columns.len()).collect(),
+            false => (0..table.schema.visible_columns().len()).collect(),
         };
         let source = match insert.source.as_deref() {
             None => InsertSource::Values(vec![&[]]),

@@ -8,6 +8,7 @@ mod parameters;
 mod point;
 mod request;
 mod returning;
+mod target;
 mod update;
 
 use std::sync::Arc;

@@ -46,6 +46,7 @@ impl<'a> OnConflict<'a> {
         };
         clause.conflict_target.as_ref().map_or(Ok(()), |target| check_target(table, target))?;
         let OnConflictAction::DoUpdate(update) = &clause.action else { return Ok(Self::Nothing) };
+        syntax::require_key(table, "ON CONFLICT DO UPDATE")?;
         let schema = &table.schema;
         let is_key = |index: usize| schema.key.contains(&schema.columns[index].id);
         let is_copy = |&(index, expr): &(usize, &Expr)| match expr {
@@ -110,7 +111,9 @@ fn check_target(table: &Table, target: &ConflictTarget) -> Result<()> {
         }
     };
     let message = || format!("ON CONFLICT must name the primary key of {}", table.name);
-    is_key.then_some(()).ok_or_else(|| Error::invalid(SqlState::INVALID_COLUMN_REFERENCE, message()))
+    (is_key && !table.schema.has_hidden_key())
+        .then_some(())
+        .ok_or_else(|| Error::invalid(SqlState::INVALID_COLUMN_REFERENCE, message()))
 }
 
 /// Enough to decide any of a statement's keys again.
@@ -189,7 +192,7 @@ pub(super) async fn resolve(
         }
         workspace.keep(&mut write, inserts.finish(table.id, table.schema.version)).await?;
         if let Some(update) = update {
-            let proposed = (PROPOSED.to_owned(), overlay::table_of(&table.schema, &new_rows)?);
+            let proposed = (PROPOSED.to_owned(), overlay::table_of(&table.schema.columns, &table.schema, &new_rows)?);
             update_rows(workspace, update, &old_rows, Some(proposed), &mut write).await?;
         }
     }
@@ -198,7 +201,7 @@ pub(super) async fn resolve(
 
 /// An empty stand-in for `EXCLUDED`, to plan against.
 pub(super) fn no_proposed_rows(table: &Table) -> Result<overlay::Substitute> {
-    Ok((PROPOSED.to_owned(), overlay::table_of(&table.schema, &[])?))
+    Ok((PROPOSED.to_owned(), overlay::table_of(table.schema.visible_columns(), &table.schema, &[])?))
 }
 
 impl Redo for Resolution {

@@ -11,6 +11,7 @@ use silt_core::{Error, Result};
 use silt_sql::walk::walk_expressions_mut;
 
 use super::parameters::ParameterPlaces;
+use super::target;
 use crate::values::syntax;
 
 /// What a statement asks for.
@@ -86,6 +87,7 @@ impl<'a> UpdateRequest<'a> {
             }
         }
         places.queries.push(self.query(outputs)?);
+        places.substitutes.push(target::no_rows(&self.table)?);
         Ok(())
     }
 
@@ -95,11 +97,7 @@ impl<'a> UpdateRequest<'a> {
     }
 
     pub fn query(&self, outputs: Vec<Expr>) -> Result<ast::Query> {
-        let mut target = syntax::from(&self.table.name, &self.alias)?;
-        if let TableFactor::Table { name, .. } = &mut target.relation {
-            // A WITH query of the same name must not hide it.
-            name.0.insert(0, ast::ObjectNamePart::Identifier("public".into()));
-        }
+        let target = target::from(&self.table, &self.alias)?;
         let from = [target].into_iter().chain(self.others.iter().cloned()).collect();
         let mut query = ast::Query { with: self.with.cloned(), ..syntax::select(outputs, from, self.filter.clone()) };
         // The target now goes by an alias, which has no schema.

@@ -63,7 +63,8 @@ impl Returning {
     }
 
     pub fn substitute(&self, rows: &[Bytes]) -> Result<Substitute> {
-        Ok((WRITTEN.to_owned(), overlay::table_of(&self.table.schema, rows)?))
+        let schema = &self.table.schema;
+        Ok((WRITTEN.to_owned(), overlay::table_of(schema.visible_columns(), schema, rows)?))
     }
 }
 

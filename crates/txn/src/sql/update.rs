@@ -22,7 +22,7 @@ use silt_scan::reader::DeferredPin;
 use silt_scan::reader::ReadSnapshot;
 
 use super::request::UpdateRequest;
-use super::{Done, point};
+use super::{Done, point, target};
 use crate::buffer::KeySet;
 use crate::defaults::{self, Assigned, refill};
 use crate::overlay::{self, Substitute};
@@ -136,10 +136,13 @@ pub(super) async fn prepare(
     let mut bindings = bindings.clone();
     if !computes && request.filter.is_none() && request.others.is_empty() && request.with.is_none() {
         bindings.settings = bindings.settings.with_role(RoleId::ADMIN);
+    } else if table.schema.has_hidden_key() {
+        workspace.authorize(table, Privileges::SELECT).await?;
     }
     // So that the cost of a statement on one key does not grow with the transaction's other changes.
     let keys = point::keys_read(&query, request, &bindings);
-    let scope = workspace.scope_for(&query, &keys).await?;
+    let mut scope = workspace.scope_for(&query, &keys).await?;
+    scope.substitutes.extend(target::rows_with_key(workspace, table).await?);
     let is_promised = workspace.is_lone() && !request.is_given_rows;
     Ok(PreparedUpdate {
         _durable_pin: is_promised.then(|| workspace.resources().engine.reader().pin_durably(scope.snapshot.clone())),
@@ -168,7 +171,8 @@ pub(super) async fn update_rows(
         let mut query = update.query.clone();
         let mut scope = update.scope.clone();
         syntax::select_of(&mut query).from[0] = syntax::from(CHOSEN, &update.alias)?;
-        scope.substitutes.push((CHOSEN.to_owned(), overlay::table_of(&update.table.schema, rows)?));
+        let schema = &update.table.schema;
+        scope.substitutes.push((CHOSEN.to_owned(), overlay::table_of(&schema.columns, schema, rows)?));
         scope.substitutes.extend(other);
         write_back(workspace, update, query, &scope, write, &mut TableWrite::new(&update.table, None)).await?;
     }

@@ -11,6 +11,7 @@ use silt_core::{Class, ColumnDefault, ColumnType, Datum, Error, Result, Value, k
 use silt_sql::types::{TimeZone, input};
 
 use super::assign;
+use super::hidden_keys::HiddenKeys;
 use crate::TxnSettings;
 
 /// The pseudo-column of `COPY` that makes a row a delete.
@@ -25,6 +26,9 @@ pub(crate) struct RowWriter {
     required: Vec<usize>,
     /// Left-out columns whose default differs from row to row, and values drawn for them in advance.
     pub drawn: Vec<(usize, Vec<Value>)>,
+    /// Whether the table has a hidden key that the rows leave out.
+    makes_keys: bool,
+    pub hidden_keys: Option<HiddenKeys>,
 
     current: PartialRow,
     /// The values of constant defaults are set once, and their bytes stay at the front.
@@ -96,6 +100,8 @@ impl RowWriter {
             version: schema.version_column.and_then(|id| schema.index_of(id)),
             required: (0..count).filter(|&index| !schema.columns[index].nullable).collect(),
             drawn,
+            makes_keys: schema.has_hidden_key() && !given.contains(&(count - 1)),
+            hidden_keys: None,
             kept_bytes: current.bytes.len(),
             current,
             scratch: Vec::new(),
@@ -168,6 +174,9 @@ impl RowWriter {
         for (column, values) in &mut self.drawn {
             self.current.set(*column, values.pop().expect("defaults are drawn before each row").as_datum());
         }
+        if let Some(keys) = &mut self.hidden_keys {
+            self.current.set(self.current.values.len() - 1, Datum::Bytes(&keys.take()));
+        }
         self.refuse_nulls(self.required.iter().copied())?;
         self.row_bytes.clear();
         row::encode((0..self.current.values.len()).map(|column| self.current.get(column)), &mut self.row_bytes);
@@ -230,7 +239,12 @@ impl RowWriter {
     /// If so, [`refill`](crate::defaults::refill) must be called before the next row.
     #[inline]
     pub fn needs_refill(&self) -> bool {
-        self.is_full() || self.drawn.iter().any(|(_, values)| values.is_empty())
+        self.is_full() || self.lacks_hidden_keys() || self.drawn.iter().any(|(_, values)| values.is_empty())
+    }
+
+    #[inline]
+    pub fn lacks_hidden_keys(&self) -> bool {
+        self.makes_keys && self.hidden_keys.is_none()
     }
 
     pub fn take_batch(&mut self) -> Batch {

@@ -18,6 +18,12 @@ pub(crate) fn unsupported(feature: impl std::fmt::Display) -> Error {
     Error::unsupported(format!("{feature} is not supported"))
 }
 
+/// Refuses a feature that names rows by their keys, if the table has no primary key.
+pub(crate) fn require_key(table: &Table, feature: &str) -> Result<()> {
+    let refusal = || Error::unsupported(format!("{feature} needs a primary key, and {} has none", table.name));
+    if table.schema.has_hidden_key() { Err(refusal()) } else { Ok(()) }
+}
+
 pub(crate) fn syntax_error(message: impl ToString) -> Error {
     Error::invalid(SqlState::SYNTAX_ERROR, message)
 }
@@ -53,7 +59,7 @@ pub(crate) fn table(catalog: &Catalog, name: &str) -> Result<Arc<Table>> {
 
 /// A column's index.
 pub(crate) fn column(table: &Table, name: &str) -> Result<usize> {
-    table.schema.columns.iter().position(|column| column.name == name).ok_or_else(|| {
+    table.schema.visible_columns().iter().position(|column| column.name == name).ok_or_else(|| {
         let message = format!("column \"{name}\" of relation \"{}\" does not exist", table.name);
         Error::invalid(SqlState::UNDEFINED_COLUMN, message)
     })
@@ -64,7 +70,7 @@ pub(crate) fn columns(table: &Table, names: impl IntoIterator<Item = impl AsRef<
     for name in names {
         // They usually come in the table's order.
         let (name, next) = (name.as_ref(), indexes.last().map_or(0, |last| last + 1));
-        let is_next = table.schema.columns.get(next).is_some_and(|column| column.name == name);
+        let is_next = table.schema.visible_columns().get(next).is_some_and(|column| column.name == name);
         let index = if is_next { next } else { column(table, name)? };
         if indexes.contains(&index) {
             let message = format!("column \"{name}\" of relation \"{}\" is given more than once", table.name);

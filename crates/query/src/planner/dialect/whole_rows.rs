@@ -21,7 +21,7 @@ use datafusion::sql::sqlparser::ast::{
     Value, Visitor, VisitorMut,
 };
 use itertools::Itertools;
-use silt_core::{Error, Result};
+use silt_core::{Error, HIDDEN_KEY, Result};
 use silt_sql::walk::{walk, walk_mut};
 
 use super::rows;
@@ -186,8 +186,15 @@ impl References<'_> {
         self.own.iter().any(|column| column.table.as_ref() == Some(&table)).then_some(table)
     }
 
+    /// The target of an `UPDATE` or a `DELETE` shows its hidden key, which is still no part of its rows.
+    fn hidden_key_of(&self, table: &str) -> Option<Expr> {
+        let is_it = |column: &&Visible| column.table.as_deref() == Some(table) && column.name == HIDDEN_KEY;
+        self.own.iter().find(is_it).map(|column| column.expr.clone())
+    }
+
     fn columns_of(&self, table: &str) -> Result<Vec<Expr>> {
-        let columns = self.own.iter().filter(|column| column.table.as_deref() == Some(table));
+        let columns =
+            self.own.iter().filter(|column| column.table.as_deref() == Some(table) && column.name != HIDDEN_KEY);
         if !columns.clone().map(|column| &column.name).all_unique() {
             return Err(Error::unsupported(format!(
                 "the row of \"{table}\" is no value, as its columns' names repeat"
@@ -281,12 +288,13 @@ fn add_rows(joins: &mut TableWithJoins, references: &References<'_>) -> Result<(
         let columns = references.columns_of(&table)?;
         let added = [(Expr::Tuple(columns.clone()), ROW_COLUMN), (Expr::value(Value::Boolean(true)), PRESENCE_COLUMN)];
         let added = added.map(|(expr, name)| SelectItem::ExprWithAlias { expr, alias: quoted(name) });
+        let columns = columns.into_iter().chain(references.hidden_key_of(&table));
         let mut inner = factor.clone();
         let lateral =
             if let TableFactor::Derived { lateral, .. } = &mut inner { std::mem::take(lateral) } else { false };
         *factor = TableFactor::Derived {
             lateral,
-            subquery: select_from(columns.into_iter().map(SelectItem::UnnamedExpr).chain(added).collect(), inner)?,
+            subquery: select_from(columns.map(SelectItem::UnnamedExpr).chain(added).collect(), inner)?,
             alias: Some(TableAlias { explicit: true, name: quoted(table), columns: Vec::new(), at: None }),
             sample: None,
         };

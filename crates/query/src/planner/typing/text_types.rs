@@ -28,6 +28,7 @@ use silt_core::catalog::Catalog;
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error};
 
+use silt_scan::leaf::SiltTable;
 use silt_sql::error::to_datafusion;
 use silt_sql::functions::casts::{TO_JSON, TO_JSONB};
 use silt_sql::functions::json::build::EMBEDDED;
@@ -160,6 +161,9 @@ impl Resolver<'_> {
         let provider = source_as_provider(&scan.source).ok();
         if let Some(rows) = provider.as_ref().and_then(|provider| provider.downcast_ref::<TypedRows>()) {
             return rows.types.iter().map(|&ty| Some(ty).filter(is_special)).collect();
+        }
+        if let Some(table) = provider.as_ref().and_then(|provider| provider.downcast_ref::<SiltTable>()) {
+            return table.columns().iter().map(|column| Some(column.ty).filter(is_special)).collect();
         }
         if provider.is_some_and(|provider| provider.is::<CteWorkTable>()) {
             return self

@@ -127,11 +127,12 @@ impl CopyDecoder {
     ) -> Result<Self> {
         let names = &statement.columns;
         let given = match names.is_empty() {
-            true => (0..table.schema.columns.len()).collect(),
+            true => (0..table.schema.visible_columns().len()).collect(),
             false => syntax::columns(table, names.iter().filter(|&name| name != DELETED))?,
         };
         let mut columns: Vec<_> = given.iter().copied().map(Some).collect();
         if let Some(field) = names.iter().position(|name| name == DELETED) {
+            syntax::require_key(table, DELETED)?;
             columns.insert(field, None);
         }
         let row = CopyRow { writer: RowWriter::new(table, &given, zone, settings), columns, is_deleted: false };

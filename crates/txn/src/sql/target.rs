@@ -1,0 +1,43 @@
+//! How the query of a statement that changes rows names its target table.
+//!
+//! Such a query must return each row's key. A hidden key is no column of the table as queries see it, so the target is then
+//! another relation, which has that column too. Any other mention of the table in the statement is left as it is. The engine
+//! does not know whose rows that relation has, so the statement must check the `SELECT` privilege itself.
+
+use std::sync::Arc;
+
+use datafusion::sql::sqlparser::ast::{self, TableFactor, TableWithJoins};
+use silt_core::Result;
+use silt_core::catalog::Table;
+
+use crate::overlay::{self, Substitute};
+use crate::values::syntax;
+use crate::workspace::Workspace;
+
+const KEYED: &str = "keyed rows";
+
+/// The target, for a `FROM`.
+pub(super) fn from(table: &Table, alias: &str) -> Result<TableWithJoins> {
+    if table.schema.has_hidden_key() {
+        return syntax::from(KEYED, alias);
+    }
+    let mut target = syntax::from(&table.name, alias)?;
+    if let TableFactor::Table { name, .. } = &mut target.relation {
+        // A WITH query of the same name must not hide it.
+        name.0.insert(0, ast::ObjectNamePart::Identifier("public".into()));
+    }
+    Ok(target)
+}
+
+/// What must be added to the scope of a query that uses [`from`].
+pub(super) async fn rows_with_key(workspace: &mut Workspace, table: &Arc<Table>) -> Result<Option<Substitute>> {
+    if !table.schema.has_hidden_key() {
+        return Ok(None);
+    }
+    Ok(Some((KEYED.to_owned(), workspace.table_with_key(table).await?)))
+}
+
+/// An empty stand-in for that, to plan against.
+pub(super) fn no_rows(table: &Table) -> Result<Substitute> {
+    Ok((KEYED.to_owned(), overlay::table_of(&table.schema.columns, &table.schema, &[])?))
+}
