@@ -10,7 +10,7 @@ import argparse
 
 # Fitted at 100 million rows and 400,000 changes a second.
 PARQUET_BYTES_A_ROW = 93
-LOG_BYTES_A_CHANGE = 106
+LOG_BYTES_A_CHANGE = 83
 UPLOADED_BYTES_A_CHANGE = 306
 PUTS_A_MILLION_CHANGES = 58
 GETS_A_MILLION_CHANGES = 169
@@ -72,7 +72,7 @@ def size(rows, changes, dashboards, query_nodes, query_cores, delta_nodes):
         "query cores busy, %": 100 * (dashboards * seconds + cores["txn"]) / fleet_cores,
         "dashboards a second, saturated": (fleet_cores - cores["txn"]) / seconds,
         "the log, MB/s": changes * LOG_BYTES_A_CHANGE / 1e6,
-        "its leader sends, MB/s": (2 + delta_nodes) * changes * LOG_BYTES_A_CHANGE / 1e6,
+        "the busiest log node sends, MB/s": max(2, delta_nodes / 2) * changes * LOG_BYTES_A_CHANGE / 1e6,
         "uploads, MB/s": changes * UPLOADED_BYTES_A_CHANGE / 1e6,
         "PUTs a second": puts,
         "GETs a second": gets,

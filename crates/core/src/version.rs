@@ -27,7 +27,8 @@ use crate::{Error, Result};
 /// 3. The catalog has the rosters of the query nodes, and `cluster.json` has the memory of its nodes.
 /// 4. The catalog has a heat map.
 /// 5. The catalog has roles and privileges, and a transaction names its role. Key indexes have page directories.
-pub const DATA_VERSION: u16 = 5;
+/// 6. The body of a proposal is compressed with Zstandard.
+pub const DATA_VERSION: u16 = 6;
 
 /// The version of the messages between nodes. It need not be raised together with [`DATA_VERSION`].
 pub const PROTOCOL_VERSION: u16 = 7;

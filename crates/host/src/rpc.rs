@@ -166,7 +166,13 @@ impl Routes {
     {
         let state = state.clone();
         let epoch = self.epoch.clone();
+        let calls = metrics::counter!("silt_rpc_calls_total", "method" => R::METHOD);
+        let request_bytes = metrics::counter!("silt_rpc_request_bytes_total", "method" => R::METHOD);
+        let reply_bytes = metrics::counter!("silt_rpc_reply_bytes_total", "method" => R::METHOD);
         let handler = move |bytes: Bytes| {
+            calls.increment(1);
+            request_bytes.increment(bytes.len() as u64);
+            let reply_bytes = reply_bytes.clone();
             let handling = decode::<(Option<Epoch>, R)>(&bytes).and_then(|(theirs, request)| {
                 if let (Some(&ours), Some(theirs)) = (epoch.get(), theirs) {
                     same_epoch(ours, theirs)?;
@@ -178,7 +184,9 @@ impl Routes {
                     Ok(handling) => handling.await,
                     Err(error) => Err(error),
                 };
-                encode(&reply)
+                let reply = encode(&reply);
+                reply_bytes.increment(reply.len() as u64);
+                reply
             }
             .boxed()
         };

@@ -14,6 +14,7 @@
 mod access;
 mod client;
 mod commit_delay;
+mod compression;
 pub mod ddl;
 pub mod maintenance;
 mod messages;

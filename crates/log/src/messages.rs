@@ -1,5 +1,5 @@
-//! The requests that clients send to log nodes. Any node answers [`Watch`] and [`Follow`], and only the leader answers
-//! the rest.
+//! The requests that clients send to log nodes. Any node answers [`Watch`], [`DownloadCatalog`] and [`Follow`], and only the
+//! leader answers the rest.
 //!
 //! A `Retry` error means that the request did nothing, and may be sent again, perhaps to another leader.
 
@@ -11,7 +11,7 @@ use silt_core::{Epoch, Lsn, NodeName, TableId, UnixMillis};
 use silt_host::rpc::{Lane, Request};
 
 use crate::proposal::{Decision, Proposal, Reply};
-use crate::snapshot::SnapshotUpdate;
+use crate::snapshot::{PackedSnapshot, SnapshotUpdate};
 use crate::{CheckpointState, CommitDelay, Conflict, LockId, ReadSet, Report, Reports, SourcePosition, StagingId};
 
 macro_rules! requests {
@@ -32,6 +32,7 @@ pub(crate) use requests;
 
 requests! {
     Watch: "log.watch" on Quick -> ClusterView;
+    DownloadCatalog: "log.download" on Bulk -> PackedSnapshot;
     Follow: "log.follow" on Bulk -> Option<FeedPage>;
     GetSnapshot: "log.read" on Quick -> SnapshotUpdate;
     Propose: "log.propose" on Bulk -> Proposed;
@@ -47,11 +48,13 @@ requests! {
     GetCatalog: "log.catalog" on Bulk -> Arc<Catalog>;
 }
 
-/// A long poll, which ends early once the node knows of a later leader or a later catalog.
+/// A long poll, which ends early once the node knows of a later leader, or has edits that the sender wants.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Watch {
-    pub term: u64,
-    pub known: Option<Lsn>,
+    /// The term of the latest leader that the sender knows of. Without one, the node answers at once.
+    pub term: Option<u64>,
+    /// If the sender wants the catalog's edits from this node, the LSN that it has reached.
+    pub edits_after: Option<Lsn>,
     /// The sender cannot reach the leader of `term`.
     pub is_stranded: bool,
 }
@@ -62,8 +65,17 @@ pub(crate) struct ClusterView {
     pub leader: Option<Leader>,
     /// The addresses of all the log nodes.
     pub addresses: Vec<String>,
-    pub update: SnapshotUpdate,
+    /// How far this node has applied the log.
+    pub applied: Lsn,
+    /// It has applied no edit later than this.
+    pub last_edit: Lsn,
+    /// Present if the sender wanted edits.
+    pub update: Option<SnapshotUpdate>,
 }
+
+/// Asks for a node's latest snapshot, with the whole catalog. Unlike [`GetSnapshot`], it may be stale.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct DownloadCatalog;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Leader {

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! header   an id, and transactions whose batches are reduced to (table, schema, key hashes, size)
-//! body     the changes of all those batches, end to end, in one LZ4 block
+//! body     the changes of all those batches, end to end, compressed together
 //! ```
 //!
 //! The client encodes a proposal and a delta node decodes it. Log nodes read only the header and pass the body on
@@ -17,6 +17,7 @@ use silt_core::change::{Batch, KeyHashes};
 use silt_core::envelope::{Format, Payload};
 use silt_core::{Error, KeyHash, Lsn, Result, SchemaVersion, TableId, UnixMillis};
 
+use crate::compression::{compress, decompress};
 use crate::{Accepted, CommitRequest, Maintenance, Op, Outcome, ReadSet, Record, SourcePosition, StagingId, Step};
 
 /// A header has a version of its own, because log nodes copy it untouched into entries of whatever version they write.
@@ -25,8 +26,6 @@ use crate::{Accepted, CommitRequest, Maintenance, Op, Outcome, ReadSet, Record, 
 pub(crate) const HEADER: Format = Format { name: "a proposal's header", magic: *b"\x80\x00PH" };
 /// Roughly what the delta spends on a row beyond its bytes: an index entry and a tombstone.
 const ROW_OVERHEAD_BYTES: u64 = 16;
-/// LZ4 cannot shrink anything more than this.
-const MAX_COMPRESSION: usize = 256;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Proposal {
@@ -141,8 +140,8 @@ impl ProposalBuilder {
     pub fn body(self) -> Bytes {
         match &self.0[..] {
             [] => Bytes::new(),
-            [only] => lz4_flex::compress(only).into(),
-            many => lz4_flex::compress(&many.concat()).into(),
+            [only] => compress(only),
+            many => compress(&many.concat()),
         }
     }
 }
@@ -188,13 +187,7 @@ impl Proposal {
     fn batches(&self) -> Result<Vec<Batch>> {
         let command = self.header()?.command;
         let size_bytes: usize = command.batch_headers().map(|batch_header| batch_header.changes_bytes as usize).sum();
-        let mut changes = Bytes::new();
-        if size_bytes > 0 && size_bytes <= self.body.len() * MAX_COMPRESSION {
-            changes = lz4_flex::decompress(&self.body, size_bytes).map_err(Error::corrupt)?.into();
-        }
-        if changes.len() != size_bytes {
-            return Err(Error::corrupt("a proposal's body does not match its header"));
-        }
+        let mut changes = decompress(&self.body, size_bytes).map_err(|error| error.context("a proposal's body"))?;
         let batch = |batch_header: &BatchHeader| Batch {
             table: batch_header.table,
             schema: batch_header.schema,

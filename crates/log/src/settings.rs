@@ -54,6 +54,9 @@ silt_core::settings! {
         pub retention_bytes: u64 = 128 * MIB,
         /// About how much of the log is sent in one message, to a delta node or to another log node.
         pub message_bytes: u64 = 4 * MIB,
+        /// Delta nodes read the log from the leader, which has it soonest, while they need no more than this between
+        /// them. Above it they read from the other log nodes.
+        pub leader_feed_bytes_per_second: u64 = 96 * MIB,
 
         /// These are read only when the cluster is created, and never change afterwards.
         pub bootstrap: Limits = Limits::default(),

@@ -1,12 +1,16 @@
 //! The catalog at one LSN, and how a copy of it is brought up to date.
 
+use std::mem::replace;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Catalog, Edit};
-use silt_core::{Lsn, TableId, TabletId};
+use silt_core::{Error, Lsn, Result, TableId, TabletId};
+
+use crate::compression::{compress, decompress, plain_size};
 
 /// An MVCC snapshot: one LSN for all tables, with the catalog as of that LSN. It is cheap to clone.
 #[derive(Clone, Debug)]
@@ -42,8 +46,9 @@ impl Snapshot {
         if update.lsn <= self.lsn {
             return;
         }
+        let last_writes = update.last_writes.unpack(update.lsn);
         match update.catalog {
-            CatalogUpdate::Whole(catalog) => *self = Self::new(update.lsn, catalog, update.last_writes),
+            CatalogUpdate::Whole(catalog) => *self = Self::new(update.lsn, catalog, last_writes),
             CatalogUpdate::Edits(edits) => {
                 for (lsn, edit) in edits.iter().filter(|(lsn, _)| *lsn > self.lsn) {
                     Arc::make_mut(&mut self.catalog).apply(*lsn, edit);
@@ -51,7 +56,7 @@ impl Snapshot {
                         self.last_writes.remove(table);
                     }
                 }
-                self.last_writes.extend(update.last_writes);
+                self.last_writes.extend(last_writes);
                 self.lsn = update.lsn;
             }
         }
@@ -69,7 +74,52 @@ fn changed<'a, K: Ord + Copy, V: PartialEq>(old: &'a OrdMap<K, V>, new: &'a OrdM
 pub(crate) struct SnapshotUpdate {
     pub lsn: Lsn,
     pub catalog: CatalogUpdate,
-    pub last_writes: Vec<(TableId, Lsn)>,
+    pub last_writes: LastWrites,
+}
+
+/// Some tables, each with its last write.
+///
+/// A stream to thousands of tables puts hundreds of them in every snapshot that the leader sends. So each is stored as
+/// two small differences, which take a byte or two apiece: from the table before it, and from the update's LSN.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LastWrites(Vec<(u32, u64)>);
+
+impl LastWrites {
+    /// The tables must be in order, and no write may be later than `lsn`.
+    pub fn pack(writes: Vec<(TableId, Lsn)>, lsn: Lsn) -> Self {
+        let mut previous = 0;
+        let differences = |(table, last): (TableId, Lsn)| (table.0 - replace(&mut previous, table.0), lsn.0 - last.0);
+        Self(writes.into_iter().map(differences).collect())
+    }
+
+    fn unpack(self, lsn: Lsn) -> impl Iterator<Item = (TableId, Lsn)> {
+        self.0.into_iter().scan(0_u32, move |table, (gap, age)| {
+            *table = table.saturating_add(gap);
+            Some((TableId(*table), Lsn(lsn.0.saturating_sub(age))))
+        })
+    }
+}
+
+/// A whole snapshot, compressed for the nodes that are starting. It is cheap to clone.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct PackedSnapshot(Bytes);
+
+impl PackedSnapshot {
+    /// The update must have the whole catalog.
+    pub fn pack(whole: &SnapshotUpdate) -> Self {
+        Self(compress(&postcard::to_io(whole, Vec::new()).expect("writing to memory cannot fail")))
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.0.len() as u64
+    }
+
+    pub fn unpack(&self) -> Result<Snapshot> {
+        let plain = decompress(&self.0, plain_size(&self.0)?)?;
+        let SnapshotUpdate { lsn, catalog, last_writes } = postcard::from_bytes(&plain).map_err(Error::corrupt)?;
+        let CatalogUpdate::Whole(catalog) = catalog else { return Err(Error::corrupt("a snapshot has no catalog")) };
+        Ok(Snapshot::new(lsn, catalog, last_writes.unpack(lsn)))
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -30,6 +30,7 @@ struct NetworkState {
     extra_delays: BTreeMap<String, Duration>,
     limited_links: BTreeMap<String, Arc<LimitedLink>>,
     loss: f64,
+    replied_bytes: BTreeMap<String, u64>,
 }
 
 /// The way in to one machine, which carries one reply at a time.
@@ -58,6 +59,7 @@ impl MemoryNetwork {
             extra_delays,
             limited_links,
             loss: 0.0,
+            replied_bytes: BTreeMap::new(),
         })))
     }
 
@@ -125,6 +127,11 @@ impl MemoryNetwork {
         self.0.lock().loss = loss;
     }
 
+    /// The size of all the replies that `address` has sent since this was last called for it.
+    pub fn take_replied_bytes(&self, address: &str) -> u64 {
+        self.0.lock().replied_bytes.remove(address).unwrap_or(0)
+    }
+
     /// Carries one message. `None` is silence.
     async fn carry(&self, from: &str, to: &str) -> Option<Result<(), CallError>> {
         let (delay, lost) = {
@@ -181,6 +188,8 @@ impl Network for Endpoint {
                 },
             };
             drop(routes);
+            *network.0.lock().replied_bytes.entry(to.clone()).or_default() +=
+                answer.as_ref().map_or(0, Bytes::len) as u64;
             if let (Lane::Bulk, Ok(reply)) = (lane, &answer) {
                 tokio::select! {
                     biased;

@@ -4,6 +4,8 @@
 //! trips: concurrent snapshots share one read, and concurrent transactions share one proposal.
 //!
 //! - [`link`] knows the leader, and gets one request to it.
+//! - [`watch`] keeps up with the leader and the catalog.
+//! - [`feed`] reads the committed entries, and [`routing`] chooses the follower to read from.
 //! - [`commit`] does group commit.
 //! - [`stager`] sends ahead the transactions that are too large for one entry.
 //! - [`table_locks`] makes a table's other writers wait.
@@ -12,30 +14,32 @@
 
 mod commit;
 mod durable_pins;
+mod feed;
 mod incoming;
 mod link;
+mod routing;
 mod search;
 mod stager;
 mod table_locks;
+mod watch;
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::OptionFuture;
 use parking_lot::Mutex;
-use silt_core::catalog::Catalog;
+use silt_core::catalog::{Catalog, Member, MemberState};
 use silt_core::{Error, Lsn, NodeName, Result};
 use silt_host::Host;
 use silt_host::stall::waiting_for;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
-use tokio_util::task::AbortOnDropHandle;
 
 use self::commit::GroupCommitter;
 pub use self::durable_pins::DurablePin;
 use self::durable_pins::HeldPins;
+use self::feed::{FeedReader, ReadAhead};
 pub use self::incoming::Incoming;
 use self::incoming::IncomingTotals;
 use self::link::LeaderLink;
@@ -43,10 +47,9 @@ pub use self::stager::Stager;
 use self::stager::Stagings;
 pub use self::table_locks::TableLock;
 use crate::commit_delay::{CommitDelay, GroupQueue};
-use crate::messages::{FeedPage, GetCatalog, GetCheckpointState, GetReports, GetSnapshot, GetSources, IsResend};
+use crate::messages::{GetCatalog, GetCheckpointState, GetReports, GetSnapshot, GetSources, IsResend};
 use crate::{
-    Accepted, CheckpointState, Feed, FoldEverything, LogSettings, Maintenance, Report, Reports, Snapshot,
-    SourcePosition,
+    Accepted, CheckpointState, FoldEverything, LogSettings, Maintenance, Report, Reports, Snapshot, SourcePosition,
 };
 
 const MAX_FOLD_WAIT: Duration = Duration::from_secs(30 * 60);
@@ -66,17 +69,16 @@ struct ClientState {
     stagings: Arc<Stagings>,
     incoming: Arc<IncomingTotals>,
     durable_pins: Arc<HeldPins>,
+    feed: Arc<FeedReader>,
     read_ahead: Mutex<Option<ReadAhead>>,
     _tasks: JoinSet<()>,
 }
 
-/// A request in flight for the page of the feed after an LSN.
-type ReadAhead = (Lsn, AbortOnDropHandle<Result<Option<FeedPage>>>);
-
 impl LogClient {
     /// Waits until one of the log nodes at `join` answers, and enters its epoch.
     pub async fn connect(host: &Host, join: &[String], settings: LogSettings) -> Self {
-        let link = Arc::new(LeaderLink::connect(host.clone(), join, settings).await);
+        let (view, snapshot) = watch::first_contact(host, join).await;
+        let link = Arc::new(LeaderLink::new(host.clone(), settings, view, snapshot));
         let (readers, waiting) = GroupQueue::new(link.settings.commit_delay);
         let (group_committer, committing) = GroupCommitter::start(link.clone());
         let stagings = Arc::<Stagings>::default();
@@ -87,6 +89,7 @@ impl LogClient {
         tasks.spawn(stagings.clone().renew_stagings(link.clone()));
 
         Self(Arc::new(ClientState {
+            feed: Arc::new(FeedReader::new(link.clone())),
             link,
             readers,
             group_committer,
@@ -127,8 +130,9 @@ impl LogClient {
         self.link().latest()
     }
 
-    /// The latest catalog that this node has heard of, within milliseconds of each edit.
-    pub fn watch(&self) -> watch::Receiver<Arc<Catalog>> {
+    /// The latest catalog that this node has heard of, within milliseconds of each edit. In a cluster of
+    /// hundreds of nodes, it is about a tenth of a second.
+    pub fn watch(&self) -> tokio::sync::watch::Receiver<Arc<Catalog>> {
         self.link().catalog.subscribe()
     }
 
@@ -141,27 +145,6 @@ impl LogClient {
     fn describe_leader(&self) -> String {
         self.leader()
             .map_or_else(|| "the log, which has no leader".to_owned(), |name| format!("the log's leader {name}"))
-    }
-
-    /// Returns the records after this LSN. It waits a little if there are none yet.
-    pub async fn follow(&self, after: Lsn) -> Result<Feed> {
-        let ahead = self.0.read_ahead.lock().take_if(|(from, _)| *from == after);
-        let page = match OptionFuture::from(ahead.map(|(_, fetch)| fetch)).await {
-            Some(Ok(Ok(page))) => page,
-            _ => self.link().follow(after).await?,
-        };
-        let Some(FeedPage { entries, through, committed }) = page else { return Ok(Feed::Truncated) };
-        if through < committed {
-            // The caller is behind, so fetch the next page now. The network would otherwise be idle while this one is
-            // decoded and dispatched.
-            let link = self.0.link.clone();
-            let fetch = AbortOnDropHandle::new(tokio::spawn(async move { link.follow(through).await }));
-            *self.0.read_ahead.lock() = Some((through, fetch));
-        }
-        let size_bytes = entries.iter().map(|entry| entry.proposal.size_bytes()).sum();
-        let unpack = move || entries.iter().map(|it| it.proposal.record(it.lsn, it.at, &it.decisions)).collect();
-        let records: Result<_> = self.link().compute(size_bytes, unpack).await;
-        Ok(Feed::Records { records: records?, through, committed })
     }
 
     /// Proposes a maintenance command. When this returns, [`Self::watch`] may not show its edits yet.
@@ -206,7 +189,9 @@ impl LogClient {
         loop {
             leader.mark_unchanged();
             let mut report = Report { incoming: self.0.incoming.largest(), ..report() };
-            report.ended_pins = self.0.durable_pins.ended(&report.member.name, &self.latest().catalog);
+            let catalog = self.latest().catalog;
+            report.ended_pins = self.0.durable_pins.ended(&report.member.name, &catalog);
+            self.link().routing.lock().rank = rank_among_peers(&catalog, &report.member);
             // A heartbeat is neither retried nor awaited for long, because the next one is fresher.
             timeout(settings.down_after / 2, self.link().try_leader(&report)).await.ok();
             timeout(settings.report_interval, leader.changed()).await.ok();
@@ -229,6 +214,11 @@ impl LogClient {
         }
         Ok(())
     }
+}
+
+/// How many running nodes of the same role come before this one in the catalog.
+fn rank_among_peers(catalog: &Catalog, me: &Member) -> usize {
+    catalog.members_with(me.role).filter(|peer| peer.name < me.name && peer.state != MemberState::Down).count()
 }
 
 /// Serves all the waiting callers with one read. A read must start after its caller asked, so a caller that arrives

@@ -26,7 +26,7 @@ use super::raft::{LogId, RaftEntry, Types, genesis, snapshot_meta};
 use super::wal::Wal;
 use crate::messages::{Decided, FeedPage};
 use crate::proposal::{BatchHeader, Command, Reply};
-use crate::snapshot::{CatalogUpdate, SnapshotUpdate};
+use crate::snapshot::{CatalogUpdate, LastWrites, SnapshotUpdate};
 use crate::{LogSettings, StateMachine};
 
 pub(super) const IMAGE: Format = Format { name: "the state machine's snapshot", magic: *b"SLDG" };
@@ -122,7 +122,8 @@ impl Applied {
             Some((edits, known)) => (CatalogUpdate::Edits(edits), known),
             None => (CatalogUpdate::Whole(state.catalog().clone()), Lsn::ZERO),
         };
-        SnapshotUpdate { lsn: state.lsn(), catalog, last_writes: state.written_since(since) }
+        let last_writes = LastWrites::pack(state.written_since(since), state.lsn());
+        SnapshotUpdate { lsn: state.lsn(), catalog, last_writes }
     }
 
     fn apply(&mut self, entry: RaftEntry) -> Result<Option<Reply>> {

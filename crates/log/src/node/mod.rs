@@ -6,6 +6,7 @@
 
 mod applier;
 mod cluster;
+mod downloads;
 #[cfg(test)]
 mod formats;
 mod handover;
@@ -36,6 +37,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::applier::{Applier, StateImage};
 use self::cluster::IdentityFile;
+use self::downloads::Downloads;
 use self::leader::Leadership;
 use self::peers::Peer;
 use self::raft::{Append, Types, VoterId};
@@ -44,7 +46,7 @@ use self::runtime::seeded;
 use self::stall::Stall;
 use self::wal::Wal;
 use crate::commit_delay::{CommitDelay, GroupQueue};
-use crate::messages::{ClusterView, FeedPage, Follow, Leader, Watch};
+use crate::messages::{ClusterView, DownloadCatalog, FeedPage, Follow, Leader, Watch};
 use crate::settings::BUDGET_ENTRIES;
 use crate::settings::POLL_WAIT;
 use crate::{LogClient, LogSettings, Report};
@@ -80,6 +82,7 @@ struct Voting {
     raft: Raft,
     appends: mpsc::Sender<(Append, CommitDelay)>,
     applier: Applier,
+    downloads: Downloads,
     floor: Floor,
     /// The term and voter id of the leader, if there is one.
     leader: watch::Sender<Option<(u64, VoterId)>>,
@@ -109,6 +112,7 @@ impl LogNode {
         routes.on(&node, recovery::answer);
         routes.on(&node, |node, watch| async move { node.voting()?.watch(watch).await });
         routes.on(&node, |node, follow| async move { node.voting()?.follow(follow).await });
+        routes.on(&node, |node, _: DownloadCatalog| async move { Ok(node.voting()?.download().await) });
         peers::serve(&node, routes);
         leader::serve(&node, routes);
         let running = StopOnDrop(node.clone());
@@ -209,6 +213,7 @@ impl LogNodeState {
             raft: raft.map_err(Error::internal)?,
             appends,
             applier,
+            downloads: Downloads::default(),
             floor,
             leader: watch::Sender::default(),
             heard_term: watch::Sender::default(),
@@ -275,17 +280,17 @@ impl LogNodeState {
 }
 
 impl Voting {
-    async fn watch(&self, Watch { term, known, is_stranded }: Watch) -> Result<ClusterView> {
+    async fn watch(&self, Watch { term, edits_after, is_stranded }: Watch) -> Result<ClusterView> {
         if is_stranded {
             *self.heard_stranded.write() = Some(Instant::now());
         }
-        if let Some(known) = known {
+        if let Some(term) = term {
             let mut leader = self.leader.subscribe();
             let mut last_edit = self.applier.last_edit();
             tokio::select! {
                 biased;
                 _ = leader.wait_for(|leader| leader.is_some_and(|(latest, _)| latest > term)) => {}
-                _ = last_edit.wait_for(|last_edit| *last_edit > known) => {}
+                _ = last_edit.wait_for(|last_edit| edits_after.is_some_and(|known| *last_edit > known)) => {}
                 () = sleep(POLL_WAIT) => {}
             }
         }
@@ -295,7 +300,15 @@ impl Voting {
             Leader { term, name: voter.name.clone(), address: voter.claim.address.clone() }
         });
         let addresses = cluster.voters.into_iter().map(|voter| voter.claim.address).collect();
-        Ok(ClusterView { epoch: cluster.epoch, leader, addresses, update: self.applier.applied().update(known) })
+        let applied = self.applier.applied();
+        Ok(ClusterView {
+            epoch: cluster.epoch,
+            leader,
+            addresses,
+            applied: applied.state().lsn(),
+            last_edit: applied.history.last_edit(),
+            update: edits_after.map(|known| applied.update(Some(known))),
+        })
     }
 
     async fn follow(&self, Follow { after }: Follow) -> Result<Option<FeedPage>> {

@@ -2,6 +2,7 @@
 
 mod admission;
 mod harness;
+mod many_clients;
 mod random_faults;
 mod recovery;
 mod serving;

@@ -90,19 +90,16 @@ pub(super) fn serve(node: &Arc<LogNodeState>, routes: &mut Routes) {
     });
     routes.on(node, |node, GetSnapshot { known }| async move {
         let LeaderContext { node: voting, leadership } = node.voting()?.lead()?;
-        voting.confirm(leadership.term, &leadership.reads).await?;
-        Ok(voting.applier.applied().update(Some(known)))
+        voting.read(leadership.term, &leadership.reads, |applied| applied.update(Some(known))).await
     });
     routes.on(node, |node, _: GetSources| async move {
         let LeaderContext { node: voting, leadership } = node.voting()?.lead()?;
-        voting.confirm(leadership.term, &leadership.reads).await?;
-        let state = voting.applier.applied().state().clone();
+        let state = voting.read(leadership.term, &leadership.reads, |applied| applied.state().clone()).await?;
         Ok(state.sources())
     });
     routes.on(node, |node, IsResend(source)| async move {
         let LeaderContext { node: voting, leadership } = node.voting()?.lead()?;
-        voting.confirm(leadership.term, &leadership.reads).await?;
-        Ok(voting.applier.applied().state().is_resend(&source))
+        voting.read(leadership.term, &leadership.reads, |applied| applied.state().is_resend(&source)).await
     });
     routes.on(node, |node, GetCatalog(at)| async move { node.voting()?.lead()?.node.applier.applied().catalog_at(at) });
     routes.on(node, |node, GetCheckpointState(lsn)| async move {

@@ -4,6 +4,9 @@
 //! is past its own, then no later leader had committed anything when the read arrived. So everything that anyone could
 //! have seen is either in its state machine, or is a commit that it has announced to a follower and is about to apply.
 //!
+//! The state is read before that round, and not after it. Either would be correct, but the older LSN has had a round
+//! trip in which to reach the delta nodes, so the query seldom has to wait for them.
+//!
 //! openraft would do this with a round of heartbeats, whose replies wait for the followers' disks. A term is in memory.
 
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -14,6 +17,7 @@ use silt_core::{Error, Result};
 use tokio::time::sleep;
 
 use crate::node::Voting;
+use crate::node::applier::Applied;
 use crate::node::raft::VoterId;
 
 /// The voters who answered last time are asked first, and the rest only after this.
@@ -34,9 +38,11 @@ struct Round {
 }
 
 impl Voting {
-    /// The state machine must already have applied an entry of `term`, which this node leads.
-    pub(super) async fn confirm(&self, term: u64, rounds: &Rounds) -> Result<()> {
+    /// A linearizable read. The state machine must already have applied an entry of `term`, which this node leads.
+    pub(super) async fn read<T>(&self, term: u64, rounds: &Rounds, read: impl FnOnce(&Applied) -> T) -> Result<T> {
         let announced = self.peers.announced_commit();
+        self.applier.last_applied().wait_for(|applied| applied.index >= announced).await.ok();
+        let value = read(&self.applier.applied());
         let too_early = rounds.started.load(Ordering::SeqCst);
         let mut last = rounds.last.lock().await;
         if last.number <= too_early {
@@ -47,9 +53,7 @@ impl Voting {
         if !last.confirmed {
             return Err(Error::retry("the log's leader cannot reach a quorum"));
         }
-        drop(last);
-        self.applier.last_applied().wait_for(|applied| applied.index >= announced).await.ok();
-        Ok(())
+        Ok(value)
     }
 
     /// Returns the voters that confirm the term, or `None` if they do not make a majority with this node.

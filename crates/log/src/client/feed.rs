@@ -1,0 +1,173 @@
+//! Reads the feed, from the leader while that is cheap and otherwise from a follower.
+//!
+//! The leader has each entry a few milliseconds sooner, and a query waits until the delta nodes have its snapshot. But
+//! each delta node takes a whole copy of the log, over the link that replication needs. So a reader turns to a
+//! [follower](super::routing) when the delta nodes together need more than `log.leader_feed_bytes_per_second`, and
+//! whenever it has a backlog. The second rule relieves a leader whose link is too slow to reach that rate.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::OptionFuture;
+use parking_lot::Mutex;
+use silt_core::catalog::{MemberState, Role};
+use silt_core::{Lsn, Result};
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::LogClient;
+use super::link::{CALL_MARGIN, LeaderLink};
+use crate::Feed;
+use crate::messages::{FeedPage, Follow};
+use crate::settings::POLL_WAIT;
+
+/// The most that is added to the deadline for a page, on a slow link.
+const MAX_EXTRA_WAIT: Duration = Duration::from_secs(30);
+/// The period over which the feed's rate is measured.
+const RATE_PERIOD: Duration = Duration::from_secs(1);
+/// A reader stays with the followers for this long after it last had a reason to.
+const STAY: Duration = Duration::from_secs(2);
+
+pub(super) struct FeedReader {
+    link: Arc<LeaderLink>,
+    load: Mutex<FeedLoad>,
+}
+
+/// A request in flight for the page after an LSN.
+pub(super) type ReadAhead = (Lsn, AbortOnDropHandle<Result<Feed>>);
+
+/// What decides whether the feed is read from the leader or from a follower.
+#[derive(Clone, Copy)]
+struct FeedLoad {
+    /// When the present period began, and the bytes that have arrived in it.
+    period: (Instant, u64),
+    /// When the feed was last too fast for the leader, or this reader last had a backlog.
+    last_heavy: Option<Instant>,
+    /// When a follower last failed to supply a page. The leader is then asked, so that the reader does not wait for
+    /// one silent follower after another.
+    last_failure: Option<Instant>,
+    /// How much longer than usual a page may take, because the last was slow to arrive. With a fixed deadline, no page
+    /// at all would cross a link below some speed.
+    extra_wait: Duration,
+    /// How long the last page took if it was full, and otherwise zero. The next is likely to take as long.
+    full_page_time: Duration,
+}
+
+impl LogClient {
+    /// Returns the records after this LSN. It waits a little if there are none yet.
+    pub async fn follow(&self, after: Lsn) -> Result<Feed> {
+        let ahead = self.0.read_ahead.lock().take_if(|(from, _)| *from == after);
+        let feed = match OptionFuture::from(ahead.map(|(_, fetch)| fetch)).await {
+            Some(Ok(Ok(feed))) => feed,
+            _ => self.0.feed.read(after).await?,
+        };
+        if let Feed::Records { through, committed, .. } = feed
+            && through < committed
+        {
+            // The caller is behind, so fetch the next page now. The network would otherwise be idle while this one is
+            // dispatched.
+            let reader = self.0.feed.clone();
+            let fetch = AbortOnDropHandle::new(tokio::spawn(async move { reader.read(through).await }));
+            *self.0.read_ahead.lock() = Some((through, fetch));
+        }
+        Ok(feed)
+    }
+}
+
+impl FeedReader {
+    pub fn new(link: Arc<LeaderLink>) -> Self {
+        let period = (Instant::now(), 0);
+        let load = FeedLoad {
+            period,
+            last_heavy: None,
+            last_failure: None,
+            extra_wait: Duration::ZERO,
+            full_page_time: Duration::ZERO,
+        };
+        Self { link, load: Mutex::new(load) }
+    }
+
+    async fn read(&self, after: Lsn) -> Result<Feed> {
+        let asked = Instant::now();
+        let page = match self.ask_a_follower(after).await {
+            Some(page) => Some(page),
+            None => self.ask_the_leader(after).await?,
+        };
+        let Some(FeedPage { entries, through, committed }) = page else { return Ok(Feed::Truncated) };
+        let size_bytes = entries.iter().map(|entry| entry.proposal.size_bytes()).sum();
+        self.note_page(size_bytes, through < committed, asked.elapsed());
+        let unpack = move || entries.iter().map(|it| it.proposal.record(it.lsn, it.at, &it.decisions)).collect();
+        let records: Result<_> = self.link.compute(size_bytes, unpack).await;
+        Ok(Feed::Records { records: records?, through, committed })
+    }
+
+    fn note_page(&self, size_bytes: u64, has_backlog: bool, took: Duration) {
+        let mut load = self.load.lock();
+        load.full_page_time = if has_backlog { took.min(MAX_EXTRA_WAIT) } else { Duration::ZERO };
+        load.period.1 += size_bytes;
+        let (began, period_bytes) = load.period;
+        let mut is_heavy = has_backlog;
+        if began.elapsed() >= RATE_PERIOD {
+            let catalog = self.link.latest().catalog;
+            let readers = catalog.members_with(Role::Delta).filter(|it| it.state != MemberState::Down).count();
+            let bytes_per_second = (readers as u64 * period_bytes) as f64 / began.elapsed().as_secs_f64();
+            is_heavy |= bytes_per_second > self.link.settings.leader_feed_bytes_per_second as f64;
+            load.period = (Instant::now(), 0);
+        }
+        if is_heavy {
+            load.last_heavy = Some(Instant::now());
+        }
+    }
+
+    async fn ask_a_follower(&self, after: Lsn) -> Option<FeedPage> {
+        let FeedLoad { last_heavy, last_failure, extra_wait, full_page_time, .. } = *self.load.lock();
+        let has_just_failed = last_failure.is_some_and(|at| at.elapsed() < POLL_WAIT);
+        // A reader on a very slow link takes too little to burden the leader.
+        if last_heavy?.elapsed() > STAY || has_just_failed || !extra_wait.is_zero() {
+            return None;
+        }
+        let leader = self.link.leader_address();
+        let follower = self.link.routing.lock().follower(leader.as_deref())?.to_owned();
+        // A follower with nothing new keeps the request for `POLL_WAIT`, so one that is behind also times out.
+        let wait = POLL_WAIT + 2 * full_page_time;
+        let page = self.link.host.rpc.call(&follower, &Follow { after }, wait).await.ok().flatten();
+        match &page {
+            Some(page) => self.link.routing.lock().hear(&follower, page.committed),
+            None => {
+                self.link.routing.lock().avoid(&follower);
+                self.load.lock().last_failure = Some(Instant::now());
+            }
+        }
+        page
+    }
+
+    /// Another node stands in for the leader while that is out of touch.
+    async fn ask_the_leader(&self, after: Lsn) -> Result<Option<FeedPage>> {
+        let link = &self.link;
+        let request = Follow { after };
+        let began = Instant::now();
+        loop {
+            let wait = POLL_WAIT + CALL_MARGIN + self.load.lock().extra_wait;
+            let asked = Instant::now();
+            let leader = link.leader_address();
+            let stand_in = link.routing.lock().stand_in(leader.as_deref()).map(str::to_owned);
+            let result = match &stand_in {
+                Some(address) => link.host.rpc.call(address, &request, wait).await,
+                None => link.try_leader_within(&request, wait).await,
+            };
+            // A timeout suggests a slow link only if the same node goes on answering polls, which are small.
+            let source = stand_in.or(leader);
+            if result.is_ok() || source.as_ref().is_some_and(|address| link.routing.lock().is_answering(address)) {
+                self.load.lock().extra_wait = asked.elapsed().saturating_sub(2 * POLL_WAIT).min(MAX_EXTRA_WAIT);
+            }
+            match result {
+                Err(_) if began.elapsed() < link.request_timeout() => {
+                    // A node may answer polls and yet be unable to read its disk, so try another next.
+                    source.inspect(|address| link.routing.lock().lose_touch(address));
+                    link.pause().await;
+                }
+                result => return Ok(result?),
+            }
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! The compression of proposals' bodies, and of the catalog that a starting node downloads.
+//!
+//! Every byte of a body crosses the network once for each log node and each delta node, and is synced three times. So
+//! it is worth Zstandard's entropy coding, which also shrinks digits and identifiers that never repeat.
+
+use std::cell::RefCell;
+
+use bytes::Bytes;
+use silt_core::{Error, Result};
+use zstd::bulk::{Compressor, Decompressor};
+use zstd::zstd_safe::{MAGICNUMBER, get_frame_content_size};
+
+/// The fastest level that codes literals by their frequency.
+const LEVEL: i32 = 1;
+/// Neither format can shrink anything more than this, so damaged input cannot ask for unbounded memory.
+const MAX_ZSTD_RATIO: usize = 32 << 10;
+const MAX_LZ4_RATIO: usize = 256;
+
+thread_local! {
+    // Most bodies are so small that setting these up would cost as much as using them.
+    static COMPRESSOR: RefCell<Compressor<'static>> = Compressor::new(LEVEL).expect("the level exists").into();
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+pub(crate) fn compress(plain: &[u8]) -> Bytes {
+    COMPRESSOR.with_borrow_mut(|it| it.compress(plain)).expect("writing to memory cannot fail").into()
+}
+
+/// The size that the output of [`compress`] says it will have when it is decompressed.
+pub(crate) fn plain_size(compressed: &[u8]) -> Result<usize> {
+    let size_bytes = get_frame_content_size(compressed).ok().flatten();
+    size_bytes.map(|it| it as usize).ok_or_else(|| Error::corrupt("compressed data does not begin with its size"))
+}
+
+/// Fails unless the result has exactly `size_bytes`.
+///
+/// Earlier builds wrote a body as an LZ4 block. No such block begins with Zstandard's magic number, because it would
+/// then refer to bytes before its own start.
+pub(crate) fn decompress(compressed: &[u8], size_bytes: usize) -> Result<Bytes> {
+    let is_zstd = compressed.starts_with(&MAGICNUMBER.to_le_bytes());
+    let max_ratio = if is_zstd { MAX_ZSTD_RATIO } else { MAX_LZ4_RATIO };
+    let plain = if size_bytes == 0 || size_bytes > compressed.len() * max_ratio {
+        Vec::new()
+    } else if is_zstd {
+        DECOMPRESSOR.with_borrow_mut(|it| it.decompress(compressed, size_bytes)).map_err(Error::corrupt)?
+    } else {
+        lz4_flex::decompress(compressed, size_bytes).map_err(Error::corrupt)?
+    };
+    if plain.len() != size_bytes {
+        return Err(Error::corrupt(format!("compressed data does not have the {size_bytes} bytes that it should")));
+    }
+    Ok(plain.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn both_formats_are_read_but_only_at_their_true_size() {
+        let zstd_inside = compress(&[7; 1000]).to_vec();
+        for plain in [b"a".to_vec(), vec![0; 4 << 20], zstd_inside] {
+            assert_eq!(plain_size(&compress(&plain)), Ok(plain.len()));
+            for compressed in [compress(&plain).to_vec(), lz4_flex::compress(&plain)] {
+                assert_eq!(decompress(&compressed, plain.len()).unwrap(), plain);
+                assert!(decompress(&compressed, plain.len() + 1).is_err());
+                assert!(decompress(&compressed, usize::MAX).is_err());
+            }
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! What grows with the number of nodes must not cross the leader's link.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use silt_core::catalog::{Member, MemberState, Role};
+use silt_core::{KeyHash, Lsn};
+use silt_log::{LogClient, LogSettings, Maintenance, Report};
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::harness::*;
+
+const KEYS_PER_WRITE: u64 = 200;
+
+/// A client that sends heartbeats, and so is in the catalog.
+async fn join(cluster: &Cluster, name: String, role: Role) -> (LogClient, AbortOnDropHandle<()>) {
+    let client = cluster.client(&name).await;
+    let reporter = client.clone();
+    let report = async move { match reporter.keep_reporting(|| Report::new(member(&name, role, &name))).await {} };
+    (client, AbortOnDropHandle::new(tokio::spawn(report)))
+}
+
+/// What the leader and each follower have replied since the last call.
+async fn replied_bytes(cluster: &Cluster) -> [u64; 3] {
+    cluster.roles().await.map(|node| cluster.world.network.take_replied_bytes(&cluster.addresses[node]))
+}
+
+/// Text that does not compress well.
+fn noise(seed: u64, size_bytes: u64) -> String {
+    (0..size_bytes / 16).map(|it| format!("{:016x}", KeyHash::of(&(seed << 32 | it).to_le_bytes()).0)).collect()
+}
+
+/// Adds about 8 kB to the catalog, and returns the LSN of the edit.
+async fn edit(client: &LogClient, number: u64) -> Lsn {
+    let bulky = Member { state: MemberState::Down, ..member(&format!("m{number}"), Role::Query, &noise(number, 8000)) };
+    client.propose(Maintenance::PutMember(bulky)).await.unwrap().lsn
+}
+
+/// Writes a few hundred kilobytes a second for five seconds, and returns once every reader has them all.
+async fn stream(writer: &LogClient, readers: &[(LogClient, AbortOnDropHandle<()>)]) {
+    let start = writer.snapshot().await.unwrap().lsn;
+    let writing = async {
+        for round in 0..250 {
+            let keys = (0..KEYS_PER_WRITE).map(|key| KeyHash::of(&(round * KEYS_PER_WRITE + key).to_le_bytes()).0);
+            tokio::join!(writer.commit(upsert(TABLE, keys)), sleep(Duration::from_millis(20))).0.unwrap();
+        }
+    };
+    let reading = join_all(readers.iter().map(|(reader, _)| records(reader, start, Lsn(start.0 + 250))));
+    for read in tokio::join!(writing, reading).1 {
+        assert_eq!(keys(&read).len() as u64, 250 * KEYS_PER_WRITE);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_heavy_feed_is_shared_by_the_followers_that_keep_up() {
+    let settings = LogSettings { leader_feed_bytes_per_second: 500_000, ..LogSettings::default() };
+    let (cluster, writer) = Cluster::start(1, settings).await;
+    let mut readers = vec![join(&cluster, "delta-0".into(), Role::Delta).await];
+    sleep(secs(1)).await;
+    stream(&writer, &readers).await;
+    let [leader, one, other] = replied_bytes(&cluster).await;
+    assert!(leader > 10 * (one + other), "one reader is no burden to the leader: {leader}, {one}, {other}");
+
+    readers.extend(join_all((1..4).map(|number| join(&cluster, format!("delta-{number}"), Role::Delta))).await);
+    sleep(secs(1)).await;
+    stream(&writer, &readers).await;
+    replied_bytes(&cluster).await;
+    stream(&writer, &readers).await;
+    let [leader, one, other] = replied_bytes(&cluster).await;
+    assert!(10 * leader < one.min(other) && one.max(other) < one.min(other) * 5 / 4, "{leader}, {one}, {other}");
+
+    let [_, slow, _] = cluster.roles().await;
+    cluster.world.network.set_extra_delay(&cluster.addresses[slow], Duration::from_millis(150));
+    stream(&writer, &readers).await;
+    replied_bytes(&cluster).await;
+    stream(&writer, &readers).await;
+    let [leader, slow, other] = replied_bytes(&cluster).await;
+    assert!(10 * (leader + slow) < other, "{leader}, {slow}, {other}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fleet_gets_one_copy_each_of_the_catalog_and_its_edits_from_the_followers() {
+    const NODES: u64 = 40;
+    let (cluster, admin) = Cluster::start(2, LogSettings::default()).await;
+    join_all((0..50).map(|number| edit(&admin, number))).await;
+    sleep(secs(1)).await;
+    replied_bytes(&cluster).await;
+    let fleet = join_all((0..NODES).map(|number| join(&cluster, format!("query-{number}"), Role::Query))).await;
+    sleep(secs(2)).await;
+    let [leader, one, other] = replied_bytes(&cluster).await;
+    assert!(10 * leader < one + other && one + other < NODES * 50 * 8000, "{leader}, {one}, {other}");
+
+    let mut last = Lsn::ZERO;
+    for number in 50..150 {
+        last = edit(&admin, number).await;
+        sleep(Duration::from_millis(30)).await;
+    }
+    sleep(Duration::from_millis(200)).await;
+    assert!(fleet.iter().all(|(node, _)| node.latest().lsn >= last));
+    let [leader, one, other] = replied_bytes(&cluster).await;
+    assert!(4 * leader < one + other && one + other < NODES * 100 * 8000 * 3 / 2, "{leader}, {one}, {other}");
+
+    // Both followers go on answering, but one of them learns nothing more.
+    let [leader, stale, _] = cluster.roles().await;
+    cluster.cut(leader, stale);
+    let last = edit(&admin, 150).await;
+    let all_have_it = eventually("the edit", || fleet.iter().all(|(node, _)| node.latest().lsn >= last));
+    timeout(secs(1), all_have_it).await.expect("a stale follower held back an edit");
+}
