@@ -10,6 +10,9 @@ through `Replay`. A query that a judge cannot be held to has a comment that says
     # Both differ: a sum of integers has 64 bits here.
 
 A mark on a query that does agree is an error too.
+
+A file that says that all its records are PostgreSQL's is held to PostgreSQL alone, and more strictly: every statement is
+sent as it is written, and must give the same count or the same SQLSTATE.
 """
 
 import argparse
@@ -27,6 +30,7 @@ from replay import Replay, in_commit_order
 FILES = Path(__file__).parents[2] / "crates/silt/tests/sql"
 # Errors of other classes are about the statement's form, or about what Silt allows.
 IS_JUDGED = re.compile(r"query |statement error \(2[12]...\) SELECT")
+IS_EXACT = "# Every record of this file is also what PostgreSQL does"
 
 
 @dataclasses.dataclass
@@ -73,7 +77,25 @@ def objection(record, judge):
     return None if not fails and len(written) == len(found) and all(map(is_same, written, found)) else str(rows)
 
 
+def exact_verdicts(path, judge):
+    for record in records(path):
+        try:
+            if record.header.startswith("query"):
+                found = objection(record, judge)
+            else:
+                count = judge.run(record.sql).rowcount
+                found = None if record.header in ("statement ok", f"statement count {count}") else f"a count of {count}"
+        except Refusal as refusal:
+            found = None if record.header == f"statement error ({refusal.args[0].sqlstate})" else str(refusal)
+        if found is not None:
+            print(f"{record.place}: {record.sql}\n  written: {record.rows or record.header}\n  found:   {found}\n")
+        yield "agree" if found is None else "wrong"
+
+
 def verdicts(path, judge):
+    if IS_EXACT in path.read_text():
+        yield from exact_verdicts(path, judge) if isinstance(judge, PostgreSQL) else ()
+        return
     replay = Replay(judge)
     for record in in_commit_order(records(path)):
         if re.match("statement (ok|count)", record.header):

@@ -10,6 +10,7 @@ pub mod envelope;
 pub mod error;
 pub mod ids;
 pub mod key;
+pub mod names;
 pub mod object;
 pub mod row;
 pub mod schema;
@@ -24,6 +25,7 @@ pub use ids::{
     UnixMillis,
 };
 pub use key::{HashRange, KeyHash};
+pub use names::RelationName;
 pub use object::{Extent, ObjectName};
 pub use schema::{Column, ColumnDefault, ColumnType, HIDDEN_KEY, Schema};
 pub use value::{Class, Datum, Value};

@@ -114,7 +114,12 @@ impl Stream {
             let (ints, texts, tablets) = if id == BIG.0 { (11, 8, tablets) } else { (5, 1, 1) };
             let schema = Arc::new(Schema::new(&[vec![("n", BigInt); ints], vec![("s", Text); texts]].concat(), 1));
             let replicas = vec![vec!["delta".into()]; tablets];
-            stream.edit(Edit::CreateTable { table: TableId(id), name: id.to_string(), schema, replicas });
+            stream.edit(Edit::CreateTable {
+                table: TableId(id),
+                name: id.to_string().as_str().into(),
+                schema,
+                replicas,
+            });
         }
         stream
     }

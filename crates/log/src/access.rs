@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use silt_core::access::{Access, AccessEdit, Acl, Object, Privileges, RoleId, Secret, SqlRole, Verifier, denied};
-use silt_core::catalog::Catalog;
+use silt_core::catalog::{Catalog, refuse_system_schema};
 use silt_core::error::SqlState;
-use silt_core::{Error, Result};
+use silt_core::names::no_such_schema;
+use silt_core::{Error, RelationName, Result};
 
 const MAX_ROLES: usize = 10_000;
 const MAX_NAME_BYTES: usize = 63;
@@ -44,11 +45,15 @@ pub enum AccessDdl {
         is_granted: bool,
     },
     SetOwner {
-        relation: String,
+        relation: RelationName,
         owner: String,
     },
     /// Has no effect if the cluster has a key already.
     OfferDecoyKey(Secret),
+    SetSchemaOwner {
+        schema: String,
+        owner: String,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -61,6 +66,7 @@ pub enum RoleOption {
     MaxStatementTimeout(Option<Duration>),
     Password(Option<Verifier>),
     Name(String),
+    SearchPath(Option<String>),
 }
 
 impl AccessDdl {
@@ -99,14 +105,17 @@ impl AccessDdl {
             Self::SetOwner { relation, owner: name } => {
                 let object = Object::Relation(relation.clone());
                 let acl = owned_acl(catalog, actor, &object)?;
-                let owner = access.id_of(name)?;
-                // A view runs with its owner's rights, so giving one away would otherwise be a way to borrow them.
-                if !access.may_become(actor, owner) {
-                    return Err(denied(format!("must be member of role \"{name}\"")));
-                }
+                let owner = new_owner(access, actor, name)?;
                 if !access.is_superuser(actor) {
-                    access.check_schema(owner, Privileges::CREATE)?;
+                    access.check_schema(owner, relation.schema(), Privileges::CREATE)?;
                 }
+                Ok(vec![AccessEdit::PutAcl(object, Arc::new(Acl { owner, ..acl }))])
+            }
+            Self::SetSchemaOwner { schema, owner } => {
+                let object = Object::Namespace(schema.clone());
+                let acl = owned_acl(catalog, actor, &object)?;
+                let owner = new_owner(access, actor, owner)?;
+                access.check_database(actor, Privileges::CREATE)?;
                 Ok(vec![AccessEdit::PutAcl(object, Arc::new(Acl { owner, ..acl }))])
             }
             Self::OfferDecoyKey(_) if access.decoy_key.is_some() => Ok(Vec::new()),
@@ -115,10 +124,25 @@ impl AccessDdl {
     }
 }
 
+/// A view runs with its owner's rights, so if anything could be given to anyone, that would be a way to borrow them.
+fn new_owner(access: &Access, actor: RoleId, name: &str) -> Result<RoleId> {
+    let owner = access.id_of(name)?;
+    if access.may_become(actor, owner) { Ok(owner) } else { Err(denied(format!("must be member of role \"{name}\""))) }
+}
+
 /// A copy of the list of an object that exists and that `actor` owns.
 fn owned_acl(catalog: &Catalog, actor: RoleId, object: &Object) -> Result<Acl> {
     if matches!(object, Object::Relation(name) if !catalog.names.contains_key(name)) {
         return Err(Error::invalid(SqlState::UNDEFINED_TABLE, format!("{object} does not exist")));
+    }
+    if let Object::Namespace(name) = object {
+        refuse_system_schema(name)?;
+        catalog
+            .namespaces
+            .by_name
+            .get(name)
+            .filter(|it| it.session_node.is_none())
+            .ok_or_else(|| no_such_schema(name))?;
     }
     catalog.access.check_owner(actor, object)?;
     Ok(catalog.access.acl(object).clone())
@@ -158,6 +182,7 @@ fn with_options(access: &Access, mut role: SqlRole, options: &[RoleOption]) -> R
             RoleOption::MaxConnections(limit) => role.max_connections = limit,
             RoleOption::MaxStatementTimeout(limit) => role.max_statement_timeout = limit,
             RoleOption::Password(verifier) => role.password = verifier,
+            RoleOption::SearchPath(path) => role.search_path = path,
             RoleOption::Name(name) => {
                 check_name(access, &name)?;
                 role.name = name;
@@ -170,8 +195,8 @@ fn with_options(access: &Access, mut role: SqlRole, options: &[RoleOption]) -> R
 fn alter_role(access: &Access, actor: RoleId, id: RoleId, options: &[RoleOption]) -> Result<Vec<AccessEdit>> {
     let old = &*access.roles[&id];
     let new = with_options(access, old.clone(), options)?;
-    let sets_own_password = id == actor && options.iter().all(|option| matches!(option, RoleOption::Password(_)));
-    if !sets_own_password {
+    let is_own_choice = |option: &RoleOption| matches!(option, RoleOption::Password(_) | RoleOption::SearchPath(_));
+    if id != actor || !options.iter().all(is_own_choice) {
         check_manages(access, actor, old)?;
         check_manages(access, actor, &new)?;
     }
@@ -200,8 +225,7 @@ fn drop_role(access: &Access, actor: RoleId, id: RoleId) -> Result<Vec<AccessEdi
     if id.is_built_in() {
         return Err(in_the_way("it is built in".to_owned()));
     }
-    let relations = access.relations.keys().cloned().map(Object::Relation);
-    for object in relations.chain([Object::Schema, Object::Database]) {
+    for object in access.objects() {
         let acl = access.acl(&object);
         if acl.owner == id {
             return Err(in_the_way(format!("it owns {object}; see REASSIGN OWNED")));

@@ -72,6 +72,8 @@ pub enum Maintenance {
     SetRosters(Arc<Rosters>),
     /// Adds the scans that one query node has recorded to the heat map.
     AddHeat(HeatMap),
+    /// Drops these temporary schemas and their tables, because their sessions are over. Other names are passed over.
+    DropTemporarySchemas(Vec<String>),
 }
 
 impl Maintenance {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use silt_core::NodeName;
 use silt_query::Engine;
 use silt_txn::{SqlWriter, TransactionManager};
 use tokio::net::TcpListener;
@@ -17,6 +18,7 @@ use crate::wire::LongMessages;
 /// returns when none is left or their time is up.
 pub async fn serve(
     listener: TcpListener,
+    node: NodeName,
     engine: Engine,
     transactions: TransactionManager,
     settings: PostgresSettings,
@@ -24,6 +26,7 @@ pub async fn serve(
     drain: CancellationToken,
 ) {
     let server = Arc::new(Server {
+        node,
         engine,
         transactions,
         sql_writer: SqlWriter::default(),
@@ -34,12 +37,14 @@ pub async fn serve(
         drain,
     });
     let mut sessions = JoinSet::new();
+    let mut sweeping = std::pin::pin!(server.keep_dropping_abandoned_tables());
     loop {
         // Past the limit, newcomers are told so. Far past it, they wait in the kernel's queue.
         let has_room = sessions.len() < 2 * server.settings.max_connections;
         tokio::select! {
             biased;
             () = server.drain.cancelled() => break,
+            never = &mut sweeping => never,
             Some(_) = sessions.join_next() => {}
             accepted = listener.accept(), if has_room => match accepted {
                 Ok((socket, _)) => drop(sessions.spawn(session::run(socket, Arc::clone(&server)))),
@@ -53,6 +58,9 @@ pub async fn serve(
         metrics::gauge!("silt_connections").set(sessions.len() as f64);
     }
     drop(listener);
-    let all_ended = async { while sessions.join_next().await.is_some() {} };
+    let all_ended = async {
+        while sessions.join_next().await.is_some() {}
+        server.drop_abandoned_tables().await;
+    };
     tokio::time::timeout(server.settings.drain_timeout, all_ended).await.ok();
 }

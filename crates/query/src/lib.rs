@@ -26,15 +26,14 @@ mod windows;
 
 pub use self::distributed::Distribution;
 pub use self::engine::{Engine, RowStream};
-pub use self::planner::{TypedRows, parse};
+pub use self::planner::{LIKE_CLAUSE, TYPE_FROM_QUERY, TypedRows, parse};
 pub use self::request::{Query, QueryDescription, QueryScope, ResultColumn, Sql, arrow_schema};
 pub use self::runtime::ParsePermit;
 pub use self::settings::{Distribute, EngineSettings, PlanCacheMode, QuerySettings};
 pub use self::system::FetchSettings;
 
+pub use silt_core::names::DATABASE;
 use silt_scan::fused::Plan;
 
-/// The name of the one database.
-pub const DATABASE: &str = "silt";
 /// The version of PostgreSQL that clients are told, and whose behaviour Silt follows.
 pub const POSTGRES_VERSION: &str = "15.0";

@@ -1,13 +1,14 @@
 //! A query as its caller hands it to the engine, and what the engine can say about it without running it.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{Field, Schema as ArrowSchema, SchemaRef};
 use datafusion::catalog::TableProvider;
 use datafusion::sql::sqlparser::ast;
-use silt_core::Schema;
 use silt_core::catalog::Catalog;
+use silt_core::names::WrittenName;
+use silt_core::{RelationName, Schema};
 use silt_scan::reader::ReadSnapshot;
 use silt_sql::types::{Parameter, PgType};
 
@@ -49,7 +50,7 @@ pub struct QueryScope {
     pub catalog: Arc<Catalog>,
     /// These are read in place of the tables of the same names, inside views too. A transaction sees its own writes
     /// this way.
-    pub substitutes: Vec<(String, Arc<dyn TableProvider>)>,
+    pub substitutes: Vec<(RelationName, Arc<dyn TableProvider>)>,
     /// Whether the snapshot was taken during this statement. If not, the engine looks up the present privileges.
     pub is_fresh: bool,
 }
@@ -64,10 +65,8 @@ impl QueryScope {
 pub struct QueryDescription {
     pub parameters: Vec<PgType>,
     pub columns: Vec<ResultColumn>,
-    /// The tables and views in its own text.
-    pub relations: BTreeSet<String>,
-    /// Those, and the ones behind its views.
-    pub tables: BTreeSet<String>,
+    /// The tables and views in its own text, by what it calls them.
+    pub relations: BTreeMap<WrittenName, RelationName>,
 }
 
 /// The Arrow form of a table's rows.

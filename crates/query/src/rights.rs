@@ -4,9 +4,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use silt_core::Result;
 use silt_core::access::{Access, Privileges, RoleId};
 use silt_core::catalog::Catalog;
+use silt_core::{RelationName, Result};
 use silt_log::LogClient;
 
 use crate::request::Query;
@@ -14,9 +14,9 @@ use crate::request::Query;
 /// A table or view that a plan reads.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct RelationRead {
-    pub name: String,
+    pub name: RelationName,
     /// The view whose text names it, and whose owner must therefore have the right. `None` if the query itself does.
-    pub through: Option<String>,
+    pub through: Option<RelationName>,
 }
 
 /// The rights that one query runs with.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use silt_core::access::RoleId;
+use silt_core::catalog::SearchPath;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_scan::fused::Reuse;
@@ -41,6 +42,9 @@ pub struct QuerySettings {
     /// The role whose rights the query has. By default it has none. Rights are checked before a plan leaves its node.
     #[serde(skip)]
     pub role: RoleId,
+    /// Names are resolved before a plan leaves its node.
+    #[serde(skip)]
+    pub search_path: SearchPath,
     pub time_zone: TimeZone,
     pub reuse_aggregates: Reuse,
     pub distribute: Distribute,
@@ -80,6 +84,7 @@ impl Default for QuerySettings {
     fn default() -> Self {
         Self {
             role: RoleId::default(),
+            search_path: SearchPath::default(),
             time_zone: TimeZone::utc(),
             reuse_aggregates: Reuse::On,
             distribute: Distribute::Auto,

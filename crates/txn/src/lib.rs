@@ -90,6 +90,11 @@ impl TransactionManager {
         self.0.engine.log().is_resend(SourcePosition { name: stored_source_name(role, source.name), ..source }).await
     }
 
+    /// Drops the temporary schemas of sessions that are over, or that have asked for it, with everything in them.
+    pub async fn drop_temporary_schemas(&self, names: Vec<String>) -> Result<()> {
+        self.0.engine.log().propose(Maintenance::DropTemporarySchemas(names)).await.map(drop)
+    }
+
     /// Folds everything that has been written so far.
     pub async fn checkpoint(&self, role: RoleId) -> Result<()> {
         let log = self.0.engine.log();

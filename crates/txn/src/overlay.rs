@@ -17,7 +17,8 @@ use datafusion::logical_expr::{Expr, LogicalPlanBuilder, cast, lit};
 use hashbrown::HashMap;
 use silt_core::catalog::{Catalog, Relation, Table};
 use silt_core::change::{Action, Change};
-use silt_core::{Column, Datum, Error, KeyHash, Result, Schema, TableId, Value, key, row};
+use silt_core::names::WrittenName;
+use silt_core::{Column, Datum, Error, KeyHash, RelationName, Result, Schema, TableId, Value, key, row};
 use silt_host::Reservation;
 use silt_part::{Vector, VectorBuilder, arrow_type};
 use silt_query::TypedRows;
@@ -36,7 +37,7 @@ const BATCH_ROWS: usize = 8192;
 /// What a key costs in [`ChangedKeys`] besides its bytes, roughly.
 const ENTRY_BYTES: u64 = 128;
 
-pub(crate) type Substitute = (String, Arc<dyn TableProvider>);
+pub(crate) type Substitute = (RelationName, Arc<dyn TableProvider>);
 
 /// The keys that a transaction has changed, with their rows in the table's latest schema.
 type ChangedKeys = HashMap<Bytes, KeyState>;
@@ -89,7 +90,9 @@ impl<'a> Overlay<'a> {
         memory: &Reservation,
     ) -> Result<Option<Substitute>> {
         let own = self.own(self.writes.len(), table.id).touching(keys);
-        if own.writes.is_empty() && snapshot.catalog().tables.get(&table.id) == Some(table) {
+        // A table that has only been renamed is still found in the snapshot, by its id.
+        let stored = snapshot.catalog().tables.get(&table.id).filter(|_| own.keeps_stored);
+        if own.writes.is_empty() && stored.is_some_and(|stored| stored.schema == table.schema) {
             return Ok(None);
         }
         let columns = table.schema.visible_columns();
@@ -368,12 +371,16 @@ pub(crate) fn table_of(shown: &[Column], schema: &Schema, rows: &[Bytes]) -> Res
 }
 
 /// The tables that a statement names, itself or through views. A `WITH` query of the same name counts too, harmlessly.
-pub(crate) fn tables_behind<'a>(statement: &impl Tree, catalog: &'a Catalog) -> Vec<&'a Arc<Table>> {
+pub(crate) fn tables_behind<'a>(
+    statement: &impl Tree,
+    catalog: &'a Catalog,
+    find: impl Fn(&WrittenName) -> Option<RelationName>,
+) -> Vec<&'a Arc<Table>> {
     let mut unexplored = Vec::new();
     let mut seen = BTreeSet::new();
     let mut tables = Vec::new();
     let _ = walk_relations(statement, |name| {
-        unexplored.extend(syntax::relation(name));
+        unexplored.extend(syntax::written(name).ok().and_then(|written| find(&written)));
         ControlFlow::<()>::Continue(())
     });
     while let Some(name) = unexplored.pop() {

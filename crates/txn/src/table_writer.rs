@@ -5,7 +5,7 @@ use std::sync::Arc;
 use datafusion::arrow::array::RecordBatch;
 use silt_core::access::Privileges;
 use silt_core::error::SqlState;
-use silt_core::{Error, Result, Value};
+use silt_core::{Error, RelationName, Result, Value};
 
 use crate::defaults::refill;
 use crate::table_write::TableWrite;
@@ -39,8 +39,24 @@ pub(crate) struct TableWriter<'a> {
 }
 
 impl<'a> TableWriter<'a> {
-    pub async fn begin(workspace: &'a mut Workspace, table: &str, mode: WriteMode, columns: &[&str]) -> Result<Self> {
+    pub async fn begin(
+        workspace: &'a mut Workspace,
+        table: &RelationName,
+        mode: WriteMode,
+        columns: &[&str],
+    ) -> Result<Self> {
         let bindings = workspace.begin_statement(&[], &Arc::default());
+        Self::within(workspace, bindings, table, mode, columns).await
+    }
+
+    /// Begins a write that is part of a statement which has already begun.
+    pub async fn within(
+        workspace: &'a mut Workspace,
+        bindings: Bindings,
+        table: &RelationName,
+        mode: WriteMode,
+        columns: &[&str],
+    ) -> Result<Self> {
         if mode == WriteMode::PartialUpdate {
             // It will read hints, and they must be in the schema that it writes.
             workspace.fresh_catalog().await?;

@@ -10,17 +10,17 @@ use datafusion::arrow::array::RecordBatch;
 use datafusion::sql::sqlparser::ast::Statement;
 use silt_core::access::{RoleId, stored_source_name};
 use silt_core::catalog::Catalog;
-use silt_core::{Error, Result, Value};
+use silt_core::{Error, RelationName, Result, Value};
 use silt_log::{Alteration, CommitDelay, Ddl, SourcePosition};
-use silt_query::QueryScope;
+use silt_query::{QueryScope, QuerySettings};
 
 use crate::commit::{CommitEnding, OptimisticCommit};
+use crate::ddl;
 use crate::resources::Resources;
 use crate::table_writer::{TableWriter, WriteMode};
 use crate::values::syntax;
 use crate::workspace::Workspace;
 use crate::write_set::Savepoint;
-use crate::{ddl, overlay};
 
 /// Dropping it rolls it back.
 pub struct Transaction {
@@ -58,12 +58,12 @@ impl Transaction {
     /// Writes rows that have one value for each of `columns`, in that column's type. Returns the number of rows.
     pub async fn write_rows(
         &mut self,
-        table: &str,
+        table: impl Into<RelationName>,
         mode: WriteMode,
         columns: &[&str],
         rows: &[impl AsRef<[Value]>],
     ) -> Result<u64> {
-        let mut writer = TableWriter::begin(&mut self.workspace, table, mode, columns).await?;
+        let mut writer = TableWriter::begin(&mut self.workspace, &table.into(), mode, columns).await?;
         for row in rows {
             writer.write_row(row.as_ref()).await?;
         }
@@ -72,9 +72,14 @@ impl Transaction {
 
     /// Writes an Arrow batch, whose fields name the columns. Values are converted by SQL's assignment casts, in UTC.
     /// Returns the number of rows.
-    pub async fn write_batch(&mut self, table: &str, mode: WriteMode, batch: &RecordBatch) -> Result<u64> {
+    pub async fn write_batch(
+        &mut self,
+        table: impl Into<RelationName>,
+        mode: WriteMode,
+        batch: &RecordBatch,
+    ) -> Result<u64> {
         let columns: Vec<_> = batch.schema_ref().fields().iter().map(|field| field.name().as_str()).collect();
-        let mut writer = TableWriter::begin(&mut self.workspace, table, mode, &columns).await?;
+        let mut writer = TableWriter::begin(&mut self.workspace, &table.into(), mode, &columns).await?;
         writer.write_batch(batch).await?;
         writer.finish().await
     }
@@ -112,10 +117,10 @@ impl Transaction {
     }
 
     /// What a query must read to see a new snapshot with this transaction's writes on top.
-    pub async fn scope(&mut self, query: &Statement) -> Result<QueryScope> {
-        self.workspace.expire_snapshot();
+    pub async fn scope(&mut self, query: &Statement, settings: &QuerySettings) -> Result<QueryScope> {
+        self.workspace.begin_query(settings);
         let catalog = self.workspace.fresh_catalog().await?;
-        for table in overlay::tables_behind(query, &catalog) {
+        for table in self.workspace.tables_behind(query, &catalog) {
             // Deleted keys' versions can only be read as they now are, and not as of a snapshot.
             let is_unsure = table.schema.version_column.is_some() && self.workspace.overlay().has_written(table.id);
             syntax::refuse(

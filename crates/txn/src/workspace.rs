@@ -10,11 +10,11 @@ use datafusion::catalog::TableProvider;
 use datafusion::sql::sqlparser::ast;
 use futures::future::BoxFuture;
 use silt_core::access::{Privileges, RoleId};
-use silt_core::catalog::{Catalog, Table};
+use silt_core::catalog::{Catalog, SearchPath, Table, TemporarySchema};
 use silt_core::change::Batch;
 use silt_core::{Error, ErrorKind, Result, TableId};
 use silt_host::Reservation;
-use silt_log::{CommitDelay, Ddl, Op, Snapshot};
+use silt_log::{CommitDelay, Ddl, NamingDdl, Op, ReadSet, ReadSetKind, Snapshot};
 use silt_query::{QueryScope, QuerySettings, RowStream};
 use silt_scan::reader::ReadSnapshot;
 use silt_sql::types::Parameter;
@@ -25,13 +25,17 @@ use crate::overlay::{self, Overlay};
 use crate::resources::Resources;
 use crate::table_write::{KeySelection, TableWrite};
 use crate::values::literal::Bindings;
-use crate::write_set::{Savepoint, WriteSet};
+use crate::write_set::{Savepoint, WriteSet, WriteStep};
 
 pub(crate) struct Workspace {
     resources: Arc<Resources>,
     role: RoleId,
     /// The privileges that its writes have needed. The log checks them again at the commit.
     needs: BTreeMap<TableId, Privileges>,
+    /// What the names in the present statement mean.
+    search_path: SearchPath,
+    /// The session's temporary schema, if a step has created it. That step may since have been rolled back.
+    new_temporary_schema: Option<Arc<TemporarySchema>>,
     writes: WriteSet,
     /// Absent until the first statement, and after a rollback.
     view: Option<CatalogView>,
@@ -65,6 +69,8 @@ impl Workspace {
             resources,
             role,
             needs: BTreeMap::new(),
+            search_path: SearchPath::default(),
+            new_temporary_schema: None,
             view: None,
             commit_delay,
             overlay_memory: None,
@@ -156,12 +162,17 @@ impl Workspace {
 
     /// The statement's queries run as the transaction's role, whichever role `settings` names.
     pub fn begin_statement(&mut self, parameters: &[Parameter], settings: &Arc<QuerySettings>) -> Bindings {
-        self.expire_snapshot();
+        self.begin_query(settings);
         Bindings {
             parameters: parameters.to_vec(),
             settings: settings.with_role(self.role),
             now_micros: self.began_micros,
         }
+    }
+
+    pub fn begin_query(&mut self, settings: &QuerySettings) {
+        self.expire_snapshot();
+        self.search_path = settings.search_path.clone();
     }
 
     /// Makes the next read take a new snapshot.
@@ -219,13 +230,51 @@ impl Workspace {
 
     /// Returns false if `IF [NOT] EXISTS` left nothing to do.
     pub async fn push_ddl(&mut self, ddl: Ddl) -> Result<bool> {
-        self.fresh_catalog().await?;
+        let expectations = expectations(&ddl, &*self.fresh_catalog().await?);
         let view = self.view.as_mut().expect("a refresh leaves a view");
         let has_effect = view.apply(&ddl, self.role)?;
         if has_effect {
+            // A lone statement has told its client nothing, so it may as well have found whatever has the name at its commit.
+            for expectation in expectations.into_iter().filter(|_| !self.is_lone) {
+                self.writes.push_ddl(expectation, view.catalog());
+            }
             self.writes.push_ddl(ddl, view.catalog());
         }
         Ok(has_effect)
+    }
+
+    pub async fn create_temporary_schema(&mut self, schema: &Arc<TemporarySchema>) -> Result<()> {
+        let create = NamingDdl::CreateTemporarySchema { name: schema.name.clone(), node: schema.node.clone() };
+        if self.push_ddl(Ddl::Naming(create)).await? {
+            self.new_temporary_schema = Some(Arc::clone(schema));
+        } else if self.new_temporary_schema.is_none() {
+            // An earlier commit created it, although its outcome may never have been learned.
+            schema.set_created(true);
+        }
+        Ok(())
+    }
+
+    /// Call this once the log has committed the write set.
+    pub fn note_commit(&self) {
+        let creates =
+            |step: &WriteStep| matches!(step, WriteStep::Ddl(Ddl::Naming(NamingDdl::CreateTemporarySchema { .. }), _));
+        if let Some(schema) = self.new_temporary_schema.as_ref().filter(|_| self.writes.steps().iter().any(creates)) {
+            schema.set_created(true);
+        }
+    }
+
+    /// Makes the commit fail if anyone else writes the table after the present statement's snapshot.
+    pub async fn read_whole_table(&mut self, table: TableId) -> Result<()> {
+        if !Ddl::is_alias(table) {
+            let since = self.snapshot().await?.lsn();
+            self.writes.add_table_read(ReadSet { table, since, keys: None, kind: ReadSetKind::Unchanged });
+        }
+        Ok(())
+    }
+
+    /// The tables that the present statement names, itself or through views.
+    pub fn tables_behind<'a>(&self, statement: &impl Tree, catalog: &'a Catalog) -> Vec<&'a Arc<Table>> {
+        overlay::tables_behind(statement, catalog, |name| self.search_path.find(catalog, self.role, name).ok()?)
     }
 
     /// Adds a batch to a write that is still being built.
@@ -245,7 +294,7 @@ impl Workspace {
         self.overlay_memory = None;
         let memory = self.resources.budgets.working_memory();
         let mut substitutes = Vec::new();
-        for table in overlay::tables_behind(query, &catalog) {
+        for table in self.tables_behind(query, &catalog) {
             substitutes.extend(self.overlay().substitute(table, &snapshot, keys, &memory).await?);
         }
         self.overlay_memory = Some(memory);
@@ -259,9 +308,28 @@ impl Workspace {
         self.overlay().with_key(table, &snapshot, memory).await
     }
 
+    /// A scope in which a query has the columns that the steps so far give it. It lacks the transaction's own rows.
+    pub async fn scope_to_describe(&mut self, query: &(impl Tree + Sync), bindings: &Bindings) -> Result<QueryScope> {
+        let statements_path = std::mem::replace(&mut self.search_path, bindings.settings.search_path.clone());
+        let scope = self.scope_for(query, &KeySelection::Only([].into())).await;
+        self.search_path = statements_path;
+        scope
+    }
+
     /// Runs a query that sees the steps so far.
     pub async fn query(&mut self, query: ast::Query, bindings: &Bindings) -> Result<RowStream> {
         let scope = self.scope_of(&query).await?;
         self.resources.engine.run(bindings.query(query, &scope)).await
     }
+}
+
+/// The checks that the tables which some DDL names are still, at the commit, the ones that have those names in `catalog`.
+fn expectations(ddl: &Ddl, catalog: &Catalog) -> Vec<Ddl> {
+    let used = match ddl {
+        Ddl::CreateView { view, .. } | Ddl::RewriteView { view, .. } => &view.depends_on[..],
+        _ => &[],
+    };
+    let tables = ddl.target().into_iter().chain(used).filter_map(|name| catalog.table_named(name));
+    let expect = |table: &Arc<Table>| NamingDdl::ExpectTable { name: table.name.clone(), table: table.id };
+    tables.filter(|table| !Ddl::is_alias(table.id)).map(expect).map(Ddl::Naming).collect()
 }

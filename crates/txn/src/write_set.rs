@@ -20,7 +20,7 @@ use crate::table_write::{ConflictRepair, KeySelection, TableWrite};
 
 pub(crate) struct WriteSet {
     steps: Vec<WriteStep>,
-    /// Tables that its DDL has searched, and that nobody else may write before it commits.
+    /// Tables that it has locked or that its DDL has searched, and that nobody else may write before it commits.
     table_reads: Vec<ReadSet>,
     /// A savepoint follows this many steps, so later writes must not be appended to any of them.
     saved_steps: usize,
@@ -137,6 +137,11 @@ impl WriteSet {
     /// Puts the changes that repair a step straight after it.
     pub fn insert_after(&mut self, step: usize, write: TableWrite) {
         self.steps.insert(step + 1, WriteStep::Write(write));
+    }
+
+    pub fn remove_writes_to(&mut self, table: TableId) {
+        self.steps.retain(|step| !matches!(step, WriteStep::Write(write) if write.table.id == table));
+        self.saved_steps = self.steps.len();
     }
 
     pub fn remove_void_steps(&mut self) {

@@ -40,13 +40,14 @@ impl Table {
     }
 
     pub async fn alter(&mut self, cluster: &Cluster, alteration: Alteration) {
-        let alter = Ddl::AlterTable { name: self.name.clone(), if_exists: false, alterations: vec![alteration] };
+        let alter =
+            Ddl::AlterTable { name: self.name.as_str().into(), if_exists: false, alterations: vec![alteration] };
         self.commit(cluster, CommitRequest::of([alter.into()])).await;
         self.model.alter(cluster.snapshot().await.catalog.tables[&self.id].schema.clone());
     }
 
     pub async fn truncate(&mut self, cluster: &Cluster) {
-        self.commit(cluster, CommitRequest::of([Ddl::Truncate { name: self.name.clone() }.into()])).await;
+        self.commit(cluster, CommitRequest::of([Ddl::Truncate { name: self.name.as_str().into() }.into()])).await;
         self.model = Model::new(self.model.schema.clone());
     }
 
@@ -85,7 +86,7 @@ impl Table {
 
     async fn commit(&mut self, cluster: &Cluster, mut transaction: CommitRequest) -> bool {
         transaction.source =
-            Some(SourcePosition { name: self.name.clone(), sequence: self.sequence + 1, previous: None });
+            Some(SourcePosition { name: self.name.as_str().into(), sequence: self.sequence + 1, previous: None });
         match eventually("a commit", async || cluster.client.log.commit(transaction.clone()).await).await {
             Outcome::Committed(_) | Outcome::Resent => self.sequence += 1,
             Outcome::Conflict { .. } => return false,

@@ -245,7 +245,7 @@ impl Client {
         }
         draft.transaction.ops.push(Op::Staged { id, void: late.iter().map(|it| encode_key(it.key())).collect() });
         early.retain(|write| late.iter().all(|redone| redone.key() != write.key()));
-        draft.intent.writes.push((table.name.clone(), early));
+        draft.intent.writes.push((table.name.to_string(), early));
         draft.write(&table, late, None);
         self.commit(writer, draft).await.map(drop)
     }
@@ -259,7 +259,8 @@ impl Client {
             0 => vec![Ddl::Truncate { name }],
             1 => {
                 (table.id, table.schema) = (Ddl::alias(0), first_schema(table.schema.version_column.is_some()).into());
-                let create = Ddl::create_table(&name, Schema::clone(&table.schema), self.random.random_range(1..4));
+                let create =
+                    Ddl::create_table(name.name(), Schema::clone(&table.schema), self.random.random_range(1..4));
                 vec![Ddl::DropTable { name, if_exists: false, cascade: false }, create]
             }
             _ => {
@@ -279,7 +280,7 @@ impl Client {
 impl Draft {
     fn write(&mut self, table: &Table, writes: Vec<Write>, hints: Option<&Rows>) {
         self.transaction.ops.push(Op::Write(batch(table.id, &table.schema, &writes, hints)));
-        self.intent.writes.push((table.name.clone(), writes));
+        self.intent.writes.push((table.name.to_string(), writes));
     }
 }
 

@@ -290,11 +290,11 @@ impl Oracle {
             assert!(holds, "transaction {number} lost an update at {lsn}");
         }
         for (name, writes) in &intent.writes {
-            let table = Arc::make_mut(state.tables.get_mut(&state.catalog.table_named(name).unwrap().id).unwrap());
+            let table = Arc::make_mut(state.tables.get_mut(&state.catalog.table_named(&**name).unwrap().id).unwrap());
             writes.iter().for_each(|write| table.write(write));
         }
         for (name, effect) in &intent.effects {
-            effect(Arc::make_mut(state.tables.get_mut(&state.catalog.table_named(name).unwrap().id).unwrap()));
+            effect(Arc::make_mut(state.tables.get_mut(&state.catalog.table_named(*name).unwrap().id).unwrap()));
         }
         if self.known.unplaced.remove(&number) {
             self.known.lsn = self.known.lsn.max(lsn);

@@ -6,6 +6,7 @@
 //! - A superuser may do anything. The role `silt` always exists, and is always a superuser.
 //! - A role has the rights of `PUBLIC`, and those of the roles that it is a member of, unless it is `NOINHERIT`.
 //! - An owner has every privilege on its object, and only an owner may alter it, drop it or grant privileges on it.
+//! - The owner of a schema may also drop whatever is in it.
 //! - A role that has been dropped has no rights at all. Its id is never given to another.
 //! - A table or view with no [`Acl`] belongs to `silt` alone. That is how a catalog from before roles existed is read.
 
@@ -22,7 +23,10 @@ use serde::{Deserialize, Serialize};
 pub use self::password::{Secret, Verifier, before_password};
 pub use self::privileges::{Acl, Object, Privileges};
 use crate::error::SqlState;
-use crate::{Error, Result};
+use crate::names::{PUBLIC_SCHEMA, is_temporary_schema};
+use crate::{Error, RelationName, Result};
+
+static ADMIN_ONLY: Acl = Acl::owned_by(RoleId::ADMIN);
 
 /// A role, whatever it is called. It is also the role's OID. The default is no role, which may do nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -63,6 +67,9 @@ pub struct SqlRole {
     pub max_statement_timeout: Option<Duration>,
     pub password: Option<Verifier>,
     pub member_of: BTreeSet<RoleId>,
+    /// The `search_path` that its sessions start with.
+    #[serde(deserialize_with = "crate::version::since::<7, _, _>")]
+    pub search_path: Option<String>,
 }
 
 impl SqlRole {
@@ -79,8 +86,11 @@ pub struct Access {
     pub roles: OrdMap<RoleId, Arc<SqlRole>>,
     /// The tables and views, by name.
     #[serde(deserialize_with = "crate::envelope::bounded_map")]
-    pub relations: OrdMap<String, Arc<Acl>>,
-    pub schema: Arc<Acl>,
+    pub relations: OrdMap<RelationName, Arc<Acl>>,
+    /// It is apart from the others because it was once the only schema.
+    public_schema: Arc<Acl>,
+    #[serde(deserialize_with = "crate::envelope::bounded_map_since::<7, _, _, _>")]
+    other_schemas: OrdMap<String, Arc<Acl>>,
     pub database: Arc<Acl>,
     pub next_role: RoleId,
     /// The key from which a login makes up a salt for a role that does not exist. It is set with the first password.
@@ -112,7 +122,8 @@ impl Default for Access {
         Self {
             roles: roles.into_iter().map(|(id, role)| (id, Arc::new(role))).collect(),
             relations: OrdMap::new(),
-            schema: open_to_all(Privileges::USAGE),
+            public_schema: open_to_all(Privileges::USAGE),
+            other_schemas: OrdMap::new(),
             database: open_to_all(Privileges::CONNECT),
             next_role: RoleId::FIRST_CREATED,
             decoy_key: None,
@@ -134,10 +145,20 @@ impl Access {
             }
             AccessEdit::DropRole(id) => drop(self.roles.remove(id)),
             AccessEdit::PutAcl(Object::Relation(name), acl) => drop(self.relations.insert(name.clone(), acl.clone())),
-            AccessEdit::PutAcl(Object::Schema, acl) => self.schema = acl.clone(),
+            AccessEdit::PutAcl(Object::Namespace(name), acl) if name != PUBLIC_SCHEMA => {
+                self.other_schemas.insert(name.clone(), acl.clone());
+            }
+            AccessEdit::PutAcl(Object::PublicSchema | Object::Namespace(_), acl) => self.public_schema = acl.clone(),
             AccessEdit::PutAcl(Object::Database, acl) => self.database = acl.clone(),
             AccessEdit::SetDecoyKey(key) => self.decoy_key = Some(key.clone()),
         }
+    }
+
+    pub(crate) fn forget_schema(&mut self, name: &str) {
+        if name == PUBLIC_SCHEMA {
+            self.public_schema = Arc::new(ADMIN_ONLY.clone());
+        }
+        self.other_schemas.remove(name);
     }
 
     pub fn find(&self, name: &str) -> Option<(RoleId, &Arc<SqlRole>)> {
@@ -162,14 +183,28 @@ impl Access {
     pub fn acl(&self, object: &Object) -> &Acl {
         match object {
             Object::Relation(name) => self.relation(name),
-            Object::Schema => &self.schema,
+            Object::PublicSchema => &self.public_schema,
+            Object::Namespace(name) => self.schema(name),
             Object::Database => &self.database,
         }
     }
 
-    pub fn relation(&self, name: &str) -> &Acl {
-        static ADMIN_ONLY: Acl = Acl::owned_by(RoleId::ADMIN);
+    pub fn relation(&self, name: &RelationName) -> &Acl {
         self.relations.get(name).map_or(&ADMIN_ONLY, |acl| acl)
+    }
+
+    pub fn schema(&self, name: &str) -> &Acl {
+        if name == PUBLIC_SCHEMA {
+            &self.public_schema
+        } else {
+            self.other_schemas.get(name).map_or(&ADMIN_ONLY, |acl| acl)
+        }
+    }
+
+    /// Every object that a role other than `silt` may own or have privileges on.
+    pub fn objects(&self) -> impl Iterator<Item = Object> {
+        let schemas = self.other_schemas.keys().cloned().chain([PUBLIC_SCHEMA.to_owned()]).map(Object::Namespace);
+        self.relations.keys().cloned().map(Object::Relation).chain(schemas).chain([Object::Database])
     }
 
     pub fn is_superuser(&self, role: RoleId) -> bool {
@@ -224,25 +259,41 @@ impl Access {
         held.fold(Privileges::NONE, |all, some| all | some).contains(wanted)
     }
 
-    pub fn check_relation(&self, role: RoleId, name: &str, wanted: Privileges) -> Result<()> {
-        if self.has(role, self.relation(name), wanted) {
+    /// A temporary schema has no privileges of its own. Only its session can name it, and creating anything in it takes
+    /// `TEMPORARY` on the database.
+    pub fn has_on_schema(&self, role: RoleId, schema: &str, wanted: Privileges) -> bool {
+        if is_temporary_schema(schema) {
+            return !wanted.contains(Privileges::CREATE) || self.has(role, &self.database, Privileges::TEMPORARY);
+        }
+        self.has(role, self.schema(schema), wanted)
+    }
+
+    pub fn check_relation(&self, role: RoleId, name: &RelationName, wanted: Privileges) -> Result<()> {
+        self.require(self.has(role, self.relation(name), wanted), role, format_args!("relation {name}"), wanted)
+    }
+
+    pub fn check_schema(&self, role: RoleId, schema: &str, wanted: Privileges) -> Result<()> {
+        if is_temporary_schema(schema) && wanted.contains(Privileges::CREATE) {
+            return self.check_database(role, Privileges::TEMPORARY);
+        }
+        self.require(self.has_on_schema(role, schema, wanted), role, format_args!("schema {schema}"), wanted)
+    }
+
+    pub fn check_database(&self, role: RoleId, wanted: Privileges) -> Result<()> {
+        self.require(self.has(role, &self.database, wanted), role, Object::Database, wanted)
+    }
+
+    fn require(&self, is_held: bool, role: RoleId, object: impl std::fmt::Display, wanted: Privileges) -> Result<()> {
+        if is_held {
             return Ok(());
         }
         self.acting(role)?;
-        Err(denied(format!("permission denied for relation {name}: this needs {wanted}")))
+        Err(denied(format!("permission denied for {object}: this needs {wanted}")))
     }
 
-    pub fn check_schema(&self, role: RoleId, wanted: Privileges) -> Result<()> {
-        if self.has(role, &self.schema, wanted) {
-            return Ok(());
-        }
-        self.acting(role)?;
-        Err(denied(format!("permission denied for schema public: this needs {wanted}")))
-    }
-
-    /// Checks a table or view that a statement itself names, which also takes `USAGE` of the schema.
-    pub fn check_named(&self, role: RoleId, name: &str, wanted: Privileges) -> Result<()> {
-        self.check_schema(role, Privileges::USAGE)?;
+    /// Checks a table or view that a statement itself names, which also takes `USAGE` of its schema.
+    pub fn check_named(&self, role: RoleId, name: &RelationName, wanted: Privileges) -> Result<()> {
+        self.check_schema(role, name.schema(), Privileges::USAGE)?;
         self.check_relation(role, name, wanted)
     }
 

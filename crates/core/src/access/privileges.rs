@@ -7,6 +7,7 @@ use std::ops::BitOr;
 use serde::{Deserialize, Serialize};
 
 use super::RoleId;
+use crate::RelationName;
 
 /// A set of privileges. The bits are stored, so their meanings can never change.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,10 +85,12 @@ impl fmt::Display for Privileges {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Object {
     /// A table or a view.
-    Relation(String),
-    /// The schema `public`, which holds every table and view.
-    Schema,
+    Relation(RelationName),
+    /// The schema `public`, in log entries from before there were others.
+    PublicSchema,
     Database,
+    /// A schema, which may be `public` too.
+    Namespace(String),
 }
 
 impl Object {
@@ -96,7 +99,7 @@ impl Object {
         use Privileges as P;
         match self {
             Self::Relation(_) => P::SELECT | P::WRITE | P::TRUNCATE | P::REFERENCES | P::TRIGGER,
-            Self::Schema => P::USAGE | P::CREATE,
+            Self::PublicSchema | Self::Namespace(_) => P::USAGE | P::CREATE,
             Self::Database => P::CONNECT | P::CREATE | P::TEMPORARY,
         }
     }
@@ -106,7 +109,8 @@ impl fmt::Display for Object {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Relation(name) => write!(f, "relation {name}"),
-            Self::Schema => f.write_str("schema public"),
+            Self::PublicSchema => f.write_str("schema public"),
+            Self::Namespace(name) => write!(f, "schema {name}"),
             Self::Database => f.write_str("database silt"),
         }
     }

@@ -3,28 +3,30 @@
 //! An edit is a decision that the log has already checked and taken, so applying one cannot fail. One that names
 //! something absent is a bug, and panics: a catalog that has diverged must not go on answering.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Catalog, Checkpoint, HeatMap, Job, JobOutput, Member, Pin, Relation, Retired, Rosters, Split, Table, Tablet, View,
+    Annotations, Catalog, Checkpoint, HeatMap, Job, JobOutput, Member, Namespace, Pin, Relation, Retired, Rosters,
+    Split, Table, Tablet, View,
 };
 use crate::access::AccessEdit;
-use crate::{HashRange, JobId, Lsn, NodeName, ObjectName, Schema, TableId, TabletId, UnixMillis};
+use crate::{HashRange, JobId, Lsn, NodeName, ObjectName, RelationName, Schema, TableId, TabletId, UnixMillis};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Edit {
     /// Makes an empty tablet for each list of replicas, dividing the hashes evenly.
     CreateTable {
         table: TableId,
-        name: String,
+        name: RelationName,
         schema: Arc<Schema>,
         replicas: Vec<Vec<NodeName>>,
     },
     AlterTable {
         table: TableId,
-        name: String,
+        name: RelationName,
         schema: Arc<Schema>,
     },
     /// Replaces each tablet with an empty one, and closes their jobs.
@@ -39,11 +41,11 @@ pub enum Edit {
         table: TableId,
     },
     PutView {
-        name: String,
+        name: RelationName,
         view: Arc<View>,
     },
     DropView {
-        name: String,
+        name: RelationName,
     },
 
     BeginJob(Arc<Job>),
@@ -102,6 +104,21 @@ pub enum Edit {
         now: UnixMillis,
     },
     Access(AccessEdit),
+
+    PutNamespace {
+        name: String,
+        namespace: Namespace,
+    },
+    /// Nothing is in the namespace any more.
+    DropNamespace {
+        name: String,
+    },
+    /// Gives tables and views new names, none of which is taken. The views over them follow.
+    Rename(BTreeMap<RelationName, RelationName>),
+    Annotate {
+        name: RelationName,
+        annotations: Arc<Annotations>,
+    },
 }
 
 impl Catalog {
@@ -123,7 +140,7 @@ impl Catalog {
                 self.names.insert(name.clone(), Relation::Table(*id));
                 let old_name = std::mem::replace(&mut table.name, name.clone());
                 table.schema = schema.clone();
-                self.move_acl(&old_name, Some(name));
+                self.move_details(&old_name, Some(name));
             }
             Edit::TruncateTable { table } => {
                 for old in self.retire_tablets(lsn, *table) {
@@ -134,7 +151,7 @@ impl Catalog {
                 self.retire_tablets(lsn, *table);
                 let name = self.tables[table].name.clone();
                 self.names.remove(&name);
-                self.move_acl(&name, None);
+                self.move_details(&name, None);
                 self.tables.remove(table);
                 self.heat.tables.remove(table);
             }
@@ -144,9 +161,23 @@ impl Catalog {
             }
             Edit::DropView { name } => {
                 self.names.remove(name);
-                self.move_acl(name, None);
+                self.move_details(name, None);
             }
             Edit::Access(edit) => Arc::make_mut(&mut self.access).apply(edit),
+
+            Edit::PutNamespace { name, namespace } => {
+                self.namespaces.next_id = self.namespaces.next_id.max(namespace.id + 1);
+                self.namespaces.by_name.insert(name.clone(), namespace.clone());
+            }
+            Edit::DropNamespace { name } => {
+                assert!(self.names_in(name).next().is_none(), "only an empty namespace is dropped");
+                self.namespaces.by_name.remove(name);
+                Arc::make_mut(&mut self.access).forget_schema(name);
+            }
+            Edit::Rename(renamed) => self.rename(renamed),
+            Edit::Annotate { name, annotations } => {
+                self.annotations.insert(name.clone(), annotations.clone());
+            }
 
             Edit::BeginJob(job) => {
                 self.next.job = job.id.next();
@@ -202,13 +233,33 @@ impl Catalog {
         }
     }
 
-    /// Privileges are kept by name, so they must follow a relation that is renamed, and go with one that is dropped.
-    fn move_acl(&mut self, from: &str, to: Option<&str>) {
+    fn rename(&mut self, renamed: &BTreeMap<RelationName, RelationName>) {
+        for (from, to) in renamed {
+            let relation = self.names.remove(from).expect("only what exists is renamed");
+            if let Relation::Table(id) = &relation {
+                Arc::make_mut(&mut self.tables[id]).name = to.clone();
+            }
+            assert!(self.names.insert(to.clone(), relation).is_none(), "a new name is free");
+            self.move_details(from, Some(to));
+        }
+        let users = self.views().filter(|(_, view)| view.depends_on.iter().any(|used| renamed.contains_key(used)));
+        let follow = |(name, view): (&RelationName, &Arc<View>)| {
+            (name.clone(), Relation::View(Arc::new(view.following(renamed))))
+        };
+        let followers = Vec::from_iter(users.map(follow));
+        self.names.extend(followers);
+    }
+
+    /// Privileges and annotations are kept by name, so they must follow a relation that is renamed, and go with one that
+    /// is dropped.
+    fn move_details(&mut self, from: &RelationName, to: Option<&RelationName>) {
         if to != Some(from) && self.access.relations.contains_key(from) {
             let relations = &mut Arc::make_mut(&mut self.access).relations;
             let acl = relations.remove(from);
-            relations.extend(to.map(str::to_owned).zip(acl));
+            relations.extend(to.cloned().zip(acl));
         }
+        let annotations = self.annotations.remove(from);
+        self.annotations.extend(to.cloned().zip(annotations));
     }
 
     fn tablet_mut(&mut self, id: TabletId) -> &mut Tablet {

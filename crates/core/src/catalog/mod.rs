@@ -1,4 +1,4 @@
-//! What exists at one LSN: tables, their tablets and files, open jobs, views, roles and nodes.
+//! What exists at one LSN: schemas, tables, their tablets and files, open jobs, views, roles and nodes.
 //!
 //! The log decides each [`Edit`] once, and everyone else replays it, so all copies of the catalog at an LSN are
 //! equal. The collections are persistent: a clone is free, and a query keeps its own for as long as it runs.
@@ -9,8 +9,11 @@ mod edit;
 mod file;
 mod heat;
 mod member;
+mod namespace;
+mod relation;
 mod roster;
 mod rules;
+mod search_path;
 mod tablet;
 
 use std::sync::Arc;
@@ -22,11 +25,14 @@ pub use self::edit::Edit;
 pub use self::file::{Bitmap, ColumnStats, File, KeyIndex};
 pub use self::heat::{Heat, HeatMap, SCAN_HEAT, SortKeyRange, TableHeat};
 pub use self::member::{Member, MemberState, Role};
+pub use self::namespace::{Namespace, Namespaces};
+pub use self::relation::{Annotations, OnCommit, View};
 pub use self::roster::{Duty, NextRoster, ReplicaGroup, Roster, Rosters};
 pub use self::rules::Rules;
+pub use self::search_path::{SearchPath, TemporarySchema, refuse_system_schema};
 pub use self::tablet::{Job, JobOutput, Split, Tablet};
 use crate::access::Access;
-use crate::{Epoch, JobId, KeyHash, Lsn, NodeName, ObjectName, Schema, TableId, TabletId};
+use crate::{Epoch, JobId, KeyHash, Lsn, NodeName, ObjectName, RelationName, Schema, TableId, TabletId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Catalog {
@@ -34,9 +40,13 @@ pub struct Catalog {
     pub rules: Rules,
     #[serde(deserialize_with = "crate::envelope::bounded_map")]
     pub tables: OrdMap<TableId, Arc<Table>>,
-    /// Tables and views share one namespace.
+    /// A table and a view cannot have the same name.
     #[serde(deserialize_with = "crate::envelope::bounded_map")]
-    pub names: OrdMap<String, Relation>,
+    pub names: OrdMap<RelationName, Relation>,
+    #[serde(deserialize_with = "crate::version::since::<7, _, _>")]
+    pub namespaces: Namespaces,
+    #[serde(deserialize_with = "crate::envelope::bounded_map_since::<7, _, _, _>")]
+    pub annotations: OrdMap<RelationName, Arc<Annotations>>,
     #[serde(deserialize_with = "crate::envelope::bounded_map")]
     pub tablets: OrdMap<TabletId, Arc<Tablet>>,
     /// The open jobs.
@@ -75,7 +85,7 @@ pub enum Relation {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {
     pub id: TableId,
-    pub name: String,
+    pub name: RelationName,
     pub schema: Arc<Schema>,
     /// The tablets, keyed by the first hash of their ranges. Together the ranges cover every hash.
     #[serde(deserialize_with = "crate::envelope::bounded_map")]
@@ -86,21 +96,13 @@ pub struct Table {
 
 impl Table {
     /// A table that has no tablets yet.
-    pub fn new(id: TableId, name: String, schema: Arc<Schema>) -> Self {
+    pub fn new(id: TableId, name: RelationName, schema: Arc<Schema>) -> Self {
         Self { id, name, schema, tablets: OrdMap::new(), rekeyed_at: Lsn::ZERO }
     }
 
     pub fn tablet_of(&self, hash: KeyHash) -> TabletId {
         *self.tablets.get_prev(&hash).expect("tablets cover every hash").1
     }
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct View {
-    /// Its query, as SQL.
-    pub query: String,
-    /// The tables and views that the query names, which cannot be dropped or renamed from under it.
-    pub depends_on: Vec<String>,
 }
 
 /// A copy of the whole database as of `lsn`, in the object store.
@@ -143,6 +145,8 @@ impl Catalog {
             rules: Rules::default(),
             tables: OrdMap::new(),
             names: OrdMap::new(),
+            namespaces: Namespaces::default(),
+            annotations: OrdMap::new(),
             tablets: OrdMap::new(),
             jobs: OrdMap::new(),
             members: OrdMap::new(),
@@ -159,11 +163,25 @@ impl Catalog {
         }
     }
 
-    pub fn table_named(&self, name: &str) -> Option<&Arc<Table>> {
-        match self.names.get(name)? {
+    pub fn table_named(&self, name: impl Into<RelationName>) -> Option<&Arc<Table>> {
+        match self.names.get(&name.into())? {
             Relation::Table(id) => self.tables.get(id),
             Relation::View(_) => None,
         }
+    }
+
+    pub fn view_named(&self, name: &RelationName) -> Option<&Arc<View>> {
+        if let Relation::View(view) = self.names.get(name)? { Some(view) } else { None }
+    }
+
+    pub fn views(&self) -> impl Iterator<Item = (&RelationName, &Arc<View>)> {
+        self.names.iter().filter_map(|(name, it)| if let Relation::View(view) = it { Some((name, view)) } else { None })
+    }
+
+    /// The tables and views in one schema.
+    pub fn names_in<'a>(&'a self, schema: &'a str) -> impl Iterator<Item = &'a RelationName> {
+        let from_first = self.names.range(RelationName::new(schema, "")..);
+        from_first.map(|(name, _)| name).take_while(move |name| name.schema() == schema)
     }
 
     /// The table's tablets, in the order of their hash ranges.

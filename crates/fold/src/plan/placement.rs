@@ -163,7 +163,10 @@ mod tests {
         for id in 1..=101 {
             let schema = Arc::new(Schema::new(&[("k", ColumnType::Int)], 1));
             let replicas = vec![nodes("a b"); if id == 1 { 8 } else { 1 }];
-            catalog.apply(Lsn(1), &Edit::CreateTable { table: TableId(id), name: id.to_string(), schema, replicas });
+            catalog.apply(
+                Lsn(1),
+                &Edit::CreateTable { table: TableId(id), name: id.to_string().as_str().into(), schema, replicas },
+            );
         }
         catalog
     }

@@ -51,7 +51,7 @@ impl LogClient {
 
     fn describe_lock(&self, read_sets: &[ReadSet]) -> String {
         let catalog = self.latest().catalog;
-        let names = read_sets.iter().filter_map(|read_set| Some(catalog.tables.get(&read_set.table)?.name.as_str()));
+        let names = read_sets.iter().filter_map(|read_set| Some(catalog.tables.get(&read_set.table)?.name.to_string()));
         format!("a lock on table {}", Vec::from_iter(BTreeSet::from_iter(names)).join(", "))
     }
 

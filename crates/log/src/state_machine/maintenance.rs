@@ -5,9 +5,11 @@ use std::sync::Arc;
 
 use silt_core::catalog::{Catalog, Edit, Job, JobOutput, MemberState, Role, Tablet};
 use silt_core::error::SqlState;
+use silt_core::names::is_temporary_schema;
 use silt_core::{Error, HashRange, JobId, Lsn, NodeName, Result, TabletId};
 
 use super::StateMachine;
+use crate::ddl::drop_schema;
 use crate::proposal::Decision;
 use crate::{Accepted, JobPlan, Maintenance};
 
@@ -30,6 +32,17 @@ impl StateMachine {
                 for plan in plans {
                     if let Some(job) = self.job(plan) {
                         apply(self, Edit::BeginJob(Arc::new(job)));
+                    }
+                }
+            }
+            Maintenance::DropTemporarySchemas(names) => {
+                for name in names.iter().filter(|name| is_temporary_schema(name)) {
+                    let exists = self.catalog.namespaces.contains(name);
+                    for edit in if exists { drop_schema(&self.catalog, name) } else { Vec::new() } {
+                        if let Edit::DropTable { table } = edit {
+                            self.recent.drop_table(table);
+                        }
+                        apply(self, edit);
                     }
                 }
             }
@@ -63,7 +76,7 @@ impl StateMachine {
     fn edit(&self, command: Maintenance) -> Result<Option<Edit>> {
         let catalog = &*self.catalog;
         Ok(match command {
-            Maintenance::BeginJobs(_) | Maintenance::AbortStaging(_) => None,
+            Maintenance::BeginJobs(_) | Maintenance::AbortStaging(_) | Maintenance::DropTemporarySchemas(_) => None,
             Maintenance::AnnounceOutput { job, output } => match &open_job(catalog, job)?.output {
                 Some(announced) => {
                     require(*announced == output, "the job has announced other output")?;

@@ -204,7 +204,9 @@ impl Session {
         let is_repeatable = self.isolation() != Isolation::ReadCommitted;
         match self.block.writes.as_mut().filter(|writes| !writes.is_empty()) {
             Some(_) if is_repeatable => Err(self.mixed_read_and_write()),
-            Some(writes) => self.client.watch(writes.scope(&silt_query::parse(sql)?)).await.map(Some),
+            Some(writes) => {
+                self.client.watch(writes.scope(&silt_query::parse(sql)?, &self.variables.query)).await.map(Some)
+            }
             None if is_repeatable && self.block.pinned.is_none() => {
                 let (snapshot, durable_pin) = self.client.watch(self.server.engine.reader().durable_snapshot()).await?;
                 self.block.pinned = Some(QueryScope::at(snapshot));

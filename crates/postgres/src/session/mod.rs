@@ -10,7 +10,7 @@
 //! |---|---|
 //! | the two protocols | [`simple`], [`extended`] |
 //! | running a statement of any kind | [`perform`] |
-//! | the kinds of statement | [`copy`], [`read`], [`write`](mod@write), [`savepoints`] |
+//! | the kinds of statement | [`copy`], [`read`], [`write`](mod@write), [`savepoints`], [`temporary`] |
 //! | what is kept between statements | [`role`], [`resend`], [`block`], [`portal`], [`prepared`] |
 //! | a statement's text, settings and rows | [`statement`], [`words`], [`variables`], [`cursor`] |
 //!
@@ -33,6 +33,7 @@ mod savepoints;
 mod simple;
 mod startup;
 mod statement;
+mod temporary;
 mod variables;
 mod words;
 mod write;
@@ -43,7 +44,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use silt_core::error::SqlState;
-use silt_core::{Error, ErrorKind, Result};
+use silt_core::{Error, ErrorKind, NodeName, Result};
 use silt_host::stall::StallWatch;
 use silt_query::Engine;
 use silt_txn::{SqlWriter, TransactionManager};
@@ -68,6 +69,7 @@ const FINAL_FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What all sessions share.
 pub(crate) struct Server {
+    pub node: NodeName,
     pub engine: Engine,
     pub transactions: TransactionManager,
     pub sql_writer: SqlWriter,

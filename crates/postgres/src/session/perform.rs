@@ -47,7 +47,16 @@ impl Session {
                 return Ok(StatementOutcome::Rows { cursor, verb: "SELECT" });
             }
             Statement::Write(sql) => return Box::pin(self.write(sql, parameters, position.is_last)).await,
-            Statement::Access(sql) => return Box::pin(self.change_access(sql)).await,
+            Statement::Command(sql) => return Box::pin(self.command(sql)).await,
+            Statement::Lock { sql, excludes_writers } => {
+                if is_alone {
+                    self.refuse_outside_block("LOCK TABLE")?;
+                }
+                if *excludes_writers {
+                    return Box::pin(self.command(sql)).await;
+                }
+                "LOCK TABLE"
+            }
             Statement::CopyIn(sql) => return Ok(copied(Box::pin(self.copy_in(sql)).await?)),
             Statement::CopyOut(sql) => return Ok(copied(Box::pin(self.copy_out(sql)).await?)),
             Statement::Begin(modes) => self.begin(*modes).map(|()| "BEGIN")?,
@@ -107,7 +116,12 @@ impl Session {
             Statement::DiscardAll => {
                 self.refuse_in_block("DISCARD ALL")?;
                 self.statements.clear();
+                Box::pin(self.discard_temporary_tables()).await?;
                 self.reset_all().map(|()| "DISCARD ALL")?
+            }
+            Statement::DiscardTemporary => {
+                self.refuse_in_block("DISCARD TEMP")?;
+                Box::pin(self.discard_temporary_tables()).await.map(|()| "DISCARD TEMP")?
             }
             Statement::Checkpoint => {
                 // A client that sends `INSERT …; CHECKPOINT` in one string expects that insert to be folded.
@@ -148,6 +162,12 @@ impl Session {
             Statement::Close(closed) => {
                 self.portals.retain(|name, _| closed.as_ref().is_some_and(|closed| closed != name));
                 "CLOSE CURSOR"
+            }
+            Statement::Needless(tag @ ("ANALYZE" | "VACUUM")) => {
+                self.client
+                    .replies
+                    .notice(&format!("{tag} does nothing: Silt compacts tables and keeps their statistics by itself"));
+                tag
             }
             Statement::Needless(tag) => tag,
         };

@@ -1,10 +1,11 @@
 //! The start of a connection: either a new session, or a request to cancel another's statement.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use silt_core::access::RoleId;
+use silt_core::catalog::TemporarySchema;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_query::DATABASE;
@@ -26,6 +27,17 @@ struct ListedSession {
     /// Only its own client is told this, and a request to cancel must quote it.
     secret: i32,
     cancel: watch::Sender<()>,
+    temporary: Arc<TemporarySchema>,
+}
+
+impl SessionList {
+    /// Returns those of these temporary schemas that belong to none of the sessions.
+    pub(super) fn without_sessions(&self, mut schemas: HashSet<String>) -> Vec<String> {
+        if !schemas.is_empty() {
+            self.0.lock().values().for_each(|session| _ = schemas.remove(&session.temporary.name));
+        }
+        schemas.into_iter().collect()
+    }
 }
 
 /// A session's place among them, until it is dropped.
@@ -62,8 +74,13 @@ pub(super) async fn greet(
     let user = option(&options, "user").unwrap_or_default();
     let login = log_in(client, user, &server.security, server.engine.log()).await?;
     let secret = rand::random();
-    let registration = register(server, &login, ListedSession { role: login.role, secret, cancel })?;
-    let values = initial_variables(registration.connection, &login, &options)?;
+    let temporary = Arc::new(TemporarySchema::new(rand::random(), server.node.clone()));
+    let registration = register(
+        server,
+        &login,
+        ListedSession { role: login.role, secret, cancel, temporary: Arc::clone(&temporary) },
+    )?;
+    let values = initial_variables(registration.connection, &login, temporary, &options)?;
     client.replies.welcome(registration.connection, secret);
     Ok(Some((registration, login, values)))
 }
@@ -91,7 +108,12 @@ fn option<'a>(options: &'a [(String, String)], wanted: &str) -> Option<&'a str> 
     options.iter().find(|(name, _)| name == wanted).map(|(_, value)| &**value)
 }
 
-fn initial_variables(connection: i32, login: &Login, options: &[(String, String)]) -> Result<Arc<SessionVariables>> {
+fn initial_variables(
+    connection: i32,
+    login: &Login,
+    temporary: Arc<TemporarySchema>,
+    options: &[(String, String)],
+) -> Result<Arc<SessionVariables>> {
     let option = |wanted| option(options, wanted);
     if let Some(database) = option("database").filter(|&database| !database.is_empty() && database != DATABASE) {
         let message = format!("database \"{database}\" does not exist; connect to \"{DATABASE}\"");
@@ -102,9 +124,9 @@ fn initial_variables(connection: i32, login: &Login, options: &[(String, String)
     let flags = flags.filter_map(|flag| flag.trim_start_matches("--").trim_start_matches("-c").split_once('='));
     let is_setting = |name: &str| !["user", "database", "options"].contains(&name) && !name.starts_with("_pq_.");
     let settings = options.iter().map(|(name, value)| (&**name, &**value)).filter(|(name, _)| is_setting(name));
-    flags
-        .chain(settings)
-        .try_fold(SessionVariables::new(connection, login.role, &login.attributes), |values, (name, value)| {
-            values.with(&name.to_lowercase(), value)
-        })
+    let of_role = login.attributes.search_path.iter().map(|path| ("search_path", &**path));
+    of_role.chain(flags).chain(settings).try_fold(
+        SessionVariables::new(connection, login.role, &login.attributes, temporary),
+        |values, (name, value)| values.with(&name.to_lowercase(), value),
+    )
 }

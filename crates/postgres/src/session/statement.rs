@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use silt_core::access::before_password;
 use silt_core::error::SqlState;
+use silt_core::names::quote_if_needed;
 use silt_core::{Error, Result};
 use silt_sql::PgType;
 
@@ -19,8 +20,14 @@ pub(super) enum Statement {
     Query(Arc<str>),
     /// DDL, `INSERT`, `UPDATE` or `DELETE`.
     Write(Arc<str>),
-    /// A statement about roles, privileges or owners. Its text may hold a password.
-    Access(Arc<str>),
+    /// DDL that the general SQL parser does not read: it is about roles, privileges, owners, schemas, names or comments. Its
+    /// text may hold a password.
+    Command(Arc<str>),
+    /// A mode that keeps out no writer guards only against DDL, which cannot disturb a snapshot.
+    Lock {
+        sql: Arc<str>,
+        excludes_writers: bool,
+    },
     CopyIn(Arc<str>),
     CopyOut(Arc<str>),
     Begin(Modes),
@@ -42,6 +49,7 @@ pub(super) enum Statement {
     Reset(Option<String>),
     Show(Option<String>),
     DiscardAll,
+    DiscardTemporary,
     Checkpoint,
     SetFolding(bool),
     Prepare {
@@ -94,16 +102,23 @@ impl Statement {
         verb.make_ascii_lowercase();
         let statement = match &*verb {
             b"alter" if words.eat("system") => alter_system(&mut words)?,
-            b"grant" | b"revoke" | b"reassign" => return Ok(Self::Access(sql.into())),
-            b"create" | b"alter" | b"drop" if concerns_access(words.clone()) => return Ok(Self::Access(sql.into())),
+            b"grant" | b"revoke" | b"reassign" | b"comment" => return Ok(Self::Command(sql.into())),
+            b"create" | b"alter" | b"drop" if is_command(at_start.clone()) => return Ok(Self::Command(sql.into())),
             b"insert" | b"update" | b"delete" | b"create" | b"alter" | b"drop" | b"truncate" => {
                 return Ok(Self::Write(sql.into()));
             }
+            b"lock" => {
+                let weak_modes = ["access share", "row share", "row exclusive", "share update exclusive"];
+                let is_weak = words.find_outermost(&["in"]).is_some() && words.eat_any(&weak_modes);
+                return Ok(Self::Lock { sql: sql.into(), excludes_writers: !is_weak });
+            }
+            b"select" if selects_into(&mut words) => return Ok(Self::Write(sql.into())),
             b"select" | b"values" | b"explain" | b"(" => return Ok(Self::Query(sql.into())),
             b"table" => return Ok(Self::Query(format!("SELECT * FROM {}", words.rest()).into())),
             b"with" => {
-                let reads =
-                    words.find_outermost(&["select", "insert", "update", "delete"]).is_none_or(|verb| verb == "select");
+                let reads = words
+                    .find_outermost(&["select", "insert", "update", "delete"])
+                    .is_none_or(|verb| verb == "select" && !selects_into(&mut words));
                 return Ok(if reads { Self::Query(sql.into()) } else { Self::Write(sql.into()) });
             }
             b"copy" => {
@@ -120,7 +135,8 @@ impl Statement {
             b"reset" => Self::Reset(if words.eat("all") { None } else { Some(variable(&mut words)?) }),
             b"show" => Self::Show(if words.eat("all") { None } else { Some(variable(&mut words)?) }),
             b"discard" if words.eat("all") => Self::DiscardAll,
-            b"discard" if words.eat_any(&["plans", "sequences", "temp", "temporary"]) => Self::Needless("DISCARD"),
+            b"discard" if words.eat_any(&["temp", "temporary"]) => Self::DiscardTemporary,
+            b"discard" if words.eat_any(&["plans", "sequences"]) => Self::Needless("DISCARD"),
             b"checkpoint" => Self::Checkpoint,
             b"prepare" => return prepare(&mut words),
             b"execute" => return execute(&mut words),
@@ -136,8 +152,8 @@ impl Statement {
             b"unlisten" => return Ok(Self::Needless("UNLISTEN")),
             b"savepoint" => Self::Savepoint(words.text()?.into_owned()),
             b"release" => Self::Release(savepoint(&mut words)?),
-            b"listen" | b"notify" | b"lock" | b"merge" | b"call" | b"do" | b"comment" | b"refresh" | b"reindex"
-            | b"cluster" | b"move" | b"load" | b"import" => {
+            b"listen" | b"notify" | b"merge" | b"call" | b"do" | b"refresh" | b"reindex" | b"cluster" | b"move"
+            | b"load" | b"import" => {
                 return Err(Error::unsupported(format!("{} is not supported", first.to_uppercase())));
             }
             _ => return Err(at_start.unexpected()),
@@ -148,10 +164,11 @@ impl Statement {
     /// How much of the client's text it holds.
     pub fn size_bytes(&self) -> usize {
         match self {
-            Self::Query(sql) | Self::Write(sql) | Self::Access(sql) | Self::CopyIn(sql) | Self::CopyOut(sql) => {
+            Self::Query(sql) | Self::Write(sql) | Self::Command(sql) | Self::CopyIn(sql) | Self::CopyOut(sql) => {
                 sql.len()
             }
             Self::Declare { query: sql, .. } | Self::Execute { arguments: Some(sql), .. } => sql.len(),
+            Self::Lock { sql, .. } => sql.len(),
             Self::Prepare { statement, .. } => statement.size_bytes(),
             Self::Set { value, .. } => value.as_ref().map_or(0, String::len),
             _ => 0,
@@ -159,19 +176,28 @@ impl Statement {
     }
 }
 
-/// Whether the words after `CREATE`, `ALTER` or `DROP` are about a role or an owner.
-fn concerns_access(mut words: StatementWords<'_>) -> bool {
-    if words.eat_any(&["role", "user", "group", "owned", "default privileges"]) {
+/// Whether the words after `SELECT` make a table of its result.
+fn selects_into(words: &mut StatementWords<'_>) -> bool {
+    words.find_outermost(&["into", "from"]) == Some("into")
+}
+
+/// Whether a statement that begins with `CREATE`, `ALTER` or `DROP` is a [`Statement::Command`].
+fn is_command(mut words: StatementWords<'_>) -> bool {
+    if words.eat_any(&["drop index", "alter view"]) {
+        return true;
+    }
+    words.next();
+    if words.eat_any(&["role", "user", "group", "owned", "default privileges", "schema"]) {
         return true;
     }
     // A column may be called `owner`, as in `RENAME owner TO keeper`, so the words must come right after the name.
-    if !words.eat_any(&["table", "view"]) {
+    if !words.eat("table") {
         return false;
     }
     words.eat("if exists");
     words.eat("only");
     while words.next().is_some() && words.eat(".") {}
-    words.eat("owner to")
+    words.eat_any(&["owner to", "rename to", "set schema"])
 }
 
 fn end(words: &mut StatementWords<'_>, statement: Statement) -> Result<Statement> {
@@ -217,11 +243,15 @@ fn set(words: &mut StatementWords<'_>) -> Result<Statement> {
     if words.eat("transaction") {
         return modes(words).map(Statement::SetTransaction);
     }
+    if words.eat("schema") {
+        return Ok(Statement::Set { name: "search_path".to_owned(), value: Some(schemas(words)?), is_local });
+    }
     let name = variable(words)?;
     if !words.eat_any(&["=", "to"]) && !["timezone", "client_encoding", "role"].contains(&&*name) {
         return Err(words.unexpected());
     }
-    let value = if words.eat_any(&["default", "local"]) { None } else { Some(value(words)?) };
+    let read_value = if name == "search_path" { schemas } else { value };
+    let value = if words.eat_any(&["default", "local"]) { None } else { Some(read_value(words)?) };
     Ok(Statement::Set { name, value, is_local })
 }
 
@@ -258,6 +288,15 @@ fn value(words: &mut StatementWords<'_>) -> Result<String> {
         }
         words.next();
     }
+}
+
+/// A list of names, which keep their quotes if they need them.
+fn schemas(words: &mut StatementWords<'_>) -> Result<String> {
+    let mut names = vec![quote_if_needed(&words.text()?)];
+    while words.eat(",") {
+        names.push(quote_if_needed(&words.text()?));
+    }
+    Ok(names.join(", "))
 }
 
 fn alter_system(words: &mut StatementWords<'_>) -> Result<Statement> {

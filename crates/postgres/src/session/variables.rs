@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use silt_core::access::{RoleId, SqlRole};
+use silt_core::catalog::{SearchPath, TemporarySchema};
 use silt_core::error::SqlState;
+use silt_core::names::split_names;
 use silt_core::{Error, Result};
 use silt_query::{POSTGRES_VERSION, QuerySettings};
 use silt_scan::fused::Reuse;
@@ -45,7 +47,7 @@ const KNOWN: &[(&str, &str)] = &[
     ("plan_cache_mode", "auto"),
     ("role", NO_ROLE),
     ("row_security", "on"),
-    ("search_path", "public"),
+    ("search_path", "\"$user\", public"),
     ("server_encoding", "UTF8"),
     ("server_version", POSTGRES_VERSION),
     ("server_version_num", "150000"),
@@ -93,10 +95,11 @@ pub(super) struct SessionVariables {
 }
 
 impl SessionVariables {
-    pub fn new(connection: i32, role: RoleId, attributes: &SqlRole) -> Arc<Self> {
+    pub fn new(connection: i32, role: RoleId, attributes: &SqlRole, temporary: Arc<TemporarySchema>) -> Arc<Self> {
         let defaults = KNOWN.iter().copied().chain([("session_authorization", &*attributes.name)]);
         let variables = Arc::new(defaults.map(|(name, value)| (name.to_owned(), value.to_owned())).collect());
-        let query = Arc::new(QuerySettings { connection, variables, ..QuerySettings::default() });
+        let search_path = SearchPath { temporary: Some(temporary), ..SearchPath::default() };
+        let query = Arc::new(QuerySettings { connection, variables, search_path, ..QuerySettings::default() });
         let values = Self {
             query,
             statement_timeout: None,
@@ -136,6 +139,10 @@ impl SessionVariables {
             "timezone" => {
                 query.time_zone = time_zone(value)?;
                 query.time_zone.name().to_owned()
+            }
+            "search_path" => {
+                query.search_path.listed = split_names(value, ',').ok_or_else(|| invalid(name, value))?.into();
+                value.to_owned()
             }
             "plan_cache_mode" => {
                 query.plan_cache_mode = value.parse()?;
@@ -214,7 +221,6 @@ impl SessionVariables {
             | "jit"
             | "lock_timeout"
             | "row_security"
-            | "search_path"
             | "silt.source"
             | "synchronous_commit"
             | "work_mem" => value.to_owned(),

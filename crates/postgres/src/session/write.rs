@@ -47,11 +47,14 @@ impl Session {
         Ok(StatementOutcome::Done(resend::tag_of(sql).into()))
     }
 
-    /// Runs a statement about roles or privileges.
-    pub(super) async fn change_access(&mut self, sql: &str) -> Result<StatementOutcome> {
+    /// Runs a [`Statement::Command`](super::statement::Statement::Command).
+    pub(super) async fn command(&mut self, sql: &str) -> Result<StatementOutcome> {
         if self.block.resent.is_none() {
             let mut writes = self.take_writes()?;
-            let done = self.client.watch(self.server.sql_writer.execute_access(&mut writes, sql)).await;
+            let done = self
+                .client
+                .watch(self.server.sql_writer.execute_command(&mut writes, sql, &self.variables.query))
+                .await;
             self.block.writes = Some(writes);
             match done {
                 Ok(done) => return Ok(self.outcome_of(done)),

@@ -184,7 +184,7 @@ impl Engine {
             let (parameters, columns) = planner::describe_parameters(syntax, &query.parameters, &relations)?;
             let columns = if wanted == WantedResult::Rows { columns } else { plan_columns() };
             let named = relations.named();
-            Ok(QueryDescription { parameters, columns, relations: named.directly, tables: named.all })
+            Ok(QueryDescription { parameters, columns, relations: named.directly })
         });
         task.await
     }
@@ -213,7 +213,7 @@ impl Engine {
         };
         let scope = &*query.scope.insert(scope);
         let plan = match found {
-            CacheLookup::Made(plan) if plan.holds_in(&scope.catalog) => Some(plan),
+            CacheLookup::Made(plan) if plan.holds_in(&scope.catalog, settings) => Some(plan),
             _ => {
                 let relations = Relations::new(self.sources(), state, settings, Some(scope));
                 let made = GenericPlan::make(&shape, relations).map(Arc::new);
@@ -283,7 +283,7 @@ fn cacheable_shape(query: &Query) -> Option<QueryShape> {
         return None;
     }
     let Sql::Text(text) = &query.sql else { return None };
-    QueryShape::of(text, &query.parameters, &settings.time_zone)
+    QueryShape::of(text, &query.parameters, settings)
 }
 
 /// The columns of the result of `EXPLAIN`.

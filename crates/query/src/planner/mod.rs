@@ -38,6 +38,7 @@ use self::checks::allow;
 pub(crate) use self::checks::listed::ListedOperators;
 pub(crate) use self::parameters::describe as describe_parameters;
 pub(crate) use self::relations::{Relations, Sources, names_a_relation};
+pub use self::tree::create_table::{LIKE_CLAUSE, TYPE_FROM_QUERY};
 use self::tree::names;
 pub use self::tree::parse::parse;
 pub(crate) use self::typing::operands::Operators;
@@ -89,7 +90,7 @@ fn analyse(plan: LogicalPlan, relations: &Relations<'_>) -> Result<(LogicalPlan,
     let state: &SessionState = relations.state;
     allow::check(&plan)?;
     let plan = prepare_nodes(plan).map_err(from_datafusion)?;
-    let (plan, text_types) = text_types::resolve(plan, relations.catalog()).map_err(from_datafusion)?;
+    let (plan, text_types) = text_types::resolve(plan).map_err(from_datafusion)?;
     let plan = operands::align_all(plan).map_err(from_datafusion)?;
     let plan = frames::resolve_offsets(plan, &relations.settings.time_zone).map_err(from_datafusion)?;
     let plan = state.analyzer().execute_and_check(plan, state.config_options(), |_, _| {}).map_err(from_datafusion)?;

@@ -4,7 +4,7 @@
 //! else can be found: no name means a file or a URL, and the only table functions count.
 
 use std::cell::RefCell;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -27,7 +27,8 @@ use datafusion::sql::planner::{SqlToRel, object_name_to_table_reference};
 use datafusion::sql::sqlparser::ast::{self, Visitor};
 use silt_core::catalog::{Catalog, Relation};
 use silt_core::error::SqlState;
-use silt_core::{Error, Result};
+use silt_core::names::{SYSTEM_SCHEMAS, WrittenName, no_such_relation};
+use silt_core::{Error, RelationName, Result};
 use silt_scan::leaf::SiltTable;
 use silt_scan::reader::TableReader;
 use silt_sql::TimeZone;
@@ -41,6 +42,7 @@ use super::dialect::{rows, spellings, times, whole_rows};
 use super::query_of;
 use super::tree::columns::NameLookup;
 use super::tree::parse::parse;
+use super::tree::syntax::{last_name, name_of};
 use super::typing::operands::TypeNames;
 use super::workarounds::{frames, grouping, ignored, using};
 use crate::request::QueryScope;
@@ -53,12 +55,18 @@ const MAX_VIEW_DEPTH: usize = 64;
 /// The tables and views of the catalog that a query reads.
 #[derive(Clone, Debug, Default)]
 pub struct Named {
-    /// Those in its own text.
-    pub directly: BTreeSet<String>,
+    /// Those in its own text, by what it calls them.
+    pub directly: BTreeMap<WrittenName, RelationName>,
     /// Those, and the ones behind its views.
-    pub all: BTreeSet<String>,
+    pub all: BTreeSet<RelationName>,
     /// Each use of one, for the check of privileges.
     pub(crate) reads: BTreeSet<RelationRead>,
+}
+
+/// A view that is being planned. The names in its text mean what they meant when it was made.
+struct OpenView {
+    name: RelationName,
+    bindings: BTreeMap<WrittenName, RelationName>,
 }
 
 /// Where the planner finds the things that names refer to. This is all that it knows of the node.
@@ -79,9 +87,9 @@ pub(crate) struct Relations<'a> {
     /// Absent if the query names no relation.
     scope: Option<&'a QueryScope>,
     session: SessionInputs<'a>,
-    found: RefCell<HashMap<String, Arc<dyn TableProvider>>>,
+    found: RefCell<HashMap<RelationName, Arc<dyn TableProvider>>>,
     /// The views that are being planned, outermost first.
-    open_views: RefCell<Vec<String>>,
+    open_views: RefCell<Vec<OpenView>>,
     named: RefCell<Named>,
 }
 
@@ -130,49 +138,76 @@ impl<'a> Relations<'a> {
         SqlToRel::new(self).sql_statement_to_plan(ast::Statement::Query(query)).map_err(from_datafusion)
     }
 
-    fn find(&self, name: &TableReference) -> Result<Arc<dyn TableProvider>> {
-        let missing = || Error::invalid(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"));
-        let scope =
-            self.scope.filter(|_| name.catalog().is_none_or(|name| name == crate::DATABASE)).ok_or_else(missing)?;
-        let system_view = |schema| {
-            self.session.was_asked.set(true);
-            system::view(schema, name.table()).map(|sql| self.view(&format!("{schema}.{}", name.table()), sql))
-        };
-        match name.schema() {
-            None => {
-                self.user_relation(name.table(), scope).transpose().or_else(|| system_view("pg_catalog")).transpose()?
-            }
-            Some("public") => self.user_relation(name.table(), scope)?,
-            Some("silt") => system::table(name.table(), &self.sources.system, scope, self.settings),
-            Some(schema) => system_view(schema).transpose()?,
+    /// Returns what a name means. If that is a table or view of the catalog, its full name is returned too.
+    fn find(&self, written: &WrittenName) -> Result<(Arc<dyn TableProvider>, Option<RelationName>)> {
+        let scope = self.scope.ok_or_else(|| no_such_relation(written))?;
+        let path = &self.settings.search_path;
+        let system = |schema| self.system_relation(schema, &written.name, scope);
+        let is_in_view = !self.open_views.borrow().is_empty();
+        // As in PostgreSQL, its catalogs come before the search path, unless that gives them a place.
+        let first = written.schema.as_deref().or((!is_in_view && !path.lists("pg_catalog")).then_some("pg_catalog"));
+        if let Some(relation) = first.and_then(system) {
+            return Ok((relation?, None));
         }
-        .ok_or_else(missing)
+        if let Some(name) = self.user_name(written, scope)? {
+            let relation = self.user_relation(&name, scope)?;
+            return Ok((relation, scope.catalog.names.contains_key(&name).then_some(name)));
+        }
+        let is_searched = |schema: &&str| written.schema.is_none() && (is_in_view || path.lists(schema));
+        let relation = SYSTEM_SCHEMAS.into_iter().filter(is_searched).find_map(system);
+        Ok((relation.ok_or_else(|| no_such_relation(written))??, None))
     }
 
-    fn user_relation(&self, name: &str, scope: &QueryScope) -> Result<Option<Arc<dyn TableProvider>>> {
+    fn system_relation(&self, schema: &str, name: &str, scope: &QueryScope) -> Option<Result<Arc<dyn TableProvider>>> {
+        let relation = match schema {
+            "silt" => Ok(system::table(name, &self.sources.system, scope, self.settings)?),
+            // Most names come here first, and are spared the search.
+            "pg_catalog" if !name.starts_with("pg_") => return None,
+            _ if !SYSTEM_SCHEMAS.contains(&schema) => return None,
+            _ => {
+                let sql = system::view(schema, name)?;
+                self.view(OpenView { name: RelationName::new(schema, name), bindings: BTreeMap::new() }, sql)
+            }
+        };
+        self.session.was_asked.set(true);
+        Some(relation)
+    }
+
+    /// The full name of the user's table or view, or of the substitute, that a name means.
+    fn user_name(&self, written: &WrittenName, scope: &QueryScope) -> Result<Option<RelationName>> {
+        if let Some(view) = self.open_views.borrow().last() {
+            return Ok(view.bindings.get(written).cloned());
+        }
+        match scope.substitutes.iter().find(|(name, _)| WrittenName::from(name) == *written) {
+            Some((name, _)) => Ok(Some(name.clone())),
+            None => self.settings.search_path.find(&scope.catalog, self.settings.role, written),
+        }
+    }
+
+    fn user_relation(&self, name: &RelationName, scope: &QueryScope) -> Result<Arc<dyn TableProvider>> {
         let substitute = scope.substitutes.iter().find(|(substituted, _)| substituted == name);
         let known = substitute.map(|(_, table)| Arc::clone(table)).or_else(|| self.found.borrow().get(name).cloned());
         let relation = match (known, scope.catalog.names.get(name)) {
             (Some(relation), _) => relation,
             (None, Some(Relation::Table(id))) => SiltTable::provider(self.sources.reader, &scope.snapshot, *id)?,
-            (None, Some(Relation::View(view))) => self.view(name, &view.query)?,
-            (None, None) => return Ok(None),
+            (None, Some(Relation::View(view))) => {
+                self.view(OpenView { name: name.clone(), bindings: view.bindings() }, &view.query)?
+            }
+            (None, None) => return Err(no_such_relation(name)),
         };
-        self.found.borrow_mut().insert(name.to_owned(), Arc::clone(&relation));
-        let mut named = self.named.borrow_mut();
-        named.all.insert(name.to_owned());
-        if self.open_views.borrow().is_empty() {
-            named.directly.insert(name.to_owned());
-        }
-        Ok(Some(relation))
+        self.found.borrow_mut().insert(name.clone(), Arc::clone(&relation));
+        self.named.borrow_mut().all.insert(name.clone());
+        Ok(relation)
     }
 
-    fn view(&self, name: &str, sql: &str) -> Result<Arc<dyn TableProvider>> {
-        if self.open_views.borrow().len() >= MAX_VIEW_DEPTH || self.open_views.borrow().iter().any(|open| open == name)
+    fn view(&self, view: OpenView, sql: &str) -> Result<Arc<dyn TableProvider>> {
+        let name = view.name.clone();
+        if self.open_views.borrow().len() >= MAX_VIEW_DEPTH
+            || self.open_views.borrow().iter().any(|open| open.name == name)
         {
             return Err(Error::invalid(SqlState::TOO_COMPLEX, format!("view \"{name}\" is recursive, or too deep")));
         }
-        self.open_views.borrow_mut().push(name.to_owned());
+        self.open_views.borrow_mut().push(view);
         let plan = parse(sql).and_then(query_of).and_then(|(query, _)| self.plan(query));
         self.open_views.borrow_mut().pop();
         let plan = plan.map_err(|error| error.context(format_args!("view \"{name}\"")))?;
@@ -214,8 +249,23 @@ pub(crate) fn names_a_relation(query: &ast::Query) -> bool {
                 _ => ControlFlow::Continue(()),
             }
         }
+
+        /// The functions that look names up must see every acknowledged DDL too.
+        fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<()> {
+            let reads_catalog = match expr {
+                ast::Expr::Cast { data_type, .. } => *data_type == ast::DataType::Regclass,
+                ast::Expr::Function(function) => system::looks_up_names(&last_name(&function.name)),
+                ast::Expr::Identifier(word) => system::looks_up_names(&name_of(word)),
+                _ => false,
+            };
+            if reads_catalog { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        }
     }
     walk(query, &mut Finder).is_break()
+}
+
+fn written_name(name: &TableReference) -> Result<WrittenName> {
+    WrittenName::from_parts(&name.to_vec())
 }
 
 impl times::SeriesPlanner for Relations<'_> {
@@ -235,7 +285,8 @@ impl times::SeriesPlanner for Relations<'_> {
 
 impl NameLookup for Relations<'_> {
     fn column_names(&self, name: &ast::ObjectName) -> Option<Vec<String>> {
-        let table = self.find(&object_name_to_table_reference(name.clone(), true).ok()?).ok()?;
+        let (table, _) =
+            self.find(&written_name(&object_name_to_table_reference(name.clone(), true).ok()?).ok()?).ok()?;
         Some(table.schema().fields().iter().map(|field| field.name().clone()).collect())
     }
 
@@ -246,14 +297,16 @@ impl NameLookup for Relations<'_> {
 
 impl ContextProvider for Relations<'_> {
     fn get_table_source(&self, name: TableReference) -> DataFusionResult<Arc<dyn TableSource>> {
-        let table = self.find(&name).map_err(to_datafusion)?;
+        let written = written_name(&name).map_err(to_datafusion)?;
+        let (table, full_name) = self.find(&written).map_err(to_datafusion)?;
         // This is the only way for a relation to get into a plan.
-        if name.schema().is_none_or(|schema| schema == "public")
-            && self.catalog().is_some_and(|catalog| catalog.names.contains_key(name.table()))
-        {
-            let read =
-                RelationRead { name: name.table().to_owned(), through: self.open_views.borrow().last().cloned() };
-            self.named.borrow_mut().reads.insert(read);
+        if let Some(name) = full_name {
+            let through = self.open_views.borrow().last().map(|view| view.name.clone());
+            let mut named = self.named.borrow_mut();
+            if through.is_none() {
+                named.directly.insert(written, name.clone());
+            }
+            named.reads.insert(RelationRead { name, through });
         }
         Ok(provider_as_source(table))
     }
@@ -292,7 +345,7 @@ impl ContextProvider for Relations<'_> {
         self.sources.functions.scalar_functions().get(name).cloned().or_else(|| {
             let latest = || self.sources.system.log().latest().catalog;
             let catalog = self.scope.map_or_else(latest, |scope| Arc::clone(&scope.catalog));
-            let function = system::function(name, catalog, self.settings.role)?;
+            let function = system::function(name, catalog, self.settings)?;
             self.session.was_asked.set(true);
             Some(function)
         })

@@ -1,4 +1,4 @@
-//! The functions that clients call on PostgreSQL's catalogs, and the OIDs that they take.
+//! The functions that clients call on PostgreSQL's catalogs.
 
 use std::sync::Arc;
 
@@ -8,75 +8,36 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::ScalarUDF;
 use itertools::Itertools;
 use silt_core::access::RoleId;
-use silt_core::catalog::{Catalog, Relation, Table};
-use silt_core::error::SqlState;
-use silt_core::{ColumnType, Error, Result, TableId};
+use silt_core::catalog::{Catalog, Table};
+use silt_core::names::{SYSTEM_SCHEMAS, no_such_relation, no_such_schema, quote_if_needed};
+use silt_core::{ColumnType, Result};
 
-use silt_sql::error::from_datafusion;
 use silt_sql::functions::{Call, Function, Nulls};
 use silt_sql::types::PgType;
 
+use super::definitions::view_definition;
+use super::names::{self, NameContext, constant, namespace_of, relation_name, table_of};
 use super::roles::{has_privilege, has_role, inquiry};
-
-/// PostgreSQL keeps the OIDs below this for itself.
-const FIRST_OID: i64 = 16_384;
-const PUBLIC_SCHEMA_OID: &str = "2200";
-const FIRST_VIEW_OID: i64 = 1 << 30;
-
-pub(super) fn table_oid(table: TableId) -> i64 {
-    FIRST_OID + 2 * i64::from(table.0)
-}
-
-pub(super) fn key_oid(table: TableId) -> i64 {
-    table_oid(table) + 1
-}
-
-/// Views have no ids, only names.
-pub(super) fn view_oid(name: &str) -> i64 {
-    FIRST_VIEW_OID + (xxhash_rust::xxh3::xxh3_64(name.as_bytes()) % FIRST_VIEW_OID as u64) as i64
-}
-
-/// The table of this OID, or whose key it is.
-fn table_of(catalog: &Catalog, oid: i64) -> Option<&Arc<Table>> {
-    catalog.tables.get(&TableId(u32::try_from(oid.checked_sub(FIRST_OID)?).ok()? / 2))
-}
-
-fn view_of(catalog: &Catalog, oid: i64) -> Option<(&String, &str)> {
-    catalog.names.iter().find_map(|(name, relation)| match relation {
-        Relation::View(view) if view_oid(name) == oid => Some((name, &*view.query)),
-        _ => None,
-    })
-}
-
-fn oid_of(catalog: &Catalog, name: &str) -> Option<i64> {
-    let name = name.strip_prefix("public.").unwrap_or(name);
-    let exact = name.strip_prefix('"').and_then(|name| name.strip_suffix('"'));
-    let name = exact.map_or_else(|| name.to_lowercase(), str::to_owned);
-    match catalog.names.get(&name) {
-        Some(Relation::Table(id)) => Some(table_oid(*id)),
-        Some(Relation::View(_)) => Some(view_oid(&name)),
-        // The catalogs themselves are not listed, but clients compare with their OIDs.
-        None if name.starts_with("pg_") => Some(0),
-        None => name.parse().ok(),
-    }
-}
+use crate::settings::QuerySettings;
 
 fn key_columns(table: &Table) -> String {
     table.schema.key.iter().filter_map(|&id| table.schema.column(id)).map(|column| &column.name).join(", ")
 }
 
 /// These read one catalog, so unlike other functions they are made for each query.
-pub(crate) fn function(name: &str, catalog: Arc<Catalog>, asker: RoleId) -> Option<Arc<ScalarUDF>> {
+pub(crate) fn function(name: &str, catalog: Arc<Catalog>, settings: &QuerySettings) -> Option<Arc<ScalarUDF>> {
+    let asker = settings.role;
+    let context = NameContext::new(Arc::clone(&catalog), settings);
     let access = Arc::clone(&catalog.access);
     let (yes, nothing) = (ScalarValue::from(true), ScalarValue::Utf8View(None));
     Some(match name {
-        "pg_table_is_visible" | "pg_type_is_visible" | "pg_function_is_visible" => constant("is_visible", yes),
+        "pg_type_is_visible" | "pg_function_is_visible" => constant("is_visible", yes),
         // A privilege is always on all of a table's columns.
         "has_table_privilege" | "has_any_column_privilege" | "has_column_privilege" => {
             let (name, argument_count) =
                 if name == "has_column_privilege" { ("has_column_privilege", 3) } else { ("has_table_privilege", 2) };
             inquiry(name, argument_count, access, asker, move |access, role, table, right| {
-                let oid = oid_of(&catalog, table).ok_or_else(|| no_such_relation(table))?;
+                let oid = context.oid_of(table).ok_or_else(|| no_such_relation(table))?;
                 match relation_name(&catalog, oid) {
                     Some(name) => has_privilege(access, role, access.relation(name), right),
                     None => Ok(right.eq_ignore_ascii_case("select")),
@@ -84,9 +45,15 @@ pub(crate) fn function(name: &str, catalog: Arc<Catalog>, asker: RoleId) -> Opti
             })
         }
         "has_schema_privilege" => {
-            inquiry("has_schema_privilege", 2, access, asker, |access, role, schema, right| match schema {
-                "public" | PUBLIC_SCHEMA_OID => has_privilege(access, role, &access.schema, right),
-                _ => Ok(right.eq_ignore_ascii_case("usage")),
+            inquiry("has_schema_privilege", 2, access, asker, move |access, role, schema, right| {
+                let oid = schema.parse().ok();
+                match oid.map_or(Some(schema), |oid| namespace_of(&catalog, oid)) {
+                    Some(name) if catalog.namespaces.contains(name) => {
+                        has_privilege(access, role, access.schema(name), right)
+                    }
+                    Some(name) if !SYSTEM_SCHEMAS.contains(&name) => Err(no_such_schema(name)),
+                    _ => Ok(right.eq_ignore_ascii_case("usage")),
+                }
             })
         }
         "has_database_privilege" => inquiry("has_database_privilege", 2, access, asker, |access, role, _, right| {
@@ -94,11 +61,7 @@ pub(crate) fn function(name: &str, catalog: Arc<Catalog>, asker: RoleId) -> Opti
         }),
         "pg_has_role" => inquiry("pg_has_role", 2, access, asker, has_role),
         "pg_is_in_recovery" => constant("pg_is_in_recovery", false.into()),
-        "obj_description"
-        | "col_description"
-        | "shobj_description"
-        | "pg_get_partkeydef"
-        | "pg_get_serial_sequence" => constant("no_description", nothing),
+        "shobj_description" | "pg_get_partkeydef" | "pg_get_serial_sequence" => constant("no_description", nothing),
         "pg_get_userbyid" => by_oid("pg_get_userbyid", move |oid| {
             let name = u32::try_from(oid).ok().and_then(|oid| access.name_of(RoleId(oid)));
             Some(name.map_or_else(|| format!("unknown (OID={oid})"), str::to_owned))
@@ -111,9 +74,14 @@ pub(crate) fn function(name: &str, catalog: Arc<Catalog>, asker: RoleId) -> Opti
         }),
         "pg_get_indexdef" => by_oid("pg_get_indexdef", move |oid| {
             let table = table_of(&catalog, oid)?;
-            Some(format!("CREATE UNIQUE INDEX {0}_pkey ON public.{0} USING hash ({1})", table.name, key_columns(table)))
+            let [index, schema, name] =
+                [&format!("{}_pkey", table.name.name()), table.name.schema(), table.name.name()].map(quote_if_needed);
+            Some(format!("CREATE UNIQUE INDEX {index} ON {schema}.{name} USING hash ({})", key_columns(table)))
         }),
-        "pg_get_viewdef" => by_oid("pg_get_viewdef", move |oid| Some(view_of(&catalog, oid)?.1.to_owned())),
+        "pg_get_viewdef" => text("pg_get_viewdef", move |call| {
+            let definition = |oid| Some(view_definition(catalog.view_named(relation_name(&catalog, oid)?)?, &context));
+            Ok(Arc::new(oids(call, &context, true)?.iter().map(|oid| definition(oid?)).collect::<StringViewArray>()))
+        }),
         "pg_size_pretty" => by_oid("pg_size_pretty", |bytes| Some(pretty_size(bytes))),
         "pg_table_size" | "pg_relation_size" | "pg_total_relation_size" => Function::stable(
             "pg_table_size",
@@ -127,16 +95,16 @@ pub(crate) fn function(name: &str, catalog: Arc<Catalog>, asker: RoleId) -> Opti
                         .map(|file| file.size_bytes() as i64)
                         .sum()
                 };
-                let oids = oids(call, &catalog, true)?;
+                let oids = oids(call, &context, true)?;
                 let sizes = oids.iter().map(|oid| Some(table_of(&catalog, oid?).map_or(0, size)));
                 Ok(Arc::new(sizes.collect::<Int64Array>()))
             },
         ),
-        "to_regclass" => text("to_regclass", move |call| Ok(relation_names(&oids(call, &catalog, false)?, &catalog))),
+        "to_regclass" => text("to_regclass", move |call| Ok(relation_names(&oids(call, &context, false)?, &context))),
         // `::regclass` gives the OID of a name, or the name of an OID. Likewise `::regtype`.
         "regclass" => Function::stable("regclass", Nulls::Whenever, other_form, move |call| {
-            let oids = oids(call, &catalog, true)?;
-            Ok(if call.result_type().is_string() { relation_names(&oids, &catalog) } else { Arc::new(oids) })
+            let oids = oids(call, &context, true)?;
+            Ok(if call.result_type().is_string() { relation_names(&oids, &context) } else { Arc::new(oids) })
         }),
         "regtype" | "to_regtype" => Function::stable("regtype", Nulls::Whenever, other_form, |call| {
             if call.result_type().is_string() {
@@ -148,7 +116,7 @@ pub(crate) fn function(name: &str, catalog: Arc<Catalog>, asker: RoleId) -> Opti
             let names = call.array_as(0, &DataType::Utf8View)?;
             Ok(Arc::new(names.as_string_view().iter().map(|name| oid(name?)).collect::<Int64Array>()))
         }),
-        _ => return None,
+        _ => return names::function(name, context),
     })
 }
 
@@ -165,25 +133,18 @@ fn other_form(types: &[&DataType]) -> Option<DataType> {
 }
 
 /// The first argument, which holds names or OIDs.
-fn oids(call: &Call, catalog: &Catalog, must_exist: bool) -> Result<Int64Array> {
+fn oids(call: &Call, context: &NameContext, must_exist: bool) -> Result<Int64Array> {
     let names = call.array_as(0, &DataType::Utf8View)?;
-    let oid = |name: &str| match oid_of(catalog, name) {
+    let oid = |name: &str| match context.oid_of(name) {
         None if must_exist => Err(no_such_relation(name)),
         oid => Ok(oid),
     };
     names.as_string_view().iter().map(|name| name.map_or(Ok(None), oid)).collect()
 }
 
-fn no_such_relation(name: &str) -> Error {
-    Error::invalid(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"))
-}
-
-fn relation_name(catalog: &Catalog, oid: i64) -> Option<&String> {
-    table_of(catalog, oid).map(|table| &table.name).or_else(|| Some(view_of(catalog, oid)?.0))
-}
-
-fn relation_names(oids: &Int64Array, catalog: &Catalog) -> ArrayRef {
-    Arc::new(oids.iter().map(|oid| relation_name(catalog, oid?)).collect::<StringViewArray>())
+fn relation_names(oids: &Int64Array, context: &NameContext) -> ArrayRef {
+    let shown = |oid| Some(context.shortest_name(relation_name(&context.catalog, oid)?));
+    Arc::new(oids.iter().map(|oid| shown(oid?)).collect::<StringViewArray>())
 }
 
 fn format_type(call: &Call) -> Result<ArrayRef> {
@@ -200,16 +161,6 @@ fn format_type(call: &Call) -> Result<ArrayRef> {
         })
     });
     Ok(Arc::new(names.collect::<StringViewArray>()))
-}
-
-fn constant(name: &'static str, value: ScalarValue) -> Arc<ScalarUDF> {
-    let ty = value.data_type();
-    Function::stable(
-        name,
-        Nulls::Whenever,
-        move |_| Some(ty.clone()),
-        move |call| value.to_array_of_size(call.rows()).map_err(from_datafusion),
-    )
 }
 
 fn text(name: &'static str, body: impl Fn(&Call) -> Result<ArrayRef> + Send + Sync + 'static) -> Arc<ScalarUDF> {

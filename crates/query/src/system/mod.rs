@@ -4,7 +4,9 @@
 //! `information_schema`, which psql and drivers read, are views over them (`views.sql`), helped by a few
 //! [`functions`].
 
+mod definitions;
 mod functions;
+mod names;
 mod roles;
 mod tables;
 
@@ -17,6 +19,7 @@ use silt_delta::DeltaClient;
 use silt_log::LogClient;
 
 pub(crate) use self::functions::function;
+pub(crate) use self::names::looks_up_names;
 pub(crate) use self::tables::table;
 use crate::activity::RunningQuery;
 use crate::request::{Query, QueryDescription};

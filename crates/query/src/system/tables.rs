@@ -17,8 +17,9 @@ use futures::future::{BoxFuture, join_all};
 use itertools::Itertools;
 use silt_core::ColumnType::{self, BigInt, Boolean, Double, Int, SmallInt, Text, TimestampTz};
 use silt_core::access::{Access, Object, Privileges, RoleId, denied, role_and_source_name};
-use silt_core::catalog::{Catalog, Duty, Relation, Table, Tablet};
-use silt_core::{Column, ColumnDefault, ColumnId, Result, TableId};
+use silt_core::catalog::{Catalog, Duty, Table, Tablet, View};
+use silt_core::names::quoted_in_full;
+use silt_core::{Column, ColumnDefault, ColumnId, RelationName, Result, TableId};
 use silt_part::{Vector, arrow_type};
 use silt_sql::error::to_datafusion;
 use silt_sql::functions::lists::{Kind, LISTS, Standing};
@@ -27,7 +28,8 @@ use silt_sql::types::convert::{cast, plain};
 use silt_sql::types::{PgType, TimeZone};
 
 use super::Introspection;
-use super::functions::{key_oid, table_oid, view_oid};
+use super::definitions::view_definition;
+use super::names::{NameContext, key_oid, namespace_oid, namespaces, table_oid, view_oid};
 use crate::request::{Query, QueryScope};
 use crate::settings::QuerySettings;
 
@@ -40,36 +42,41 @@ macro_rules! row {
 }
 
 #[rustfmt::skip]
-const TABLES: [(&str, ColumnList, Fill); 16] = [
+const TABLES: [(&str, ColumnList, Fill); 18] = [
     ("nodes", &[("name", Text), ("role", Text), ("state", Text), ("leader", Boolean), ("rpc", Text), ("http", Text),
         ("sql", Text), ("replica_group", BigInt), ("duty", Text)], |source| source.nodes().boxed()),
     ("tables", &[("name", Text), ("live_rows", BigInt), ("dead_rows", BigInt), ("delta_bytes", BigInt),
-        ("base_bytes", BigInt), ("files", BigInt), ("tablets", BigInt)], |source| source.tables().boxed()),
+        ("base_bytes", BigInt), ("files", BigInt), ("tablets", BigInt), ("schema", Text)], |source| source.tables().boxed()),
     ("tablets", &[("table_name", Text), ("tablet", BigInt), ("node", Text), ("files", BigInt),
-        ("folded_through", BigInt), ("splitting", Boolean)], |source| source.tablets().boxed()),
+        ("folded_through", BigInt), ("splitting", Boolean), ("table_schema", Text)], |source| source.tablets().boxed()),
     ("files", &[("table_name", Text), ("tablet", BigInt), ("file", Text), ("object", Text), ("rows", BigInt),
-        ("published_dead_rows", BigInt), ("size_bytes", BigInt), ("index_bytes", BigInt)],
+        ("published_dead_rows", BigInt), ("size_bytes", BigInt), ("index_bytes", BigInt), ("table_schema", Text)],
         |source| source.files().boxed()),
     ("sources", &[("name", Text), ("sequence", BigInt), ("role", Text)], |source| source.sources().boxed()),
     ("jobs", &[("job", BigInt), ("kind", Text), ("table_name", Text), ("tablet", BigInt), ("node", Text),
-        ("input_files", BigInt), ("begun_lsn", BigInt), ("begun_at", TimestampTz)], |source| source.jobs().boxed()),
+        ("input_files", BigInt), ("begun_lsn", BigInt), ("begun_at", TimestampTz), ("table_schema", Text)],
+        |source| source.jobs().boxed()),
     ("queries", &[("id", BigInt), ("connection", Int), ("elapsed_seconds", Double), ("query", Text), ("node", Text),
         ("role", Text)], |source| source.queries().boxed()),
     ("settings", &[("name", Text), ("value", Text)], |source| source.settings().boxed()),
     ("node_settings", &[("node", Text), ("name", Text), ("value", Text), ("default_value", Text)],
         |source| source.node_settings().boxed()),
     ("relations", &[("oid", BigInt), ("name", Text), ("kind", Text), ("table_oid", BigInt), ("key", Text),
-        ("options", Text), ("definition", Text), ("owner_oid", BigInt), ("acl", Text)],
-        |source| source.relations().boxed()),
+        ("options", Text), ("definition", Text), ("owner_oid", BigInt), ("acl", Text), ("schema", Text),
+        ("schema_oid", BigInt), ("temporary", Boolean)], |source| source.relations().boxed()),
+    ("schemas", &[("oid", BigInt), ("name", Text), ("owner_oid", BigInt), ("acl", Text)],
+        |source| source.schemas().boxed()),
+    ("comments", &[("oid", BigInt), ("kind", Text), ("position", Int), ("comment", Text)],
+        |source| source.comments().boxed()),
     ("roles", &[("oid", BigInt), ("name", Text), ("superuser", Boolean), ("login", Boolean), ("create_roles", Boolean),
         ("inherit", Boolean), ("connection_limit", Int), ("max_statement_seconds", Double)],
         |source| source.roles().boxed()),
     ("role_members", &[("role_oid", BigInt), ("member_oid", BigInt)], |source| source.role_members().boxed()),
-    ("grants", &[("kind", Text), ("name", Text), ("owner", Text), ("grantee", Text), ("privilege", Text)],
-        |source| source.grants().boxed()),
+    ("grants", &[("kind", Text), ("name", Text), ("owner", Text), ("grantee", Text), ("privilege", Text),
+        ("schema", Text)], |source| source.grants().boxed()),
     ("columns", &[("table_oid", BigInt), ("table_name", Text), ("position", SmallInt), ("name", Text),
         ("type_oid", BigInt), ("type_modifier", Int), ("nullable", Boolean), ("default_value", Text),
-        ("key_position", SmallInt)], |source| source.columns().boxed()),
+        ("key_position", SmallInt), ("table_schema", Text)], |source| source.columns().boxed()),
     ("types", &[("oid", BigInt), ("name", Text), ("size_bytes", SmallInt), ("item_oid", BigInt), ("array_oid", BigInt)],
         |source| source.types().boxed()),
     ("functions", &[("family", Text), ("kind", Text), ("name", Text), ("arguments", Text), ("result", Text),
@@ -173,8 +180,30 @@ impl RowSource {
         self.scope.snapshot.catalog()
     }
 
-    fn name_of(&self, table: TableId) -> Option<&str> {
-        self.stored().tables.get(&table).map(|table| &*table.name)
+    fn name_of(&self, table: TableId) -> Option<&RelationName> {
+        self.stored().tables.get(&table).map(|table| &table.name)
+    }
+
+    /// A table's schema, and its name in that.
+    fn parts_of(&self, table: TableId) -> (Option<&str>, Option<&str>) {
+        self.name_of(table).map(|name| (name.schema(), name.name())).unzip()
+    }
+
+    fn names(&self) -> NameContext {
+        NameContext::new(Arc::clone(&self.scope.catalog), &self.settings)
+    }
+
+    /// Other sessions' temporary tables show only where storage is accounted for.
+    fn lists(&self, name: &RelationName) -> bool {
+        !self.settings.search_path.hides(name.schema())
+    }
+
+    fn listed_tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.scope.catalog.tables.values().filter(|table| self.lists(&table.name))
+    }
+
+    fn listed_views(&self) -> impl Iterator<Item = (&RelationName, &Arc<View>)> {
+        self.scope.catalog.views().filter(|(name, _)| self.lists(name))
     }
 
     fn access(&self) -> &Access {
@@ -225,13 +254,17 @@ impl RowSource {
 
     async fn grants(&self) -> Result<Vec<SystemRow>> {
         let access = self.access();
-        let relations = self.scope.catalog.names.keys().map(|name| ("relation", &**name, access.relation(name)));
-        let others = [("schema", "public", &*access.schema), ("database", crate::DATABASE, &*access.database)];
+        let catalog = &self.scope.catalog;
+        let relations = catalog.names.keys().filter(|name| self.lists(name));
+        let relations = relations.map(|name| ("relation", name.name(), Some(name.schema()), access.relation(name)));
+        let schemas = catalog.namespaces.by_name.keys().map(|name| ("schema", &**name, None, access.schema(name)));
         let mut rows = Vec::new();
-        for (kind, name, acl) in relations.chain(others) {
+        for (kind, name, schema, acl) in
+            relations.chain(schemas).chain([("database", crate::DATABASE, None, &*access.database)])
+        {
             for (grantee, privileges) in &acl.grants {
                 let (owner, grantee) = (access.name_of(acl.owner), access.name_of(*grantee).unwrap_or("PUBLIC"));
-                rows.extend(privileges.names().map(|privilege| row![kind, name, owner, grantee, privilege]));
+                rows.extend(privileges.names().map(|privilege| row![kind, name, owner, grantee, privilege, schema]));
             }
         }
         Ok(rows)
@@ -277,17 +310,18 @@ impl RowSource {
             let files = catalog.tablets_of(table).flat_map(|tablet| tablet.files.values()).filter(|file| file.rows > 0);
             let (base_bytes, files) =
                 files.fold((0, 0_u64), |(bytes, count), file| (bytes + file.size_bytes(), count + 1));
-            row![&*table.name, live, dead, delta_bytes, base_bytes, files, table.tablets.len() as u64]
+            let tablets = table.tablets.len() as u64;
+            row![table.name.name(), live, dead, delta_bytes, base_bytes, files, tablets, table.name.schema()]
         });
         Ok(rows.collect())
     }
 
     async fn tablets(&self) -> Result<Vec<SystemRow>> {
         let rows = self.visible_tablets().flat_map(|tablet| {
-            let (table, files, splitting) =
-                (self.name_of(tablet.table), tablet.files.len() as u64, tablet.split.is_some());
+            let (schema, table) = self.parts_of(tablet.table);
+            let (files, splitting) = (tablet.files.len() as u64, tablet.split.is_some());
             let row = move |node: &silt_core::NodeName| {
-                row![table, tablet.id.0, node.as_str(), files, tablet.folded_through.0, splitting]
+                row![table, tablet.id.0, node.as_str(), files, tablet.folded_through.0, splitting, schema]
             };
             tablet.replicas.iter().map(row)
         });
@@ -297,7 +331,8 @@ impl RowSource {
     async fn files(&self) -> Result<Vec<SystemRow>> {
         let files = self.visible_tablets().flat_map(|tablet| tablet.files.values().map(move |file| (tablet, file)));
         let rows = files.filter_map(|(tablet, file)| {
-            let (table, object) = (self.name_of(tablet.table), file.footer.as_ref()?.object.to_string());
+            let (schema, table) = self.parts_of(tablet.table);
+            let object = file.footer.as_ref()?.object.to_string();
             let (dead, size_bytes) = (file.published_dead(), file.size_bytes());
             Some(row![
                 table,
@@ -307,7 +342,8 @@ impl RowSource {
                 file.rows,
                 dead,
                 size_bytes,
-                file.index.size_bytes
+                file.index.size_bytes,
+                schema
             ])
         });
         Ok(rows.collect())
@@ -324,10 +360,11 @@ impl RowSource {
 
     async fn jobs(&self) -> Result<Vec<SystemRow>> {
         let rows = self.stored().jobs.values().map(|job| {
-            let table = self.stored().tablets.get(&job.tablet).and_then(|tablet| self.name_of(tablet.table));
+            let (schema, table) =
+                self.stored().tablets.get(&job.tablet).map_or((None, None), |it| self.parts_of(it.table));
             let kind = if job.folds_delta { "fold" } else { "compaction" };
             let (inputs, begun_micros) = (job.files.len() as u64, job.begun_at.0 as i64 * 1000);
-            row![job.id.0, kind, table, job.tablet.0, job.runner.as_str(), inputs, job.begun.0, begun_micros]
+            row![job.id.0, kind, table, job.tablet.0, job.runner.as_str(), inputs, job.begun.0, begun_micros, schema]
         });
         Ok(rows.collect())
     }
@@ -383,60 +420,84 @@ impl RowSource {
 
     /// Tables, views, and each table's key, which PostgreSQL lists as an index.
     async fn relations(&self) -> Result<Vec<SystemRow>> {
-        let (catalog, none) = (&self.scope.catalog, None::<&str>);
+        let (names, none) = (self.names(), None::<&str>);
         let mut rows = Vec::new();
-        for table in catalog.tables.values() {
+        let mut add = |name: &RelationName, mut row: SystemRow, has_acl: bool| {
+            let (owner, acl) = owner_and_acl(self.access(), &Object::Relation(name.clone()));
+            let schema_oid = namespace_oid(&names.catalog, name.schema());
+            row.extend(row![owner, acl.as_deref().filter(|_| has_acl), name.schema(), schema_oid, name.is_temporary()]);
+            rows.push(row);
+        };
+        for table in self.listed_tables() {
             let (oid, schema) = (table_oid(table.id), &table.schema);
             let key = schema.key.iter().filter_map(|&id| Some(schema.index_of(id)? + 1)).join(",");
             let key = (!schema.has_hidden_key()).then(|| format!("{{{key}}}"));
             let (key, options) = (key.as_deref(), options(table));
-            let (owner, acl) = owner_and_acl(&catalog.access, &table.name);
-            rows.push(row![oid, &*table.name, "table", oid, key, options.as_deref(), none, owner, acl.as_deref()]);
+            add(&table.name, row![oid, table.name.name(), "table", oid, key, options.as_deref(), none], true);
             if key.is_some() {
-                let key_name = format!("{}_pkey", table.name);
-                rows.push(row![key_oid(table.id), key_name, "key", oid, key, none, none, owner, none]);
+                let key_name = format!("{}_pkey", table.name.name());
+                add(&table.name, row![key_oid(table.id), key_name, "key", oid, key, none, none], false);
             }
         }
-        for (name, relation) in &catalog.names {
-            if let Relation::View(view) = relation {
-                let (oid, (owner, acl)) = (view_oid(name), owner_and_acl(&catalog.access, name));
-                rows.push(row![oid, &**name, "view", oid, none, none, &*view.query, owner, acl.as_deref()]);
-            }
+        for (name, view) in self.listed_views() {
+            let oid = view_oid(name);
+            add(name, row![oid, name.name(), "view", oid, none, none, view_definition(view, &names)], true);
         }
         Ok(rows)
     }
 
+    async fn schemas(&self) -> Result<Vec<SystemRow>> {
+        let listed = namespaces(&self.scope.catalog).filter(|(_, name)| !self.settings.search_path.hides(name));
+        let rows = listed.map(|(oid, name)| {
+            let (owner, acl) = owner_and_acl(self.access(), &Object::Namespace(name.to_owned()));
+            row![oid, name, owner, acl.as_deref()]
+        });
+        Ok(rows.collect())
+    }
+
+    async fn comments(&self) -> Result<Vec<SystemRow>> {
+        let names = self.names();
+        Ok(names
+            .comments()
+            .map(|it| row![it.oid, if it.is_on_schema { "schema" } else { "relation" }, it.position, it.text])
+            .collect())
+    }
+
     async fn columns(&self) -> Result<Vec<SystemRow>> {
         let mut rows = Vec::new();
-        let mut add =
-            |oid: i64, table: &str, at: usize, name: &str, ty: PgType, column: Option<(&Column, Option<usize>)>| {
-                let default = column.and_then(|(column, _)| default_text(column));
-                let (nullable, key) =
-                    column.map_or((true, None), |(column, key)| (column.nullable, key.map(|at| at as u64 + 1)));
-                rows.push(row![
-                    oid,
-                    table,
-                    at as u64 + 1,
-                    name,
-                    ty.oid(),
-                    ty.modifier(),
-                    nullable,
-                    default.as_deref(),
-                    key
-                ]);
-            };
-        for table in self.scope.catalog.tables.values() {
+        let mut add = |oid: i64,
+                       table: &RelationName,
+                       at: usize,
+                       name: &str,
+                       ty: PgType,
+                       column: Option<(&Column, Option<usize>)>| {
+            let default = column.and_then(|(column, _)| default_text(column));
+            let (nullable, key) =
+                column.map_or((true, None), |(column, key)| (column.nullable, key.map(|at| at as u64 + 1)));
+            rows.push(row![
+                oid,
+                table.name(),
+                at as u64 + 1,
+                name,
+                ty.oid(),
+                ty.modifier(),
+                nullable,
+                default.as_deref(),
+                key,
+                table.schema()
+            ]);
+        };
+        for table in self.listed_tables() {
             for (at, column) in table.schema.visible_columns().iter().enumerate() {
                 let key = table.schema.key.iter().position(|&id| id == column.id);
                 add(table_oid(table.id), &table.name, at, &column.name, column.ty.into(), Some((column, key)));
             }
         }
-        for (name, relation) in &self.scope.catalog.names {
-            let Relation::View(view) = relation else { continue };
+        for (name, _) in self.listed_views() {
+            let sql = format!("SELECT * FROM {}", quoted_in_full(name));
             let (settings, scope) = (Arc::clone(&self.settings), Some(self.scope.clone()));
             // A view that no longer plans has no columns to show.
-            let described =
-                self.node.describe(Query { sql: (*view.query).into(), parameters: vec![], settings, scope }).await;
+            let described = self.node.describe(Query { sql: (*sql).into(), parameters: vec![], settings, scope }).await;
             for (at, column) in described.iter().flat_map(|view| &view.columns).enumerate() {
                 add(view_oid(name), name, at, &column.name, column.ty, None);
             }
@@ -445,13 +506,13 @@ impl RowSource {
     }
 }
 
-/// A relation's owner, and its grants as the text of an array like `{ann=arwdDxt/ann,bob=r/ann}`, unless it has none.
-fn owner_and_acl(access: &Access, name: &str) -> (u32, Option<String>) {
-    let acl = access.relation(name);
+/// An object's owner, and its grants as the text of an array like `{ann=arwdDxt/ann,bob=r/ann}`, unless it has none.
+fn owner_and_acl(access: &Access, object: &Object) -> (u32, Option<String>) {
+    let acl = access.acl(object);
     let shown = |role| access.name_of(role).unwrap_or_default().replace('\\', "\\\\").replace('"', "\\\"");
     let item =
         |(role, held): (RoleId, Privileges)| format!("\"{}={}/{}\"", shown(role), held.letters(), shown(acl.owner));
-    let owned = (acl.owner, Object::Relation(name.to_owned()).all_privileges());
+    let owned = (acl.owner, object.all_privileges());
     let granted = acl.grants.iter().map(|(role, held)| (*role, *held)).filter(|(role, _)| *role != acl.owner);
     let items = [owned].into_iter().chain(granted).map(item).join(",");
     (acl.owner.0, (!acl.grants.is_empty()).then(|| format!("{{{items}}}")))

@@ -1,15 +1,14 @@
 -- As much of PostgreSQL's catalogs as psql, drivers and BI tools read. The fixed numbers are PostgreSQL's own:
--- 11 is the schema pg_catalog, 2200 is public, 10 is the first role, 2 is a table's access method and 403 an index's.
+-- 11 is the schema pg_catalog, 10 is the first role, 2 is a table's access method and 403 an index's.
 
 CREATE VIEW pg_catalog.pg_namespace AS
-SELECT oid::oid, nspname, 10::oid AS nspowner, NULL::text[] AS nspacl
-FROM (VALUES (11, 'pg_catalog'), (2200, 'public'), (13000, 'information_schema'), (13001, 'silt')) v (oid, nspname);
+SELECT oid, name AS nspname, owner_oid AS nspowner, acl::text[] AS nspacl FROM silt.schemas;
 
 CREATE VIEW pg_catalog.pg_class AS
-SELECT oid, name AS relname, 2200::oid AS relnamespace, 0::oid AS reltype, 0::oid AS reloftype, owner_oid AS relowner,
+SELECT oid, name AS relname, schema_oid AS relnamespace, 0::oid AS reltype, 0::oid AS reloftype, owner_oid AS relowner,
        (CASE kind WHEN 'table' THEN 2 WHEN 'key' THEN 403 ELSE 0 END)::oid AS relam, 0::oid AS reltablespace,
        0 AS relpages, -1::real AS reltuples, 0::oid AS reltoastrelid, kind = 'table' AND key IS NOT NULL AS relhasindex,
-       false AS relisshared, 'p' AS relpersistence,
+       false AS relisshared, CASE WHEN temporary THEN 't' ELSE 'p' END AS relpersistence,
        CASE kind WHEN 'table' THEN 'r' WHEN 'key' THEN 'i' ELSE 'v' END AS relkind, 0::smallint AS relchecks,
        false AS relhasrules, false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity,
        false AS relforcerowsecurity, true AS relispopulated, 'd' AS relreplident, false AS relispartition,
@@ -37,7 +36,7 @@ SELECT oid AS indexrelid, table_oid AS indrelid, cardinality(key::smallint[])::s
 FROM silt.relations WHERE kind = 'key';
 
 CREATE VIEW pg_catalog.pg_constraint AS
-SELECT oid, name AS conname, 2200::oid AS connamespace, 'p' AS contype, false AS condeferrable, false AS condeferred,
+SELECT oid, name AS conname, schema_oid AS connamespace, 'p' AS contype, false AS condeferrable, false AS condeferred,
        true AS convalidated, table_oid AS conrelid, 0::oid AS contypid, oid AS conindid, 0::oid AS conparentid,
        0::oid AS confrelid, true AS conislocal, false AS conperiod, key::smallint[] AS conkey,
        NULL::smallint[] AS confkey
@@ -81,17 +80,19 @@ CREATE VIEW pg_catalog.pg_settings AS
 SELECT name, value AS setting, NULL::text AS unit FROM silt.settings;
 
 CREATE VIEW pg_catalog.pg_tables AS
-SELECT 'public' AS schemaname, name AS tablename, pg_get_userbyid(owner_oid) AS tableowner,
+SELECT schema AS schemaname, name AS tablename, pg_get_userbyid(owner_oid) AS tableowner,
        NULL::text AS tablespace, key IS NOT NULL AS hasindexes, false AS hasrules, false AS hastriggers,
        false AS rowsecurity
 FROM silt.relations WHERE kind = 'table';
 
 CREATE VIEW pg_catalog.pg_views AS
-SELECT 'public' AS schemaname, name AS viewname, pg_get_userbyid(owner_oid) AS viewowner, definition
+SELECT schema AS schemaname, name AS viewname, pg_get_userbyid(owner_oid) AS viewowner, definition
 FROM silt.relations WHERE kind = 'view';
 
 CREATE VIEW pg_catalog.pg_description AS
-SELECT 0::oid AS objoid, 0::oid AS classoid, 0 AS objsubid, '' AS description WHERE false;
+SELECT oid AS objoid, (CASE kind WHEN 'schema' THEN 2615 ELSE 1259 END)::oid AS classoid, position AS objsubid,
+       comment AS description
+FROM silt.comments;
 
 CREATE VIEW pg_catalog.pg_range AS
 SELECT 0::oid AS rngtypid, 0::oid AS rngsubtype, 0::oid AS rngmultitypid WHERE false;
@@ -103,25 +104,26 @@ CREATE VIEW pg_catalog.pg_inherits AS
 SELECT 0::oid AS inhrelid, 0::oid AS inhparent, 0 AS inhseqno WHERE false;
 
 CREATE VIEW information_schema.schemata AS
-SELECT current_database() AS catalog_name, nspname AS schema_name, 'silt' AS schema_owner FROM pg_catalog.pg_namespace;
+SELECT current_database() AS catalog_name, nspname AS schema_name, pg_get_userbyid(nspowner) AS schema_owner
+FROM pg_catalog.pg_namespace;
 
 CREATE VIEW information_schema.tables AS
-SELECT current_database() AS table_catalog, 'public' AS table_schema, name AS table_name,
-       CASE kind WHEN 'table' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type
+SELECT current_database() AS table_catalog, schema AS table_schema, name AS table_name,
+       CASE WHEN kind = 'view' THEN 'VIEW' WHEN temporary THEN 'LOCAL TEMPORARY' ELSE 'BASE TABLE' END AS table_type
 FROM silt.relations WHERE kind <> 'key';
 
 CREATE VIEW information_schema.table_privileges AS
-SELECT owner AS grantor, grantee, current_database() AS table_catalog, 'public' AS table_schema, name AS table_name,
+SELECT owner AS grantor, grantee, current_database() AS table_catalog, schema AS table_schema, name AS table_name,
        privilege AS privilege_type, 'NO' AS is_grantable
 FROM silt.grants WHERE kind = 'relation';
 
 CREATE VIEW information_schema.views AS
-SELECT current_database() AS table_catalog, 'public' AS table_schema, name AS table_name,
+SELECT current_database() AS table_catalog, schema AS table_schema, name AS table_name,
        definition AS view_definition
 FROM silt.relations WHERE kind = 'view';
 
 CREATE VIEW information_schema.columns AS
-SELECT current_database() AS table_catalog, 'public' AS table_schema, table_name, c.name AS column_name,
+SELECT current_database() AS table_catalog, table_schema, table_name, c.name AS column_name,
        position::int AS ordinal_position, default_value AS column_default,
        CASE WHEN nullable THEN 'YES' ELSE 'NO' END AS is_nullable, format_type(type_oid, NULL) AS data_type,
        CASE WHEN t.name = 'varchar' AND type_modifier > 0 THEN type_modifier - 4 END AS character_maximum_length,
@@ -134,13 +136,13 @@ SELECT current_database() AS table_catalog, 'public' AS table_schema, table_name
 FROM silt.columns c JOIN silt.types t ON t.oid = type_oid;
 
 CREATE VIEW information_schema.table_constraints AS
-SELECT current_database() AS constraint_catalog, 'public' AS constraint_schema, name || '_pkey' AS constraint_name,
-       current_database() AS table_catalog, 'public' AS table_schema, name AS table_name,
+SELECT current_database() AS constraint_catalog, schema AS constraint_schema, name || '_pkey' AS constraint_name,
+       current_database() AS table_catalog, schema AS table_schema, name AS table_name,
        'PRIMARY KEY' AS constraint_type
 FROM silt.relations WHERE kind = 'table' AND key IS NOT NULL;
 
 CREATE VIEW information_schema.key_column_usage AS
-SELECT current_database() AS constraint_catalog, 'public' AS constraint_schema,
-       table_name || '_pkey' AS constraint_name, current_database() AS table_catalog, 'public' AS table_schema,
+SELECT current_database() AS constraint_catalog, table_schema AS constraint_schema,
+       table_name || '_pkey' AS constraint_name, current_database() AS table_catalog, table_schema,
        table_name, name AS column_name, key_position::int AS ordinal_position
 FROM silt.columns WHERE key_position IS NOT NULL;

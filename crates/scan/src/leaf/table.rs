@@ -148,7 +148,7 @@ impl SiltTable {
         let schema = &self.table.schema;
         let mut spec = ScanSpec {
             table: self.table.id,
-            table_name: self.table.name.clone(),
+            table_name: self.table.name.to_string(),
             table_rows: 0,
             newest: None,
             at: self.snapshot.lsn(),

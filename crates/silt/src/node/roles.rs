@@ -153,8 +153,15 @@ impl RunningNode {
         }
         let serving = async {
             let security = self.credentials.clients.clone();
-            let clients =
-                silt_postgres::serve(sql, engine.clone(), transactions, postgres, security, self.stop.clone());
+            let clients = silt_postgres::serve(
+                sql,
+                self.member.name.clone(),
+                engine.clone(),
+                transactions,
+                postgres,
+                security,
+                self.stop.clone(),
+            );
             let peers = async {
                 self.stop.cancelled().await;
                 distribution.hand_over(rosters.leave_timeout).await;

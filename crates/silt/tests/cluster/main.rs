@@ -31,6 +31,7 @@ mod races;
 mod reuse;
 mod rosters;
 mod scans;
+mod schemas;
 mod sql;
 mod tls;
 mod tpch;

@@ -79,11 +79,12 @@ async fn run_files(protocol: Protocol, settings: &[(&'static str, &'static str)]
 
 async fn drop_everything(cluster: &Cluster) {
     let client = cluster.client(0).await;
-    let drops = "SELECT 'DROP ' || kind || ' IF EXISTS \"' || replace(name, '\"', '\"\"') || '\" CASCADE'
-                 FROM silt.relations WHERE kind <> 'key'";
+    let drops = "SELECT 'DROP SCHEMA ' || quote_ident(name) || ' CASCADE' FROM silt.schemas
+                 WHERE name NOT IN ('pg_catalog', 'information_schema', 'silt')";
     for drop in rows(&client, drops).await {
         rows(&client, &drop).await;
     }
+    rows(&client, "CREATE SCHEMA public; GRANT USAGE ON SCHEMA public TO PUBLIC").await;
     rows(&client, "ALTER SYSTEM SET folding = on").await;
 }
 

@@ -10,6 +10,7 @@
 
 mod repair;
 mod retry;
+mod temporary;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -73,6 +74,7 @@ impl OptimisticCommit {
 
     async fn rounds(&mut self, workspace: &mut Workspace) -> Result<CommitEnding> {
         let log = workspace.resources().engine.log().clone();
+        Box::pin(temporary::apply_commit_actions(workspace)).await?;
         let mut stager = None;
         let mut rows_dropped = 0;
         loop {
@@ -85,6 +87,9 @@ impl OptimisticCommit {
                 Err(error) if workspace.is_lone() && !read_sets.is_empty() && error == too_busy() => None,
                 outcome => Some(outcome?),
             };
+            if matches!(outcome, Some(Outcome::Committed(_))) {
+                workspace.note_commit();
+            }
             let is_done = matches!(outcome, Some(Outcome::Committed(_) | Outcome::Resent));
             self.in_flight.store(is_done, Ordering::Release);
             let was_too_busy = outcome.is_none();
@@ -112,7 +117,7 @@ impl OptimisticCommit {
                     return Ok(CommitEnding::StartOver);
                 }
                 return Err(Error::retry(
-                    "another transaction changed a table that this one had searched for nulls; nothing was written",
+                    "another transaction changed a table that this one had locked, or searched for nulls; nothing was written",
                 ));
             }
             match workspace.move_to(log.snapshot().await?).await {

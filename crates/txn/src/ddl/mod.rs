@@ -2,38 +2,90 @@
 //! never ignored.
 
 pub(crate) mod access;
+mod create;
+mod index;
+mod naming;
 mod not_null;
 mod table;
+mod temporary;
+mod tokens;
 mod view;
 
 use datafusion::sql::sqlparser::ast::{self, ObjectType, Statement};
-use silt_core::Result;
 use silt_core::catalog::Catalog;
+use silt_core::names::{WrittenName, no_such_relation};
+use silt_core::{RelationName, Result};
 use silt_log::Ddl;
 
+use self::tokens::Tokens;
 use crate::values::literal::Bindings;
 use crate::values::syntax;
 use crate::workspace::Workspace;
 
-/// Runs a DDL statement. Returns its command tag, and a notice if it was skipped.
-pub(crate) async fn define(
-    workspace: &mut Workspace,
-    statement: &Statement,
-    bindings: &Bindings,
-) -> Result<(&'static str, Option<String>)> {
+/// What the client is told of a DDL statement.
+pub(crate) struct Defined {
+    pub verb: &'static str,
+    /// How many rows a query put in a new table.
+    pub rows: Option<u64>,
+    pub notice: Option<String>,
+}
+
+impl Defined {
+    fn noting(verb: &'static str, notice: Option<String>) -> Self {
+        Self { verb, rows: None, notice }
+    }
+}
+
+fn already_exists(name: &RelationName) -> String {
+    format!("relation \"{name}\" already exists, skipping")
+}
+
+fn does_not_exist(name: &WrittenName) -> String {
+    format!("relation \"{name}\" does not exist, skipping")
+}
+
+/// Runs a DDL statement that the general SQL parser has read.
+pub(crate) async fn define(workspace: &mut Workspace, statement: &Statement, bindings: &Bindings) -> Result<Defined> {
     let catalog = workspace.fresh_catalog().await?;
     let mut not_null = Vec::new();
+    let mut notice = None;
+    let mut find = |names: &[&ast::ObjectName], if_exists| {
+        let mut found = Vec::new();
+        for name in names {
+            let written = syntax::written(name)?;
+            match bindings.find(&catalog, &written)? {
+                Some(name) => found.push(name),
+                None if if_exists => notice = Some(does_not_exist(&written)),
+                None => return Err(no_such_relation(written)),
+            }
+        }
+        Ok(found)
+    };
     let (verb, ddls) = match statement {
-        Statement::CreateTable(create) => {
-            ("CREATE TABLE", vec![table::create_table(workspace, create, bindings).await?])
+        Statement::CreateTable(create) => return create::create_table(workspace, create, bindings).await,
+        Statement::Query(query) if let Some(create) = create::of_select_into(query) => {
+            return create::create_table(workspace, &create, bindings).await;
+        }
+        Statement::CreateView(create) => return view::create_view(workspace, create, bindings).await,
+        Statement::CreateIndex(create) => {
+            return Ok(Defined::noting("CREATE INDEX", Some(index::create_index(&catalog, create, bindings)?)));
         }
         Statement::AlterTable(alter) => {
-            let (ddl, columns) = table::alter_table(workspace, alter, bindings).await?;
-            not_null = columns;
-            ("ALTER TABLE", vec![ddl])
+            let mut ddls = Vec::new();
+            if let Some(name) = find(&[&alter.name], alter.if_exists)?.pop() {
+                let (ddl, columns) = table::alter_table(workspace, name, alter, bindings).await?;
+                ddls.push(ddl);
+                not_null = columns;
+            }
+            ("ALTER TABLE", ddls)
         }
-        Statement::CreateView(create) => ("CREATE VIEW", vec![view::create_view(workspace, create, bindings).await?]),
-        Statement::Truncate(truncate) => ("TRUNCATE TABLE", truncates(truncate, &catalog)?),
+        Statement::Truncate(truncate) => {
+            // With no sequences or foreign keys, RESTART IDENTITY and CASCADE have nothing more to do.
+            syntax::refuse(truncate.partitions.is_some() || truncate.on_cluster.is_some(), "this TRUNCATE")?;
+            let names = Vec::from_iter(truncate.table_names.iter().map(|target| &target.name));
+            let names = find(&names, truncate.if_exists)?;
+            ("TRUNCATE TABLE", names.into_iter().map(|name| Ddl::Truncate { name }).collect())
+        }
         Statement::Drop {
             object_type: kind @ (ObjectType::Table | ObjectType::View),
             if_exists,
@@ -42,39 +94,37 @@ pub(crate) async fn define(
             temporary: false,
             ..
         } => {
-            let mut ddls = Vec::new();
-            let if_exists = *if_exists;
-            let cascade = *cascade;
-            for name in view::users_first(names.iter().map(syntax::relation).collect::<Result<_>>()?, &catalog) {
-                ddls.push(match kind {
-                    ObjectType::Table => Ddl::DropTable { name, if_exists, cascade },
-                    _ => Ddl::DropView { name, if_exists, cascade },
-                });
-            }
-            (if *kind == ObjectType::Table { "DROP TABLE" } else { "DROP VIEW" }, ddls)
+            let names = find(&Vec::from_iter(names), *if_exists)?;
+            let verb = if *kind == ObjectType::Table { "DROP TABLE" } else { "DROP VIEW" };
+            (verb, drops(&catalog, *kind, names, *if_exists, *cascade))
         }
         _ => {
             let text = statement.to_string();
             return Err(syntax::unsupported(text.split(' ').take(2).collect::<Vec<_>>().join(" ")));
         }
     };
-    let mut notice = None;
     for ddl in ddls {
-        let skipped = match &ddl {
-            Ddl::CreateTable { name, .. } | Ddl::CreateView { name, .. } => {
-                format!("relation \"{name}\" already exists, skipping")
-            }
-            Ddl::AlterTable { name, .. }
-            | Ddl::Truncate { name }
-            | Ddl::DropTable { name, .. }
-            | Ddl::DropView { name, .. } => format!("relation \"{name}\" does not exist, skipping"),
-            Ddl::Access(_) | Ddl::RewriteView { .. } => unreachable!("no statement above makes these"),
-        };
-        if !apply(workspace, ddl, &not_null, bindings).await? {
-            notice = Some(skipped);
-        }
+        apply(workspace, ddl, &not_null, bindings).await?;
     }
-    Ok((verb, notice))
+    Ok(Defined::noting(verb, notice))
+}
+
+/// Runs one of the statements that are read from their tokens.
+pub(crate) async fn define_from_text(workspace: &mut Workspace, sql: &str, bindings: &Bindings) -> Result<Defined> {
+    let mut tokens = Tokens::of(sql)?;
+    match naming::parse(&mut tokens)? {
+        Some(request) => naming::perform(workspace, request, bindings).await,
+        None => access::define(workspace, tokens, bindings).await,
+    }
+}
+
+/// The query whose result a statement makes into a table.
+pub(crate) fn query_in(statement: &Statement) -> Option<ast::Query> {
+    match statement {
+        Statement::CreateTable(create) => create.query.as_deref().cloned(),
+        Statement::Query(query) => create::of_select_into(query)?.query.map(|query| *query),
+        _ => None,
+    }
 }
 
 /// Adds DDL to the write set, with whatever the views over an altered table need, and then makes the columns in
@@ -104,11 +154,10 @@ pub(crate) async fn apply(
     Ok(has_effect)
 }
 
-fn truncates(truncate: &ast::Truncate, catalog: &Catalog) -> Result<Vec<Ddl>> {
-    // With no sequences or foreign keys, RESTART IDENTITY and CASCADE have nothing more to do.
-    syntax::refuse(truncate.partitions.is_some() || truncate.on_cluster.is_some(), "this TRUNCATE")?;
-    let mut names =
-        truncate.table_names.iter().map(|target| syntax::relation(&target.name)).collect::<Result<Vec<_>>>()?;
-    names.retain(|name| !truncate.if_exists || catalog.names.contains_key(name));
-    Ok(names.into_iter().map(|name| Ddl::Truncate { name }).collect())
+fn drops(catalog: &Catalog, kind: ObjectType, names: Vec<RelationName>, if_exists: bool, cascade: bool) -> Vec<Ddl> {
+    let drop = |name| match kind {
+        ObjectType::Table => Ddl::DropTable { name, if_exists, cascade },
+        _ => Ddl::DropView { name, if_exists, cascade },
+    };
+    view::users_first(names, catalog).into_iter().map(drop).collect()
 }

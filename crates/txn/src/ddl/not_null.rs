@@ -5,8 +5,9 @@
 
 use futures::TryStreamExt;
 use silt_core::error::SqlState;
-use silt_core::{Error, Result};
-use silt_log::{Alteration, Ddl, ReadSet, ReadSetKind};
+use silt_core::names::quoted_in_full;
+use silt_core::{Error, RelationName, Result};
+use silt_log::{Alteration, Ddl};
 
 use crate::values::literal::Bindings;
 use crate::values::syntax::{self, quoted};
@@ -14,7 +15,7 @@ use crate::workspace::Workspace;
 
 pub(super) async fn set_not_null(
     workspace: &mut Workspace,
-    table: &str,
+    table: &RelationName,
     name: &str,
     bindings: &Bindings,
 ) -> Result<()> {
@@ -23,21 +24,13 @@ pub(super) async fn set_not_null(
     if !column.nullable {
         return Ok(());
     }
-    let search = format!("SELECT 1 FROM public.{} WHERE {} IS NULL LIMIT 1", quoted(&table.name), quoted(name));
+    let search = format!("SELECT 1 FROM {} WHERE {} IS NULL LIMIT 1", quoted_in_full(&table.name), quoted(name));
     let nulls: Vec<_> = workspace.query(syntax::query(&search)?, bindings).await?.try_collect().await?;
     if nulls.iter().any(|batch| batch.num_rows() > 0) {
         let message = format!("column \"{name}\" of relation \"{}\" contains null values", table.name);
         return Err(Error::invalid(SqlState::NOT_NULL_VIOLATION, message));
     }
-    if !Ddl::is_alias(table.id) {
-        let since = workspace.snapshot().await?.lsn();
-        workspace.writes_mut().add_table_read(ReadSet {
-            table: table.id,
-            since,
-            keys: None,
-            kind: ReadSetKind::Unchanged,
-        });
-    }
+    workspace.read_whole_table(table.id).await?;
     let alterations = vec![Alteration::SetNotNull { table: table.id, column: column.id, name: name.to_owned() }];
     workspace.push_ddl(Ddl::AlterTable { name: table.name.clone(), if_exists: false, alterations }).await.map(drop)
 }

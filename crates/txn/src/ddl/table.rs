@@ -4,12 +4,14 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use datafusion::sql::sqlparser::ast::{
-    self, AlterColumnOperation, AlterTableOperation, ColumnOption, CreateTableOptions, DataType, Expr,
-    RenameTableNameKind, SqlOption, TableConstraint,
+    self, AlterColumnOperation, AlterTableOperation, ColumnOption, CreateTableOptions, DataType, Expr, SqlOption,
+    TableConstraint,
 };
 use itertools::Itertools;
 use silt_core::error::SqlState;
-use silt_core::{Column, ColumnDefault, ColumnId, ColumnType, Error, HIDDEN_KEY, Result, Schema, SchemaVersion, Value};
+use silt_core::{
+    Column, ColumnDefault, ColumnId, ColumnType, Error, HIDDEN_KEY, RelationName, Result, Schema, SchemaVersion, Value,
+};
 use silt_log::{Alteration, Ddl};
 use silt_sql::types::declared::declared_type;
 use silt_sql::walk::walk_expressions;
@@ -22,11 +24,10 @@ use crate::workspace::Workspace;
 
 pub(super) async fn create_table(
     workspace: &mut Workspace,
+    name: RelationName,
     create: &ast::CreateTable,
     bindings: &Bindings,
 ) -> Result<Ddl> {
-    let name = syntax::relation(&create.name)?;
-    refuse(create.query.is_some(), "CREATE TABLE … AS, which gives no primary key,")?;
     let understood = CreateTableBuilder::new(create.name.clone())
         .if_not_exists(create.if_not_exists)
         .columns(create.columns.clone())
@@ -66,10 +67,10 @@ pub(super) async fn create_table(
 /// Also returns the columns to be made [`NOT NULL`](super::not_null) afterwards.
 pub(super) async fn alter_table(
     workspace: &mut Workspace,
+    table: RelationName,
     alter: &ast::AlterTable,
     bindings: &Bindings,
 ) -> Result<(Ddl, Vec<String>)> {
-    let table = syntax::relation(&alter.name)?;
     let mut alterations = Vec::new();
     let mut not_null = Vec::new();
     for operation in &alter.operations {
@@ -102,9 +103,6 @@ pub(super) async fn alter_table(
                     name: syntax::name(old_column_name),
                     to: column_name(new_column_name)?,
                 });
-            }
-            AlterTableOperation::RenameTable { table_name: RenameTableNameKind::To(to) } => {
-                alterations.push(Alteration::RenameTable { to: syntax::relation(to)? });
             }
             AlterTableOperation::AlterColumn { column_name, op: AlterColumnOperation::SetNotNull } => {
                 not_null.push(syntax::name(column_name));
@@ -141,12 +139,12 @@ pub(super) async fn alter_table(
 /// A column's type once the statement's earlier alterations are made.
 async fn type_after(
     workspace: &mut Workspace,
-    table: &str,
+    table: &RelationName,
     alterations: &[Alteration],
     column: &str,
 ) -> Result<ColumnType> {
     let mut catalog = (*workspace.catalog().await?).clone();
-    Ddl::AlterTable { name: table.to_owned(), if_exists: false, alterations: alterations.to_vec() }
+    Ddl::AlterTable { name: table.clone(), if_exists: false, alterations: alterations.to_vec() }
         .preview(&mut catalog, workspace.role())?;
     let table = syntax::table(&catalog, table)?;
     Ok(table.schema.columns[syntax::column(&table, column)?].ty)
@@ -155,7 +153,7 @@ async fn type_after(
 /// The column, with no id yet, and whether it is the primary key.
 async fn define_column(
     workspace: &mut Workspace,
-    table: &str,
+    table: &RelationName,
     definition: &ast::ColumnDef,
     bindings: &Bindings,
 ) -> Result<(Column, bool)> {
@@ -179,7 +177,7 @@ async fn define_column(
 
 async fn define_default(
     workspace: &mut Workspace,
-    table: &str,
+    table: &RelationName,
     column: &Column,
     expr: &Expr,
     bindings: &Bindings,
@@ -231,7 +229,7 @@ fn key_columns(constraint: &TableConstraint) -> Result<Vec<String>> {
     }
 }
 
-fn ids(table: &str, columns: &[Column], names: Vec<String>) -> Result<Vec<ColumnId>> {
+fn ids(table: &RelationName, columns: &[Column], names: Vec<String>) -> Result<Vec<ColumnId>> {
     if let Some(name) = names.iter().duplicates().next() {
         return Err(Error::invalid(SqlState::DUPLICATE_COLUMN, format!("{table}: column \"{name}\" is listed twice")));
     }
@@ -248,7 +246,7 @@ fn ids(table: &str, columns: &[Column], names: Vec<String>) -> Result<Vec<Column
 }
 
 /// Returns the number of tablets, if it is given.
-fn apply_options(table: &str, options: &CreateTableOptions, schema: &mut Schema) -> Result<Option<u32>> {
+fn apply_options(table: &RelationName, options: &CreateTableOptions, schema: &mut Schema) -> Result<Option<u32>> {
     let options = match options {
         CreateTableOptions::None => &[][..],
         CreateTableOptions::With(options) => options,

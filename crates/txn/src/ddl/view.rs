@@ -1,24 +1,29 @@
 //! Views are kept as SQL, and planned again by each query. PostgreSQL binds one to its columns when it is created.
-//! To behave the same, a view's text is rewritten when a table under it is renamed, or gains or renames a column:
+//! To behave the same, a view's text is rewritten when a table under it gains or renames a column:
 //!
 //! ```text
 //! SELECT * FROM t      after RENAME a TO b and ADD c      SELECT * FROM (SELECT "id", "b" AS "a" FROM t) AS t
 //! ```
+//!
+//! The names of its tables need no rewriting, because the [`View`] records what each of them means.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
-use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{
     self, CreateTableOptions, Expr, SelectItem, SetExpr, TableAlias, TableFactor, VisitorMut,
 };
 use itertools::Itertools;
-use silt_core::catalog::{Catalog, Relation, Table, View};
+use silt_core::access::Privileges;
+use silt_core::catalog::{Catalog, Table, View};
 use silt_core::error::SqlState;
-use silt_core::{Error, ErrorKind, Result};
-use silt_log::{Alteration, Ddl};
+use silt_core::names::{WrittenName, quoted_in_full};
+use silt_core::{Error, ErrorKind, RelationName, Result};
+use silt_log::Ddl;
 use silt_query::{QueryDescription, ResultColumn};
 use silt_sql::walk::walk_mut;
 
+use super::{Defined, temporary};
 use crate::values::literal::{self, Bindings};
 use crate::values::syntax::{self, quoted, refuse};
 use crate::workspace::Workspace;
@@ -27,14 +32,19 @@ pub(super) async fn create_view(
     workspace: &mut Workspace,
     create: &ast::CreateView,
     bindings: &Bindings,
-) -> Result<Ddl> {
-    let name = syntax::relation(&create.name)?;
+) -> Result<Defined> {
     refuse(create.materialized, "a materialized view")?;
-    refuse(create.temporary, "a temporary view")?;
     refuse(create.if_not_exists || create.options != CreateTableOptions::None, "this CREATE VIEW")?;
     refuse(!literal::parameters_in(&create.query).is_empty(), "a parameter in a view")?;
     let mut query = syntax::to_sql(create.query.clone());
     let described = describe_view(workspace, &query, bindings).await?;
+    let catalog = workspace.catalog().await?;
+    for used in described.relations.values() {
+        // Queries of the view check only the privileges on the tables themselves.
+        catalog.access.check_schema(workspace.role(), used.schema(), Privileges::USAGE)?;
+    }
+    let reads_temporary = described.relations.values().any(RelationName::is_temporary);
+    let name = temporary::place(workspace, &create.name, create.temporary || reads_temporary, bindings).await?;
     if !create.columns.is_empty() {
         if create.columns.len() > described.columns.len() {
             return Err(syntax::syntax_error("CREATE VIEW has more column names than columns"));
@@ -44,7 +54,7 @@ pub(super) async fn create_view(
             given.chain(described.columns[create.columns.len()..].iter().map(|column| column.name.clone())).collect();
         query = format!(
             "SELECT * FROM ({query}) AS {}({})",
-            quoted(&name),
+            quoted(name.name()),
             names.iter().map(|name| quoted(name)).join(", ")
         );
     }
@@ -58,22 +68,26 @@ pub(super) async fn create_view(
             format!("view \"{name}\" has two columns named \"{column}\""),
         ));
     }
-    let view = View { query, depends_on: described.relations.into_iter().collect() };
-    Ok(Ddl::CreateView { name, view, or_replace: create.or_replace })
+    let notice = (reads_temporary && !create.temporary).then(|| format!("view \"{name}\" will be a temporary view"));
+    let view = View::new(query, described.relations);
+    workspace.push_ddl(Ddl::CreateView { name, view, or_replace: create.or_replace }).await?;
+    Ok(Defined::noting("CREATE VIEW", notice))
 }
 
 /// Other views may use the old columns, so a replacement can only add more at the end.
 async fn check_replacement(
     workspace: &mut Workspace,
-    name: &str,
+    name: &RelationName,
     columns: &[ResultColumn],
     bindings: &Bindings,
 ) -> Result<()> {
-    let Some(Relation::View(view)) = workspace.catalog().await?.names.get(name).cloned() else { return Ok(()) };
-    let old = match describe_view(workspace, &view.query, bindings).await {
+    if workspace.catalog().await?.view_named(name).is_none() {
+        return Ok(());
+    }
+    let old = match columns_of(workspace, name, bindings).await {
         // Replacing it is the way to mend it.
         Err(Error { kind: ErrorKind::Invalid(_), .. }) => return Ok(()),
-        described => described?.columns,
+        columns => columns?,
     };
     let is_kept =
         |at: usize| columns.get(at).is_some_and(|new| new.name == old[at].name && new.ty.oid() == old[at].ty.oid());
@@ -85,19 +99,28 @@ async fn check_replacement(
 
 async fn describe_view(workspace: &mut Workspace, query: &str, bindings: &Bindings) -> Result<QueryDescription> {
     let query = syntax::query(query)?;
-    let scope = workspace.scope_of(&query).await?;
+    let scope = workspace.scope_to_describe(&query, bindings).await?;
     workspace.resources().engine.describe(bindings.query(query, &scope)).await
 }
 
-/// The names of a view's columns, or why it no longer makes sense.
-async fn view_columns(
+/// The columns of a view that is in the transaction's catalog.
+pub(super) async fn columns_of(
     workspace: &mut Workspace,
-    query: &str,
+    name: &RelationName,
     bindings: &Bindings,
-) -> Result<Result<Vec<String>, String>> {
-    match describe_view(workspace, query, bindings).await {
-        Ok(described) => Ok(Ok(described.columns.into_iter().map(|column| column.name).collect())),
-        Err(Error { kind: ErrorKind::Invalid(_), message }) => Ok(Err(message)),
+) -> Result<Vec<ResultColumn>> {
+    Ok(describe_view(workspace, &format!("SELECT * FROM {}", quoted_in_full(name)), bindings).await?.columns)
+}
+
+/// The names of a view's columns, or `None` if it no longer makes sense.
+async fn column_names(
+    workspace: &mut Workspace,
+    name: &RelationName,
+    bindings: &Bindings,
+) -> Result<Option<Vec<String>>> {
+    match columns_of(workspace, name, bindings).await {
+        Ok(columns) => Ok(Some(columns.into_iter().map(|column| column.name).collect())),
+        Err(Error { kind: ErrorKind::Invalid(_), .. }) => Ok(None),
         Err(error) => Err(error),
     }
 }
@@ -109,136 +132,78 @@ pub(super) async fn alter_under_views(
     before: &Table,
     bindings: &Bindings,
 ) -> Result<bool> {
+    let catalog = workspace.catalog().await?;
+    let users = catalog.views().filter(|(_, view)| view.depends_on.contains(&before.name));
+    let users = users.map(|(name, _)| name.clone()).collect_vec();
     let mut views = Vec::new();
-    for (name, relation) in &workspace.catalog().await?.names {
-        if let Relation::View(view) = relation
-            && view.depends_on.contains(&before.name)
-            && let Ok(columns) = view_columns(workspace, &view.query, bindings).await?
-        {
-            views.push((name.clone(), view.clone(), Ok(columns)));
-        }
-    }
-    // The log renames nothing that a view uses, so those that are about to follow the table let go of it first.
-    let renames = matches!(&alter, Ddl::AlterTable { alterations, .. }
-            if alterations.iter().any(|alteration| matches!(alteration, Alteration::RenameTable { .. })));
-    for (name, view, _) in views.iter().filter(|_| renames) {
-        let view = View { query: view.query.clone(), depends_on: Default::default() };
-        rewrite_view(workspace, name, view).await?;
+    // A view can only be planned once those under it have been rewritten.
+    for name in users_first(users, &catalog).into_iter().rev() {
+        let bindings = &bindings.able_to_name(&name);
+        views.extend(column_names(workspace, &name, bindings).await?.map(|columns| (name, columns)));
     }
     let has_effect = workspace.push_ddl(alter).await?;
     let after = workspace.catalog().await?.tables[&before.id].clone();
-    let (old_name, before) = (&before.name, &Table { name: after.name.clone(), ..before.clone() });
-    for (name, mut view, columns) in views {
+    for (name, columns) in views {
+        let bindings = &bindings.able_to_name(&name);
+        if column_names(workspace, &name, bindings).await?.as_ref() == Some(&columns) {
+            continue;
+        }
         // Names are about to be printed into SQL that runs with the view's rights, and the parser's printer does not always
         // escape a quote. So another role must not be able to put one there.
         let has_quote = |table: &Table| table.schema.columns.iter().any(|column| column.name.contains('"'));
-        let has_quote = has_quote(before) || has_quote(&after) || old_name.contains('"') || after.name.contains('"');
-        let access = workspace.catalog().await?.access.clone();
-        if has_quote && !access.has_rights_of(workspace.role(), access.relation(&name).owner) {
-            return Err(in_the_way(&name, old_name));
+        let owner = catalog.access.relation(&name).owner;
+        if (has_quote(before) || has_quote(&after)) && !catalog.access.has_rights_of(workspace.role(), owner) {
+            return Err(in_the_way(&name, &before.name));
         }
-        if renames {
-            view = Arc::new(renamed(&name, &view, old_name, &after.name)?);
-            rewrite_view(workspace, &name, View::clone(&view)).await?;
-        }
-        if view_columns(workspace, &view.query, bindings).await? == columns {
-            continue;
-        }
+        let view = catalog.view_named(&name).expect("it was found in this catalog");
         let mut query = syntax::query(&view.query)?;
-        if let ControlFlow::Break(error) = walk_mut(&mut query, &mut AsCreated { before, after: &after }) {
+        let mut as_created = AsCreated { before, after: &after, bound_names: view.bindings() };
+        if let ControlFlow::Break(error) = walk_mut(&mut query, &mut as_created) {
             return Err(error);
         }
-        let view = View { query: query.to_string(), depends_on: view.depends_on.clone() };
-        if view_columns(workspace, &view.query, bindings).await? != columns {
-            return Err(in_the_way(&name, old_name));
+        let view = View::new(syntax::to_sql(query), as_created.bound_names);
+        workspace.push_ddl(Ddl::RewriteView { name: name.clone(), view, owner }).await?;
+        if column_names(workspace, &name, bindings).await? != Some(columns) {
+            return Err(in_the_way(&name, &before.name));
         }
-        rewrite_view(workspace, &name, view).await?;
     }
     Ok(has_effect)
 }
 
-async fn rewrite_view(workspace: &mut Workspace, name: &str, view: View) -> Result<()> {
-    let owner = workspace.catalog().await?.access.relation(name).owner;
-    workspace.push_ddl(Ddl::RewriteView { name: name.to_owned(), view, owner }).await.map(drop)
-}
-
-fn in_the_way(view: &str, table: &str) -> Error {
+fn in_the_way(view: &RelationName, table: &RelationName) -> Error {
     let message = format!("cannot alter \"{table}\" in this way, because view \"{view}\" depends on it");
     Error::invalid(SqlState::DEPENDENT_OBJECTS, message)
-}
-
-fn renamed(name: &str, view: &View, from: &str, to: &str) -> Result<View> {
-    let mut query = syntax::query(&view.query)?;
-    if walk_mut(&mut query, &mut Renamed { from, to }).is_break() {
-        return Err(in_the_way(name, from));
-    }
-    let depends_on = view.depends_on.iter().map(|used| if used == from { to } else { used }.to_owned()).collect();
-    Ok(View { query: query.to_string(), depends_on })
-}
-
-/// Makes a query follow a table to its new name. The old one stays, as an alias.
-struct Renamed<'a> {
-    from: &'a str,
-    to: &'a str,
-}
-
-impl VisitorMut for Renamed<'_> {
-    type Break = ();
-
-    /// Gives up if the name could mean a `WITH` query instead.
-    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<()> {
-        let mut named = query.with.iter().flat_map(|with| &with.cte_tables).map(|cte| syntax::name(&cte.alias.name));
-        if named.any(|name| name == self.from || name == self.to) {
-            ControlFlow::Break(())
-        } else {
-            ControlFlow::Continue(())
-        }
-    }
-
-    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<()> {
-        if let TableFactor::Table { name, alias, args: None, .. } = factor
-            && syntax::relation(name).is_ok_and(|name| name == self.from)
-        {
-            *name = vec![quoted(self.to)].into();
-            alias.get_or_insert_with(|| TableAlias {
-                explicit: true,
-                name: quoted(self.from),
-                columns: vec![],
-                at: None,
-            });
-        }
-        ControlFlow::Continue(())
-    }
 }
 
 /// Shows a table to a query with the columns that it had, as far as they still exist.
 struct AsCreated<'a> {
     before: &'a Table,
     after: &'a Table,
+    bound_names: BTreeMap<WrittenName, RelationName>,
 }
 
 impl AsCreated<'_> {
     /// The alias by which a rewritten table is recognised, so that rewrites do not pile up.
     const MARK: &'static str = "as altered";
 
-    /// The table's alias, if this is the table.
-    fn alias_in<'a>(&self, factor: &'a TableFactor) -> Option<Option<&'a TableAlias>> {
+    /// The name that the view has for the table, and its alias, if this is the table.
+    fn alias_in<'a>(&self, factor: &'a TableFactor) -> Option<(&'a ast::ObjectName, Option<&'a TableAlias>)> {
         match factor {
             TableFactor::Table { name, alias, .. }
-                if syntax::relation(name).is_ok_and(|name| name == self.before.name) =>
+                if syntax::written(name).is_ok_and(|name| self.bound_names.get(&name) == Some(&self.before.name)) =>
             {
-                Some(alias.as_ref())
+                Some((name, alias.as_ref()))
             }
             _ => None,
         }
     }
 
     fn is_marked(&self, factor: &TableFactor) -> bool {
-        self.alias_in(factor).flatten().is_some_and(|alias| alias.name.value == Self::MARK)
+        self.alias_in(factor).and_then(|(_, alias)| alias).is_some_and(|alias| alias.name.value == Self::MARK)
     }
 
     fn rewrite(&self, factor: &mut TableFactor) -> Result<()> {
-        if let Some(alias) = self.alias_in(factor).filter(|_| !self.is_marked(factor)) {
+        if let Some((table, alias)) = self.alias_in(factor).filter(|_| !self.is_marked(factor)) {
             let names = self
                 .before
                 .schema
@@ -246,9 +211,9 @@ impl AsCreated<'_> {
                 .iter()
                 .map(|column| format!("{0} AS {0}", quoted(&column.name)))
                 .join(", ");
-            let table = quoted(&self.before.name);
+            let bare = quoted(&syntax::written(table)?.name);
             let mark = quoted(Self::MARK);
-            let alias = alias.map_or_else(|| format!("AS {table}"), ToString::to_string);
+            let alias = alias.map_or_else(|| format!("AS {bare}"), ToString::to_string);
             let mut wrapped = syntax::query(&format!("SELECT 1 FROM (SELECT {names} FROM {table} AS {mark}) {alias}"))?;
             *factor = syntax::select_of(&mut wrapped).from.remove(0).relation;
         }
@@ -275,9 +240,11 @@ impl VisitorMut for AsCreated<'_> {
     }
 }
 
-/// So that one `DROP VIEW` may name a view and the views over it.
-pub(super) fn users_first(mut names: Vec<String>, catalog: &Catalog) -> Vec<String> {
-    let uses = |user: &String, used: &String| matches!(catalog.names.get(user), Some(Relation::View(view)) if view.depends_on.contains(used));
+/// Puts each view before those that it uses, so that one `DROP VIEW` may name a view and the views over it.
+pub(super) fn users_first(mut names: Vec<RelationName>, catalog: &Catalog) -> Vec<RelationName> {
+    let uses = |user: &RelationName, used: &RelationName| {
+        catalog.view_named(user).is_some_and(|view| view.depends_on.contains(used))
+    };
     let mut ordered = Vec::new();
     while let Some(unused) = names.iter().position(|name| !names.iter().any(|user| uses(user, name))) {
         ordered.push(names.remove(unused));

@@ -40,12 +40,12 @@ enum InsertSource<'a> {
 }
 
 impl<'a> InsertTarget<'a> {
-    fn read(catalog: &Catalog, insert: &'a Insert, with: Option<&ast::With>) -> Result<Self> {
+    fn read(catalog: &Catalog, insert: &'a Insert, with: Option<&ast::With>, bindings: &Bindings) -> Result<Self> {
         syntax::refuse(insert.output.is_some(), "OUTPUT")?;
         let is_foreign = insert.or.is_some() || insert.ignore || insert.overwrite || insert.replace_into;
         syntax::refuse(is_foreign || insert.partitioned.is_some() || !insert.assignments.is_empty(), "this INSERT")?;
         let TableObject::TableName(name) = &insert.table else { return Err(syntax::unsupported("this INSERT")) };
-        let table = syntax::table(catalog, &syntax::relation(name)?)?;
+        let table = bindings.table(catalog, name)?;
         let has_list = !insert.columns.is_empty();
         let columns = match has_list {
             true => syntax::columns(&table, insert.columns.iter().map(|name| syntax::parts(name).join(".")))?,
@@ -86,8 +86,13 @@ impl<'a> InsertTarget<'a> {
     }
 }
 
-pub(super) fn places(catalog: &Catalog, insert: &Insert, with: Option<&ast::With>) -> Result<ParameterPlaces> {
-    let target = InsertTarget::read(catalog, insert, with)?;
+pub(super) fn places(
+    catalog: &Catalog,
+    insert: &Insert,
+    with: Option<&ast::With>,
+    bindings: &Bindings,
+) -> Result<ParameterPlaces> {
+    let target = InsertTarget::read(catalog, insert, with, bindings)?;
     let mut places = ParameterPlaces::default();
     match &target.source {
         InsertSource::Values(rows) => {
@@ -119,10 +124,10 @@ pub(super) async fn insert(
     with: Option<&ast::With>,
     bindings: &Bindings,
 ) -> Result<Done> {
-    let mut target = InsertTarget::read(&*workspace.catalog().await?, insert, with)?;
+    let mut target = InsertTarget::read(&*workspace.catalog().await?, insert, with, bindings)?;
     let mut on_conflict = OnConflict::read(&target.table, insert)?;
     if !matches!((&target.source, &on_conflict), (InsertSource::Values(_), OnConflict::Replace)) {
-        target = InsertTarget::read(&*workspace.fresh_catalog().await?, insert, with)?;
+        target = InsertTarget::read(&*workspace.fresh_catalog().await?, insert, with, bindings)?;
         on_conflict = OnConflict::read(&target.table, insert)?;
     }
     workspace.authorize(&target.table, privileges_for(insert)).await?;

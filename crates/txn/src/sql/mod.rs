@@ -52,6 +52,12 @@ impl Done {
     }
 }
 
+impl From<ddl::Defined> for Done {
+    fn from(ddl::Defined { verb, rows, notice }: ddl::Defined) -> Self {
+        Self { verb, rows, notice, returned: None }
+    }
+}
+
 /// Runs write statements from their text. Clones share one parse cache.
 #[derive(Clone)]
 pub struct SqlWriter {
@@ -114,10 +120,17 @@ impl SqlWriter {
         }
     }
 
-    /// Runs a statement about roles, privileges or owners. Its text may hold a password, so it is never cached or quoted.
-    pub async fn execute_access(&self, transaction: &mut Transaction, sql: &str) -> Result<Done> {
-        let (verb, notice) = ddl::access::define(transaction.workspace(), sql).await?;
-        Ok(Done { verb, rows: None, notice, returned: None })
+    /// Runs a statement that the general SQL parser does not read: one about roles, privileges, schemas, names or comments.
+    /// Its text may hold a password, so it is never cached or quoted.
+    pub async fn execute_command(
+        &self,
+        transaction: &mut Transaction,
+        sql: &str,
+        settings: &Arc<QuerySettings>,
+    ) -> Result<Done> {
+        let workspace = transaction.workspace();
+        let bindings = workspace.begin_statement(&[], settings);
+        ddl::define_from_text(workspace, sql, &bindings).await.map(Done::from)
     }
 
     /// Starts a `COPY … FROM STDIN`.
@@ -149,16 +162,16 @@ impl SqlWriter {
         let (with, statement) = split_with(&statement);
         let catalog = workspace.fresh_catalog().await?;
         let mut places = match statement {
-            Statement::Insert(insert) => insert::places(&catalog, insert, with)?,
+            Statement::Insert(insert) => insert::places(&catalog, insert, with, &bindings)?,
             Statement::Update(_) | Statement::Delete(_) => {
                 let mut places = ParameterPlaces::default();
-                UpdateRequest::read(&catalog, statement, with)?.add_places(&mut places)?;
+                UpdateRequest::read(&catalog, statement, with, &bindings)?.add_places(&mut places)?;
                 places
             }
-            _ => ParameterPlaces::default(),
+            statement => ParameterPlaces { queries: Vec::from_iter(ddl::query_in(statement)), ..Default::default() },
         };
         let mut columns = None;
-        if let Some(returning) = Returning::read(&catalog, statement, with)? {
+        if let Some(returning) = Returning::read(&catalog, statement, with, &bindings)? {
             let mut scope = workspace.scope_of(&returning.query).await?;
             scope.substitutes.push(returning.substitute(&[])?);
             columns = Some(
@@ -198,7 +211,7 @@ impl SqlWriter {
 async fn perform(workspace: &mut Workspace, statement: &Statement, bindings: &Bindings) -> Result<Done> {
     let (with, statement) = split_with(statement);
     if Returning::is_in(statement)
-        && let Some(returning) = Returning::read(&*workspace.fresh_catalog().await?, statement, with)?
+        && let Some(returning) = Returning::read(&*workspace.fresh_catalog().await?, statement, with, bindings)?
     {
         workspace.authorize(&returning.table, Privileges::SELECT).await?;
         let scope = workspace.scope_of(&returning.query).await?;
@@ -223,10 +236,7 @@ async fn add_steps(
         (with, change @ (Statement::Update(_) | Statement::Delete(_))) => {
             update::update(workspace, change, with, bindings).await
         }
-        (_, statement) => {
-            let (verb, notice) = ddl::define(workspace, statement, bindings).await?;
-            Ok(Done { verb, rows: None, notice, returned: None })
-        }
+        (_, statement) => Box::pin(ddl::define(workspace, statement, bindings)).await.map(Done::from),
     }
 }
 

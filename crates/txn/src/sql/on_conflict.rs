@@ -67,7 +67,10 @@ impl<'a> OnConflict<'a> {
             return Ok(if is_whole { Self::Replace } else { Self::Merge { named } });
         }
 
-        let alias = insert.table_alias.as_ref().map_or_else(|| table.name.clone(), |alias| syntax::name(&alias.alias));
+        let alias = insert
+            .table_alias
+            .as_ref()
+            .map_or_else(|| table.name.name().to_owned(), |alias| syntax::name(&alias.alias));
         let both = |left, op, right| Expr::BinaryOp { left: Box::new(left), op, right: Box::new(right) };
         let key = schema.key.iter().filter_map(|&id| schema.column(id));
         let same_key = key
@@ -104,7 +107,7 @@ impl<'a> OnConflict<'a> {
 
 fn check_target(table: &Table, target: &ConflictTarget) -> Result<()> {
     let is_key = match target {
-        ConflictTarget::OnConstraint(name) => syntax::parts(name) == [format!("{}_pkey", table.name)],
+        ConflictTarget::OnConstraint(name) => syntax::parts(name) == [format!("{}_pkey", table.name.name())],
         ConflictTarget::Columns(names) => {
             let indexes = syntax::columns(table, names.iter().map(syntax::name))?;
             indexes.iter().map(|&index| &table.schema.columns[index].id).sorted().eq(table.schema.key.iter().sorted())
@@ -192,7 +195,7 @@ pub(super) async fn resolve(
         }
         workspace.keep(&mut write, inserts.finish(table.id, table.schema.version)).await?;
         if let Some(update) = update {
-            let proposed = (PROPOSED.to_owned(), overlay::table_of(&table.schema.columns, &table.schema, &new_rows)?);
+            let proposed = (PROPOSED.into(), overlay::table_of(&table.schema.columns, &table.schema, &new_rows)?);
             update_rows(workspace, update, &old_rows, Some(proposed), &mut write).await?;
         }
     }
@@ -201,7 +204,7 @@ pub(super) async fn resolve(
 
 /// An empty stand-in for `EXCLUDED`, to plan against.
 pub(super) fn no_proposed_rows(table: &Table) -> Result<overlay::Substitute> {
-    Ok((PROPOSED.to_owned(), overlay::table_of(table.schema.visible_columns(), &table.schema, &[])?))
+    Ok((PROPOSED.into(), overlay::table_of(table.schema.visible_columns(), &table.schema, &[])?))
 }
 
 impl Redo for Resolution {

@@ -12,6 +12,7 @@ use silt_sql::walk::walk_expressions_mut;
 
 use super::parameters::ParameterPlaces;
 use super::target;
+use crate::values::literal::Bindings;
 use crate::values::syntax;
 
 /// What a statement asks for.
@@ -28,7 +29,12 @@ pub(super) struct UpdateRequest<'a> {
 }
 
 impl<'a> UpdateRequest<'a> {
-    pub fn read(catalog: &Catalog, statement: &'a Statement, with: Option<&'a ast::With>) -> Result<Self> {
+    pub fn read(
+        catalog: &Catalog,
+        statement: &'a Statement,
+        with: Option<&'a ast::With>,
+        bindings: &Bindings,
+    ) -> Result<Self> {
         let (targets, assignments, others, filter, returns, is_limited) = match statement {
             Statement::Update(update) => {
                 let others = update
@@ -65,8 +71,8 @@ impl<'a> UpdateRequest<'a> {
             !joins.is_empty() || alias.as_ref().is_some_and(|alias| !alias.columns.is_empty()),
             "this target",
         )?;
-        let table = syntax::table(catalog, &syntax::relation(name)?)?;
-        let alias = alias.as_ref().map_or_else(|| table.name.clone(), |alias| syntax::name(&alias.name));
+        let table = bindings.table(catalog, name)?;
+        let alias = alias.as_ref().map_or_else(|| table.name.name().to_owned(), |alias| syntax::name(&alias.name));
         let assignments = assignments.map(|list| syntax::assignments(&table, list)).transpose()?;
         Ok(Self {
             table,
@@ -103,9 +109,9 @@ impl<'a> UpdateRequest<'a> {
         // The target now goes by an alias, which has no schema.
         let _ = walk_expressions_mut(&mut query, |expr| {
             if let Expr::CompoundIdentifier(path) = expr
-                && matches!(&path[..], [schema, table, _] if syntax::name(schema) == "public" && syntax::name(table) == self.alias)
+                && matches!(&path[..], [.., schema, table, _] if syntax::name(schema) == self.table.name.schema() && syntax::name(table) == self.alias)
             {
-                path.remove(0);
+                path.drain(..path.len() - 2);
             }
             ControlFlow::<()>::Continue(())
         });

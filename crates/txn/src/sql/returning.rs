@@ -51,11 +51,16 @@ impl Returning {
         items_of(statement).is_some()
     }
 
-    pub fn read(catalog: &Catalog, statement: &Statement, with: Option<&ast::With>) -> Result<Option<Self>> {
+    pub fn read(
+        catalog: &Catalog,
+        statement: &Statement,
+        with: Option<&ast::With>,
+        bindings: &Bindings,
+    ) -> Result<Option<Self>> {
         let Some(items) = items_of(statement) else { return Ok(None) };
         let (name, alias) = target_of(statement).ok_or_else(|| syntax::unsupported("RETURNING from this target"))?;
-        let table = syntax::table(catalog, &syntax::relation(name)?)?;
-        let alias = alias.map_or_else(|| table.name.clone(), syntax::name);
+        let table = bindings.table(catalog, name)?;
+        let alias = alias.map_or_else(|| table.name.name().to_owned(), syntax::name);
         let mut query = syntax::select(Vec::new(), vec![syntax::from(WRITTEN, &alias)?], None);
         syntax::select_of(&mut query).projection = items.clone();
         query.with = with.cloned();
@@ -64,7 +69,7 @@ impl Returning {
 
     pub fn substitute(&self, rows: &[Bytes]) -> Result<Substitute> {
         let schema = &self.table.schema;
-        Ok((WRITTEN.to_owned(), overlay::table_of(schema.visible_columns(), schema, rows)?))
+        Ok((WRITTEN.into(), overlay::table_of(schema.visible_columns(), schema, rows)?))
     }
 }
 

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast::{self, TableFactor, TableWithJoins};
+use datafusion::sql::sqlparser::ast::TableWithJoins;
 use silt_core::Result;
 use silt_core::catalog::Table;
 
@@ -18,15 +18,7 @@ const KEYED: &str = "keyed rows";
 
 /// The target, for a `FROM`.
 pub(super) fn from(table: &Table, alias: &str) -> Result<TableWithJoins> {
-    if table.schema.has_hidden_key() {
-        return syntax::from(KEYED, alias);
-    }
-    let mut target = syntax::from(&table.name, alias)?;
-    if let TableFactor::Table { name, .. } = &mut target.relation {
-        // A WITH query of the same name must not hide it.
-        name.0.insert(0, ast::ObjectNamePart::Identifier("public".into()));
-    }
-    Ok(target)
+    if table.schema.has_hidden_key() { syntax::from(KEYED, alias) } else { syntax::from(&table.name, alias) }
 }
 
 /// What must be added to the scope of a query that uses [`from`].
@@ -34,10 +26,10 @@ pub(super) async fn rows_with_key(workspace: &mut Workspace, table: &Arc<Table>)
     if !table.schema.has_hidden_key() {
         return Ok(None);
     }
-    Ok(Some((KEYED.to_owned(), workspace.table_with_key(table).await?)))
+    Ok(Some((KEYED.into(), workspace.table_with_key(table).await?)))
 }
 
 /// An empty stand-in for that, to plan against.
 pub(super) fn no_rows(table: &Table) -> Result<Substitute> {
-    Ok((KEYED.to_owned(), overlay::table_of(&table.schema.columns, &table.schema, &[])?))
+    Ok((KEYED.into(), overlay::table_of(&table.schema.columns, &table.schema, &[])?))
 }

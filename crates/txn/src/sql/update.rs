@@ -67,7 +67,7 @@ pub(super) async fn update(
     with: Option<&ast::With>,
     bindings: &Bindings,
 ) -> Result<Done> {
-    let request = UpdateRequest::read(&*workspace.fresh_catalog().await?, statement, with)?;
+    let request = UpdateRequest::read(&*workspace.fresh_catalog().await?, statement, with, bindings)?;
     let needed = if request.assignments.is_some() { Privileges::UPDATE } else { Privileges::DELETE };
     workspace.authorize(&request.table, needed).await?;
     let update = Arc::new(prepare(workspace, &request, bindings).await?);
@@ -172,7 +172,7 @@ pub(super) async fn update_rows(
         let mut scope = update.scope.clone();
         syntax::select_of(&mut query).from[0] = syntax::from(CHOSEN, &update.alias)?;
         let schema = &update.table.schema;
-        scope.substitutes.push((CHOSEN.to_owned(), overlay::table_of(&schema.columns, schema, rows)?));
+        scope.substitutes.push((CHOSEN.into(), overlay::table_of(&schema.columns, schema, rows)?));
         scope.substitutes.extend(other);
         write_back(workspace, update, query, &scope, write, &mut TableWrite::new(&update.table, None)).await?;
     }

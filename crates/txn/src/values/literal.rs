@@ -3,15 +3,18 @@
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{self, CastKind, Expr, FunctionArguments, Statement, UnaryOperator};
+use silt_core::access::Privileges;
+use silt_core::catalog::{Catalog, SearchPath, Table, refuse_system_schema};
 use silt_core::error::SqlState;
-use silt_core::{ColumnType, Datum, Error, Result, Value};
+use silt_core::names::{WrittenName, no_such_relation};
+use silt_core::{ColumnType, Datum, Error, RelationName, Result, Value};
 use silt_query::{Query, QueryScope, QuerySettings};
 use silt_sql::types::{Parameter, TimeZone, declared, input};
 use silt_sql::walk::{Tree, walk_expressions};
 
-use super::assign;
+use super::{assign, syntax};
 
-/// What a statement's expressions can refer to, besides tables.
+/// What a statement can refer to besides the catalog: its parameters, its session's settings, and the time.
 #[derive(Clone)]
 pub(crate) struct Bindings {
     pub parameters: Vec<Parameter>,
@@ -25,6 +28,41 @@ impl Bindings {
         let parameters = self.parameters.clone();
         let settings = self.settings.clone();
         Query { sql: Statement::Query(Box::new(query)).into(), parameters, settings, scope: Some(scope.clone()) }
+    }
+
+    /// The table or view that a statement wants to change, if the session's search path leads to one.
+    pub fn find(&self, catalog: &Catalog, written: &WrittenName) -> Result<Option<RelationName>> {
+        let QuerySettings { search_path, role, .. } = &*self.settings;
+        if let Some(schema) = &written.schema {
+            refuse_system_schema(schema)?;
+            if catalog.namespaces.contains(schema) {
+                catalog.access.check_schema(*role, schema, Privileges::USAGE)?;
+            }
+        }
+        search_path.find(catalog, *role, written)
+    }
+
+    /// The same as [`Self::find`], for a relation that must exist.
+    pub fn existing(&self, catalog: &Catalog, written: &WrittenName) -> Result<RelationName> {
+        self.find(catalog, written)?.ok_or_else(|| no_such_relation(written))
+    }
+
+    pub fn relation(&self, catalog: &Catalog, name: &ast::ObjectName) -> Result<RelationName> {
+        self.existing(catalog, &syntax::written(name)?)
+    }
+
+    pub fn table(&self, catalog: &Catalog, name: &ast::ObjectName) -> Result<Arc<Table>> {
+        syntax::table(catalog, &self.relation(catalog, name)?)
+    }
+
+    /// Bindings under which a view can be described even if it is temporary and belongs to another session. That session's
+    /// views must follow an `ALTER` of their tables like any others.
+    pub fn able_to_name(&self, view: &RelationName) -> Self {
+        let mut bindings = self.clone();
+        if self.settings.search_path.hides(view.schema()) {
+            Arc::make_mut(&mut bindings.settings).search_path = SearchPath::as_owner_of(view.schema());
+        }
+        bindings
     }
 
     pub fn zone(&self) -> &TimeZone {

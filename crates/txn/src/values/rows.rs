@@ -7,7 +7,7 @@ use std::sync::Arc;
 use silt_core::catalog::Table;
 use silt_core::change::{Action, Batch, BatchBuilder, Change};
 use silt_core::error::SqlState;
-use silt_core::{Class, ColumnDefault, ColumnType, Datum, Error, Result, Value, key, row};
+use silt_core::{Class, ColumnDefault, ColumnType, Datum, Error, RelationName, Result, Value, key, row};
 use silt_sql::types::{TimeZone, input};
 
 use super::assign;
@@ -264,7 +264,7 @@ impl RowWriter {
     }
 }
 
-pub(crate) fn locate(table: &str, column: Option<&str>, row: u64, error: Error) -> Error {
+pub(crate) fn locate(table: &RelationName, column: Option<&str>, row: u64, error: Error) -> Error {
     let column = column.map_or(String::new(), |name| format!(".{name}"));
     Error::new(error.kind, format!("{table}{column}, row {row}: {}; nothing was written", error.message))
 }

@@ -7,7 +7,8 @@ use std::sync::{Arc, LazyLock};
 use datafusion::sql::sqlparser::ast::{self, Expr, Ident, ObjectName, SelectItem, SetExpr, Statement, TableWithJoins};
 use silt_core::catalog::{Catalog, Relation, Table};
 use silt_core::error::SqlState;
-use silt_core::{Column, Error, Result};
+use silt_core::names::{WrittenName, no_such_relation, quoted_in_full};
+use silt_core::{Column, Error, RelationName, Result};
 use silt_sql::walk::{Tree, walk_expressions_mut};
 
 pub(crate) fn refuse(is_used: bool, feature: impl std::fmt::Display) -> Result<()> {
@@ -37,32 +38,30 @@ pub(crate) fn parts(object: &ObjectName) -> Vec<String> {
     object.0.iter().filter_map(|part| part.as_ident().map(name)).collect()
 }
 
-/// The name of a user's table or view, all of which are in the schema `public`.
-pub(crate) fn relation(object: &ObjectName) -> Result<String> {
-    match parts(object).iter().map(String::as_str).collect::<Vec<_>>()[..] {
-        [name] | ["public", name] | ["silt", "public", name] => Ok(name.to_owned()),
-        ["silt" | "pg_catalog" | "information_schema", _] => Err(Error::invalid(
-            SqlState::NOT_ALLOWED,
-            format!("{object} is in a system schema, which cannot be changed"),
-        )),
-        _ => Err(Error::invalid(SqlState::UNDEFINED_TABLE, format!("{object}: the only schema for tables is public"))),
-    }
+pub(crate) fn written(object: &ObjectName) -> Result<WrittenName> {
+    WrittenName::from_parts(&parts(object))
 }
 
-pub(crate) fn table(catalog: &Catalog, name: &str) -> Result<Arc<Table>> {
+pub(crate) fn table(catalog: &Catalog, name: &RelationName) -> Result<Arc<Table>> {
     match catalog.names.get(name) {
         Some(Relation::Table(id)) => Ok(catalog.tables[id].clone()),
         Some(Relation::View(_)) => Err(unsupported(format_args!("writing to the view \"{name}\""))),
-        None => Err(Error::invalid(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"))),
+        None => Err(no_such_relation(name)),
     }
 }
 
 /// A column's index.
 pub(crate) fn column(table: &Table, name: &str) -> Result<usize> {
-    table.schema.visible_columns().iter().position(|column| column.name == name).ok_or_else(|| {
-        let message = format!("column \"{name}\" of relation \"{}\" does not exist", table.name);
-        Error::invalid(SqlState::UNDEFINED_COLUMN, message)
-    })
+    table
+        .schema
+        .visible_columns()
+        .iter()
+        .position(|column| column.name == name)
+        .ok_or_else(|| no_such_column(&table.name, name))
+}
+
+pub(crate) fn no_such_column(relation: &RelationName, name: &str) -> Error {
+    Error::invalid(SqlState::UNDEFINED_COLUMN, format!("column \"{name}\" of relation \"{relation}\" does not exist"))
 }
 
 pub(crate) fn columns(table: &Table, names: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Vec<usize>> {
@@ -145,9 +144,10 @@ pub(crate) fn select_of(query: &mut ast::Query) -> &mut ast::Select {
     }
 }
 
-/// `relation AS alias`, for a `FROM`.
-pub(crate) fn from(relation: &str, alias: &str) -> Result<TableWithJoins> {
-    Ok(select_of(&mut query(&format!("SELECT 1 FROM {} AS {}", quoted(relation), quoted(alias)))?).from.remove(0))
+/// `relation AS alias`, for a `FROM`. The name has its schema, so neither a `WITH` query nor the search path can hide it.
+pub(crate) fn from(relation: impl Into<RelationName>, alias: &str) -> Result<TableWithJoins> {
+    let sql = format!("SELECT 1 FROM {} AS {}", quoted_in_full(&relation.into()), quoted(alias));
+    Ok(select_of(&mut query(&sql)?).from.remove(0))
 }
 
 pub(crate) fn select(outputs: Vec<Expr>, from: Vec<TableWithJoins>, filter: Option<Expr>) -> ast::Query {

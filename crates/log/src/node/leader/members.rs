@@ -1,6 +1,7 @@
 //! What the leader has heard from each member, and what follows from it. A new leader starts with nothing.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use silt_core::NodeName;
@@ -11,6 +12,9 @@ use crate::{DeltaReport, Maintenance, Report};
 
 /// A node that has been silent for this long is forgotten, unless it is a voter or still has tablets.
 const FORGET_AFTER: Duration = Duration::from_secs(600);
+/// The temporary tables of a node that has been silent for this long are dropped. It is longer than it takes to mark a node
+/// as down, so that a short pause does not cost the node's sessions their tables.
+const DROP_TEMPORARY_AFTER: Duration = Duration::from_secs(10);
 
 pub(super) struct Members {
     /// Silence counts only from here.
@@ -81,6 +85,14 @@ impl Members {
                 forgotten.then(|| Maintenance::RemoveMember { name: member.name.clone() })
             }
         };
-        catalog.members.values().map(|member| &**member).filter_map(review).collect()
+        let mut chores = Vec::from_iter(catalog.members.values().map(|member| &**member).filter_map(review));
+        let is_lost = |node| {
+            let silence = |member: &Arc<Member>| (member.state == MemberState::Down).then(|| self.silence(member));
+            catalog.members.get(node).map_or(Some(self.listening_since.elapsed()), silence) > Some(DROP_TEMPORARY_AFTER)
+        };
+        let abandoned = catalog.namespaces.temporary().filter(|(_, node)| is_lost(*node));
+        let abandoned = Vec::from_iter(abandoned.map(|(name, _)| name.clone()));
+        chores.extend((!abandoned.is_empty()).then_some(Maintenance::DropTemporarySchemas(abandoned)));
+        chores
     }
 }

@@ -6,10 +6,9 @@ use crate::planner::tree::names;
 use crate::planner::tree::syntax::{last_name, name_of, null, quoted};
 
 /// PostgreSQL's catalogs of things that Silt never has.
-const EMPTY: [&str; 18] = [
+const EMPTY: [&str; 17] = [
     "pg_collation",
     "pg_depend",
-    "pg_description",
     "pg_enum",
     "pg_event_trigger",
     "pg_extension",

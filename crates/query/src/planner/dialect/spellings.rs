@@ -69,9 +69,7 @@ impl VisitorMut for Dialect<'_> {
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
         if select.into.is_some() {
-            return ControlFlow::Break(Error::unsupported(
-                "SELECT INTO is not supported; create the table, then INSERT … SELECT",
-            ));
+            return ControlFlow::Break(Error::unsupported("SELECT INTO is not allowed inside another statement"));
         }
         flow(select.selection.as_mut().map_or(Ok(()), super::row_in::respell))?;
         names::name_columns(select);
@@ -176,6 +174,9 @@ impl Dialect<'_> {
             Expr::Identifier(word) if word.quote_style.is_none() && name_of(word) == "current_role" => {
                 self.session.settings().variables.get("session_authorization").map(string)
             }
+            Expr::Identifier(word) if word.quote_style.is_none() && name_of(word) == "current_schema" => {
+                Some(call("current_schema", []))
+            }
             // DataFusion would negate only the first of a literal interval's parts.
             Expr::UnaryOp { expr, .. } if matches!(**expr, Expr::Interval(_)) => {
                 **expr = Expr::Nested(take(expr).into());
@@ -230,7 +231,8 @@ impl Dialect<'_> {
             }
             "current_user" | "session_user" | "user" | "current_role" => variable("session_authorization"),
             "current_database" | "current_catalog" => Some(string(crate::DATABASE)),
-            "current_schema" => Some(string("public")),
+            // It may be written without parentheses.
+            "current_schema" => Some(call("current_schema", [])),
             "pg_backend_pid" => Some(cast(number(self.session.settings().connection), DataType::Int(None))),
             "version" => {
                 let (postgres, silt) = (crate::POSTGRES_VERSION, env!("CARGO_PKG_VERSION"));

@@ -1,7 +1,7 @@
 //! An optimised plan with placeholders for its values, and stand-ins for its tables.
 
 use std::any::Any;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
@@ -11,7 +11,8 @@ use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
 use datafusion::datasource::{provider_as_source, source_as_provider};
 use datafusion::logical_expr::{Between, BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, Volatility, lit};
 use silt_core::catalog::{Catalog, Relation};
-use silt_core::{Schema, TableId};
+use silt_core::names::WrittenName;
+use silt_core::{RelationName, Schema, TableId};
 use silt_scan::leaf::SiltTable;
 use silt_scan::reader::{ReadSnapshot, TableReader};
 use silt_sql::types::TimeZone;
@@ -22,6 +23,7 @@ use crate::planner::parameters::index_in;
 use crate::planner::{Relations, analyse};
 use crate::request::ResultColumn;
 use crate::rights::RelationRead;
+use crate::settings::QuerySettings;
 
 pub(crate) struct GenericPlan {
     pub(super) plan: LogicalPlan,
@@ -30,8 +32,10 @@ pub(crate) struct GenericPlan {
     pub reads: BTreeSet<RelationRead>,
     /// Of the placeholders.
     pub(super) types: Vec<DataType>,
-    /// What each name in it meant, and each table's schema. It holds for as long as they do.
-    names: Vec<(String, Relation)>,
+    /// What the names in its text meant, what those and the relations behind its views were, and each table's schema. The
+    /// plan holds for as long as none of these changes.
+    written: BTreeMap<WrittenName, RelationName>,
+    names: Vec<(RelationName, Relation)>,
     schemas: Vec<(TableId, Arc<Schema>)>,
     pub(super) layouts: Layouts,
 }
@@ -55,15 +59,27 @@ impl GenericPlan {
         let plan = state.optimizer().optimize(plan, state, |_, _| {}).ok()?;
         let plan = rewrite(plan, |table| SiltTable::from_provider(table).map(StandIn::for_table), |_| None).ok()?;
 
-        let meaning = |name: &String| Some((name.clone(), catalog.names.get(name)?.clone()));
+        let meaning = |name: &RelationName| Some((name.clone(), catalog.names.get(name)?.clone()));
         let names: Vec<_> = relations.named().all.iter().map(meaning).collect::<Option<_>>()?;
         let schemas = names.iter().filter_map(|(name, _)| catalog.table_named(name));
         let schemas = schemas.map(|table| (table.id, table.schema.clone())).collect();
-        Some(Self { plan, columns, reads: relations.named().reads, types, names, schemas, layouts: Layouts::default() })
+        let named = relations.named();
+        Some(Self {
+            plan,
+            columns,
+            reads: named.reads,
+            types,
+            written: named.directly,
+            names,
+            schemas,
+            layouts: Layouts::default(),
+        })
     }
 
-    pub fn holds_in(&self, catalog: &Catalog) -> bool {
-        self.names.iter().all(|(name, relation)| catalog.names.get(name) == Some(relation))
+    pub fn holds_in(&self, catalog: &Catalog, settings: &QuerySettings) -> bool {
+        let find = |written| settings.search_path.find(catalog, settings.role, written);
+        self.written.iter().all(|(written, meant)| find(written).is_ok_and(|found| found.as_ref() == Some(meant)))
+            && self.names.iter().all(|(name, relation)| catalog.names.get(name) == Some(relation))
             && self.schemas.iter().all(|(id, schema)| catalog.tables.get(id).is_some_and(|it| it.schema == *schema))
     }
 

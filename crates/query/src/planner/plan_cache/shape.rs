@@ -18,6 +18,7 @@ use silt_sql::types::{Parameter, PgType, TimeZone, convert};
 use crate::planner::parameters::{index_in, is_text};
 use crate::planner::tree::parse::{parse_tokens, tokens};
 use crate::planner::{WantedResult, query_of};
+use crate::settings::QuerySettings;
 
 const MOST_TEXT_BYTES: usize = 8 << 10;
 
@@ -33,6 +34,9 @@ pub(super) struct ShapeKey {
     tokens: Vec<Token>,
     pub(super) spellings: Vec<ValueSpelling>,
     zone: String,
+    /// A plan is checked against the present meaning of its names in any case. This only keeps sessions whose names mean
+    /// different tables from replacing each other's plans.
+    search_path: Arc<[String]>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -44,7 +48,8 @@ pub(super) enum ValueSpelling {
 }
 
 impl QueryShape {
-    pub fn of(sql: &str, parameters: &[Parameter], zone: &TimeZone) -> Option<Self> {
+    pub fn of(sql: &str, parameters: &[Parameter], settings: &QuerySettings) -> Option<Self> {
+        let zone = &settings.time_zone;
         let all = tokens(Some(sql).filter(|sql| sql.len() <= MOST_TEXT_BYTES)?).ok()?;
         let (mut tokens, mut spellings, mut literals) = (Vec::with_capacity(all.len()), Vec::new(), Vec::new());
         // The last tokens that were not blank, and where the last of them is.
@@ -113,7 +118,11 @@ impl QueryShape {
             literals.push(text);
             tokens.push(Token::Placeholder(format!("${}", literals.len())));
         }
-        Some(Self { key: Arc::new(ShapeKey { tokens, spellings, zone: zone.name().to_owned() }), literals })
+        let search_path = Arc::clone(&settings.search_path.listed);
+        Some(Self {
+            key: Arc::new(ShapeKey { tokens, spellings, zone: zone.name().to_owned(), search_path }),
+            literals,
+        })
     }
 
     /// With its placeholders.
@@ -188,7 +197,7 @@ mod tests {
     use super::*;
 
     fn shown(sql: &str) -> String {
-        let shape = QueryShape::of(sql, &[], &TimeZone::utc()).unwrap();
+        let shape = QueryShape::of(sql, &[], &QuerySettings::default()).unwrap();
         format!("{} with {}", shape.key.tokens.iter().join(""), shape.literals.join(" "))
     }
 
@@ -202,6 +211,6 @@ mod tests {
             shown("SELECT /* 1 */ f(2, 3) FROM t WHERE a BETWEEN 4 AND 5 AND 6 < g(b, 7) GROUP BY 1 HAVING c > 8"),
             "SELECT   f(2, 3) FROM t WHERE a BETWEEN $1 AND $2 AND 6 < g(b, 7) GROUP BY 1 HAVING c > 8 with 4 5"
         );
-        assert!(QueryShape::of("SELECT a FROM t WHERE b = $1", &[], &TimeZone::utc()).is_none());
+        assert!(QueryShape::of("SELECT a FROM t WHERE b = $1", &[], &QuerySettings::default()).is_none());
     }
 }

@@ -1,6 +1,7 @@
 //! Parsing, and the tools that every pass over the syntax tree uses. Nothing here depends on a pass.
 
 pub(crate) mod columns;
+pub(crate) mod create_table;
 pub(crate) mod grammar;
 pub(crate) mod names;
 pub(crate) mod parse;

@@ -13,6 +13,7 @@ use silt_core::access::before_password;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
+use super::create_table;
 use super::grammar::Grammar;
 
 /// Operators on any path from the root.
@@ -34,7 +35,7 @@ pub fn parse(sql: &str) -> Result<Statement> {
 
 /// They must have come from [`tokens`], which bounds their depth.
 pub(crate) fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Statement> {
-    let tokens = without_casts_of_offsets(tokens);
+    let tokens = create_table::respell(without_casts_of_offsets(tokens));
     let grammar = Grammar::for_tokens(tokens.len());
     let mut parser = Parser::new(&grammar).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);
     match parser.parse_statements().map(<[_; 1]>::try_from) {

@@ -24,7 +24,6 @@ use datafusion::logical_expr::{
     BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Subquery, TableScan, cast, lit,
 };
 use datafusion::physical_plan::ExecutionPlan;
-use silt_core::catalog::Catalog;
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error};
 
@@ -69,19 +68,18 @@ impl TableProvider for TypedRows {
 pub(crate) type TextType = Option<ColumnType>;
 
 /// Returns the plan with its JSON operations settled, and the types of its columns.
-pub(crate) fn resolve(plan: LogicalPlan, catalog: Option<&Catalog>) -> Result<(LogicalPlan, Vec<TextType>)> {
-    Resolver { catalog, scopes: Vec::new(), work_tables: HashMap::new() }.plan(plan)
+pub(crate) fn resolve(plan: LogicalPlan) -> Result<(LogicalPlan, Vec<TextType>)> {
+    Resolver { scopes: Vec::new(), work_tables: HashMap::new() }.plan(plan)
 }
 
-struct Resolver<'a> {
-    catalog: Option<&'a Catalog>,
+struct Resolver {
     /// The inputs of the node that is being resolved, after those of the nodes whose subquery it is in.
     scopes: Vec<(DFSchemaRef, Vec<TextType>)>,
     /// Of each recursive query, by its name.
     work_tables: HashMap<String, Vec<TextType>>,
 }
 
-impl Resolver<'_> {
+impl Resolver {
     fn plan(&mut self, node: LogicalPlan) -> Result<(LogicalPlan, Vec<TextType>)> {
         let outer_scopes = self.scopes.len();
         let recursive_name =
@@ -172,10 +170,7 @@ impl Resolver<'_> {
                 .cloned()
                 .unwrap_or_else(|| vec![None; scan.projected_schema.fields().len()]);
         }
-        let is_users = scan.table_name.schema().is_none_or(|schema| schema == "public");
-        let table = self.catalog.and_then(|catalog| catalog.table_named(name)).filter(|_| is_users);
-        let of_column = |name: &str| Some(table?.schema.column_named(name)?.ty);
-        scan.projected_schema.fields().iter().map(|field| of_column(field.name()).filter(is_special)).collect()
+        vec![None; scan.projected_schema.fields().len()]
     }
 
     /// Returns the type of its first column.

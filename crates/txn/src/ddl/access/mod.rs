@@ -2,20 +2,21 @@
 
 mod parser;
 mod password;
-mod tokens;
 
 use silt_core::Result;
 use silt_core::access::Secret;
 use silt_log::{AccessDdl, Ddl, RoleOption};
 
 pub use self::password::verifier_of;
+use super::Defined;
+use super::tokens::Tokens;
+use crate::values::literal::Bindings;
 use crate::workspace::Workspace;
 
-/// Runs a statement about roles or privileges. Returns its command tag, and a notice if part of it was skipped.
-pub(crate) async fn define(workspace: &mut Workspace, sql: &str) -> Result<(&'static str, Option<String>)> {
-    workspace.expire_snapshot();
+/// Runs a statement about roles or privileges.
+pub(super) async fn define(workspace: &mut Workspace, tokens: Tokens, bindings: &Bindings) -> Result<Defined> {
     let catalog = workspace.fresh_catalog().await?;
-    let (verb, changes) = parser::parse(sql, &catalog, workspace.role())?;
+    let (verb, changes) = parser::parse(tokens, &catalog, bindings)?;
     let mut notice = None;
     for change in changes {
         if let AccessDdl::DropRole { name, if_exists: true } = &change
@@ -25,7 +26,7 @@ pub(crate) async fn define(workspace: &mut Workspace, sql: &str) -> Result<(&'st
         }
         apply(workspace, change).await?;
     }
-    Ok((verb, notice))
+    Ok(Defined::noting(verb, notice))
 }
 
 /// Returns false if `IF EXISTS` left nothing to do.

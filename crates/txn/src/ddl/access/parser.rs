@@ -4,26 +4,29 @@
 
 use std::time::Duration;
 
-use datafusion::sql::sqlparser::ast::{Ident, ObjectName};
 use datafusion::sql::sqlparser::tokenizer::Token;
 use itertools::Itertools;
 use silt_core::access::{Object, Privileges, RoleId};
 use silt_core::catalog::Catalog;
 use silt_core::error::SqlState;
+use silt_core::names::{no_such_schema, quote_if_needed};
 use silt_core::settings::parse_duration;
 use silt_core::{Error, Result};
 use silt_log::{AccessDdl, RoleOption};
 
 use super::password::verifier_of;
-use super::tokens::Tokens;
+use crate::ddl::tokens::Tokens;
+use crate::values::literal::Bindings;
 use crate::values::syntax;
 
 /// A `GRANT` makes one change for each pair from two lists, so a short text could ask for millions.
 const MAX_CHANGES: usize = 50_000;
+/// It must fit among a session's settings, or the role could not log in.
+const MAX_SEARCH_PATH_BYTES: usize = 4_000;
 
-/// Returns the statement's command tag, and what it asks of the log. `actor` is the role that runs it.
-pub(super) fn parse(sql: &str, catalog: &Catalog, actor: RoleId) -> Result<(&'static str, Vec<AccessDdl>)> {
-    let mut parser = AccessParser { tokens: Tokens::of(sql)?, catalog, actor };
+/// Returns the statement's command tag, and what it asks of the log.
+pub(super) fn parse(tokens: Tokens, catalog: &Catalog, bindings: &Bindings) -> Result<(&'static str, Vec<AccessDdl>)> {
+    let mut parser = AccessParser { tokens, catalog, bindings };
     let statement = parser.statement()?;
     if parser.tokens.is_at_end() { Ok(statement) } else { Err(parser.tokens.expected("the end of the statement")) }
 }
@@ -31,7 +34,7 @@ pub(super) fn parse(sql: &str, catalog: &Catalog, actor: RoleId) -> Result<(&'st
 struct AccessParser<'a> {
     tokens: Tokens,
     catalog: &'a Catalog,
-    actor: RoleId,
+    bindings: &'a Bindings,
 }
 
 impl AccessParser<'_> {
@@ -54,22 +57,15 @@ impl AccessParser<'_> {
             ("REASSIGN OWNED", self.reassign_owned()?)
         } else if self.tokens.eat("drop owned by") {
             ("DROP OWNED", self.drop_owned()?)
-        } else if self.tokens.eat("alter table") {
-            ("ALTER TABLE", self.set_owner()?)
-        } else if self.tokens.eat("alter view") {
-            ("ALTER VIEW", self.set_owner()?)
         } else {
-            self.tokens.refuse(&["alter default privileges", "alter group", "alter schema", "alter database"])?;
+            self.tokens.refuse(&["alter default privileges", "alter group", "alter database"])?;
             return Err(self.tokens.expected("a statement about roles or privileges"));
         })
     }
 
     fn role(&mut self) -> Result<String> {
-        self.tokens.refuse(&["session_user"])?;
-        if self.tokens.eat_any(&["current_user", "current_role"]) {
-            return Ok(self.catalog.access.acting(self.actor)?.name.clone());
-        }
-        self.tokens.name()
+        let current = || Ok(self.catalog.access.acting(self.bindings.settings.role)?.name.clone());
+        self.tokens.role()?.map_or_else(current, Ok)
     }
 
     fn roles(&mut self) -> Result<Vec<String>> {
@@ -100,15 +96,28 @@ impl AccessParser<'_> {
     fn alter_role(&mut self) -> Result<AccessDdl> {
         let name = self.role()?;
         let mut options = Vec::new();
+        if self.tokens.eat("in database") {
+            self.database()?;
+        }
         if self.tokens.eat("rename to") {
             options.push(RoleOption::Name(self.tokens.name()?));
-        } else if self.tokens.eat_any(&["reset silt . max_statement_timeout", "reset all"]) {
+        } else if self.tokens.eat("reset all") {
+            options.extend([RoleOption::MaxStatementTimeout(None), RoleOption::SearchPath(None)]);
+        } else if self.tokens.eat_any(&["reset search_path", "set search_path to default", "set search_path = default"])
+        {
+            options.push(RoleOption::SearchPath(None));
+        } else if self.tokens.eat_any(&["set search_path to", "set search_path ="]) {
+            let schemas = self.tokens.list(|tokens| tokens.string().or_else(|_| tokens.name()))?;
+            let path = schemas.iter().map(|schema| quote_if_needed(schema)).join(", ");
+            syntax::refuse(path.len() > MAX_SEARCH_PATH_BYTES, "so long a search_path")?;
+            options.push(RoleOption::SearchPath(Some(path)));
+        } else if self.tokens.eat("reset silt . max_statement_timeout") {
             options.push(RoleOption::MaxStatementTimeout(None));
         } else if self.tokens.eat("set silt . max_statement_timeout") {
             self.tokens.eat_any(&["=", "to"]);
             options.push(RoleOption::MaxStatementTimeout(self.timeout()?));
-        } else if self.tokens.eat_any(&["set", "reset", "in database"]) {
-            return Err(Error::unsupported("ALTER ROLE can only set silt.max_statement_timeout"));
+        } else if self.tokens.eat_any(&["set", "reset"]) {
+            return Err(Error::unsupported("ALTER ROLE can only set search_path and silt.max_statement_timeout"));
         } else {
             self.tokens.eat("with");
             while !self.tokens.is_at_end() {
@@ -209,36 +218,35 @@ impl AccessParser<'_> {
     }
 
     fn objects(&mut self) -> Result<Vec<Object>> {
-        if self.tokens.eat("all tables in schema") {
-            self.only_name("schema", "public")?;
-            Ok(self.catalog.names.keys().cloned().map(Object::Relation).collect())
+        Ok(if self.tokens.eat("all tables in schema") {
+            let schemas = self.schemas()?;
+            schemas.iter().flat_map(|schema| self.catalog.names_in(schema)).cloned().map(Object::Relation).collect()
         } else if self.tokens.eat("schema") {
-            self.only_name("schema", "public").map(|()| vec![Object::Schema])
+            self.schemas()?.into_iter().map(Object::Namespace).collect()
         } else if self.tokens.eat("database") {
-            self.only_name("database", silt_query::DATABASE).map(|()| vec![Object::Database])
+            self.database().map(|()| vec![Object::Database])?
         } else if self.tokens.eat_any(&["all sequences in schema", "all functions in schema"]) {
-            self.only_name("schema", "public").map(|()| Vec::new())
+            self.schemas().map(|_| Vec::new())?
         } else {
             self.tokens.eat("table");
-            self.tokens.list(|tokens| relation(tokens).map(Object::Relation))
-        }
+            self.tokens
+                .list(|tokens| self.bindings.existing(self.catalog, &tokens.relation()?).map(Object::Relation))?
+        })
     }
 
-    fn only_name(&mut self, kind: &str, only: &str) -> Result<()> {
-        if self.tokens.name()? == only {
+    fn schemas(&mut self) -> Result<Vec<String>> {
+        let schemas = self.tokens.list(Tokens::name)?;
+        let path = &self.bindings.settings.search_path;
+        let missing = schemas.iter().find(|schema| !self.catalog.namespaces.contains(schema) || path.hides(schema));
+        missing.map_or(Ok(()), |schema| Err(no_such_schema(schema)))?;
+        Ok(schemas)
+    }
+
+    fn database(&mut self) -> Result<()> {
+        if self.tokens.name()? == silt_query::DATABASE {
             return Ok(());
         }
-        Err(Error::invalid(SqlState::UNDEFINED_OBJECT, format!("the only {kind} that has privileges is {only}")))
-    }
-
-    fn set_owner(&mut self) -> Result<Vec<AccessDdl>> {
-        let if_exists = self.tokens.eat("if exists");
-        self.tokens.eat("only");
-        let relation = relation(&mut self.tokens)?;
-        syntax::refuse(!self.tokens.eat("owner to"), "OWNER TO together with other alterations")?;
-        let owner = self.role()?;
-        let is_skipped = if_exists && !self.catalog.names.contains_key(&relation);
-        Ok(Vec::from_iter((!is_skipped).then_some(AccessDdl::SetOwner { relation, owner })))
+        Err(Error::invalid(SqlState::UNDEFINED_OBJECT, format!("the only database is {}", silt_query::DATABASE)))
     }
 
     fn role_ids(&mut self) -> Result<Vec<RoleId>> {
@@ -249,9 +257,20 @@ impl AccessParser<'_> {
         let old_owners = self.role_ids()?;
         self.tokens.expect("to")?;
         let owner = self.role()?;
-        let owned =
-            self.catalog.names.keys().filter(|name| old_owners.contains(&self.catalog.access.relation(name).owner));
-        Ok(owned.map(|name| AccessDdl::SetOwner { relation: name.clone(), owner: owner.clone() }).collect())
+        let access = &self.catalog.access;
+        let is_owned = |object: &Object| old_owners.contains(&access.acl(object).owner);
+        let reassign = |object| match object {
+            Object::Relation(relation) => Some(AccessDdl::SetOwner { relation, owner: owner.clone() }),
+            Object::Namespace(schema) => Some(AccessDdl::SetSchemaOwner { schema, owner: owner.clone() }),
+            Object::PublicSchema | Object::Database => None,
+        };
+        Ok(self.all_objects().into_iter().filter(is_owned).filter_map(reassign).collect())
+    }
+
+    fn all_objects(&self) -> Vec<Object> {
+        let schemas = self.catalog.namespaces.by_name.iter().filter(|(_, it)| it.session_node.is_none());
+        let schemas = schemas.map(|(name, _)| Object::Namespace(name.clone()));
+        self.catalog.names.keys().cloned().map(Object::Relation).chain(schemas).chain([Object::Database]).collect()
     }
 
     /// Revokes all that the roles were granted. PostgreSQL would also drop what they own, which is refused here.
@@ -259,9 +278,8 @@ impl AccessParser<'_> {
         let access = &self.catalog.access;
         let roles = self.role_ids()?;
         self.tokens.eat_any(&["cascade", "restrict"]);
-        let relations = self.catalog.names.keys().cloned().map(Object::Relation);
         let mut changes = Vec::new();
-        for (object, role) in itertools::iproduct!(relations.chain([Object::Schema, Object::Database]), roles) {
+        for (object, role) in itertools::iproduct!(self.all_objects(), roles) {
             let (acl, grantee) = (access.acl(&object), access.roles[&role].name.clone());
             if acl.owner == role {
                 let message = format!("role \"{grantee}\" owns {object}; drop that, or use REASSIGN OWNED first");
@@ -280,14 +298,6 @@ fn check_count(changes: usize) -> Result<()> {
         return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "the statement makes too many grants at once"));
     }
     Ok(())
-}
-
-fn relation(tokens: &mut Tokens) -> Result<String> {
-    let mut path = Vec::new();
-    while path.is_empty() || tokens.eat(".") {
-        path.push(Ident::with_quote('"', tokens.name()?));
-    }
-    syntax::relation(&ObjectName::from(path))
 }
 
 fn memberships(groups: &[String], members: &[String], is_member: bool) -> Vec<AccessDdl> {
@@ -312,8 +322,10 @@ mod tests {
             "DROP OWNED BY pg_checkpoint",
         ];
         let catalog = Catalog::new(Epoch(1));
+        let settings = std::sync::Arc::<silt_query::QuerySettings>::default().with_role(RoleId::ADMIN);
+        let bindings = Bindings { parameters: Vec::new(), settings, now_micros: 0 };
         silt_fuzz::fuzz(&examples.map(Vec::from), |input| {
-            drop(parse(&String::from_utf8_lossy(input), &catalog, RoleId::ADMIN));
+            drop(Tokens::of(&String::from_utf8_lossy(input)).and_then(|tokens| parse(tokens, &catalog, &bindings)));
         });
     }
 }

@@ -62,7 +62,7 @@ impl CopyIn {
             .bind(|catalog| {
                 CopyDecoder::new(
                     statement,
-                    &syntax::table(catalog, &statement.table)?,
+                    &syntax::table(catalog, &bindings.existing(catalog, &statement.table)?)?,
                     bindings.zone(),
                     &resources.settings,
                 )

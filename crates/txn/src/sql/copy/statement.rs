@@ -8,6 +8,7 @@ use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use itertools::Itertools;
 use silt_core::error::SqlState;
+use silt_core::names::WrittenName;
 use silt_core::{Error, Result};
 
 use super::options::{CopyDirection, CopyFormat, CopyOptions, names};
@@ -15,7 +16,7 @@ use crate::values::syntax::{self, syntax_error};
 
 #[derive(Debug)]
 pub(crate) struct CopyStatement {
-    pub(super) table: String,
+    pub(super) table: WrittenName,
     /// Empty for all of them.
     pub(super) columns: Vec<String>,
     pub(super) options: Arc<CopyOptions>,
@@ -30,7 +31,7 @@ impl CopyStatement {
     pub fn parse(sql: &str) -> Result<Self> {
         let parser = &mut Parser::new(&PostgreSqlDialect {}).try_with_sql(sql).map_err(syntax_error)?;
         parser.expect_keyword(Keyword::COPY).map_err(syntax_error)?;
-        let table = syntax::relation(&parser.parse_object_name(false).map_err(syntax_error)?)?;
+        let table = syntax::written(&parser.parse_object_name(false).map_err(syntax_error)?)?;
         let columns =
             if parser.consume_token(&Token::LParen) { names(parser, true).map_err(syntax_error)? } else { vec![] };
         if let Some(name) = columns.iter().duplicates().next() {

@@ -1,9 +1,10 @@
-//! The tokens of a statement about roles. Such a statement may hold a password anywhere, even where it is a mistake, so an
+//! The tokens of a statement that the general SQL parser does not read. Such a statement may hold a password anywhere, even where it is a mistake, so an
 //! error gives a position and never quotes the text.
 
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 use silt_core::error::SqlState;
+use silt_core::names::WrittenName;
 use silt_core::{Error, Result};
 
 use crate::values::syntax;
@@ -18,7 +19,10 @@ pub(super) struct Tokens {
 impl Tokens {
     pub fn of(sql: &str) -> Result<Self> {
         if sql.len() > MAX_TEXT_BYTES {
-            return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "a statement about roles can be at most 64 KiB long"));
+            return Err(Error::invalid(
+                SqlState::LIMIT_EXCEEDED,
+                "a statement of this kind can be at most 64 KiB long",
+            ));
         }
         let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location();
         let mut tokens = tokens.map_err(|error| error_at(error.location, "a quote or comment is malformed"))?;
@@ -81,6 +85,25 @@ impl Tokens {
             Token::Word(word) => Some(word.value.to_ascii_lowercase()),
             _ => None,
         })
+    }
+
+    /// Names with dots between them.
+    pub fn path(&mut self) -> Result<Vec<String>> {
+        let mut path = vec![self.name()?];
+        while self.eat(".") {
+            path.push(self.name()?);
+        }
+        Ok(path)
+    }
+
+    pub fn relation(&mut self) -> Result<WrittenName> {
+        WrittenName::from_parts(&self.path()?)
+    }
+
+    /// Returns `None` for `CURRENT_USER`.
+    pub fn role(&mut self) -> Result<Option<String>> {
+        self.refuse(&["session_user"])?;
+        if self.eat_any(&["current_user", "current_role"]) { Ok(None) } else { self.name().map(Some) }
     }
 
     pub fn string(&mut self) -> Result<String> {

@@ -3,6 +3,9 @@
 //! They name things as the user did, and are checked against the catalog at their own LSN. So two that race behave as
 //! if one had run first. The rights of the role that runs them are checked then too.
 
+mod dependents;
+mod naming;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -10,10 +13,16 @@ use serde::{Deserialize, Serialize};
 use silt_core::access::{AccessEdit, Acl, Object, Privileges, RoleId};
 use silt_core::catalog::{Catalog, Edit, MemberState, Relation, Role, Table, View};
 use silt_core::error::SqlState;
+use silt_core::names::no_such_relation;
 use silt_core::{
-    Class, Column, ColumnDefault, ColumnId, ColumnType, Error, Lsn, NodeName, Result, Schema, TableId, Value,
+    Class, Column, ColumnDefault, ColumnId, ColumnType, Error, Lsn, NodeName, RelationName, Result, Schema, TableId,
+    Value,
 };
 
+use self::dependents::{check_unused, drop_with_views, views_over};
+pub use self::naming::NamingDdl;
+use self::naming::check_free;
+pub(crate) use self::naming::drop_schema;
 use crate::AccessDdl;
 
 const MAX_COLUMNS: usize = 1600;
@@ -23,7 +32,7 @@ const REPLICAS: usize = 2;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Ddl {
     CreateTable {
-        name: String,
+        name: RelationName,
         schema: Schema,
         /// How many to start with. One by default.
         tablets: Option<u32>,
@@ -34,25 +43,25 @@ pub enum Ddl {
     },
     /// Unless it only renames the table, it raises the schema version by one, even if nothing else changes.
     AlterTable {
-        name: String,
+        name: RelationName,
         if_exists: bool,
         alterations: Vec<Alteration>,
     },
     Truncate {
-        name: String,
+        name: RelationName,
     },
     DropTable {
-        name: String,
+        name: RelationName,
         if_exists: bool,
         cascade: bool,
     },
     CreateView {
-        name: String,
+        name: RelationName,
         view: View,
         or_replace: bool,
     },
     DropView {
-        name: String,
+        name: RelationName,
         if_exists: bool,
         cascade: bool,
     },
@@ -60,10 +69,11 @@ pub enum Ddl {
     /// Changes a view's text to follow an `AlterTable` of the same transaction, which must have been checked instead: the
     /// view may belong to another role. It fails if `owner` is no longer the view's owner.
     RewriteView {
-        name: String,
+        name: RelationName,
         view: View,
         owner: RoleId,
     },
+    Naming(NamingDdl),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -92,8 +102,9 @@ pub enum Alteration {
     DropNotNull {
         name: String,
     },
+    /// Only older log entries have this, and it is refused if a view uses the table. See [`NamingDdl::Rename`].
     RenameTable {
-        to: String,
+        to: RelationName,
     },
     /// The sender has found no null in the column with these ids, and has the whole table in its read set.
     SetNotNull {
@@ -105,9 +116,10 @@ pub enum Alteration {
 
 impl Ddl {
     /// The existing table that it changes.
-    pub(crate) fn target(&self) -> Option<&str> {
+    pub fn target(&self) -> Option<&RelationName> {
         match self {
             Self::AlterTable { name, .. } | Self::Truncate { name } | Self::DropTable { name, .. } => Some(name),
+            Self::Naming(NamingDdl::Rename { name, .. } | NamingDdl::Comment { name, .. }) => Some(name),
             _ => None,
         }
     }
@@ -123,7 +135,7 @@ impl Ddl {
 
     /// A plain `CREATE TABLE`.
     pub fn create_table(name: &str, schema: Schema, tablets: u32) -> Self {
-        let name = name.to_owned();
+        let name = name.into();
         let tablets = Some(tablets);
         Self::CreateTable { name, schema, tablets, if_not_exists: false, alias: Self::alias(0) }
     }
@@ -153,29 +165,35 @@ impl Ddl {
     /// Checks that `role` may run a statement about a table or view. One that names something absent passes.
     pub fn authorize(&self, catalog: &Catalog, role: RoleId) -> Result<()> {
         let access = &catalog.access;
-        let exists = |name: &String| catalog.names.contains_key(name);
-        let check_owner = |name: &String| access.check_owner(role, &Object::Relation(name.clone()));
+        let exists = |name: &RelationName| catalog.names.contains_key(name);
+        let check_owner = |name: &RelationName| access.check_owner(role, &Object::Relation(name.clone()));
         match self {
             Self::CreateView { name, or_replace: true, .. } if exists(name) => check_owner(name),
-            Self::CreateTable { .. } | Self::CreateView { .. } => access.check_schema(role, Privileges::CREATE),
+            Self::CreateTable { name, .. } | Self::CreateView { name, .. } => {
+                access.check_schema(role, name.schema(), Privileges::CREATE)
+            }
             Self::Truncate { name } if exists(name) => access.check_named(role, name, Privileges::TRUNCATE),
             Self::AlterTable { name, alterations, .. } if exists(name) => {
                 check_owner(name)?;
                 let renames = alterations.iter().any(|it| matches!(it, Alteration::RenameTable { .. }));
-                if renames { access.check_schema(role, Privileges::CREATE) } else { Ok(()) }
+                if renames { access.check_schema(role, name.schema(), Privileges::CREATE) } else { Ok(()) }
             }
-            Self::DropTable { name, .. } | Self::DropView { name, .. } if exists(name) => check_owner(name),
+            Self::DropTable { name, .. } | Self::DropView { name, .. } if exists(name) => {
+                // A schema of `silt` is left out, so that an entry from before schemas had owners is decided as it was then.
+                let owner = access.schema(name.schema()).owner;
+                if owner != RoleId::ADMIN && access.has_rights_of(role, owner) { Ok(()) } else { check_owner(name) }
+            }
             Self::AlterTable { .. } | Self::Truncate { .. } | Self::DropTable { .. } | Self::DropView { .. } => Ok(()),
             Self::RewriteView { name, owner, .. } if exists(name) && access.relation(name).owner == *owner => Ok(()),
             Self::RewriteView { name, .. } => {
                 Err(Error::retry(format!("view \"{name}\" was changed meanwhile; nothing was written")))
             }
-            Self::Access(_) => access.acting(role).map(drop),
+            Self::Access(_) | Self::Naming(_) => access.acting(role).map(drop),
         }
     }
 
     fn authorized_edits(&self, catalog: &Catalog, id: TableId, role: RoleId) -> Result<Vec<Edit>> {
-        let exists = |name: &String| catalog.names.contains_key(name);
+        let exists = |name: &RelationName| catalog.names.contains_key(name);
         match self {
             Self::CreateTable { name, if_not_exists: true, .. } if exists(name) => Ok(vec![]),
             Self::AlterTable { name, if_exists: true, .. }
@@ -199,75 +217,55 @@ impl Ddl {
             Self::AlterTable { name, alterations, .. } => Ok(vec![alter(catalog, table(catalog, name)?, alterations)?]),
             Self::Truncate { name } => Ok(vec![Edit::TruncateTable { table: table(catalog, name)?.id }]),
             Self::DropTable { name, cascade, .. } => {
-                drop_with_views(catalog, name, *cascade, Edit::DropTable { table: table(catalog, name)?.id })
+                table(catalog, name)?;
+                drop_relation(catalog, name, *cascade)
             }
             Self::CreateView { name, view, or_replace } => {
                 if !(*or_replace && matches!(catalog.names.get(name), Some(Relation::View(_)))) {
                     check_free(catalog, name)?;
                 }
                 if let Some(missing) = view.depends_on.iter().find(|name| !exists(name)) {
-                    return Err(undefined(missing));
+                    return Err(no_such_relation(missing));
                 }
-                let above = views_over(catalog, name);
-                if view.depends_on.iter().any(|used| used == name || above.contains(used.as_str())) {
+                if !name.is_temporary() && view.depends_on.iter().any(RelationName::is_temporary) {
+                    return Err(bad_definition(format!(
+                        "view \"{name}\" is permanent, and cannot read what is temporary"
+                    )));
+                }
+                let above = views_over(catalog, [name]);
+                if view.depends_on.iter().any(|used| used == name || above.contains(used)) {
                     return Err(bad_definition(format!("view \"{name}\" would depend on itself")));
                 }
                 Ok(vec![Edit::PutView { name: name.clone(), view: Arc::new(view.clone()) }])
             }
-            Self::DropView { name, cascade, .. } => match catalog.names.get(name).ok_or_else(|| undefined(name))? {
-                Relation::View(_) => drop_with_views(catalog, name, *cascade, Edit::DropView { name: name.clone() }),
-                Relation::Table(_) => Err(wrong_kind(name, "view")),
-            },
+            Self::DropView { name, cascade, .. } => {
+                match catalog.names.get(name).ok_or_else(|| no_such_relation(name))? {
+                    Relation::View(_) => drop_relation(catalog, name, *cascade),
+                    Relation::Table(_) => Err(wrong_kind(name, "view")),
+                }
+            }
             Self::RewriteView { name, view, .. } => {
                 let replacement = Self::CreateView { name: name.clone(), view: view.clone(), or_replace: true };
                 replacement.authorized_edits(catalog, id, role)
             }
             Self::Access(ddl) => Ok(ddl.edits(catalog, role)?.into_iter().map(Edit::Access).collect()),
+            Self::Naming(ddl) => ddl.edits(catalog, role),
         }
     }
 }
 
-fn table<'a>(catalog: &'a Catalog, name: &str) -> Result<&'a Table> {
-    match catalog.names.get(name).ok_or_else(|| undefined(name))? {
+fn table<'a>(catalog: &'a Catalog, name: &RelationName) -> Result<&'a Table> {
+    match catalog.names.get(name).ok_or_else(|| no_such_relation(name))? {
         Relation::Table(id) => Ok(&catalog.tables[id]),
         Relation::View(_) => Err(wrong_kind(name, "table")),
     }
 }
 
-fn check_free(catalog: &Catalog, name: &str) -> Result<()> {
-    if catalog.names.contains_key(name) {
-        return Err(Error::invalid(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists")));
-    }
-    Ok(())
-}
-
-/// The views that depend on a relation, however indirectly.
-fn views_over<'a>(catalog: &'a Catalog, name: &'a str) -> BTreeSet<&'a str> {
-    let mut found = BTreeSet::new();
-    let mut unexplored = vec![name];
-    while let Some(below) = unexplored.pop() {
-        for (name, relation) in &catalog.names {
-            let uses = matches!(relation, Relation::View(view) if view.depends_on.iter().any(|used| used == below));
-            if uses && found.insert(name.as_str()) {
-                unexplored.push(name);
-            }
-        }
-    }
-    found
-}
-
-fn check_unused(catalog: &Catalog, name: &str, verb: &str) -> Result<()> {
-    views_over(catalog, name).first().map_or(Ok(()), |view| {
-        let message = format!("cannot {verb} \"{name}\" because view \"{view}\" depends on it");
-        Err(Error::invalid(SqlState::DEPENDENT_OBJECTS, message))
-    })
-}
-
-fn drop_with_views(catalog: &Catalog, name: &str, cascade: bool, drop: Edit) -> Result<Vec<Edit>> {
+fn drop_relation(catalog: &Catalog, name: &RelationName, cascade: bool) -> Result<Vec<Edit>> {
     if !cascade {
         check_unused(catalog, name, "drop")?;
     }
-    Ok(views_over(catalog, name).into_iter().map(|view| Edit::DropView { name: view.into() }).chain([drop]).collect())
+    Ok(drop_with_views(catalog, &[name].into()))
 }
 
 /// Gives each new tablet to the delta nodes that have the fewest, preferring those that are running.
@@ -378,7 +376,7 @@ fn alter_column(altered: &Table, schema: &mut Schema, alteration: &Alteration) -
 }
 
 /// Everything that the layers below take for granted about a schema.
-fn check_schema(table: &str, schema: &Schema) -> Result<()> {
+fn check_schema(table: &RelationName, schema: &Schema) -> Result<()> {
     if schema.visible_columns().len() > MAX_COLUMNS {
         let message = format!("{table}: a table can have at most {MAX_COLUMNS} columns");
         return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, message));
@@ -428,11 +426,7 @@ fn is_of(value: &Value, ty: ColumnType) -> bool {
     }
 }
 
-fn undefined(name: &str) -> Error {
-    Error::invalid(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"))
-}
-
-fn wrong_kind(name: &str, kind: &str) -> Error {
+pub fn wrong_kind(name: &RelationName, kind: &str) -> Error {
     Error::invalid(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a {kind}"))
 }
 

@@ -1,0 +1,118 @@
+//! The forms of PostgreSQL's `CREATE TABLE` that the parser lacks, respelled in tokens that it can read.
+//!
+//! | written | parsed as |
+//! |---|---|
+//! | `UNLOGGED`, `WITH DATA` | nothing |
+//! | `AS query WITH NO DATA` | `AS (query) LIMIT 0` |
+//! | `(a, b) AS query` | columns of the type [`TYPE_FROM_QUERY`] |
+//! | `(LIKE s.t INCLUDING ALL)` | a column named [`LIKE_CLAUSE`], of the type `s.t(including, all)` |
+
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+
+/// No statement can spell either of these, because its text has no zero byte.
+pub const TYPE_FROM_QUERY: &str = "\0from the query";
+pub const LIKE_CLAUSE: &str = "\0like";
+
+pub(super) fn respell(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let is_solid = |token: &TokenWithSpan| !matches!(token.token, Token::Whitespace(_));
+    let head = || tokens.iter().filter(|token| is_solid(token)).take(4);
+    if !head().next().is_some_and(|first| is(first, "create")) {
+        return tokens;
+    }
+    let Some(table_at) = head().position(|token| is(token, "table")) else { return tokens };
+    tokens.retain(is_solid);
+    tokens.pop_if(|last| last.token == Token::SemiColon);
+    if is(&tokens[table_at - 1], "unlogged") {
+        tokens.remove(table_at - 1);
+    }
+    respell_data_clause(&mut tokens);
+    let open = tokens.iter().position(|token| token.token == Token::LParen || is(token, "as") || is(token, "with"));
+    let Some(open) = open.filter(|&at| tokens[at].token == Token::LParen) else { return tokens };
+    let list = tokens.split_off(open + 1);
+    let mut item_start = 0;
+    for at in outermost(&list).filter(|&at| matches!(list[at].token, Token::Comma | Token::RParen)) {
+        tokens.extend(respell_item(&list[item_start..at]));
+        tokens.push(list[at].clone());
+        item_start = at + 1;
+        if list[at].token == Token::RParen {
+            break;
+        }
+    }
+    tokens.extend_from_slice(&list[item_start..]);
+    tokens
+}
+
+fn is(token: &TokenWithSpan, keyword: &str) -> bool {
+    matches!(&token.token, Token::Word(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case(keyword))
+}
+
+fn quoted(name: &str) -> TokenWithSpan {
+    TokenWithSpan::wrap(Token::make_word(name, Some('"')))
+}
+
+/// The places of the tokens that are inside no brackets. A closing bracket that matches none is one of them.
+fn outermost(tokens: &[TokenWithSpan]) -> impl Iterator<Item = usize> {
+    let mut depth = 0_usize;
+    (0..tokens.len()).filter(move |&at| {
+        let is_outermost = depth == 0;
+        match tokens[at].token {
+            Token::LParen | Token::LBracket => depth += 1,
+            Token::RParen | Token::RBracket => depth = depth.saturating_sub(1),
+            _ => {}
+        }
+        is_outermost
+    })
+}
+
+fn respell_data_clause(tokens: &mut Vec<TokenWithSpan>) {
+    let Some(as_at) = outermost(tokens).find(|&at| is(&tokens[at], "as")) else { return };
+    match &tokens[as_at + 1..] {
+        [.., with, data] if is(with, "with") && is(data, "data") => tokens.truncate(tokens.len() - 2),
+        [.., with, no, data] if is(with, "with") && is(no, "no") && is(data, "data") => {
+            tokens.truncate(tokens.len() - 3);
+            tokens.insert(as_at + 1, TokenWithSpan::wrap(Token::LParen));
+            let limit = [Token::RParen, Token::make_keyword("LIMIT"), Token::Number("0".to_owned(), false)];
+            tokens.extend(limit.map(TokenWithSpan::wrap));
+        }
+        _ => {}
+    }
+}
+
+/// Respells one item of the list of columns and constraints.
+fn respell_item(item: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
+    match item {
+        [name] if matches!(name.token, Token::Word(_)) => vec![name.clone(), quoted(TYPE_FROM_QUERY)],
+        [like, rest @ ..] if is(like, "like") => {
+            let options_at = rest.iter().position(|token| is(token, "including") || is(token, "excluding"));
+            let (source, options) = rest.split_at(options_at.unwrap_or(rest.len()));
+            // The quotes keep a table called `date` from being read as a type.
+            let source = source.iter().map(|token| match &token.token {
+                Token::Word(word) if word.quote_style.is_none() => quoted(&word.value.to_ascii_lowercase()),
+                _ => token.clone(),
+            });
+            let mut respelled = Vec::from_iter([quoted(LIKE_CLAUSE)].into_iter().chain(source));
+            if !options.is_empty() {
+                respelled.push(TokenWithSpan::wrap(Token::LParen));
+                respelled.extend_from_slice(options);
+                respelled.push(TokenWithSpan::wrap(Token::RParen));
+            }
+            respelled
+        }
+        _ => item.to_vec(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::parse::parse;
+
+    #[test]
+    fn fuzz_create_table() {
+        let examples = [
+            "CREATE UNLOGGED TABLE t (a, \"b\") WITH (tablets = 2) AS SELECT 1, 2 WITH NO DATA;",
+            "CREATE TEMP TABLE t (a INT[] DEFAULT ARRAY[1, 2], LIKE s.date INCLUDING ALL EXCLUDING INDEXES) ON COMMIT DROP",
+        ];
+        examples.iter().for_each(|example| drop(parse(example).unwrap()));
+        silt_fuzz::fuzz(&examples.map(Vec::from), |input| drop(parse(&String::from_utf8_lossy(input))));
+    }
+}

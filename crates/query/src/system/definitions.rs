@@ -1,0 +1,108 @@
+//! A view's definition as it is shown to a session.
+//!
+//! The stored text has the names that the view was made with. Its tables may have been renamed since, and the reader may
+//! have another search path. So the names that would now mean something else are replaced, and keep their old selves as
+//! aliases.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{self, Expr, Ident, TableAlias, TableFactor, VisitorMut};
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+use silt_core::RelationName;
+use silt_core::catalog::View;
+use silt_core::names::WrittenName;
+use silt_sql::walk::walk_mut;
+
+use super::names::NameContext;
+
+pub(super) fn view_definition(view: &View, context: &NameContext) -> String {
+    let mut misleading = view.bindings();
+    misleading.retain(|written, meant| context.find(written).as_ref() != Some(meant));
+    if misleading.is_empty() {
+        return view.query.clone();
+    }
+    // The text passed the planner's limits on depth when the view was made.
+    let parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(&view.query);
+    let Ok(mut query) = parser.and_then(|mut parser| parser.parse_query()) else { return view.query.clone() };
+    let _ = walk_mut(&mut query, &mut PresentNames { misleading, with_clauses: Vec::new() });
+    query.to_string()
+}
+
+struct PresentNames {
+    misleading: BTreeMap<WrittenName, RelationName>,
+    /// One for each query that the walk is inside, outermost first.
+    with_clauses: Vec<WithScope>,
+}
+
+#[derive(Default)]
+struct WithScope {
+    names: Vec<String>,
+    /// How many of them the walk has left behind. Unless the clause is recursive, only those hide tables.
+    defined: usize,
+}
+
+impl PresentNames {
+    fn meaning(&self, parts: &[Ident]) -> Option<&RelationName> {
+        let written = WrittenName::from_parts(&Vec::from_iter(parts.iter().map(name_of))).ok()?;
+        let mut hiding = self.with_clauses.iter().flat_map(|with| with.names.iter().take(with.defined));
+        let is_hidden = written.schema.is_none() && hiding.any(|name| *name == written.name);
+        self.misleading.get(&written).filter(|_| !is_hidden)
+    }
+}
+
+impl VisitorMut for PresentNames {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<()> {
+        let scope = query.with.as_ref().map(|with| WithScope {
+            names: with.cte_tables.iter().map(|cte| name_of(&cte.alias.name)).collect(),
+            defined: if with.recursive { with.cte_tables.len() } else { 0 },
+        });
+        self.with_clauses.push(scope.unwrap_or_default());
+        ControlFlow::Continue(())
+    }
+
+    /// The first queries that are visited inside another are those of its `WITH` clause, in order.
+    fn post_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<()> {
+        self.with_clauses.pop();
+        if let Some(outer) = self.with_clauses.last_mut() {
+            outer.defined += 1;
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<()> {
+        if let TableFactor::Table { name, alias, args: None, .. } = factor
+            && let parts = Vec::from_iter(name.0.iter().filter_map(|part| part.as_ident().cloned()))
+            && let Some((meant, old)) = self.meaning(&parts).zip(parts.last())
+        {
+            *name = Vec::from([meant.schema(), meant.name()].map(|part| Ident::with_quote('"', part))).into();
+            if name_of(old) != meant.name() {
+                alias.get_or_insert_with(|| TableAlias {
+                    explicit: true,
+                    name: old.clone(),
+                    columns: vec![],
+                    at: None,
+                });
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    /// A column that was written with its table's schema loses that schema.
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        if let Expr::CompoundIdentifier(path) = expr
+            && path.len() > 2
+            && self.meaning(&path[..path.len() - 1]).is_some()
+        {
+            path.drain(..path.len() - 2);
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn name_of(ident: &Ident) -> String {
+    if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
+}
