@@ -102,7 +102,47 @@ out an array of a million buckets, and then merges the result. `top_players/hour
 
 Each node sends up to 94,000 words of bitmaps, which the coordinator hashed. Group arrays now emit their groups with the widest key
 varying fastest, and the coordinator merges them in an array for each platform. That saved a quarter. Much of what is left is
-copying: a word travels as 32 bytes with its keys. Sending pages in narrow codes would make that 11, and has not been built.
+copying: a word travels as 32 bytes with its keys. Narrow pages came later, and are described next.
+
+## Both again, after the run on 200 VMs
+
+With a billion orders, [`top_players` cost 3,227 ms on 8 nodes and 6,467 on 200, and `buyers` 1,453 and 3,363](morning-rush.md). So each
+further node of a replica group cost over 100 ms. A worker's fixed work was to clear two arrays of a million buckets, hash its first
+block, make batches of all its groups, and merge those again to make each key unique. That touched about 100 MB. For `buyers`, each
+worker sent 3 MB to the one coordinator.
+
+| option | against |
+|---|---|
+| Give a large grouping fewer workers, or make replica groups smaller | The fewer workers do not have the rows cached, and each further group fetches the delta again. |
+| Keep bounds in a small sketch, and scan again for the groups that might be on top | Every query scans twice. |
+| Keep a pool of cleared arrays | It saves only the clearing, which was under a tenth of a worker's profile. |
+| **Take the head from the array itself, and send narrow columns** | Uniform data still sends every partial group. |
+
+We built only the last. It has five parts.
+
+- A partial aggregate defers its first blocks until their rows pay for an array, so that nothing is hashed and no key comes twice.
+- It hands over the array or hash table as it is, and batches are made only of the groups that are read. A worker with several such
+  lists sends a head for each, which the coordinator's test already allowed for.
+- An array keeps a bit for each bucket in place of a count, unless an aggregate needs the count. A large one is prefetched.
+- A top-k by a text had no heads at all, because its groups were estimated to be few. Now it has.
+- A page has narrow integers and runs of text, so a word of a bitmap travels as 10 bytes and not 32, and a partial sum as about 8 and not 24.
+
+These are milliseconds of CPU for all query nodes, over a table of 32 million rows of five columns, which is half of that run's day. Half
+of the rows have a Zipf key among a million. The text key has 6 million values, and reads half of the table. All nodes were on one busy
+machine, with `engine.threads=2`, and each figure is a median of five to seven queries. Each cell has two runs, the second with the nodes
+pinned to eight cores. **The machine's other work changed some figures by a factor of two,** so only the large differences mean anything.
+
+| query | before, 8 nodes | 25 | after, 8 nodes | 25 |
+|---|---|---|---|---|
+| sums by six platforms | 136, 133 | 183, 170 | 118, 151 | 180, 136 |
+| the top 20 sums by the Zipf key | 661, 841 | 1370, 1283 | 287, 313 | 649, 406 |
+| the same by a uniform key | 968, 1481 | 2517, 2573 | 532, 646 | 1595, 899 |
+| the same by a text | 6572, 6506 | 7267, 7901 | 2041, 1987 | 2697, 3290 |
+| the top 20 averages, which is a shuffle | 1371, 1605 | 2887, 2178 | 1368, 1002 | 2734, 2942 |
+| distinct keys by platform | 178, 343 | 452, 406 | 204, 168 | 291, 522 |
+
+A worker's profile for the top sums is now about four fifths work on rows. **A top-k that the heads cannot settle still costs two to three times
+as much on 25 nodes as on 8,** at this size, since nearly every row is then a partial group of its own.
 
 ## Waking fewer nodes
 

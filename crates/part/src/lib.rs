@@ -18,7 +18,7 @@ pub use bitmap::DeleteBitmap;
 pub use file::{
     BlockEncoder, ColumnPages, EncodedBlock, FileLayout, FileWriter, PageDirectory, PageLocation, WrittenFile,
 };
-pub use prefetch::{prefetch, prefetch_ahead};
+pub use prefetch::{prefetch, prefetch_ahead, prefetch_at};
 pub use vector::{Bounds, Vector, VectorBuilder, arrow_type};
 
 /// A row's place in its block fits 16 bits, and so does a dictionary code.

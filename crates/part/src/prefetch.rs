@@ -24,6 +24,12 @@ pub fn prefetch_ahead<T>(slice: &[T], index: usize) {
     prefetch_line(slice.as_ptr().wrapping_add(index).cast::<u8>().wrapping_add(AHEAD_BYTES));
 }
 
+/// Asks for one element, which will soon be needed.
+#[inline(always)]
+pub fn prefetch_at<T>(slice: &[T], index: usize) {
+    prefetch_line(slice.as_ptr().wrapping_add(index).cast());
+}
+
 #[cfg(target_arch = "x86_64")]
 #[inline(always)]
 fn prefetch_line(line: *const u8) {

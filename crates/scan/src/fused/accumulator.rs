@@ -12,11 +12,15 @@ use datafusion::common::Result;
 use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::{Column, Literal};
-use silt_part::Vector;
+use silt_part::{Vector, prefetch_at};
 use silt_sql::functions::bitmaps::{BITMAP_BIT, bit_of};
 
 use super::formula::{Frame, FrameFormula};
+use super::occupancy::Occupancy;
 use super::term::{Term, array_of, digits_of};
+
+/// An array of this many totals stays in the processor's second cache.
+const CACHED_BUCKETS: usize = 1 << 17;
 
 /// An aggregate function that we can compute ourselves.
 pub struct AggregateKernel {
@@ -38,6 +42,11 @@ enum AggregateOperation {
 }
 
 impl AggregateKernel {
+    /// Whether its state includes the number of its rows.
+    pub fn needs_counts(&self) -> bool {
+        matches!(self.operation, AggregateOperation::Count | AggregateOperation::Average)
+    }
+
     pub fn read(function: &AggregateFunctionExpr, arguments: &FrameFormula) -> Option<Self> {
         let [argument] = arguments.expressions() else { return None };
         let ty = arguments.type_of(argument)?;
@@ -101,7 +110,18 @@ impl RowBuckets {
         }
     }
 
+    /// Starts to fetch the rows' buckets, if the array is too large for the processor's cache. Left to itself, the processor
+    /// waits for most of them in turn, because it cannot tell which additions depend on each other.
+    fn prefetch(&self, array: &[i64]) {
+        if let Self::Each(buckets) = self
+            && array.len() > CACHED_BUCKETS
+        {
+            buckets.iter().for_each(|&bucket| prefetch_at(array, bucket as usize));
+        }
+    }
+
     pub fn count(&self, rows: usize, counts: &mut [i64]) {
+        self.prefetch(counts);
         match self {
             &Self::All(bucket) => counts[bucket as usize] += rows as i64,
             Self::Each(buckets) => buckets.iter().for_each(|&bucket| counts[bucket as usize] += 1),
@@ -145,9 +165,9 @@ impl ArrayAccumulator {
         true
     }
 
-    /// Adds the rows at `picks`, or all rows if it is `None`. `counts` are the array's counts before this frame.
-    pub fn add(&mut self, frame: &Frame, buckets: &RowBuckets, picks: Option<&[u32]>, counts: &[i64]) {
-        let mut own = self.counts.take().or_else(|| picks.map(|_| counts.to_vec()));
+    /// Adds the rows at `picks`, or all rows if it is `None`. `before` is the array's occupancy before this frame.
+    pub fn add(&mut self, frame: &Frame, buckets: &RowBuckets, picks: Option<&[u32]>, before: &Occupancy) {
+        let mut own = self.counts.take().or_else(|| picks.map(|_| before.to_counts()));
         match picks {
             Some(picks) => self.combine(&frame.pick(picks), &buckets.pick(picks), own.as_deref_mut()),
             None => self.combine(frame, buckets, own.as_deref_mut()),
@@ -183,6 +203,8 @@ impl ArrayAccumulator {
     ) {
         let term = &self.kernel.term;
         let totals = &mut self.totals[..];
+        buckets.prefetch(totals);
+        counts.iter().for_each(|counts| buckets.prefetch(counts));
         match (buckets, counts) {
             (&RowBuckets::All(bucket), counts) => {
                 let mut total = totals[bucket as usize];
@@ -203,7 +225,8 @@ impl ArrayAccumulator {
         }
     }
 
-    /// DataFusion's partial state, for the groups that have `lanes` buckets from each of `firsts`.
+    /// DataFusion's partial state, for the groups that have `lanes` buckets from each of `firsts`. `counts` are the
+    /// array's own, and may be empty unless the kernel [needs them](AggregateKernel::needs_counts).
     pub fn state(&self, firsts: &[u32], lanes: usize, counts: &[i64]) -> Result<Vec<ArrayRef>> {
         let gather = |totals: &[i64], operation: AggregateOperation| -> Vec<i64> {
             if lanes == 1 {

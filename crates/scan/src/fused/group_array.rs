@@ -26,6 +26,7 @@ use super::formula::{Frame, retain, truths};
 use super::group_key::GroupKey;
 use super::grouping::{AggregateCall, Grouping};
 use super::mask::SelectionMask;
+use super::occupancy::Occupancy;
 
 /// A frame's rows, buckets and values all stay in the processor's first cache.
 const FRAME_ROWS: usize = 2048;
@@ -33,6 +34,8 @@ const FRAME_ROWS: usize = 2048;
 /// buckets, which successive rows use in rotation.
 const LANES: usize = 4;
 const MAX_GROUPS_IN_LANES: usize = 128;
+/// Up to this many counts cost no more than bits would.
+const MAX_FREE_COUNTS: usize = 1 << 12;
 const UNSEEN: u32 = u32::MAX;
 
 pub struct GroupArray {
@@ -40,8 +43,7 @@ pub struct GroupArray {
     /// Each key with its stride: the distance between the buckets of two successive ordinals.
     keys: Vec<(GroupKey, u32)>,
     lanes: usize,
-    /// The rows in each bucket.
-    counts: Vec<i64>,
+    occupancy: Occupancy,
     /// The accumulator of each aggregate call.
     columns: Vec<CallAccumulator>,
     /// For DataFusion's accumulators, if there are any: each bucket's group, and how many have been numbered.
@@ -89,11 +91,16 @@ impl GroupArray {
             *own_stride = stride;
         }
         let numbers = vec![UNSEEN; if has_fallback { groups } else { 0 }];
+        let needs_counts = |call: &AggregateCall| call.kernel.as_ref().is_some_and(|kernel| kernel.needs_counts());
+        let occupancy = match buckets <= MAX_FREE_COUNTS || grouping.calls.iter().any(needs_counts) {
+            true => Occupancy::Counts(vec![0; buckets]),
+            false => Occupancy::Bits(vec![0; buckets.div_ceil(64)]),
+        };
         Ok(Self {
             grouping,
             keys,
             lanes,
-            counts: vec![0; buckets],
+            occupancy,
             columns,
             numbers,
             numbered: 0,
@@ -133,16 +140,19 @@ impl GroupArray {
                 match column {
                     CallAccumulator::Native(accumulator) => match taken(call, mask.as_ref(), &frame)? {
                         None if counter.is_none() && accumulator.can_count() => counter = Some(accumulator),
-                        picks => accumulator.add(&frame, &buckets, picks.as_deref(), &self.counts),
+                        picks => accumulator.add(&frame, &buckets, picks.as_deref(), &self.occupancy),
                     },
                     CallAccumulator::DataFusion(fallback) => {
                         call.accumulate(&mut **fallback, &frame, &numbers, self.numbered)?
                     }
                 }
             }
-            match counter {
-                Some(accumulator) => accumulator.combine(&frame, &buckets, Some(&mut self.counts)),
-                None => buckets.count(frame.len(), &mut self.counts),
+            match (counter, &mut self.occupancy) {
+                (Some(accumulator), Occupancy::Counts(counts)) => accumulator.combine(&frame, &buckets, Some(counts)),
+                (counter, occupancy) => {
+                    counter.into_iter().for_each(|accumulator| accumulator.combine(&frame, &buckets, None));
+                    occupancy.add(&buckets, frame.len());
+                }
             }
             self.spare_rows = frame.rows.swap_remove(0);
             if let RowBuckets::Each(buckets) = buckets {
@@ -187,40 +197,18 @@ impl GroupArray {
         }
     }
 
-    /// Returns the keys and then the partial states of each bucket that has rows, in batches of up to `most_rows`.
-    pub fn finish(mut self, most_rows: usize) -> Result<Vec<Vec<ArrayRef>>> {
-        let lanes = self.lanes;
-        let counts = &self.counts;
-        let firsts = match lanes {
-            1 => retain((0..counts.len() as u32).collect(), |bucket| counts[bucket] > 0),
-            _ => retain((0..counts.len() as u32).step_by(lanes).collect(), |first| {
-                counts[first..][..lanes] != [0; LANES]
-            }),
-        };
-        let fallback = self.columns.iter_mut().map(|column| match column {
-            CallAccumulator::DataFusion(accumulator) if !firsts.is_empty() => accumulator.state(EmitTo::All),
-            _ => Ok(Vec::new()),
+    pub fn finish(self) -> Result<FinishedArray> {
+        let size_bytes = self.size_bytes();
+        let Self { grouping, keys, lanes, occupancy, columns, numbers, .. } = self;
+        let (occupied, counts) = occupancy.into_occupied(lanes);
+        let states = columns.into_iter().map(|column| match column {
+            CallAccumulator::Native(accumulator) => Ok(CallStates::Native(accumulator)),
+            CallAccumulator::DataFusion(_) if occupied.is_empty() => Ok(CallStates::Numbered(Vec::new())),
+            CallAccumulator::DataFusion(mut accumulator) => accumulator.state(EmitTo::All).map(CallStates::Numbered),
         });
-        let fallback: Vec<_> = fallback.try_collect()?;
-        let batch = |firsts: &[u32]| {
-            let values = |(key, stride): &(GroupKey, u32)| match key.radix as usize == self.counts.len() {
-                true => key.values(firsts.to_vec()),
-                false => key.values(firsts.iter().map(|first| first / stride % key.radix).collect()),
-            };
-            let mut arrays =
-                self.grouping.keys.evaluate_on(self.keys.iter().map(values).try_collect()?, firsts.len())?;
-            for (column, states) in self.columns.iter().zip(&fallback) {
-                arrays.extend(match column {
-                    CallAccumulator::Native(accumulator) => accumulator.state(firsts, self.lanes, &self.counts)?,
-                    CallAccumulator::DataFusion(_) => {
-                        let numbers = firsts.iter().map(|&first| self.numbers[first as usize / self.lanes]);
-                        take_arrays(states, &UInt32Array::from_iter_values(numbers), None)?
-                    }
-                });
-            }
-            Ok(arrays)
-        };
-        firsts.chunks(most_rows).map(batch).collect()
+        let states = states.try_collect()?;
+        let size_bytes = size_bytes + size_of_val(&occupied[..]);
+        Ok(FinishedArray { grouping, keys, lanes, occupied, counts, states, numbers, size_bytes })
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -229,7 +217,75 @@ impl GroupArray {
             CallAccumulator::DataFusion(accumulator) => accumulator.size(),
         });
         let parts = columns.chain(self.keys().map(GroupKey::size_bytes));
-        size_of_val(&self.counts[..]) + size_of_val(&self.numbers[..]) + parts.sum::<usize>()
+        self.occupancy.size_bytes() + size_of_val(&self.numbers[..]) + parts.sum::<usize>()
+    }
+}
+
+/// An array that takes no more rows. Its groups can be read in any order, each by its first bucket.
+pub struct FinishedArray {
+    grouping: Arc<Grouping>,
+    keys: Vec<(GroupKey, u32)>,
+    lanes: usize,
+    occupied: Vec<u32>,
+    counts: Vec<i64>,
+    states: Vec<CallStates>,
+    numbers: Vec<u32>,
+    size_bytes: usize,
+}
+
+enum CallStates {
+    Native(ArrayAccumulator),
+    /// The states of one of DataFusion's accumulators, by the groups' numbers.
+    Numbered(Vec<ArrayRef>),
+}
+
+impl FinishedArray {
+    /// The first bucket of each group that has rows, in ascending order.
+    pub fn occupied(&self) -> &[u32] {
+        &self.occupied
+    }
+
+    pub fn has_unique_keys(&self) -> bool {
+        self.grouping.is_one_to_one
+    }
+
+    /// The keys and then the partial states of these groups.
+    pub fn columns(&self, firsts: &[u32]) -> Result<Vec<ArrayRef>> {
+        let values = |(key, stride): &(GroupKey, u32)| match self.keys.len() == 1 && *stride == 1 {
+            true => key.values(firsts.to_vec()),
+            false => key.values(firsts.iter().map(|first| first / stride % key.radix).collect()),
+        };
+        let mut arrays = self.grouping.keys.evaluate_on(self.keys.iter().map(values).try_collect()?, firsts.len())?;
+        for states in &self.states {
+            arrays.extend(self.states_of(states, firsts)?);
+        }
+        Ok(arrays)
+    }
+
+    /// One of the [columns](Self::columns), which must not be a key.
+    pub fn state_column(&self, column: usize, firsts: &[u32]) -> Result<ArrayRef> {
+        let mut index = column - self.grouping.keys.expressions().len();
+        for (call, states) in self.grouping.calls.iter().zip(&self.states) {
+            match index.checked_sub(call.function.state_fields()?.len()) {
+                Some(later) => index = later,
+                None => return Ok(self.states_of(states, firsts)?.swap_remove(index)),
+            }
+        }
+        unreachable!("the aggregate has no column {column}")
+    }
+
+    fn states_of(&self, states: &CallStates, firsts: &[u32]) -> Result<Vec<ArrayRef>> {
+        match states {
+            CallStates::Native(accumulator) => accumulator.state(firsts, self.lanes, &self.counts),
+            CallStates::Numbered(states) => {
+                let numbers = firsts.iter().map(|&first| self.numbers[first as usize / self.lanes]);
+                Ok(take_arrays(states, &UInt32Array::from_iter_values(numbers), None)?)
+            }
+        }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.size_bytes
     }
 }
 

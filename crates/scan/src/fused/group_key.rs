@@ -101,12 +101,19 @@ enum KeyEncoding {
 }
 
 impl GroupKey {
-    /// Makes a key for this vector's values, with some room to spare, since the next vector will differ a little.
-    pub fn new(source: KeyColumn, vector: &Vector) -> Option<Self> {
-        match vector.values() {
-            Values::Dictionary { words, .. } => Self::of_words(source, words.len() + words.len() / 8 + 1),
-            _ => source.span(vector).and_then(|(low, high)| Self::of_ints(source, low, high, 64)),
+    /// Makes a key for these vectors' values, with some room to spare, since the next vector will differ a little. Their
+    /// words are taken to be those of the largest dictionary.
+    pub fn new<'a>(source: KeyColumn, vectors: impl Iterator<Item = &'a Vector> + Clone) -> Option<Self> {
+        let words = vectors.clone().filter_map(|vector| match vector.values() {
+            Values::Dictionary { words, .. } => Some(words.len()),
+            _ => None,
+        });
+        if let Some(words) = words.max() {
+            return Self::of_words(source, words + words / 8 + 1);
         }
+        let union = |a: Option<(i64, i64)>, b| a.zip(b).map(|(a, b): (_, (i64, i64))| (a.0.min(b.0), a.1.max(b.1)));
+        let (low, high) = vectors.map(|vector| source.span(vector)).reduce(union)??;
+        Self::of_ints(source, low, high, 64)
     }
 
     /// Makes a key with room for both this key's values and the vector's. It grows by half, so that it seldom has to.

@@ -2,8 +2,9 @@
 //! otherwise in [`HashedGroups`].
 //!
 //! A bucket has a cost even if no row reaches it, so the array may only grow in proportion to the rows seen. A key with
-//! a million values gets an array once some tens of thousands of rows have been hashed, and keys that keep outgrowing
-//! their array end up hashed.
+//! a million values gets an array once some tens of thousands of rows have come, and keys that keep outgrowing their
+//! array end up hashed. The first blocks are *deferred* until those rows have come, so that a long scan hashes nothing, and
+//! has all its groups in one array.
 
 use std::sync::Arc;
 
@@ -14,6 +15,7 @@ use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::physical_plan::metrics::Time;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+use silt_part::Vector;
 use silt_part::vector::Values;
 
 use super::chain::FilteredBlock;
@@ -21,6 +23,7 @@ use super::group_array::GroupArray;
 use super::group_key::{GroupKey, KeyColumn};
 use super::grouping::Grouping;
 use super::hashed::HashedGroups;
+use super::partial_states::{BATCH_ROWS, PartialStates};
 use crate::leaf::ARRAY_GROUPS;
 
 /// The most buckets in an array. When there are more hashed groups than this, they are emitted and hashing starts
@@ -30,7 +33,8 @@ pub const MAX_GROUPS: usize = ARRAY_GROUPS as usize;
 const BUCKETS_PER_ROW: usize = 16;
 const FREE_BUCKETS: usize = 256;
 const FREE_WORDS: usize = 64;
-const BATCH_ROWS: usize = 8192;
+const MAX_DEFERRED_BYTES: usize = 8 << 20;
+const MAX_DEFERRED_BLOCKS: usize = 128;
 
 /// One partition's groups so far.
 pub struct PartialGroups {
@@ -39,7 +43,9 @@ pub struct PartialGroups {
     array: Option<GroupArray>,
     hashed: Option<HashedGroups>,
     /// The groups of retired arrays, if they are many and hashing would not make them fewer.
-    done: Vec<RecordBatch>,
+    done: Vec<PartialStates>,
+    deferred: Vec<FilteredBlock>,
+    deferred_bytes: usize,
     /// How many rows it has been given, and how many of them have paid for buckets.
     rows: usize,
     rows_spent: usize,
@@ -49,7 +55,18 @@ pub struct PartialGroups {
 impl PartialGroups {
     /// `schema` is the keys and then the aggregates' states.
     pub fn new(grouping: Arc<Grouping>, schema: SchemaRef, memory: MemoryReservation) -> Result<Self> {
-        Ok(Self { grouping, schema, array: None, hashed: None, done: Vec::new(), rows: 0, rows_spent: 0, memory })
+        Ok(Self {
+            grouping,
+            schema,
+            array: None,
+            hashed: None,
+            done: Vec::new(),
+            deferred: Vec::new(),
+            deferred_bytes: 0,
+            rows: 0,
+            rows_spent: 0,
+            memory,
+        })
     }
 
     /// Aggregates the blocks, and emits partial states. A key may be emitted more than once.
@@ -57,24 +74,51 @@ impl PartialGroups {
         self,
         blocks: BoxStream<'static, Result<FilteredBlock>>,
         time: Time,
-    ) -> impl Stream<Item = Result<RecordBatch>> {
+    ) -> impl Stream<Item = Result<PartialStates>> {
         let flushes = stream::try_unfold((self, blocks.fuse(), time), async |(mut groups, mut blocks, time)| {
             groups.memory.free();
-            let batches = loop {
+            let states = loop {
                 let block = blocks.try_next().await?;
                 let _timer = time.timer();
                 let Some(block) = block else { break groups.flush()? };
-                groups.add(block)?;
+                groups.add_or_defer(block)?;
                 if groups.is_full() {
                     break groups.flush()?;
                 } else if !groups.done.is_empty() {
                     break std::mem::take(&mut groups.done);
                 }
             };
-            let is_over = batches.is_empty() && blocks.is_done();
-            Result::<_>::Ok((!is_over).then(|| (stream::iter(batches).map(Ok), (groups, blocks, time))))
+            let is_over = states.is_empty() && blocks.is_done();
+            Result::<_>::Ok((!is_over).then(|| (stream::iter(states).map(Ok), (groups, blocks, time))))
         });
         flushes.try_flatten()
+    }
+
+    fn add_or_defer(&mut self, block: FilteredBlock) -> Result<()> {
+        if self.rows > 0 || block.count() == 0 {
+            return self.add(block);
+        }
+        // The vectors of a joined table are the same for every block.
+        let last = self.deferred.last().map_or(&[][..], |last| &last.vectors);
+        let is_new = |vector: &&Arc<Vector>| !last.iter().any(|old| Arc::ptr_eq(old, vector));
+        self.deferred_bytes += block.vectors.iter().filter(is_new).map(|vector| vector.size_bytes()).sum::<usize>();
+        self.deferred.push(block);
+
+        let rows: usize = self.deferred.iter().map(FilteredBlock::count).sum();
+        let may_defer = self.deferred_bytes < MAX_DEFERRED_BYTES && self.deferred.len() < MAX_DEFERRED_BLOCKS;
+        match self.keys_for(&self.deferred).filter(|keys| GroupArray::buckets(keys) <= MAX_GROUPS) {
+            Some(keys) if GroupArray::buckets(&keys) > buckets_paid_by(rows) && may_defer => return Ok(()),
+            Some(keys) if self.deferred.len() > 1 && self.can_afford(&keys, rows) => {
+                self.array = Some(GroupArray::new(self.grouping.clone(), keys, &self.deferred[0])?);
+            }
+            _ => {}
+        }
+        self.add_deferred()
+    }
+
+    fn add_deferred(&mut self) -> Result<()> {
+        self.deferred_bytes = 0;
+        std::mem::take(&mut self.deferred).into_iter().try_for_each(|block| self.add(block))
     }
 
     pub fn add(&mut self, block: FilteredBlock) -> Result<()> {
@@ -104,17 +148,26 @@ impl PartialGroups {
     /// block alone. Returns `None` if the rows seen so far, or the memory, do not justify either.
     fn affordable_keys(&mut self, block: &FilteredBlock) -> Option<Vec<GroupKey>> {
         let sources = || self.grouping.sources.iter().map(|source| (*source, &*block.vectors[source.column.vector]));
-        let is_affordable = |keys: &Vec<GroupKey>| {
-            let buckets = GroupArray::buckets(keys);
-            buckets <= ((self.rows - self.rows_spent) * BUCKETS_PER_ROW + FREE_BUCKETS).min(MAX_GROUPS)
-                && self.memory.try_resize(self.size_bytes() + buckets * 8 * (1 + self.grouping.calls.len())).is_ok()
-        };
+        let is_affordable = |keys: &Vec<GroupKey>| self.can_afford(keys, self.rows - self.rows_spent);
         let grown = |array: &GroupArray| array.keys().zip(sources()).map(|(key, it)| key.grown(it.1)).collect();
-        let fresh = || sources().map(|(source, vector)| GroupKey::new(source, vector)).collect::<Option<_>>();
+        let fresh = || self.keys_for(std::slice::from_ref(block));
         let keys =
             self.array.as_ref().and_then(grown).filter(is_affordable).or_else(|| fresh().filter(is_affordable))?;
         self.rows_spent = self.rows.min(self.rows_spent + GroupArray::buckets(&keys) / BUCKETS_PER_ROW);
         Some(keys)
+    }
+
+    fn keys_for(&self, blocks: &[FilteredBlock]) -> Option<Vec<GroupKey>> {
+        let key =
+            |&source: &KeyColumn| GroupKey::new(source, blocks.iter().map(|it| &*it.vectors[source.column.vector]));
+        self.grouping.sources.iter().map(key).collect()
+    }
+
+    /// Whether this many rows justify an array with these keys. If so, its memory has been reserved.
+    fn can_afford(&self, keys: &[GroupKey], rows: usize) -> bool {
+        let buckets = GroupArray::buckets(keys);
+        buckets <= buckets_paid_by(rows)
+            && self.memory.try_resize(self.size_bytes() + buckets * 8 * (1 + self.grouping.calls.len())).is_ok()
     }
 
     fn hashed(&mut self) -> Result<&mut HashedGroups> {
@@ -122,18 +175,22 @@ impl PartialGroups {
         Ok(self.hashed.insert(hashed))
     }
 
-    fn array_batches(&mut self) -> Result<Vec<RecordBatch>> {
-        let columns = self.array.take().map_or(Ok(Vec::new()), |array| array.finish(BATCH_ROWS))?;
-        columns.into_iter().map(|arrays| Ok(RecordBatch::try_new(self.schema.clone(), arrays)?)).collect()
+    fn take_array(&mut self) -> Result<Option<PartialStates>> {
+        let finished = self.array.take().map(GroupArray::finish).transpose()?;
+        Ok(finished.map(|array| PartialStates::of_array(array, self.schema.clone())).filter(|it| it.num_rows() > 0))
     }
 
     fn retire_array(&mut self) -> Result<()> {
-        let batches = self.array_batches()?;
-        if self.grouping.is_one_to_one && batches.len() > 1 {
-            self.done.extend(batches);
-            return Ok(());
+        match self.take_array()? {
+            Some(states) if states.has_unique_keys && states.num_rows() > BATCH_ROWS => self.done.push(states),
+            Some(states) => self.hash(states)?,
+            None => {}
         }
-        batches.iter().try_for_each(|batch| self.hashed()?.merge(batch))
+        Ok(())
+    }
+
+    fn hash(&mut self, states: PartialStates) -> Result<()> {
+        states.into_batches().try_for_each(|batch| self.hashed()?.merge(&batch?))
     }
 
     fn hashed_batch(&mut self) -> Result<RecordBatch> {
@@ -144,29 +201,32 @@ impl PartialGroups {
     }
 
     /// Emits all its groups, and starts again.
-    fn flush(&mut self) -> Result<Vec<RecordBatch>> {
-        if self.grouping.is_one_to_one && self.hashed.is_none() {
-            return Ok([std::mem::take(&mut self.done), self.array_batches()?].concat());
-        }
-        self.retire_array()?;
-        let hashed = self.hashed_batch()?;
-        Ok(self.done.drain(..).chain(in_batches(hashed)).collect())
+    fn flush(&mut self) -> Result<Vec<PartialStates>> {
+        self.add_deferred()?;
+        let last = if self.grouping.is_one_to_one && self.hashed.is_none() {
+            self.take_array()?
+        } else {
+            self.retire_array()?;
+            Some(PartialStates::of_batch(self.hashed_batch()?, true)).filter(|states| states.num_rows() > 0)
+        };
+        Ok(self.done.drain(..).chain(last).collect())
     }
 
     /// Emits all its groups as one batch, in which each key appears once.
     pub fn finish(&mut self) -> Result<RecordBatch> {
-        let mut batches = self.flush()?;
+        let all = self.flush()?;
         self.memory.free();
-        if batches.len() == 1 {
-            return Ok(batches.remove(0));
+        if let [only] = &all[..] {
+            return only.slice(0..only.num_rows());
         }
-        batches.iter().try_for_each(|batch| self.hashed()?.merge(batch))?;
+        all.into_iter().try_for_each(|states| self.hash(states))?;
         self.hashed_batch()
     }
 
     pub fn size_bytes(&self) -> usize {
-        let done: usize = self.done.iter().map(RecordBatch::get_array_memory_size).sum();
-        done + self.array.as_ref().map_or(0, GroupArray::size_bytes)
+        let done: usize = self.done.iter().map(PartialStates::size_bytes).sum();
+        done + self.deferred_bytes
+            + self.array.as_ref().map_or(0, GroupArray::size_bytes)
             + self.hashed.as_ref().map_or(0, HashedGroups::size_bytes)
     }
 
@@ -174,6 +234,10 @@ impl PartialGroups {
         self.hashed.as_ref().is_some_and(|hashed| hashed.groups > MAX_GROUPS)
             || self.memory.try_resize(self.size_bytes()).is_err()
     }
+}
+
+fn buckets_paid_by(rows: usize) -> usize {
+    (rows * BUCKETS_PER_ROW + FREE_BUCKETS).min(MAX_GROUPS)
 }
 
 pub fn in_batches(all: RecordBatch) -> impl Iterator<Item = RecordBatch> {

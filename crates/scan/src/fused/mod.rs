@@ -33,6 +33,8 @@ mod hashed;
 mod layouts;
 mod mask;
 mod merge;
+mod occupancy;
+mod partial_states;
 mod reuse;
 mod simd;
 mod stream_input;
@@ -56,6 +58,7 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     ChildStats, DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, Statistics, StatisticsArgs,
 };
+use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use self::chain::{Chain, RunningChain};
@@ -66,6 +69,7 @@ pub use self::layouts::{KeepLayouts, LayoutCache};
 pub use self::merge::{
     Merged, has_mergeable_states, may_merge_in_arrays, merge_by_hashing, merge_in_arrays, stream_of,
 };
+pub use self::partial_states::PartialStates;
 use self::reuse::Reusing;
 pub use self::reuse::{Reuse, SummaryCache};
 pub use self::stream_input::{read_once, read_once_in_order};
@@ -180,6 +184,41 @@ impl FusedExec {
             metrics: ExecutionPlanMetricsSet::new(),
         })
     }
+
+    /// Executes one partition of a partial aggregate, for a reader that may not want all of its groups as batches. Returns
+    /// `None` for any other operator.
+    pub fn partial_states(
+        &self,
+        partition: usize,
+        context: &TaskContext,
+    ) -> Option<Result<BoxStream<'static, Result<PartialStates>>>> {
+        let Some((running, FusedOutput::Groups(grouping))) = self.running(context) else { return None };
+        let metrics = BaselineMetrics::new(&self.metrics, partition);
+        let states = self.aggregate(running, grouping, partition, context, metrics.elapsed_compute().clone());
+        Some(states.map(|states| states.inspect_ok(move |it| metrics.record_output(it.num_rows())).boxed()))
+    }
+
+    fn running(&self, context: &TaskContext) -> &Option<(RunningChain, FusedOutput)> {
+        // Translate the operators again, since dividing the plan into stages may have put an exchange between them.
+        let start = || Fusion::of(&self.operators).map(|Fusion { chain, output }| (chain.start(context), output));
+        self.running.get_or_init(start)
+    }
+
+    fn aggregate(
+        &self,
+        running: &RunningChain,
+        grouping: &Arc<Grouping>,
+        partition: usize,
+        context: &TaskContext,
+        time: Time,
+    ) -> Result<BoxStream<'static, Result<PartialStates>>> {
+        let memory = MemoryConsumer::new(self.name()).register(context.memory_pool());
+        if let Some(reusing) = self.reusing.get_or_init(|| Reusing::start(running, grouping, context, &self.metrics)) {
+            return Ok(reusing.groups(partition, running, self.schema(), memory, time));
+        }
+        let groups = PartialGroups::new(grouping.clone(), self.schema(), memory)?;
+        Ok(groups.consume(running.blocks(partition), time).boxed())
+    }
 }
 
 impl ExecutionPlan for FusedExec {
@@ -210,18 +249,15 @@ impl ExecutionPlan for FusedExec {
             let batches = batches.try_flatten_stream().map_ok(move |batch| batch.record_output(&metrics));
             return Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)));
         }
-        // Translate the operators again, since dividing the plan into stages may have put an exchange between them.
-        let start = || Fusion::of(&self.operators).map(|Fusion { chain, output }| (chain.start(&context), output));
-        let Some((running, output)) = self.running.get_or_init(start) else {
+        let Some((running, output)) = self.running(&context) else {
             return self.operators.execute(partition, context);
         };
         let schema = self.schema();
         let metrics = BaselineMetrics::new(&self.metrics, partition);
-        let blocks = running.blocks(partition);
         let time = metrics.elapsed_compute().clone();
         let batches = match output {
             FusedOutput::Rows(outputs) => {
-                let frames = blocks.map_ok(|block| stream::iter(block.frames())).try_flatten();
+                let frames = running.blocks(partition).map_ok(|block| stream::iter(block.frames())).try_flatten();
                 widened(frames, outputs.clone(), schema.clone(), time).boxed()
             }
             FusedOutput::TopK(outputs, top_k) => {
@@ -230,11 +266,8 @@ impl ExecutionPlan for FusedExec {
                 stream_input::run_on(&self.operators, rows, context)?.boxed()
             }
             FusedOutput::Groups(grouping) => {
-                let memory = MemoryConsumer::new(self.name()).register(context.memory_pool());
-                match self.reusing.get_or_init(|| Reusing::start(running, grouping, &context, &self.metrics)) {
-                    Some(reusing) => reusing.groups(partition, running, schema.clone(), memory, time),
-                    None => PartialGroups::new(grouping.clone(), schema.clone(), memory)?.consume(blocks, time).boxed(),
-                }
+                let states = self.aggregate(running, grouping, partition, &context, time)?;
+                states.map_ok(|states| stream::iter(states.into_batches())).try_flatten().boxed()
             }
         };
         Ok(Box::pin(RecordBatchStreamAdapter::new(schema, batches.map_ok(move |batch| batch.record_output(&metrics)))))

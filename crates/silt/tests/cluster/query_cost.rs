@@ -166,6 +166,9 @@ async fn a_big_table_is_pruned_ranked_and_merged_as_the_plain_plan_would() {
         async |outcome: &str| cluster.metric("query-1", &format!("silt_query_top_groups_{outcome}_total")).await;
     rows(&client, "SELECT buyer FROM sales GROUP BY buyer ORDER BY sum(cents) DESC LIMIT 5").await;
     assert_eq!([count("settled").await, count("unsettled").await], [1.0, 0.0]);
+    // Nothing tells the planner how many values a text has.
+    rows(&client, "SELECT 'buyer ' || buyer FROM sales GROUP BY 1 ORDER BY count(*) DESC LIMIT 5").await;
+    assert_eq!([count("settled").await, count("unsettled").await], [2.0, 0.0]);
 
     let mut random = random(0);
     let compare_all = async {
@@ -177,16 +180,29 @@ async fn a_big_table_is_pruned_ranked_and_merged_as_the_plain_plan_would() {
             let sums = format!("SELECT count(*), sum(id), sum(cents) FROM sales WHERE ({window}) AND balance <> 3");
             compare(&client, "silt.prune_blocks", &sums).await;
 
-            let keys = any_of(&["buyer", "buyer", "shop, buyer", "buyer, shop", "id % 90000, buyer % 2"], &mut random);
+            let keys = [
+                "buyer",
+                "buyer",
+                "shop, buyer",
+                "buyer, shop",
+                "id % 90000, buyer % 2",
+                "shop || buyer",
+                "shop",
+                "at",
+            ];
+            let keys = any_of(&keys, &mut random);
             let scores =
                 ["sum(cents)", "count(*)", "sum(balance)", "sum(-cents)", "count(*) FILTER (WHERE cents < ##)"];
             let score = any_of(&scores, &mut random);
             let limit = any_of(&["1", "1#", "2# OFFSET #", "9##"], &mut random);
+            let other =
+                any_of(&["avg(cents)", "max(balance)", "min(shop)", "sum(id) FILTER (WHERE balance > #)"], &mut random);
             let top = format!(
-                "SELECT {keys}, avg(cents), {score} AS score FROM sales WHERE {window}
+                "SELECT {keys}, {other}, {score} AS score FROM sales WHERE {window}
                  GROUP BY {keys} ORDER BY score DESC, {keys} LIMIT {limit}"
             );
             compare(&client, "silt.top_groups", &top).await;
+            compare(&client, "silt.fuse", &top).await;
 
             let counted = any_of(&["buyer", "id", "id * 100"], &mut random);
             let distinct =
@@ -196,5 +212,5 @@ async fn a_big_table_is_pruned_ranked_and_merged_as_the_plain_plan_would() {
         }
     };
     while_writing(&cluster, CHANGES_TO_SALES, compare_all).await;
-    assert!(count("settled").await > 1.0 && count("unsettled").await > 0.0, "both outcomes were compared");
+    assert!(count("settled").await > 2.0 && count("unsettled").await > 0.0, "both outcomes were compared");
 }

@@ -62,9 +62,9 @@ impl Request for DropPages {
 #[derive(Serialize, Deserialize)]
 pub enum PageReply {
     /// The end of the result. If metrics were asked for, `report` is the plan that ran, with its metrics.
-    Last { rows: Bytes, report: Option<String> },
+    Last { rows: Vec<Bytes>, report: Option<String> },
     /// A page that is not the last.
-    Partial { rows: Bytes },
+    Partial { rows: Vec<Bytes> },
     /// The worker could not decode the plan, so the coordinator should run the query alone.
     Undecodable(Error),
     /// The worker was asked to run the assignment only if it is warm, and it is not.

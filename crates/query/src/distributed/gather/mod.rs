@@ -18,6 +18,7 @@
 mod coordinator;
 mod merge;
 pub(super) mod messages;
+mod narrow;
 mod pages;
 mod run;
 mod worker;
@@ -108,9 +109,8 @@ fn distribute_children(plan: &Plan, workers: &WorkerSet, attempt: &Arc<AttemptSt
 /// If `plan` keeps the top groups of an aggregate, gathers that aggregate's highest partial groups first.
 fn gather_top_groups(plan: &Plan, workers: &WorkerSet, attempt: &Arc<AttemptState>) -> Result<Option<Plan>> {
     let ranked = Ranking::read(plan).filter(|_| attempt.settings.top_groups && workers.has_groups_for_one_node());
-    let Some((ranking, exchange)) = ranked.filter(|(_, exchange)| repartitions_groups(exchange)) else {
-        return Ok(None);
-    };
+    let is_exchange = |plan: &Plan| repartitions_groups(plan) || coalesces_groups(plan);
+    let Some((ranking, exchange)) = ranked.filter(|(_, exchange)| is_exchange(exchange)) else { return Ok(None) };
     let partial = exchange.children()[0];
     let Some(scan) = divided_scan(partial, workers) else { return Ok(None) };
 
@@ -126,7 +126,8 @@ fn with_descendant(plan: &Plan, old: &Plan, new: Plan) -> Result<Plan> {
         return Ok(new);
     }
     let child = with_descendant(plan.children()[0], old, new)?;
-    plan.clone().replace_children(vec![child], ReplaceChildrenOptions::new(ChildrenPropertiesMode::Keep))
+    let keep = ReplaceChildrenOptions::new(ChildrenPropertiesMode::Keep);
+    Ok(MergeExec::over(plan.clone().replace_children(vec![child], keep)?))
 }
 
 fn coalesced(plan: &Plan) -> Plan {
@@ -135,10 +136,17 @@ fn coalesced(plan: &Plan) -> Plan {
 
 /// Whether this operator hashes the output of a partial aggregate to the partitions of the final one.
 fn repartitions_groups(plan: &Plan) -> bool {
-    let Some(exchange) = plan.downcast_ref::<RepartitionExec>() else { return false };
-    let input = exchange.input();
-    let input = if input.is::<FusedExec>() { input.children()[0] } else { input };
-    input.is::<AggregateExec>() && plan.output_ordering().is_none()
+    plan.is::<RepartitionExec>() && is_aggregate(plan.children()[0]) && plan.output_ordering().is_none()
+}
+
+/// Whether this operator brings all the output of a partial aggregate to one final step.
+fn coalesces_groups(plan: &Plan) -> bool {
+    plan.is::<CoalescePartitionsExec>() && is_aggregate(plan.children()[0]) && plan.fetch().is_none()
+}
+
+fn is_aggregate(plan: &Plan) -> bool {
+    let operator = if plan.is::<FusedExec>() { plan.children()[0] } else { plan };
+    operator.is::<AggregateExec>()
 }
 
 /// The scan at the bottom of `plan`, if it is spread and all of `plan` can be a fragment. That is so if no operator

@@ -151,7 +151,7 @@ struct RemoteTask {
 }
 
 struct ReceivedPage {
-    rows: Bytes,
+    rows: Vec<Bytes>,
     is_last: bool,
 }
 
@@ -192,7 +192,7 @@ impl RemoteTask {
             let page = task.accept(reply.map_err(|error| task.failure(error).into_error())?)?;
             Ok(Some((page.rows, (task, page.is_last))))
         });
-        let batches = |page: Result<Bytes>| Ok::<_, Error>(stream::iter(pages::read(page?)?).map(Ok));
+        let batches = |page: Result<Vec<Bytes>>| Ok::<_, Error>(stream::iter(pages::read(page?)?));
         stream::iter([Ok(first.rows)]).chain(later).map(batches).try_flatten().boxed()
     }
 }

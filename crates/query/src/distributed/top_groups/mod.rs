@@ -66,7 +66,7 @@ impl Ranking {
             }
             below = below.children()[0];
         };
-        if *aggregate.mode() != AggregateMode::FinalPartitioned || !has_mergeable_states(aggregate) {
+        if !may_have_many_groups(aggregate) || !has_mergeable_states(aggregate) {
             return None;
         }
         let keys = aggregate.group_expr().num_group_exprs();
@@ -81,9 +81,21 @@ impl Ranking {
         (is_exact && adds_up).then(|| (Self { keys, score: keys + states_before, limit }, aggregate.input()))
     }
 
-    /// How many groups a head has, unless it has all of its node's.
+    /// How many groups a head has, unless it has all of its list's.
     fn head_rows(self) -> usize {
         LEAST_HEAD_ROWS + self.limit * HEAD_ROWS_PER_RESULT
+    }
+}
+
+/// Whether it is the final step of an aggregate whose groups are not known to be few. A plan has no exchange if they were
+/// estimated to be few, but nothing tells how many values a key has unless it is an integer.
+fn may_have_many_groups(aggregate: &AggregateExec) -> bool {
+    let schema = aggregate.input().schema();
+    let mut keys = schema.fields().iter().take(aggregate.group_expr().num_group_exprs());
+    match aggregate.mode() {
+        AggregateMode::FinalPartitioned => true,
+        AggregateMode::Final => keys.any(|key| !key.data_type().is_integer()),
+        _ => false,
     }
 }
 

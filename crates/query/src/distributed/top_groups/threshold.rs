@@ -1,6 +1,6 @@
 //! The coordinator's side of [top-k over groups](super): it reads each node's head, and decides whether the tails are needed.
 //!
-//! A group is *known* if it is in the head of every node that has a tail, because its score is then exact. The *threshold*
+//! A group is *known* if it is in every head that has a tail, because its score is then exact. The *threshold*
 //! is the k-th highest score of the known groups. If no other group can reach it, then the known groups that do reach it
 //! include the whole result, ties and all, and only their rows are passed on. In any other case every row is.
 
@@ -89,7 +89,7 @@ struct StartedRows {
 }
 
 impl StartedRows {
-    /// An assignment has one head, unless a hedge has divided it. Then each portion has its own, and they come in any order.
+    /// If a hedge has divided the assignment, then each portion has its own heads, and the portions come in any order.
     async fn read(rows: Result<SendableRecordBatchStream>, rows_visited: u64) -> Result<Self> {
         let mut started = Self { batches: Vec::new(), has_every_head: true, rest: rows?.fuse().boxed() };
         let mut rows_spoken_for = 0;
@@ -114,7 +114,7 @@ impl StartedRows {
     }
 }
 
-/// If the batch is a head, returns how many rows its node's scan visited. The batch must not be empty.
+/// If the batch is a head, returns its mark, which is zero unless it is its node's last. The batch must not be empty.
 fn rows_spoken_for_by(batch: &RecordBatch) -> Option<u64> {
     let marks = batch.columns().last()?.as_primitive_opt::<Int64Type>()?;
     marks.is_valid(0).then(|| marks.value(0).unsigned_abs())
@@ -140,7 +140,7 @@ fn top_rows(heads: &[&RecordBatch], ranking: Ranking) -> Result<Option<Vec<Recor
     Ok(Some(heads.iter().zip(&lists).map(keep).try_collect()?))
 }
 
-/// One node's head, with each group replaced by a number that is the same on every node.
+/// One head, with each group replaced by a number that is the same on every node.
 struct HeadScores {
     groups: Vec<usize>,
     scores: ScalarBuffer<i128>,

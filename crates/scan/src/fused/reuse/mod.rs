@@ -29,7 +29,6 @@ mod worker;
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
@@ -50,6 +49,7 @@ use self::plan::ReusePlan;
 use self::worker::{ReuseCounters, ReuseWorker};
 use super::chain::{Chain, RunningChain};
 use super::grouping::Grouping;
+use super::partial_states::PartialStates;
 
 /// Scanning fewer rows than this takes about as long as naming a definition.
 const LEAST_ROWS: u64 = 2 * BLOCK_ROWS as u64;
@@ -124,7 +124,7 @@ impl Reusing {
         schema: SchemaRef,
         memory: MemoryReservation,
         time: Time,
-    ) -> BoxStream<'static, Result<RecordBatch>> {
+    ) -> BoxStream<'static, Result<PartialStates>> {
         let query = self.query.clone();
         let counters = self.counters.clone();
         let ready = futures::future::try_join(self.plan.clone().wait().map_err(to_datafusion), running.block_filter());

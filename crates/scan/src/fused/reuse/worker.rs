@@ -23,6 +23,7 @@ use super::recipe::{Layer, Recipe, Sign};
 use super::summary::{Difference, Summary};
 use crate::fused::chain::BlockFilter;
 use crate::fused::groups::PartialGroups;
+use crate::fused::partial_states::PartialStates;
 use crate::leaf::{PlannedBlock, ScanBlock, rows_of};
 
 /// How many summaries a partition holds at once, besides the cache's.
@@ -30,7 +31,7 @@ const SUMMARIES_AT_ONCE: usize = 64;
 /// Groups that take more than this will not fit in a layer, so there is no point in going on.
 const MAX_AGGREGATE_BYTES: usize = 8 << 20;
 
-type StateBatches = BoxStream<'static, Result<RecordBatch>>;
+type StateBatches = BoxStream<'static, Result<PartialStates>>;
 type Blocks = BoxStream<'static, silt_core::Result<ScanBlock>>;
 
 pub struct ReuseWorker {
@@ -110,7 +111,7 @@ impl ReuseWorker {
         current.iter().for_each(|(task, difference, _)| self.counters.count(task, difference));
         self.counters.given_up.add(failed.len());
         let scanned = self.clone().scan(failed.into_iter().flat_map(|task| task.blocks.clone()).collect());
-        Ok(stream::iter(batches).map(Ok).chain(scanned).boxed())
+        Ok(stream::iter(batches).map(|batch| Ok(PartialStates::of_batch(batch, false))).chain(scanned).boxed())
     }
 
     /// The summary of just the task's rows, if one can be had. It takes the blocks of the difference from `blocks`.
