@@ -13,6 +13,7 @@ use datafusion::arrow::buffer::Buffer;
 use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::arrow::error::ArrowError;
 use datafusion::arrow::ipc::reader::StreamDecoder;
+use datafusion::arrow::ipc::root_as_message;
 use datafusion::arrow::ipc::writer::StreamWriter;
 use futures::{Stream, TryStreamExt};
 use itertools::Itertools;
@@ -111,6 +112,9 @@ pub fn read(page: Vec<Bytes>) -> Result<impl Iterator<Item = Result<RecordBatch>
 
 /// `StreamReader` would allocate whatever a message claims to need. This decoder only takes slices of the stream.
 fn read_stream(stream: Bytes, batches: &mut Vec<RecordBatch>) -> Result<SchemaRef> {
+    if is_uncompressed(&stream) != Some(true) {
+        return Err(Error::corrupt("a stream of rows is compressed, or its messages do not add up"));
+    }
     let mut rest = Buffer::from(stream);
     let mut decoder = StreamDecoder::new();
     while !rest.is_empty() {
@@ -118,6 +122,23 @@ fn read_stream(stream: Bytes, batches: &mut Vec<RecordBatch>) -> Result<SchemaRe
     }
     decoder.finish().map_err(Error::corrupt)?;
     decoder.schema().ok_or_else(|| Error::corrupt("a stream of rows has no schema"))
+}
+
+/// No page is compressed. The decoder would allocate whatever a damaged one claimed to expand to.
+fn is_uncompressed(mut stream: &[u8]) -> Option<bool> {
+    loop {
+        let (length, rest) = stream.strip_prefix(&[u8::MAX; 4])?.split_first_chunk()?;
+        let (header, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+        if header.is_empty() {
+            return Some(rest.is_empty());
+        }
+        let message = root_as_message(header).ok()?;
+        let batch = message.header_as_record_batch().or_else(|| message.header_as_dictionary_batch()?.data());
+        if batch.is_some_and(|batch| batch.compression().is_some()) {
+            return Some(false);
+        }
+        stream = rest.get(usize::try_from(message.bodyLength()).ok()?..)?;
+    }
 }
 
 fn widen(batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
