@@ -12,15 +12,12 @@ use datafusion::common::Result;
 use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::{Column, Literal};
-use silt_part::{Vector, prefetch_at};
+use silt_part::Vector;
 use silt_sql::functions::bitmaps::{BITMAP_BIT, bit_of};
 
 use super::formula::{Frame, FrameFormula};
-use super::occupancy::Occupancy;
+use super::occupancy::{Occupancy, RowBuckets};
 use super::term::{Term, array_of, digits_of};
-
-/// An array of this many totals stays in the processor's second cache.
-const CACHED_BUCKETS: usize = 1 << 17;
 
 /// An aggregate function that we can compute ourselves.
 pub struct AggregateKernel {
@@ -92,39 +89,6 @@ impl AggregateOperation {
             Self::Min => a.min(b),
             Self::Max => a.max(b),
             Self::Bits => a | b,
-        }
-    }
-}
-
-/// Where each row of a frame goes.
-pub enum RowBuckets {
-    All(u32),
-    Each(Vec<u32>),
-}
-
-impl RowBuckets {
-    pub fn pick(&self, picks: &[u32]) -> Self {
-        match self {
-            &Self::All(bucket) => Self::All(bucket),
-            Self::Each(buckets) => Self::Each(picks.iter().map(|&pick| buckets[pick as usize]).collect()),
-        }
-    }
-
-    /// Starts to fetch the rows' buckets, if the array is too large for the processor's cache. Left to itself, the processor
-    /// waits for most of them in turn, because it cannot tell which additions depend on each other.
-    fn prefetch(&self, array: &[i64]) {
-        if let Self::Each(buckets) = self
-            && array.len() > CACHED_BUCKETS
-        {
-            buckets.iter().for_each(|&bucket| prefetch_at(array, bucket as usize));
-        }
-    }
-
-    pub fn count(&self, rows: usize, counts: &mut [i64]) {
-        self.prefetch(counts);
-        match self {
-            &Self::All(bucket) => counts[bucket as usize] += rows as i64,
-            Self::Each(buckets) => buckets.iter().for_each(|&bucket| counts[bucket as usize] += 1),
         }
     }
 }

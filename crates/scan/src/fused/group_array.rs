@@ -20,13 +20,13 @@ use datafusion::common::Result;
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 use itertools::{Itertools, izip};
 
-use super::accumulator::{ArrayAccumulator, RowBuckets};
+use super::accumulator::ArrayAccumulator;
 use super::chain::FilteredBlock;
 use super::formula::{Frame, retain, truths};
 use super::group_key::GroupKey;
 use super::grouping::{AggregateCall, Grouping};
 use super::mask::SelectionMask;
-use super::occupancy::Occupancy;
+use super::occupancy::{Occupancy, RowBuckets};
 
 /// A frame's rows, buckets and values all stay in the processor's first cache.
 const FRAME_ROWS: usize = 2048;

@@ -5,9 +5,45 @@
 //! need no counts keeps a bit for each bucket instead.
 
 use datafusion::arrow::buffer::BooleanBuffer;
+use silt_part::prefetch_at;
 
-use super::accumulator::RowBuckets;
 use super::formula::retain;
+
+/// An array of this many totals stays in the processor's second cache.
+const CACHED_BUCKETS: usize = 1 << 17;
+
+/// Where each row of a frame goes.
+pub enum RowBuckets {
+    All(u32),
+    Each(Vec<u32>),
+}
+
+impl RowBuckets {
+    pub fn pick(&self, picks: &[u32]) -> Self {
+        match self {
+            &Self::All(bucket) => Self::All(bucket),
+            Self::Each(buckets) => Self::Each(picks.iter().map(|&pick| buckets[pick as usize]).collect()),
+        }
+    }
+
+    /// Starts to fetch the rows' buckets, if the array is too large for the processor's cache. Left to itself, the processor
+    /// waits for most of them in turn, because it cannot tell which additions depend on each other.
+    pub fn prefetch(&self, array: &[i64]) {
+        if let Self::Each(buckets) = self
+            && array.len() > CACHED_BUCKETS
+        {
+            buckets.iter().for_each(|&bucket| prefetch_at(array, bucket as usize));
+        }
+    }
+
+    pub fn count(&self, rows: usize, counts: &mut [i64]) {
+        self.prefetch(counts);
+        match self {
+            &Self::All(bucket) => counts[bucket as usize] += rows as i64,
+            Self::Each(buckets) => buckets.iter().for_each(|&bucket| counts[bucket as usize] += 1),
+        }
+    }
+}
 
 pub enum Occupancy {
     Counts(Vec<i64>),

@@ -34,7 +34,7 @@ use parking_lot::Mutex;
 use silt_scan::fused::{FusedExec, Merged, PartialStates, merge_by_hashing, merge_in_arrays};
 use silt_scan::leaf::ScanExec;
 
-use super::{Ranking, scores_of};
+use super::{Ranking, Rows, scores_of};
 use crate::Plan;
 
 /// A list with up to this many times a head's groups is sent whole. Its sums are of so few rows each that a group which is
@@ -42,8 +42,6 @@ use crate::Plan;
 const WHOLE_HEADS: usize = 4;
 /// The most lists that a node keeps unmerged. Each further head makes it less likely that the heads settle the answer.
 const MAX_LISTS: usize = 4;
-
-type Rows = BoxStream<'static, Result<RecordBatch>>;
 
 #[derive(Debug)]
 pub struct HeadsExec {
@@ -95,13 +93,13 @@ fn partial_states(input: &Plan, context: &Arc<TaskContext>) -> Result<BoxStream<
 }
 
 /// A node's lists, which are held until the coordinator has decided whether it needs their tails.
-struct Lists {
+struct GroupLists {
     lists: Mutex<Vec<PartialStates>>,
     memory: MemoryReservation,
     ranking: Ranking,
 }
 
-impl Lists {
+impl GroupLists {
     /// Keeps these states if they can be a list as they stand. Otherwise it returns their batches, to be merged.
     fn keep_or_pass(&self, states: PartialStates) -> Rows {
         let mut lists = self.lists.lock();
@@ -165,7 +163,7 @@ async fn heads_then_tails(input: Plan, ranking: Ranking, schema: SchemaRef, cont
     };
 
     let memory = MemoryConsumer::new("Heads").with_can_spill(true).register(context.memory_pool());
-    let lists = Arc::new(Lists { lists: Mutex::default(), memory, ranking });
+    let lists = Arc::new(GroupLists { lists: Mutex::default(), memory, ranking });
     let keeper = lists.clone();
     let others = partial_states(&input, &context)?.map_ok(move |states| keeper.keep_or_pass(states)).try_flatten();
     let others = Box::pin(RecordBatchStreamAdapter::new(input.schema(), others));

@@ -21,13 +21,15 @@
 mod heads;
 mod threshold;
 
-use datafusion::arrow::array::{Array, ArrayRef, AsArray};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use datafusion::arrow::buffer::ScalarBuffer;
 use datafusion::arrow::datatypes::{DataType, Decimal128Type, Int64Type};
+use datafusion::common::Result;
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
+use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use silt_scan::fused::{FusedExec, has_mergeable_states};
 
@@ -39,6 +41,8 @@ use crate::Plan;
 const MAX_LIMIT: usize = 1 << 10;
 const LEAST_HEAD_ROWS: usize = 2048;
 const HEAD_ROWS_PER_RESULT: usize = 16;
+
+type Rows = BoxStream<'static, Result<RecordBatch>>;
 
 /// Which groups a query wants. A group's *score* is the value that it is sorted by, highest first.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -20,7 +20,6 @@ use datafusion::physical_plan::aggregates::order::GroupOrdering;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use futures::future::try_join_all;
-use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
 use metrics::counter;
@@ -28,10 +27,9 @@ use parking_lot::Mutex;
 use silt_host::Flight;
 use silt_sql::error::{from_datafusion, to_datafusion};
 
-use super::{Ranking, scores_of};
+use super::{Ranking, Rows, scores_of};
 use crate::Plan;
 
-type Rows = BoxStream<'static, Result<RecordBatch>>;
 /// What each partition is to pass on. Each takes its own.
 type Outputs = Arc<[Mutex<Option<Rows>>]>;
 
