@@ -17,10 +17,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::join_all;
 use itertools::Itertools;
-use silt_core::catalog::{Catalog, Job, JobOutput, Member, MemberState, Role};
+use silt_core::catalog::{Job, JobOutput, Member, MemberState, Role};
 use silt_core::{Extent, Result};
 use silt_host::rpc::CallError;
 use silt_log::WarmOutput;
@@ -62,9 +61,12 @@ pub(super) async fn wait(context: &Context, job: &Arc<Job>, output: &Arc<JobOutp
 }
 
 async fn is_warm(context: &Context, reader: &Member, request: &WarmOutput) -> bool {
-    let mut catalogs = context.log.watch();
-    let is_gone =
-        |catalog: &Arc<Catalog>| catalog.members.get(&reader.name).is_none_or(|it| it.state == MemberState::Down);
+    // Many jobs wait here at once, and the catalog's watch would wake them in an order that no simulation can replay.
+    let until_gone = async {
+        while context.log.latest().catalog.members.get(&reader.name).is_some_and(|it| it.state != MemberState::Down) {
+            sleep(RETRY_PAUSE).await;
+        }
+    };
     let allowed = context.settings.warm_timeout;
     // A connection breaks when its peer pauses for a few seconds, which may be sooner than the wait should end.
     let ask = async {
@@ -78,7 +80,7 @@ async fn is_warm(context: &Context, reader: &Member, request: &WarmOutput) -> bo
     tokio::select! {
         biased;
         answer = timeout(allowed, ask) => answer == Ok(true),
-        _ = catalogs.wait_for(is_gone).map(drop) => false,
+        () = until_gone => false,
     }
 }
 
