@@ -39,14 +39,18 @@ impl Load {
         Self::with(ClusterSettings::default()).await
     }
 
-    async fn with(mut settings: ClusterSettings) -> Self {
+    async fn with(settings: ClusterSettings) -> Self {
+        Self::with_log_budget(settings, 8 << 20).await
+    }
+
+    async fn with_log_budget(mut settings: ClusterSettings, budget_bytes: u64) -> Self {
         let truncations = Arc::new(AtomicU64::new(0));
         let count = truncations.clone();
         settings.tap = Some(Arc::new(move |_, feed| {
             count.fetch_add(u64::from(matches!(feed, Feed::Truncated)), Relaxed);
         }));
         settings.delta.budget_bytes = 16 << 20;
-        settings.log.budget_bytes = 8 << 20;
+        settings.log.budget_bytes = budget_bytes;
         settings.log.retention_bytes = 16 << 10;
         settings.log.message_bytes = 16 << 10;
         settings.log.min_replica_bytes_per_second = FLOOR_BYTES_PER_SECOND;
@@ -227,6 +231,73 @@ fn a_load_over_many_equal_tables_is_slowed_too() {
         println!("{}", load.summary());
         assert_eq!(load.truncations.load(Relaxed), 0);
         assert!(load.writes > 1500 && load.longest_write < 3 * SECOND, "the load should go at the link's speed");
+        load.check().await;
+    });
+}
+
+/// A full link delays heartbeats too, and the node is then marked down for a moment.
+#[test]
+fn a_slow_replica_is_awaited_through_late_heartbeats_and_changes_of_leader() {
+    simulate(async {
+        let mut load = Load::start().await;
+        load.narrow("delta-2", SLOW_BYTES_PER_SECOND);
+        for round in 0..12 {
+            load.run_for(15 * SECOND).await;
+            load.cluster.machines.world.network.isolate("delta-2");
+            if round % 4 == 3 {
+                let leader = load.cluster.leader().await;
+                load.cluster.machines.restart(&leader).await;
+            }
+            load.run_for(2 * SECOND).await;
+            load.cluster.machines.world.network.heal();
+        }
+        assert_eq!(load.truncations.load(Relaxed), 0, "{}", load.summary());
+        load.check().await;
+    });
+}
+
+/// The log holds a few seconds of the load, so many checkpoints must finish while the node reads an old one.
+#[test]
+fn a_rebuild_may_take_longer_than_the_log_can_be_kept() {
+    simulate(async {
+        let mut load = Load::with_log_budget(ClusterSettings::default(), 256 << 10).await;
+        load.run_for(30 * SECOND).await;
+        let machines = &mut load.cluster.machines;
+        machines.kill("delta-2").await;
+        let empty = machines.world.disk();
+        let machine = machines.machine("delta-2");
+        (machine.disk, machine.store_delay) = (empty, 4 * SECOND);
+        load.run_for(10 * SECOND).await;
+
+        load.cluster.machines.start("delta-2");
+        let (writes, checkpoints, began) = (load.writes, load.checkpoints.len(), Instant::now());
+        assert!(load.run_until(60 * SECOND, |catalog| is_up(catalog, "delta-2")).await, "{}", load.summary());
+        assert!(load.writes - writes > 8 * began.elapsed().as_secs() as i64, "the load should not be slowed");
+        assert!(load.checkpoints.len() >= checkpoints + 3);
+        assert_eq!(load.truncations.load(Relaxed), 0);
+        load.check().await;
+    });
+}
+
+/// The link can carry the load once, but not twice.
+#[test]
+fn tablets_move_to_a_busy_node_without_slowing_the_load() {
+    simulate(async {
+        let mut load = Load::start().await;
+        for number in 1..6 {
+            load.tables.push(Table::create(&load.cluster, &format!("t{number}"), false).await);
+        }
+        load.cluster.machines.start("delta-3");
+        load.run_for(30 * SECOND).await;
+        load.narrow("delta-3", SLOW_BYTES_PER_SECOND * 3 / 2);
+        load.cluster.machines.delta_node("delta-1").unwrap().retire();
+        let (writes, began) = (load.writes, Instant::now());
+        let has_moved =
+            |catalog: &Catalog| catalog.tablets.values().all(|tablet| !tablet.replicas.contains(&"delta-1".into()));
+        let has_arrived = load.run_until(120 * SECOND, has_moved).await;
+        println!("{} writes in {:?}; {}", load.writes - writes, began.elapsed(), load.summary());
+        assert!(has_arrived && load.writes - writes > 9 * began.elapsed().as_secs() as i64);
+        assert_eq!(load.truncations.load(Relaxed), 0);
         load.check().await;
     });
 }

@@ -67,12 +67,11 @@ pub struct CacheReport {
 /// How far a delta node has got with the log, and whether it is getting anywhere.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
-    /// It still needs the entries after this, and the objects that they name. Zero while it reads a checkpoint.
+    /// It still needs the objects that the entries after this name. During a rebuild this is the LSN of the checkpoint
+    /// that it started from, whose packs it needs too.
     pub needs_after: Lsn,
-    /// It has received the log up to here. During a rebuild this runs ahead of `needs_after`.
+    /// It holds the log up to here, in memory or on its disk. During a rebuild this runs ahead of `needs_after`.
     pub read_through: Lsn,
-    /// Whether some rebuilt tablets have yet to draw level with those that it serves, so that it reads the log twice.
-    pub is_chasing: bool,
     /// Whether it has put off a rebuild because it was given up, and reads the log only to show its speed.
     pub is_resting: bool,
     /// The changes, packs and key indexes that have reached it since it started, including copies that it did not use.
@@ -99,9 +98,11 @@ pub struct Reports {
     pub log_pressure: f64,
     /// The size of the log after the last finished checkpoint.
     pub untruncated_bytes: u64,
-    /// The oldest [`Progress::needs_after`] of the delta nodes that are worth waiting for. Finishing a checkpoint at a
-    /// later LSN would make that node start its rebuild again.
-    pub awaited: Option<Lsn>,
+    /// The least [`Progress::read_through`] of the delta nodes that are worth waiting for. Finishing a checkpoint at a
+    /// later LSN would truncate entries that such a node has yet to read.
+    pub read_through: Option<Lsn>,
+    /// The least [`Progress::needs_after`] of the same nodes. No object that was in use after it may be deleted.
+    pub needs_after: Option<Lsn>,
     /// The delta nodes that have fallen far behind, and need all of their links to catch up.
     pub lagging: Vec<NodeName>,
     /// Those of them that are too slow to be waited for. Checkpoints would overtake a rebuild that they began now.

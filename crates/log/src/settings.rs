@@ -41,9 +41,9 @@ silt_core::settings! {
         pub budget_bytes: u64 = 8 * GIB,
         /// How long admission control may delay a write before it refuses it.
         pub max_admission_delay: Duration = Duration::from_secs(1),
-        /// Writers are not slowed for the sake of a lagging delta node that receives the log more slowly than this. If
+        /// A lagging delta node that receives less than this is taken to be broken, and writers are not slowed for it. If
         /// the log overtakes such a node, it puts off its rebuild until the load is lighter or its link is faster.
-        pub min_replica_bytes_per_second: u64 = 8 * MIB,
+        pub min_replica_bytes_per_second: u64 = MIB,
 
         /// The size of one file of the write-ahead log.
         pub segment_bytes: u64 = 32 * MIB,

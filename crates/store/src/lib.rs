@@ -1,8 +1,8 @@
 //! Object storage, made dependable and quick, and the cache in front of it.
 //!
 //! Read [`Store`] first: it turns a call into requests of a fair size. `request` sees one request through retries
-//! and hedges, `concurrency` limits how many are in flight, `pacing` spaces out those of cache warming, and `hedging`
-//! decides when one is slow. `folder` is the store for a cluster on one machine.
+//! and hedges, `concurrency` limits how many are in flight, `window` limits their bytes, `pacing` spaces out those of
+//! cache warming, and `hedging` decides when one is slow. `folder` is the store for a cluster on one machine.
 //! The [`Cache`] knows nothing of the store: it holds decoded values, from wherever they came.
 
 mod cache;
@@ -14,6 +14,7 @@ mod request;
 mod settings;
 mod store;
 mod upload;
+mod window;
 
 pub use self::cache::{Cache, CacheKey, CacheSettings, Cached};
 pub use self::settings::StoreSettings;

@@ -22,6 +22,7 @@ use crate::StoreSettings;
 use crate::concurrency::ConcurrencyLimit;
 use crate::hedging::{Hedging, LatencyClass};
 use crate::pacing::Pacer;
+use crate::window::TransferWindow;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
@@ -43,6 +44,8 @@ pub(crate) struct StoreRequest {
     pub size_bytes: u64,
     pub hedged: bool,
     pub priority: Priority,
+    /// Whether it first waits for room in a [`TransferWindow`].
+    pub is_windowed: bool,
 }
 
 /// Why an attempt failed, by what to do next.
@@ -75,6 +78,8 @@ pub(crate) struct RequestSender {
     /// Background work passes through this first, so it can never fill `all`, nor queue far ahead of a query.
     background: ConcurrencyLimit,
     pacer: Pacer,
+    downloads: TransferWindow,
+    uploads: TransferWindow,
     hedging: Mutex<Hedging>,
     random: Random,
 }
@@ -85,6 +90,8 @@ impl RequestSender {
             all: ConcurrencyLimit::new(settings.max_requests),
             background: ConcurrencyLimit::new(settings.max_background_requests),
             pacer: Pacer::new(),
+            downloads: TransferWindow::new(),
+            uploads: TransferWindow::new(),
             hedging: Mutex::new(Hedging::new(settings.max_hedge_percent)),
             settings,
             random,
@@ -97,6 +104,12 @@ impl RequestSender {
     {
         // The wait for a first turn is our own doing, so it does not count towards the deadline.
         self.pace(request).await;
+        let window = if request.kind == "get" { &self.downloads } else { &self.uploads };
+        let _transfer = if request.is_windowed && request.size_bytes > 0 {
+            Some(window.enter(request.size_bytes).await)
+        } else {
+            None
+        };
         let mut last_failure = String::from("no reply");
         let keep_trying = async {
             let mut backoff = FIRST_BACKOFF;

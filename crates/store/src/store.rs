@@ -39,6 +39,7 @@ pub struct Store {
     pub(crate) sender: Arc<RequestSender>,
     random: Random,
     priority: Priority,
+    is_windowed: bool,
     received_bytes: Option<Arc<AtomicU64>>,
 }
 
@@ -66,6 +67,7 @@ impl Store {
             sender,
             random,
             priority: Priority::Query,
+            is_windowed: false,
             received_bytes: None,
         }
     }
@@ -103,6 +105,13 @@ impl Store {
     #[must_use]
     pub fn background(&self) -> Self {
         Self { priority: Priority::Background, ..self.clone() }
+    }
+
+    /// The same store, for a node that moves more data than its link may carry. It keeps only about a second's worth of
+    /// bytes in flight, so that requests wait their turn instead of timing out together.
+    #[must_use]
+    pub fn windowed(&self) -> Self {
+        Self { is_windowed: true, ..self.clone() }
     }
 
     /// The same store, which adds to `received_bytes` as bytes arrive. That includes the bytes of hedges and of attempts
@@ -201,7 +210,7 @@ impl Store {
     }
 
     pub(crate) fn request(&self, kind: &'static str, size_bytes: u64, hedged: bool) -> StoreRequest {
-        StoreRequest { kind, size_bytes, hedged, priority: self.priority }
+        StoreRequest { kind, size_bytes, hedged, priority: self.priority, is_windowed: self.is_windowed }
     }
 
     fn fragment_bytes(&self) -> u64 {

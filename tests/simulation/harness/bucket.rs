@@ -60,6 +60,14 @@ impl Bucket {
         });
     }
 
+    /// The bucket as it is seen from a machine whose reads take this much longer.
+    pub fn with_read_delay(&self, delay: Duration) -> Arc<dyn ObjectStore> {
+        if delay.is_zero() {
+            return Arc::new(self.clone());
+        }
+        Arc::new(ThrottledStore::new(self.clone(), ThrottleConfig { wait_get_per_call: delay, ..<_>::default() }))
+    }
+
     pub fn set_weather(&self, fault_model: Option<FaultModel>) {
         self.fault_model.lock().0 = fault_model;
     }

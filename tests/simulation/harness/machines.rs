@@ -34,6 +34,8 @@ pub struct Machines {
 pub struct Machine {
     pub disk: MemoryDisk,
     pub quirks: Arc<Mutex<Quirks>>,
+    /// How much longer its reads of the store take than those of other machines, from its next start.
+    pub store_delay: Duration,
 }
 
 #[derive(Default)]
@@ -125,7 +127,7 @@ impl Machines {
     }
 
     pub fn machine(&mut self, name: &str) -> &mut Machine {
-        let blank = || Machine { disk: self.world.disk(), quirks: Arc::default() };
+        let blank = || Machine { disk: self.world.disk(), quirks: Arc::default(), store_delay: Duration::ZERO };
         self.machines.entry(name.to_owned()).or_insert_with(blank)
     }
 
@@ -140,7 +142,8 @@ impl Machines {
     }
 
     pub fn equip(&mut self, name: &str) -> Equipment {
-        let Machine { disk, quirks } = self.machine(name);
+        let Machine { disk, quirks, store_delay } = self.machine(name);
+        let store_delay = *store_delay;
         let (disk, quirks, slow) = (disk.clone(), quirks.clone(), quirks.clone());
         let host = self.world.host(name, &disk);
         let (clock, jumped_ms, random) = (self.clock.clone(), self.jumped_ms.clone(), host.random.clone());
@@ -154,7 +157,7 @@ impl Machines {
             name: name.to_owned(),
             host: Host { clock, cores, ..host },
             network: self.world.network.clone(),
-            objects: Arc::new(self.bucket.clone()),
+            objects: self.bucket.with_read_delay(store_delay),
             settings: self.settings.clone(),
         }
     }

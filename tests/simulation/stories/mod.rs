@@ -149,10 +149,10 @@ impl Story {
                 tokio::time::sleep(Duration::from_secs(1)).await;
             }
             ["collect"] => {
-                if let Some(through) = collect_retired(&cluster.client).await? {
+                if let Some(through) = collect_retired(&cluster.client, None).await? {
                     self.propose(Maintenance::ForgetRetired { through }).await?;
                 }
-                sweep(&self.cluster.client, &ObjectName::epoch_prefix(snapshot.catalog.epoch)).await?;
+                sweep(&self.cluster.client, &ObjectName::epoch_prefix(snapshot.catalog.epoch), None).await?;
             }
             ["restart", prefix] => {
                 self.cluster.machines.restart(prefix.trim_start_matches("all")).await;

@@ -2,8 +2,9 @@
 //!
 //! One dispatcher feeds the tablets that readers see. It may find that a tablet is missing, because the tablet has just
 //! been placed here or has failed. A second dispatcher, the *chaser*, then restores that tablet from the last checkpoint
-//! and replays the log. Once the chaser is close, the first dispatcher pauses until both are at the same LSN, and adopts
-//! its tablets. The other tablets are served throughout.
+//! and replays the log, most of which the first dispatcher relays to it ([`tail`](super::tail)). Once the chaser is close,
+//! the first dispatcher pauses until both are at the same LSN, and adopts its tablets. The other tablets are served
+//! throughout.
 //!
 //! Heartbeats report the progress of the slower dispatcher, so that checkpoints and writers can wait for it.
 
@@ -19,9 +20,8 @@ use silt_log::Feed;
 use tokio::time::{Instant, timeout_at};
 
 use super::dispatcher::{Dispatcher, DispatcherScope};
-use super::progress::Second;
 use super::rest::until_rebuild_can_succeed;
-use super::tail::{rebuild, truncated};
+use super::tail::{Relay, rebuild_all, rebuild_some, truncated};
 use super::{DeltaState, LogFeed, Served};
 
 /// A dispatcher is close once it takes less than this to get to where the first one just was.
@@ -38,7 +38,7 @@ pub async fn follow_for_ever(node: &Arc<DeltaState>, log: &impl LogFeed) -> Infa
         tracing::warn!(%error, "rebuilding every tablet from the last checkpoint");
         metrics::counter!("silt_delta_full_rebuilds_total").increment(1);
         node.served.send_replace(Served::NOTHING);
-        node.read_progress.set_second(None);
+        node.read_progress.end_second();
         node.read_progress.set_resting(false);
         node.pause().await;
         until_rebuild_can_succeed(node, log).await;
@@ -53,7 +53,8 @@ pub async fn find_end(node: &DeltaState, log: &impl LogFeed) -> Infallible {
 }
 
 async fn follow(node: &Arc<DeltaState>, log: &impl LogFeed) -> Result<Infallible> {
-    let mut dispatcher = rebuild(node, log, DispatcherScope::Placed).await?;
+    let mut dispatcher = rebuild_all(node, log).await?;
+    let relay = &Relay::after(dispatcher.through);
     let mut chase: Option<BoxFuture<'_, Result<Dispatcher>>> = None;
     let mut up_at = None;
     let mut log_end = None;
@@ -64,10 +65,10 @@ async fn follow(node: &Arc<DeltaState>, log: &impl LogFeed) -> Result<Infallible
             || checked.elapsed() >= FAILURE_CHECK && node.may_lack_tablets.swap(false, Ordering::Relaxed);
         if chase.is_none() && (std::mem::take(&mut dispatcher.placement_changed) || has_failures()) {
             checked = Instant::now();
-            chase = scope_of_missing(&dispatcher).map(|scope| run_after(node, log, scope).boxed());
+            chase = scope_of_missing(&dispatcher).map(|scope| run_after(node, log, scope, relay).boxed());
         }
         if chase.is_none() {
-            node.read_progress.set_second(None);
+            node.read_progress.end_second();
         }
         up_at = up_at.filter(|_| chase.is_none());
         publish(node, &mut dispatcher, up_at, log_end);
@@ -86,7 +87,11 @@ async fn follow(node: &Arc<DeltaState>, log: &impl LogFeed) -> Result<Infallible
                 log_end = Some(committed);
                 up_at = up_at.or(log_end).filter(|_| !is_chased);
                 // The chaser may be waiting in line for room too, so it must go on being polled.
-                let ((), later) = beside(&mut chase, dispatcher.advance(records, through)).await;
+                let advance = async {
+                    relay.pass_on(&records, through).await;
+                    dispatcher.advance(records, through).await;
+                };
+                let ((), later) = beside(&mut chase, advance).await;
                 chaser.or(later)
             }
             Ok(Feed::Truncated) => return Err(truncated(dispatcher.through)),
@@ -106,7 +111,7 @@ async fn follow(node: &Arc<DeltaState>, log: &impl LogFeed) -> Result<Infallible
                 Err(error) => {
                     tracing::warn!(%error, "cannot rebuild the missing tablets yet");
                     checked = Instant::now();
-                    chase = scope_of_missing(&dispatcher).map(|scope| run_after_again(node, log, scope).boxed());
+                    chase = scope_of_missing(&dispatcher).map(|scope| run_after_again(node, log, scope, relay).boxed());
                 }
             }
         }
@@ -133,7 +138,7 @@ fn scope_of_missing(dispatcher: &Dispatcher) -> Option<DispatcherScope> {
 
 /// Shows readers how far the dispatcher has got.
 fn publish(node: &DeltaState, dispatcher: &mut Dispatcher, up_at: Option<Lsn>, log_end: Option<Lsn>) {
-    node.read_progress.set_first(dispatcher.through);
+    node.read_progress.advance_first(dispatcher.through);
     node.served.send_modify(|served| {
         // Upkeep must look at each again, because one that has already expired has to be removed.
         dispatcher.unpublished.iter().for_each(|mailbox| mailbox.mark_dirty());
@@ -145,27 +150,41 @@ fn publish(node: &DeltaState, dispatcher: &mut Dispatcher, up_at: Option<Lsn>, l
     });
 }
 
-/// Rebuilds some tablets, and brings them close behind the first dispatcher.
-async fn run_after(node: &Arc<DeltaState>, log: &impl LogFeed, scope: DispatcherScope) -> Result<Dispatcher> {
-    let mut chaser = rebuild(node, log, scope).await?;
+/// Rebuilds some tablets, and brings them close behind the first dispatcher, or as close as they can get. Under a load
+/// that fills the link, the chaser is no faster than the first dispatcher, and only a pause of that one ends the chase.
+async fn run_after(
+    node: &Arc<DeltaState>,
+    log: &impl LogFeed,
+    scope: DispatcherScope,
+    relay: &Relay,
+) -> Result<Dispatcher> {
+    let mut chaser = rebuild_some(node, log, scope, relay).await?;
+    let mut last_round = Duration::MAX;
     loop {
         let target = node.once_through(chaser.through, |served| served.through).await;
         let began = Instant::now();
         while chaser.through < target {
-            node.read_progress.set_second(Some(Second::Chasing(chaser.through)));
             read_on(node, log, &mut chaser, target).await?;
+            node.read_progress.advance_second(chaser.through);
         }
-        if began.elapsed() < CLOSE {
+        let round = began.elapsed();
+        let is_gaining = round < std::mem::replace(&mut last_round, round) / 4 * 3;
+        if round < CLOSE || !is_gaining {
             return Ok(chaser);
         }
     }
 }
 
 /// Like [`run_after`], once an earlier attempt has failed.
-async fn run_after_again(node: &Arc<DeltaState>, log: &impl LogFeed, scope: DispatcherScope) -> Result<Dispatcher> {
+async fn run_after_again(
+    node: &Arc<DeltaState>,
+    log: &impl LogFeed,
+    scope: DispatcherScope,
+    relay: &Relay,
+) -> Result<Dispatcher> {
     node.pause().await;
     until_rebuild_can_succeed(node, log).await;
-    run_after(node, log, scope).await
+    run_after(node, log, scope, relay).await
 }
 
 pub async fn run_to(

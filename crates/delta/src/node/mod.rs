@@ -113,7 +113,7 @@ impl DeltaNode {
         settings: DeltaSettings,
         routes: &mut Routes,
     ) -> (Self, impl Future<Output = Infallible> + Send + use<L>) {
-        let node = Arc::new(DeltaState::new(host, store, member.name.clone(), &log.catalog(), settings));
+        let node = Arc::new(DeltaState::new(host, store.windowed(), member.name.clone(), &log.catalog(), settings));
         serve::add_routes(&node, routes);
         let handle = Self(node.clone());
         let running = async move {

@@ -5,45 +5,71 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use silt_core::{Lsn, Result};
-use silt_log::{Feed, Progress, Step};
+use silt_log::{Feed, Progress, Record, Step};
 use silt_store::Store;
+use tokio::time::Instant;
 
 use super::{DeltaState, LogFeed};
 
+/// Adopted tablets may still have work to apply, which the node's applied LSN shows only after the next upkeep.
+const ADOPTION_TIME: Duration = Duration::from_secs(1);
+
 pub struct ReadProgress {
-    first_read_through: Mutex<Lsn>,
-    second: Mutex<Option<Second>>,
+    first: Mutex<Position>,
+    second: Mutex<Option<Position>>,
+    /// What the last second dispatcher needed, and when it ended.
+    ended_second: Mutex<Option<(Lsn, Instant)>>,
     /// Of changes and checkpoints. The indexes count their own.
     received_bytes: Arc<AtomicU64>,
     is_resting: AtomicBool,
 }
 
-/// What the second dispatcher is doing, and how far the log has been read for it.
+/// What one dispatcher still needs. The fields are those of [`Progress`].
 #[derive(Clone, Copy)]
-pub enum Second {
-    Rebuilding(Lsn),
-    Chasing(Lsn),
+struct Position {
+    needs_after: Lsn,
+    read_through: Lsn,
 }
 
 impl ReadProgress {
     pub fn new() -> Self {
         Self {
-            first_read_through: Mutex::new(Lsn::ZERO),
+            first: Mutex::new(Position { needs_after: Lsn::ZERO, read_through: Lsn::ZERO }),
             second: Mutex::new(None),
+            ended_second: Mutex::new(None),
             received_bytes: Arc::default(),
             is_resting: AtomicBool::new(false),
         }
     }
 
-    pub fn set_first(&self, read_through: Lsn) {
-        *self.first_read_through.lock() = read_through;
+    /// The first dispatcher starts again from the checkpoint at this LSN.
+    pub fn restart_first(&self, checkpoint_lsn: Lsn) {
+        *self.first.lock() = Position { needs_after: checkpoint_lsn, read_through: checkpoint_lsn };
     }
 
-    pub fn set_second(&self, second: Option<Second>) {
-        *self.second.lock() = second;
+    pub fn advance_first(&self, read_through: Lsn) {
+        self.first.lock().read_through = read_through;
+    }
+
+    /// The second dispatcher starts from the checkpoint at this LSN.
+    pub fn start_second(&self, checkpoint_lsn: Lsn) {
+        *self.second.lock() = Some(Position { needs_after: checkpoint_lsn, read_through: checkpoint_lsn });
+    }
+
+    pub fn advance_second(&self, read_through: Lsn) {
+        if let Some(second) = &mut *self.second.lock() {
+            second.read_through = second.read_through.max(read_through);
+        }
+    }
+
+    pub fn end_second(&self) {
+        if let Some(second) = self.second.lock().take() {
+            *self.ended_second.lock() = Some((second.needs_after, Instant::now()));
+        }
     }
 
     pub fn set_resting(&self, is_resting: bool) {
@@ -63,17 +89,13 @@ impl ReadProgress {
 impl DeltaState {
     /// `applied` is how far the tablets that it serves have got.
     pub(super) fn progress(&self, applied: Lsn) -> Progress {
-        let first = *self.read_progress.first_read_through.lock();
-        let second = *self.read_progress.second.lock();
-        let (needs_after, read_through) = match second {
-            None => (applied, first),
-            Some(Second::Rebuilding(through)) => (Lsn::ZERO, first.min(through)),
-            Some(Second::Chasing(through)) => (applied.min(through), first.min(through)),
-        };
+        let first = *self.read_progress.first.lock();
+        let first = Position { needs_after: first.needs_after.max(applied), ..first };
+        let second = self.read_progress.second.lock().unwrap_or(first);
+        let ended_second = self.read_progress.ended_second.lock().filter(|(_, at)| at.elapsed() < ADOPTION_TIME);
         Progress {
-            needs_after,
-            read_through,
-            is_chasing: matches!(second, Some(Second::Chasing(_))),
+            needs_after: first.needs_after.min(ended_second.map_or(second.needs_after, |(lsn, _)| lsn)),
+            read_through: first.read_through.min(second.read_through),
             is_resting: self.read_progress.is_resting.load(Ordering::Relaxed),
             received_bytes: self.read_progress.received_bytes.load(Ordering::Relaxed) + self.indexes.received_bytes(),
             budget_bytes: self.settings.budget_bytes,
@@ -84,12 +106,17 @@ impl DeltaState {
     pub(super) async fn read_log(&self, log: &impl LogFeed, after: Lsn) -> Result<Feed> {
         let feed = log.follow(after).await?;
         if let Feed::Records { records, .. } = &feed {
-            let size_bytes = |step: &Step| match step {
-                Step::Write(batch) | Step::Stage { batch, .. } => batch.size_bytes() as u64,
-                _ => 0,
-            };
-            self.read_progress.count_received(records.iter().flat_map(|record| &record.steps).map(size_bytes).sum());
+            self.read_progress.count_received(change_bytes(records));
         }
         Ok(feed)
     }
+}
+
+/// The size of the changes in these records, which is nearly all of their size.
+pub fn change_bytes(records: &[Record]) -> u64 {
+    let size_bytes = |step: &Step| match step {
+        Step::Write(batch) | Step::Stage { batch, .. } => batch.size_bytes() as u64,
+        _ => 0,
+    };
+    records.iter().flat_map(|record| &record.steps).map(size_bytes).sum()
 }

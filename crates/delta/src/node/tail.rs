@@ -1,82 +1,212 @@
 //! Keeping the log's tail while a checkpoint is being read.
 //!
-//! Truncation waits for a rebuild only while that is fast enough and the log has room. Any other that takes longer than
-//! the time between two checkpoints would find its tail gone, start again, and never finish. The tail is therefore
-//! copied to local disk from the first moment.
+//! A rebuild may take far longer than the log can be kept. So the entries after its checkpoint are copied to local disk
+//! from the first moment, and later checkpoints wait only for that copy.
+//!
+//! A node that rebuilds some tablets while it serves others is already reading the new entries. Reading them twice would
+//! halve its link, and it might never draw level. So it fetches only the old entries again, and the first dispatcher
+//! hands it the new ones through a [`Relay`]:
+//!
+//! ```text
+//! checkpoint LSN ──── fetched from the log ────▶ the rebuild began ──── relayed ────▶ now
+//! ```
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::try_join;
+use parking_lot::Mutex;
+use silt_core::catalog::Checkpoint;
 use silt_core::envelope::Format;
 use silt_core::{Error, Lsn, Result};
 use silt_log::{Feed, Record};
 use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
 
 use super::dispatcher::{Dispatcher, DispatcherScope};
-use super::progress::Second;
+use super::progress::change_bytes;
 use super::spill::SpillFile;
 use super::{DeltaState, LogFeed, Purpose};
 
 pub(crate) const FORMAT: Format = Format { name: "the log's tail", magic: *b"STAL" };
-/// Each is at most a few megabytes.
-const MAX_FEEDS: usize = 2048;
+/// The most files in a copy of the tail. Each is at most a few megabytes.
+const MAX_FILES: usize = 2048;
+/// Relayed pages are gathered into one file until it has this many bytes, or for this long.
+const RELAYED_FILE_BYTES: u64 = 4 << 20;
+const RELAYED_FILE_INTERVAL: Duration = Duration::from_millis(500);
+const RELAYED_PAGES_IN_MEMORY: usize = 4;
 
-/// A dispatcher that has been rebuilt from the last checkpoint, and has caught up with what came meanwhile.
-pub async fn rebuild(node: &Arc<DeltaState>, log: &impl LogFeed, scope: DispatcherScope) -> Result<Dispatcher> {
-    let checkpoint = log.catalog().checkpoint.clone();
-    let checkpoint_lsn = checkpoint.as_ref().map_or(Lsn::ZERO, |it| it.lsn);
-    let is_first = matches!(scope, DispatcherScope::Placed);
-    let note_read = |through| match is_first {
-        true => node.read_progress.set_first(through),
-        false => node.read_progress.set_second(Some(Second::Rebuilding(through))),
-    };
-    note_read(checkpoint_lsn);
-    let (keep, mut kept) = mpsc::channel::<SpillFile>(MAX_FEEDS);
-    let replay = async {
-        let mut dispatcher = Dispatcher::start(node, scope, Purpose::Following, checkpoint.as_ref()).await?;
-        while let Ok(file) = kept.try_recv() {
-            let (records, through) = node.host.cores.foreground(move || FORMAT.decode(&file.read_all()?)).await?;
-            dispatcher.advance(records, through).await;
-            if is_first {
-                node.served.send_modify(|served| served.horizon = dispatcher.horizon());
-            }
+/// Consecutive records, and the LSN that they reach.
+type TailPage = (Vec<Record>, Lsn);
+
+/// Hands what the first dispatcher reads to the rebuild that is under way, if there is one.
+pub struct Relay(Mutex<(Lsn, Option<mpsc::Sender<TailPage>>)>);
+
+impl Relay {
+    pub fn after(lsn: Lsn) -> Self {
+        Self(Mutex::new((lsn, None)))
+    }
+
+    /// The rebuild must be polled meanwhile, because this waits while it is writing earlier pages.
+    pub async fn pass_on(&self, records: &[Record], through: Lsn) {
+        let listener = {
+            let (passed_through, listener) = &mut *self.0.lock();
+            *passed_through = through.max(*passed_through);
+            listener.take_if(|listener| listener.is_closed());
+            listener.clone()
+        };
+        if let Some(listener) = listener {
+            listener.send((records.to_vec(), through)).await.ok();
         }
-        Ok(dispatcher)
-    };
-    tokio::select! {
-        biased;
-        dispatcher = replay => dispatcher,
-        Err(error) = copy(node, log, checkpoint_lsn, keep, note_read) => Err(error),
+    }
+
+    /// Returns an LSN, and the pages that follow it.
+    fn listen(&self) -> (Lsn, mpsc::Receiver<TailPage>) {
+        let (sender, pages) = mpsc::channel(RELAYED_PAGES_IN_MEMORY);
+        let (passed_through, listener) = &mut *self.0.lock();
+        *listener = Some(sender);
+        (*passed_through, pages)
     }
 }
 
-/// Copies the log to local files. If the disk fails, it stops without an error, because the log may still have the tail
-/// when the dispatcher needs it.
-async fn copy(
+/// Rebuilds every tablet that is placed on the node from the last checkpoint, and replays what came meanwhile.
+pub async fn rebuild_all(node: &Arc<DeltaState>, log: &impl LogFeed) -> Result<Dispatcher> {
+    let (checkpoint, checkpoint_lsn) = last_checkpoint(log);
+    node.read_progress.restart_first(checkpoint_lsn);
+    let (keep, mut kept) = mpsc::channel(MAX_FILES);
+    let rebuild = async {
+        let scope = DispatcherScope::Placed;
+        let mut dispatcher = Dispatcher::start(node, scope, Purpose::Following, checkpoint.as_ref()).await?;
+        while let Ok(file) = kept.try_recv() {
+            replay(node, &mut dispatcher, file).await?;
+            node.served.send_modify(|served| served.horizon = dispatcher.horizon());
+        }
+        Ok(dispatcher)
+    };
+    let note_read = |through| node.read_progress.advance_first(through);
+    tokio::select! {
+        biased;
+        dispatcher = rebuild => dispatcher,
+        Err(error) = copy_log(node, log, checkpoint_lsn, Lsn(u64::MAX), keep, note_read) => Err(error),
+    }
+}
+
+/// The same for some tablets, while the first dispatcher goes on serving the others.
+pub async fn rebuild_some(
+    node: &Arc<DeltaState>,
+    log: &impl LogFeed,
+    scope: DispatcherScope,
+    relay: &Relay,
+) -> Result<Dispatcher> {
+    let (checkpoint, checkpoint_lsn) = last_checkpoint(log);
+    node.read_progress.start_second(checkpoint_lsn);
+    let (began_at, pages) = relay.listen();
+    let (keep_old, mut old) = mpsc::channel(MAX_FILES);
+    let (keep_new, mut new) = mpsc::channel(MAX_FILES);
+    let rebuild = async {
+        let mut dispatcher = Dispatcher::start(node, scope, Purpose::Following, checkpoint.as_ref()).await?;
+        while let Some(file) = old.recv().await {
+            replay(node, &mut dispatcher, file).await?;
+        }
+        // If the disk failed, there is a gap before the relayed pages.
+        while dispatcher.through >= began_at
+            && let Ok(file) = new.try_recv()
+        {
+            replay(node, &mut dispatcher, file).await?;
+        }
+        Ok(dispatcher)
+    };
+    // The relayed pages count as read only once there is no gap before them.
+    let copied = Mutex::new((checkpoint_lsn, began_at));
+    let note_read = |change: &dyn Fn(&mut (Lsn, Lsn))| {
+        let mut copied = copied.lock();
+        change(&mut copied);
+        let (old_through, new_through) = *copied;
+        node.read_progress.advance_second(if old_through < began_at { old_through } else { new_through });
+    };
+    let copy_old = copy_log(node, log, checkpoint_lsn, began_at, keep_old, |lsn| note_read(&|copied| copied.0 = lsn));
+    let copy_new = copy_relayed(node, pages, keep_new, |lsn| note_read(&|copied| copied.1 = lsn));
+    tokio::select! {
+        biased;
+        dispatcher = rebuild => dispatcher,
+        Err(error) = try_join(copy_old, copy_new.map(Ok)) => Err(error),
+    }
+}
+
+fn last_checkpoint(log: &impl LogFeed) -> (Option<Checkpoint>, Lsn) {
+    let checkpoint = log.catalog().checkpoint.clone();
+    let lsn = checkpoint.as_ref().map_or(Lsn::ZERO, |checkpoint| checkpoint.lsn);
+    (checkpoint, lsn)
+}
+
+/// Dispatches the records of one file, except those that the dispatcher has had already.
+async fn replay(node: &DeltaState, dispatcher: &mut Dispatcher, file: SpillFile) -> Result<()> {
+    let (mut records, through): TailPage = node.host.cores.foreground(move || FORMAT.decode(&file.read_all()?)).await?;
+    records.retain(|record| record.lsn > dispatcher.through);
+    dispatcher.advance(records, through).await;
+    Ok(())
+}
+
+/// Copies the log to local files, at least as far as `until`. If the disk fails, it stops without an error, because the
+/// log is kept for the dispatcher too.
+async fn copy_log(
     node: &DeltaState,
     log: &impl LogFeed,
     mut after: Lsn,
+    until: Lsn,
     keep: mpsc::Sender<SpillFile>,
     note_read: impl Fn(Lsn),
 ) -> Result<()> {
-    while let Ok(room) = keep.reserve().await {
-        let (records, through, committed): (Vec<Record>, _, _) = match node.read_log(log, after).await {
+    while after < until
+        && let Ok(room) = keep.reserve().await
+    {
+        let (records, through, committed) = match node.read_log(log, after).await {
             Ok(Feed::Records { records, through, committed }) => (records, through, committed),
             Ok(Feed::Truncated) => return Err(truncated(after)),
             Err(_) => (Vec::new(), after, after),
         };
         if through > after {
-            let scratch = node.scratch.clone();
-            let written = node.host.cores.foreground(move || scratch.write(&FORMAT.encode(&(records, through))));
-            let Ok(file) = written.await else { break };
+            let Ok(file) = write_page(node, (records, through)).await else { break };
             room.send(file);
             after = through;
             note_read(through);
         }
-        if after >= committed {
+        if after >= committed && after < until {
             node.pause().await;
         }
     }
     Ok(())
+}
+
+/// Copies relayed pages to local files. It stops if they are too many or the disk fails, because the first dispatcher
+/// must not be kept waiting. The rebuild then fetches the rest from the log.
+async fn copy_relayed(
+    node: &DeltaState,
+    mut pages: mpsc::Receiver<TailPage>,
+    keep: mpsc::Sender<SpillFile>,
+    note_read: impl Fn(Lsn),
+) {
+    while let Ok(room) = keep.try_reserve()
+        && let Some((mut records, mut through)) = pages.recv().await
+    {
+        let (deadline, mut size_bytes) = (Instant::now() + RELAYED_FILE_INTERVAL, change_bytes(&records));
+        while size_bytes < RELAYED_FILE_BYTES
+            && let Ok(Some((more, later))) = timeout_at(deadline, pages.recv()).await
+        {
+            size_bytes += change_bytes(&more);
+            records.extend(more);
+            through = through.max(later);
+        }
+        let Ok(file) = write_page(node, (records, through)).await else { return };
+        room.send(file);
+        note_read(through);
+    }
+}
+
+async fn write_page(node: &DeltaState, page: TailPage) -> Result<SpillFile> {
+    let scratch = node.scratch.clone();
+    node.host.cores.foreground(move || scratch.write(&FORMAT.encode(&page))).await
 }
 
 pub fn truncated(after: Lsn) -> Error {

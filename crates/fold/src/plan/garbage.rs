@@ -8,7 +8,8 @@
 //!   readable here │   no snapshot reads it ▶   no replay opens it ▶ garbage
 //! ```
 //!
-//! A pin keeps what was retired after it, as the horizon does.
+//! A pin keeps what was retired after it, as the horizon does. So does a delta node that has yet to apply the log past
+//! some LSN.
 //!
 //! Both verdicts are final: once true of one catalog they are true of every later one. So a collector that is paused
 //! between judging and deleting, for however long, does no harm.
@@ -20,9 +21,9 @@ use silt_core::object::Publisher;
 use silt_core::{Lsn, ObjectName};
 
 /// The retired objects to delete, and the LSN through which retirements can then be forgotten.
-pub fn retired(catalog: &Catalog) -> Option<(Vec<ObjectName>, Lsn)> {
+pub fn retired(catalog: &Catalog, needs_after: Option<Lsn>) -> Option<(Vec<ObjectName>, Lsn)> {
     let passed = catalog.horizon.min(catalog.checkpoint.as_ref()?.lsn);
-    let passed = catalog.pins.values().map(|pin| pin.at).fold(passed, Lsn::min);
+    let passed = catalog.pins.values().map(|pin| pin.at).chain(needs_after).fold(passed, Lsn::min);
     let due = || catalog.retired.iter().take_while(|retired| retired.at <= passed);
     let through = due().last()?.at;
     // Bitmaps share objects. One that is skipped here comes up again when its last reference is retired.
@@ -78,14 +79,20 @@ mod tests {
 
     #[test]
     fn both_the_horizon_and_the_checkpoint_must_pass() {
-        assert_eq!(retired(&catalog(9, 20, &[(10, "a")])), None);
-        assert_eq!(retired(&catalog(20, 9, &[(10, "a")])), None);
-        assert_eq!(retired(&catalog(10, 11, &[(10, "a"), (11, "b")])), Some((vec!["a".into()], Lsn(10))));
+        assert_eq!(retired(&catalog(9, 20, &[(10, "a")]), None), None);
+        assert_eq!(retired(&catalog(20, 9, &[(10, "a")]), None), None);
+        assert_eq!(retired(&catalog(10, 11, &[(10, "a"), (11, "b")]), None), Some((vec!["a".into()], Lsn(10))));
+    }
+
+    #[test]
+    fn a_delta_node_that_is_behind_keeps_what_was_retired_since() {
+        let catalog = catalog(20, 20, &[(10, "a"), (11, "b")]);
+        assert_eq!(retired(&catalog, Some(Lsn(10))), Some((vec!["a".into()], Lsn(10))));
     }
 
     #[test]
     fn a_shared_object_waits_for_its_last_reference() {
-        assert_eq!(retired(&catalog(15, 15, &[(10, "a"), (20, "a")])), Some((vec![], Lsn(10))));
+        assert_eq!(retired(&catalog(15, 15, &[(10, "a"), (20, "a")]), None), Some((vec![], Lsn(10))));
     }
 
     #[test]

@@ -70,7 +70,10 @@ impl Jobs {
 pub fn serve_jobs(context: &Context, node: DeltaNode, routes: &mut Routes) {
     let jobs = Jobs::default();
     routes.on(&jobs, Jobs::has);
-    routes.on(&(Context { store: context.store.background(), local: Some(node), ..context.clone() }, jobs), run);
+    routes.on(
+        &(Context { store: context.store.background().windowed(), local: Some(node), ..context.clone() }, jobs),
+        run,
+    );
 }
 
 async fn run((context, jobs): (Context, Jobs), request: RunJob) -> Result<()> {

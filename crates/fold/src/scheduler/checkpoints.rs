@@ -5,9 +5,9 @@
 //! checkpoint is abandoned for a later one, which needs none of them. That never happens twice in a row, or none might
 //! ever finish.
 //!
-//! Finishing a checkpoint truncates log entries that a lagging delta node may still need. So it waits for the nodes
-//! that the log's leader finds worth waiting for ([`Reports::awaited`]), while the leader applies backpressure to
-//! writers.
+//! Finishing a checkpoint truncates the log. So it waits until the delta nodes have read the entries that would go
+//! ([`Reports::read_through`]), while the log's leader applies backpressure to writers. It does not wait for a rebuild to
+//! end: that keeps its own copy of the log, and the collector spares the objects that it needs.
 
 use std::time::Duration;
 
@@ -59,10 +59,6 @@ async fn checkpoint_if_due(
     if !(is_due || is_urgent || is_pin_costly || catalog.open_checkpoint.is_some()) {
         return Ok(false);
     }
-    // A rebuild may take minutes, and an open checkpoint that waited for it would fill the delta.
-    if is_being_read(&catalog, &reports) && !is_pin_costly && catalog.open_checkpoint.is_none() {
-        return Ok(false);
-    }
     let started = Instant::now();
     let checkpoint_lsn = housekeeping.propose(context, Maintenance::BeginCheckpoint).await?;
     let write = silt_delta::checkpoint::write(delta, store, log.checkpoint_state(checkpoint_lsn).await?);
@@ -85,7 +81,7 @@ async fn checkpoint_if_due(
         // A snapshot from just before the checkpoint LSN may be about to be pinned.
         sleep_until(started + settings.horizon_lag / 3).await;
     }
-    wait_for_replicas(context, &catalog, checkpoint_lsn).await?;
+    wait_for_replicas(context, checkpoint_lsn).await?;
     let mut last_saved = None;
     // Each pin that is saved is progress that lasts, so each has the whole time.
     while let Some(at) = log.snapshot().await?.catalog.oldest_unsaved_pin().filter(|&at| at < checkpoint_lsn) {
@@ -96,22 +92,11 @@ async fn checkpoint_if_due(
     Ok(true)
 }
 
-/// Whether a delta node is rebuilding from the last checkpoint, and has yet to get past its checkpoint LSN.
-fn is_being_read(catalog: &Catalog, reports: &Reports) -> bool {
-    let last_checkpoint = catalog.checkpoint.as_ref().map(|checkpoint| checkpoint.lsn);
-    reports.awaited.zip(last_checkpoint).is_some_and(|(awaited, last_checkpoint)| awaited <= last_checkpoint)
-}
-
-/// Waits until no delta node that is worth waiting for needs anything from before the checkpoint LSN.
-async fn wait_for_replicas(context: &Context, catalog: &Catalog, checkpoint_lsn: Lsn) -> Result<()> {
+/// Waits until every delta node that is worth waiting for has read the log up to the checkpoint LSN.
+async fn wait_for_replicas(context: &Context, checkpoint_lsn: Lsn) -> Result<()> {
     loop {
         let reports = context.log.reports().await?;
-        let have_passed = reports.complete && reports.awaited.is_none_or(|awaited| awaited >= checkpoint_lsn);
-        // This rebuild has only just begun. It loses little by starting again, and the next checkpoint will wait for
-        // it.
-        let costs_too_much =
-            is_being_read(catalog, &reports) && reports.delta_pressure >= context.settings.pressure_ratio;
-        if have_passed || costs_too_much {
+        if reports.complete && reports.read_through.is_none_or(|through| through >= checkpoint_lsn) {
             return Ok(());
         }
         sleep(context.settings.scheduler_interval / 4).await;

@@ -1,7 +1,12 @@
 //! Deleting what [`garbage`] names.
+//!
+//! A delta node that is rebuilding, or is behind, may still need an earlier checkpoint's packs and the key indexes of
+//! retired files. Those are spared until it has got past them. That only saves it from starting again: no answer depends
+//! on it.
 
 use std::collections::BTreeSet;
 
+use silt_core::catalog::Catalog;
 use silt_core::{Lsn, ObjectName, Result};
 use silt_delta::checkpoint::Manifest;
 use silt_log::Maintenance;
@@ -30,38 +35,55 @@ struct Swept {
 }
 
 async fn collect(context: &Context, housekeeping: &Housekeeping, swept: &mut Swept) -> Result<()> {
-    if let Some(through) = collect_retired(context).await? {
+    let needs_after = context.log.reports().await?.needs_after;
+    if let Some(through) = collect_retired(context, needs_after).await? {
         housekeeping.propose(context, Maintenance::ForgetRetired { through }).await?;
     }
     let catalog = context.log.latest().catalog;
     let checkpoint_lsns = Vec::from_iter(catalog.checkpoints().map(|checkpoint| checkpoint.lsn));
     if swept.everything.is_none_or(|at| at.elapsed() >= context.settings.sweep_interval) {
-        sweep(context, &ObjectName::epoch_prefix(catalog.epoch)).await?;
-        swept.everything = Some(Instant::now());
-    } else if swept.packs != checkpoint_lsns {
-        sweep(context, &ObjectName::checkpoints_prefix(catalog.epoch)).await?;
+        if sweep(context, &ObjectName::epoch_prefix(catalog.epoch), needs_after).await? {
+            *swept = Swept { everything: Some(Instant::now()), packs: checkpoint_lsns };
+        }
+    } else if swept.packs != checkpoint_lsns
+        && sweep(context, &ObjectName::checkpoints_prefix(catalog.epoch), needs_after).await?
+    {
+        swept.packs = checkpoint_lsns;
     }
-    swept.packs = checkpoint_lsns;
     Ok(())
 }
 
-/// Deletes the retired objects that nothing needs, and returns the LSN through which they may be forgotten.
-pub async fn collect_retired(context: &Context) -> Result<Option<Lsn>> {
-    let Some((garbage, through)) = garbage::retired(&context.log.latest().catalog) else { return Ok(None) };
+/// Deletes the retired objects that nothing needs, and returns the LSN through which they may be forgotten. Those that
+/// were retired after `needs_after` are spared.
+pub async fn collect_retired(context: &Context, needs_after: Option<Lsn>) -> Result<Option<Lsn>> {
+    let Some((garbage, through)) = garbage::retired(&context.log.latest().catalog, needs_after) else {
+        return Ok(None);
+    };
     delete(context, &garbage, "retired").await?;
     Ok(Some(through))
 }
 
-/// Deletes the objects below `prefix` that were never published, and the packs and manifests that are superseded.
-pub async fn sweep(context: &Context, prefix: &ObjectName) -> Result<()> {
+/// Deletes the objects below `prefix` that were never published, and the packs and manifests that are superseded. It
+/// does nothing, and returns false, if `needs_after` shows that a node may be reading a superseded checkpoint.
+pub async fn sweep(context: &Context, prefix: &ObjectName, needs_after: Option<Lsn>) -> Result<bool> {
+    let is_behind = |catalog: &Catalog| {
+        needs_after.zip(catalog.checkpoint.as_ref()).is_some_and(|(lsn, checkpoint)| lsn < checkpoint.lsn)
+    };
+    if is_behind(&context.log.latest().catalog) {
+        return Ok(false);
+    }
     let listed = context.store.list(prefix).await?.into_iter().map(|listed| listed.name).collect();
     // After the listing, so that the catalog knows of every job and checkpoint that wrote what was listed.
     let snapshot = context.log.snapshot().await?;
+    if is_behind(&snapshot.catalog) {
+        return Ok(false);
+    }
     let mut needed = BTreeSet::new();
     for checkpoint in Vec::from_iter(snapshot.catalog.checkpoints()) {
         needed.extend(Manifest::read(&context.store, checkpoint).await?.objects());
     }
-    delete(context, &garbage::orphans(listed, &snapshot.catalog, snapshot.lsn, &needed), "orphan").await
+    delete(context, &garbage::orphans(listed, &snapshot.catalog, snapshot.lsn, &needed), "orphan").await?;
+    Ok(true)
 }
 
 async fn delete(context: &Context, garbage: &[ObjectName], kind: &'static str) -> Result<()> {

@@ -16,7 +16,7 @@ use std::time::Duration;
 use silt_core::error::SqlState;
 use silt_core::{Error, TableId};
 
-pub(super) const SLOW_HEAVY_FROM: f64 = 0.7;
+const SLOW_HEAVY_FROM: f64 = 0.7;
 const REFUSE_HEAVY_FROM: f64 = crate::Reports::AT_BUDGET;
 /// A table is heavy from this fraction of what a node uses, and a write from this fraction of a budget.
 pub(super) const HEAVY_TABLE_FRACTION: f64 = 0.25;

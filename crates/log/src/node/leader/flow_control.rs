@@ -2,24 +2,27 @@
 //!
 //! A finished checkpoint truncates the log, and lets old packs and key indexes be deleted. A delta node that still
 //! needed them must rebuild, which takes more of its link than following did, so under a load it would never recover.
-//! The leader therefore judges each delta node by its heartbeats:
+//! So each node's heartbeats say what it still needs, as a replication slot does in PostgreSQL. While the node is
+//! *awaited*, no checkpoint finishes ahead of what it has read, and none of its objects is deleted, however full the log
+//! or the delta may be. It is the writers that give way.
 //!
-//! | the node | checkpoints | writes |
+//! | the node | is awaited | writes |
 //! |---|---|---|
-//! | keeps up, or is gaining on the log | wait for it | pass |
-//! | has lost much ground, but receives at a fair speed | wait for it | are throttled until it has caught up |
-//! | is behind and receives too little, or is silent | do not wait | pass |
+//! | keeps up, or is gaining on the log | yes | pass |
+//! | has lost much ground | yes | are throttled until it has caught up |
+//! | has missed a few heartbeats, or has yet to reach a new leader | yes | pass |
+//! | is broken, or has been silent for several seconds | no | pass |
 //!
 //! While writes are throttled they get half of what the node receives, so it gains on the log. Its link stays busy
-//! throughout, so over time a load goes at the speed of that link. A node that is chasing reads the log twice, so
-//! writes get only a quarter, and are throttled sooner.
+//! throughout, so over time a load goes at the speed of that link. The throttle ends when the lag does, because a node
+//! with no lag receives only what was just written, which says nothing of its speed.
 //!
-//! A fair speed is the floor in the settings, or twice the speed of the writes if that is less. A node below it is
-//! *given up*, and does not begin a rebuild until it has been taken back. For that it must show half as much again as a
-//! fair speed, so a link that is close to the limit does not alternate between the two.
+//! One broken node must not stop a cluster. A node is therefore *given up* if it keeps restarting, or if it is behind and
+//! receives less than a fair speed. That is the floor in the settings, which is far below any working link, or twice the
+//! speed of the writes if that is less. Such a node does not begin a rebuild until it has been taken back. For that it must
+//! show half as much again as a fair speed, so a link that is close to the limit does not alternate between the two.
 //!
-//! Writers always get their fraction of the floor, and a hopeless node is found out within two windows. None of this is
-//! replicated, and no answer depends on it.
+//! None of this is replicated, and no answer depends on it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -38,10 +41,22 @@ const NEAR_DIVISOR: u64 = 8;
 /// Until the load ends, a node that is given up is ignored for two windows, and twice as long each further time, up to
 /// this many doublings.
 const MOST_DOUBLINGS: u32 = 6;
+/// A silent node is awaited for this many times as long as it takes to be marked down. Heartbeats are often late on a
+/// link that is full, which is just when the node has the most to lose.
+const PATIENCE_FACTOR: u32 = 4;
+/// A node is given up when it has restarted this often without once catching up.
+const MAX_RESTARTS: u32 = 4;
 
-#[derive(Default)]
 pub(super) struct FlowControl {
+    listening_since: Instant,
     nodes: BTreeMap<NodeName, Replica>,
+}
+
+/// The least [`Progress`] of the awaited nodes.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Awaited {
+    pub read_through: Lsn,
+    pub needs_after: Lsn,
 }
 
 /// Where the log stands when a heartbeat comes.
@@ -52,6 +67,8 @@ pub(super) struct ReplicaLag {
     pub lag_bytes: u64,
     /// The same cost for all the entries that this leader has applied, which only ever grows.
     pub written_bytes: u64,
+    /// Whether the node says that it has caught up.
+    pub is_up: bool,
 }
 
 /// Heavy writes are the first to wait while writers are throttled.
@@ -79,6 +96,8 @@ struct Replica {
     /// How often it has been given up since it last kept up, and when it may next be given another chance.
     times_given_up: u32,
     next_chance: Instant,
+    /// How often it has restarted since it was last up.
+    restarts: u32,
     /// The closest that it has come to the log's end, since it last went back to a checkpoint.
     least_lag_bytes: u64,
     /// Present while writers are throttled for this node.
@@ -91,18 +110,27 @@ struct SpeedWindow {
     log_end: Lsn,
     received_bytes: u64,
     written_bytes: u64,
-    /// Whether it has gone back to a checkpoint since then.
-    has_rebuilt: bool,
 }
 
 impl FlowControl {
+    pub fn new() -> Self {
+        Self { listening_since: Instant::now(), nodes: BTreeMap::new() }
+    }
+
     pub fn hear(&mut self, name: &NodeName, progress: Progress, position: ReplicaLag, settings: &LogSettings) {
         let replica = self.nodes.entry(name.clone()).or_insert_with(|| Replica::new(progress, position));
         let has_restarted = progress.received_bytes < replica.progress.received_bytes;
         if has_restarted {
-            *replica = Replica::new(progress, position);
+            *replica = Replica { restarts: replica.restarts + 1, ..Replica::new(progress, position) };
+            if replica.restarts >= MAX_RESTARTS {
+                tracing::warn!(node = %name, "a delta node keeps restarting, and is no longer waited for");
+                replica.give_up();
+            }
         }
-        if replica.heard_at.elapsed() >= settings.down_after {
+        if position.is_up {
+            replica.restarts = 0;
+        }
+        if replica.heard_at.elapsed() >= patience(settings) {
             // A node that was paused or cut off has not shown that its link is slow.
             replica.window = SpeedWindow::new(progress, position);
         }
@@ -115,10 +143,23 @@ impl FlowControl {
         self.nodes.remove(name);
     }
 
-    /// See [`Reports::awaited`](crate::Reports::awaited).
-    pub fn awaited(&self, settings: &LogSettings) -> Option<Lsn> {
-        let awaited = self.nodes.values().filter(|replica| replica.is_awaited(settings));
-        awaited.map(|replica| replica.progress.needs_after).min()
+    /// What the awaited nodes among `delta_nodes` still need. One that a new leader has yet to hear may need anything.
+    pub fn awaited<'a>(
+        &self,
+        delta_nodes: impl IntoIterator<Item = &'a NodeName>,
+        settings: &LogSettings,
+    ) -> Option<Awaited> {
+        let needs = |name| match self.nodes.get(name) {
+            Some(replica @ Replica { progress: Progress { read_through, needs_after, .. }, .. }) => replica
+                .is_awaited(settings)
+                .then_some(Awaited { read_through: *read_through, needs_after: *needs_after }),
+            None => (self.listening_since.elapsed() < patience(settings))
+                .then_some(Awaited { read_through: Lsn::ZERO, needs_after: Lsn::ZERO }),
+        };
+        delta_nodes.into_iter().filter_map(needs).reduce(|least, next| Awaited {
+            read_through: least.read_through.min(next.read_through),
+            needs_after: least.needs_after.min(next.needs_after),
+        })
     }
 
     /// See [`Reports::given_up`](crate::Reports::given_up).
@@ -137,8 +178,8 @@ impl FlowControl {
 
     /// Whether a write may go now. If so, it is charged for.
     pub fn try_spend(&mut self, size_bytes: u64, weight: WriteWeight, settings: &LogSettings) -> bool {
-        let awaited = self.nodes.values_mut().filter(|replica| replica.is_awaited(settings));
-        let credits = Vec::from_iter(awaited.filter_map(|replica| replica.credit.as_mut()));
+        let heard = self.nodes.values_mut().filter(|replica| replica.heard_at.elapsed() < settings.down_after);
+        let credits = Vec::from_iter(heard.filter_map(|replica| replica.credit.as_mut()));
         if !credits.iter().all(|credit| credit.allows(weight)) {
             return false;
         }
@@ -158,18 +199,18 @@ impl Replica {
             is_hopeless: false,
             times_given_up: 0,
             next_chance: Instant::now(),
+            restarts: 0,
             least_lag_bytes: position.lag_bytes,
             credit: None,
         }
     }
 
     fn is_awaited(&self, settings: &LogSettings) -> bool {
-        !self.is_hopeless && self.heard_at.elapsed() < settings.down_after
+        !self.is_hopeless && self.heard_at.elapsed() < patience(settings)
     }
 
     /// At the end of each window, decides whether it is worth waiting for.
     fn judge(&mut self, name: &NodeName, progress: Progress, position: ReplicaLag, settings: &LogSettings) {
-        self.window.has_rebuilt |= progress.needs_after < self.progress.needs_after;
         if self.window.began.elapsed() < REPLICA_WINDOW {
             return;
         }
@@ -177,9 +218,8 @@ impl Replica {
         let received_bytes = progress.received_bytes - window.received_bytes;
         let written_bytes = position.written_bytes.saturating_sub(window.written_bytes);
         let fair_bytes = least_bytes_in(window.began.elapsed(), settings).min(2 * written_bytes);
-        if progress.needs_after >= window.log_end {
-            // A rebuild skips ahead to the last checkpoint, which says nothing of the node's speed.
-            if !window.has_rebuilt && (!self.is_hopeless || self.may_be_taken_back(written_bytes)) {
+        if progress.read_through >= window.log_end {
+            if !self.is_hopeless || self.may_be_taken_back(written_bytes) {
                 self.is_hopeless = false;
                 if self.next_chance.elapsed() > REPLICA_WINDOW * (1 << MOST_DOUBLINGS) {
                     self.times_given_up = 0;
@@ -194,11 +234,15 @@ impl Replica {
             }
         } else if received_bytes < fair_bytes.max(1) {
             tracing::warn!(node = %name, received_bytes, "a delta node is behind, and too slow to be waited for");
-            metrics::counter!("silt_log_replicas_given_up_total").increment(1);
-            self.is_hopeless = true;
-            self.times_given_up += 1;
-            self.next_chance = Instant::now() + REPLICA_WINDOW * (1 << self.times_given_up.min(MOST_DOUBLINGS));
+            self.give_up();
         }
+    }
+
+    fn give_up(&mut self) {
+        metrics::counter!("silt_log_replicas_given_up_total").increment(1);
+        self.is_hopeless = true;
+        self.times_given_up += 1;
+        self.next_chance = Instant::now() + REPLICA_WINDOW * (1 << self.times_given_up.min(MOST_DOUBLINGS));
     }
 
     /// The backoff protects writers, so it does not apply while there are none.
@@ -210,10 +254,7 @@ impl Replica {
     fn throttle(&mut self, name: &NodeName, progress: Progress, position: ReplicaLag, settings: &LogSettings) {
         let budget_bytes = progress.budget_bytes.min(settings.budget_bytes);
         let far_bytes = (budget_bytes as f64 * THROTTLE_LAG_RATIO) as u64;
-        let near_bytes = far_bytes / NEAR_DIVISOR;
-        let (tolerated_bytes, received_per_written) =
-            if progress.is_chasing { (near_bytes, 4) } else { (far_bytes, 2) };
-        let has_caught_up = position.lag_bytes <= near_bytes && !progress.is_chasing;
+        let has_caught_up = position.lag_bytes <= far_bytes / NEAR_DIVISOR;
         // A rebuild begins far behind, and needs no help unless it then loses ground.
         let has_gone_back = progress.read_through < self.progress.read_through;
         if has_gone_back || position.lag_bytes < self.least_lag_bytes {
@@ -224,8 +265,8 @@ impl Replica {
         } else if let Some(credit) = &mut self.credit {
             let received_bytes = progress.received_bytes - self.progress.received_bytes;
             let earned_bytes = received_bytes.max(least_bytes_in(self.heard_at.elapsed(), settings));
-            credit.earn(earned_bytes / received_per_written);
-        } else if position.lag_bytes > self.least_lag_bytes + tolerated_bytes {
+            credit.earn(earned_bytes / 2);
+        } else if position.lag_bytes > self.least_lag_bytes + far_bytes {
             tracing::info!(node = %name, position.lag_bytes, "throttling writes until a delta node catches up");
             self.credit = Some(Credit { all_bytes: 0, light_bytes: 1 });
         }
@@ -262,9 +303,12 @@ impl SpeedWindow {
             log_end: position.end,
             received_bytes: progress.received_bytes,
             written_bytes: position.written_bytes,
-            has_rebuilt: false,
         }
     }
+}
+
+fn patience(settings: &LogSettings) -> Duration {
+    settings.down_after * PATIENCE_FACTOR
 }
 
 fn least_bytes_in(time: Duration, settings: &LogSettings) -> u64 {
@@ -278,13 +322,19 @@ mod tests {
     const MIB: u64 = 1 << 20;
 
     /// One node that stays at LSN 1 while the log ends at 100, under a load of 100 MiB a second.
-    #[derive(Default)]
     struct Laggard {
         flow: FlowControl,
         settings: LogSettings,
         received_bytes: u64,
         written_bytes: u64,
         has_load_ended: bool,
+    }
+
+    impl Default for Laggard {
+        fn default() -> Self {
+            let settings = LogSettings { min_replica_bytes_per_second: 8 * MIB, ..LogSettings::default() };
+            Self { flow: FlowControl::new(), settings, received_bytes: 0, written_bytes: 0, has_load_ended: false }
+        }
     }
 
     impl Laggard {
@@ -297,13 +347,16 @@ mod tests {
                 let progress = Progress {
                     needs_after: Lsn(1),
                     read_through: Lsn(1),
-                    is_chasing: false,
                     is_resting: false,
                     received_bytes: self.received_bytes,
                     budget_bytes: 8 << 30,
                 };
-                let position =
-                    ReplicaLag { end: Lsn(100), lag_bytes: lag_mib * MIB, written_bytes: self.written_bytes };
+                let position = ReplicaLag {
+                    end: Lsn(100),
+                    lag_bytes: lag_mib * MIB,
+                    written_bytes: self.written_bytes,
+                    is_up: false,
+                };
                 self.flow.hear(&"a".into(), progress, position, &self.settings);
             }
         }
@@ -314,7 +367,7 @@ mod tests {
         }
 
         fn is_awaited(&self) -> bool {
-            self.flow.awaited(&self.settings).is_some()
+            self.flow.awaited([&"a".into()], &self.settings).is_some()
         }
     }
 
@@ -374,11 +427,31 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_silent_node_is_not_waited_for() {
+    async fn a_silent_node_stops_throttling_writers_at_once_but_is_awaited_for_a_while() {
         let mut node = Laggard::default();
         node.receives(1, 60, 0).await;
         node.receives(5, 60, 2000).await;
         tokio::time::advance(node.settings.down_after).await;
+        assert_eq!((node.passing_writes(), node.is_awaited()), (1000, true));
+        tokio::time::advance(patience(&node.settings)).await;
         assert_eq!((node.passing_writes(), node.is_awaited()), (1000, false));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_new_leader_awaits_the_nodes_that_it_has_yet_to_hear() {
+        let node = Laggard::default();
+        assert!(node.is_awaited());
+        tokio::time::advance(patience(&node.settings)).await;
+        assert!(!node.is_awaited());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_keeps_restarting_is_given_up() {
+        let mut node = Laggard::default();
+        for restarts in 0..=MAX_RESTARTS {
+            node.received_bytes = 0;
+            node.receives(5, 60, 2000).await;
+            assert_eq!(node.is_awaited(), restarts < MAX_RESTARTS);
+        }
     }
 }

@@ -28,7 +28,6 @@ use silt_core::{Error, Result};
 use silt_host::rpc::Routes;
 use tokio::time::{Instant, sleep, timeout};
 
-use self::admission::SLOW_HEAVY_FROM;
 use self::flow_control::{FlowControl, ReplicaLag};
 use self::intake::Intake;
 use self::members::Members;
@@ -60,7 +59,7 @@ impl Leadership {
             term,
             reads: Rounds::default(),
             members: Mutex::new(Members::new()),
-            flow: Mutex::default(),
+            flow: Mutex::new(FlowControl::new()),
             staging_leases: Mutex::default(),
             intake: Intake::new(),
         }
@@ -181,9 +180,8 @@ impl LeaderContext {
         let log_pressure = pressure.log_bytes.fraction_with(wanted).max(pressure.log_entries.fraction_with(0));
         let (members, complete) = self.leadership.members.lock().reports(&catalog);
         let oldest_pin = members.iter().filter_map(|report| report.oldest_pinned).min();
-        // Checkpoints stop waiting for a slow delta node once the log is filling up.
         let flow = self.leadership.flow.lock();
-        let awaited = flow.awaited(&self.node.settings).filter(|_| log_pressure < SLOW_HEAVY_FROM);
+        let awaited = flow.awaited(catalog.members_with(Role::Delta).map(|member| &member.name), &self.node.settings);
         Reports {
             members,
             oldest_pin,
@@ -193,7 +191,8 @@ impl LeaderContext {
             delta_pressure,
             log_pressure,
             untruncated_bytes,
-            awaited,
+            read_through: awaited.map(|awaited| awaited.read_through),
+            needs_after: awaited.map(|awaited| awaited.needs_after),
             lagging: flow.lagging(),
             given_up: flow.given_up(),
         }
@@ -219,7 +218,13 @@ impl LeaderContext {
             let position = {
                 let applied = self.node.applier.applied();
                 let lag_bytes = applied.history.totals_after(progress.read_through).cost_bytes;
-                ReplicaLag { end: applied.state().lsn(), lag_bytes, written_bytes: applied.history.totals().cost_bytes }
+                let written_bytes = applied.history.totals().cost_bytes;
+                ReplicaLag {
+                    end: applied.state().lsn(),
+                    lag_bytes,
+                    written_bytes,
+                    is_up: member.state == MemberState::Up,
+                }
             };
             self.leadership.flow.lock().hear(&member.name, progress, position, &self.node.settings);
         }
