@@ -98,7 +98,7 @@ impl RequestSender {
         }
     }
 
-    pub async fn send<T, F>(&self, request: StoreRequest, attempt: impl Fn() -> F) -> Result<T>
+    pub async fn send<T, F>(&self, mut request: StoreRequest, attempt: impl Fn() -> F) -> Result<T>
     where
         F: Future<Output = Result<T, AttemptFailure>>,
     {
@@ -110,6 +110,7 @@ impl RequestSender {
         } else {
             None
         };
+        request.hedged &= !window.is_congested();
         let mut last_failure = String::from("no reply");
         let keep_trying = async {
             let mut backoff = FIRST_BACKOFF;

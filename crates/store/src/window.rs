@@ -14,6 +14,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 
 const SLOW_TRANSFER: Duration = Duration::from_secs(1);
+const CONGESTION_REMEMBERED: Duration = Duration::from_secs(10);
 /// A transfer that is larger than this is charged only this much, so that it always fits.
 const MIN_WINDOW_KIB: usize = 8 << 10;
 const MAX_WINDOW_KIB: usize = 512 << 10;
@@ -21,10 +22,11 @@ const MAX_WINDOW_KIB: usize = 512 << 10;
 pub(crate) struct TransferWindow {
     free_kib: Semaphore,
     size_kib: Mutex<usize>,
+    last_slow: Mutex<Option<Instant>>,
 }
 
 /// Room for one transfer, which ends when this is dropped.
-pub(crate) struct Transfer<'a> {
+pub(crate) struct WindowRoom<'a> {
     window: &'a TransferWindow,
     room: SemaphorePermit<'a>,
     began: Instant,
@@ -32,24 +34,35 @@ pub(crate) struct Transfer<'a> {
 
 impl TransferWindow {
     pub fn new() -> Self {
-        Self { free_kib: Semaphore::new(MIN_WINDOW_KIB), size_kib: Mutex::new(MIN_WINDOW_KIB) }
+        Self {
+            free_kib: Semaphore::new(MIN_WINDOW_KIB),
+            size_kib: Mutex::new(MIN_WINDOW_KIB),
+            last_slow: Mutex::new(None),
+        }
     }
 
-    pub async fn enter(&self, size_bytes: u64) -> Transfer<'_> {
+    /// Whether transfers are slow even with the window at its smallest. A hedge would then only take from the link.
+    pub fn is_congested(&self) -> bool {
+        let is_smallest = *self.size_kib.lock() == MIN_WINDOW_KIB;
+        is_smallest && self.last_slow.lock().is_some_and(|at| at.elapsed() < CONGESTION_REMEMBERED)
+    }
+
+    pub async fn enter(&self, size_bytes: u64) -> WindowRoom<'_> {
         let kib = size_bytes.div_ceil(1 << 10).min(MIN_WINDOW_KIB as u64) as u32;
         let room = self.free_kib.acquire_many(kib).await.expect("it is never closed");
-        Transfer { window: self, room, began: Instant::now() }
+        WindowRoom { window: self, room, began: Instant::now() }
     }
 }
 
-impl Drop for Transfer<'_> {
+impl Drop for WindowRoom<'_> {
     fn drop(&mut self) {
-        let TransferWindow { free_kib, size_kib } = self.window;
+        let TransferWindow { free_kib, size_kib, last_slow } = self.window;
         let mut size_kib = size_kib.lock();
         if self.began.elapsed() >= SLOW_TRANSFER {
             let lost_kib = self.room.num_permits().min(*size_kib - MIN_WINDOW_KIB);
             self.room.split(lost_kib).expect("it holds at least that much").forget();
             *size_kib -= lost_kib;
+            *last_slow.lock() = Some(Instant::now());
         } else if free_kib.available_permits() < *size_kib / 2 {
             let gained_kib = self.room.num_permits().min(MAX_WINDOW_KIB - *size_kib);
             free_kib.add_permits(gained_kib);

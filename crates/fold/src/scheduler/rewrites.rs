@@ -15,6 +15,7 @@ use silt_core::catalog::{Catalog, Job, MemberState, Role};
 use silt_core::{Error, JobId, Lsn, NodeName, Result, TabletId, UnixMillis};
 use silt_log::{Maintenance, Reports, Snapshot};
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::active_set::ActiveSet;
@@ -76,6 +77,7 @@ struct RunningJob {
     order: JobOrder,
     begun: Lsn,
     since: Instant,
+    cancelled: CancellationToken,
 }
 
 impl Rewrites<'_> {
@@ -100,10 +102,12 @@ impl Rewrites<'_> {
         let wanted = wanted.filter(|_| self.folded_through < wanted);
         let now = host.clock.now();
         let budgets = reports.members.iter().filter_map(|report| Some(report.delta.as_ref()?.budget_bytes));
+        let runners = runners(catalog, &reports);
+        self.end_jobs_of_lagging_runners(&runners, &reports);
         let planner = JobPlanner {
             catalog,
             plan_stats: &known.iter().map(|&id| (id, self.monitors[&id].plan_stats(now, wanted, settings))).collect(),
-            runners: &runners(catalog, &reports),
+            runners: &runners,
             running: &self.running.values().map(|running| &running.order).collect_vec(),
             pressure: reports.delta_pressure,
             budget_bytes: budgets.min().unwrap_or(u64::MAX),
@@ -247,16 +251,30 @@ impl Rewrites<'_> {
             let Some(monitor) = self.monitors.get_mut(&order.plan.tablet) else { continue };
             let allowed = monitor.job_began(&order, &self.context.settings);
             let address = catalog.members[&order.plan.runner].rpc.clone();
-            let call =
-                AbortOnDropHandle::new(tokio::spawn(call(self.context.clone(), address, job, order.clone(), allowed)));
+            let cancelled = CancellationToken::new();
+            let call = call(self.context.clone(), address, job, order.clone(), allowed);
+            let call = cancelled.clone().run_until_cancelled_owned(call);
+            let call = call.map(|ended| ended.unwrap_or_else(|| Err(Error::retry("its runner lags behind the log"))));
+            let call = AbortOnDropHandle::new(tokio::spawn(call));
             self.calls.push(call.map(move |ended| (job, ended.map_err(Error::internal).flatten())).boxed());
-            self.running.insert(job, RunningJob { order, begun: accepted.lsn, since: Instant::now() });
+            self.running.insert(job, RunningJob { order, begun: accepted.lsn, since: Instant::now(), cancelled });
         }
         Ok(())
     }
 
+    /// A job on a slow link may take many minutes, and it holds the horizon back for every node meanwhile.
+    fn end_jobs_of_lagging_runners(&self, runners: &[NodeName], reports: &Reports) {
+        for running in self.running.values() {
+            let runner = &running.order.plan.runner;
+            let is_spared = reports.lagging.contains(runner) && !runners.contains(runner);
+            if is_spared && running.since.elapsed() >= self.context.settings.job_timeout {
+                running.cancelled.cancel();
+            }
+        }
+    }
+
     fn end(&mut self, job: JobId, outcome: Result<()>) {
-        let Some(RunningJob { order, begun, since }) = self.running.remove(&job) else { return };
+        let Some(RunningJob { order, begun, since, .. }) = self.running.remove(&job) else { return };
         let JobOrder { plan, reason, input_bytes, .. } = &order;
         let kind = if plan.folds_delta { "fold" } else { "compaction" };
         let took = since.elapsed();
