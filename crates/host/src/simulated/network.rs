@@ -30,6 +30,7 @@ struct NetworkState {
     extra_delays: BTreeMap<String, Duration>,
     limited_links: BTreeMap<String, Arc<LimitedLink>>,
     loss: f64,
+    pair_delays: BTreeMap<(String, String), Duration>,
     replied_bytes: BTreeMap<String, u64>,
 }
 
@@ -59,6 +60,7 @@ impl MemoryNetwork {
             extra_delays,
             limited_links,
             loss: 0.0,
+            pair_delays: BTreeMap::new(),
             replied_bytes: BTreeMap::new(),
         })))
     }
@@ -109,6 +111,11 @@ impl MemoryNetwork {
         self.0.lock().extra_delays.insert(address.to_owned(), delay);
     }
 
+    /// Each message from `from` to `to` takes this much longer.
+    pub fn set_delay_between(&self, from: &str, to: &str, delay: Duration) {
+        self.0.lock().pair_delays.insert((from.to_owned(), to.to_owned()), delay);
+    }
+
     /// The replies that `address` receives on the bulk lane share this bandwidth.
     pub fn set_bandwidth(&self, address: &str, bytes_per_second: u64) {
         let link = LimitedLink { bytes_per_second, in_use: <_>::default() };
@@ -137,10 +144,8 @@ impl MemoryNetwork {
         let (delay, lost) = {
             let state = self.0.lock();
             let fraction = || state.random.next_u64() as f64 / u64::MAX as f64;
-            (
-                state.max_delay.mul_f64(fraction()) + state.extra_delays.get(to).copied().unwrap_or_default(),
-                fraction() < state.loss,
-            )
+            let extra = [state.extra_delays.get(to), state.pair_delays.get(&(from.to_owned(), to.to_owned()))];
+            (state.max_delay.mul_f64(fraction()) + extra.into_iter().flatten().sum(), fraction() < state.loss)
         };
         if !delay.is_zero() {
             tokio::time::sleep(delay).await;

@@ -27,10 +27,22 @@ const MAX_EXTRA_WAIT: Duration = Duration::from_secs(30);
 const RATE_PERIOD: Duration = Duration::from_secs(1);
 /// A reader stays with the followers for this long after it last had a reason to.
 const STAY: Duration = Duration::from_secs(2);
+/// A follower is too slow if the backlog has grown after reading from it for this long.
+const TRIAL: Duration = Duration::from_millis(500);
 
 pub(super) struct FeedReader {
     link: Arc<LeaderLink>,
     load: Mutex<FeedLoad>,
+    trial: Mutex<Option<Trial>>,
+}
+
+/// An unbroken run of full pages from one follower.
+struct Trial {
+    follower: String,
+    began: Instant,
+    /// How many entries the reader was behind when it began.
+    backlog: u64,
+    pages: u32,
 }
 
 /// A request in flight for the page after an LSN.
@@ -84,7 +96,7 @@ impl FeedReader {
             extra_wait: Duration::ZERO,
             full_page_time: Duration::ZERO,
         };
-        Self { link, load: Mutex::new(load) }
+        Self { link, load: Mutex::new(load), trial: Mutex::default() }
     }
 
     async fn read(&self, after: Lsn) -> Result<Feed> {
@@ -132,13 +144,30 @@ impl FeedReader {
         let wait = POLL_WAIT + 2 * full_page_time;
         let page = self.link.host.rpc.call(&follower, &Follow { after }, wait).await.ok().flatten();
         match &page {
-            Some(page) => self.link.routing.lock().hear(&follower, page.committed),
+            Some(page) => {
+                self.link.routing.lock().hear(&follower, page.committed);
+                self.judge_speed(follower, page.committed.0.saturating_sub(page.through.0));
+            }
             None => {
                 self.link.routing.lock().avoid(&follower);
                 self.load.lock().last_failure = Some(Instant::now());
             }
         }
         page
+    }
+
+    fn judge_speed(&self, follower: String, backlog: u64) {
+        let mut slot = self.trial.lock();
+        slot.take_if(|trial| backlog == 0 || trial.follower != follower);
+        match &mut *slot {
+            None => *slot = (backlog > 0).then(|| Trial { follower, began: Instant::now(), backlog, pages: 0 }),
+            Some(trial) => trial.pages += 1,
+        }
+        if let Some(trial) = slot.take_if(|trial| trial.began.elapsed() >= TRIAL)
+            && backlog > trial.backlog
+        {
+            self.link.routing.lock().note_slow(&trial.follower, trial.began.elapsed() / trial.pages);
+        }
     }
 
     /// Another node stands in for the leader while that is out of touch.

@@ -4,8 +4,9 @@
 //! grows with the number of nodes, which is the feed and the catalog's edits, is spread over the followers.
 //!
 //! Commits wait only for the quicker follower, so the other may be far behind. A client measures that in time: a node's
-//! *lag* is how long the client had already known of a later LSN when the node answered. No answer depends on any of
-//! this, because a log node sends only what is committed.
+//! *lag* is how long the client had already known of a later LSN when the node answered. The connection to a follower
+//! may also be too slow for the feed, which the feed's reader reports. No answer depends on any of this,
+//! because a log node sends only what is committed.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -19,6 +20,8 @@ use crate::settings::POLL_WAIT;
 pub(super) const SILENCE: Duration = POLL_WAIT.saturating_mul(3);
 /// How long a node's failure, or its worst lag, counts against it.
 const REMEMBERED: Duration = Duration::from_secs(5);
+/// How long a connection counts as slow. Trying it again makes the reader fall behind for a moment.
+const SLOW_REMEMBERED: Duration = Duration::from_secs(60);
 /// A client leaves its own follower for one whose lag is less by this much.
 const LAG_MARGIN: Duration = Duration::from_millis(50);
 /// A follower that lags by this much is not used, even if the leader must take its place. The limit is generous, since
@@ -31,6 +34,8 @@ pub(super) struct Routing {
     /// The nodes whose last poll was answered, by address.
     in_touch: BTreeMap<String, Contact>,
     failed: BTreeMap<String, Instant>,
+    /// The followers from which the feed's reader has lost ground: when, and how long a full page took.
+    slow: BTreeMap<String, (Instant, Duration)>,
     /// When this client first heard of some LSNs. Both rise, and it reaches back just past `MAX_LAG`.
     sightings: VecDeque<(Instant, Lsn)>,
     /// Clients with consecutive ranks prefer different followers.
@@ -46,7 +51,8 @@ struct Contact {
 
 impl Routing {
     pub fn new(rank: usize) -> Self {
-        Self { in_touch: BTreeMap::new(), failed: BTreeMap::new(), sightings: VecDeque::new(), rank }
+        let (in_touch, failed, slow, sightings) = Default::default();
+        Self { in_touch, failed, slow, sightings, rank }
     }
 
     /// Notes that a node has just answered, and how far it had applied the log.
@@ -77,6 +83,12 @@ impl Routing {
         self.failed.insert(address.to_owned(), Instant::now());
     }
 
+    /// For a while, a follower is preferred that has not been found slow, or that sent its pages sooner.
+    pub fn note_slow(&mut self, address: &str, page_time: Duration) {
+        self.slow.retain(|_, (at, _)| at.elapsed() < SLOW_REMEMBERED);
+        self.slow.insert(address.to_owned(), (Instant::now(), page_time));
+    }
+
     pub fn last_answer(&self, address: &str) -> Option<Instant> {
         self.in_touch.get(address).map(|contact| contact.answered)
     }
@@ -90,9 +102,17 @@ impl Routing {
         let has_failed = |address: &str| self.failed.get(address).is_some_and(|at| at.elapsed() < REMEMBERED);
         let usable = self.others(leader).filter(|(address, contact)| contact.lag.0 < MAX_LAG && !has_failed(address));
         let mut usable: Vec<_> = usable.map(|(address, contact)| (address, contact.lag.0)).collect();
+        let quickest = usable.iter().map(|(address, _)| self.slow_page_time(address)).min()?;
+        usable.retain(|(address, _)| self.slow_page_time(address) <= quickest * 3 / 2);
         let least = usable.iter().map(|&(_, lag)| lag).min()?;
         usable.retain(|&(_, lag)| lag <= least + LAG_MARGIN);
         Some(usable[self.rank % usable.len()].0)
+    }
+
+    /// Zero unless the follower has lately been found slow.
+    fn slow_page_time(&self, address: &str) -> Duration {
+        let recent = self.slow.get(address).filter(|(at, _)| at.elapsed() < SLOW_REMEMBERED);
+        recent.map_or(Duration::ZERO, |&(_, page_time)| page_time)
     }
 
     /// If the leader is out of touch, the node with the longest log among the others.

@@ -79,6 +79,24 @@ async fn a_heavy_feed_is_shared_by_the_followers_that_keep_up() {
     assert!(10 * (leader + slow) < other, "{leader}, {slow}, {other}");
 }
 
+/// The delay is too short to count as lag, but it lets only two thirds of the pages through.
+#[tokio::test(start_paused = true)]
+async fn a_reader_leaves_a_follower_whose_connection_cannot_carry_the_feed() {
+    let settings = LogSettings { leader_feed_bytes_per_second: 0, message_bytes: 1, ..LogSettings::default() };
+    let (cluster, writer) = Cluster::start(3, settings).await;
+    let readers = join_all((0..2).map(|number| join(&cluster, format!("delta-{number}"), Role::Delta))).await;
+    let [_, slow, _] = cluster.roles().await;
+    for reader in ["delta-0", "delta-1"] {
+        cluster.world.network.set_delay_between(&cluster.addresses[slow], reader, Duration::from_millis(27));
+    }
+    sleep(secs(1)).await;
+    stream(&writer, &readers).await;
+    replied_bytes(&cluster).await;
+    timeout(Duration::from_millis(5500), stream(&writer, &readers)).await.expect("a reader fell behind");
+    let [leader, slow, other] = replied_bytes(&cluster).await;
+    assert!(10 * (leader + slow) < other, "{leader}, {slow}, {other}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_fleet_gets_one_copy_each_of_the_catalog_and_its_edits_from_the_followers() {
     const NODES: u64 = 40;
