@@ -22,12 +22,28 @@ class PostgreSQL:
         self.connection = psycopg.connect(host=host, port=port, user="silt", dbname="silt", autocommit=True)
         self.run("DROP SCHEMA IF EXISTS public, silt CASCADE; CREATE SCHEMA public")
         self.run("SET search_path = public; SET TIME ZONE 'UTC'")
+        # PostgreSQL stores a whole series before it gives the first row, which for one test would fill the disk.
+        self.run("SET temp_file_limit = '100MB'")
 
     def run(self, sql):
         try:
             return self.connection.execute(sql, prepare=False)
         except psycopg.Error as error:
             raise Refusal(error) from None
+
+    def outcome(self, sql):
+        """Runs a statement, and returns the header that an .slt file would give it."""
+        first, _, data = sql.partition("\n")
+        try:
+            with self.connection.cursor() as cursor:
+                if "FROM STDIN" in first:
+                    with cursor.copy(first) as copy:
+                        copy.write(data + "\n")
+                else:
+                    cursor.execute(sql, prepare=False)
+                return f"statement count {max(cursor.rowcount, 0)}"
+        except psycopg.Error as error:
+            return f"statement error ({error.sqlstate})"
 
     def rows(self, sql):
         if sql.startswith("COPY"):

@@ -12,7 +12,7 @@ through `Replay`. A query that a judge cannot be held to has a comment that says
 A mark on a query that does agree is an error too.
 
 A file that says that all its records are PostgreSQL's is held to PostgreSQL alone, and more strictly: every statement is
-sent as it is written, and must give the same count or the same SQLSTATE.
+sent as it is written, and must give the same count or the same SQLSTATE, unless it is marked.
 """
 
 import argparse
@@ -77,24 +77,28 @@ def objection(record, judge):
     return None if not fails and len(written) == len(found) and all(map(is_same, written, found)) else str(rows)
 
 
-def exact_verdicts(path, judge):
-    for record in records(path):
-        try:
-            if record.header.startswith("query"):
-                found = objection(record, judge)
-            else:
-                count = judge.run(record.sql).rowcount
-                found = None if record.header in ("statement ok", f"statement count {count}") else f"a count of {count}"
-        except Refusal as refusal:
-            found = None if record.header == f"statement error ({refusal.args[0].sqlstate})" else str(refusal)
-        if found is not None:
-            print(f"{record.place}: {record.sql}\n  written: {record.rows or record.header}\n  found:   {found}\n")
-        yield "agree" if found is None else "wrong"
+def exact_objection(record, judge):
+    """What PostgreSQL made of a statement or a query, if it is not what is written."""
+    if record.header.startswith("query"):
+        return objection(record, judge)
+    found = judge.outcome(record.sql)
+    is_ok = record.header == "statement ok" and found.startswith("statement count")
+    return None if is_ok or record.header == found else found
+
+
+def verdict(record, found, judge):
+    is_marked = type(judge).__name__ in record.differing
+    if (found is not None) == is_marked:
+        return "marked" if is_marked else "agree"
+    print(f"{record.place}: {record.sql}\n  written: {record.rows or record.header}")
+    print(f"  found:   {found or 'the same, though it is marked'}\n")
+    return "wrong"
 
 
 def verdicts(path, judge):
     if IS_EXACT in path.read_text():
-        yield from exact_verdicts(path, judge) if isinstance(judge, PostgreSQL) else ()
+        if isinstance(judge, PostgreSQL):
+            yield from (verdict(record, exact_objection(record, judge), judge) for record in records(path))
         return
     replay = Replay(judge)
     for record in in_commit_order(records(path)):
@@ -103,13 +107,7 @@ def verdicts(path, judge):
             with contextlib.suppress(Refusal):
                 replay.write(record.sql)
         elif IS_JUDGED.match(f"{record.header} {record.sql}"):
-            found, is_marked = objection(record, judge), type(judge).__name__ in record.differing
-            if (found is not None) == is_marked:
-                yield "marked" if is_marked else "agree"
-            else:
-                print(f"{record.place}: {record.sql}\n  written: {record.rows or record.header}")
-                print(f"  found:   {found or 'the same, though it is marked'}\n")
-                yield "wrong"
+            yield verdict(record, objection(record, judge), judge)
 
 
 def main():

@@ -47,6 +47,10 @@ id! {
     ColumnId(u32)
 }
 id! {
+    /// A sequence within its table. It is drawn at random, so that a transaction can use one that it has yet to commit.
+    SequenceId(u64)
+}
+id! {
     /// Counts a table's `ALTER`s.
     SchemaVersion(u32)
 }

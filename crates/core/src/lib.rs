@@ -6,6 +6,7 @@
 pub mod access;
 pub mod catalog;
 pub mod change;
+pub mod column_type;
 pub mod envelope;
 pub mod error;
 pub mod ids;
@@ -14,18 +15,21 @@ pub mod names;
 pub mod object;
 pub mod row;
 pub mod schema;
+pub mod sequence;
 pub mod settings;
 pub mod value;
 pub mod varint;
 pub mod version;
 
+pub use column_type::{ColumnType, ItemType};
 pub use error::{Error, ErrorKind, Result};
 pub use ids::{
-    ChunkId, ColumnId, Epoch, FileId, JobId, Lsn, NodeName, PartId, Position, SchemaVersion, TableId, TabletId,
-    UnixMillis,
+    ChunkId, ColumnId, Epoch, FileId, JobId, Lsn, NodeName, PartId, Position, SchemaVersion, SequenceId, TableId,
+    TabletId, UnixMillis,
 };
 pub use key::{HashRange, KeyHash};
 pub use names::RelationName;
 pub use object::{Extent, ObjectName};
-pub use schema::{Column, ColumnDefault, ColumnType, HIDDEN_KEY, Schema};
+pub use schema::{Column, ColumnDefault, Constraint, ConstraintKind, HIDDEN_KEY, Schema};
+pub use sequence::{Sequence, SequenceKind};
 pub use value::{Class, Datum, Value};

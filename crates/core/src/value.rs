@@ -11,13 +11,14 @@ use serde::{Deserialize, Serialize};
 /// The physical representation of a column type.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Class {
-    /// Integers; booleans as 0 and 1; dates in days and timestamps in microseconds, both since 1970.
+    /// Integers; booleans as 0 and 1; dates in days and timestamps in microseconds, both since 1970; times of
+    /// day in nanoseconds.
     Int,
     /// A `REAL` is held as the double that equals it.
     Float,
     /// Unscaled: the column's type has the scale.
     Decimal,
-    /// Text and JSON as UTF-8, `BYTEA`, and a UUID's 16 bytes.
+    /// Text and JSON as UTF-8, `BYTEA`, a UUID's 16 bytes, and the encodings of intervals and arrays.
     Bytes,
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Checkpoint, Edit, HeatMap, Job, JobOutput, Member, Rosters};
-use silt_core::{FileId, HashRange, JobId, Lsn, NodeName, TabletId};
+use silt_core::{FileId, HashRange, JobId, Lsn, NodeName, SequenceId, TableId, TabletId};
 use silt_host::rpc::Request;
 
 use crate::StagingId;
@@ -74,6 +74,12 @@ pub enum Maintenance {
     AddHeat(HeatMap),
     /// Drops these temporary schemas and their tables, because their sessions are over. Other names are passed over.
     DropTemporarySchemas(Vec<String>),
+    /// Reserves the next `count` values of a sequence for the proposer.
+    ReserveValues {
+        table: TableId,
+        sequence: SequenceId,
+        count: u32,
+    },
 }
 
 impl Maintenance {

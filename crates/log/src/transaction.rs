@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use silt_core::access::{Privileges, RoleId};
 use silt_core::change::{Batch, KeyHashes};
-use silt_core::{Error, Lsn, TableId};
+use silt_core::{Error, Lsn, SequenceId, TableId};
 
 use crate::{CommitDelay, Ddl};
 
@@ -56,6 +56,13 @@ pub enum Op<B = Batch> {
     ActAs {
         role: RoleId,
         needs: Vec<(TableId, Privileges)>,
+    },
+    /// Reserves the first `count` values of a sequence that this transaction has created, and has used. It comes after the
+    /// DDL, and does nothing if the sequence is gone again.
+    UsedValues {
+        table: TableId,
+        sequence: SequenceId,
+        count: u64,
     },
 }
 

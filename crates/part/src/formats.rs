@@ -82,7 +82,8 @@ fn base_files() {
     use ColumnType::*;
     let decimals = [1, 9, 18, 38].map(|precision| Numeric { precision, scale: 1 });
     let others = [Boolean, SmallInt, Int, BigInt, Real, Double, Text, Bytea, Uuid, Date, Timestamp, TimestampTz];
-    let types = [&decimals[..], &others, &[Varchar { max_chars: Some(5) }, Json, Jsonb]].concat();
+    let types =
+        [&decimals[..], &others, &[Varchar { max_chars: Some(5) }, Json, Jsonb, Time, Interval, Int.array()]].concat();
     let mut record = Record::stored("base-file")
         .envelope::<file::TableOfContents>(file::CONTENTS)
         .constant("contents-key", file::CONTENTS_KEY)
@@ -91,10 +92,7 @@ fn base_files() {
         let written = FileWriter::new(&Schema::new(&[("column", ty)], 1)).unwrap().finish().unwrap();
         let footer = ParquetMetaDataReader::new().parse_and_finish(&written.bytes).unwrap();
         let mut schema = Vec::new();
-        parquet::schema::printer::print_schema(
-            &mut schema,
-            footer.file_metadata().schema_descr().column(0).self_type(),
-        );
+        parquet::schema::printer::print_schema(&mut schema, footer.file_metadata().schema_descr().get_column_root(0));
         record = record.constant(&ty.to_string().replace([' ', ','], "_"), String::from_utf8(schema).unwrap());
     }
     record.check();

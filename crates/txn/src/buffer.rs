@@ -76,6 +76,13 @@ impl KeySet {
     pub fn contains(&self, key: &[u8]) -> bool {
         self.keys.contains(key)
     }
+
+    /// The keys that `other` lacks, in order.
+    pub fn without<'a>(&'a self, other: &'a Self) -> Vec<&'a [u8]> {
+        let mut keys = Vec::from_iter(self.keys.difference(&other.keys).map(|key| &**key));
+        keys.sort_unstable();
+        keys
+    }
 }
 
 /// One transaction's space. It only grows.

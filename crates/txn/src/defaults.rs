@@ -7,13 +7,14 @@ use std::borrow::Cow;
 
 use datafusion::sql::sqlparser::ast::Expr;
 use futures::TryStreamExt;
-use silt_core::{Column, ColumnDefault, Result, Value};
+use silt_core::{Column, ColumnDefault, Error, Result, SequenceKind, Value};
+use silt_query::Overriding;
 
 use crate::table_write::TableWrite;
 use crate::values::assign::{self, OutputColumn};
 use crate::values::hidden_keys::HiddenKeys;
 use crate::values::literal::Bindings;
-use crate::values::rows::RowWriter;
+use crate::values::rows::{RowWriter, Supply};
 use crate::values::syntax;
 use crate::workspace::Workspace;
 
@@ -31,8 +32,15 @@ pub(crate) async fn refill(
         workspace.keep(write, writer.take_batch()).await?;
         tokio::task::yield_now().await;
     }
-    if writer.lacks_hidden_keys() {
-        writer.hidden_keys = Some(HiddenKeys::new(&workspace.resources().host));
+    for generator in writer.generators.iter_mut().filter(|generator| generator.needs_supply()) {
+        generator.supply = Some(match writer.table.schema.columns[generator.column].sequence() {
+            Some(sequence) => {
+                // A statement borrows as many as it has used, so what it cannot give back is less than it wrote.
+                let wanted = writer.rows_ended.clamp(1, MAX_DRAW);
+                Supply::Sequence(Box::pin(workspace.borrow_values(writer.table.id, sequence, wanted)).await?)
+            }
+            None => Supply::HiddenKeys(HiddenKeys::new(&workspace.resources().host)),
+        });
     }
     let count = (4 * writer.rows_ended).clamp(16, MAX_DRAW);
     for (column, values) in writer.drawn.iter_mut().filter(|(_, values)| values.is_empty()) {
@@ -51,6 +59,7 @@ pub(crate) async fn draw_defaults(
     let expr = match assigned(&default, column, bindings)? {
         Assigned::Value(value) => return Ok(vec![value; count as usize]),
         Assigned::Expression(expr) => expr.into_owned(),
+        Assigned::Generated => return Err(Error::internal("a sequence's values are borrowed, not drawn")),
     };
     let mut series = syntax::query(&format!("SELECT 1 FROM generate_series(1, {count})"))?;
     let query = syntax::select(vec![expr], syntax::select_of(&mut series).from.split_off(0), None);
@@ -71,13 +80,39 @@ pub(crate) async fn draw_defaults(
 pub(crate) enum Assigned<'a> {
     Value(Value),
     Expression(Cow<'a, Expr>),
+    /// The next value of the column's sequence.
+    Generated,
 }
 
 pub(crate) fn assigned<'a>(expr: &'a Expr, column: &Column, bindings: &Bindings) -> Result<Assigned<'a>> {
     let expr = match &column.default {
         _ if !syntax::is_default_keyword(expr) => Cow::Borrowed(expr),
         ColumnDefault::Constant(value) => return Ok(Assigned::Value(value.clone())),
+        ColumnDefault::Sequence(_) => return Ok(Assigned::Generated),
         ColumnDefault::Expression(sql) => Cow::Owned(syntax::expression(sql)?),
     };
     Ok(bindings.literal(&expr, column.ty)?.map_or(Assigned::Expression(expr), Assigned::Value))
+}
+
+/// Whether an `INSERT` ignores the value that it gives to a column, in favour of the column's sequence. It fails if the
+/// column may not be given one.
+pub(crate) fn is_overridden(column: &Column, overriding: Overriding) -> Result<bool> {
+    match (column.sequence().map(|sequence| sequence.kind), overriding) {
+        (Some(SequenceKind::Always), Overriding::Nothing) => Err(syntax::generated_always(column)),
+        (Some(SequenceKind::Always | SequenceKind::ByDefault), Overriding::UserValue) => Ok(true),
+        _ => Ok(false),
+    }
+}
+
+/// What an `INSERT` puts in a column, given this expression for it.
+pub(crate) fn inserted<'a>(
+    expr: &'a Expr,
+    column: &Column,
+    overriding: Overriding,
+    bindings: &Bindings,
+) -> Result<Assigned<'a>> {
+    if !syntax::is_default_keyword(expr) && is_overridden(column, overriding)? {
+        return Ok(Assigned::Generated);
+    }
+    assigned(expr, column, bindings)
 }

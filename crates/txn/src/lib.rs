@@ -18,9 +18,11 @@ mod commit;
 mod convert;
 mod ddl;
 mod defaults;
+mod generated_keys;
 mod overlay;
 mod partial_update;
 mod resources;
+mod sequences;
 mod sql;
 mod table_write;
 mod table_writer;
@@ -41,6 +43,7 @@ use silt_query::Engine;
 use self::buffer::Budgets;
 pub use self::ddl::access::verifier_of;
 use self::resources::Resources;
+use self::sequences::NodeSequences;
 pub use self::sql::{CopyFormat, CopyHeader, CopyIn, CopyOptions, Done, Returned, SqlWriter};
 pub use self::table_writer::WriteMode;
 pub use self::transaction::Transaction;
@@ -77,7 +80,13 @@ pub struct TransactionManager(Arc<Resources>);
 
 impl TransactionManager {
     pub fn new(engine: Engine, host: Host, settings: TxnSettings) -> Self {
-        Self(Arc::new(Resources { engine, host, budgets: Budgets::new(&settings), settings }))
+        Self(Arc::new(Resources {
+            engine,
+            host,
+            sequences: NodeSequences::new(),
+            budgets: Budgets::new(&settings),
+            settings,
+        }))
     }
 
     /// Begins a transaction that has the rights of `role`. It costs nothing until the first statement.

@@ -50,6 +50,8 @@ pub(crate) enum ConflictRepair {
     Redo,
     /// The statement moved keys, so its rows cannot be redone one by one.
     StartOver,
+    /// These keys were generated, so fail if they now have rows. Any other change is a plain upsert.
+    RequireAbsent(Arc<KeySelection>),
 }
 
 impl ConflictRepair {

@@ -13,7 +13,7 @@ use crate::values::literal::Bindings;
 use crate::values::rows::RowWriter;
 use crate::values::{assign, syntax};
 use crate::workspace::Workspace;
-use crate::{convert, partial_update};
+use crate::{convert, generated_keys, partial_update};
 
 /// What a row does to its key. It must always have the key's columns, and the version column if there is one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,6 +78,15 @@ impl<'a> TableWriter<'a> {
         };
         workspace.authorize(&table, needed).await?;
         let schema = &table.schema;
+        let generates_key = |index: usize| {
+            schema.columns[index].sequence().is_some()
+                && schema.key.contains(&schema.columns[index].id)
+                && !columns.contains(&index)
+        };
+        syntax::refuse(
+            mode == WriteMode::PartialUpdate && (0..schema.columns.len()).any(generates_key),
+            "a partial update of a generated key",
+        )?;
         let named = partial_update::named_columns(schema, |index| columns.contains(&index));
         let is_missing = |&index: &usize| {
             mode == WriteMode::PartialUpdate
@@ -128,6 +137,7 @@ impl<'a> TableWriter<'a> {
     /// Returns the number of rows.
     pub async fn finish(mut self) -> Result<u64> {
         self.workspace.keep(&mut self.write, self.rows.take_batch()).await?;
+        generated_keys::require_new(self.workspace, &mut self.rows, &mut self.write).await?;
         if self.mode == WriteMode::PartialUpdate {
             let missing = self.missing.first().map(|&index| self.write.table.schema.columns[index].id);
             let steps = self.workspace.writes().len();

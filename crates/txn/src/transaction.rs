@@ -88,6 +88,10 @@ impl Transaction {
     /// be made `NOT NULL` is found by its name and searched for nulls, after the other alterations.
     pub async fn apply_ddl(&mut self, mut ddl: Ddl) -> Result<bool> {
         syntax::refuse(matches!(ddl, Ddl::RewriteView { .. }), "rewriting a view other than by altering its table")?;
+        syntax::refuse(
+            matches!(ddl, Ddl::AlterTable { .. }) && ddl.empties_table(),
+            "changing the key other than by SQL",
+        )?;
         let bindings = self.workspace.begin_statement(&[], &Arc::default());
         let mut not_null = Vec::new();
         if let Ddl::AlterTable { alterations, .. } = &mut ddl {

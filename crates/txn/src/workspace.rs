@@ -12,7 +12,7 @@ use futures::future::BoxFuture;
 use silt_core::access::{Privileges, RoleId};
 use silt_core::catalog::{Catalog, SearchPath, Table, TemporarySchema};
 use silt_core::change::Batch;
-use silt_core::{Error, ErrorKind, Result, TableId};
+use silt_core::{Error, ErrorKind, Result, Sequence, TableId};
 use silt_host::Reservation;
 use silt_log::{CommitDelay, Ddl, NamingDdl, Op, ReadSet, ReadSetKind, Snapshot};
 use silt_query::{QueryScope, QuerySettings, RowStream};
@@ -23,6 +23,7 @@ use silt_sql::walk::Tree;
 use crate::catalog_view::CatalogView;
 use crate::overlay::{self, Overlay};
 use crate::resources::Resources;
+use crate::sequences::{BorrowedValues, PrivateSequences};
 use crate::table_write::{KeySelection, TableWrite};
 use crate::values::literal::Bindings;
 use crate::write_set::{Savepoint, WriteSet, WriteStep};
@@ -46,6 +47,7 @@ pub(crate) struct Workspace {
     is_lone: bool,
     redo: Option<Arc<dyn Redo>>,
     began_micros: i64,
+    private_sequences: PrivateSequences,
 }
 
 /// A lone statement that can compute some of its keys again, after another transaction has written them.
@@ -76,6 +78,7 @@ impl Workspace {
             overlay_memory: None,
             is_lone: false,
             redo: None,
+            private_sequences: PrivateSequences::default(),
         }
     }
 
@@ -114,6 +117,20 @@ impl Workspace {
     pub fn act_as(&self) -> Option<Op> {
         let needs = || self.needs.iter().map(|(&table, &needed)| (table, needed)).collect();
         (self.role != RoleId::ADMIN).then(|| Op::ActAs { role: self.role, needs: needs() })
+    }
+
+    /// Borrows at least one value of a table's sequence, and at most `wanted`.
+    pub async fn borrow_values(&mut self, table: TableId, sequence: &Sequence, wanted: u64) -> Result<BorrowedValues> {
+        let has_it =
+            |catalog: &Catalog| catalog.tables.get(&table).is_some_and(|it| it.schema.has_sequence(sequence.id));
+        if self.view.as_ref().is_some_and(|view| has_it(view.catalog()) && !has_it(&view.snapshot().catalog)) {
+            return Ok(self.private_sequences.borrow(table, sequence, wanted));
+        }
+        self.resources.sequences.borrow(self.resources.engine.log(), table, sequence, wanted).await
+    }
+
+    pub fn private_sequences(&self) -> &PrivateSequences {
+        &self.private_sequences
     }
 
     pub fn writes(&self) -> &WriteSet {
@@ -158,6 +175,7 @@ impl Workspace {
     pub fn start_over(&mut self) {
         self.roll_back_to(Savepoint::default());
         self.writes = WriteSet::new(&self.resources);
+        self.private_sequences = PrivateSequences::default();
     }
 
     /// The statement's queries run as the transaction's role, whichever role `settings` names.

@@ -9,7 +9,7 @@ use silt_core::access::RoleId;
 use silt_core::catalog::Catalog;
 use silt_core::change::Batch;
 use silt_core::error::SqlState;
-use silt_core::{Error, Result, TableId};
+use silt_core::{Column, Error, Result, Sequence, TableId};
 use silt_host::Host;
 use silt_log::{Ddl, Incoming, ReadSet, Snapshot};
 
@@ -20,7 +20,7 @@ use crate::table_write::{ConflictRepair, KeySelection, TableWrite};
 
 pub(crate) struct WriteSet {
     steps: Vec<WriteStep>,
-    /// Tables that it has locked or that its DDL has searched, and that nobody else may write before it commits.
+    /// Tables that it has locked or that it has searched, and that nobody else may write before it commits.
     table_reads: Vec<ReadSet>,
     /// A savepoint follows this many steps, so later writes must not be appended to any of them.
     saved_steps: usize,
@@ -35,8 +35,8 @@ pub(crate) enum WriteStep {
 }
 
 fn truncated_by(ddl: &Ddl, catalog: &Catalog) -> Option<TableId> {
-    let Ddl::Truncate { name } = ddl else { return None };
-    catalog.table_named(name).map(|table| table.id)
+    let (Ddl::Truncate { name } | Ddl::AlterTable { name, .. }) = ddl else { return None };
+    catalog.table_named(name).filter(|_| ddl.empties_table()).map(|table| table.id)
 }
 
 /// A point that a transaction can be rolled back to. The default is its start.
@@ -186,6 +186,13 @@ impl WriteSet {
             // With an ALTER of its own as well, a column id that it predicted may have gone to another column.
             if snapshot.catalog.tables.get(&table.id).is_none_or(|committed| committed.schema != table.schema) {
                 return Err(Error::retry(format!("{name} was altered meanwhile; nothing was written")));
+            }
+            let has_lost = |sequence: &Sequence| !table.schema.has_sequence(sequence.id);
+            let was_renumbered = write.table.schema.columns.iter().filter_map(Column::sequence).any(has_lost);
+            if was_renumbered || table.schema.key != write.table.schema.key {
+                return Err(Error::retry(format!(
+                    "the key or a sequence of {name} was changed meanwhile; nothing was written"
+                )));
             }
             let mut converted = TableWrite::new(table, write.basis.clone());
             converted.rekeys = write.rekeys;

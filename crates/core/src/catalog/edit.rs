@@ -13,7 +13,9 @@ use super::{
     Split, Table, Tablet, View,
 };
 use crate::access::AccessEdit;
-use crate::{HashRange, JobId, Lsn, NodeName, ObjectName, RelationName, Schema, TableId, TabletId, UnixMillis};
+use crate::{
+    HashRange, JobId, Lsn, NodeName, ObjectName, RelationName, Schema, SequenceId, TableId, TabletId, UnixMillis,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Edit {
@@ -119,6 +121,12 @@ pub enum Edit {
         name: RelationName,
         annotations: Arc<Annotations>,
     },
+    /// Raises the count of a sequence's reserved values.
+    ReserveValues {
+        table: TableId,
+        sequence: SequenceId,
+        count: u64,
+    },
 }
 
 impl Catalog {
@@ -140,6 +148,8 @@ impl Catalog {
                 self.names.insert(name.clone(), Relation::Table(*id));
                 let old_name = std::mem::replace(&mut table.name, name.clone());
                 table.schema = schema.clone();
+                table.reserved =
+                    table.reserved.clone().into_iter().filter(|(id, _)| schema.has_sequence(*id)).collect();
                 self.move_details(&old_name, Some(name));
             }
             Edit::TruncateTable { table } => {
@@ -156,6 +166,10 @@ impl Catalog {
                 self.heat.tables.remove(table);
             }
             Edit::NoteRekeying { table } => Arc::make_mut(&mut self.tables[table]).rekeyed_at = lsn,
+            Edit::ReserveValues { table, sequence, count } => {
+                let before = Arc::make_mut(&mut self.tables[table]).reserved.insert(*sequence, *count);
+                assert!(before <= Some(*count), "a sequence's values are never reserved twice");
+            }
             Edit::PutView { name, view } => {
                 self.names.insert(name.clone(), Relation::View(view.clone()));
             }

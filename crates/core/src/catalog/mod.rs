@@ -32,7 +32,10 @@ pub use self::rules::Rules;
 pub use self::search_path::{SearchPath, TemporarySchema, refuse_system_schema};
 pub use self::tablet::{Job, JobOutput, Split, Tablet};
 use crate::access::Access;
-use crate::{Epoch, JobId, KeyHash, Lsn, NodeName, ObjectName, RelationName, Schema, TableId, TabletId};
+use crate::{
+    Column, ConstraintKind, Epoch, JobId, KeyHash, Lsn, NodeName, ObjectName, RelationName, Schema, SequenceId,
+    TableId, TabletId,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Catalog {
@@ -92,12 +95,27 @@ pub struct Table {
     pub tablets: OrdMap<KeyHash, TabletId>,
     /// The LSN at which an `UPDATE` last changed primary keys. A key may name different rows before and after it.
     pub rekeyed_at: Lsn,
+    /// How many values of each of its sequences have been reserved. One that is absent has had none reserved.
+    #[serde(deserialize_with = "crate::envelope::bounded_map_since::<8, _, _, _>")]
+    pub reserved: OrdMap<SequenceId, u64>,
 }
 
 impl Table {
     /// A table that has no tablets yet.
     pub fn new(id: TableId, name: RelationName, schema: Arc<Schema>) -> Self {
-        Self { id, name, schema, tablets: OrdMap::new(), rekeyed_at: Lsn::ZERO }
+        Self { id, name, schema, tablets: OrdMap::new(), rekeyed_at: Lsn::ZERO, reserved: OrdMap::new() }
+    }
+
+    /// The name of its primary key's constraint, if it has a primary key.
+    pub fn key_name(&self) -> Option<String> {
+        let given = self.schema.constraints.iter().find(|it| it.kind == ConstraintKind::PrimaryKey);
+        let name = || given.map_or_else(|| format!("{}_pkey", self.name.name()), |it| it.name.clone());
+        (!self.schema.has_hidden_key()).then(name)
+    }
+
+    /// The name by which SQL knows a column's sequence.
+    pub fn sequence_name(&self, column: &Column) -> RelationName {
+        RelationName::new(self.name.schema(), format!("{}_{}_seq", self.name.name(), column.name))
     }
 
     pub fn tablet_of(&self, hash: KeyHash) -> TabletId {

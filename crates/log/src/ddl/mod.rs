@@ -15,8 +15,8 @@ use silt_core::catalog::{Catalog, Edit, MemberState, Relation, Role, Table, View
 use silt_core::error::SqlState;
 use silt_core::names::no_such_relation;
 use silt_core::{
-    Class, Column, ColumnDefault, ColumnId, ColumnType, Error, Lsn, NodeName, RelationName, Result, Schema, TableId,
-    Value,
+    Class, Column, ColumnDefault, ColumnId, ColumnType, Constraint, ConstraintKind, Error, Lsn, NodeName, RelationName,
+    Result, Schema, TableId, Value,
 };
 
 use self::dependents::{check_unused, drop_with_views, views_over};
@@ -112,6 +112,21 @@ pub enum Alteration {
         table: TableId,
         column: ColumnId,
     },
+    /// Empties the table with this id, and makes these columns its key, or gives it a hidden key if there are none. The
+    /// sender writes the rows again under their new keys, and has the whole table in its read set.
+    SetKey {
+        table: TableId,
+        columns: Vec<String>,
+    },
+    AddConstraint(Constraint),
+    DropConstraint {
+        name: String,
+    },
+    /// It may not lower them, since the stored values would have to be rounded.
+    SetSecondDigits {
+        name: String,
+        digits: Option<u8>,
+    },
 }
 
 impl Ddl {
@@ -121,6 +136,15 @@ impl Ddl {
             Self::AlterTable { name, .. } | Self::Truncate { name } | Self::DropTable { name, .. } => Some(name),
             Self::Naming(NamingDdl::Rename { name, .. } | NamingDdl::Comment { name, .. }) => Some(name),
             _ => None,
+        }
+    }
+
+    /// Whether it removes every row of the table that it names.
+    pub fn empties_table(&self) -> bool {
+        let sets_key = |alteration: &Alteration| matches!(alteration, Alteration::SetKey { .. });
+        match self {
+            Self::AlterTable { alterations, .. } => alterations.iter().any(sets_key),
+            _ => matches!(self, Self::Truncate { .. }),
         }
     }
 
@@ -214,7 +238,12 @@ impl Ddl {
                     replicas,
                 }])
             }
-            Self::AlterTable { name, alterations, .. } => Ok(vec![alter(catalog, table(catalog, name)?, alterations)?]),
+            Self::AlterTable { name, alterations, .. } => {
+                let table = table(catalog, name)?;
+                // It comes first, so that no tablet ever holds rows under two keys.
+                let truncate = self.empties_table().then_some(Edit::TruncateTable { table: table.id });
+                Ok(truncate.into_iter().chain([alter(catalog, table, alterations)?]).collect())
+            }
             Self::Truncate { name } => Ok(vec![Edit::TruncateTable { table: table(catalog, name)?.id }]),
             Self::DropTable { name, cascade, .. } => {
                 table(catalog, name)?;
@@ -351,8 +380,10 @@ fn alter_column(altered: &Table, schema: &mut Schema, alteration: &Alteration) -
             }
             column.ty = to;
             column.backfill = from.widen(column.backfill.as_datum(), to).to_value();
-            if let ColumnDefault::Constant(value) = &mut column.default {
-                *value = from.widen(value.as_datum(), to).to_value();
+            match &mut column.default {
+                ColumnDefault::Constant(value) => *value = from.widen(value.as_datum(), to).to_value(),
+                ColumnDefault::Sequence(sequence) => sequence.widen(from, to),
+                ColumnDefault::Expression(_) => {}
             }
         }
         Alteration::SetDefault { name, default } => {
@@ -370,7 +401,52 @@ fn alter_column(altered: &Table, schema: &mut Schema, alteration: &Alteration) -
             }
             schema.columns[index].nullable = false;
         }
+        Alteration::SetKey { table: rewritten, columns } => {
+            if altered.id != *rewritten && !Ddl::is_alias(*rewritten) {
+                return Err(Error::retry(format!("{table} was altered meanwhile; nothing was written")));
+            }
+            let key = columns.iter().map(|name| Ok(schema.columns[find(schema, name)?].id)).collect::<Result<_>>()?;
+            set_key(schema, key)?;
+        }
+        Alteration::AddConstraint(constraint) => {
+            // The old one may have gone with its column, which nothing here would know.
+            schema.constraints.retain(|old| old != constraint || old.kind != ConstraintKind::Unenforced);
+            schema.constraints.push(constraint.clone());
+        }
+        Alteration::DropConstraint { name } => schema.constraints.retain(|constraint| constraint.name != *name),
+        Alteration::SetSecondDigits { name, digits } => {
+            let index = find(schema, name)?;
+            if digits.unwrap_or(6) < schema.columns[index].second_digits.unwrap_or(6) {
+                return Err(Error::unsupported(format!("{table}.{name} cannot be given fewer places of a second")));
+            }
+            schema.columns[index].second_digits = *digits;
+        }
         Alteration::RenameTable { .. } => {}
+    }
+    Ok(())
+}
+
+fn set_key(schema: &mut Schema, key: Vec<ColumnId>) -> Result<()> {
+    if schema.version_column.is_some() {
+        return Err(Error::unsupported(
+            "a table with a version_column cannot be rewritten, as it would forget its deletes",
+        ));
+    }
+    if key != schema.key {
+        if let Some(unique) = schema.constraints.iter().find(|it| it.kind == ConstraintKind::Unique) {
+            let message = format!("cannot drop the primary key, because constraint \"{}\" depends on it", unique.name);
+            return Err(Error::invalid(SqlState::DEPENDENT_OBJECTS, message));
+        }
+        schema.constraints.retain(|constraint| constraint.kind != ConstraintKind::PrimaryKey);
+    }
+    if schema.order_by == schema.key {
+        schema.order_by.clone_from(&key);
+    }
+    schema.columns.truncate(schema.visible_columns().len());
+    schema.columns.iter_mut().for_each(|column| column.nullable &= !key.contains(&column.id));
+    schema.key = key;
+    if schema.key.is_empty() {
+        schema.add_hidden_key();
     }
     Ok(())
 }
@@ -394,9 +470,22 @@ fn check_schema(table: &RelationName, schema: &Schema) -> Result<()> {
         if !fits || !ids.insert(column.id) || column.id >= schema.next_column {
             return Err(bad_definition(format!("{table}.{name} has a bad type, default or id")));
         }
+        if column.sequence().is_some_and(|sequence| !sequence.suits(column.ty)) {
+            return Err(bad_definition(format!("{table}.{name}: its sequence does not suit its type")));
+        }
+        if !column.ty.compares_as_stored() && schema.key.iter().chain(&schema.order_by).any(|&id| id == column.id) {
+            return Err(Error::unsupported(format!(
+                "{table}.{name}: an interval or an array cannot be in a key or in order_by"
+            )));
+        }
         if column.nullable && (schema.key.contains(&column.id) || schema.version_column == Some(column.id)) {
             return Err(bad_definition(format!("{table}.{name}: a key or version column cannot be nullable")));
         }
+    }
+    let mut constraint_names = BTreeSet::new();
+    if let Some(Constraint { name, .. }) = schema.constraints.iter().find(|it| !constraint_names.insert(&it.name)) {
+        let message = format!("constraint \"{name}\" for relation \"{table}\" already exists");
+        return Err(Error::invalid(SqlState::DUPLICATE_OBJECT, message));
     }
     if schema.key.is_empty() || !schema.key.iter().chain(&schema.order_by).all(|id| ids.contains(id)) {
         return Err(bad_definition(format!("{table} needs a primary key and an order made of its own columns")));
@@ -408,7 +497,7 @@ fn check_schema(table: &RelationName, schema: &Schema) -> Result<()> {
 }
 
 fn is_sound(ty: ColumnType) -> bool {
-    !matches!(ty, ColumnType::Numeric { precision, scale } if !(1..=38).contains(&precision) || scale > precision)
+    !matches!(ty.item(), ColumnType::Numeric { precision, scale } if !(1..=38).contains(&precision) || scale > precision)
 }
 
 fn is_of(value: &Value, ty: ColumnType) -> bool {

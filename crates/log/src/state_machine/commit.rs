@@ -11,7 +11,7 @@ use silt_core::access::{RoleId, role_and_source_name};
 use silt_core::catalog::{Catalog, Edit};
 use silt_core::change::KeyHashes;
 use silt_core::error::SqlState;
-use silt_core::{Error, Lsn, Result, SchemaVersion, TableId};
+use silt_core::{Error, Lsn, Result, SchemaVersion, SequenceId, TableId};
 
 use super::StateMachine;
 use crate::proposal::{BatchHeader, Commit, Decision, StagingPiece};
@@ -140,8 +140,10 @@ impl StateMachine {
         let mut aliases: Vec<(TableId, TableId)> = Vec::new();
         let mut actor = RoleId::ADMIN;
         for op in &commit.ops {
+            let id_of =
+                |named: TableId| aliases.iter().rfind(|(alias, _)| *alias == named).map_or(named, |(_, id)| *id);
             let resolve = |named: TableId, schema| {
-                let id = aliases.iter().rfind(|(alias, _)| *alias == named).map_or(named, |(_, id)| *id);
+                let id = id_of(named);
                 let current = plan.catalog.tables.get(&id).is_some_and(|table| table.schema.version == schema);
                 if current { Ok(id) } else { Err(schema_changed(named)) }
             };
@@ -180,6 +182,12 @@ impl StateMachine {
                     let edit = Edit::NoteRekeying { table };
                     Arc::make_mut(&mut plan.catalog).apply(self.lsn, &edit);
                     plan.decisions.push(Decision::Edit(edit));
+                }
+                &Op::UsedValues { table, sequence, count } => {
+                    if let Some(edit) = reservation(&plan.catalog, id_of(table), sequence, count) {
+                        Arc::make_mut(&mut plan.catalog).apply(self.lsn, &edit);
+                        plan.decisions.push(Decision::Edit(edit));
+                    }
                 }
                 Op::Staged { id, void } => {
                     let once = commit.stagings().filter(|other| other == id).count() == 1;
@@ -259,6 +267,13 @@ impl StateMachine {
             decisions.push(Decision::AbortStaged(id));
         }
     }
+}
+
+/// The edit that reserves so many more values of a sequence, if the sequence exists.
+pub(super) fn reservation(catalog: &Catalog, table: TableId, sequence: SequenceId, more: u64) -> Option<Edit> {
+    let owner = catalog.tables.get(&table).filter(|table| table.schema.has_sequence(sequence))?;
+    let count = owner.reserved.get(&sequence).unwrap_or(&0).checked_add(more)?;
+    Some(Edit::ReserveValues { table, sequence, count })
 }
 
 fn staging_gone() -> Error {

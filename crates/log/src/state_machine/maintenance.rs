@@ -9,6 +9,7 @@ use silt_core::names::is_temporary_schema;
 use silt_core::{Error, HashRange, JobId, Lsn, NodeName, Result, TabletId};
 
 use super::StateMachine;
+use super::commit::reservation;
 use crate::ddl::drop_schema;
 use crate::proposal::Decision;
 use crate::{Accepted, JobPlan, Maintenance};
@@ -87,6 +88,10 @@ impl StateMachine {
                     Some(Edit::AnnounceOutput { job, output })
                 }
             },
+            Maintenance::ReserveValues { table, sequence, count } => {
+                let edit = reservation(catalog, table, sequence, count.into());
+                Some(edit.ok_or_else(|| Error::retry("the table was altered meanwhile; nothing was written"))?)
+            }
             Maintenance::Swap { job } => {
                 require(open_job(catalog, job)?.output.is_some(), "the job has announced no output")?;
                 Some(Edit::Swap { job })

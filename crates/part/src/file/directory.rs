@@ -135,7 +135,8 @@ impl ColumnPages {
         page_bytes: usize,
     ) -> Result<ArrowReaderMetadata, ParquetError> {
         let schema_of = |ty: DataType| ArrowSchema::new(vec![Field::new("column", ty, true)]);
-        let stored = Arc::new(ArrowSchemaConverter::new().convert(&schema_of(arrow_type(self.ty)))?);
+        let ty = arrow_type(super::parquet_form(self.ty));
+        let stored = Arc::new(ArrowSchemaConverter::new().convert(&schema_of(ty.clone()))?);
         let column = ColumnChunkMetaData::builder(stored.column(0))
             .set_compression(if self.is_compressed { Compression::LZ4_RAW } else { Compression::UNCOMPRESSED })
             .set_num_values(rows.into())
@@ -146,7 +147,7 @@ impl ColumnPages {
         let group = RowGroupMetaData::builder(stored.clone()).set_num_rows(rows.into());
         let group = group.set_column_metadata(vec![column]).build()?;
         let file = FileMetaData::new(1, rows.into(), None, None, stored, None);
-        let read_as = match arrow_type(self.ty) {
+        let read_as = match ty {
             DataType::Utf8View if self.is_dictionary => super::dictionary_type(),
             ty => ty,
         };

@@ -13,7 +13,7 @@ use parquet::file::reader::{ChunkReader, Length};
 use silt_core::error::contain_panics;
 use silt_core::{Class, ColumnId, ColumnType, Error, Result, Value};
 
-use super::{CONTENTS_KEY, StoredVector, TableOfContents, dictionary_type};
+use super::{CONTENTS_KEY, StoredVector, TableOfContents, dictionary_type, parquet_form};
 use crate::{BLOCK_ROWS, Bounds, Vector, arrow_type};
 
 /// A parsed footer. Columns go by id; one that the file was written without has no type, bytes or bounds.
@@ -141,9 +141,9 @@ fn reader_metadata(
     contents: &TableOfContents,
     text: &DataType,
 ) -> Result<ArrowReaderMetadata> {
-    let stored = parquet.file_metadata().schema_descr().columns().iter();
+    let stored = parquet.file_metadata().schema_descr().root_schema().get_fields().iter();
     let fields = stored.zip(&contents.columns).map(|(stored, &(_, ty))| {
-        let ty = arrow_type(ty);
+        let ty = arrow_type(parquet_form(ty));
         Field::new(stored.name(), if ty == DataType::Utf8View { text.clone() } else { ty }, true)
     });
     let options = ArrowReaderOptions::new().with_schema(Arc::new(ArrowSchema::new(fields.collect::<Vec<_>>())));

@@ -61,3 +61,13 @@ impl TableOfContents {
         CONTENTS.decode(&BASE64_STANDARD.decode(text).map_err(Error::corrupt)?)
     }
 }
+
+/// The type that a column is written to Parquet as, whose vectors hold the same values. Parquet's own interval has neither
+/// signs nor microseconds, so an interval is written as its text in ISO 8601.
+fn parquet_form(ty: ColumnType) -> ColumnType {
+    match ty {
+        ColumnType::Interval => ColumnType::Text,
+        ColumnType::Array(item) => parquet_form(item.into()).array(),
+        _ => ty,
+    }
+}

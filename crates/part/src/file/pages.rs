@@ -41,6 +41,8 @@ pub struct PageSize {
 /// `None` if the column is not of a type that is written here.
 pub fn encode(vector: &Vector, bounds: &Bounds, column: ColumnDescPtr) -> Option<Result<Pages>> {
     Some(match (vector.values(), column.physical_type()) {
+        // The vector has whole arrays, and the column has their items.
+        _ if column.max_rep_level() > 0 => return None,
         (Values::Ints { min, offsets, .. }, ty @ (Type::INT32 | Type::INT64)) if vector.class() == Class::Int => {
             let ints = not_null(vector, offsets, |offset| min.wrapping_add_unsigned(offset));
             write(int_pages(vector, &ints, ty), vector, bounds, column)

@@ -18,7 +18,7 @@ use silt_core::{ColumnType, Error, Result, Schema};
 
 use super::directory::{ColumnPages, PageDirectory, StoredPage};
 use super::pages::{self, PageSize, Pages};
-use super::{CONTENTS_KEY, PAGE_ROWS, StoredVector, TableOfContents};
+use super::{CONTENTS_KEY, PAGE_ROWS, StoredVector, TableOfContents, parquet_form};
 use crate::vector::Values;
 use crate::{BLOCK_ROWS, Bounds, Vector, arrow_type};
 
@@ -68,14 +68,14 @@ impl FileWriter {
     pub fn new(schema: &Schema) -> Result<Self> {
         let fields = schema.columns.iter().map(|column| {
             let id = HashMap::from([(PARQUET_FIELD_ID_META_KEY.to_owned(), column.id.to_string())]);
-            Field::new(&column.name, arrow_type(column.ty), true).with_metadata(id)
+            Field::new(&column.name, arrow_type(parquet_form(column.ty)), true).with_metadata(id)
         });
         let arrow_schema = Arc::new(ArrowSchema::new(fields.collect::<Vec<_>>()));
         let options = ArrowWriterOptions::new().with_properties(properties()).with_skip_arrow_metadata(true);
         let (parquet, columns) = ArrowWriter::try_new_with_options(Vec::new(), arrow_schema.clone(), options)
             .and_then(ArrowWriter::into_serialized_writer)
             .map_err(Error::internal)?;
-        let types = schema.columns.iter().map(|column| column.ty).collect();
+        let types = schema.columns.iter().map(|column| parquet_form(column.ty)).collect();
         let stored = parquet.schema_descr().clone();
         let encoder = BlockEncoder { columns: Arc::new(columns), schema: arrow_schema, stored, types };
         let columns = schema.columns.iter().map(|column| (column.id, column.ty)).collect();

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BinaryArray, BooleanArray, FixedSizeBinaryArray, PrimitiveArray, StringViewArray,
-    make_view,
+    Array, ArrayRef, AsArray, BinaryArray, BooleanArray, FixedSizeBinaryArray, ListArray, PrimitiveArray,
+    StringViewArray, make_view,
 };
-use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer};
 use arrow::datatypes::*;
 use silt_core::{Class, ColumnType, Datum, Error, Result};
 
+use super::composite::{decode_interval, decode_items, encode_interval, push_item};
 use super::{Code, Codes, Strings, Values, Vector};
 use crate::with_codes;
 
@@ -31,13 +32,16 @@ pub fn arrow_type(ty: ColumnType) -> DataType {
         ColumnType::Date => DataType::Date32,
         ColumnType::Timestamp => DataType::Timestamp(TimeUnit::Microsecond, None),
         ColumnType::TimestampTz => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
+        ColumnType::Time => DataType::Time64(TimeUnit::Nanosecond),
+        ColumnType::Interval => DataType::Interval(IntervalUnit::MonthDayNano),
+        ColumnType::Array(item) => DataType::new_list(arrow_type(item.into()), true),
     }
 }
 
 impl Vector {
     /// Every row, as an array of [`arrow_type`]. The vector must be [held like](ColumnType::is_held_like) `ty`.
     pub fn to_arrow(&self, ty: ColumnType) -> Result<ArrayRef> {
-        self.gather_arrow(&arrow_type(ty), 0..self.len(), self.nulls.clone())
+        self.gather_arrow(ty, 0..self.len(), self.nulls.clone())
     }
 
     /// Only these rows. Text is not copied: the array shares the vector's memory.
@@ -45,7 +49,7 @@ impl Vector {
         let nulls = self.nulls.as_ref().map(|nulls| {
             NullBuffer::new(BooleanBuffer::collect_bool(rows.len(), |index| nulls.is_valid(rows[index] as usize)))
         });
-        self.gather_arrow(&arrow_type(ty), rows.iter().map(|&row| row as usize), nulls)
+        self.gather_arrow(ty, rows.iter().map(|&row| row as usize), nulls)
     }
 
     /// Fails if `ty` is a kind of text, and any string is not UTF-8.
@@ -70,10 +74,11 @@ impl Vector {
 
     fn gather_arrow(
         &self,
-        ty: &DataType,
+        column_type: ColumnType,
         rows: impl ExactSizeIterator<Item = usize>,
         nulls: Option<NullBuffer>,
     ) -> Result<ArrayRef> {
+        let ty = &arrow_type(column_type);
         macro_rules! ints {
             ($arrow:ty, $min:expr, $offsets:expr) => {{
                 let int = |offset: u64| $min.wrapping_add_unsigned(offset) as _;
@@ -96,6 +101,7 @@ impl Vector {
             (Values::Ints { min, offsets, .. }, DataType::Timestamp(..)) => {
                 ints!(TimestampMicrosecondType, min, offsets)
             }
+            (Values::Ints { min, offsets, .. }, DataType::Time64(_)) => ints!(Time64NanosecondType, min, offsets),
             (Values::Ints { min, offsets, .. }, DataType::Decimal128(..)) => ints!(Decimal128Type, min, offsets),
             (Values::Decimals(decimals), DataType::Decimal128(..)) => {
                 primitive::<Decimal128Type>(ty, rows.map(|row| decimals[row]).collect(), nulls)
@@ -122,6 +128,13 @@ impl Vector {
             (Values::Dictionary { .. } | Values::Strings(_), DataType::FixedSizeBinary(size)) => Arc::new(
                 FixedSizeBinaryArray::try_from_sparse_iter_with_size(rows.map(bytes), *size).map_err(Error::corrupt)?,
             ),
+            (Values::Dictionary { .. } | Values::Strings(_), DataType::Interval(_)) => {
+                let intervals = rows.map(|row| decode_interval(bytes(row).unwrap_or_default()));
+                primitive::<IntervalMonthDayNanoType>(ty, intervals.collect::<Result<_>>()?, nulls)
+            }
+            (Values::Dictionary { .. } | Values::Strings(_), DataType::List(_)) => {
+                list(column_type.item(), rows.map(|row| bytes(row).unwrap_or_default()).collect(), nulls)?
+            }
             _ => return Err(Error::corrupt(format!("a vector of {:?} cannot be read as {ty}", self.class))),
         })
     }
@@ -149,6 +162,18 @@ impl Vector {
             DataType::Int64 => ints!(Int64Type),
             DataType::Date32 => ints!(Date32Type),
             DataType::Timestamp(TimeUnit::Microsecond, _) => ints!(TimestampMicrosecondType),
+            DataType::Time64(TimeUnit::Nanosecond) => ints!(Time64NanosecondType),
+            DataType::Interval(IntervalUnit::MonthDayNano) => {
+                let intervals = array.as_primitive::<IntervalMonthDayNanoType>();
+                Self::from_encodings(array, |row, out| encode_interval(intervals.value(row), out))
+            }
+            DataType::List(_) => {
+                let lists = array.as_list::<i32>();
+                let (items, offsets) = (Self::from_arrow(lists.values())?, lists.value_offsets());
+                Self::from_encodings(array, |row, out| {
+                    (offsets[row]..offsets[row + 1]).for_each(|item| push_item(items.get(item as usize), out));
+                })
+            }
             DataType::Float32 => {
                 floats(array.as_primitive::<Float32Type>().values().iter().map(|&real| real.into()).collect(), nulls)
             }
@@ -171,6 +196,27 @@ impl Vector {
             other => return Err(Error::internal(format!("no column is of the type {other}"))),
         })
     }
+
+    /// `encode` appends the bytes of a row that is not null.
+    fn from_encodings(array: &dyn Array, encode: impl Fn(usize, &mut Vec<u8>)) -> Self {
+        let (mut bytes, mut ends) = (Vec::new(), vec![0]);
+        for row in 0..array.len() {
+            if array.is_valid(row) {
+                encode(row, &mut bytes);
+            }
+            ends.push(bytes.len());
+        }
+        Self::from_strings((0..array.len()).map(|row| &bytes[ends[row]..ends[row + 1]]), array.logical_nulls())
+    }
+}
+
+fn list(item: ColumnType, arrays: Vec<&[u8]>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
+    let mut items = Vec::new();
+    let lengths = arrays.into_iter().map(|array| decode_items(item.class(), array, &mut items));
+    let offsets = OffsetBuffer::from_lengths(lengths.collect::<Result<Vec<_>>>()?);
+    let field = Arc::new(Field::new_list_field(arrow_type(item), true));
+    let items = Vector::arrow_of(item, items.iter().copied())?;
+    Ok(Arc::new(ListArray::try_new(field, offsets, items, nulls).map_err(Error::corrupt)?))
 }
 
 fn primitive<T: ArrowPrimitiveType>(ty: &DataType, values: Vec<T::Native>, nulls: Option<NullBuffer>) -> ArrayRef {

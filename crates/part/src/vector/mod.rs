@@ -15,6 +15,7 @@ mod arrow_form;
 mod bounds;
 mod builder;
 mod codes;
+pub mod composite;
 mod concat;
 mod interleave;
 mod patch;

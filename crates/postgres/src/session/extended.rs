@@ -91,7 +91,10 @@ impl Session {
                 }
                 let columns = match &self.underlying(&portal.prepared)?.statement {
                     // A write must not run before its `Execute`, so its columns are found by planning alone.
-                    Statement::Write(sql) if StatementWords::new(sql).find_outermost(&["returning"]).is_some() => {
+                    Statement::Write(sql)
+                        if StatementWords::new(sql).find_outermost(&["returning"]).is_some()
+                            || super::statement::changes_sequence(sql) =>
+                    {
                         Box::pin(self.described(&portal.prepared)).await?.columns.clone()
                     }
                     _ => portal.outcome.as_ref().and_then(|outcome| self.columns_of(outcome)).map(<[_]>::to_vec),

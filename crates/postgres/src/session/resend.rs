@@ -37,9 +37,9 @@ impl Session {
 /// The tag of a write that was skipped.
 pub(super) fn tag_of(sql: &str) -> String {
     let mut words = StatementWords::new(sql);
-    match words.find_outermost(&["INSERT", "UPDATE", "DELETE", "TRUNCATE", "CREATE", "ALTER", "DROP"]) {
+    match words.find_outermost(&["INSERT", "UPDATE", "DELETE", "MERGE", "TRUNCATE", "CREATE", "ALTER", "DROP"]) {
         Some("INSERT") => "INSERT 0 0".to_owned(),
-        Some(verb @ ("UPDATE" | "DELETE")) => format!("{verb} 0"),
+        Some(verb @ ("UPDATE" | "DELETE" | "MERGE")) => format!("{verb} 0"),
         verb => format!("{} {}", verb.unwrap_or_default(), words.find_outermost(&["TABLE", "VIEW"]).unwrap_or("TABLE")),
     }
 }

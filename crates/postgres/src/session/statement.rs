@@ -18,7 +18,7 @@ use super::words::StatementWords;
 pub(super) enum Statement {
     Empty,
     Query(Arc<str>),
-    /// DDL, `INSERT`, `UPDATE` or `DELETE`.
+    /// DDL, `INSERT`, `UPDATE`, `DELETE`, `MERGE`, or a `SELECT` that changes a sequence.
     Write(Arc<str>),
     /// DDL that the general SQL parser does not read: it is about roles, privileges, owners, schemas, names or comments. Its
     /// text may hold a password.
@@ -104,7 +104,7 @@ impl Statement {
             b"alter" if words.eat("system") => alter_system(&mut words)?,
             b"grant" | b"revoke" | b"reassign" | b"comment" => return Ok(Self::Command(sql.into())),
             b"create" | b"alter" | b"drop" if is_command(at_start.clone()) => return Ok(Self::Command(sql.into())),
-            b"insert" | b"update" | b"delete" | b"create" | b"alter" | b"drop" | b"truncate" => {
+            b"insert" | b"update" | b"delete" | b"merge" | b"create" | b"alter" | b"drop" | b"truncate" => {
                 return Ok(Self::Write(sql.into()));
             }
             b"lock" => {
@@ -112,12 +112,12 @@ impl Statement {
                 let is_weak = words.find_outermost(&["in"]).is_some() && words.eat_any(&weak_modes);
                 return Ok(Self::Lock { sql: sql.into(), excludes_writers: !is_weak });
             }
-            b"select" if selects_into(&mut words) => return Ok(Self::Write(sql.into())),
+            b"select" if changes_sequence(sql) || selects_into(&mut words) => return Ok(Self::Write(sql.into())),
             b"select" | b"values" | b"explain" | b"(" => return Ok(Self::Query(sql.into())),
             b"table" => return Ok(Self::Query(format!("SELECT * FROM {}", words.rest()).into())),
             b"with" => {
                 let reads = words
-                    .find_outermost(&["select", "insert", "update", "delete"])
+                    .find_outermost(&["select", "insert", "update", "delete", "merge"])
                     .is_none_or(|verb| verb == "select" && !selects_into(&mut words));
                 return Ok(if reads { Self::Query(sql.into()) } else { Self::Write(sql.into()) });
             }
@@ -152,8 +152,8 @@ impl Statement {
             b"unlisten" => return Ok(Self::Needless("UNLISTEN")),
             b"savepoint" => Self::Savepoint(words.text()?.into_owned()),
             b"release" => Self::Release(savepoint(&mut words)?),
-            b"listen" | b"notify" | b"merge" | b"call" | b"do" | b"refresh" | b"reindex" | b"cluster" | b"move"
-            | b"load" | b"import" => {
+            b"listen" | b"notify" | b"call" | b"do" | b"refresh" | b"reindex" | b"cluster" | b"move" | b"load"
+            | b"import" => {
                 return Err(Error::unsupported(format!("{} is not supported", first.to_uppercase())));
             }
             _ => return Err(at_start.unexpected()),
@@ -174,6 +174,14 @@ impl Statement {
             _ => 0,
         }
     }
+}
+
+/// Whether it is a `SELECT` that begins with a call of `nextval` or `setval`.
+pub(super) fn changes_sequence(sql: &str) -> bool {
+    let mut words = StatementWords::new(sql);
+    let is_query = words.eat("select");
+    words.eat("pg_catalog .");
+    is_query && words.eat_any(&["nextval (", "setval ("])
 }
 
 /// Whether the words after `SELECT` make a table of its result.
@@ -324,7 +332,7 @@ fn prepare(words: &mut StatementWords<'_>) -> Result<Statement> {
     }
     words.expect(if types.is_empty() { "as" } else { ") as" })?;
     // Looking first keeps `PREPARE a AS PREPARE b AS …` from recursing.
-    if !words.clone().eat_any(&["select", "values", "with", "table", "(", "insert", "update", "delete"]) {
+    if !words.clone().eat_any(&["select", "values", "with", "table", "(", "insert", "update", "delete", "merge"]) {
         return Err(words.unexpected());
     }
     Ok(Statement::Prepare { name, types, statement: Box::new(Statement::classify(words.rest())?) })

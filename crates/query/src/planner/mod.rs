@@ -41,6 +41,7 @@ pub(crate) use self::relations::{Relations, Sources, names_a_relation};
 pub use self::tree::create_table::{LIKE_CLAUSE, TYPE_FROM_QUERY};
 use self::tree::names;
 pub use self::tree::parse::parse;
+pub use self::tree::writes::Overriding;
 pub(crate) use self::typing::operands::Operators;
 pub use self::typing::text_types::TypedRows;
 use self::typing::{limits, operands, strict, text_types};

@@ -9,8 +9,9 @@ use datafusion::logical_expr::ScalarUDF;
 use itertools::Itertools;
 use silt_core::access::RoleId;
 use silt_core::catalog::{Catalog, Table};
+use silt_core::error::SqlState;
 use silt_core::names::{SYSTEM_SCHEMAS, no_such_relation, no_such_schema, quote_if_needed};
-use silt_core::{ColumnType, Result};
+use silt_core::{ColumnType, Error, Result};
 
 use silt_sql::functions::{Call, Function, Nulls};
 use silt_sql::types::PgType;
@@ -61,7 +62,8 @@ pub(crate) fn function(name: &str, catalog: Arc<Catalog>, settings: &QuerySettin
         }),
         "pg_has_role" => inquiry("pg_has_role", 2, access, asker, has_role),
         "pg_is_in_recovery" => constant("pg_is_in_recovery", false.into()),
-        "shobj_description" | "pg_get_partkeydef" | "pg_get_serial_sequence" => constant("no_description", nothing),
+        "shobj_description" | "pg_get_partkeydef" => constant("no_description", nothing),
+        "pg_get_serial_sequence" => text("pg_get_serial_sequence", move |call| serial_sequences(call, &context)),
         "pg_get_userbyid" => by_oid("pg_get_userbyid", move |oid| {
             let name = u32::try_from(oid).ok().and_then(|oid| access.name_of(RoleId(oid)));
             Some(name.map_or_else(|| format!("unknown (OID={oid})"), str::to_owned))
@@ -75,7 +77,7 @@ pub(crate) fn function(name: &str, catalog: Arc<Catalog>, settings: &QuerySettin
         "pg_get_indexdef" => by_oid("pg_get_indexdef", move |oid| {
             let table = table_of(&catalog, oid)?;
             let [index, schema, name] =
-                [&format!("{}_pkey", table.name.name()), table.name.schema(), table.name.name()].map(quote_if_needed);
+                [&table.key_name()?, table.name.schema(), table.name.name()].map(quote_if_needed);
             Some(format!("CREATE UNIQUE INDEX {index} ON {schema}.{name} USING hash ({})", key_columns(table)))
         }),
         "pg_get_viewdef" => text("pg_get_viewdef", move |call| {
@@ -120,6 +122,25 @@ pub(crate) fn function(name: &str, catalog: Arc<Catalog>, settings: &QuerySettin
     })
 }
 
+fn serial_sequences(call: &Call, context: &NameContext) -> Result<ArrayRef> {
+    if call.argument_count() != 2 {
+        return Err(Error::invalid(SqlState::UNDEFINED_FUNCTION, "pg_get_serial_sequence takes a table and a column"));
+    }
+    let (tables, columns) = (oids(call, context, true)?, call.array_as(1, &DataType::Utf8View)?);
+    let names = tables.iter().zip(columns.as_string_view()).map(|(oid, name)| {
+        let (Some(table), Some(name)) = (oid.and_then(|oid| table_of(&context.catalog, oid)), name) else {
+            return Ok(None);
+        };
+        let column = table.schema.column_named(name).ok_or_else(|| {
+            let message = format!("column \"{name}\" of relation \"{}\" does not exist", table.name);
+            Error::invalid(SqlState::UNDEFINED_COLUMN, message)
+        })?;
+        let name = table.sequence_name(column);
+        Ok(column.sequence().map(|_| [name.schema(), name.name()].map(quote_if_needed).join(".")))
+    });
+    Ok(Arc::new(names.collect::<Result<StringViewArray>>()?))
+}
+
 /// In the smallest unit of which, when rounded, there are fewer than 10,240.
 fn pretty_size(bytes: i64) -> String {
     const UNITS: [&str; 6] = ["bytes", "kB", "MB", "GB", "TB", "PB"];
@@ -152,13 +173,21 @@ fn format_type(call: &Call) -> Result<ArrayRef> {
     let modifiers = (call.argument_count() > 1).then(|| call.array_as(1, &DataType::Int64)).transpose()?;
     let mut modifiers = modifiers.iter().flat_map(|modifiers| modifiers.as_primitive::<Int64Type>());
     let names = oids.as_primitive::<Int64Type>().iter().map(|oid| {
-        let modifier = modifiers.next().flatten().filter(|&modifier| modifier >= 4).map(|modifier| modifier - 4);
+        let modifier = modifiers.next().flatten();
         let ty = PgType::from_oid(u32::try_from(oid?).ok()?)?;
-        Some(match (ty.as_column(), modifier) {
-            (Some(ColumnType::Numeric { .. }), Some(packed)) => format!("{ty}({},{})", packed >> 16, packed & 0xffff),
-            (Some(ColumnType::Varchar { .. }), Some(max_chars)) => format!("{ty}({max_chars})"),
-            _ => ty.to_string(),
-        })
+        let name = ty.sql_name();
+        let base = match (ty.stored().item(), modifier) {
+            (ColumnType::Numeric { .. }, Some(packed @ 4..)) => {
+                format!("{name}({},{})", (packed - 4) >> 16, (packed - 4) & 0xffff)
+            }
+            (ColumnType::Varchar { .. }, Some(length @ 4..)) => format!("{name}({})", length - 4),
+            (ColumnType::Timestamp | ColumnType::TimestampTz | ColumnType::Time, Some(digits @ 0..)) => {
+                name.replacen(' ', &format!("({digits}) "), 1)
+            }
+            (ColumnType::Interval, Some(packed @ 0..)) => format!("{name}({})", packed & 0xffff),
+            _ => name.to_owned(),
+        };
+        Some(if ty.is_array { base + "[]" } else { base })
     });
     Ok(Arc::new(names.collect::<StringViewArray>()))
 }

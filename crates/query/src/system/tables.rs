@@ -18,8 +18,8 @@ use itertools::Itertools;
 use silt_core::ColumnType::{self, BigInt, Boolean, Double, Int, SmallInt, Text, TimestampTz};
 use silt_core::access::{Access, Object, Privileges, RoleId, denied, role_and_source_name};
 use silt_core::catalog::{Catalog, Duty, Table, Tablet, View};
-use silt_core::names::quoted_in_full;
-use silt_core::{Column, ColumnDefault, ColumnId, RelationName, Result, TableId};
+use silt_core::names::{PUBLIC_SCHEMA, quote_if_needed, quoted_in_full};
+use silt_core::{Column, ColumnDefault, ColumnId, RelationName, Result, SequenceKind, TableId};
 use silt_part::{Vector, arrow_type};
 use silt_sql::error::to_datafusion;
 use silt_sql::functions::lists::{Kind, LISTS, Standing};
@@ -76,7 +76,7 @@ const TABLES: [(&str, ColumnList, Fill); 18] = [
         ("schema", Text)], |source| source.grants().boxed()),
     ("columns", &[("table_oid", BigInt), ("table_name", Text), ("position", SmallInt), ("name", Text),
         ("type_oid", BigInt), ("type_modifier", Int), ("nullable", Boolean), ("default_value", Text),
-        ("key_position", SmallInt), ("table_schema", Text)], |source| source.columns().boxed()),
+        ("key_position", SmallInt), ("table_schema", Text), ("identity", Text)], |source| source.columns().boxed()),
     ("types", &[("oid", BigInt), ("name", Text), ("size_bytes", SmallInt), ("item_oid", BigInt), ("array_oid", BigInt)],
         |source| source.types().boxed()),
     ("functions", &[("family", Text), ("kind", Text), ("name", Text), ("arguments", Text), ("result", Text),
@@ -434,8 +434,7 @@ impl RowSource {
             let key = (!schema.has_hidden_key()).then(|| format!("{{{key}}}"));
             let (key, options) = (key.as_deref(), options(table));
             add(&table.name, row![oid, table.name.name(), "table", oid, key, options.as_deref(), none], true);
-            if key.is_some() {
-                let key_name = format!("{}_pkey", table.name.name());
+            if let Some(key_name) = table.key_name() {
                 add(&table.name, row![key_oid(table.id), key_name, "key", oid, key, none, none], false);
             }
         }
@@ -470,27 +469,34 @@ impl RowSource {
                        at: usize,
                        name: &str,
                        ty: PgType,
-                       column: Option<(&Column, Option<usize>)>| {
-            let default = column.and_then(|(column, _)| default_text(column));
+                       column: Option<(&Table, &Column, Option<usize>)>| {
+            let default = column.and_then(|(table, column, _)| default_text(table, column));
+            let digits = column.and_then(|(_, column, _)| column.second_digits);
+            let identity = match column.and_then(|(_, column, _)| column.sequence()).map(|sequence| sequence.kind) {
+                Some(SequenceKind::Always) => Some("ALWAYS"),
+                Some(SequenceKind::ByDefault) => Some("BY DEFAULT"),
+                Some(SequenceKind::Serial) | None => None,
+            };
             let (nullable, key) =
-                column.map_or((true, None), |(column, key)| (column.nullable, key.map(|at| at as u64 + 1)));
+                column.map_or((true, None), |(_, column, key)| (column.nullable, key.map(|at| at as u64 + 1)));
             rows.push(row![
                 oid,
                 table.name(),
                 at as u64 + 1,
                 name,
                 ty.oid(),
-                ty.modifier(),
+                digits.map_or(ty.modifier(), i32::from),
                 nullable,
                 default.as_deref(),
                 key,
-                table.schema()
+                table.schema(),
+                identity
             ]);
         };
         for table in self.listed_tables() {
             for (at, column) in table.schema.visible_columns().iter().enumerate() {
                 let key = table.schema.key.iter().position(|&id| id == column.id);
-                add(table_oid(table.id), &table.name, at, &column.name, column.ty.into(), Some((column, key)));
+                add(table_oid(table.id), &table.name, at, &column.name, column.ty.into(), Some((table, column, key)));
             }
         }
         for (name, _) in self.listed_views() {
@@ -532,9 +538,15 @@ fn options(table: &Table) -> Option<String> {
     is_shown.then(|| format!("{{\"order_by={}\"{}}}", names(&schema.order_by), version.unwrap_or_default()))
 }
 
-fn default_text(column: &Column) -> Option<String> {
+fn default_text(table: &Table, column: &Column) -> Option<String> {
     match &column.default {
         ColumnDefault::Expression(sql) => Some(sql.clone()),
+        ColumnDefault::Sequence(sequence) => (sequence.kind == SequenceKind::Serial).then(|| {
+            let name = table.sequence_name(column);
+            let schema = Some(name.schema()).filter(|&schema| schema != PUBLIC_SCHEMA);
+            let name = schema.into_iter().chain([name.name()]).map(quote_if_needed).join(".");
+            format!("nextval('{}'::regclass)", name.replace('\'', "''"))
+        }),
         ColumnDefault::Constant(value) => {
             let value = Vector::constant(column.ty.class(), value.as_datum(), 1).to_arrow(column.ty).ok()?;
             let text = ScalarValue::try_from_array(&cast(&value, &arrow_type(Text), &TimeZone::utc()).ok()?, 0).ok()?;

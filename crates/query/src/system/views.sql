@@ -18,7 +18,8 @@ FROM silt.relations;
 CREATE VIEW pg_catalog.pg_attribute AS
 SELECT table_oid AS attrelid, name AS attname, type_oid AS atttypid, NULL::int AS attstattarget, typlen AS attlen,
        position AS attnum, 0 AS attndims, type_modifier AS atttypmod, typstorage AS attstorage, '' AS attcompression,
-       NOT nullable AS attnotnull, default_value IS NOT NULL AS atthasdef, '' AS attidentity, '' AS attgenerated,
+       NOT nullable AS attnotnull, default_value IS NOT NULL AS atthasdef,
+       CASE identity WHEN 'ALWAYS' THEN 'a' WHEN 'BY DEFAULT' THEN 'd' ELSE '' END AS attidentity, '' AS attgenerated,
        false AS attisdropped, true AS attislocal, 0 AS attinhcount, 0::oid AS attcollation, NULL::text[] AS attacl,
        NULL::text[] AS attoptions, NULL::text[] AS attfdwoptions
 FROM silt.columns JOIN pg_catalog.pg_type ON oid = type_oid;
@@ -125,24 +126,28 @@ FROM silt.relations WHERE kind = 'view';
 CREATE VIEW information_schema.columns AS
 SELECT current_database() AS table_catalog, table_schema, table_name, c.name AS column_name,
        position::int AS ordinal_position, default_value AS column_default,
-       CASE WHEN nullable THEN 'YES' ELSE 'NO' END AS is_nullable, format_type(type_oid, NULL) AS data_type,
+       CASE WHEN nullable THEN 'YES' ELSE 'NO' END AS is_nullable,
+       CASE WHEN item_oid > 0 THEN 'ARRAY' ELSE format_type(type_oid, NULL) END AS data_type,
        CASE WHEN t.name = 'varchar' AND type_modifier > 0 THEN type_modifier - 4 END AS character_maximum_length,
        CASE t.name WHEN 'numeric' THEN (type_modifier - 4) / 65536 WHEN 'int2' THEN 16 WHEN 'int4' THEN 32
                    WHEN 'int8' THEN 64 WHEN 'float4' THEN 24 WHEN 'float8' THEN 53 END AS numeric_precision,
        CASE WHEN t.name = 'numeric' THEN (type_modifier - 4) % 65536
             WHEN t.name IN ('int2', 'int4', 'int8') THEN 0 END AS numeric_scale,
-       CASE WHEN t.name LIKE 'timestamp%' THEN 6 END AS datetime_precision, 'pg_catalog' AS udt_schema,
-       t.name AS udt_name, 'NO' AS is_identity, 'NEVER' AS is_generated
+       CASE WHEN t.name LIKE 'time%' OR t.name = 'interval' THEN coalesce(nullif(type_modifier, -1), 6)
+       END AS datetime_precision, 'pg_catalog' AS udt_schema,
+       t.name AS udt_name, CASE WHEN identity IS NULL THEN 'NO' ELSE 'YES' END AS is_identity,
+       identity AS identity_generation, 'NEVER' AS is_generated
 FROM silt.columns c JOIN silt.types t ON t.oid = type_oid;
 
 CREATE VIEW information_schema.table_constraints AS
-SELECT current_database() AS constraint_catalog, schema AS constraint_schema, name || '_pkey' AS constraint_name,
-       current_database() AS table_catalog, schema AS table_schema, name AS table_name,
+SELECT current_database() AS constraint_catalog, k.schema AS constraint_schema, k.name AS constraint_name,
+       current_database() AS table_catalog, k.schema AS table_schema, t.name AS table_name,
        'PRIMARY KEY' AS constraint_type
-FROM silt.relations WHERE kind = 'table' AND key IS NOT NULL;
+FROM silt.relations k JOIN silt.relations t ON t.oid = k.table_oid WHERE k.kind = 'key';
 
 CREATE VIEW information_schema.key_column_usage AS
 SELECT current_database() AS constraint_catalog, table_schema AS constraint_schema,
-       table_name || '_pkey' AS constraint_name, current_database() AS table_catalog, table_schema,
-       table_name, name AS column_name, key_position::int AS ordinal_position
-FROM silt.columns WHERE key_position IS NOT NULL;
+       k.name AS constraint_name, current_database() AS table_catalog, table_schema,
+       table_name, c.name AS column_name, key_position::int AS ordinal_position
+FROM silt.columns c JOIN silt.relations k ON k.table_oid = c.table_oid AND k.kind = 'key'
+WHERE key_position IS NOT NULL;

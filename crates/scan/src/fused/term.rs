@@ -177,6 +177,7 @@ pub fn integer_of(constant: &ScalarValue) -> Option<i128> {
         ScalarValue::Int16(value) => value.map(i128::from),
         ScalarValue::Int32(value) | ScalarValue::Date32(value) => value.map(i128::from),
         ScalarValue::Int64(value) | ScalarValue::TimestampMicrosecond(value, _) => value.map(i128::from),
+        ScalarValue::Time64Nanosecond(value) => value.map(i128::from),
         ScalarValue::Decimal128(value, ..) => value,
         _ => None,
     }

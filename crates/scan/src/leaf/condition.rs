@@ -251,7 +251,7 @@ fn value_of(literal: &ScalarValue) -> Option<Value> {
         Boolean(Some(boolean)) => Some(Value::Int(i64::from(*boolean))),
         Int16(Some(int)) => Some(Value::Int(i64::from(*int))),
         Int32(Some(int)) | Date32(Some(int)) => Some(Value::Int(i64::from(*int))),
-        Int64(Some(int)) | TimestampMicrosecond(Some(int), _) => Some(Value::Int(*int)),
+        Int64(Some(int)) | TimestampMicrosecond(Some(int), _) | Time64Nanosecond(Some(int)) => Some(Value::Int(*int)),
         Float32(Some(real)) => float(f64::from(*real)),
         Float64(Some(double)) => float(*double),
         Decimal128(Some(decimal), ..) => Some(Value::Decimal(*decimal)),

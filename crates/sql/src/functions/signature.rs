@@ -106,6 +106,9 @@ impl Type {
             ColumnType::TimestampTz => Self::TimestampTz,
             ColumnType::Json => Self::Json,
             ColumnType::Jsonb => Self::Jsonb,
+            ColumnType::Time | ColumnType::Interval | ColumnType::Array(_) => {
+                unreachable!("these have base types of their own")
+            }
         }
     }
 

@@ -3,7 +3,9 @@
 //! [`column_type`] is the table of names. Column definitions and the planner both use it, and each adds only the few names
 //! for which it accepts the nearest type.
 
-use datafusion::sql::sqlparser::ast::{CharacterLength, DataType, ExactNumberInfo, TimezoneInfo};
+use datafusion::sql::sqlparser::ast::{
+    ArrayElemTypeDef, CharacterLength, DataType, ExactNumberInfo, IntervalFields, TimezoneInfo,
+};
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result};
 
@@ -55,7 +57,7 @@ pub fn column_type(ty: &DataType) -> Result<ColumnType> {
     })
 }
 
-/// A column may also be declared with two types that Silt lacks, and gets the nearest that it has. A cast may not.
+/// The type of a column that is declared with this name. For plain `NUMERIC` and `CHAR`, which Silt lacks, it is the nearest.
 pub fn declared_type(ty: &DataType) -> Result<ColumnType> {
     use DataType::*;
     match ty {
@@ -64,7 +66,27 @@ pub fn declared_type(ty: &DataType) -> Result<ColumnType> {
         }
         Char(None) | Character(None) => Ok(ColumnType::Varchar { max_chars: Some(1) }),
         Char(length) | Character(length) => column_type(&Varchar(*length)),
+        Timestamp(Some(_), zone) => column_type(&Timestamp(None, *zone)),
+        Time(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => Ok(ColumnType::Time),
+        Interval { fields: None | Some(IntervalFields::DayToSecond), .. } => Ok(ColumnType::Interval),
+        Array(ArrayElemTypeDef::SquareBracket(item, _)) if second_digits(item).is_none_or(|digits| digits == 6) => {
+            Ok(declared_type(item)?.array())
+        }
+        Custom(name, modifiers) if modifiers.is_empty() => match name.to_string().to_ascii_lowercase().as_str() {
+            "name" | "bpchar" => Ok(ColumnType::Text),
+            _ => column_type(ty),
+        },
         _ => column_type(ty),
+    }
+}
+
+/// The decimal places of a second that a column of this type keeps, if its name says. As in PostgreSQL, it is at most 6.
+pub fn second_digits(ty: &DataType) -> Option<u8> {
+    match *ty {
+        DataType::Timestamp(digits, _) | DataType::Time(digits, _) | DataType::Interval { precision: digits, .. } => {
+            digits.map(|digits| digits.min(6) as u8)
+        }
+        _ => None,
     }
 }
 

@@ -1,7 +1,7 @@
 //! Values as PostgreSQL clients know them: their types, and their text and binary forms.
 //!
-//! A table holds only [`ColumnType`]s, but a query can also take and return intervals, times and arrays. Each
-//! [`PgType`] has one Arrow type that stands for it, and any other Arrow type is cast to the nearest of those.
+//! A query's values have [`PgType`]s, each of which is [stored](PgType::stored) as some [`ColumnType`]. Each has one Arrow
+//! type that stands for it, and any other Arrow type is cast to the nearest of those.
 
 pub(crate) mod calendar;
 pub mod convert;
@@ -10,17 +10,18 @@ pub mod input;
 pub mod interval;
 pub mod output;
 mod parameter;
+mod seconds;
 pub mod unit;
 mod zone;
 
 use std::fmt;
-use std::sync::Arc;
 
-use datafusion::arrow::datatypes::{DataType, Field, IntervalUnit, TimeUnit};
+use datafusion::arrow::datatypes::DataType;
 use silt_core::ColumnType;
 
 pub use self::convert::convert;
 pub use self::parameter::Parameter;
+pub use self::seconds::round_seconds;
 pub use self::zone::TimeZone;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -32,6 +33,7 @@ pub struct PgType {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum BaseType {
+    /// Never a time, an interval or an array, which [`PgType::from`] spells in the other ways.
     Column(ColumnType),
     Interval,
     Time,
@@ -95,7 +97,12 @@ impl From<BaseType> for PgType {
 
 impl From<ColumnType> for PgType {
     fn from(ty: ColumnType) -> Self {
-        BaseType::Column(ty).into()
+        let base = match ty.item() {
+            ColumnType::Time => BaseType::Time,
+            ColumnType::Interval => BaseType::Interval,
+            item => BaseType::Column(item),
+        };
+        Self { base, is_array: matches!(ty, ColumnType::Array(_)) }
     }
 }
 
@@ -154,15 +161,21 @@ impl PgType {
     }
 
     pub fn arrow(self) -> DataType {
-        let base = match self.base {
-            BaseType::Column(ty) => silt_part::arrow_type(ty),
-            BaseType::Interval => DataType::Interval(IntervalUnit::MonthDayNano),
-            BaseType::Time => DataType::Time64(TimeUnit::Nanosecond),
-            BaseType::Oid => DataType::Int64,
-        };
-        if self.is_array { DataType::List(Arc::new(Field::new_list_field(base, true))) } else { base }
+        silt_part::arrow_type(self.stored())
     }
 
+    /// The type of a column that holds such values.
+    pub fn stored(self) -> ColumnType {
+        let base = match self.base {
+            BaseType::Column(ty) => ty,
+            BaseType::Interval => ColumnType::Interval,
+            BaseType::Time => ColumnType::Time,
+            BaseType::Oid => ColumnType::BigInt,
+        };
+        if self.is_array { base.array() } else { base }
+    }
+
+    /// The same for the plain types alone: not for times, intervals, OIDs or arrays.
     pub fn as_column(self) -> Option<ColumnType> {
         match self {
             Self { base: BaseType::Column(ty), is_array: false } => Some(ty),

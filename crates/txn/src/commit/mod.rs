@@ -117,7 +117,7 @@ impl OptimisticCommit {
                     return Ok(CommitEnding::StartOver);
                 }
                 return Err(Error::retry(
-                    "another transaction changed a table that this one had locked, or searched for nulls; nothing was written",
+                    "another transaction changed a table that this one had locked, searched or rewritten; nothing was written",
                 ));
             }
             match workspace.move_to(log.snapshot().await?).await {
@@ -210,6 +210,7 @@ async fn ops(
         };
         ops.push(Op::Staged { id, void: write.void_since_staged.clone() });
     }
+    ops.extend(workspace.private_sequences().ops());
     Ok(ops)
 }
 
@@ -229,7 +230,9 @@ fn read_sets(workspace: &Workspace) -> (Vec<(usize, usize)>, Vec<ReadSet>) {
             && !Ddl::is_alias(write.table.id)
         {
             let group = match basis.repair {
-                ConflictRepair::Verify => *group_of_table.entry(write.table.id).or_insert(groups.len()),
+                ConflictRepair::Verify | ConflictRepair::RequireAbsent(_) => {
+                    *group_of_table.entry(write.table.id).or_insert(groups.len())
+                }
                 _ => groups.len(),
             };
             groups.resize_with(groups.len().max(group + 1), Vec::new);

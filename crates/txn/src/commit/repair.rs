@@ -4,6 +4,7 @@ use silt_core::change::BatchBuilder;
 use silt_core::{Error, Lsn, Result};
 use silt_log::{Conflict, ReadSetKind};
 
+use crate::generated_keys::check_absent;
 use crate::partial_update::hint;
 use crate::table_write::{self, ConflictRepair, KeySelection, ReadBasis, TableWrite};
 use crate::workspace::Workspace;
@@ -53,6 +54,9 @@ pub(super) async fn repair(
             redone
         }
         ConflictRepair::StartOver => return Ok(None),
+        ConflictRepair::RequireAbsent(generated) => {
+            return check_absent(workspace, &conflicting, generated, step).await.map(|()| Some(0));
+        }
         ConflictRepair::Verify => {
             for buffered in &conflicting.batches {
                 let batch = conflicting.load(buffered, &KeySelection::All, &resources.host.cores).await?;

@@ -10,11 +10,11 @@ use itertools::Itertools;
 use silt_core::access::Privileges;
 use silt_core::catalog::{Catalog, OnCommit};
 use silt_core::names::quote_if_needed;
-use silt_core::{ColumnType, RelationName, Result};
+use silt_core::{ColumnDefault, ColumnType, RelationName, Result, SequenceKind};
 use silt_log::{Ddl, NamingDdl};
 use silt_query::{LIKE_CLAUSE, ResultColumn, TYPE_FROM_QUERY};
 
-use super::{Defined, already_exists, apply, table, temporary};
+use super::{Defined, already_exists, apply, constraints, table, temporary};
 use crate::table_writer::{TableWriter, WriteMode};
 use crate::values::literal::Bindings;
 use crate::values::syntax::{self, refuse, syntax_error};
@@ -46,6 +46,7 @@ pub(super) async fn create_table(
     }
     let mut ddl = table::create_table(workspace, name.clone(), &plain, bindings).await?;
     originals.iter().for_each(|original| original.copy_details(&catalog, &mut ddl));
+    let notice = constraints::notice(&ddl);
     apply(workspace, ddl, &[], bindings).await?;
     for original in &originals {
         original.copy_comments(workspace, &name).await?;
@@ -58,7 +59,7 @@ pub(super) async fn create_table(
         };
         workspace.push_ddl(Ddl::Naming(NamingDdl::SetOnCommit { name: name.clone(), action })).await?;
     }
-    let Some(mut rows) = rows else { return Ok(Defined::noting(verb, None)) };
+    let Some(mut rows) = rows else { return Ok(Defined::noting(verb, notice)) };
     let names = plain.columns.iter().map(|column| syntax::name(&column.name)).collect_vec();
     let names = names.iter().map(String::as_str).collect_vec();
     let mut writer = TableWriter::within(workspace, bindings.clone(), &name, WriteMode::Upsert, &names).await?;
@@ -90,8 +91,7 @@ fn columns_of_result(given: &[ColumnDef], result: &[ResultColumn]) -> Result<Vec
     }
     let define = |(index, column): (usize, &ResultColumn)| {
         let name = given.get(index).map_or_else(|| column.name.clone(), |given| syntax::name(&given.name));
-        let unfit = || syntax::unsupported(format_args!("a column of type {}, such as \"{name}\",", column.ty));
-        column_definition(&name, column.ty.as_column().ok_or_else(unfit)?, true)
+        column_definition(&name, column.ty.stored(), true)
     };
     result.iter().enumerate().map(define).collect()
 }
@@ -153,11 +153,20 @@ impl Original {
     /// Copies what has no spelling in a list of columns. The sort key and the version column go with the primary key,
     /// unless the statement has options of its own for them.
     fn copy_details(&self, catalog: &Catalog, ddl: &mut Ddl) {
-        let (Some(original), Ddl::CreateTable { schema, .. }) = (catalog.table_named(&self.name), ddl) else { return };
-        let original = &original.schema;
-        for column in schema.columns.iter_mut().filter(|_| self.includes("defaults")) {
-            if let Some(old) = original.visible_columns().iter().find(|old| old.name == column.name) {
+        let (Some(table), Ddl::CreateTable { schema, .. }) = (catalog.table_named(&self.name), ddl) else { return };
+        let original = &table.schema;
+        for column in &mut schema.columns {
+            let Some(old) = original.visible_columns().iter().find(|old| old.name == column.name) else { continue };
+            column.second_digits = old.second_digits;
+            let is_identity = old.sequence().is_some_and(|sequence| sequence.kind != SequenceKind::Serial);
+            if self.includes(if is_identity { "identity" } else { "defaults" }) {
                 column.default = old.default.clone();
+            }
+            // Two tables never share a sequence. The copy of a `SERIAL` at least begins where the original has got to.
+            if let ColumnDefault::Sequence(sequence) = &mut column.default {
+                let skipped =
+                    i128::from(*table.reserved.get(&sequence.id).unwrap_or(&0)) * i128::from(sequence.increment);
+                sequence.first = if is_identity { sequence.start.into() } else { sequence.first + skipped };
             }
         }
         if self.includes("indexes") {

@@ -2,10 +2,14 @@
 //! never ignored.
 
 pub(crate) mod access;
+mod alter;
+mod constraints;
 mod create;
+pub(crate) mod identity;
 mod index;
 mod naming;
 mod not_null;
+mod rekey;
 mod table;
 mod temporary;
 mod tokens;
@@ -48,6 +52,7 @@ fn does_not_exist(name: &WrittenName) -> String {
 pub(crate) async fn define(workspace: &mut Workspace, statement: &Statement, bindings: &Bindings) -> Result<Defined> {
     let catalog = workspace.fresh_catalog().await?;
     let mut not_null = Vec::new();
+    let mut rekeying = None;
     let mut notice = None;
     let mut find = |names: &[&ast::ObjectName], if_exists| {
         let mut found = Vec::new();
@@ -73,18 +78,22 @@ pub(crate) async fn define(workspace: &mut Workspace, statement: &Statement, bin
         Statement::AlterTable(alter) => {
             let mut ddls = Vec::new();
             if let Some(name) = find(&[&alter.name], alter.if_exists)?.pop() {
-                let (ddl, columns) = table::alter_table(workspace, name, alter, bindings).await?;
-                ddls.push(ddl);
-                not_null = columns;
+                let plan = alter::alter_table(workspace, name, alter, bindings).await?;
+                notice = constraints::notice(&plan.ddl);
+                ddls.push(plan.ddl);
+                (not_null, rekeying) = (plan.not_null, plan.rekeying);
             }
             ("ALTER TABLE", ddls)
         }
         Statement::Truncate(truncate) => {
-            // With no sequences or foreign keys, RESTART IDENTITY and CASCADE have nothing more to do.
+            // No foreign key is enforced, so CASCADE has nothing more to do.
             syntax::refuse(truncate.partitions.is_some() || truncate.on_cluster.is_some(), "this TRUNCATE")?;
             let names = Vec::from_iter(truncate.table_names.iter().map(|target| &target.name));
             let names = find(&names, truncate.if_exists)?;
-            ("TRUNCATE TABLE", names.into_iter().map(|name| Ddl::Truncate { name }).collect())
+            let restarted = names.iter().filter(|_| truncate.identity == Some(ast::TruncateIdentityOption::Restart));
+            let restarted = restarted.filter_map(|name| catalog.table_named(name));
+            let restarts = Vec::from_iter(restarted.flat_map(|table| identity::restarts(workspace, table)));
+            ("TRUNCATE TABLE", names.into_iter().map(|name| Ddl::Truncate { name }).chain(restarts).collect())
         }
         Statement::Drop {
             object_type: kind @ (ObjectType::Table | ObjectType::View),
@@ -105,6 +114,9 @@ pub(crate) async fn define(workspace: &mut Workspace, statement: &Statement, bin
     };
     for ddl in ddls {
         apply(workspace, ddl, &not_null, bindings).await?;
+    }
+    if let Some(rekeying) = rekeying {
+        Box::pin(rekey::rekey(workspace, rekeying, bindings)).await?;
     }
     Ok(Defined::noting(verb, notice))
 }

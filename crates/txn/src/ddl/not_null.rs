@@ -1,4 +1,4 @@
-//! Making a column `NOT NULL`: the one DDL that depends on a table's rows.
+//! Making a column `NOT NULL`, which depends on the table's rows.
 //!
 //! The transaction looks for a null, and puts the whole table in its read set. A transaction that was open meanwhile
 //! meets the new schema at its own commit, and [has its rows checked](crate::convert::check_nulls) then.

@@ -1,21 +1,20 @@
-//! `CREATE TABLE` and `ALTER TABLE`.
+//! `CREATE TABLE`, and the definitions of columns.
 
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
-use datafusion::sql::sqlparser::ast::{
-    self, AlterColumnOperation, AlterTableOperation, ColumnOption, CreateTableOptions, DataType, Expr, SqlOption,
-    TableConstraint,
-};
+use datafusion::sql::sqlparser::ast::{self, ColumnOption, CreateTableOptions, Expr, SqlOption};
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{
-    Column, ColumnDefault, ColumnId, ColumnType, Error, HIDDEN_KEY, RelationName, Result, Schema, SchemaVersion, Value,
+    Column, ColumnDefault, ColumnId, Error, HIDDEN_KEY, RelationName, Result, Schema, SchemaVersion, SequenceKind,
 };
-use silt_log::{Alteration, Ddl};
-use silt_sql::types::declared::declared_type;
+use silt_log::Ddl;
+use silt_sql::types::declared::{declared_type, second_digits};
 use silt_sql::walk::walk_expressions;
 
+use super::constraints::DeclaredConstraints;
+use super::identity;
 use crate::defaults::draw_defaults;
 use crate::values::literal::{self, Bindings};
 use crate::values::rows::DELETED;
@@ -33,25 +32,27 @@ pub(super) async fn create_table(
         .columns(create.columns.clone())
         .constraints(create.constraints.clone())
         .table_options(create.table_options.clone());
-    refuse(*create != understood.build(), "a CREATE TABLE with more than columns, a primary key and WITH options")?;
+    refuse(*create != understood.build(), "a CREATE TABLE with more than columns, constraints and WITH options")?;
 
     let mut columns = Vec::new();
-    let mut keys = Vec::new();
+    let mut constraints = DeclaredConstraints::new(&name);
     for (id, definition) in (1..).map(ColumnId).zip(&create.columns) {
-        let (column, is_key) = define_column(workspace, &name, definition, bindings).await?;
-        keys.extend(is_key.then(|| vec![column.name.clone()]));
-        columns.push(Column { id, ..column });
+        columns.push(Column { id, ..define_column(workspace, &name, definition, &mut constraints, bindings).await? });
     }
-    for constraint in &create.constraints {
-        keys.push(key_columns(constraint)?);
-    }
-    let key = keys.into_iter().at_most_one().map_err(|_| {
-        Error::invalid(SqlState::INVALID_TABLE_DEFINITION, format!("{name} cannot have more than one primary key"))
-    })?;
+    create.constraints.iter().try_for_each(|constraint| constraints.add(constraint))?;
+    let key = constraints.key.take().unwrap_or_default();
+    constraints.check_uniques(&key)?;
     let next_column = ColumnId(columns.len() as u32 + 1);
-    let key = ids(&name, &columns, key.unwrap_or_default())?;
-    let mut schema =
-        Schema { version: SchemaVersion::ZERO, columns, next_column, order_by: key.clone(), key, version_column: None };
+    let key = ids(&name, &columns, key)?;
+    let mut schema = Schema {
+        version: SchemaVersion::ZERO,
+        columns,
+        next_column,
+        order_by: key.clone(),
+        key,
+        version_column: None,
+        constraints: constraints.named,
+    };
     let tablets = apply_options(&name, &create.table_options, &mut schema)?;
     if schema.key.is_empty() {
         refuse(schema.version_column.is_some(), "a version_column in a table with no primary key")?;
@@ -64,118 +65,55 @@ pub(super) async fn create_table(
     Ok(Ddl::CreateTable { name, schema, tablets, if_not_exists: create.if_not_exists, alias })
 }
 
-/// Also returns the columns to be made [`NOT NULL`](super::not_null) afterwards.
-pub(super) async fn alter_table(
-    workspace: &mut Workspace,
-    table: RelationName,
-    alter: &ast::AlterTable,
-    bindings: &Bindings,
-) -> Result<(Ddl, Vec<String>)> {
-    let mut alterations = Vec::new();
-    let mut not_null = Vec::new();
-    for operation in &alter.operations {
-        match operation {
-            AlterTableOperation::AddColumn { if_not_exists, column_def, column_position: None, .. } => {
-                let (mut column, is_key) = define_column(workspace, &table, column_def, bindings).await?;
-                refuse(is_key, "changing the primary key")?;
-                // The rows that exist all get one value, so it must be one that they would all have got.
-                let drawn = draw_defaults(workspace, &column, 64, bindings).await?;
-                let is_constant = matches!(column.default, ColumnDefault::Constant(_));
-                refuse(
-                    !is_constant && !drawn.iter().all_equal(),
-                    "adding a column whose default differs from row to row",
-                )?;
-                column.backfill = drawn.into_iter().next().unwrap_or(Value::Null);
-                if !column.nullable && column.backfill == Value::Null {
-                    let catalog = workspace.catalog().await?;
-                    let old = catalog.table_named(&table).and_then(|table| table.schema.column_named(&column.name));
-                    not_null.extend((!*if_not_exists || old.is_none()).then(|| column.name.clone()));
-                    column.nullable = true;
-                }
-                alterations.push(Alteration::AddColumn { column, if_not_exists: *if_not_exists });
-            }
-            AlterTableOperation::DropColumn { column_names, if_exists, .. } => {
-                let drop = |name| Alteration::DropColumn { name: syntax::name(name), if_exists: *if_exists };
-                alterations.extend(column_names.iter().map(drop));
-            }
-            AlterTableOperation::RenameColumn { old_column_name, new_column_name } => {
-                alterations.push(Alteration::RenameColumn {
-                    name: syntax::name(old_column_name),
-                    to: column_name(new_column_name)?,
-                });
-            }
-            AlterTableOperation::AlterColumn { column_name, op: AlterColumnOperation::SetNotNull } => {
-                not_null.push(syntax::name(column_name));
-            }
-            AlterTableOperation::AlterColumn { column_name, op } => {
-                let name = syntax::name(column_name);
-                let default = match op {
-                    AlterColumnOperation::SetDefault { value } => {
-                        let ty = type_after(workspace, &table, &alterations, &name).await?;
-                        define_default(workspace, &table, &Column::new(ColumnId::ZERO, &name, ty), value, bindings)
-                            .await?
-                    }
-                    _ => ColumnDefault::Constant(Value::Null),
-                };
-                alterations.push(match op {
-                    AlterColumnOperation::SetDefault { .. } | AlterColumnOperation::DropDefault => {
-                        Alteration::SetDefault { name, default }
-                    }
-                    AlterColumnOperation::DropNotNull => Alteration::DropNotNull { name },
-                    AlterColumnOperation::SetDataType { data_type, using, .. }
-                        if using.as_ref().is_none_or(|using| is_just(using, &name, data_type)) =>
-                    {
-                        Alteration::WidenColumn { name, to: declared_type(data_type)? }
-                    }
-                    _ => return Err(unsupported(operation)),
-                });
-            }
-            _ => return Err(unsupported(operation)),
-        }
-    }
-    Ok((Ddl::AlterTable { name: table, if_exists: alter.if_exists, alterations }, not_null))
-}
-
-/// A column's type once the statement's earlier alterations are made.
-async fn type_after(
-    workspace: &mut Workspace,
-    table: &RelationName,
-    alterations: &[Alteration],
-    column: &str,
-) -> Result<ColumnType> {
-    let mut catalog = (*workspace.catalog().await?).clone();
-    Ddl::AlterTable { name: table.clone(), if_exists: false, alterations: alterations.to_vec() }
-        .preview(&mut catalog, workspace.role())?;
-    let table = syntax::table(&catalog, table)?;
-    Ok(table.schema.columns[syntax::column(&table, column)?].ty)
-}
-
-/// The column, with no id yet, and whether it is the primary key.
-async fn define_column(
+/// The column, with no id yet. Its constraints other than `NOT NULL` are added to `constraints`.
+pub(super) async fn define_column(
     workspace: &mut Workspace,
     table: &RelationName,
     definition: &ast::ColumnDef,
+    constraints: &mut DeclaredConstraints,
     bindings: &Bindings,
-) -> Result<(Column, bool)> {
+) -> Result<Column> {
     let name = column_name(&definition.name)?;
-    let ty = declared_type(&definition.data_type).map_err(|error| error.context(format_args!("{table}.{name}")))?;
-    let mut column = Column::new(ColumnId::ZERO, name, ty);
-    let mut is_key = false;
+    let located = |error: Error| error.context(format_args!("{table}.{name}"));
+    let serial = identity::serial_type(&definition.data_type);
+    let ty = serial.map_or_else(|| declared_type(&definition.data_type), Ok).map_err(located)?;
+    let mut column =
+        Column { second_digits: second_digits(&definition.data_type), ..Column::new(ColumnId::ZERO, &name, ty) };
+    let mut defaults =
+        Vec::from_iter(serial.map(|_| identity::define(workspace, ty, SequenceKind::Serial, &[])).transpose()?);
+    let mut is_declared_null = false;
     for option in &definition.options {
         match &option.option {
-            ColumnOption::Null => {}
+            ColumnOption::Null => is_declared_null = true,
             ColumnOption::NotNull => column.nullable = false,
-            ColumnOption::PrimaryKey(key) if key.characteristics.is_none() => is_key = true,
             ColumnOption::Default(expr) => {
-                column.default = define_default(workspace, table, &column, expr, bindings).await?
+                defaults.push(define_default(workspace, table, &column, expr, bindings).await?)
             }
-            other => return Err(unsupported(format_args!("{table}.{}: {other}", column.name))),
+            ColumnOption::Generated {
+                generated_as, sequence_options: Some(options), generation_expr: None, ..
+            } => {
+                defaults
+                    .push(identity::define(workspace, ty, identity::kind_of(generated_as), options).map_err(located)?);
+            }
+            // These order text by its bytes, as Silt always does.
+            ColumnOption::Collation(name)
+                if syntax::parts(name).last().is_some_and(|it| ["C", "POSIX", "default"].contains(&&**it)) => {}
+            _ => constraints.add_to_column(&name, option)?,
         }
     }
-    Ok((column, is_key))
+    let default = defaults
+        .into_iter()
+        .at_most_one()
+        .map_err(|_| located(syntax::syntax_error("it has more than one default")))?;
+    column.default = default.unwrap_or(column.default);
+    column.nullable &= column.sequence().is_none();
+    if is_declared_null && !column.nullable {
+        return Err(located(syntax::syntax_error("it cannot be both NULL and NOT NULL")));
+    }
+    Ok(column)
 }
 
-async fn define_default(
+pub(super) async fn define_default(
     workspace: &mut Workspace,
     table: &RelationName,
     column: &Column,
@@ -201,32 +139,12 @@ async fn define_default(
     Ok(column.default)
 }
 
-fn column_name(ident: &ast::Ident) -> Result<String> {
+pub(super) fn column_name(ident: &ast::Ident) -> Result<String> {
     let name = syntax::name(ident);
     if [DELETED, HIDDEN_KEY].contains(&name.as_str()) {
         return Err(Error::invalid(SqlState::DUPLICATE_COLUMN, format!("{name} is the name of a system column")));
     }
     Ok(name)
-}
-
-/// Whether a `USING` says no more than the change of type does.
-fn is_just(using: &Expr, column: &str, ty: &DataType) -> bool {
-    match using {
-        Expr::Identifier(name) => syntax::name(name) == column,
-        Expr::Cast { expr, data_type, .. } => data_type == ty && is_just(expr, column, ty),
-        _ => false,
-    }
-}
-
-fn key_columns(constraint: &TableConstraint) -> Result<Vec<String>> {
-    let name = |part: &ast::IndexColumn| match &part.column.expr {
-        Expr::Identifier(name) => Ok(syntax::name(name)),
-        _ => Err(unsupported(constraint)),
-    };
-    match constraint {
-        TableConstraint::PrimaryKey(key) if key.characteristics.is_none() => key.columns.iter().map(name).collect(),
-        _ => Err(unsupported(constraint)),
-    }
 }
 
 fn ids(table: &RelationName, columns: &[Column], names: Vec<String>) -> Result<Vec<ColumnId>> {

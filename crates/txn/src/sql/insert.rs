@@ -10,11 +10,13 @@ use futures::TryStreamExt;
 use silt_core::access::Privileges;
 use silt_core::catalog::{Catalog, Table};
 use silt_core::{Column, Error, Result, Value};
+use silt_query::Overriding;
 
 use super::Done;
 use super::on_conflict::{self, OnConflict, apply_on_conflict};
 use super::parameters::ParameterPlaces;
-use crate::defaults::{Assigned, assigned, refill};
+use crate::defaults::{Assigned, inserted, is_overridden, refill};
+use crate::generated_keys;
 use crate::table_write::TableWrite;
 use crate::values::assign::{self, OutputColumn};
 use crate::values::literal::Bindings;
@@ -140,6 +142,7 @@ pub(super) async fn insert(
         writer.excuse(&missing);
         Ok((writer, given, missing.first().map(|&index| target.table.schema.columns[index].id)))
     };
+    let overriding = Overriding::of_insert(insert);
     let (mut writer, given, missing);
     match &target.source {
         InsertSource::Values(rows) => {
@@ -149,10 +152,15 @@ pub(super) async fn insert(
             }
             (writer, given, missing) = start(width)?;
             for rows in rows.chunks(ROWS_AT_A_TIME) {
-                let values = evaluate(workspace, rows, given, &writer, bindings).await?;
+                let values = evaluate(workspace, rows, given, overriding, &writer, bindings).await?;
                 for row in 0..rows.len() {
+                    for (&column, value) in given.iter().zip(&values[row * width..]) {
+                        match value {
+                            Some(value) => writer.set(column, value.as_datum()),
+                            None => writer.generate(column),
+                        }
+                    }
                     refill(workspace, &mut writer, &mut write, bindings).await?;
-                    given.iter().zip(&values[row * width..]).for_each(|(&at, value)| writer.set(at, value.as_datum()));
                     writer.upsert()?;
                 }
             }
@@ -160,14 +168,19 @@ pub(super) async fn insert(
         InsertSource::Query(query) => {
             let mut rows = workspace.query((**query).clone(), bindings).await?;
             (writer, given, missing) = start(rows.columns().len())?;
+            let overridden = given.iter().map(|&index| is_overridden(&target.table.schema.columns[index], overriding));
+            let overridden = overridden.collect::<Result<Vec<_>>>()?;
             while let Some(batch) = rows.try_next().await? {
                 let outputs = assign::outputs(&batch, bindings.zone())?;
                 for row in 0..batch.num_rows() {
+                    for ((&column, output), is_overridden) in given.iter().zip(&outputs).zip(&overridden) {
+                        match is_overridden {
+                            false => writer.set_from(column, output.ty, output.values.get(row))?,
+                            true => writer.generate(column),
+                        }
+                    }
                     if writer.needs_refill() {
                         refill(workspace, &mut writer, &mut write, bindings).await?;
-                    }
-                    for (&column, output) in given.iter().zip(&outputs) {
-                        writer.set_from(column, output.ty, output.values.get(row))?;
                     }
                     writer.upsert()?;
                 }
@@ -175,6 +188,9 @@ pub(super) async fn insert(
         }
     }
     workspace.keep(&mut write, writer.take_batch()).await?;
+    if insert.on.is_none() {
+        generated_keys::require_new(workspace, &mut writer, &mut write).await?;
+    }
     let write = apply_on_conflict(workspace, on_conflict, write, missing, bindings).await?;
     let count = write.len() as u64;
     workspace.writes_mut().push(write);
@@ -191,14 +207,16 @@ fn privileges_for(insert: &Insert) -> Privileges {
     }
 }
 
-/// The values of these rows, one row after another. Only those that are not literals go to the engine.
+/// The values of these rows, one row after another, with `None` for those to be generated. Only those that are not literals
+/// go to the engine.
 async fn evaluate(
     workspace: &mut Workspace,
     rows: &[&[Expr]],
     given: &[usize],
+    overriding: Overriding,
     writer: &RowWriter,
     bindings: &Bindings,
-) -> Result<Vec<Value>> {
+) -> Result<Vec<Option<Value>>> {
     let column_of = |position: usize| &writer.table.schema.columns[given[position % given.len()]];
     let at = |position: usize, error| {
         let row = writer.rows_ended + (position / given.len()) as u64 + 1;
@@ -207,13 +225,16 @@ async fn evaluate(
     let mut values = Vec::with_capacity(rows.len() * given.len());
     let mut computed = Vec::new();
     for (position, expr) in rows.iter().copied().flatten().enumerate() {
-        values.push(match assigned(expr, column_of(position), bindings).map_err(|error| at(position, error))? {
-            Assigned::Value(value) => value,
-            Assigned::Expression(expr) => {
-                computed.push((position, expr));
-                Value::Null
-            }
-        });
+        values.push(
+            match inserted(expr, column_of(position), overriding, bindings).map_err(|error| at(position, error))? {
+                Assigned::Value(value) => Some(value),
+                Assigned::Generated => None,
+                Assigned::Expression(expr) => {
+                    computed.push((position, expr));
+                    None
+                }
+            },
+        );
     }
     for computed in computed.chunks(EXPRESSIONS_AT_A_TIME) {
         let query = syntax::select(computed.iter().map(|(_, expr)| Expr::clone(expr)).collect(), vec![], None);
@@ -225,7 +246,7 @@ async fn evaluate(
             computed.iter().zip(assign::outputs(batch, bindings.zone())?)
         {
             values[position] =
-                bindings.assign(ty, output.get(0), column_of(position).ty).map_err(|error| at(position, error))?;
+                Some(bindings.assign(ty, output.get(0), column_of(position).ty).map_err(|error| at(position, error))?);
         }
     }
     Ok(values)

@@ -1,13 +1,16 @@
-//! SQL's write statements, as users of a [`Transaction`]: `INSERT`, `UPDATE`, `DELETE`, `COPY … FROM STDIN` and DDL.
+//! SQL's write statements, as users of a [`Transaction`]: `INSERT`, `UPDATE`, `DELETE`, `MERGE`, `COPY … FROM STDIN` and DDL.
 
 mod cache;
+mod column_source;
 mod copy;
 mod insert;
+mod merge;
 mod on_conflict;
 mod parameters;
 mod point;
 mod request;
 mod returning;
+mod sequence_calls;
 mod target;
 mod update;
 
@@ -21,10 +24,12 @@ use silt_sql::types::{Parameter, PgType};
 
 use self::cache::ParseCache;
 pub use self::copy::{CopyFormat, CopyHeader, CopyIn, CopyOptions};
+use self::merge::MergeRequest;
 use self::parameters::ParameterPlaces;
 use self::request::UpdateRequest;
 pub use self::returning::Returned;
 use self::returning::Returning;
+use self::sequence_calls::SequenceCalls;
 use crate::commit::CommitEnding;
 use crate::ddl;
 use crate::transaction::Transaction;
@@ -161,7 +166,14 @@ impl SqlWriter {
         let bindings = workspace.begin_statement(&[], settings);
         let (with, statement) = split_with(&statement);
         let catalog = workspace.fresh_catalog().await?;
+        let mut columns = None;
         let mut places = match statement {
+            Statement::Merge(merge) => MergeRequest::read(&catalog, merge, with, &bindings)?.places()?,
+            Statement::Query(query) if ddl::query_in(statement).is_none() => {
+                let calls = SequenceCalls::read(query)?;
+                columns = Some(calls.columns.clone());
+                calls.places()
+            }
             Statement::Insert(insert) => insert::places(&catalog, insert, with, &bindings)?,
             Statement::Update(_) | Statement::Delete(_) => {
                 let mut places = ParameterPlaces::default();
@@ -170,7 +182,6 @@ impl SqlWriter {
             }
             statement => ParameterPlaces { queries: Vec::from_iter(ddl::query_in(statement)), ..Default::default() },
         };
-        let mut columns = None;
         if let Some(returning) = Returning::read(&catalog, statement, with, &bindings)? {
             let mut scope = workspace.scope_of(&returning.query).await?;
             scope.substitutes.push(returning.substitute(&[])?);
@@ -236,6 +247,10 @@ async fn add_steps(
         (with, change @ (Statement::Update(_) | Statement::Delete(_))) => {
             update::update(workspace, change, with, bindings).await
         }
+        (with, Statement::Merge(merge)) => Box::pin(merge::merge(workspace, merge, with, bindings)).await,
+        (_, Statement::Query(query)) if ddl::query_in(statement).is_none() => {
+            Box::pin(SequenceCalls::read(query)?.run(workspace, bindings)).await
+        }
         (_, statement) => Box::pin(ddl::define(workspace, statement, bindings)).await.map(Done::from),
     }
 }
@@ -244,7 +259,9 @@ async fn add_steps(
 fn split_with(statement: &Statement) -> (Option<&ast::With>, &Statement) {
     match statement {
         Statement::Query(query) => match &*query.body {
-            SetExpr::Insert(inner) | SetExpr::Update(inner) | SetExpr::Delete(inner) => (query.with.as_ref(), inner),
+            SetExpr::Insert(inner) | SetExpr::Update(inner) | SetExpr::Delete(inner) | SetExpr::Merge(inner) => {
+                (query.with.as_ref(), inner)
+            }
             _ => (None, statement),
         },
         _ => (None, statement),

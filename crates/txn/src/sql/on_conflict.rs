@@ -107,7 +107,7 @@ impl<'a> OnConflict<'a> {
 
 fn check_target(table: &Table, target: &ConflictTarget) -> Result<()> {
     let is_key = match target {
-        ConflictTarget::OnConstraint(name) => syntax::parts(name) == [format!("{}_pkey", table.name.name())],
+        ConflictTarget::OnConstraint(name) => table.key_name().is_some_and(|key| syntax::parts(name) == [key]),
         ConflictTarget::Columns(names) => {
             let indexes = syntax::columns(table, names.iter().map(syntax::name))?;
             indexes.iter().map(|&index| &table.schema.columns[index].id).sorted().eq(table.schema.key.iter().sorted())

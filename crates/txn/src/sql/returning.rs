@@ -18,7 +18,7 @@ use silt_query::{QueryScope, ResultColumn};
 
 use crate::buffer;
 use crate::overlay::{self, Substitute};
-use crate::table_write::{ConflictRepair, KeySelection};
+use crate::table_write::{ConflictRepair, KeySelection, ReadBasis};
 use crate::values::literal::Bindings;
 use crate::values::syntax;
 use crate::workspace::Workspace;
@@ -41,6 +41,13 @@ pub struct Returned {
 }
 
 impl Returned {
+    /// Rows that have been computed some other way.
+    pub(super) fn new(workspace: &Workspace, columns: Vec<ResultColumn>, batch: RecordBatch) -> Result<Self> {
+        let memory = workspace.resources().budgets.working_memory();
+        buffer::reserve(&memory, batch.get_array_memory_size() as u64)?;
+        Ok(Self { columns, batches: [batch].into(), memory })
+    }
+
     pub fn next_batch(&mut self) -> Option<RecordBatch> {
         self.batches.pop_front()
     }
@@ -107,7 +114,9 @@ pub(super) async fn returned(
         (Vec::new(), if workspace.is_lone() { ConflictRepair::StartOver } else { ConflictRepair::Verify });
     for step in &mut workspace.writes_mut().steps_mut()[first..] {
         let WriteStep::Write(write) = step else { return Err(Error::internal("DDL returns no rows")) };
-        write.basis.iter_mut().for_each(|basis| basis.repair = repair.clone());
+        // Whatever others write, an insert of generated keys either fails or keeps its rows.
+        let may_change = |basis: &&mut ReadBasis| !matches!(basis.repair, ConflictRepair::RequireAbsent(_));
+        write.basis.iter_mut().filter(may_change).for_each(|basis| basis.repair = repair.clone());
         writes.push(write.clone());
     }
     let memory = workspace.resources().budgets.working_memory();

@@ -16,15 +16,16 @@ use futures::future::BoxFuture;
 use silt_core::access::{Privileges, RoleId};
 use silt_core::catalog::Table;
 use silt_core::error::SqlState;
-use silt_core::{Datum, Error, Result, Value, key};
+use silt_core::{Datum, Error, Result, key};
 use silt_query::QueryScope;
 use silt_scan::reader::DeferredPin;
 use silt_scan::reader::ReadSnapshot;
 
+use super::column_source::ColumnSource;
 use super::request::UpdateRequest;
 use super::{Done, point, target};
 use crate::buffer::KeySet;
-use crate::defaults::{self, Assigned, refill};
+use crate::defaults::{self, refill};
 use crate::overlay::{self, Substitute};
 use crate::table_write::{ConflictRepair, ReadBasis, TableWrite};
 use crate::values::literal::Bindings;
@@ -52,13 +53,6 @@ pub(super) struct PreparedUpdate {
     bindings: Bindings,
     /// Other writers can fill the delta, and so end an ordinary snapshot. They must not fail a lone statement.
     _durable_pin: Option<DeferredPin>,
-}
-
-enum ColumnSource {
-    Value(Value),
-    /// An output that is the column's old value.
-    Kept(usize),
-    Computed(usize),
 }
 
 pub(super) async fn update(
@@ -113,10 +107,10 @@ pub(super) async fn prepare(
             (Some((_, expr)), _) => {
                 moves_keys |= key_output.is_some();
                 let place = || format!("{}.{}", table.name, column.name);
-                match defaults::assigned(expr, column, bindings).map_err(|error| error.context(place()))? {
-                    Assigned::Value(value) => ColumnSource::Value(value),
-                    Assigned::Expression(expr) => ColumnSource::Computed(output(expr.into_owned())),
-                }
+                ColumnSource::of(
+                    defaults::assigned(expr, column, bindings).map_err(|error| error.context(place()))?,
+                    output,
+                )
             }
             (None, Some(key_output)) => ColumnSource::Kept(key_output),
             (None, None) if assignments.is_none() && table.schema.version_column != Some(column.id) => continue,
@@ -209,13 +203,7 @@ async fn write_back(
                 }
             }
             for (column, source) in &update.columns {
-                match *source {
-                    ColumnSource::Value(ref value) => writer.set(*column, value.as_datum()),
-                    ColumnSource::Kept(output) => writer.set(*column, outputs[output].values.get(row)),
-                    ColumnSource::Computed(output) => {
-                        writer.set_from(*column, outputs[output].ty, outputs[output].values.get(row))?
-                    }
-                }
+                source.set(&mut writer, *column, &outputs, row)?;
             }
             // Apply would ignore it, so it must not be counted.
             if let Some(Datum::Int(old)) = update.old_version.map(|output| outputs[output].values.get(row))
@@ -223,6 +211,9 @@ async fn write_back(
             {
                 writer.skip();
                 continue;
+            }
+            if writer.needs_refill() {
+                refill(workspace, &mut writer, write, bindings).await?;
             }
             if update.deletes { writer.delete() } else { writer.upsert() }?;
             if update.moves_keys && writer.last_key() != old_key {
@@ -234,8 +225,7 @@ async fn write_back(
                 key.iter().zip(old_values()).for_each(|(&column, datum)| leaver.set(column, datum));
                 leaver.delete()?;
             }
-            if writer.is_full() || leaver.is_full() {
-                refill(workspace, &mut writer, write, bindings).await?;
+            if leaver.is_full() {
                 refill(workspace, &mut leaver, departures, bindings).await?;
             }
         }

@@ -10,6 +10,7 @@ use datafusion::arrow::datatypes::DataType;
 use silt_core::error::SqlState;
 use silt_core::{Class, ColumnType, Datum, Error, Result};
 use silt_part::Vector;
+use silt_part::vector::composite::{decode_items, push_item};
 use silt_sql::types::{self, PgType, TimeZone, input};
 
 const DAY_MICROS: i64 = 86_400_000_000;
@@ -55,11 +56,31 @@ pub(crate) fn value<'a>(
         }
         (Datum::Float(float), _, Real | Double) if float.is_nan() => Datum::Float(f64::NAN.abs()),
         (Datum::Float(_), Real, Real | Double) | (Datum::Float(_), Double, Double) => datum,
-        (Datum::Int(_) | Datum::Bytes(_), ..) if from == to && to != Text => datum,
+        (Datum::Int(_) | Datum::Bytes(_), ..) if from == to && to != Text && !matches!(to, Array(_)) => datum,
         (Datum::Bytes(text), Text | Varchar { .. }, _) | (Datum::Bytes(text), Json | Jsonb, Json | Jsonb) => {
             input::text(to, text, zone, scratch)?
         }
         _ if is_number(from) && is_number(to) => number(&spell_number(from, datum, to)?, to, zone)?,
+        (Datum::Bytes(array), Array(_), Array(_)) => {
+            let (mut items, mut item_scratch) = (Vec::new(), Vec::new());
+            decode_items(from.item().class(), array, &mut items)?;
+            scratch.clear();
+            for item in items {
+                push_item(value(from.item(), item, to.item(), zone, &mut item_scratch)?, scratch);
+            }
+            Datum::Bytes(scratch)
+        }
+        (_, Timestamp | TimestampTz | Interval, Time) | (_, Time, Interval) => {
+            let array = Vector::constant(from.class(), datum, 1).to_arrow(from)?;
+            match Vector::from_arrow(&types::convert(&array, to.into(), zone)?)?.get(0) {
+                Datum::Bytes(interval) => {
+                    *scratch = interval.to_vec();
+                    Datum::Bytes(scratch)
+                }
+                Datum::Int(time) => Datum::Int(time),
+                _ => return Err(mismatch(from, to)),
+            }
+        }
         _ if is_text(to) => {
             let array = Vector::constant(from.class(), datum, 1).to_arrow(from)?;
             let spelled = Vector::from_arrow(&types::convert(&array, PgType::TEXT, zone)?)?;
@@ -125,8 +146,11 @@ pub(crate) struct OutputColumn {
 
 pub(crate) fn outputs(batch: &RecordBatch, zone: &TimeZone) -> Result<Vec<OutputColumn>> {
     let output = |array: &ArrayRef| {
-        // What no column can hold, such as an interval or an array, can still be stored as text.
-        let ty = PgType::of(array.data_type()).as_column().unwrap_or(ColumnType::Text);
+        let ty = match array.data_type() {
+            // No column can hold an array of several dimensions, but its text can still be stored.
+            DataType::List(item) if matches!(item.data_type(), DataType::List(_)) => ColumnType::Text,
+            other => PgType::of(other).stored(),
+        };
         let values = match array.data_type() {
             DataType::Null => Vector::constant(ty.class(), Datum::Null, array.len()),
             _ => Vector::from_arrow(&types::convert(array, ty.into(), zone)?)?,

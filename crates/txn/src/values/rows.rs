@@ -7,12 +7,14 @@ use std::sync::Arc;
 use silt_core::catalog::Table;
 use silt_core::change::{Action, Batch, BatchBuilder, Change};
 use silt_core::error::SqlState;
-use silt_core::{Class, ColumnDefault, ColumnType, Datum, Error, RelationName, Result, Value, key, row};
-use silt_sql::types::{TimeZone, input};
+use silt_core::{Class, ColumnDefault, ColumnType, Datum, Error, KeyHash, RelationName, Result, Value, key, row};
+use silt_sql::types::{TimeZone, input, round_seconds};
 
 use super::assign;
 use super::hidden_keys::HiddenKeys;
 use crate::TxnSettings;
+use crate::sequences::BorrowedValues;
+use crate::table_write::KeySelection;
 
 /// The pseudo-column of `COPY` that makes a row a delete.
 pub(crate) const DELETED: &str = "_deleted";
@@ -26,9 +28,12 @@ pub(crate) struct RowWriter {
     required: Vec<usize>,
     /// Left-out columns whose default differs from row to row, and values drawn for them in advance.
     pub drawn: Vec<(usize, Vec<Value>)>,
-    /// Whether the table has a hidden key that the rows leave out.
-    makes_keys: bool,
-    pub hidden_keys: Option<HiddenKeys>,
+    /// A hidden key, and the columns that have sequences.
+    pub generators: Vec<Generator>,
+    /// The keys that came from a sequence, if any did.
+    generated_keys: Option<KeySelection>,
+    /// The columns that round seconds, each with its decimal places.
+    rounded: Vec<(usize, u8)>,
 
     current: PartialRow,
     /// The values of constant defaults are set once, and their bytes stay at the front.
@@ -41,6 +46,28 @@ pub(crate) struct RowWriter {
     batch_bytes: usize,
     max_row_bytes: usize,
     pub rows_ended: u64,
+}
+
+/// Fills a column in the rows that want it to.
+pub(crate) struct Generator {
+    pub column: usize,
+    /// If so, every row wants a value.
+    is_left_out: bool,
+    is_wanted: bool,
+    pub supply: Option<Supply>,
+}
+
+pub(crate) enum Supply {
+    HiddenKeys(HiddenKeys),
+    Sequence(BorrowedValues),
+}
+
+impl Generator {
+    #[inline]
+    pub fn needs_supply(&self) -> bool {
+        self.is_wanted
+            && self.supply.as_ref().is_none_or(|it| matches!(it, Supply::Sequence(values) if values.is_empty()))
+    }
 }
 
 /// The row so far, in schema order.
@@ -91,8 +118,16 @@ impl RowWriter {
             match &column.default {
                 ColumnDefault::Constant(value) => current.set(index, value.as_datum()),
                 ColumnDefault::Expression(_) => drawn.push((index, Vec::new())),
+                ColumnDefault::Sequence(_) => {}
             }
         }
+        let is_generated =
+            |&index: &usize| index >= schema.visible_columns().len() || schema.columns[index].sequence().is_some();
+        let generator = |column| {
+            let is_left_out = !given.contains(&column);
+            Generator { column, is_left_out, is_wanted: is_left_out, supply: None }
+        };
+        let rounding = |index: usize| Some((index, schema.columns[index].second_digits.filter(|&digits| digits < 6)?));
         Self {
             table: table.clone(),
             zone: zone.clone(),
@@ -100,8 +135,9 @@ impl RowWriter {
             version: schema.version_column.and_then(|id| schema.index_of(id)),
             required: (0..count).filter(|&index| !schema.columns[index].nullable).collect(),
             drawn,
-            makes_keys: schema.has_hidden_key() && !given.contains(&(count - 1)),
-            hidden_keys: None,
+            generators: (0..count).filter(is_generated).map(generator).collect(),
+            generated_keys: None,
+            rounded: (0..count).filter_map(rounding).collect(),
             kept_bytes: current.bytes.len(),
             current,
             scratch: Vec::new(),
@@ -151,11 +187,13 @@ impl RowWriter {
         Ok(())
     }
 
-    /// Sets a value that claims to be of the column's type, but comes from outside and so must be checked.
+    /// Sets a value that claims to be of the column's type, but comes from outside and so must be checked. An interval or an
+    /// array is given as its text.
     pub fn set_checked(&mut self, column: usize, datum: Datum<'_>) -> Result<()> {
         let ty = self.table.schema.columns[column].ty;
         match (datum, ty.class(), ty) {
             (Datum::Bytes(bytes), _, ColumnType::Bytea | ColumnType::Uuid) => self.set_binary(column, bytes),
+            (Datum::Int(nanos), _, ColumnType::Time) => self.set_binary(column, &nanos.div_euclid(1000).to_be_bytes()),
             (Datum::Bytes(text), Class::Bytes, _) => self.set_text(column, text),
             (Datum::Float(_), Class::Float, _) => self.set_from(column, ColumnType::Double, datum),
             (Datum::Int(..0 | 2..), _, ColumnType::Boolean) => self.set_from(column, ColumnType::BigInt, datum),
@@ -174,19 +212,68 @@ impl RowWriter {
         for (column, values) in &mut self.drawn {
             self.current.set(*column, values.pop().expect("defaults are drawn before each row").as_datum());
         }
-        if let Some(keys) = &mut self.hidden_keys {
-            self.current.set(self.current.values.len() - 1, Datum::Bytes(&keys.take()));
-        }
+        let is_key_generated = !self.generators.is_empty() && self.fill_generated()?;
+        self.round()?;
         self.refuse_nulls(self.required.iter().copied())?;
         self.row_bytes.clear();
         row::encode((0..self.current.values.len()).map(|column| self.current.get(column)), &mut self.row_bytes);
-        self.end_row(false)
+        self.end_row(false)?;
+        if is_key_generated
+            && let KeySelection::Only(hashes) = self.generated_keys.get_or_insert_with(|| KeySelection::Only([].into()))
+        {
+            hashes.insert(KeyHash::of(&self.key_bytes));
+        }
+        Ok(())
+    }
+
+    /// Asks for the next value of a column's sequence, or for a new hidden key, in the present row.
+    pub fn generate(&mut self, column: usize) {
+        let generator = self.generators.iter_mut().find(|generator| generator.column == column);
+        generator.expect("only a hidden key or a column with a sequence is generated").is_wanted = true;
+    }
+
+    /// Returns whether a part of the key came from a sequence.
+    fn fill_generated(&mut self) -> Result<bool> {
+        let mut is_key_generated = false;
+        for generator in self.generators.iter_mut().filter(|generator| generator.is_wanted) {
+            let column = generator.column;
+            generator.is_wanted = generator.is_left_out;
+            match generator.supply.as_mut().expect("a refill comes before a row that needs one") {
+                Supply::HiddenKeys(keys) => self.current.set(column, Datum::Bytes(&keys.take())),
+                Supply::Sequence(values) => {
+                    let name = &self.table.schema.columns[column].name;
+                    let located = |error| locate(&self.table.name, Some(name), self.rows_ended + 1, error);
+                    self.current.set(column, Datum::Int(values.take().map_err(located)?));
+                    is_key_generated |= self.key.contains(&column);
+                    if generator.is_left_out && self.key.contains(&column) {
+                        self.generated_keys = Some(KeySelection::All);
+                    }
+                }
+            }
+        }
+        Ok(is_key_generated)
+    }
+
+    pub fn take_generated_keys(&mut self) -> Option<KeySelection> {
+        self.generated_keys.take()
+    }
+
+    #[inline]
+    fn round(&mut self) -> Result<()> {
+        for &(column, digits) in &self.rounded {
+            let rounded = round_seconds(self.table.schema.columns[column].ty, self.current.get(column), digits);
+            let rounded = rounded.map_err(|error| self.at(Some(column), error))?;
+            self.current.set(column, rounded.as_datum());
+        }
+        Ok(())
     }
 
     /// Ends the row as a delete of its key.
     pub fn delete(&mut self) -> Result<()> {
         // A drawn key or version would name a row by chance.
         self.drawn.iter().for_each(|(column, _)| self.current.set(*column, Datum::Null));
+        self.generators.iter().filter(|it| it.is_left_out).for_each(|it| self.current.set(it.column, Datum::Null));
+        self.round()?;
         self.refuse_nulls(self.key.iter().copied().chain(self.version))?;
         self.row_bytes.clear();
         self.end_row(true)
@@ -226,6 +313,7 @@ impl RowWriter {
     /// Ends the row as no change.
     pub fn skip(&mut self) {
         self.current.bytes.truncate(self.kept_bytes);
+        self.generators.iter_mut().for_each(|generator| generator.is_wanted = generator.is_left_out);
     }
 
     pub fn last_key(&self) -> &[u8] {
@@ -239,12 +327,9 @@ impl RowWriter {
     /// If so, [`refill`](crate::defaults::refill) must be called before the next row.
     #[inline]
     pub fn needs_refill(&self) -> bool {
-        self.is_full() || self.lacks_hidden_keys() || self.drawn.iter().any(|(_, values)| values.is_empty())
-    }
-
-    #[inline]
-    pub fn lacks_hidden_keys(&self) -> bool {
-        self.makes_keys && self.hidden_keys.is_none()
+        self.is_full()
+            || self.generators.iter().any(Generator::needs_supply)
+            || self.drawn.iter().any(|(_, values)| values.is_empty())
     }
 
     pub fn take_batch(&mut self) -> Batch {

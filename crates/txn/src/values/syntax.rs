@@ -8,7 +8,7 @@ use datafusion::sql::sqlparser::ast::{self, Expr, Ident, ObjectName, SelectItem,
 use silt_core::catalog::{Catalog, Relation, Table};
 use silt_core::error::SqlState;
 use silt_core::names::{WrittenName, no_such_relation, quoted_in_full};
-use silt_core::{Column, Error, RelationName, Result};
+use silt_core::{Column, Error, RelationName, Result, SequenceKind};
 use silt_sql::walk::{Tree, walk_expressions_mut};
 
 pub(crate) fn refuse(is_used: bool, feature: impl std::fmt::Display) -> Result<()> {
@@ -93,7 +93,19 @@ pub(crate) fn assignments<'a>(table: &Table, list: &'a [ast::Assignment]) -> Res
         }
     }
     let indexes = columns(table, pairs.iter().map(|(name, _)| parts(name).join(".")))?;
-    Ok(indexes.into_iter().zip(pairs.into_iter().map(|(_, value)| value)).collect())
+    let assignments: Vec<_> = indexes.into_iter().zip(pairs.into_iter().map(|(_, value)| value)).collect();
+    for &(index, value) in &assignments {
+        let column = &table.schema.columns[index];
+        if column.sequence().is_some_and(|it| it.kind == SequenceKind::Always) && !is_default_keyword(value) {
+            return Err(generated_always(column));
+        }
+    }
+    Ok(assignments)
+}
+
+pub(crate) fn generated_always(column: &Column) -> Error {
+    let message = format!("column \"{}\" is GENERATED ALWAYS, so it can only be given DEFAULT", column.name);
+    Error::invalid(SqlState::GENERATED_ALWAYS, message)
 }
 
 pub(crate) fn is_default_keyword(expr: &Expr) -> bool {

@@ -10,24 +10,26 @@
 use std::any::TypeId;
 use std::cell::Cell;
 
-use datafusion::sql::sqlparser::ast::Expr;
+use datafusion::sql::sqlparser::ast::{Expr, Statement};
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
 use super::syntax::cast;
+use super::writes::parse_merge;
 
 const POSTGRES: PostgreSqlDialect = PostgreSqlDialect {};
 
 #[derive(Debug)]
 pub(crate) struct Grammar {
     steps_left: Cell<usize>,
+    is_merge: bool,
 }
 
 impl Grammar {
-    pub(crate) fn for_tokens(count: usize) -> Self {
-        Self { steps_left: Cell::new(10_000 + 16 * count) }
+    pub(crate) fn for_tokens(count: usize, is_merge: bool) -> Self {
+        Self { steps_left: Cell::new(10_000 + 16 * count), is_merge }
     }
 
     pub(crate) fn is_exhausted(&self) -> bool {
@@ -53,6 +55,10 @@ macro_rules! as_postgres {
 }
 
 impl Dialect for Grammar {
+    fn parse_statement(&self, parser: &mut Parser) -> Option<Result<Statement, ParserError>> {
+        self.is_merge.then(|| parse_merge(parser))
+    }
+
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
         self.steps_left.update(|steps| steps.saturating_sub(1));
         if self.is_exhausted() { Some(Err(ParserError::RecursionLimitExceeded)) } else { rounded_interval(parser) }

@@ -6,3 +6,4 @@ pub(crate) mod grammar;
 pub(crate) mod names;
 pub(crate) mod parse;
 pub(crate) mod syntax;
+pub(crate) mod writes;

@@ -15,6 +15,7 @@ use silt_core::{Error, Result};
 
 use super::create_table;
 use super::grammar::Grammar;
+use super::writes;
 
 /// Operators on any path from the root.
 const MAX_DEPTH: usize = 2_000;
@@ -35,8 +36,15 @@ pub fn parse(sql: &str) -> Result<Statement> {
 
 /// They must have come from [`tokens`], which bounds their depth.
 pub(crate) fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Statement> {
-    let tokens = create_table::respell(without_casts_of_offsets(tokens));
-    let grammar = Grammar::for_tokens(tokens.len());
+    let mut tokens = create_table::respell(without_casts_of_offsets(tokens));
+    if writes::has_exclusion(&tokens) {
+        return Err(Error::unsupported("an EXCLUDE constraint is not supported"));
+    }
+    let is_merge = writes::is_merge(&tokens);
+    if !is_merge {
+        writes::respell(&mut tokens);
+    }
+    let grammar = Grammar::for_tokens(tokens.len(), is_merge);
     let mut parser = Parser::new(&grammar).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);
     match parser.parse_statements().map(<[_; 1]>::try_from) {
         _ if grammar.is_exhausted() => Err(too_complex()),

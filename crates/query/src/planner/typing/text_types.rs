@@ -158,10 +158,10 @@ impl Resolver {
         let name = scan.table_name.table();
         let provider = source_as_provider(&scan.source).ok();
         if let Some(rows) = provider.as_ref().and_then(|provider| provider.downcast_ref::<TypedRows>()) {
-            return rows.types.iter().map(|&ty| Some(ty).filter(is_special)).collect();
+            return rows.types.iter().map(|ty| Some(ty.item()).filter(is_special)).collect();
         }
         if let Some(table) = provider.as_ref().and_then(|provider| provider.downcast_ref::<SiltTable>()) {
-            return table.columns().iter().map(|column| Some(column.ty).filter(is_special)).collect();
+            return table.columns().iter().map(|column| Some(column.ty.item()).filter(is_special)).collect();
         }
         if provider.is_some_and(|provider| provider.is::<CteWorkTable>()) {
             return self

@@ -4,19 +4,24 @@
 //! nothing. A value comes out exactly as its column holds it (rounded to the scale, JSONB normalised), so equal keys
 //! have equal bytes. The messages name the value; the caller adds the table, column and row.
 
+mod array;
 mod json;
 mod number;
 #[cfg(test)]
 mod tests;
 pub mod time;
 
+use bytes::Buf;
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Datum, Error, Result};
+use silt_part::vector::composite::{encode_interval, push_item};
 
+pub use self::array::array_items;
+pub(super) use self::array::{binary_items, several_dimensions};
 pub use self::number::{Decimal, check_int};
-use super::TimeZone;
-use super::calendar::{DAY_MICROS, POSTGRES_EPOCH_DAYS};
+use super::calendar::{DAY_MICROS, POSTGRES_EPOCH_DAYS, overflow};
 pub use super::calendar::{check_date, check_timestamp};
+use super::{PgType, TimeZone};
 
 /// Reads a value's text form. `scratch` holds the result when it is not a piece of the input.
 #[inline]
@@ -35,6 +40,12 @@ pub fn text<'a>(ty: ColumnType, input: &'a [u8], zone: &TimeZone, scratch: &'a m
         Jsonb => Datum::Bytes(json::normalise(input, scratch)?),
         Bytea => Datum::Bytes(bytea(input, scratch).ok_or_else(|| not_a(ty, input))?),
         Uuid => Datum::Bytes(uuid(input, scratch).ok_or_else(|| not_a(ty, input))?),
+        Time => Datum::Int(time::time_of_day(as_str(input)?)? * 1000),
+        Interval => stored_interval(time::interval(as_str(input)?, time::Qualifier::default())?, scratch),
+        Array(item) => {
+            let items = array_items(as_str(input)?)?;
+            stored_array(item.into(), items.iter().map(|item| item.as_deref().map(str::as_bytes)), Some(zone), scratch)?
+        }
     })
 }
 
@@ -66,7 +77,56 @@ pub fn binary<'a>(ty: ColumnType, input: &'a [u8], scratch: &'a mut Vec<u8>) -> 
             [1, text @ ..] => Datum::Bytes(json::normalise(text, scratch)?),
             _ => return Err(not_binary(ty, input)),
         },
+        Time => match i64::from_be_bytes(exactly(ty, input)?) {
+            micros @ 0..=DAY_MICROS => Datum::Int(micros * 1000),
+            _ => return Err(overflow("the time")),
+        },
+        Interval => {
+            let mut fields = &exactly::<16>(ty, input)?[..];
+            let (micros, days, months) = (fields.get_i64(), fields.get_i32(), fields.get_i32());
+            stored_interval(super::interval::Interval::new(months.into(), days.into(), micros)?, scratch)
+        }
+        Array(item) => {
+            let (oid, items) = binary_items(input)?;
+            let is_text = |ty: PgType| matches!(ty.stored(), Text | Varchar { .. });
+            let wanted = PgType::from(ColumnType::from(item));
+            if !PgType::from_oid(oid).is_some_and(|sent| sent.oid() == wanted.oid() || is_text(sent) && is_text(wanted))
+            {
+                return Err(Error::invalid(SqlState::DATATYPE_MISMATCH, format!("the binary array is not a {ty}")));
+            }
+            stored_array(item.into(), items.into_iter(), None, scratch)?
+        }
     })
+}
+
+fn stored_interval(interval: super::interval::Interval, out: &mut Vec<u8>) -> Datum<'_> {
+    out.clear();
+    encode_interval(interval.into(), out);
+    Datum::Bytes(out)
+}
+
+/// The items are text if there is a zone to read them in, and otherwise binary.
+fn stored_array<'a, 'b>(
+    ty: ColumnType,
+    items: impl Iterator<Item = Option<&'b [u8]>>,
+    zone: Option<&TimeZone>,
+    out: &'a mut Vec<u8>,
+) -> Result<Datum<'a>> {
+    let mut scratch = Vec::new();
+    out.clear();
+    for item in items {
+        let item = match (item, zone) {
+            (None, _) => Datum::Null,
+            (Some(item), Some(zone)) => text(ty, item, zone, &mut scratch)?,
+            (Some(item), None) => binary(ty, item, &mut scratch)?,
+        };
+        push_item(item, out);
+    }
+    Ok(Datum::Bytes(out))
+}
+
+fn as_str(input: &[u8]) -> Result<&str> {
+    utf8(input).map(|()| std::str::from_utf8(input).expect("it was checked"))
 }
 
 #[inline]

@@ -96,6 +96,9 @@ impl Printer {
             },
             BaseType::Column(Timestamp) => timestamp(self.micros(row), None, out),
             BaseType::Column(TimestampTz) => timestamp(self.micros(row), Some(&self.zone), out),
+            BaseType::Column(Time | ColumnType::Interval | Array(_)) => {
+                unreachable!("these have base types of their own")
+            }
             BaseType::Time => clock(values.as_primitive::<Time64NanosecondType>().value(row) as u64 / 1000, out),
             BaseType::Interval => interval(self.interval(row), out),
         }
@@ -134,9 +137,12 @@ impl Printer {
                 i64::MAX => i64::MAX,
                 micros => micros.saturating_sub(i64::from(DAYS_TO_2000) * DAY_MICROS),
             }),
+            BaseType::Column(Time | ColumnType::Interval | Array(_)) => {
+                unreachable!("these have base types of their own")
+            }
             BaseType::Time => out.put_i64(values.as_primitive::<Time64NanosecondType>().value(row) / 1000),
             BaseType::Interval => {
-                let Interval { months, days, micros } = self.interval(row);
+                let super::interval::Interval { months, days, micros } = self.interval(row);
                 out.put_i64(micros);
                 out.put_i32(days as i32);
                 out.put_i32(months as i32);

@@ -26,6 +26,7 @@ pub use self::options::{CopyFormat, CopyHeader, CopyOptions};
 pub(super) use self::statement::CopyStatement;
 use crate::TxnSettings;
 use crate::defaults::refill;
+use crate::generated_keys;
 use crate::table_write::TableWrite;
 use crate::transaction::Transaction;
 use crate::values::literal::Bindings;
@@ -91,6 +92,7 @@ impl CopyIn {
         self.load(workspace, true).await?;
         let writer = &mut self.loader.row.writer;
         workspace.keep(&mut self.write, writer.take_batch()).await?;
+        generated_keys::require_new(workspace, writer, &mut self.write).await?;
         workspace.writes_mut().push(self.write);
         metrics::counter!("silt_txn_copied_rows_total").increment(writer.rows_ended);
         Ok(writer.rows_ended)

@@ -1,0 +1,80 @@
+//! Declaring `SERIAL` and identity columns, and restarting their numbering.
+
+use datafusion::sql::sqlparser::ast::{DataType, Expr, GeneratedAs, SequenceOptions};
+use silt_core::catalog::Table;
+use silt_core::error::SqlState;
+use silt_core::{Column, ColumnDefault, ColumnType, Error, Result, Sequence, SequenceId, SequenceKind};
+use silt_log::{Alteration, Ddl};
+
+use crate::values::syntax;
+use crate::workspace::Workspace;
+
+/// The integer type behind `SERIAL` and its like, if that is what this is.
+pub(super) fn serial_type(ty: &DataType) -> Option<ColumnType> {
+    let DataType::Custom(name, modifiers) = ty else { return None };
+    match syntax::parts(name).join(".").as_str() {
+        _ if !modifiers.is_empty() => None,
+        "smallserial" | "serial2" => Some(ColumnType::SmallInt),
+        "serial" | "serial4" => Some(ColumnType::Int),
+        "bigserial" | "serial8" => Some(ColumnType::BigInt),
+        _ => None,
+    }
+}
+
+pub(super) fn kind_of(generated: &GeneratedAs) -> SequenceKind {
+    if *generated == GeneratedAs::ByDefault { SequenceKind::ByDefault } else { SequenceKind::Always }
+}
+
+/// A new sequence for a column of this type. `CACHE` is only advice, and each node chooses how much to reserve.
+pub(super) fn define(
+    workspace: &Workspace,
+    ty: ColumnType,
+    kind: SequenceKind,
+    options: &[SequenceOptions],
+) -> Result<ColumnDefault> {
+    let invalid = |message: &str| Error::invalid(SqlState::INVALID_PARAMETER, message);
+    let number =
+        |expr: &Expr| expr.to_string().parse::<i64>().map_err(|_| invalid("a sequence's options must be BIGINTs"));
+    let (least, greatest) =
+        Sequence::limits_of(ty).ok_or_else(|| invalid("an identity column must be a SMALLINT, an INT or a BIGINT"))?;
+    let (mut increment, mut min, mut max, mut start) = (1, None, None, None);
+    for option in options {
+        match option {
+            SequenceOptions::IncrementBy(by, _) => increment = number(by)?,
+            SequenceOptions::MinValue(limit) => min = limit.as_ref().map(number).transpose()?,
+            SequenceOptions::MaxValue(limit) => max = limit.as_ref().map(number).transpose()?,
+            SequenceOptions::StartWith(value, _) => start = Some(number(value)?),
+            SequenceOptions::Cycle(has_no) => syntax::refuse(!has_no, "CYCLE, which would give a value twice,")?,
+            SequenceOptions::Cache(_) => {}
+        }
+    }
+    let ascends = increment > 0;
+    let min = min.unwrap_or(if ascends { 1 } else { least });
+    let max = max.unwrap_or(if ascends { greatest } else { -1 });
+    let start = start.unwrap_or(if ascends { min } else { max });
+    let sequence = Sequence { id: new_id(workspace), kind, first: start.into(), start, increment, min, max };
+    if !sequence.suits(ty) {
+        return Err(invalid(
+            "a sequence needs an increment other than 0, and a start within limits that suit its type",
+        ));
+    }
+    Ok(ColumnDefault::Sequence(sequence))
+}
+
+/// The DDL that gives a column a sequence like its present one, which begins at `first`.
+pub(crate) fn renumber(workspace: &Workspace, table: &Table, column: &Column, first: i128) -> Ddl {
+    let old = column.sequence().expect("only a column with a sequence is renumbered");
+    let default = ColumnDefault::Sequence(Sequence { id: new_id(workspace), first, ..*old });
+    let alterations = vec![Alteration::SetDefault { name: column.name.clone(), default }];
+    Ddl::AlterTable { name: table.name.clone(), if_exists: false, alterations }
+}
+
+/// What `RESTART IDENTITY` adds to the truncation of a table.
+pub(super) fn restarts(workspace: &Workspace, table: &Table) -> Vec<Ddl> {
+    let restart = |column: &Column| Some(renumber(workspace, table, column, column.sequence()?.start.into()));
+    table.schema.columns.iter().filter_map(restart).collect()
+}
+
+fn new_id(workspace: &Workspace) -> SequenceId {
+    SequenceId(workspace.resources().host.random.next_u64())
+}

@@ -1,0 +1,71 @@
+//! Writing a table's rows again under another key: to add or drop a primary key, or to number the rows in a new column.
+//!
+//! The key decides which tablet has a row, so it cannot change in place. One transaction reads every row, empties the table,
+//! changes the key and writes the rows back. The whole table is in its read set, so no write that commits meanwhile is lost. A
+//! transaction that is still open meets the new key at its own commit, and has to start again.
+
+use futures::TryStreamExt;
+use itertools::Itertools;
+use silt_core::error::SqlState;
+use silt_core::{Constraint, Error, RelationName, Result};
+use silt_log::{Alteration, Ddl};
+
+use crate::buffer::KeySet;
+use crate::defaults::refill;
+use crate::table_write::TableWrite;
+use crate::values::literal::Bindings;
+use crate::values::rows::RowWriter;
+use crate::values::{assign, syntax};
+use crate::workspace::Workspace;
+
+pub(super) struct Rekeying {
+    pub table: RelationName,
+    /// With no columns, the table gets a hidden key.
+    pub key: Vec<String>,
+    /// New columns, which get their values from their sequences and then become `NOT NULL`.
+    pub numbered: Vec<String>,
+    /// The constraints that hold once the key is set.
+    pub constraints: Vec<Constraint>,
+}
+
+pub(super) async fn rekey(workspace: &mut Workspace, rekeying: Rekeying, bindings: &Bindings) -> Result<()> {
+    let Rekeying { table: name, key, numbered, constraints } = rekeying;
+    let old = syntax::table(&*workspace.fresh_catalog().await?, &name)?;
+    let (filled, kept): (Vec<_>, Vec<_>) =
+        old.schema.visible_columns().iter().enumerate().partition(|(_, it)| numbered.contains(&it.name));
+    let fields = kept.iter().map(|(_, column)| syntax::field("old", column)).collect();
+    let mut rows = workspace.query(syntax::select(fields, vec![syntax::from(&name, "old")?], None), bindings).await?;
+    workspace.read_whole_table(old.id).await?;
+
+    let mut alterations = vec![Alteration::SetKey { table: old.id, columns: key }];
+    alterations.extend(filled.iter().map(|(_, it)| Alteration::SetNotNull {
+        name: it.name.clone(),
+        table: old.id,
+        column: it.id,
+    }));
+    alterations.extend(constraints.into_iter().map(Alteration::AddConstraint));
+    workspace.push_ddl(Ddl::AlterTable { name: name.clone(), if_exists: false, alterations }).await?;
+
+    let table = syntax::table(&*workspace.catalog().await?, &name)?;
+    let given = kept.iter().map(|(index, _)| *index).collect_vec();
+    let mut writer = RowWriter::new(&table, &given, bindings.zone(), &workspace.resources().settings);
+    let mut write = TableWrite::new(&table, None);
+    let mut keys = KeySet::new(&workspace.resources().budgets);
+    while let Some(batch) = rows.try_next().await? {
+        let outputs = assign::outputs(&batch, bindings.zone())?;
+        for row in 0..batch.num_rows() {
+            if writer.needs_refill() {
+                refill(workspace, &mut writer, &mut write, bindings).await?;
+            }
+            given.iter().zip(&outputs).for_each(|(&column, output)| writer.set(column, output.values.get(row)));
+            writer.upsert()?;
+            if !table.schema.has_hidden_key() && !keys.insert(writer.last_key())? {
+                let message = format!("two rows of {name} would have the same primary key; nothing was written");
+                return Err(Error::invalid(SqlState::UNIQUE_VIOLATION, message));
+            }
+        }
+    }
+    workspace.keep(&mut write, writer.take_batch()).await?;
+    workspace.writes_mut().push(write);
+    Ok(())
+}

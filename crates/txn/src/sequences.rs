@@ -1,0 +1,142 @@
+//! Handing out the values of sequences on one node.
+//!
+//! A node reserves a range of a sequence's values in the log, and its statements borrow from that range. So a value is committed
+//! as used before any client sees it, and a crash can only leave a gap. A statement gives back what it did not use, unless
+//! another has borrowed after it. A node's values therefore ascend, and a lone client sees 1, 2, 3.
+//!
+//! A sequence that a transaction has created is not in the log yet, and nobody else can use it. Its values are private to that
+//! transaction, whose commit reserves as many as it used.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use quick_cache::sync::Cache;
+use silt_core::catalog::Edit;
+use silt_core::error::SqlState;
+use silt_core::{Error, ErrorKind, Result, Sequence, SequenceId, TableId};
+use silt_log::{LogClient, Maintenance, Op};
+use tokio::time::Instant;
+
+/// The range of one more sequence than this is forgotten, which leaves a gap.
+const MAX_SEQUENCES: usize = 16_384;
+const MIN_RESERVATION: u64 = 32;
+const MAX_RESERVATION: u64 = 1 << 20;
+/// A node whose last reservation was used up sooner than this reserves twice as much.
+const BUSY_INTERVAL: Duration = Duration::from_secs(1);
+/// A node reserves at most one part in so many of a sequence, so that a few crashes cannot use up a `SMALLSERIAL`.
+const FEWEST_RESERVATIONS: u64 = 1024;
+
+/// The ordinals of one sequence that are reserved and not yet lent.
+#[derive(Default)]
+struct FreeRange {
+    ordinals: Mutex<Range<u64>>,
+    /// The time and the size of the last reservation. It is locked while the next one is made.
+    last_reservation: tokio::sync::Mutex<Option<(Instant, u64)>>,
+}
+
+impl FreeRange {
+    fn lend(self: &Arc<Self>, sequence: &Sequence, wanted: u64) -> Option<BorrowedValues> {
+        let mut free = self.ordinals.lock();
+        let ordinals = free.start..free.end.min(free.start.saturating_add(wanted));
+        free.start = ordinals.end;
+        (!ordinals.is_empty()).then(|| BorrowedValues { sequence: *sequence, ordinals, lender: self.clone() })
+    }
+}
+
+/// Values that only one statement may use.
+pub(crate) struct BorrowedValues {
+    sequence: Sequence,
+    ordinals: Range<u64>,
+    lender: Arc<FreeRange>,
+}
+
+impl BorrowedValues {
+    pub fn is_empty(&self) -> bool {
+        self.ordinals.is_empty()
+    }
+
+    pub fn take(&mut self) -> Result<i64> {
+        let ordinal = self.ordinals.next().expect("values are borrowed before they are taken");
+        let ended = || Error::invalid(SqlState::SEQUENCE_EXHAUSTED, "its sequence has reached its last value");
+        self.sequence.value(ordinal).ok_or_else(ended)
+    }
+}
+
+impl Drop for BorrowedValues {
+    fn drop(&mut self) {
+        let mut free = self.lender.ordinals.lock();
+        if free.start == self.ordinals.end {
+            free.start = self.ordinals.start;
+        }
+    }
+}
+
+/// The ranges that this node has reserved.
+pub(crate) struct NodeSequences(Cache<(TableId, SequenceId), Arc<FreeRange>>);
+
+impl NodeSequences {
+    pub fn new() -> Self {
+        Self(Cache::new(MAX_SEQUENCES))
+    }
+
+    /// Borrows at least one value of a committed sequence, and at most `wanted`.
+    pub async fn borrow(
+        &self,
+        log: &LogClient,
+        table: TableId,
+        sequence: &Sequence,
+        wanted: u64,
+    ) -> Result<BorrowedValues> {
+        let range = self.0.get_or_insert_with(&(table, sequence.id), || Ok::<_, Error>(Arc::default()))?;
+        let mut last_reservation = range.last_reservation.lock().await;
+        loop {
+            if let Some(values) = range.lend(sequence, wanted) {
+                return Ok(values);
+            }
+            let doubled = last_reservation.filter(|(at, _)| at.elapsed() < BUSY_INTERVAL).map_or(0, |(_, it)| 2 * it);
+            let most = (sequence.span() / FEWEST_RESERVATIONS).clamp(1, MAX_RESERVATION);
+            let count = doubled.max(wanted).max(MIN_RESERVATION).min(most);
+            let end = reserve(log, table, sequence.id, count).await?;
+            *range.ordinals.lock() = end - count..end;
+            *last_reservation = Some((Instant::now(), count));
+        }
+    }
+}
+
+/// Returns the ordinal after the last one that was reserved.
+async fn reserve(log: &LogClient, table: TableId, sequence: SequenceId, count: u64) -> Result<u64> {
+    let accepted = log.propose(Maintenance::ReserveValues { table, sequence, count: count as u32 }).await;
+    // Whether or not the values were reserved, no row has been written.
+    let accepted = accepted.map_err(|error| match error.kind {
+        ErrorKind::OutcomeUnknown => Error::retry("the log did not answer for a sequence; nothing was written"),
+        _ => error,
+    })?;
+    match accepted.edits[..] {
+        [Edit::ReserveValues { count: end, .. }] => Ok(end),
+        _ => Err(Error::internal("the log reserved no values")),
+    }
+}
+
+/// The sequences that a transaction has created and used. A rollback to a savepoint gives none of their values back.
+#[derive(Default)]
+pub(crate) struct PrivateSequences(BTreeMap<(TableId, SequenceId), Arc<FreeRange>>);
+
+impl PrivateSequences {
+    pub fn borrow(&mut self, table: TableId, sequence: &Sequence, wanted: u64) -> BorrowedValues {
+        let whole = || Arc::new(FreeRange { ordinals: Mutex::new(0..u64::MAX), ..FreeRange::default() });
+        let range = self.0.entry((table, sequence.id)).or_insert_with(whole);
+        range.lend(sequence, wanted).expect("no transaction uses 2^64 values")
+    }
+
+    /// What the commit must end with.
+    pub fn ops(&self) -> impl Iterator<Item = Op> {
+        self.0.iter().map(|(&(table, sequence), range)| Op::UsedValues {
+            table,
+            sequence,
+            count: range.ordinals.lock().start,
+        })
+    }
+}

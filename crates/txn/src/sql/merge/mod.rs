@@ -1,0 +1,242 @@
+//! `MERGE`: one [query](request) decides what each source row does, and the rows are written back by key.
+//!
+//! Every key that it writes is in its read set, so a key that it found absent and inserted must still be absent at the commit.
+//! After a conflict a lone `MERGE` starts over, because a new row may match source rows that have nothing to do with its key.
+//! Inside `BEGIN`, the commit fails if one of those rows has really changed.
+
+mod request;
+
+use bytes::Bytes;
+use datafusion::sql::sqlparser::ast::{self, Expr};
+use futures::TryStreamExt;
+use silt_core::error::SqlState;
+use silt_core::{Datum, Error, Result, key};
+
+pub(super) use self::request::MergeRequest;
+use self::request::RowAction;
+use super::column_source::ColumnSource;
+use super::{Done, target};
+use crate::buffer::KeySet;
+use crate::defaults::{self, refill};
+use crate::table_write::{ConflictRepair, ReadBasis, TableWrite};
+use crate::values::assign::{self, OutputColumn};
+use crate::values::literal::Bindings;
+use crate::values::rows::RowWriter;
+use crate::values::syntax;
+use crate::workspace::Workspace;
+
+/// How many keys are looked up in one request.
+const KEYS_AT_A_TIME: usize = 8192;
+
+/// How the outputs of the query become rows. The first output is the number of the clause.
+struct MergePlan {
+    outputs: Vec<Expr>,
+    /// The columns of the key, and the version column, each with the output that is its old value.
+    old_key: Vec<(usize, usize)>,
+    old_version: Option<(usize, usize)>,
+    /// Each clause's action and, if that writes a row, the source of every column.
+    clauses: Vec<(RowAction, Vec<ColumnSource>)>,
+}
+
+impl MergePlan {
+    fn new(request: &MergeRequest<'_>, bindings: &Bindings) -> Result<Self> {
+        let schema = &request.table.schema;
+        let mut outputs = vec![request.clause_number()];
+        let mut old_outputs = vec![None; schema.columns.len()];
+        let mut old = |column: usize, outputs: &mut Vec<Expr>| {
+            *old_outputs[column].get_or_insert_with(|| push(outputs, request.old_value(column)))
+        };
+        let old_key = request.key_columns().into_iter().map(|column| (column, old(column, &mut outputs))).collect();
+        let version = schema.version_column.and_then(|id| schema.index_of(id));
+        let old_version = version.map(|column| (column, old(column, &mut outputs)));
+        let default = Expr::Identifier("DEFAULT".into());
+        let mut clauses = Vec::new();
+        for (number, clause) in request.clauses.iter().enumerate() {
+            let mut sources = Vec::new();
+            for (index, column) in schema.columns.iter().enumerate() {
+                let given = clause.assignments.iter().find(|(assigned, _)| *assigned == index).map(|(_, expr)| expr);
+                let assigned = match (clause.action, given) {
+                    (RowAction::Nothing | RowAction::Delete, _) => break,
+                    (RowAction::Update, None) => {
+                        sources.push(ColumnSource::Kept(old(index, &mut outputs)));
+                        continue;
+                    }
+                    (RowAction::Update, Some(expr)) => defaults::assigned(expr, column, bindings),
+                    (RowAction::Insert(_), _) if index == schema.visible_columns().len() => {
+                        Ok(defaults::Assigned::Generated)
+                    }
+                    (RowAction::Insert(overriding), _) => {
+                        defaults::inserted(given.unwrap_or(&default), column, overriding, bindings)
+                    }
+                };
+                let assigned =
+                    assigned.map_err(|error| error.context(format_args!("{}.{}", request.table.name, column.name)))?;
+                sources.push(ColumnSource::of(assigned, |expr| push(&mut outputs, request.only_for(number, expr))));
+            }
+            clauses.push((clause.action, sources));
+        }
+        Ok(Self { outputs, old_key, old_version, clauses })
+    }
+}
+
+fn push(outputs: &mut Vec<Expr>, expr: Expr) -> usize {
+    outputs.push(expr);
+    outputs.len() - 1
+}
+
+pub(super) async fn merge(
+    workspace: &mut Workspace,
+    merge: &ast::Merge,
+    with: Option<&ast::With>,
+    bindings: &Bindings,
+) -> Result<Done> {
+    let request = MergeRequest::read(&*workspace.fresh_catalog().await?, merge, with, bindings)?;
+    let table = &request.table;
+    workspace.authorize(table, request.privileges()).await?;
+    let mut plan = MergePlan::new(&request, bindings)?;
+    let query = request.query(std::mem::take(&mut plan.outputs))?;
+    let mut scope = workspace.scope_of(&query).await?;
+    scope.substitutes.extend(target::rows_with_key(workspace, table).await?);
+    let engine = workspace.resources().engine.clone();
+    // Other writers can fill the delta, and so end an ordinary snapshot. They must not fail a lone statement.
+    let _durable_pin = workspace.is_lone().then(|| engine.reader().pin_durably(scope.snapshot.clone()));
+    let repair = if workspace.is_lone() { ConflictRepair::StartOver } else { ConflictRepair::Verify };
+    let mut merger = Merger::new(workspace, &request, ReadBasis::new(&scope.snapshot, repair), bindings);
+
+    let mut taken = vec![0; plan.clauses.len()];
+    let mut rows = engine.run(bindings.query(query, &scope)).await?;
+    while let Some(batch) = rows.try_next().await? {
+        let outputs = assign::outputs(&batch, bindings.zone())?;
+        for row in 0..batch.num_rows() {
+            if let Datum::Int(clause) = outputs[0].values.get(row) {
+                let has_written = merger.apply(workspace, &plan, clause as usize, &outputs, row).await?;
+                taken[clause as usize] += u64::from(has_written);
+            }
+        }
+    }
+    merger.finish(workspace).await?;
+
+    // The read set has keys, and so cannot say that no row matches some other condition. A lone statement can afford to watch
+    // the whole table instead, since a needless conflict only makes it start over.
+    let is_unwatched = |(clause, &rows): (&request::WhenClause, &u64)| {
+        rows > 0 && matches!(clause.action, RowAction::Insert(_)) && !request.inserts_the_key_it_sought(clause)
+    };
+    if workspace.is_lone() && request.clauses.iter().zip(&taken).any(is_unwatched) {
+        workspace.read_whole_table(table.id).await?;
+    }
+    Ok(Done::counted("MERGE", taken.iter().sum()))
+}
+
+/// Turns the rows of the query into changes.
+struct Merger<'a> {
+    bindings: &'a Bindings,
+    /// The new rows, and what encodes them.
+    write: TableWrite,
+    writer: RowWriter,
+    /// The deletes, those of keys that rows have moved from included. They come before the new rows.
+    departures: TableWrite,
+    leaver: RowWriter,
+    /// The keys of the target rows that have been updated or deleted, and those of them that no longer have their rows.
+    changed: KeySet,
+    vacated: KeySet,
+    /// The keys that rows have been inserted at or moved to, other than hidden ones.
+    arrivals: KeySet,
+    old_key: Vec<u8>,
+}
+
+impl<'a> Merger<'a> {
+    fn new(workspace: &Workspace, request: &MergeRequest<'_>, basis: ReadBasis, bindings: &'a Bindings) -> Self {
+        let (table, resources) = (&request.table, workspace.resources());
+        let every_column = Vec::from_iter(0..table.schema.columns.len());
+        let [write, departures] = [(); 2].map(|()| TableWrite::new(table, Some(basis.clone())));
+        let [writer, leaver] =
+            [(); 2].map(|()| RowWriter::new(table, &every_column, bindings.zone(), &resources.settings));
+        let [changed, vacated, arrivals] = [(); 3].map(|()| KeySet::new(&resources.budgets));
+        Self { bindings, write, writer, departures, leaver, changed, vacated, arrivals, old_key: Vec::new() }
+    }
+
+    /// Does a clause's action for one row of the query. Returns whether that counts as a change.
+    async fn apply(
+        &mut self,
+        workspace: &mut Workspace,
+        plan: &MergePlan,
+        clause: usize,
+        outputs: &[OutputColumn],
+        row: usize,
+    ) -> Result<bool> {
+        let (action, sources) = &plan.clauses[clause];
+        let old = |&(_, output): &(usize, usize)| outputs[output].values.get(row);
+        match action {
+            RowAction::Nothing => return Ok(false),
+            RowAction::Insert(_) => {}
+            RowAction::Update | RowAction::Delete => {
+                self.old_key.clear();
+                key::encode(plan.old_key.iter().map(old), &mut self.old_key);
+                if !self.changed.insert(&self.old_key)? {
+                    let message =
+                        format!("MERGE cannot change a row of {} twice; nothing was written", self.write.table.name);
+                    return Err(Error::invalid(SqlState::CARDINALITY_VIOLATION, message));
+                }
+            }
+        }
+        if *action != RowAction::Delete {
+            for (column, source) in sources.iter().enumerate() {
+                source.set(&mut self.writer, column, outputs, row)?;
+            }
+            // Apply would ignore it, so it must not be counted.
+            if let Some(Datum::Int(old)) = plan.old_version.as_ref().map(old)
+                && self.writer.version().is_some_and(|new| new < old)
+            {
+                self.writer.skip();
+                return Ok(false);
+            }
+            if self.writer.needs_refill() {
+                refill(workspace, &mut self.writer, &mut self.write, self.bindings).await?;
+            }
+            self.writer.upsert()?;
+            if *action == RowAction::Update && self.writer.last_key() == self.old_key {
+                return Ok(true);
+            }
+            if !self.write.table.schema.has_hidden_key() && !self.arrivals.insert(self.writer.last_key())? {
+                return Err(self.duplicate_key());
+            }
+            if *action != RowAction::Update {
+                return Ok(true);
+            }
+            // The new key may remember a higher version, and the row would be deleted but never arrive.
+            syntax::refuse(plan.old_version.is_some(), "changing a key in a table with a version_column")?;
+            self.departures.rekeys = true;
+        }
+        plan.old_key.iter().chain(&plan.old_version).for_each(|pair| self.leaver.set(pair.0, old(pair)));
+        self.leaver.delete()?;
+        self.vacated.insert(&self.old_key)?;
+        if self.leaver.is_full() {
+            refill(workspace, &mut self.leaver, &mut self.departures, self.bindings).await?;
+        }
+        Ok(true)
+    }
+
+    /// Checks that no row lands on another, and adds the changes to the write set.
+    async fn finish(mut self, workspace: &mut Workspace) -> Result<()> {
+        let snapshot = workspace.snapshot().await?;
+        for keys in self.arrivals.without(&self.vacated).chunks(KEYS_AT_A_TIME) {
+            let keys = Vec::from_iter(keys.iter().map(|key| Bytes::copy_from_slice(key)));
+            let rows =
+                workspace.overlay().rows_after(workspace.writes().len(), &self.write.table, &snapshot, &keys).await?;
+            if rows.iter().any(Option::is_some) {
+                return Err(self.duplicate_key());
+            }
+        }
+        workspace.keep(&mut self.departures, self.leaver.take_batch()).await?;
+        workspace.keep(&mut self.write, self.writer.take_batch()).await?;
+        workspace.writes_mut().push(self.departures);
+        workspace.writes_mut().push(self.write);
+        Ok(())
+    }
+
+    fn duplicate_key(&self) -> Error {
+        let message =
+            format!("the MERGE would give two rows of {} the same key; nothing was written", self.write.table.name);
+        Error::invalid(SqlState::UNIQUE_VIOLATION, message)
+    }
+}
