@@ -2,14 +2,15 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use datafusion::arrow::array::{ArrayRef, Int32Array, RecordBatch, StringArray};
 use datafusion::arrow::util::display::array_value_to_string;
 use futures::TryStreamExt;
 use itertools::Itertools;
 use silt_core::access::{Object, Privileges, RoleId};
-use silt_core::{ColumnId, ColumnType, Schema, Value};
-use silt_log::{AccessDdl, Alteration, CommitDelay, Ddl, SourcePosition};
+use silt_core::{ColumnId, ColumnType, RelationName, Schema, Value};
+use silt_log::{AccessDdl, Alteration, CommitDelay, Ddl, NamingDdl, SourcePosition};
 use silt_query::{Engine, Query, QuerySettings};
 use silt_scan::reader::TableReader;
 use silt_txn::WriteMode::{Delete, PartialUpdate, Upsert};
@@ -182,5 +183,73 @@ fn the_typed_api_needs_the_same_privileges_as_sql() {
         transaction.write_rows("t", Upsert, ALL, &[row(1, 1, "a")]).await.unwrap();
         transaction.commit().await.unwrap();
         assert_eq!(database.rows().await, ["1,1,a"]);
+    });
+}
+
+fn create_table(name: RelationName) -> Ddl {
+    let schema = Schema::new(&[("k", ColumnType::BigInt)], 1);
+    Ddl::CreateTable { name, schema, tablets: None, if_not_exists: false, alias: Ddl::alias(0) }
+}
+
+/// Replaces `t` with a new table that has only this key.
+async fn swap_in(mut transaction: Transaction, key: i64) -> silt_core::Result<()> {
+    let rename = |name: &str, to: &str| Ddl::Naming(NamingDdl::Rename { name: name.into(), to: to.into() });
+    transaction.apply_ddl(create_table("new".into())).await?;
+    transaction.write_rows("new", Upsert, &["k"], &[[Value::Int(key)]]).await?;
+    let drop_old = Ddl::DropTable { name: "old".into(), if_exists: false, cascade: true };
+    for ddl in [rename("t", "old"), rename("new", "t"), drop_old] {
+        transaction.apply_ddl(ddl).await?;
+    }
+    transaction.commit().await
+}
+
+#[test]
+fn racing_swaps_are_atomic_whenever_the_leader_is_lost() {
+    simulate(async {
+        let mut database = Database::start().await;
+        swap_in(database.begin(), 0).await.unwrap();
+        for round in 1..=12 {
+            let mut possible = database.rows().await;
+            let leader = database.cluster.leader().await;
+            let keys = [2 * round, 2 * round + 1];
+            let swaps = futures::future::join_all(keys.map(|key| swap_in(database.begin(), key)));
+            let crash = async {
+                tokio::time::sleep(Duration::from_millis(2 * round as u64 - 2)).await;
+                database.cluster.machines.kill(&leader).await;
+            };
+            let (outcomes, ()) = futures::join!(swaps, crash);
+            database.cluster.machines.start(&leader);
+            tokio::time::sleep(Duration::from_secs(5)).await;
+            if outcomes.iter().any(Result::is_ok) {
+                possible.clear();
+            }
+            for (key, outcome) in keys.iter().zip(outcomes) {
+                match outcome.map_err(|error| error.sql_state()).as_ref().map_err(|state| state.as_str()) {
+                    Ok(()) | Err("40003") => possible.push(key.to_string()),
+                    Err(state) => assert_eq!(state, "40001"),
+                }
+            }
+            let found = database.rows().await;
+            assert!(found.len() == 1 && possible.contains(&found[0]), "{found:?} is not one of {possible:?}");
+            assert_eq!(database.cluster.snapshot().await.catalog.tables.len(), 1);
+        }
+    });
+}
+
+#[test]
+fn a_new_leader_drops_the_temporary_tables_of_a_node_that_is_gone() {
+    simulate(async {
+        let mut database = Database::start().await;
+        let mut transaction = database.begin();
+        let schema = NamingDdl::CreateTemporarySchema { name: "pg_temp_1".into(), node: "gone".into() };
+        for ddl in [Ddl::Naming(schema), create_table(RelationName::new("pg_temp_1", "t"))] {
+            transaction.apply_ddl(ddl).await.unwrap();
+        }
+        transaction.commit().await.unwrap();
+        let leader = database.cluster.leader().await;
+        database.cluster.machines.kill(&leader).await;
+        assert_eq!(database.cluster.snapshot().await.catalog.tables.len(), 2);
+        tokio::time::sleep(Duration::from_secs(20)).await;
+        assert_eq!(Vec::from_iter(database.cluster.snapshot().await.catalog.names.keys()), [&"t".into()]);
     });
 }

@@ -34,6 +34,10 @@ impl CatalogView {
         self.is_fresh
     }
 
+    pub fn has_older_names_than(&self, other: &Snapshot) -> bool {
+        self.snapshot.lsn < other.lsn && !self.snapshot.catalog.names.ptr_eq(&other.catalog.names)
+    }
+
     pub fn begin_statement(&mut self) {
         self.is_fresh = false;
     }

@@ -12,7 +12,7 @@ use futures::future::BoxFuture;
 use silt_core::access::{Privileges, RoleId};
 use silt_core::catalog::{Catalog, SearchPath, Table, TemporarySchema};
 use silt_core::change::Batch;
-use silt_core::{Error, ErrorKind, Result, Sequence, TableId};
+use silt_core::{Error, ErrorKind, RelationName, Result, Sequence, TableId};
 use silt_host::Reservation;
 use silt_log::{CommitDelay, Ddl, NamingDdl, Op, ReadSet, ReadSetKind, Snapshot};
 use silt_query::{QueryScope, QuerySettings, RowStream};
@@ -33,12 +33,15 @@ pub(crate) struct Workspace {
     role: RoleId,
     /// The privileges that its writes have needed. The log checks them again at the commit.
     needs: BTreeMap<TableId, Privileges>,
+    /// The tables that blind writes found in an earlier statement's snapshot, with their names there. The log checks that
+    /// those names have not gone to other tables.
+    assumed_names: BTreeMap<TableId, RelationName>,
     /// What the names in the present statement mean.
     search_path: SearchPath,
     /// The session's temporary schema, if a step has created it. That step may since have been rolled back.
     new_temporary_schema: Option<Arc<TemporarySchema>>,
     writes: WriteSet,
-    /// Absent until the first statement, and after a rollback.
+    /// Absent until the first statement, and after a rollback or a change of names.
     view: Option<CatalogView>,
     /// Whether the first snapshot may be delayed, to share a round trip with others.
     commit_delay: CommitDelay,
@@ -71,6 +74,7 @@ impl Workspace {
             resources,
             role,
             needs: BTreeMap::new(),
+            assumed_names: BTreeMap::new(),
             search_path: SearchPath::default(),
             new_temporary_schema: None,
             view: None,
@@ -92,9 +96,13 @@ impl Workspace {
 
     /// Checks that the role may write to a table in this way. Every write passes through here.
     ///
-    /// A blind write takes no snapshot of its own, so it may miss a `REVOKE` of the last few milliseconds. Its commit then
-    /// fails instead.
+    /// A blind write takes no snapshot of its own, so it may miss a `REVOKE` or a swap of tables of the last few
+    /// milliseconds. Its commit then fails instead.
     pub async fn authorize(&mut self, table: &Table, needed: Privileges) -> Result<()> {
+        let earlier = self.view.as_ref().filter(|view| !view.is_fresh());
+        if let Some(stored) = earlier.and_then(|view| view.snapshot().catalog.tables.get(&table.id)) {
+            self.assumed_names.entry(table.id).or_insert_with(|| stored.name.clone());
+        }
         if self.role == RoleId::ADMIN {
             return Ok(());
         }
@@ -131,6 +139,12 @@ impl Workspace {
 
     pub fn private_sequences(&self) -> &PrivateSequences {
         &self.private_sequences
+    }
+
+    /// The operations that check the names which blind writes relied on. They come before any step.
+    pub fn name_checks(&self) -> impl Iterator<Item = Op> {
+        let check = |(&table, name): (&TableId, &RelationName)| NamingDdl::ExpectTable { name: name.clone(), table };
+        self.assumed_names.iter().map(check).map(|check| Ddl::Naming(check).into())
     }
 
     pub fn writes(&self) -> &WriteSet {
@@ -176,6 +190,7 @@ impl Workspace {
         self.roll_back_to(Savepoint::default());
         self.writes = WriteSet::new(&self.resources);
         self.private_sequences = PrivateSequences::default();
+        self.assumed_names.clear();
     }
 
     /// The statement's queries run as the transaction's role, whichever role `settings` names.
@@ -191,6 +206,8 @@ impl Workspace {
     pub fn begin_query(&mut self, settings: &QuerySettings) {
         self.expire_snapshot();
         self.search_path = settings.search_path.clone();
+        // If this node has heard that names have changed, even a blind write takes a new snapshot.
+        self.view.take_if(|view| view.has_older_names_than(&self.resources.engine.log().latest()));
     }
 
     /// Makes the next read take a new snapshot.
@@ -241,7 +258,11 @@ impl Workspace {
     }
 
     pub async fn move_to(&mut self, snapshot: Snapshot) -> Result<Arc<Catalog>> {
-        let catalog = self.writes.rebase(&self.resources, &snapshot, self.role).await?;
+        // Replaying the steps for each statement would make a transaction of many DDL statements quadratic.
+        let catalog = match self.view.as_ref().filter(|view| Arc::ptr_eq(&view.snapshot().catalog, &snapshot.catalog)) {
+            Some(view) => view.catalog().clone(),
+            None => self.writes.rebase(&self.resources, &snapshot, self.role).await?,
+        };
         self.view = Some(CatalogView::fresh(snapshot, catalog.clone()));
         Ok(catalog)
     }

@@ -11,6 +11,8 @@
 
 mod commit;
 mod maintenance;
+#[cfg(test)]
+mod naming_tests;
 mod recent;
 mod replies;
 mod scripted;

@@ -21,14 +21,14 @@ const T: TableId = TableId(1);
 const TABLET: TabletId = TabletId(1);
 
 /// A state machine with the table `t`, and a follower that must stay equal to it.
-struct Script {
+pub(super) struct Script {
     state: StateMachine,
-    follower: Catalog,
+    pub follower: Catalog,
     last: Vec<Step>,
 }
 
 impl Script {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let state = StateMachine::with_limits(Epoch(1), Limits { recent_bytes: 1024, replies: 4, ..Limits::default() });
         let mut script = Self { follower: Catalog::clone(state.catalog()), state, last: Vec::new() };
         assert_eq!(script.ddl(create("t")), "ok");
@@ -48,7 +48,7 @@ impl Script {
         result
     }
 
-    fn commit(&mut self, transaction: CommitRequest) -> String {
+    pub fn commit(&mut self, transaction: CommitRequest) -> String {
         let done = self.state.commit(transaction);
         match self.follow(done) {
             Ok(Outcome::Committed(_)) => "ok".into(),
@@ -62,7 +62,7 @@ impl Script {
         }
     }
 
-    fn ddl(&mut self, ddl: Ddl) -> String {
+    pub fn ddl(&mut self, ddl: Ddl) -> String {
         self.commit(CommitRequest::of([ddl.into()]))
     }
 
@@ -81,7 +81,7 @@ impl Script {
         Op::Staged { id: StagingId(id), void: vec![] }
     }
 
-    fn propose(&mut self, command: Maintenance) -> Result<Vec<Edit>> {
+    pub fn propose(&mut self, command: Maintenance) -> Result<Vec<Edit>> {
         let done = self.state.propose(command);
         self.follow(done).map(|accepted| accepted.edits)
     }

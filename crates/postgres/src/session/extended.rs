@@ -160,12 +160,12 @@ impl Session {
         if portal.outcome.is_some() {
             return Ok(());
         }
-        // Two kinds of statement depend on whether `Sync` comes next: a write can then commit as it runs, and a
-        // `SET LOCAL` has no effect. Waiting for the next message delays nothing, because the client gets no answer
-        // before it sends that message.
+        // Some statements depend on whether `Sync` comes next: a write can then commit as it runs, and a `SET LOCAL` or
+        // a `LOCK` has no effect. Waiting for the next message delays nothing, because the client gets no answer before
+        // it sends that message.
         let depends_on_position = matches!(
             self.underlying(&portal.prepared)?.statement,
-            Statement::Write(_) | Statement::Set { is_local: true, .. }
+            Statement::Write(_) | Statement::Lock { .. } | Statement::Set { is_local: true, .. }
         );
         let is_last =
             depends_on_position && self.block.state == BlockState::Implicit && self.client.sync_is_next().await?;

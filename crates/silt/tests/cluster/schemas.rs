@@ -62,6 +62,18 @@ async fn a_transaction_fails_if_its_table_was_swapped_or_its_lock_was_broken() {
     assert_eq!(error_code(&first, "COMMIT").await, "40001");
     assert_eq!(rows(&first, "SELECT k FROM t UNION ALL SELECT k FROM old ORDER BY k").await, ["1", "2"]);
 
+    // A later statement must not write to the table that had the name when the transaction began.
+    for round in 0..20 {
+        rows(&first, "CREATE TABLE a (k INT); CREATE TABLE b (k INT); CREATE TABLE spare (k INT)").await;
+        rows(&first, "BEGIN; INSERT INTO a VALUES (1)").await;
+        rows(&second, "ALTER TABLE b RENAME TO retired; ALTER TABLE spare RENAME TO b").await;
+        if let Err(error) = try_rows(&first, "INSERT INTO b VALUES (1); COMMIT").await {
+            assert_eq!(error.code().map(|code| code.code()), Some("40001"), "{error:?}");
+        }
+        assert_eq!(rows(&first, "SELECT count(*) FROM retired").await, ["0"], "round {round}");
+        rows(&first, "DROP TABLE a, b, retired").await;
+    }
+
     rows(&first, "BEGIN; LOCK TABLE t; CREATE TABLE copy AS SELECT * FROM t; DROP TABLE t").await;
     rows(&second, "INSERT INTO t VALUES (4)").await;
     assert_eq!(error_code(&first, "COMMIT").await, "40001");

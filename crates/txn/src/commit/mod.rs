@@ -74,7 +74,9 @@ impl OptimisticCommit {
 
     async fn rounds(&mut self, workspace: &mut Workspace) -> Result<CommitEnding> {
         let log = workspace.resources().engine.log().clone();
-        Box::pin(temporary::apply_commit_actions(workspace)).await?;
+        if let Some(schema) = temporary::schema_used(workspace.writes()) {
+            Box::pin(temporary::apply_commit_actions(workspace, &schema)).await?;
+        }
         let mut stager = None;
         let mut rows_dropped = 0;
         loop {
@@ -172,12 +174,10 @@ async fn ops(
     memory: &Reservation,
 ) -> Result<Vec<Op>> {
     let resources = workspace.resources().clone();
-    let act_as = workspace.act_as();
+    let mut ops = Vec::from_iter(workspace.act_as().into_iter().chain(workspace.name_checks()));
     let writes = workspace.writes_mut();
     let total_bytes = writes.table_writes_mut().map(|write| write.size_bytes()).sum();
     let Resources { engine, host, settings, .. } = &*resources;
-    let mut ops = Vec::with_capacity(writes.len() + 1);
-    ops.extend(act_as);
     for step in writes.steps_mut() {
         let write = match step {
             WriteStep::Write(write) => write,
