@@ -23,6 +23,11 @@ would have needed a second implementation of the scopes of `WITH`, on which answ
 Instead the planner reports which table each written name led to, and the view keeps that map. The log updates the map in the
 same step as a rename. Only the *display* of a definition rewrites text.
 
+## Namesakes
+
+The planner's passes knew a table by the last part of its name. Comparing with PostgreSQL showed that `a.t JOIN b.t USING (k)` had
+become a cross join. Rather than teach every pass about schemas, a first pass gives such tables aliases of their own.
+
 ## Races between names and ids
 
 DDL finds a table by its name when it commits, and a write finds it by its id. Swapping tables makes the two disagree:
@@ -52,4 +57,13 @@ entries disagree with one that starts from a snapshot, so the privilege has to b
 
 ## Figures
 
-FIGURES
+One run of an unoptimised build, on one machine that was busy with other work (a load average of 100 on 32 cores), through psycopg:
+
+| what | seconds |
+|---|---|
+| Create 800 schemas in one transaction | 1.3 |
+| Create 2,400 tables in them, three to a transaction | 14.5 |
+| Create 800 views in one transaction | 5.3 |
+| Build a table and swap it in, among all those | 0.03 |
+| Read one schema's rows of `information_schema.columns`, which plans every view | 0.4 |
+| Drop the 800 schemas with `CASCADE` | 0.4 |

@@ -38,7 +38,7 @@ use silt_sql::walk::walk;
 
 use super::checks::{allow, listed};
 use super::dialect::spellings::SessionInputs;
-use super::dialect::{rows, spellings, times, whole_rows};
+use super::dialect::{namesakes, rows, spellings, times, whole_rows};
 use super::query_of;
 use super::tree::columns::NameLookup;
 use super::tree::parse::parse;
@@ -128,6 +128,8 @@ impl<'a> Relations<'a> {
     /// DataFusion's first plan of a query or a view.
     pub(super) fn plan(&self, mut query: Box<ast::Query>) -> Result<LogicalPlan> {
         allow::check_size(&query)?;
+        let schema_of = |written: &WrittenName| Some(self.user_name(written, self.scope?).ok()??.schema().to_owned());
+        namesakes::tell_apart(&mut query, &schema_of)?;
         listed::check_names(&mut query)?;
         frames::with_plain_offsets(&mut query, |query| spellings::respell(query, &self.session))?;
         ignored::check(&query, self)?;

@@ -21,7 +21,7 @@ use silt_core::names::{WrittenName, quoted_in_full};
 use silt_core::{Error, ErrorKind, RelationName, Result};
 use silt_log::Ddl;
 use silt_query::{QueryDescription, ResultColumn};
-use silt_sql::walk::walk_mut;
+use silt_sql::walk::{walk_expressions, walk_mut};
 
 use super::{Defined, temporary};
 use crate::values::literal::{self, Bindings};
@@ -156,8 +156,20 @@ pub(super) async fn alter_under_views(
             return Err(in_the_way(&name, &before.name));
         }
         let view = catalog.view_named(&name).expect("it was found in this catalog");
+        // The rewritten table goes by an alias, so a column's schema could no longer tell it from a namesake.
+        let bound_names = view.bindings();
+        let spellings = bound_names
+            .iter()
+            .filter(|(_, meant)| **meant == before.name)
+            .map(|(written, _)| &written.name)
+            .collect_vec();
+        if bound_names.iter().any(|(written, meant)| *meant != before.name && spellings.contains(&&written.name))
+            && has_column_with_schema(view)?
+        {
+            return Err(in_the_way(&name, &before.name));
+        }
         let mut query = syntax::query(&view.query)?;
-        let mut as_created = AsCreated { before, after: &after, bound_names: view.bindings() };
+        let mut as_created = AsCreated { before, after: &after, bound_names };
         if let ControlFlow::Break(error) = walk_mut(&mut query, &mut as_created) {
             return Err(error);
         }
@@ -168,6 +180,14 @@ pub(super) async fn alter_under_views(
         }
     }
     Ok(has_effect)
+}
+
+fn has_column_with_schema(view: &View) -> Result<bool> {
+    let found = walk_expressions(&syntax::query(&view.query)?, |expr| match expr {
+        Expr::CompoundIdentifier(path) if path.len() > 2 => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    });
+    Ok(found.is_break())
 }
 
 fn in_the_way(view: &RelationName, table: &RelationName) -> Error {

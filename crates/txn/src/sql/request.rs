@@ -8,6 +8,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use silt_core::catalog::{Catalog, Table};
 use silt_core::{Error, Result};
+use silt_query::MAYBE_TARGET;
 use silt_sql::walk::walk_expressions_mut;
 
 use super::parameters::ParameterPlaces;
@@ -111,7 +112,7 @@ impl<'a> UpdateRequest<'a> {
             if let Expr::CompoundIdentifier(path) = expr
                 && matches!(&path[..], [.., schema, table, _] if syntax::name(schema) == self.table.name.schema() && syntax::name(table) == self.alias)
             {
-                path.drain(..path.len() - 2);
+                path.splice(..path.len() - 2, [syntax::quoted(&format!("{MAYBE_TARGET}{}", self.table.name.schema()))]);
             }
             ControlFlow::<()>::Continue(())
         });

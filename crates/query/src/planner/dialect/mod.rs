@@ -3,6 +3,7 @@
 
 pub(crate) mod collectors;
 pub(crate) mod containers;
+pub(crate) mod namesakes;
 pub(crate) mod row_in;
 pub(crate) mod rows;
 pub(crate) mod spellings;

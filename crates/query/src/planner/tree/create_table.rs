@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `UNLOGGED`, `WITH DATA` | nothing |
 //! | `AS query WITH NO DATA` | `AS (query) LIMIT 0` |
+//! | `AS TABLE t` | `AS SELECT * FROM t` |
 //! | `(a, b) AS query` | columns of the type [`TYPE_FROM_QUERY`] |
 //! | `(LIKE s.t INCLUDING ALL)` | a column named [`LIKE_CLAUSE`], of the type `s.t(including, all)` |
 
@@ -25,7 +26,7 @@ pub(super) fn respell(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     if is(&tokens[table_at - 1], "unlogged") {
         tokens.remove(table_at - 1);
     }
-    respell_data_clause(&mut tokens);
+    respell_query(&mut tokens);
     let open = tokens.iter().position(|token| token.token == Token::LParen || is(token, "as") || is(token, "with"));
     let Some(open) = open.filter(|&at| tokens[at].token == Token::LParen) else { return tokens };
     let list = tokens.split_off(open + 1);
@@ -64,8 +65,12 @@ fn outermost(tokens: &[TokenWithSpan]) -> impl Iterator<Item = usize> {
     })
 }
 
-fn respell_data_clause(tokens: &mut Vec<TokenWithSpan>) {
+fn respell_query(tokens: &mut Vec<TokenWithSpan>) {
     let Some(as_at) = outermost(tokens).find(|&at| is(&tokens[at], "as")) else { return };
+    if tokens.get(as_at + 1).is_some_and(|token| is(token, "table")) {
+        let select = [Token::make_keyword("SELECT"), Token::Mul, Token::make_keyword("FROM")];
+        tokens.splice(as_at + 1..as_at + 2, select.map(TokenWithSpan::wrap));
+    }
     match &tokens[as_at + 1..] {
         [.., with, data] if is(with, "with") && is(data, "data") => tokens.truncate(tokens.len() - 2),
         [.., with, no, data] if is(with, "with") && is(no, "no") && is(data, "data") => {
