@@ -168,7 +168,8 @@ fn apply_options(table: &RelationName, options: &CreateTableOptions, schema: &mu
     let options = match options {
         CreateTableOptions::None => &[][..],
         CreateTableOptions::With(options) => options,
-        other => return Err(unsupported(other)),
+        // They are not quoted, because the parser reads `PASSWORD …` as one of them.
+        _ => return Err(unsupported("a table option outside WITH (…)")),
     };
     let mut tablets = None;
     for option in options {
