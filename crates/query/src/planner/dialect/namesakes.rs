@@ -152,7 +152,9 @@ impl Aliasing<'_> {
         let found = match written.schema.as_deref() {
             // Only the target of an `UPDATE` can have an alias that is also the name of a table beside it.
             None => innermost(&|_| true).map(|found| match found[..] {
-                [target, _, ..] if target.schema.is_none() => vec![target],
+                [target, ref others @ ..] if target.schema.is_none() && others.iter().all(|it| it.schema.is_some()) => {
+                    vec![target]
+                }
                 _ => found,
             }),
             Some(marked) if let Some(schema) = marked.strip_prefix(MAYBE_TARGET) => {
