@@ -55,6 +55,10 @@ impl Overflow {
         if start == libc::MAP_FAILED {
             return Err(io::Error::last_os_error());
         }
+        // Otherwise the kernel caches the file in huge pages. One read then maps 2 MiB, and a thread that skips through a block
+        // maps hundreds of megabytes between two swaps.
+        // SAFETY: it only gives advice about the new mapping.
+        unsafe { libc::madvise(start, size_bytes, libc::MADV_RANDOM) };
         let start = start.expose_provenance();
         let mapping = start..start + size_bytes;
         MAPPING.set(mapping.clone()).map_err(|_| io::Error::other("the process has an overflow already"))?;
@@ -158,11 +162,34 @@ unsafe extern "C" {
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
+    use std::os::unix::fs::FileExt;
+
     use super::*;
 
+    const LARGE_BYTES: usize = 32 << 20;
+
+    fn resident_bytes(block: *mut u8, bytes: usize) -> usize {
+        // SAFETY: it takes no pointer.
+        let page_bytes = unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as usize;
+        let mut entries = vec![0; bytes / page_bytes * 8];
+        let pagemap = File::open("/proc/self/pagemap").unwrap();
+        pagemap.read_exact_at(&mut entries, (block.addr() / page_bytes * 8) as u64).unwrap();
+        entries.as_chunks().0.iter().filter(|entry| u64::from_ne_bytes(**entry) >> 63 == 1).count() * page_bytes
+    }
+
     #[test]
-    fn a_block_keeps_its_contents_when_swapped_out_and_is_zeroes_when_used_again() {
-        let overflow = Overflow::create(&std::env::temp_dir(), 3 * GRAIN_BYTES as u64).unwrap();
+    fn a_block_keeps_its_contents_when_swapped_out_comes_back_in_small_pieces_and_is_zeroes_when_used_again() {
+        let overflow = Overflow::create(&std::env::temp_dir(), (LARGE_BYTES + 3 * GRAIN_BYTES) as u64).unwrap();
+        let large = overflow.allocate(LARGE_BYTES).unwrap();
+        set_swap_timer(0);
+        // SAFETY: the block is live.
+        unsafe {
+            large.write_bytes(1, LARGE_BYTES);
+            swap_out(0);
+            (0..LARGE_BYTES).step_by(2 << 20).for_each(|offset| assert_eq!(large.add(offset).read_volatile(), 1));
+        }
+        assert!(resident_bytes(large, LARGE_BYTES) < LARGE_BYTES / 8);
+
         let first = overflow.allocate(GRAIN_BYTES + 1).unwrap();
         let second = overflow.allocate(1).unwrap();
         assert!(overflow.contains(second) && overflow.allocate(1).is_none());
