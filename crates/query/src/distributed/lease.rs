@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use silt_core::Error;
 use silt_host::rpc::Request;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -68,12 +69,15 @@ pub fn lease_lost() -> Error {
 
 /// The leases of this node's tasks.
 #[derive(Default)]
-pub struct Leases(Mutex<HashMap<AttemptId, Weak<Lease>>>);
+pub struct Leases {
+    by_attempt: Mutex<HashMap<AttemptId, Weak<Lease>>>,
+    has_started_one: Notify,
+}
 
 impl Leases {
     /// Returns the attempt's lease, which all of its tasks on this node share. The first task starts it.
     pub fn acquire(&self, attempt: AttemptId) -> Arc<Lease> {
-        let mut leases = self.0.lock();
+        let mut leases = self.by_attempt.lock();
         if let Some(lease) = leases.get(&attempt).and_then(Weak::upgrade) {
             return lease;
         }
@@ -83,19 +87,27 @@ impl Leases {
         }
         let lease = Arc::new(Lease { expiry: Mutex::new(Instant::now() + TERM), ended: CancellationToken::new() });
         leases.insert(attempt, Arc::downgrade(&lease));
+        self.has_started_one.notify_one();
         lease
     }
 
     pub fn update(&self, LeaseUpdate { attempt, is_wanted }: LeaseUpdate) {
-        match self.0.lock().get(&attempt).and_then(Weak::upgrade) {
+        match self.by_attempt.lock().get(&attempt).and_then(Weak::upgrade) {
             Some(lease) if is_wanted => *lease.expiry.lock() = Instant::now() + TERM,
             Some(lease) => lease.ended.cancel(),
             None => {}
         }
     }
 
+    /// Returns once some task holds a lease, even one that is over. Only one caller may wait at a time.
+    pub async fn until_any_is_held(&self) {
+        while self.by_attempt.lock().values().all(|lease| lease.strong_count() == 0) {
+            self.has_started_one.notified().await;
+        }
+    }
+
     pub fn any_running(&self) -> bool {
-        self.0.lock().values().filter_map(Weak::upgrade).any(|lease| lease.is_running())
+        self.by_attempt.lock().values().filter_map(Weak::upgrade).any(|lease| lease.is_running())
     }
 }
 

@@ -174,6 +174,7 @@ impl RunningNode {
             outcome = grpc::serve(rpc, routes, distribution.service()) => outcome?,
             never = distribution.follow_rosters(rosters.load_timeout) => match never {},
             never = distribution.keep_warm() => match never {},
+            never = distribution.release_ended_tasks() => match never {},
             never = log.keep_reporting(report) => match never {},
             never = reader.sweep() => match never {},
         }

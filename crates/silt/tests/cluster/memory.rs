@@ -2,7 +2,7 @@
 
 use tokio_postgres::Client;
 
-use crate::harness::{Cluster, rows, try_rows};
+use crate::harness::{Cluster, eventually, rows, try_rows};
 
 const QUERY_MIB: u64 = 128;
 /// What the limit does not cover: batches on their way between operators, code, stacks and the allocator's slack.
@@ -132,6 +132,25 @@ async fn the_tasks_of_a_spread_query_share_one_limit_on_each_node() {
 }
 
 /// Several inputs of one exchange spill at once here, which used to deadlock it.
+#[tokio::test]
+async fn the_last_query_in_stages_leaves_no_memory_reserved() {
+    let (_cluster, client) = star_schema(2).await;
+    rows(&client, "SET silt.distribute = shuffle").await;
+    let joined = "SELECT count(*) FROM g a JOIN g b ON a.id::text || repeat('x', 20) = b.id::text || repeat('x', 20)";
+    assert_eq!(rows(&client, joined).await, ["400000"]);
+
+    // The error of a query that is out of memory says how much it holds, and how much all the node's queries do.
+    rows(&client, "SET silt.distribute = never").await;
+    let greedy = "SELECT length(string_agg(repeat(i::text, 200), '')) FROM generate_series(1, 1000000) s(i)";
+    eventually("the tasks' memory to be freed", async || {
+        let error = try_rows(&client, greedy).await.unwrap_err();
+        let message = error.as_db_error().unwrap().message();
+        let mib_after = |words: &str| message.split_once(words).expect(message).1.split(' ').next().unwrap();
+        (mib_after("the query holds ") == mib_after("all queries ")).then_some(())
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn queries_whose_exchanges_spill_come_to_an_end() {
     let cluster = Cluster::with(&["--query-nodes=1", "--set=engine.memory_bytes=100000000"]).await;

@@ -1,6 +1,8 @@
 //! A worker's side of a query in stages: it receives tasks over gRPC, and gives each a session and threads to run on.
 
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use axum::extract::{Request, State};
@@ -8,16 +10,20 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use datafusion::error::Result as DataFusionResult;
 use datafusion::execution::SessionState;
-use datafusion_distributed::{DistributedExt, Worker, WorkerQueryContext, WorkerSessionBuilder};
+use datafusion_distributed::{
+    DistributedExt, ExecuteTaskRequest, ProducerHead, TaskKey, Worker, WorkerQueryContext, WorkerSessionBuilder,
+};
 use http::{HeaderMap, HeaderValue};
 use serde::{Deserialize, Serialize};
 use silt_core::{Epoch, Error, Result};
 use silt_host::rpc;
 use silt_scan::reader::TableReader;
 use silt_sql::error::to_datafusion;
+use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::channels::Channels;
+use crate::distributed::Distribution;
 use crate::distributed::codec::{Codec, DividedScan};
 use crate::distributed::lease::{AttemptId, Leases};
 use crate::runtime::{QueryId, Sessions, TaskThreads};
@@ -26,6 +32,8 @@ use crate::settings::QuerySettings;
 const HEADER: &str = "silt-attempt";
 /// Tasks do not travel as [`rpc`] calls, so they carry the versions of their formats in a header.
 const VERSIONS_HEADER: &str = "silt-versions";
+/// The library's table of tasks tidies itself at most every 300 ms.
+const TIDY_INTERVAL: Duration = Duration::from_millis(350);
 
 /// What a worker is told about the query, in an HTTP header beside each task.
 #[derive(Serialize, Deserialize)]
@@ -82,6 +90,31 @@ impl WorkerSessionBuilder for TaskSessions {
         });
         config.set_distributed_channel_resolver(self.channels.clone());
         Ok(self.sessions.for_task(header.query, config, &header.settings))
+    }
+}
+
+impl Distribution {
+    /// Frees the memory of the tasks that have ended, until the future is dropped. It sleeps while there are none.
+    ///
+    /// The library removes an ended task from its table, but drops it only at some later use of that table. Until the next
+    /// query in stages, the task would keep its plan, and with it the hash tables of its joins. So the table is asked for a
+    /// task that does not exist, for as long as anything holds a lease.
+    pub async fn release_ended_tasks(&self) -> Infallible {
+        let node = &self.0;
+        loop {
+            node.leases.until_any_is_held().await;
+            sleep(TIDY_INTERVAL).await;
+            let request = ExecuteTaskRequest {
+                task_key: TaskKey { query_id: Default::default(), stage_id: 0, task_number: 0 },
+                target_partition_start: 0,
+                target_partition_end: 0,
+                producer_head: ProducerHead::None,
+            };
+            let worker = node.stage_worker.clone();
+            // Dropping a plan can take long, so it is kept off the threads that serve the network.
+            let ask = async move { timeout(TIDY_INTERVAL / 4, worker.execute_task(request)).await.is_ok() };
+            AbortOnDropHandle::new(node.threads.planning.spawn(ask)).await.ok();
+        }
     }
 }
 
