@@ -28,6 +28,9 @@ const FRAME_BYTES: u32 = 1 << 20;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A peer that is paused or cut off closes nothing, so only an unanswered ping reveals it.
 const PING_INTERVAL: Duration = Duration::from_secs(1);
+/// A server pings only to free what a vanished caller has left. It pings idle connections too, and a fleet has one for each
+/// pair of its nodes, so it does that seldom.
+const SERVER_PING_INTERVAL: Duration = Duration::from_secs(15);
 const PING_TIMEOUT: Duration = Duration::from_secs(5);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -117,7 +120,7 @@ pub async fn serve(listener: TcpListener, routes: Routes, other: tonic::service:
         server = server.tls_config(tls.clone()).map_err(Error::internal)?;
     }
     server
-        .http2_keepalive_interval(Some(PING_INTERVAL))
+        .http2_keepalive_interval(Some(SERVER_PING_INTERVAL))
         .http2_keepalive_timeout(Some(PING_TIMEOUT))
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)

@@ -29,7 +29,7 @@ use super::overflow::Overflow;
 use super::usage::{UsageGauge, allocated_bytes, allow_huge_pages};
 use crate::stall::waiting_for;
 
-/// How often the usage is sampled at most, while threads allocate, and otherwise.
+/// How often the usage is sampled at most, while threads allocate near the limit, and otherwise.
 const MIN_INTERVAL: Duration = Duration::from_millis(1);
 const BUSY_INTERVAL: Duration = Duration::from_millis(10);
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -257,7 +257,9 @@ impl Control {
                 was_busy = governor.is_busy.swap(false, Relaxed);
                 self.review();
             }
-            let is_busy = is_full || was_busy || governor.is_busy.load(Relaxed);
+            // Far from the limit there is time to spare, and the threads that allocate wake this one as they near it.
+            let is_near_limit = governor.usage.bytes() > governor.marks.reclaim / 4 * 3;
+            let is_busy = is_full || is_near_limit && (was_busy || governor.is_busy.load(Relaxed));
             thread::sleep(MIN_INTERVAL);
             thread::park_timeout(if is_busy { BUSY_INTERVAL } else { IDLE_INTERVAL });
         }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, stream};
 use nix::sys::signal::{SigHandler, Signal, kill, signal};
 use nix::unistd::Pid;
 use silt_core::catalog::{Duty, MemberState, Role};
@@ -194,6 +195,13 @@ impl Daemon {
 pub async fn start_all(daemons: &[Daemon]) -> Result<()> {
     // Even if one fails, see the others through, so that each is running, and can be stopped, or is not.
     join_all(daemons.iter().map(Daemon::start)).await.into_iter().collect()
+}
+
+/// As [`start_all`], beside nodes that are serving. A process takes a core while it starts, so only a few start at once.
+pub async fn start_gradually(daemons: &[Daemon]) -> Result<()> {
+    let at_once = (std::thread::available_parallelism()?.get() / 4).max(2);
+    let starts = Vec::from_iter(daemons.iter().map(Daemon::start));
+    stream::iter(starts).buffer_unordered(at_once).collect::<Vec<_>>().await.into_iter().collect()
 }
 
 pub async fn stop_all(daemons: &[Daemon], grace: Duration) -> Result<()> {

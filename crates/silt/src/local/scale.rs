@@ -65,7 +65,7 @@ pub async fn set_node_count(plan: &mut ClusterSpec, role: Role, nodes: u16) -> R
     let before = std::mem::replace(count, nodes);
     plan.save()?;
     let added = nodes_after(plan, role, before);
-    daemon::start_all(&added).await?;
+    daemon::start_gradually(&added).await?;
     Ok(added)
 }
 
