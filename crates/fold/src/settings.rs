@@ -63,7 +63,8 @@ silt_core::settings! {
         pub sort_buffer_bytes: u64 = 256 * MIB,
         /// A block ends early, and its file with it, when its rows are this large before compression.
         pub max_block_bytes: u64 = 256 * MIB,
-        /// How long a swap waits for query nodes to load the job's new files into their caches.
+        /// How long a swap waits for query nodes to load the job's new files into their caches. A compaction waits a second
+        /// longer for each 4 MiB that it has written.
         pub warm_timeout: Duration = Duration::from_secs(5),
         /// How long a swap waits for a replica to fetch the new key indexes.
         pub index_timeout: Duration = Duration::from_secs(20),

@@ -11,7 +11,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-const FIRST_RATE: f64 = 16.0;
+/// A wave of nodes starts together, and each hears of the store's limit only by being refused. So they start slowly.
+const FIRST_RATE: f64 = 2.0;
 const LOWEST_RATE: f64 = 0.5;
 const HIGHEST_RATE: f64 = 500.0;
 /// Requests that were in flight together are refused together, and count as one signal.

@@ -26,6 +26,10 @@ use crate::window::TransferWindow;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
+/// A throttled store serves whoever asks most often. So background work that it has refused pauses this many times as long as
+/// a query would, up to the second of these.
+const BACKGROUND_BACKOFF_FACTOR: u32 = 16;
+const LONGEST_BACKGROUND_BACKOFF: Duration = Duration::from_secs(2);
 const SOONEST_OVERDUE: Duration = Duration::from_millis(500);
 const MOST_HEDGES: u32 = 2;
 
@@ -77,7 +81,7 @@ pub(crate) struct RequestSender {
     all: ConcurrencyLimit,
     /// Background work passes through this first, so it can never fill `all`, nor queue far ahead of a query.
     background: ConcurrencyLimit,
-    pacer: Pacer,
+    pub pacer: Pacer,
     downloads: TransferWindow,
     uploads: TransferWindow,
     hedging: Mutex<Hedging>,
@@ -115,13 +119,18 @@ impl RequestSender {
         let keep_trying = async {
             let mut backoff = FIRST_BACKOFF;
             loop {
+                let mut pause = backoff;
                 last_failure = match self.send_hedged(request, &attempt).await {
                     Ok(answer) => return Ok(answer),
                     Err(AttemptFailure::Permanent(error)) => return Err(error),
+                    Err(AttemptFailure::Throttled(why)) if request.priority != Priority::Query => {
+                        pause = LONGEST_BACKGROUND_BACKOFF.min(backoff * BACKGROUND_BACKOFF_FACTOR);
+                        why
+                    }
                     Err(AttemptFailure::Throttled(why) | AttemptFailure::Transient(why)) => why,
                 };
                 counter!("silt_store_retries_total", "kind" => request.kind).increment(1);
-                sleep(self.random.jitter(backoff)).await;
+                sleep(self.random.jitter(pause)).await;
                 self.pace(request).await;
                 backoff = LONGEST_BACKOFF.min(backoff * 2);
             }

@@ -128,8 +128,10 @@ impl Store {
         Self { priority: Priority::Paced, ..self.clone() }
     }
 
-    pub fn is_paced(&self) -> bool {
-        self.priority == Priority::Paced
+    /// Waits as a [paced](Self::paced) request would. It is for a loader that then sends one request unpaced, because
+    /// others may come to wait for that request.
+    pub async fn wait_for_turn(&self) {
+        self.sender.pacer.wait_for_turn().await;
     }
 
     /// A whole object, which must exist.

@@ -1,6 +1,7 @@
 //! Tablets, and the jobs that rewrite their parts.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -68,4 +69,14 @@ pub struct JobOutput {
     pub files: Vec<Arc<File>>,
     /// Newer delete bitmaps for files that are not inputs.
     pub bitmaps: Vec<(FileId, Bitmap)>,
+}
+
+impl Job {
+    /// How much longer than usual the swap of these files may wait for readers to load them. A fold relieves the delta, and
+    /// gets nothing. A compaction may replace most of the rows that queries read, and nothing waits for it.
+    pub fn extra_warming_time(&self, output: &[Arc<File>]) -> Duration {
+        const SLOWEST_BYTES_PER_SECOND: u64 = 4 << 20;
+        let size_bytes: u64 = if self.folds_delta { 0 } else { output.iter().map(|file| file.size_bytes()).sum() };
+        Duration::from_secs(size_bytes / SLOWEST_BYTES_PER_SECOND)
+    }
 }

@@ -9,8 +9,8 @@
 //! | some do not, in time | answers | swap: the trouble is their own, and must not stop all folding |
 //! | some do not, in time | is away | the job fails, and is done again when the store is back |
 //!
-//! A reader is waited for only until `warm_timeout`, or until the log marks it down. None is waited for while the delta is
-//! under pressure, since the swap is what relieves that.
+//! A reader is waited for only until `warm_timeout`, which a large compaction extends, or until the log marks it down. None is
+//! waited for while the delta is under pressure, since the swap is what relieves that.
 //!
 //! No answer depends on any of this.
 
@@ -67,7 +67,7 @@ async fn is_warm(context: &Context, reader: &Member, request: &WarmOutput) -> bo
             sleep(RETRY_PAUSE).await;
         }
     };
-    let allowed = context.settings.warm_timeout;
+    let allowed = context.settings.warm_timeout + request.job.extra_warming_time(&request.output.files);
     // A connection breaks when its peer pauses for a few seconds, which may be sooner than the wait should end.
     let ask = async {
         loop {

@@ -49,6 +49,8 @@ const HEARTBEAT_TIMEOUT_AFTER_RELEASE: Duration = Duration::from_secs(4);
 const BUFFERED_ROWS: usize = 4096;
 /// A hedge repeats all that an attempt has done, so a worker's silence must last for one part in this many of that.
 const PARTS_PER_SILENCE: u32 = 4;
+/// A node that is merely busy answers a probe sooner than this, because its network's threads go before its scans.
+const CERTAIN_SILENCE: Duration = Duration::from_millis(200);
 /// An attempt that has run for longer than this is not hedged merely because a worker is thought to be slow.
 const SLOW_WORKER_WINDOW: Duration = Duration::from_secs(1);
 
@@ -109,30 +111,45 @@ impl AttemptState {
         self.workers_of(|task| task.is_relied_on)
     }
 
-    /// Whether this worker is holding the attempt up, and other nodes have its blocks cached. Silence that does so
-    /// counts against the worker, as a late assignment would.
-    fn is_held_up_by(&self, worker: &Arc<Member>, elapsed: Duration) -> bool {
-        let detector = &self.distribution.0.detector;
-        let condition = detector.condition(&worker.name);
-        let is_lagging = match condition {
-            WorkerCondition::Silent(silence) => silence * PARTS_PER_SILENCE >= elapsed.saturating_sub(silence),
-            WorkerCondition::Slow => elapsed < SLOW_WORKER_WINDOW,
-            WorkerCondition::Lost => true,
-            WorkerCondition::Healthy => false,
-        };
-        detector.probe(worker);
-        let has_standby = || self.distribution.standby(&worker.name, &self.settings).is_some_and(|it| it.is_warm);
-        let is_held_up = is_lagging && has_standby();
-        if is_held_up && matches!(condition, WorkerCondition::Silent(_)) {
-            detector.health().was_late(&worker.name, Instant::now());
+    /// Whether the attempt should be hedged because of this worker: it is holding the attempt up, other nodes have its
+    /// blocks cached, and the budget allows it. If so the hedge is paid for, and a silence counts against the worker, as a
+    /// late assignment would.
+    fn begin_hedge_against(&self, worker: &Arc<Member>, elapsed: Duration) -> bool {
+        let node = &self.distribution.0;
+        let condition = node.detector.condition(&worker.name);
+        node.detector.probe(worker, elapsed);
+        let Some(evidence) = evidence_against(condition, elapsed) else { return false };
+        let has_standby = self.distribution.standby(&worker.name, &self.settings).is_some_and(|it| it.is_warm);
+        let is_hedged = has_standby && (evidence == Evidence::Stopped || node.attempt_hedges.lock().try_spend(1));
+        if is_hedged && matches!(condition, WorkerCondition::Silent(_)) {
+            node.detector.health().was_late(&worker.name, Instant::now());
         }
-        is_held_up
+        is_hedged
     }
 
     /// Records that a plan did not reach its worker, and returns the same error.
     pub fn fail_delivery(&self, error: Error) -> Error {
         self.delivery_error.set(error.clone()).ok();
         error
+    }
+}
+
+/// How sure a coordinator is that a worker is holding an attempt up.
+#[derive(Debug, PartialEq, Eq)]
+enum Evidence {
+    /// The worker may only be overloaded, and then a hedge would add to its troubles. The hedging budget decides.
+    Suspected,
+    Stopped,
+}
+
+/// Judges a worker of an attempt that has run for `elapsed`. Returns `None` if the worker had better be waited for.
+fn evidence_against(condition: WorkerCondition, elapsed: Duration) -> Option<Evidence> {
+    match condition {
+        WorkerCondition::Silent(silence) if silence * PARTS_PER_SILENCE < elapsed.saturating_sub(silence) => None,
+        WorkerCondition::Silent(silence) if silence < CERTAIN_SILENCE => Some(Evidence::Suspected),
+        WorkerCondition::Silent(_) | WorkerCondition::Lost => Some(Evidence::Stopped),
+        WorkerCondition::Slow => (elapsed < SLOW_WORKER_WINDOW).then_some(Evidence::Suspected),
+        WorkerCondition::Healthy => None,
     }
 }
 
@@ -222,10 +239,11 @@ impl Attempt {
         let state = self.state.clone();
         let decided = result.decided.clone();
         let started = Instant::now();
+        state.distribution.0.attempt_hedges.lock().earn(1, started);
         async move {
             while state.settings.hedge == Hedge::Auto && !decided.is_cancelled() {
                 hedging::next_check(started.elapsed()).await;
-                if state.workers_relied_on().iter().any(|worker| state.is_held_up_by(worker, started.elapsed())) {
+                if state.workers_relied_on().iter().any(|worker| state.begin_hedge_against(worker, started.elapsed())) {
                     return;
                 }
             }
@@ -372,5 +390,20 @@ impl Drop for Attempt {
                 workers.iter().map(|worker| node.host.rpc.call(&worker.rpc, &end, HEARTBEAT_TIMEOUT)).collect_vec();
             join_all(calls).await;
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_worker_that_has_surely_stopped_is_hedged_against_without_a_budget() {
+        let ms = Duration::from_millis;
+        let after_silence = |silence, elapsed| evidence_against(WorkerCondition::Silent(ms(silence)), ms(elapsed));
+        assert_eq!(after_silence(50, 100), Some(Evidence::Suspected));
+        assert_eq!(evidence_against(WorkerCondition::Slow, ms(10)), Some(Evidence::Suspected));
+        assert_eq!(after_silence(300, 400), Some(Evidence::Stopped));
+        assert_eq!(after_silence(300, 4000), None, "too much work would be repeated");
     }
 }

@@ -96,7 +96,8 @@ struct DistributionState {
     channels: Channels,
     leases: Arc<Leases>,
     detector: FailureDetector,
-    hedge_budget: Mutex<HedgeBudget>,
+    assignment_hedges: Mutex<HedgeBudget>,
+    attempt_hedges: Mutex<HedgeBudget>,
     /// The last placement that was made, and the catalog that it was made from.
     placement: Mutex<Option<(Arc<Catalog>, Arc<Placement>)>>,
     balancer: Balancer,
@@ -145,7 +146,8 @@ impl Distribution {
             channels,
             leases,
             detector,
-            hedge_budget: Mutex::new(HedgeBudget::new(Instant::now())),
+            assignment_hedges: Mutex::new(HedgeBudget::of_rows(Instant::now())),
+            attempt_hedges: Mutex::new(HedgeBudget::of_attempts(Instant::now())),
             placement: Mutex::default(),
             balancer: Balancer::default(),
             loaded_version: AtomicU64::default(),
@@ -156,6 +158,10 @@ impl Distribution {
         this.0.reader.share_lookups(routes, move |part, block| {
             let this = Self(weak.upgrade()?);
             this.placement().holder(part, block, &this.0.me.name).filter(|holder| holder.name != this.0.me.name)
+        });
+        let weak = Arc::downgrade(&this.0);
+        this.0.reader.borrow_from_holders(move |part, block| {
+            weak.upgrade().map(Self).map_or(Vec::new(), |this| this.placement().lenders(part, block, &this.0.me.name))
         });
         routes.on(&this, Self::run_assignment);
         routes.on(&this, Self::next_page);
@@ -228,7 +234,7 @@ impl Distribution {
         for worker in lost {
             // If the log has not lost it too, it may soon answer again.
             if let Some(member) = catalog.members.get(&worker).filter(|member| member.state != MemberState::Down) {
-                self.0.detector.probe(member);
+                self.0.detector.probe(member, Duration::ZERO);
             }
             placement = Arc::new(placement.without(&worker));
         }

@@ -16,6 +16,9 @@ use silt_scan::reader::Part;
 
 use super::routing::{Owners, Router};
 
+/// Each lender that lacks a block delays its read from the store by a round trip.
+const MAX_LENDERS: usize = 3;
+
 #[derive(Clone, Debug)]
 pub struct Placement {
     rosters: Arc<Rosters>,
@@ -138,6 +141,17 @@ impl Placement {
             return group.present.owner_of(part, block).cloned();
         }
         self.router(group).owner_of(part, block).cloned()
+    }
+
+    /// The other nodes that may have a block cached which `asker` lacks: its holders in the asker's own group, and then in
+    /// the oldest groups, which have seen the most queries.
+    pub fn lenders(&self, part: &Part, block: u32, asker: &NodeName) -> Vec<Arc<Member>> {
+        let groups = self.groups.iter().sorted_by_key(|group| !group.owners.has(asker));
+        let holders = groups.flat_map(|group| {
+            let names = group.owners.holders(part, block).take(copies(group.has_second_holders));
+            names.filter_map(|name| group.present.members().iter().find(|member| member.name == *name))
+        });
+        holders.filter(|member| member.name != *asker).take(MAX_LENDERS).cloned().collect()
     }
 
     /// What a node should cache, under the serving and the next rosters together. It depends on the rosters alone, and

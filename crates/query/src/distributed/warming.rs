@@ -30,7 +30,7 @@ use super::routing::Owners;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const MAX_JOBS_AT_ONCE: usize = 32;
-const TOP_UPS_PER_CHECK_OF_FILES: u64 = 5;
+const TOP_UPS_PER_FULL_ONE: u64 = 5;
 
 pub(super) struct Warming {
     loader: Loader,
@@ -146,12 +146,13 @@ impl Distribution {
             }
             let holders = RosterHolders::new(&catalog, &self.0.me.name);
             let top_up = async {
-                loader.load_changes(&holders).await?;
                 // The first estimate of the working set should not wait for its round.
-                if round % TOP_UPS_PER_CHECK_OF_FILES == 0 || loader.working_set_bytes() == 0 {
-                    loader.load_files(&holders, WhenFull::Stop).await?;
+                if round % TOP_UPS_PER_FULL_ONE == 0 || loader.working_set_bytes() == 0 {
+                    loader.load_changes(&holders).await?;
+                    loader.load_files(&holders, WhenFull::Stop).await
+                } else {
+                    loader.load_changes_of_big_tables(&holders).await
                 }
-                Ok(())
             };
             tokio::select! {
                 biased;
@@ -207,12 +208,13 @@ impl Distribution {
             return load;
         }
         let this = self.clone();
-        let Job { tablet, begun, .. } = *job;
+        let job = job.clone();
+        let id = job.id;
         let load = Flight::new(async move {
             let holders = RosterHolders::new(&this.0.reader.latest_catalog(), &this.0.me.name);
-            this.0.warming.loader.load_new_files(tablet, &files, begun, &holders).await
+            this.0.warming.loader.load_new_files(&job, &files, &holders).await
         });
-        jobs.insert(job.id, load.downgrade());
+        jobs.insert(id, load.downgrade());
         load
     }
 }

@@ -10,6 +10,7 @@ use datafusion::physical_plan::metrics::Count;
 use futures::future::{try_join, try_join_all};
 use itertools::{Either, Itertools};
 use metrics::counter;
+use silt_core::catalog::Member;
 use silt_core::{Class, Column, ColumnId, ColumnType, Error, ErrorKind, Extent, Lsn, Result, TabletId};
 use silt_delta::{Fetched, Want};
 use silt_host::stall::{note_progress, waiting_for};
@@ -180,7 +181,8 @@ impl ReadContext {
             Ok(vec![CacheEntry::Footer(Arc::new(footer))])
         };
         let context = self.clone();
-        let fetch = async move || Ok(context.read_or_borrow(&[key], read).await?.remove(0));
+        let lenders = vec![self.lenders(part, 0)];
+        let fetch = async move || Ok(context.read_or_borrow(&[key], lenders, read).await?.remove(0));
         let entry = waiting_for(|| self.describe_parts([part]), self.reader.0.cache.get_or_fetch(key, fetch)).await;
         Ok(Some(entry.map_err(|error| error.context(part.id))?.into_footer()))
     }
@@ -265,9 +267,15 @@ impl ReadContext {
             }
             let ids = missing;
             let parts = this.describe_parts(ids.iter().map(|(block, _)| &*block.part));
-            waiting_for(|| parts, this.read_or_borrow(&absent, this.decode_from_store(ids))).await
+            let lenders = ids.iter().map(|(block, _)| this.lenders_of_vectors(block)).collect();
+            waiting_for(|| parts, this.read_or_borrow(&absent, lenders, this.decode_from_store(ids))).await
         };
         self.reader.0.cache.get_or_fetch_many(&keys, fetch).await
+    }
+
+    /// There are none for a small file that came whole with its footer, since decoding it is quicker than any call.
+    fn lenders_of_vectors(&self, block: &BlockId) -> Vec<Arc<Member>> {
+        if block.footer().whole_file().is_some() { Vec::new() } else { self.lenders(&block.part, block.block) }
     }
 
     pub(super) async fn decode_from_store(&self, ids: Vec<VectorId>) -> Result<Vec<CacheEntry>> {

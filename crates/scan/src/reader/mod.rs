@@ -9,7 +9,7 @@
 //! 1. [`pins`] takes a snapshot, and keeps it readable while it is in use.
 //! 2. [`parts`] lists a table's parts with their two counts. For a look-up by key, [`keys`] finds the rows instead.
 //! 3. [`context`] reads footers and vectors, and converts them to the snapshot's schema. [`entry`] defines what the
-//!    cache holds, and [`peers`] asks other nodes' caches when the object store is slow. [`in_flight`] bounds the
+//!    cache holds, and [`peers`] asks other nodes' caches for what this one lacks. [`in_flight`] bounds the
 //!    memory of the fetches that are under way.
 //! 4. [`tails`] fetches the rows and tombstones that the delta has gained. [`prefixes`] makes concurrent queries share
 //!    those fetches, and [`tombstones`] turns the tombstones into masks of live rows.
@@ -70,10 +70,12 @@ use self::parts::PartListings;
 pub(crate) use self::parts::newest_value;
 pub use self::parts::{Part, PartView, TableView};
 pub(crate) use self::peers::Urgency;
+use self::peers::{FindLenders, MAX_READS_FROM_HOLDERS};
 pub use self::picking::BlockRows;
 use self::pins::Pins;
 pub use self::pins::{DeferredPin, ReadSnapshot};
 use self::prefixes::Prefixes;
+pub(crate) use self::preload::Loan;
 use self::probation::Probation;
 use self::recorder::HeatRecorder;
 pub use self::tombstones::{LiveMask, TombstonePrefix};
@@ -104,6 +106,8 @@ struct ReaderState {
     probation: Probation,
     footer_prefetches: Arc<Semaphore>,
     find_holder: OnceLock<FindHolder>,
+    find_lenders: OnceLock<FindLenders>,
+    reads_from_holders: Semaphore,
     pins: Pins,
     usage: ColumnUsage,
     recorder: HeatRecorder,
@@ -141,6 +145,8 @@ impl TableReader {
             probation: Probation::new(size.memory_bytes),
             footer_prefetches: Arc::new(Semaphore::new(MAX_FOOTER_PREFETCHES)),
             find_holder: OnceLock::new(),
+            find_lenders: OnceLock::new(),
+            reads_from_holders: Semaphore::new(MAX_READS_FROM_HOLDERS),
             pins: Pins::default(),
             usage: ColumnUsage::default(),
             recorder: HeatRecorder::default(),

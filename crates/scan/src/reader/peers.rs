@@ -1,15 +1,20 @@
-//! Reads from other query nodes' caches: for a node that is warming its own, and as a hedge for a query when the object
-//! store is slow or unreachable.
+//! Reads from other query nodes' caches: for a node that is warming its own, and for a query that misses.
 //!
-//! A small query of a big table runs on only a few nodes, which then read some blocks that normally route to others. So
-//! the data may be cached somewhere in the cluster, but not where the query runs. A cache key means the same value on
-//! every node (I7), so any node that has the value may lend it. A query always asks the store first. It asks peers
-//! only after a delay, and whichever answers first wins.
+//! What a query lacks is often cached elsewhere. Its node may have joined lately, and have loaded only what is hot. Or it
+//! may be reading a small file that routes to another node. A cache key means the same value on every node (I7), so any
+//! node that has the value may lend it. Three sources race, and the first to have everything wins:
+//!
+//! | source | is asked |
+//! |---|---|
+//! | the other holders of the blocks | at once |
+//! | the object store | when those lack something, or are slow to answer |
+//! | every other node | when the store is slow too, or unreachable |
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::join_all;
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -21,9 +26,13 @@ use silt_store::Cached;
 use tokio::time::Instant;
 
 use super::entry::{CacheEntry, CacheItem, PartCacheKey};
-use super::{ReadContext, TableReader};
+use super::{Part, ReadContext, ReadPriority, TableReader};
 
-/// How long a read waits for the store before it also asks peers. A healthy store hardly ever takes this long.
+/// How long a read waits for the blocks' holders before it also asks the store.
+const HOLDERS_PATIENCE: Duration = Duration::from_millis(80);
+/// How many reads of one node may be borrowing from holders at once. It keeps a cold node from filling their links.
+pub(super) const MAX_READS_FROM_HOLDERS: usize = 4;
+/// How long a read waits for the store before it also asks all its peers. A healthy store hardly ever takes this long.
 const BORROW_AFTER: Duration = Duration::from_millis(700);
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 /// After this many peers, a read waits [`PEER_INTERVAL`] before each further one. When a large cluster is cold, most
@@ -33,7 +42,10 @@ const PEER_INTERVAL: Duration = Duration::from_millis(100);
 /// A node refuses a loader rather than keep it waiting for longer than this.
 const MAX_LENDING_DELAY: Duration = Duration::from_millis(400);
 
-/// Asks a peer for whichever of these entries it has cached.
+/// Says which other nodes may have a block cached, the likeliest first.
+pub(super) type FindLenders = Box<dyn Fn(&Part, u32) -> Vec<Arc<Member>> + Send + Sync>;
+
+/// Asks a peer for whichever of these entries it has cached. An empty reply says that it is too busy to lend them.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Borrow(Vec<PartCacheKey>, Urgency);
 
@@ -45,9 +57,10 @@ impl Request for Borrow {
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Urgency {
-    /// A query or a swap is waiting.
+    /// A query or a swap is waiting, and wants little or has nowhere else to turn.
     Now,
-    /// A node is loading its share. It may be delayed or refused, so that the lender's own queries are not slowed.
+    /// A node is loading its share, or can ask the store. It may be delayed or refused, so that the lender's own queries are
+    /// not slowed.
     CanWait,
 }
 
@@ -62,7 +75,7 @@ impl LendingRate {
     fn reserve(&self, size_bytes: usize) -> Option<Instant> {
         let mut free_from = self.free_from.lock();
         let start = Instant::now().max(*free_from);
-        if self.bytes_per_second == 0 || start > Instant::now() + MAX_LENDING_DELAY {
+        if start > Instant::now() + MAX_LENDING_DELAY {
             return None;
         }
         *free_from = start + Duration::from_secs_f64(size_bytes as f64 / self.bytes_per_second as f64);
@@ -71,14 +84,19 @@ impl LendingRate {
 }
 
 impl TableReader {
+    /// From now on, a query that misses the cache first asks the nodes that `find_lenders` names.
+    pub fn borrow_from_holders(&self, find_lenders: impl Fn(&Part, u32) -> Vec<Arc<Member>> + Send + Sync + 'static) {
+        assert!(self.0.find_lenders.set(Box::new(find_lenders)).is_ok(), "a reader serves one node");
+    }
+
     /// Answers peers that borrow. Those that can wait get `bytes_per_second` between them.
     pub fn lend_to_peers(&self, routes: &mut Routes, bytes_per_second: u64) {
         let rate = Arc::new(LendingRate { bytes_per_second, free_from: Mutex::new(Instant::now()) });
         routes.on(&(self.clone(), rate), |(reader, rate), Borrow(keys, urgency)| async move {
             let entries = join_all(keys.iter().map(|key| reader.cached_entry(key))).await;
             let size_bytes: usize = entries.iter().flatten().map(Cached::weight_bytes).sum();
-            if entries.iter().all(Option::is_none) {
-                return Ok(Vec::new());
+            if entries.iter().all(Option::is_none) || urgency == Urgency::CanWait && rate.bytes_per_second == 0 {
+                return Ok(vec![None; keys.len()]);
             } else if urgency == Urgency::CanWait {
                 let Some(slot) = rate.reserve(size_bytes) else { return Ok(Vec::new()) };
                 tokio::time::sleep_until(slot).await;
@@ -95,22 +113,20 @@ impl TableReader {
         });
     }
 
-    /// Returns, for each key, the entry that this peer has lent. A peer that does not answer has lent nothing.
+    /// Returns, for each key, the entry that this peer has lent. Returns `None` if the peer is busy or does not answer.
     pub(super) async fn borrow_from(
         &self,
         peer: &Member,
         keys: Vec<PartCacheKey>,
         urgency: Urgency,
-    ) -> Vec<Option<CacheEntry>> {
+    ) -> Option<Vec<Option<CacheEntry>>> {
         let wanted = keys.len();
         let lent = self.0.rpc.call(&peer.rpc, &Borrow(keys, urgency), PEER_TIMEOUT).await.unwrap_or_default();
         if lent.len() != wanted {
-            return vec![None; wanted];
+            return None;
         }
-        self.compute(urgency == Urgency::CanWait, || {
-            lent.into_iter().map(|bytes| CacheEntry::decode(&bytes?).ok()).collect()
-        })
-        .await
+        let decode = || lent.into_iter().map(|bytes| CacheEntry::decode(&bytes?).ok()).collect();
+        Some(self.compute(urgency == Urgency::CanWait, decode).await)
     }
 
     /// Returns an entry only if it is already cached. It must not wait for a fetch, because that fetch may be the very
@@ -126,8 +142,40 @@ impl TableReader {
         }
     }
 
+    /// Asks each entry's first lender for it, then the second for those that are still missing, and so on.
+    async fn borrow_each(&self, keys: &[PartCacheKey], lenders: &[Vec<Arc<Member>>]) -> Option<Vec<CacheEntry>> {
+        if lenders.iter().any(Vec::is_empty) {
+            return None;
+        }
+        let _permit = self.0.reads_from_holders.acquire().await.ok()?;
+        // Vectors count against the lender's rate, or a large cold group could fill the links of a small warm one.
+        let has_vectors = keys.iter().any(|key| matches!(key.item, CacheItem::Vector { .. }));
+        let urgency = if has_vectors { Urgency::CanWait } else { Urgency::Now };
+        let mut found = vec![None; keys.len()];
+        for round in 0.. {
+            let lacking = found.iter().positions(Option::is_none);
+            let asked: Vec<_> =
+                lacking.map(|index| Some((lenders[index].get(round)?, index))).collect::<Option<_>>()?;
+            if asked.is_empty() {
+                break;
+            }
+            let by_lender = asked.into_iter().sorted_by_key(|(lender, _)| &lender.name).collect_vec();
+            let ask = async |asked: &[(&Arc<Member>, usize)]| {
+                let keys = asked.iter().map(|&(_, index)| keys[index]).collect();
+                let lent = self.borrow_from(asked[0].0, keys, urgency).await.unwrap_or_default();
+                asked.iter().map(|&(_, index)| index).zip(lent).collect_vec()
+            };
+            let calls = by_lender.chunk_by(|a, b| a.0.name == b.0.name).map(ask).collect_vec();
+            for (index, entry) in join_all(calls).await.into_iter().flatten() {
+                found[index] = entry;
+            }
+        }
+        metrics::counter!("silt_scan_borrowed_total", "from" => "holder").increment(keys.len() as u64);
+        found.into_iter().collect()
+    }
+
     /// Asks one peer at a time for the entries that are still missing, so that none is sent twice.
-    async fn borrow(&self, keys: &[PartCacheKey]) -> Option<Vec<CacheEntry>> {
+    async fn borrow_from_anyone(&self, keys: &[PartCacheKey]) -> Option<Vec<CacheEntry>> {
         tokio::time::sleep(BORROW_AFTER).await;
         let catalog = self.latest_catalog();
         let mut peers = catalog.members_with(Role::Query).filter(|peer| peer.state == MemberState::Up).collect_vec();
@@ -141,11 +189,11 @@ impl TableReader {
             }
             let lacking = found.iter().positions(Option::is_none).collect_vec();
             let lent = self.borrow_from(peer, lacking.iter().map(|&index| keys[index]).collect(), Urgency::Now).await;
-            for (index, entry) in lacking.into_iter().zip(lent) {
+            for (index, entry) in lacking.into_iter().zip(lent.into_iter().flatten()) {
                 found[index] = entry;
             }
             if found.iter().all(Option::is_some) {
-                metrics::counter!("silt_scan_borrowed_total").increment(keys.len() as u64);
+                metrics::counter!("silt_scan_borrowed_total", "from" => "anyone").increment(keys.len() as u64);
                 break;
             }
         }
@@ -154,17 +202,30 @@ impl TableReader {
 }
 
 impl ReadContext {
-    /// Returns an entry for each key. They come from `read`, unless the peers have them all and answer sooner.
+    /// The nodes to ask for an entry of this block before the store. Only a query has any: warming has asked its peers already.
+    pub(super) fn lenders(&self, part: &Part, block: u32) -> Vec<Arc<Member>> {
+        let find = self.reader.0.find_lenders.get().filter(|_| self.priority <= ReadPriority::Query);
+        find.map_or(Vec::new(), |find| find(part, block))
+    }
+
+    /// Returns an entry for each key. They come from `read`, unless the peers have them all and answer sooner. Each key has
+    /// its own list of [lenders](Self::lenders).
     pub(super) async fn read_or_borrow(
         &self,
         keys: &[PartCacheKey],
+        lenders: Vec<Vec<Arc<Member>>>,
         read: impl Future<Output = Result<Vec<CacheEntry>>>,
     ) -> Result<Vec<CacheEntry>> {
+        assert_eq!(keys.len(), lenders.len(), "each key has its lenders");
+        let mut from_holders = self.reader.borrow_each(keys, &lenders).boxed().fuse();
+        if let Ok(Some(borrowed)) = tokio::time::timeout(HOLDERS_PATIENCE, &mut from_holders).await {
+            return Ok(borrowed);
+        }
         tokio::select! {
             biased;
             read = read => read,
-            // A paced read is slow on purpose, and its loader has asked the likely peers already.
-            Some(borrowed) = self.reader.borrow(keys), if !self.store.is_paced() => Ok(borrowed),
+            Some(borrowed) = from_holders => Ok(borrowed),
+            Some(borrowed) = self.reader.borrow_from_anyone(keys), if self.priority != ReadPriority::Warming => Ok(borrowed),
         }
     }
 }

@@ -1,7 +1,8 @@
 //! Puts entries into the cache ahead of any query, from a chosen source. [`crate::warming`] decides which, and from where.
 //!
 //! Vectors are not claimed while they are on their way, as a query's are. A query that needs one meanwhile fetches it
-//! too, rather than wait behind a request of the lowest priority.
+//! too, rather than wait behind a request of the lowest priority. Footers and tombstones are claimed, so a loader waits for
+//! its turn at the store before it claims them: a paced request may wait for many seconds, and a query must not.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -18,7 +19,28 @@ use super::parts::Part;
 use super::peers::Urgency;
 use super::{TableReader, prefixes};
 
+/// What came of asking a peer for some entries. The best outcome is the greatest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Loan {
+    /// It lacks some of them.
+    Lacking,
+    /// It is lending as fast as it may, or did not answer. It may be worth asking again.
+    Busy,
+    /// They are all cached here now.
+    Copied,
+}
+
 impl ReadContext {
+    /// Waits until this paced context may send the store one request, and returns a context that sends it at once.
+    pub(crate) async fn after_turn(&self) -> Self {
+        self.store.wait_for_turn().await;
+        self.unpaced()
+    }
+
+    pub(crate) fn unpaced(&self) -> Self {
+        self.clone().with_priority(self.priority)
+    }
+
     pub(crate) fn has_footer(&self, part: &Part) -> bool {
         self.reader.0.cache.contains(&self.key(part, CacheItem::Footer, 0))
     }
@@ -44,34 +66,36 @@ impl ReadContext {
         Ok(())
     }
 
-    /// Copies those of these vectors of files that are not cached from a peer. Returns whether they all are now.
-    pub(crate) async fn copy_vectors(&self, peer: &Member, ids: &[VectorId], urgency: Urgency) -> bool {
+    /// Copies those of these vectors of files that are not cached from a peer.
+    pub(crate) async fn copy_vectors(&self, peer: &Member, ids: &[VectorId], urgency: Urgency) -> Loan {
         let keys = ids.iter().filter(|id| !self.has_vector(id)).map(|id| self.vector_key(id)).collect_vec();
-        let Ok(_permit) = self.reserve_vectors(ids).await else { return false };
-        keys.is_empty() || self.copy(peer, keys, urgency).await
+        let Ok(_permit) = self.reserve_vectors(ids).await else { return Loan::Busy };
+        if keys.is_empty() { Loan::Copied } else { self.copy(peer, keys, urgency).await }
     }
 
-    pub(crate) async fn copy_footer(&self, peer: &Member, part: &Part, urgency: Urgency) -> bool {
+    pub(crate) async fn copy_footer(&self, peer: &Member, part: &Part, urgency: Urgency) -> Loan {
         self.copy(peer, vec![self.key(part, CacheItem::Footer, 0)], urgency).await
     }
 
     /// Copies the tombstones that are in the part's delete bitmap. The later ones always come from the delta.
-    pub(crate) async fn copy_bitmap(&self, peer: &Member, part: &Part) -> bool {
-        let Some(bitmap) = part.bitmap() else { return true };
+    pub(crate) async fn copy_bitmap(&self, peer: &Member, part: &Part) -> Loan {
+        let Some(bitmap) = part.bitmap() else { return Loan::Copied };
         let keys = [self.key(part, CacheItem::Tombstones, bitmap.dead)];
-        let Some(Some(entry)) = self.reader.borrow_from(peer, keys.to_vec(), Urgency::CanWait).await.pop() else {
-            return false;
+        let Some(mut lent) = self.reader.borrow_from(peer, keys.to_vec(), Urgency::CanWait).await else {
+            return Loan::Busy;
         };
-        self.reader.0.prefixes.get(&keys, |_: Vec<prefixes::Gap>| ready(Ok(vec![entry]))).await.is_ok()
+        let Some(entry) = lent.pop().flatten() else { return Loan::Lacking };
+        let kept = self.reader.0.prefixes.get(&keys, |_: Vec<prefixes::Gap>| ready(Ok(vec![entry]))).await;
+        if kept.is_ok() { Loan::Copied } else { Loan::Lacking }
     }
 
-    async fn copy(&self, peer: &Member, keys: Vec<PartCacheKey>, urgency: Urgency) -> bool {
-        let lent = self.reader.borrow_from(peer, keys.clone(), urgency).await;
+    async fn copy(&self, peer: &Member, keys: Vec<PartCacheKey>, urgency: Urgency) -> Loan {
+        let Some(lent) = self.reader.borrow_from(peer, keys.clone(), urgency).await else { return Loan::Busy };
         let is_complete = lent.iter().all(Option::is_some);
         for (key, entry) in keys.into_iter().zip(lent).filter_map(|(key, entry)| Some((key, entry?))) {
             self.reader.0.cache.insert_fetched(key, entry);
         }
-        is_complete
+        if is_complete { Loan::Copied } else { Loan::Lacking }
     }
 }
 

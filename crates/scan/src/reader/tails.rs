@@ -150,7 +150,8 @@ impl ReadContext {
             Ok(vec![CacheEntry::Tombstones(tombstones)])
         };
         let keys = [self.key(part, CacheItem::Tombstones, bitmap.dead)];
-        let mut entries = waiting_for(|| self.describe_parts([part]), self.read_or_borrow(&keys, read)).await?;
+        let read = self.read_or_borrow(&keys, vec![self.lenders(part, 0)], read);
+        let mut entries = waiting_for(|| self.describe_parts([part]), read).await?;
         Ok(entries.remove(0).into_tombstones())
     }
 

@@ -19,9 +19,9 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use silt_core::catalog::{Catalog, File, Member};
+use silt_core::catalog::{Catalog, File, Job, Member};
 use silt_core::settings::MIB;
-use silt_core::{Lsn, NodeName, PartId, Result, TabletId};
+use silt_core::{NodeName, PartId, Result, TabletId};
 use silt_host::Random;
 use silt_part::BLOCK_ROWS;
 use tokio::time::Instant;
@@ -48,7 +48,7 @@ silt_core::settings! {
         /// How fast a node sends its cache to nodes that are loading. Keep it well below what its network can carry.
         pub max_lent_bytes_per_second: u64 = 40 * MIB,
         /// While the cluster has queries, a node fetches the new rows and tombstones of its share this often, even if it
-        /// has no queries itself. It looks for missing blocks of files a fifth as often.
+        /// has no queries itself. It follows small tables, and looks for missing blocks of files, a fifth as often.
         pub top_up_interval: Duration = Duration::from_secs(2),
     }
 }
@@ -100,7 +100,7 @@ impl Loader {
     /// Loads the footers and vectors of this node's share of the files. They never change, so it pins no snapshot.
     pub async fn load_files(&self, holders: &dyn Holders, when_full: WhenFull) -> Result<()> {
         let catalog = self.reader.latest_catalog();
-        let fetcher = Fetcher { loader: self, holders, context: self.reader.paced_context(catalog.horizon) };
+        let fetcher = Fetcher::new(self, holders, self.reader.paced_context(catalog.horizon));
         let tables = HotTable::all(&catalog);
         let mut files = Vec::new();
         for table in &tables {
@@ -153,7 +153,17 @@ impl Loader {
 
     /// Brings the tombstones and the chunks of this node's share up to the present.
     pub async fn load_changes(&self, holders: &dyn Holders) -> Result<()> {
-        let tables = HotTable::all(&self.reader.latest_catalog());
+        self.load_changes_in(HotTable::all(&self.reader.latest_catalog()), holders).await
+    }
+
+    /// The same, for the big tables alone. Every node follows all the hot small ones, so in a large fleet those would make
+    /// most of the calls to the delta, and each for a few rows.
+    pub async fn load_changes_of_big_tables(&self, holders: &dyn Holders) -> Result<()> {
+        let tables = HotTable::all(&self.reader.latest_catalog()).into_iter().filter(|table| table.is_big);
+        self.load_changes_in(tables.collect(), holders).await
+    }
+
+    async fn load_changes_in(&self, tables: Vec<HotTable>, holders: &dyn Holders) -> Result<()> {
         let mut tables = tables.iter().peekable();
         while tables.peek().is_some() {
             let snapshot = self.reader.snapshot().await?;
@@ -177,16 +187,17 @@ impl Loader {
             Some((Arc::new(part), block, columns))
         };
         let own = view.parts().filter_map(own_part).collect_vec();
-        let fetcher = &Fetcher { loader: self, holders, context: self.reader.paced_context(snapshot.lsn()) };
-        let context = &fetcher.context;
+        let fetcher = &Fetcher::new(self, holders, self.reader.paced_context(snapshot.lsn()));
+        // Queries may wait for these fetches. They go to the store only for a bitmap that has replaced the cached one.
+        let context = &fetcher.context.unpaced();
         context.touch(own.iter().map(|(part, ..)| &**part));
 
         // If the cache is full of the share itself, what is fetched here would push out what was fetched last time. Then
         // only tombstones that need no bitmap are brought up to date, which takes next to no room.
         let has_room = !self.is_overfull.load(Ordering::Relaxed) || self.reader.has_room_for(0);
         let lacking = own.iter().filter(|(part, ..)| has_room && context.lacks_bitmap(part));
-        let copies = lacking.map(|(part, block, _)| fetcher.bitmap_from_peers(part, *block, is_big)).collect_vec();
-        stream::iter(copies).buffer_unordered(PARTS_AT_ONCE).count().await;
+        let bitmaps = lacking.map(|(part, block, _)| fetcher.bitmap(part, *block, is_big)).collect_vec();
+        stream::iter(bitmaps).buffer_unordered(PARTS_AT_ONCE).try_collect::<()>().await?;
         for batch in own.chunks(PARTS_PER_CALL) {
             let parts = batch.iter().map(|(part, ..)| part).filter(|part| has_room || !context.lacks_bitmap(part));
             unless_corrupt(context.tombstones(&parts.cloned().collect_vec()).await)?;
@@ -201,17 +212,12 @@ impl Loader {
         Ok(())
     }
 
-    /// Loads this node's share of the files that a job has written, which was begun at `begun`.
+    /// Loads this node's share of the files that a job has written.
     ///
     /// They are about to take the place of parts that are cached, so they are loaded even into a full cache. If the table
     /// is small, or is not hot for the cluster, a node also loads the columns that it has just scanned itself.
-    pub async fn load_new_files(
-        &self,
-        tablet: TabletId,
-        files: &[Arc<File>],
-        begun: Lsn,
-        holders: &dyn Holders,
-    ) -> Result<()> {
+    pub async fn load_new_files(&self, job: &Job, files: &[Arc<File>], holders: &dyn Holders) -> Result<()> {
+        let Job { tablet, begun, .. } = *job;
         let catalog = self.reader.latest_catalog();
         let Some(id) = catalog.tablets.get(&tablet).map(|tablet| tablet.table) else { return Ok(()) };
         let hot = HotTable::all(&catalog).into_iter().find(|hot| hot.table.id == id);
@@ -223,8 +229,9 @@ impl Loader {
         }
 
         let context = self.reader.prefetch_context(begun).with_priority(ReadPriority::NewFile);
-        let fetcher = &Fetcher { loader: self, holders, context };
-        let began = Instant::now();
+        let fetcher = &Fetcher::new(self, holders, context);
+        // Half of the swap's extra time is left for the store, in case a lender never gets the block.
+        let extra_time = job.extra_warming_time(files) / 2;
         let lender = |part: &Part, block| fetcher.lender_of_new(part, block, table.is_big).filter(|_| is_shared);
         let files = files.iter().filter_map(|file| HotFile::new(&table, tablet, file, holders));
         let files = files.filter(|file| !file.own_blocks.is_empty()).collect_vec();
@@ -232,7 +239,7 @@ impl Loader {
         let blocks_of = async |file: &HotFile<'_>| {
             // If this node is to lend any block, it cannot wait for the footer: its borrowers may be waiting for it.
             let lenders: Option<Vec<_>> = file.own_blocks.iter().map(|&block| lender(&file.part, block)).collect();
-            let footer = fetcher.new_footer(&file.part, lenders.as_ref().map(|all| &*all[0]), began).await;
+            let footer = fetcher.new_footer(&file.part, lenders.as_ref().map(|all| &*all[0]), extra_time).await;
             footer.map(|footer| file.hot_blocks(&footer))
         };
         let blocks = files.iter().map(blocks_of).collect_vec();
@@ -244,7 +251,8 @@ impl Loader {
         let pieces = runs.iter().flat_map(|run| run.chunk_by(|a, b| lender_of(a) == lender_of(b)));
         // What this node reads from the store goes first, for the same reason.
         let pieces = pieces.map(|run| (run, lender_of(&run[0]))).sorted_by_key(|(_, lender)| lender.is_some());
-        let loads = pieces.map(|(run, lender)| async move { fetcher.new_run(run, lender.as_deref(), began).await });
+        let loads =
+            pieces.map(|(run, lender)| async move { fetcher.new_run(run, lender.as_deref(), extra_time).await });
         stream::iter(loads.collect_vec()).buffer_unordered(NEW_RUNS_AT_ONCE).try_collect().await
     }
 }

@@ -3,6 +3,9 @@
 //! Neither source is always the better. The store has ample bandwidth but allows few requests. A peer takes any number of
 //! requests, but its link also serves queries, so it lends only at a bounded rate. So a share is loaded from both at
 //! once: some *lanes* read from the store and some from peers, and each takes the next run when it is free.
+//!
+//! Loaders find the store's rate only by exceeding it, and some reads of queries are refused meanwhile. So if the peers alone
+//! can lend everything soon enough, they are given a *head start*, in which the store is asked only for what they lack.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -18,7 +21,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::plan::{HotBlock, Run};
 use super::{Holders, Loader};
-use crate::reader::{Footer, Part, ReadContext, Urgency};
+use crate::reader::{Footer, Loan, Part, ReadContext, Urgency};
 
 /// How many nodes that are loading, and how many that are serving, are asked for a block before giving up for now.
 const PEERS_ASKED_OF_EACH_KIND: usize = 2;
@@ -27,6 +30,11 @@ const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(200);
 const PLACES_LOST: usize = 16;
 /// After this many tries, a run is read from the store even by a lane for peers.
 const MAX_REFUSALS: u32 = 20;
+/// The peers have a head start of this length, if they can lend all that the fleet's loaders want within it.
+const HEAD_START: Duration = Duration::from_secs(30);
+const HEAD_START_POLL: Duration = Duration::from_millis(50);
+/// For this long, a pass asks busy peers again for footers and bitmaps. How much it will want is not known until it has them.
+const METADATA_HEAD_START: Duration = Duration::from_secs(3);
 /// One in this many holders of a new block reads it from the store, and lends it to the rest.
 const HOLDERS_PER_STORE_READ: usize = 4;
 /// How long the rest wait for that, in all, before they go to the store themselves.
@@ -37,15 +45,22 @@ const NEW_FILE_POLL: Duration = Duration::from_millis(80);
 
 /// One pass of the loader.
 pub(super) struct Fetcher<'a> {
-    pub loader: &'a Loader,
-    pub holders: &'a dyn Holders,
+    loader: &'a Loader,
+    holders: &'a dyn Holders,
     pub context: ReadContext,
+    began: Instant,
 }
 
-impl Fetcher<'_> {
+impl<'a> Fetcher<'a> {
+    pub fn new(loader: &'a Loader, holders: &'a dyn Holders, context: ReadContext) -> Self {
+        Self { loader, holders, context, began: Instant::now() }
+    }
+
     /// Fetches the runs in about their order, and skips those for which the cache has no room.
     pub async fn runs(&self, runs: Vec<Run>) -> Result<()> {
-        // A run is put back only while others are queued, so a queue that is once empty stays empty.
+        let head_start_ends = Instant::now() + self.head_start(&runs);
+        let is_in_head_start = || Instant::now() < head_start_ends;
+        // A lane that puts a run back goes on, so no run is left in the queue when the other lanes have ended.
         let queue = Mutex::new(VecDeque::from_iter(runs.into_iter().map(|run| (run, 0))));
         let next = || std::iter::from_fn(|| queue.lock().pop_front()).find(|(run, _)| self.is_still_wanted(run));
         // A throttled store may hold its last runs long after all the others are in. Those are asked of the peers too.
@@ -53,7 +68,7 @@ impl Fetcher<'_> {
             let from_peers = async {
                 sleep(PAUSE_AFTER_REFUSAL).await;
                 let is_last = || queue.lock().is_empty();
-                while !(is_last() && self.run_from_peers(&run).await) {
+                while !(is_last() && self.run_from_peers(&run).await == Loan::Copied) {
                     sleep(PAUSE_AFTER_REFUSAL).await;
                 }
             };
@@ -64,6 +79,9 @@ impl Fetcher<'_> {
             }
         };
         let store_lane = async || {
+            while is_in_head_start() && !queue.lock().is_empty() {
+                sleep(HEAD_START_POLL).await;
+            }
             while let Some((run, _)) = next() {
                 from_store(run).await?;
             }
@@ -71,11 +89,11 @@ impl Fetcher<'_> {
         };
         let peer_lane = async || {
             while let Some((run, refusals)) = next() {
-                if self.run_from_peers(&run).await {
-                    continue;
-                }
+                let loan = self.run_from_peers(&run).await;
                 let kept = match &mut *queue.lock() {
-                    queue if queue.is_empty() || refusals == MAX_REFUSALS => Some(run),
+                    _ if loan == Loan::Copied => continue,
+                    _ if loan == Loan::Lacking => Some(run),
+                    queue if !is_in_head_start() && (queue.is_empty() || refusals >= MAX_REFUSALS) => Some(run),
                     queue => {
                         queue.insert(queue.len().min(PLACES_LOST), (run, refusals + 1));
                         None
@@ -91,6 +109,17 @@ impl Fetcher<'_> {
         let settings = &self.loader.settings;
         let store_lanes = try_join_all((0..settings.store_lanes).map(|_| store_lane()));
         try_join(store_lanes, try_join_all((0..settings.peer_lanes).map(|_| peer_lane()))).await.map(drop)
+    }
+
+    /// How long the peers are left to lend these runs by themselves. Every loader is taken to want as much as this one.
+    fn head_start(&self, runs: &[Run]) -> Duration {
+        let others = self.holders.everyone().into_iter().filter(|member| member.name != self.loader.node);
+        let (loading, serving): (Vec<_>, Vec<_>) = others.partition(|member| member.state == MemberState::Starting);
+        let wanted_bytes =
+            runs.iter().flatten().map(|block| block.size_bytes).sum::<u64>() * (1 + loading.len() as u64);
+        let settings = &self.loader.settings;
+        let lent_bytes = settings.max_lent_bytes_per_second.saturating_mul(serving.len() as u64 * HEAD_START.as_secs());
+        if settings.peer_lanes > 0 && wanted_bytes < lent_bytes { HEAD_START } else { Duration::ZERO }
     }
 
     /// A long load outlives some of its files, and may fill the cache.
@@ -109,41 +138,49 @@ impl Fetcher<'_> {
         Ok(())
     }
 
-    async fn run_from_peers(&self, run: &Run) -> bool {
-        'blocks: for block in run {
-            for peer in self.lenders(&block.id.part, block.id.block, block.is_of_big_table) {
-                if self.context.copy_vectors(&peer, &block.vectors, Urgency::CanWait).await {
-                    continue 'blocks;
-                }
+    async fn run_from_peers(&self, run: &Run) -> Loan {
+        for block in run {
+            let lenders = self.lenders(&block.id.part, block.id.block, block.is_of_big_table);
+            let copy = |peer: Arc<Member>| async move {
+                self.context.copy_vectors(&peer, &block.vectors, Urgency::CanWait).await
+            };
+            let loan = ask_in_turn(lenders, copy).await;
+            if loan != Loan::Copied {
+                return loan;
             }
-            return false;
         }
         count_blocks("peer", run.len());
-        true
+        Loan::Copied
     }
 
     /// The file's footer, from the holders of `block` if they have it.
     pub async fn footer(&self, part: &Part, block: u32, is_big: bool) -> Result<Arc<Footer>> {
-        if !self.context.has_footer(part) {
-            for peer in self.lenders(part, block, is_big) {
-                if self.context.copy_footer(&peer, part, Urgency::CanWait).await {
-                    break;
-                }
-            }
+        let copy = |peer: Arc<Member>| async move { self.context.copy_footer(&peer, part, Urgency::CanWait).await };
+        let is_cached = self.context.has_footer(part) || self.copy_metadata(part, block, is_big, copy).await;
+        let context = if is_cached { self.context.unpaced() } else { self.context.after_turn().await };
+        footer_of(&context, part).await
+    }
+
+    /// Loads the tombstones of a part whose delete bitmap is not cached, from the holders of `block` if they have it.
+    pub async fn bitmap(&self, part: &Arc<Part>, block: u32, is_big: bool) -> Result<()> {
+        let copy = |peer: Arc<Member>| async move { self.context.copy_bitmap(&peer, part).await };
+        if !self.copy_metadata(part, block, is_big, copy).await {
+            unless_corrupt(self.context.after_turn().await.tombstones(std::slice::from_ref(part)).await)?;
         }
-        self.footer_from_store(part).await
+        Ok(())
     }
 
-    async fn footer_from_store(&self, part: &Part) -> Result<Arc<Footer>> {
-        Ok(self.context.footer(part).await?.expect("a file has a footer"))
-    }
-
-    /// Tries to spare the store a read of the part's delete bitmap.
-    pub async fn bitmap_from_peers(&self, part: &Part, block: u32, is_big: bool) {
-        for peer in self.lenders(part, block, is_big) {
-            if self.context.copy_bitmap(&peer, part).await {
-                break;
+    /// Returns whether a holder of the block has lent what `copy` asks for.
+    async fn copy_metadata<F>(&self, part: &Part, block: u32, is_big: bool, copy: impl Fn(Arc<Member>) -> F) -> bool
+    where
+        F: Future<Output = Loan>,
+    {
+        loop {
+            let loan = ask_in_turn(self.lenders(part, block, is_big), &copy).await;
+            if loan != Loan::Busy || self.began.elapsed() > METADATA_HEAD_START {
+                return loan == Loan::Copied;
             }
+            sleep(self.loader.random.jitter(PAUSE_AFTER_REFUSAL)).await;
         }
     }
 
@@ -174,35 +211,58 @@ impl Fetcher<'_> {
         (lender != place && self.loader.settings.peer_lanes > 0).then(|| holders.swap_remove(lender))
     }
 
-    pub async fn new_footer(&self, part: &Part, lender: Option<&Member>, began: Instant) -> Result<Arc<Footer>> {
+    pub async fn new_footer(&self, part: &Part, lender: Option<&Member>, extra_time: Duration) -> Result<Arc<Footer>> {
         if let Some(lender) = lender.filter(|_| !self.context.has_footer(part)) {
-            patiently(began, || self.context.copy_footer(lender, part, Urgency::Now)).await;
+            patiently(self.began, extra_time, || self.context.copy_footer(lender, part, Urgency::Now)).await;
         }
-        self.footer_from_store(part).await
+        footer_of(&self.context, part).await
     }
 
-    pub async fn new_run(&self, run: &[HotBlock], lender: Option<&Member>, began: Instant) -> Result<()> {
+    pub async fn new_run(&self, run: &[HotBlock], lender: Option<&Member>, extra_time: Duration) -> Result<()> {
         let vectors = run.iter().flat_map(|block| &block.vectors).cloned().collect_vec();
-        match lender {
-            Some(lender) if patiently(began, || self.context.copy_vectors(lender, &vectors, Urgency::Now)).await => {
-                count_blocks("peer", run.len());
-                Ok(())
-            }
-            _ => self.run_from_store(run).await,
+        if let Some(lender) = lender
+            && patiently(self.began, extra_time, || self.context.copy_vectors(lender, &vectors, Urgency::Now)).await
+        {
+            count_blocks("peer", run.len());
+            return Ok(());
         }
+        self.run_from_store(run).await
     }
 }
 
+async fn footer_of(context: &ReadContext, part: &Part) -> Result<Arc<Footer>> {
+    Ok(context.footer(part).await?.expect("a file has a footer"))
+}
+
+/// Asks one peer after another until one has lent what is wanted, and returns the best outcome.
+async fn ask_in_turn<F: Future<Output = Loan>>(peers: Vec<Arc<Member>>, copy: impl Fn(Arc<Member>) -> F) -> Loan {
+    let mut best = Loan::Lacking;
+    for peer in peers {
+        best = best.max(copy(peer).await);
+        if best == Loan::Copied {
+            break;
+        }
+    }
+    best
+}
+
 /// Asks a peer that is itself still fetching, at least once, and again until it has what is wanted or time is up.
-async fn patiently<F: Future<Output = bool>>(began: Instant, copy: impl Fn() -> F) -> bool {
-    let allowed = || NEW_FILE_PATIENCE.saturating_sub(began.elapsed()).max(LAST_TRY_TIMEOUT);
-    while timeout(allowed(), copy()).await != Ok(true) {
-        if began.elapsed() > NEW_FILE_PATIENCE {
+///
+/// A peer that answers gets `extra_time`. It is most likely waiting for a throttled store, which would only be slower if all
+/// of its borrowers asked too.
+async fn patiently<F: Future<Output = Loan>>(began: Instant, extra_time: Duration, copy: impl Fn() -> F) -> bool {
+    loop {
+        let allowed = NEW_FILE_PATIENCE.saturating_sub(began.elapsed()).max(LAST_TRY_TIMEOUT);
+        let patience = match timeout(allowed, copy()).await {
+            Ok(Loan::Copied) => return true,
+            Ok(Loan::Lacking) => NEW_FILE_PATIENCE + extra_time,
+            Ok(Loan::Busy) | Err(_) => NEW_FILE_PATIENCE,
+        };
+        if began.elapsed() > patience {
             return false;
         }
-        sleep(NEW_FILE_POLL).await;
+        sleep(NEW_FILE_POLL.max(began.elapsed() / 8)).await;
     }
-    true
 }
 
 /// Passes over an object that is damaged or lost. Trying again would not help, and the rest of the share is still worth
@@ -219,4 +279,21 @@ pub(super) fn unless_corrupt<T>(outcome: Result<T>) -> Result<Option<T>> {
 
 fn count_blocks(source: &'static str, blocks: usize) {
     metrics::counter!("silt_scan_blocks_warmed_total", "source" => source).increment(blocks as u64);
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::{pending, ready};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lender_that_is_still_fetching_is_waited_for_longer_than_one_that_is_silent() {
+        let extra_time = 10 * NEW_FILE_PATIENCE;
+        let began = Instant::now();
+        let slow = || ready(if began.elapsed() < extra_time { Loan::Lacking } else { Loan::Copied });
+        assert!(patiently(began, extra_time, slow).await);
+        let began = Instant::now();
+        assert!(!patiently(began, extra_time, pending).await && began.elapsed() < 2 * NEW_FILE_PATIENCE);
+    }
 }

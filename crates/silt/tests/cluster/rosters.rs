@@ -61,8 +61,9 @@ impl Fleet {
             let mut runs_left = 10;
             while runs_left > 0 {
                 runs_left -= u32::from(is_done.get());
-                let [store_bytes] = counters(&self.client, QUERY, ["store_bytes"]).await;
-                assert!(!store_bytes.is_empty() && store_bytes.iter().all(|&bytes| bytes == 0.0), "{store_bytes:?}");
+                // Misses count too, because a node that is cold may borrow from a peer and so read nothing from the store.
+                let cold = counters(&self.client, QUERY, ["store_bytes", "cache_misses"]).await;
+                assert!(cold.iter().all(|scans| !scans.is_empty() && scans.iter().all(|&it| it == 0.0)), "{cold:?}");
             }
             assert_eq!(rows(&self.client, QUERY).await, self.answer);
         };

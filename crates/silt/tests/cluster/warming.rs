@@ -22,7 +22,11 @@ async fn add_events(client: &Client, times: std::ops::Range<u64>) {
 }
 
 async fn with_events(options: &[&str]) -> (Cluster, Client) {
-    let cluster = Cluster::with(&[&CALM_STORE[..], &[NO_SPLITS], options].concat()).await;
+    with_events_that_may_split(&[&[NO_SPLITS], options].concat()).await
+}
+
+async fn with_events_that_may_split(options: &[&str]) -> (Cluster, Client) {
+    let cluster = Cluster::with(&[&CALM_STORE[..], options].concat()).await;
     let client = cluster.client(0).await;
     let columns = "id BIGINT PRIMARY KEY, at BIGINT, kind INT, amount BIGINT, unread DOUBLE PRECISION";
     rows(&client, &format!("CREATE TABLE events ({columns}) WITH (order_by = 'at', tablets = 2)")).await;
@@ -97,6 +101,63 @@ async fn nodes_that_join_together_fetch_only_their_shares_and_can_do_without_the
         let client = cluster.client(node).await;
         assert_is_warm(&client, &report_since(0)).await;
     }
+}
+
+#[tokio::test]
+async fn joiners_leave_the_store_alone_even_for_a_column_that_is_not_hot() {
+    let (cluster, client) = with_events(&["--query-nodes=1", "--set=rosters.group_nodes=4"]).await;
+    rows(&client, "ALTER SYSTEM SET folding = off").await;
+    make_hot(&cluster, &client, &report_since(0)).await;
+    // One scan does not make a column hot, so the joiners will not load it.
+    let rare = "SELECT count(*) FROM events WHERE unread + 1 > 1000";
+    let answer = rows(&client, rare).await;
+    cluster.scale(3).await;
+
+    // The joiners are a group of their own. A read asks the store too if its lender is slow, but this store never answers.
+    cluster.faults(r#"{"outage": true}"#).await;
+    rows(&client, "SET silt.distribute = always").await;
+    assert_eq!(rows(&client, rare).await, answer);
+    let mut borrowed = 0.0;
+    for node in ["query-2", "query-3"] {
+        assert_eq!(cluster.metric(node, "silt_store_read_bytes_total").await, 0.0, "{node}");
+        borrowed += cluster.metric(node, r#"silt_scan_borrowed_total{from="holder"}"#).await;
+    }
+    assert!(borrowed > 0.0);
+}
+
+#[tokio::test]
+async fn a_joiner_whose_table_splits_while_it_loads_ends_with_the_new_files() {
+    // The table splits once it has over 2,560,000 rows. With no lending, a joiner cannot load while the store is away.
+    let splits = "--set=fold.split_rows=320000,fold.split_changes_per_second=1e9,fold.max_tablets=4";
+    let patient = "--set=engine.warming.max_lent_bytes_per_second=0,log.down_after=1h,rosters.load_timeout=1h";
+    let (cluster, client) = with_events_that_may_split(&["--query-nodes=1", splits, patient]).await;
+    make_hot(&cluster, &client, &report_since(0)).await;
+    let tablets = "SELECT tablets FROM silt.tables WHERE name = 'events'";
+    assert_eq!(rows(&client, tablets).await, ["2"]);
+
+    cluster.faults(r#"{"outage": true}"#).await;
+    let split_meanwhile = async {
+        let loading = "SELECT count(*) FROM silt.nodes WHERE name = 'query-2' AND duty = 'loading'";
+        eventually("the joiner to be given a share", async || (rows(&client, loading).await == ["1"]).then_some(()))
+            .await;
+        let has_asked = async || cluster.metric("query-2", "silt_store_retries_total").await > 0.0;
+        eventually("the joiner to ask for the old files", async || has_asked().await.then_some(())).await;
+        cluster.pause("query-2").await;
+        cluster.faults("{}").await;
+        add_events(&client, ROWS..ROWS + 400_000).await;
+        eventually("the split", async || (rows(&client, tablets).await == ["4"]).then_some(())).await;
+        rows_with_retry(&client, "CHECKPOINT").await;
+        rows(&client, "ALTER SYSTEM SET folding = off").await;
+        cluster.resume("query-2").await;
+    };
+    tokio::join!(cluster.scale(2), split_meanwhile);
+
+    let joiner = cluster.client(1).await;
+    assert_is_warm(&joiner, &report_since(0)).await;
+    assert!(cluster.metric("query-2", "silt_query_tasks_total").await > 0.0, "the joiner read nothing");
+    let count = ROWS + 400_000;
+    let expected = format!("{count}|{}", count * (count - 1) / 2);
+    assert_eq!(rows(&joiner, "SELECT count(*), sum(at) FROM events").await, [expected]);
 }
 
 #[tokio::test]

@@ -84,7 +84,10 @@ async fn explain_analyze_says_what_each_node_did() {
     let is_on_each = |counter: &Vec<f64>| counter.len() == NODES.len() && !counter.contains(&0.0);
 
     let sql = "SELECT max(w) FROM u";
-    let cold = counters(&client, sql, ["store_bytes", "delta_bytes", "parts_read"]).await;
+    let [store_bytes, cold @ ..] =
+        counters(&client, sql, ["store_bytes", "cache_misses", "delta_bytes", "parts_read"]).await;
+    // A node may borrow the file from another that has just read it.
+    assert!(store_bytes.len() == NODES.len() && store_bytes.iter().sum::<f64>() > 0.0, "{store_bytes:?}");
     assert!(cold.iter().all(is_on_each), "{cold:?}");
     rows(&client, "DELETE FROM u WHERE k % 10 = 0").await;
     let warm = counters(&client, sql, ["dead_rows_skipped", "cache_hits"]).await;

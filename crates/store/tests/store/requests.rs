@@ -213,6 +213,16 @@ async fn paced_loaders_use_the_stores_rate_and_leave_room_for_queries() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn background_work_that_is_throttled_asks_again_less_often_than_a_query() {
+    let requests_in_a_second = async |client: fn(&Store) -> Store| {
+        let (scripted, store) = Scripted::start(|_, _| Fate::Fails("503 SlowDown")).await;
+        tokio::time::timeout(Duration::from_secs(1), client(&store).get(&x())).await.unwrap_err();
+        scripted.requests.load(SeqCst)
+    };
+    assert!(requests_in_a_second(Store::background).await + 2 <= requests_in_a_second(Store::clone).await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn background_work_does_not_hold_up_a_query() {
     let (_, store) = Scripted::start(|_, _| Fate::Takes(USUAL)).await;
     let background = store.background();

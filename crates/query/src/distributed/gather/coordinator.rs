@@ -138,7 +138,7 @@ impl HedgedAssignment {
     /// Waits for a winner, and returns its rows. The other racer is dropped with the race, which cancels it.
     async fn run(mut self) -> Result<BatchStream> {
         let mode = self.gather.attempt.settings.hedge;
-        self.gather.attempt.distribution.0.hedge_budget.lock().earn(self.rows, self.started);
+        self.gather.attempt.distribution.0.assignment_hedges.lock().earn(self.rows, self.started);
         self.enter(None, vec![(self.task.member.clone(), self.task.assignment.clone())]);
         if mode == Hedge::Always {
             self.hedge(Cause::Forced);
@@ -188,7 +188,7 @@ impl HedgedAssignment {
         if !standby.is_warm && cause < Cause::Forced {
             return false;
         }
-        if cause == Cause::Late && !node.hedge_budget.lock().try_spend(self.rows) {
+        if cause == Cause::Late && !node.assignment_hedges.lock().try_spend(self.rows) {
             return false;
         }
         let slices = standby.router.divide(&self.task.assignment.slices);

@@ -19,6 +19,8 @@ use tokio::time::Instant;
 
 /// A worker that someone is waiting for is probed once nothing has been heard from it for this long.
 pub const QUIET: Duration = Duration::from_millis(20);
+/// One who has waited long allows half as long again, but at most this.
+const LONGEST_QUIET: Duration = Duration::from_millis(250);
 /// A probe must go unanswered for at least this long to show silence, and for this many of the usual round trips.
 const LEAST_PATIENCE: Duration = Duration::from_millis(30);
 const PATIENCE_IN_ROUND_TRIPS: u32 = 4;
@@ -115,10 +117,11 @@ impl FleetHealth {
     }
 
     /// If the worker should be probed now, records that it is, and returns how long it may take before it is silent.
-    pub fn begin_probe(&mut self, worker: &NodeName, now: Instant) -> Option<Duration> {
+    pub fn begin_probe(&mut self, worker: &NodeName, waited: Duration, now: Instant) -> Option<Duration> {
+        let quiet = (waited / 2).clamp(QUIET, LONGEST_QUIET);
         let health = self.of(worker);
         let is_too_soon = health.lost_at.is_some() && is_within(LOST_PROBE_INTERVAL, health.probed_at, now);
-        if health.is_being_probed || is_too_soon || is_within(QUIET, health.heard_at, now) {
+        if health.is_being_probed || is_too_soon || is_within(quiet, health.heard_at, now) {
             return None;
         }
         health.is_being_probed = true;
@@ -210,9 +213,9 @@ mod tests {
         let mut health = FleetHealth::default();
         let start = Instant::now();
         health.heard(&a, start);
-        assert_eq!(health.begin_probe(&a, start + QUIET / 2), None, "it has only just been heard");
-        assert_eq!(health.begin_probe(&a, start + QUIET), Some(LEAST_PATIENCE));
-        assert_eq!(health.begin_probe(&a, start + 2 * QUIET), None, "one probe is enough");
+        assert_eq!(health.begin_probe(&a, Duration::ZERO, start + QUIET / 2), None, "it has only just been heard");
+        assert_eq!(health.begin_probe(&a, Duration::ZERO, start + QUIET), Some(LEAST_PATIENCE));
+        assert_eq!(health.begin_probe(&a, Duration::ZERO, start + 2 * QUIET), None, "one probe is enough");
 
         health.probe_overdue(&a);
         let now = start + QUIET + LEAST_PATIENCE;
@@ -227,7 +230,7 @@ mod tests {
         let [a, ..] = names();
         let mut health = FleetHealth::default();
         let start = Instant::now();
-        health.begin_probe(&a, start);
+        health.begin_probe(&a, Duration::ZERO, start);
         health.probe_overdue(&a);
         let read_at = start + 2 * LEAST_PATIENCE;
         health.heard(&a, read_at);
@@ -240,11 +243,15 @@ mod tests {
         let [a, b, _] = names();
         let mut health = FleetHealth::default();
         let start = Instant::now();
-        health.begin_probe(&a, start);
+        health.begin_probe(&a, Duration::ZERO, start);
         health.end_probe(&a, true, start + 100 * MILLISECOND);
         let later = start + 200 * MILLISECOND;
-        assert_eq!(health.begin_probe(&a, later), Some(LEAST_PATIENCE), "its own pause does not excuse it");
-        assert_eq!(health.begin_probe(&b, later), Some(400 * MILLISECOND));
+        assert_eq!(
+            health.begin_probe(&a, Duration::ZERO, later),
+            Some(LEAST_PATIENCE),
+            "its own pause does not excuse it"
+        );
+        assert_eq!(health.begin_probe(&b, Duration::ZERO, later), Some(400 * MILLISECOND));
     }
 
     #[test]
@@ -252,11 +259,11 @@ mod tests {
         let [a, ..] = names();
         let mut health = FleetHealth::default();
         let start = Instant::now();
-        health.begin_probe(&a, start);
+        health.begin_probe(&a, Duration::ZERO, start);
         health.end_probe(&a, false, start);
         assert_eq!(health.condition(&a, start), WorkerCondition::Lost);
-        assert_eq!(health.begin_probe(&a, start + QUIET), None);
-        assert!(health.begin_probe(&a, start + LOST_PROBE_INTERVAL).is_some());
+        assert_eq!(health.begin_probe(&a, Duration::ZERO, start + QUIET), None);
+        assert!(health.begin_probe(&a, Duration::ZERO, start + LOST_PROBE_INTERVAL).is_some());
         assert_eq!(health.condition(&a, start + LOST_FOR), WorkerCondition::Healthy);
     }
 
@@ -298,9 +305,25 @@ mod tests {
         }
         assert_eq!(names().iter().filter(|name| health.condition(name, now) == WorkerCondition::Slow).count(), 1);
         for name in names() {
-            health.begin_probe(&name, now);
+            health.begin_probe(&name, Duration::ZERO, now);
             health.probe_overdue(&name);
         }
         assert_eq!(health.lagging(now).len(), 1);
+    }
+
+    #[test]
+    fn a_long_wait_for_a_worker_that_answers_costs_few_probes() {
+        let [a, ..] = names();
+        let mut health = FleetHealth::default();
+        let start = Instant::now();
+        let is_probed = |&waited: &Duration| {
+            let is_probed = health.begin_probe(&a, waited, start + waited).is_some();
+            if is_probed {
+                health.end_probe(&a, true, start + waited);
+            }
+            is_probed
+        };
+        let probes = (2..100).map(|checks| 10 * checks * MILLISECOND).filter(is_probed).count();
+        assert!((5..10).contains(&probes), "{probes}");
     }
 }

@@ -4,7 +4,8 @@
 //! a millisecond, because the threads that serve its network go before its scans, and a stopped one answers nothing.
 //!
 //! A worker is probed only while a query waits for it or avoids it, and by one probe at a time, however many queries do.
-//! So an idle fleet sends none.
+//! So an idle fleet sends none. The longer a query has waited, the less often it probes. Otherwise an overloaded fleet would
+//! spend ever more of its time on probes, which go before its scans.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -56,9 +57,10 @@ impl FailureDetector {
         self.health().condition(worker, Instant::now())
     }
 
-    /// Sends the worker a probe in the background, unless it has just been heard from or probed.
-    pub fn probe(&self, worker: &Arc<Member>) {
-        let patience = self.health().begin_probe(&worker.name, Instant::now());
+    /// Sends the worker a probe in the background, unless it has been heard from or probed lately. What counts as lately
+    /// grows with how long the caller has `waited` for it.
+    pub fn probe(&self, worker: &Arc<Member>, waited: Duration) {
+        let patience = self.health().begin_probe(&worker.name, waited, Instant::now());
         if let Some(patience) = patience {
             // This task outlives the query on purpose. The timeout of its call bounds it.
             self.network.spawn(self.clone().send_probe(worker.clone(), patience));
@@ -70,7 +72,7 @@ impl FailureDetector {
         let started = Instant::now();
         tokio::time::sleep(QUIET).await;
         while self.condition(&worker.name) != WorkerCondition::Lost {
-            self.probe(worker);
+            self.probe(worker, started.elapsed());
             next_check(started.elapsed()).await;
         }
     }

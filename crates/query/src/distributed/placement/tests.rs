@@ -172,3 +172,14 @@ fn a_query_on_all_groups_gives_each_node_about_as_much() {
     let blocks = readers.values().map(|(_, node)| node).counts();
     assert!(blocks.len() == 20 && blocks.values().all(|blocks| (320..480).contains(blocks)), "{blocks:?}");
 }
+
+#[test]
+fn a_block_is_borrowed_from_its_owner_in_the_own_group_and_then_in_the_oldest() {
+    let placement = of_groups(&[0..4, 4..8, 8..12, 12..16]);
+    let part = Part::made_up(1, BLOCK_ROWS);
+    let owners = [0, 4, 8, 12].map(|first| placement.holder(&part, 0, &name(first)).unwrap().name.clone());
+    let lenders = |asker: &NodeName| placement.lenders(&part, 0, asker).iter().map(|it| it.name.clone()).collect_vec();
+    let other = (12..16).map(name).find(|node| *node != owners[3]).unwrap();
+    assert_eq!(lenders(&other), [3, 0, 1].map(|group| owners[group].clone()));
+    assert_eq!(lenders(&owners[3]), owners[..3]);
+}
