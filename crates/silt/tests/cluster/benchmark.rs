@@ -37,6 +37,45 @@ async fn every_answer_of_the_smoke_run_is_right() {
     assert!(report["errors"].as_object().unwrap().keys().all(is_transient), "{printed}");
 }
 
+/// Carries out a tiny side run. A busy machine may fail any verdict on speed, so the exit status need only agree with the
+/// verdicts. Returns the names of the side run's own verdicts, and whether each passed.
+async fn tiny_side_run(options: &str) -> Vec<(String, bool)> {
+    let cluster = Cluster::prepare(&[]).await;
+    let file = cluster.dir.join("report.json");
+    let mut command = command(&cluster, &["bench", "--size=smoke", "--orders=20000", "--tables=4", "--warm-up=2"]);
+    let output = command.arg("--json").arg(&file).args(options.split(' ')).output();
+    let output = timeout(5 * PATIENCE, output).await.expect("the benchmark did not end").unwrap();
+    let printed = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
+    println!("{printed}");
+
+    let report: serde_json::Value = serde_json::from_slice(&std::fs::read(file).unwrap()).unwrap();
+    let verdicts = |kind: &str| {
+        let verdict = |it: &serde_json::Value| (it["name"].as_str().unwrap().to_owned(), it["passed"] == true);
+        Vec::from_iter(report[kind].as_array().unwrap().iter().map(verdict))
+    };
+    let (rules, targets) = (verdicts("rules"), verdicts("targets"));
+    assert!(rules[0].1 && report["answers_checked"].as_u64().unwrap() > 50, "an answer was wrong, or there were few");
+    assert_eq!(output.status.success(), rules.iter().chain(&targets).all(|(_, passed)| *passed));
+    targets
+}
+
+#[tokio::test]
+async fn every_answer_is_right_while_the_fleet_is_resized_and_a_joiner_and_a_leaver_are_killed() {
+    // So small a table is loaded at once. The changes last long enough for the kills because they are slow to begin.
+    let options = "--run=rescale --fleets=2,5,2 --measure=6 --kill-halfway -- --set=rosters.gather_quiet=10s";
+    let verdicts = tiny_side_run(options).await;
+    let count = |start: &str| verdicts.iter().filter(|(name, _)| name.starts_with(start)).count();
+    assert_eq!((count("The worst dashboard"), count("A node is killed")), (2, 0), "a change or a kill was missed");
+    assert!(verdicts.contains(&("No node dies unasked".to_owned(), true)));
+}
+
+#[tokio::test]
+async fn every_answer_of_a_shuffle_is_right_while_a_node_stalls_crawls_and_dies() {
+    let options = "--run=slow-node --query-nodes=3 --measure=20 --session-setting=silt.distribute=shuffle";
+    let verdicts = tiny_side_run(options).await;
+    assert_eq!(verdicts.iter().filter(|(name, _)| name.starts_with("The p99 with a node")).count(), 3);
+}
+
 #[tokio::test]
 async fn the_demo_streams_orders_and_stops_its_cluster_on_ctrl_c() {
     let cluster = Cluster::prepare(&[]).await;

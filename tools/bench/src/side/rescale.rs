@@ -22,8 +22,8 @@ use crate::workload::{Micros, SECOND};
 
 const LONGEST_CHANGE: Micros = 180 * SECOND;
 const AFTERMATH: Micros = 8 * SECOND;
-/// How long after a change begins its victim is killed: late enough that the others count on it.
-const KILL_AFTER: Micros = 4 * SECOND;
+/// How long after the last joiner has appeared one is killed: late enough that the others count on it.
+const KILL_JOINER_AFTER: Micros = 4 * SECOND;
 /// How long writers may be held up by the loss of their query node.
 const RECONNECTION: Micros = 3 * SECOND;
 const MOST_FETCHED_FOR_EACH_BYTE_HELD: f64 = 1.2;
@@ -54,11 +54,19 @@ async fn change_fleets(run: &DriverState, resizer: &Resizer<'_>) -> anyhow::Resu
 
         let (began, before) = (run.now(), resizer.status());
         let resize = resizer.resize(to, u32::from(plan.kill_halfway && to > from), began + LONGEST_CHANGE);
+        // The others count on a leaver from the start, and a whole group may be gone after three seconds.
+        let (state, delay) = if to > from { ("starting", KILL_JOINER_AFTER) } else { ("draining", 0) };
+        let mut victim = None;
         let kill = async {
-            let state = if to > from { "starting" } else { "draining" };
-            if plan.kill_halfway { kill_halfway(run, resizer, state).await } else { None }
+            if plan.kill_halfway {
+                victim = Some(kill_halfway(run, resizer, state, delay).await);
+            }
+            std::future::pending().await
         };
-        let (complete, victim) = tokio::join!(resize, kill);
+        let complete = tokio::select! {
+            complete = resize => complete,
+            never = kill => never,
+        };
         complete?.with_context(|| format!("the change to {to} nodes took over {} s", LONGEST_CHANGE / SECOND))?;
         if let Some((name, at)) = victim {
             killed.push(name);
@@ -87,21 +95,23 @@ async fn change_fleets(run: &DriverState, resizer: &Resizer<'_>) -> anyhow::Resu
     Ok(Script { judge: Some(Box::new(judge)), ..script })
 }
 
-/// Kills a node that is in `state`, after a delay, or sooner if half of the others have already got through it.
-async fn kill_halfway(run: &DriverState, resizer: &Resizer<'_>, state: &str) -> Option<(String, Micros)> {
-    let (began, mut most) = (run.now(), 0);
-    while run.now() < began + 2 * KILL_AFTER {
+/// Kills a node that is in `state` once no more have entered it for `delay`, or sooner if half of the others have already
+/// got through it. It waits for ever if there is no such node.
+async fn kill_halfway(run: &DriverState, resizer: &Resizer<'_>, state: &str, delay: Micros) -> (String, Micros) {
+    let (mut most, mut most_since) = (0, run.now());
+    loop {
         let status = resizer.status();
         let changing = Vec::from_iter(status.query_nodes(state).filter(|node| node.pid.is_some()));
-        most = most.max(changing.len());
-        let is_time = run.now() >= began + KILL_AFTER || 2 * changing.len() <= most;
+        if changing.len() > most {
+            (most, most_since) = (changing.len(), run.now());
+        }
+        let is_time = run.now() >= most_since + delay || 2 * changing.len() <= most;
         // The list is up to a second old, so some of these may have just exited.
         if is_time && let Some(node) = changing.iter().rev().find(|node| node.signal(Signal::SIGKILL).is_ok()) {
-            return Some((node.name.clone(), announce(run, format!("killed {}, which was {state}", node.name))));
+            return (node.name.clone(), announce(run, format!("killed {}, which was {state}", node.name)));
         }
         run.sleep_until(run.now() + SECOND / 10).await;
     }
-    None
 }
 
 async fn joiners_fetch_their_share(before: &Status, after: &Status) -> Verdict {
