@@ -7,7 +7,7 @@ This page measures the engine again, after it gained one memory limit, rosters, 
 about 16 times the dashboards of 8. But `elastic` still fails.** Dashboard p99 was 12 to 14 s on the larger fleets, where 3 s is allowed and 1 s wanted,
 and with 200 nodes the log took only three quarters of the stream.
 
-Every figure is from one run unless it says otherwise. The *new* build is the commit "Hold a query node to its memory limit by what it really
+[A later page](unnoticed-changes.md) has the causes of several failures here. Every figure is from one run unless it says otherwise. The *new* build is the commit "Hold a query node to its memory limit by what it really
 uses". It lacks what landed later, such as look-ups by single pages and later fixes to memory, warming and hedging. The *old* build is the commit
 "Give each idea its crate, and move the tools and the whole-system tests apart". Both are release builds.
 

@@ -53,7 +53,7 @@ input would never be complete. So a failed query's large blocks are swapped to a
 Dropping those pages in time is not fully solved. The governor did it at first, under a lock that allocation held while it waited for the disk, and the node reached 1,341 MiB.
 A thread of its own, without the lock, still reached 1,520 MiB once at a load of 100. Now a signal from a CPU timer does it, on a thread that is running anyway.
 At a load of 200, with a full cache, one of eight such queries still took the node to 1,133 MiB, of which about 430 were pages of the overflow. The kernel can reclaim those, but they
-count in `VmHWM`. Our guess is that the signal went to a thread that was then preempted. A timer for each thread would rule that out, and we have not tried it.
+count in `VmHWM`. Our guess is that the signal went to a thread that was then preempted. That guess was wrong, and [the cause](unnoticed-changes.md#memory) has since been fixed.
 
 ## The allocator's slack
 
