@@ -9,6 +9,7 @@
 //! | [`workarounds`] | Repairs and refusals for DataFusion's bugs. |
 //! | [`dialect`] | Rewrites of the syntax that DataFusion lacks, or reads with another meaning. |
 //! | [`typing`] | PostgreSQL's rules for types, arithmetic and casts. |
+//! | [`decorrelation`] | The unnesting of correlated subqueries into joins. |
 //! | [`plan_cache`] | Plans that are made once for all the queries of one shape, which then skip the passes. |
 //!
 //! Three functions give the order of the passes. [`plan`] puts values in place of `$n`. [`Relations::plan`] runs the
@@ -16,6 +17,7 @@
 //! [`analyse`] then runs the passes over that plan.
 
 mod checks;
+mod decorrelation;
 mod dialect;
 mod distinct;
 mod parameters;
@@ -26,6 +28,7 @@ mod tree;
 mod typing;
 pub(crate) mod workarounds;
 
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::Transformed;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
@@ -46,6 +49,7 @@ pub use self::tree::writes::Overriding;
 pub(crate) use self::typing::operands::Operators;
 pub use self::typing::text_types::TypedRows;
 use self::typing::{limits, operands, strict, text_types};
+use self::workarounds::correlated::Unnester;
 use self::workarounds::{correlated, frames, ordering, structure};
 use crate::request::ResultColumn;
 
@@ -93,19 +97,35 @@ fn analyse(plan: LogicalPlan, relations: &Relations<'_>) -> Result<(LogicalPlan,
     allow::check(&plan)?;
     let plan = prepare_nodes(plan).map_err(from_datafusion)?;
     let (plan, text_types) = text_types::resolve(plan).map_err(from_datafusion)?;
-    let plan = operands::align_all(plan).map_err(from_datafusion)?;
+    let unnester = if decorrelation::simple::are_all_simple(&plan) { Unnester::DataFusion } else { Unnester::Silt };
+    let plan = operands::align_all(plan, unnester).map_err(from_datafusion)?;
     let plan = frames::resolve_offsets(plan, &relations.settings.time_zone).map_err(from_datafusion)?;
-    let plan = state.analyzer().execute_and_check(plan, state.config_options(), |_, _| {}).map_err(from_datafusion)?;
-    correlated::check_outer_types(&plan).map_err(from_datafusion)?;
+    let plan = coerce(plan, state, unnester).map_err(from_datafusion)?;
     let columns = plan.schema().fields().iter().zip(text_types).map(|(field, text_type)| {
         let ty = PgType::of(field.data_type());
+        let text_type = text_type.filter(|_| !matches!(field.data_type(), DataType::Struct(_)));
         ResultColumn {
             name: names::shown(field.name()).to_owned(),
             ty: PgType { base: text_type.map_or(ty.base, BaseType::Column), ..ty },
         }
     });
     let columns = columns.collect();
-    Ok((strict::apply(plan, &relations.settings.time_zone).map_err(from_datafusion)?, columns))
+    let plan = strict::apply(plan, &relations.settings.time_zone).map_err(from_datafusion)?;
+    match unnester {
+        Unnester::DataFusion => Ok((plan, columns)),
+        Unnester::Silt => Ok((decorrelation::apply(plan, state).map_err(from_datafusion)?, columns)),
+    }
+}
+
+/// Runs DataFusion's analyser, which casts operands to common types. Its checks refuse the subqueries that DataFusion
+/// cannot unnest, so they are left out if it will not have to.
+fn coerce(plan: LogicalPlan, state: &SessionState, unnester: Unnester) -> datafusion::common::Result<LogicalPlan> {
+    let (analyzer, options) = (state.analyzer(), state.config_options());
+    if unnester == Unnester::Silt {
+        return analyzer.rules.iter().try_fold(plan, |plan, rule| rule.analyze(plan, options));
+    }
+    let plan = analyzer.execute_and_check(plan, options, |_, _| {})?;
+    correlated::check_outer_types(&plan).map(|()| plan)
 }
 
 /// Runs the passes that look at one whole node at a time, in a single walk from the root down.

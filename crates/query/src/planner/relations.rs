@@ -6,7 +6,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::ControlFlow;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use datafusion::arrow::datatypes::{DataType, SchemaRef};
 use datafusion::catalog::view::ViewTable;
@@ -17,7 +17,7 @@ use datafusion::common::{DFSchema, Result as DataFusionResult, ScalarValue, Tabl
 use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::provider_as_source;
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, TypePlanner};
+use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, RelationPlanner, TypePlanner};
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{
     AggregateUDF, Expr, ExprSchemable, HigherOrderUDF, LogicalPlan, ScalarUDF, TableSource, WindowUDF, cast, lit,
@@ -37,8 +37,9 @@ use silt_sql::functions::lists::{Kind, LISTS};
 use silt_sql::walk::walk;
 
 use super::checks::{allow, listed};
+use super::decorrelation::MarksLateral;
 use super::dialect::spellings::SessionInputs;
-use super::dialect::{namesakes, rows, spellings, times, whole_rows};
+use super::dialect::{key_groups, namesakes, rows, spellings, times, whole_rows};
 use super::query_of;
 use super::tree::columns::NameLookup;
 use super::tree::parse::parse;
@@ -136,6 +137,7 @@ impl<'a> Relations<'a> {
         using::spell_out(&mut query, self)?;
         whole_rows::spell_out(&mut query, self)?;
         grouping::spell_out(&mut query)?;
+        key_groups::spell_out(&mut query, self);
         rows::spell_out(&mut query)?;
         SqlToRel::new(self).sql_statement_to_plan(ast::Statement::Query(query)).map_err(from_datafusion)
     }
@@ -292,6 +294,17 @@ impl NameLookup for Relations<'_> {
         Some(table.schema().fields().iter().map(|field| field.name().clone()).collect())
     }
 
+    fn key_names(&self, name: &ast::ObjectName) -> Option<Vec<String>> {
+        let reference = object_name_to_table_reference(name.clone(), true).ok()?;
+        let (_, name) = self.find(&written_name(&reference).ok()?).ok()?;
+        let schema = &self.catalog()?.table_named(&name?)?.schema;
+        Some(schema.columns.iter().filter(|column| schema.key.contains(&column.id)).map(|it| it.name.clone()).collect())
+    }
+
+    fn is_aggregate(&self, name: &str) -> bool {
+        self.get_aggregate_meta(name).is_some()
+    }
+
     fn is_scalar_function(&self, name: &str) -> bool {
         self.get_function_meta(name).is_some()
     }
@@ -333,6 +346,11 @@ impl ContextProvider for Relations<'_> {
 
     fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
         self.state.expr_planners()
+    }
+
+    fn get_relation_planners(&self) -> &[Arc<dyn RelationPlanner>] {
+        static PLANNERS: LazyLock<[Arc<dyn RelationPlanner>; 1]> = LazyLock::new(|| [Arc::new(MarksLateral)]);
+        &*PLANNERS
     }
 
     fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {

@@ -10,11 +10,18 @@ pub(crate) fn each_expr(
     node: LogicalPlan,
     mut change: impl FnMut(Expr) -> Result<Expr>,
 ) -> Result<Transformed<LogicalPlan>> {
+    each_root(node, |root| Ok(root.transform_up(|expr| change(expr).map(Transformed::yes))?.data))
+}
+
+/// Applies `change` to each of a node's expressions as a whole.
+pub(crate) fn each_root(
+    node: LogicalPlan,
+    mut change: impl FnMut(Expr) -> Result<Expr>,
+) -> Result<Transformed<LogicalPlan>> {
     let names = NamePreserver::new(&node);
     let mut rewrite = |root: Expr| {
         let name = names.save(&root);
-        let changed = root.transform_up(|expr| change(expr).map(Transformed::yes))?;
-        Ok(changed.update_data(|expr| name.restore(expr)))
+        Ok(Transformed::yes(name.restore(change(root)?)))
     };
     node.map_expressions(|root| match root {
         // Each of its members is a column.

@@ -22,7 +22,7 @@ use silt_core::{Error, Result};
 use super::text::int;
 use super::{Call, Function, LazyUdf, Nulls};
 use crate::error::from_arrow;
-use crate::types::convert::output_text;
+use crate::types::convert::{output_text, plain};
 
 /// The positions of one row's elements among the list's values. A null array has none.
 fn span(arrays: &ListArray, row: usize) -> Range<usize> {
@@ -302,4 +302,51 @@ pub(super) fn compare_with_any(call: &Call, holds: fn(Ordering) -> bool) -> Resu
         answer
     };
     Ok(Arc::new((0..call.rows()).map(answer).collect::<BooleanArray>()))
+}
+
+/// `ordinals(array, …)`: the numbers from 1 to the length of the longest of the arrays, for `WITH ORDINALITY`.
+pub static ORDINALS: LazyUdf = LazyUdf::new(|| {
+    let returns = |_: &[&DataType]| Some(DataType::new_list(DataType::Int64, true));
+    Function::udf("ordinals", Nulls::Whenever, returns, |call| {
+        let arrays: Vec<_> = (0..call.argument_count()).map(|argument| list(call, argument)).try_collect()?;
+        let longest = |row| arrays.iter().map(|arrays| span(arrays, row).len()).max().unwrap_or(0);
+        counted(call, |row| Ok((longest(row), false)))
+    })
+});
+
+/// `generate_subscripts(array, dimension, descends)`, as an array.
+pub(super) fn subscripts(call: &Call) -> Result<ArrayRef> {
+    let (arrays, wanted) = (list(call, 0)?, call.array(1)?);
+    let descends = (call.argument_count() > 2).then(|| call.array(2)).transpose()?;
+    counted(call, |row| {
+        if wanted.is_null(row) || descends.as_ref().is_some_and(|flags| flags.is_null(row)) {
+            return Ok((0, false));
+        }
+        let dimension = usize::try_from(i64::from(wanted.as_primitive::<Int32Type>().value(row)) - 1).ok();
+        let length = dimension.and_then(|dimension| dimensions(arrays, row).get(dimension).copied());
+        Ok((length.unwrap_or(0), descends.as_ref().is_some_and(|flags| flags.as_boolean().value(row))))
+    })
+}
+
+/// The subscripts of an array of one dimension.
+pub(super) fn element_numbers(call: &Call) -> Result<ArrayRef> {
+    let arrays = one_dimension(call, 0)?;
+    counted(call, |row| Ok((span(arrays, row).len(), false)))
+}
+
+/// For each row, an array of the numbers from 1 to a length. `plan` gives that length, and whether they descend.
+fn counted(call: &Call, plan: impl Fn(usize) -> Result<(usize, bool)>) -> Result<ArrayRef> {
+    let rows: Vec<_> = (0..call.rows()).map(plan).try_collect()?;
+    let numbers = rows.iter().flat_map(|&(length, descends)| {
+        (1..=length as i32).map(move |number| if descends { length as i32 + 1 - number } else { number })
+    });
+    let numbers: ArrayRef = Arc::new(Int32Array::from_iter_values(numbers));
+    let offsets = OffsetBuffer::from_lengths(rows.iter().map(|(length, _)| *length));
+    plain(&(Arc::new(assemble(offsets, numbers, None)) as ArrayRef), call.result_type())
+}
+
+/// The array, or an empty one in place of null.
+pub(super) fn or_empty(call: &Call) -> Result<ArrayRef> {
+    let arrays = list(call, 0)?;
+    gather(call, &[arrays.values()], |row| Some(from_source(0, span(arrays, row))))
 }

@@ -1,6 +1,6 @@
 //! Holds a query to the lists of functions, operators and casts in [`silt_sql::functions::lists`].
 //!
-//! NameChecker are checked in the text, before the planner adds calls of internal functions. Types are checked in the plan.
+//! Names are checked in the text, before the planner adds calls of internal functions. Types are checked in the plan.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -65,6 +65,8 @@ pub(crate) fn check_names(query: &mut ast::Query) -> Result<()> {
 fn check_syntax(expr: &ast::Expr) -> Result<()> {
     use ast::Expr::*;
     match expr {
+        // The parser takes the end of `LIKE ALL (array)` for a call.
+        Function(function) if last_name(&function.name) == "all" => Ok(()),
         Function(function) => check_function(&function.name),
         // DataFusion reads these from other dialects of SQL.
         Cast { kind: CastKind::TryCast | CastKind::SafeCast, .. }

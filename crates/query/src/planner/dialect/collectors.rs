@@ -8,13 +8,13 @@ use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::functions_aggregate::array_agg::array_agg_udaf;
 use datafusion::logical_expr::{self as logical, ExprSchemable};
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, DuplicateTreatment, Expr, Function, FunctionArgumentClause, FunctionArguments, GroupByExpr,
-    OrderByExpr, Query, SelectItem, SetExpr,
+    BinaryOperator, DuplicateTreatment, Expr, Function, FunctionArgumentClause, FunctionArguments, OrderByExpr, Query,
+    SelectItem,
 };
 use silt_sql::functions::aggregates::collected::JOINED;
 use silt_sql::functions::records::RECORD;
 
-use crate::planner::tree::syntax::{arguments, binary, call, last_name, mark, string};
+use crate::planner::tree::syntax::{arguments, binary, call, derived, last_name, quoted, select_from, string};
 
 pub(crate) fn respell(function: &mut Function) -> Option<Expr> {
     let FunctionArguments::List(list) = &function.args else { return None };
@@ -49,21 +49,12 @@ pub(crate) fn respell(function: &mut Function) -> Option<Expr> {
     })
 }
 
-/// `ARRAY(SELECT column FROM … WHERE …)`, with no other clause, as a subquery that aggregates.
-pub(crate) fn array_of(query: &Query) -> Option<Expr> {
-    let mut query = query.clone();
-    let Query { body, order_by: None, limit_clause: None, fetch: None, .. } = &mut query else { return None };
-    let SetExpr::Select(select) = &mut **body else { return None };
-    let is_grouped = select.group_by != GroupByExpr::Expressions(Vec::new(), Vec::new()) || select.having.is_some();
-    let [SelectItem::UnnamedExpr(column) | SelectItem::ExprWithAlias { expr: column, .. }] = &mut select.projection[..]
-    else {
-        return None;
-    };
-    if is_grouped || select.distinct.is_some() || !matches!(column, Expr::Identifier(_) | Expr::CompoundIdentifier(_)) {
-        return None;
-    }
-    *column = call("array_agg", [column.clone()]);
-    Some(mark(&mut call("coalesce", [Expr::Subquery(Box::new(query)), string("{}")])))
+/// `ARRAY(query)`, as a subquery that aggregates the query's rows. `workarounds/ordering.rs` keeps their order.
+pub(crate) fn array_of(query: Box<Query>) -> silt_core::Result<Expr> {
+    let element = || quoted("array element");
+    let array = call("rectangular", [call("array_agg", [Expr::Identifier(element())]), string("aggregated")]);
+    let collected = select_from(vec![SelectItem::UnnamedExpr(array)], derived(query, "array elements", [element()]))?;
+    Ok(call("or_empty_array", [Expr::Subquery(collected)]))
 }
 
 fn sorted_array(value: &Expr, is_distinct: bool, filter: Option<Expr>, order: Option<&OrderByExpr>) -> Expr {
@@ -75,7 +66,9 @@ fn sorted_array(value: &Expr, is_distinct: bool, filter: Option<Expr>, order: Op
     let descends = order.is_some_and(|key| key.options.asc == Some(false));
     let nulls_first = order.and_then(|key| key.options.nulls_first).unwrap_or(descends);
     let words = [if descends { "DESC" } else { "ASC" }, if nulls_first { "NULLS FIRST" } else { "NULLS LAST" }];
-    call("array_sort", [array].into_iter().chain(words.map(string)))
+    let sorted = call("array_sort", [array].into_iter().chain(words.map(string)));
+    // Values of `JSONB` whose texts differ may be equal, so `typing/text_types.rs` must know that they are to be distinct.
+    if is_distinct { call("named_cast", [sorted, string("DISTINCT")]) } else { sorted }
 }
 
 /// DataFusion's `string_agg` takes only text and a constant separator, and cannot follow a moving frame. Other calls

@@ -1,23 +1,14 @@
-//! The syntax of patterns, subscripts and set-returning functions, respelled as calls of listed functions.
+//! The syntax of patterns, subscripts and the aggregates that collect values, respelled as calls of listed functions.
 
 use datafusion::sql::sqlparser::ast::{
-    self, AccessExpr, BinaryOperator, Expr, FunctionArg, FunctionArgExpr, Ident, Subscript, TableFactor, UnaryOperator,
+    self, AccessExpr, BinaryOperator, Expr, FunctionArg, FunctionArgExpr, Ident, SelectItem, Subscript, UnaryOperator,
 };
 use silt_core::{Error, Result};
 
-use crate::planner::tree::syntax::{arguments, binary, call, last_name, number, string, take};
-
-/// Each of these is listed as a function that returns an array, and the planner makes rows of that.
-const SET_RETURNING: [&str; 8] = [
-    "regexp_matches",
-    "regexp_split_to_table",
-    "string_to_table",
-    "json_array_elements",
-    "json_array_elements_text",
-    "jsonb_array_elements",
-    "jsonb_array_elements_text",
-    "jsonb_object_keys",
-];
+use super::set_returning;
+use crate::planner::tree::syntax::{
+    arguments, binary, call, cast, derived, last_name, number, quoted, select_from, select_of, string, take,
+};
 
 /// Changes `expr` in place, or returns what to put there.
 pub(crate) fn respell(expr: &mut Expr) -> Result<Option<Expr>> {
@@ -41,7 +32,7 @@ pub(crate) fn respell(expr: &mut Expr) -> Result<Option<Expr>> {
             let bounds = [substring_from.take(), substring_for.take()].into_iter().flatten().map(|bound| *bound);
             Some(call("substr", [take(expr)].into_iter().chain(bounds)))
         }
-        Expr::CompoundFieldAccess { root, access_chain } => subscripted(root, access_chain)?,
+        Expr::CompoundFieldAccess { root, access_chain } => Some(accessed(root, access_chain)?),
         _ => None,
     })
 }
@@ -53,27 +44,47 @@ fn with_backslashes(pattern: &mut Expr, escape: Option<ast::ValueWithSpan>) -> E
     }
 }
 
-fn subscripted(root: &mut Expr, chain: &mut [AccessExpr]) -> Result<Option<Expr>> {
-    // The parser reads `t.a[1]` as `t`, then `.a`, then `[1]`.
-    let mut names: Vec<Ident> = Vec::new();
-    let mut subscripts = Vec::new();
-    for access in chain {
-        match access {
-            AccessExpr::Dot(Expr::Identifier(name)) if subscripts.is_empty() => names.push(name.clone()),
-            AccessExpr::Subscript(subscript) => subscripts.push(subscript),
-            AccessExpr::Dot(_) => return Ok(None),
-        }
+/// The array of `LIKE ANY (array)` or `LIKE ALL (array)`, and whether it is the latter.
+pub(crate) fn patterns_of(pattern: &Expr, is_any: bool) -> Option<(Expr, bool)> {
+    match pattern.clone() {
+        Expr::Nested(array) if is_any => Some((*array, false)),
+        Expr::Function(mut all) if last_name(&all.name) == "all" => Some((take(arguments(&mut all).next()?), true)),
+        _ => None,
     }
-    let array = match root {
-        _ if subscripts.is_empty() => return Ok(None),
-        _ if names.is_empty() => take(root),
-        Expr::Identifier(table) => Expr::CompoundIdentifier([vec![table.clone()], names].concat()),
-        _ => return Err(Error::unsupported("a subscript of a row's field is not supported")),
-    };
+}
+
+/// A chain of fields and subscripts, such as `t.a[1]` or `(f(x)).field`.
+fn accessed(root: &mut Expr, mut chain: &mut [AccessExpr]) -> Result<Expr> {
+    let mut value = take(root);
+    let is_subscript = |access: &AccessExpr| matches!(access, AccessExpr::Subscript(_));
+    while !chain.is_empty() {
+        let length = chain.iter().take_while(|access| is_subscript(access)).count().max(1);
+        let steps = chain.split_off_mut(..length).expect("the chain is that long");
+        value = match (value, &*steps) {
+            // The parser reads `t.a[1]` as `t`, then `.a`, then `[1]`.
+            (Expr::Identifier(table), [AccessExpr::Dot(Expr::Identifier(name))]) => {
+                Expr::CompoundIdentifier(vec![table, name.clone()])
+            }
+            (Expr::CompoundIdentifier(names), [AccessExpr::Dot(Expr::Identifier(name))]) => {
+                Expr::CompoundIdentifier([names, vec![name.clone()]].concat())
+            }
+            (row, [AccessExpr::Dot(Expr::Identifier(name))]) => set_returning::field_of(row, name),
+            (_, [AccessExpr::Dot(other)]) => {
+                return Err(Error::unsupported(format!("{other} is not the name of a field")));
+            }
+            (array, _) => subscripted(array, steps)?,
+        };
+    }
+    Ok(value)
+}
+
+fn subscripted(array: Expr, steps: &mut [AccessExpr]) -> Result<Expr> {
+    let subscripts = steps.iter_mut().filter_map(|it| if let AccessExpr::Subscript(it) = it { Some(it) } else { None });
+    let mut subscripts = Vec::from_iter(subscripts);
     if let [Subscript::Slice { lower_bound, upper_bound, stride: None }] = &mut subscripts[..] {
         let first = lower_bound.take().unwrap_or_else(|| number(1));
         let last = upper_bound.take().unwrap_or_else(|| number(i32::MAX));
-        return Ok(Some(call("array_part", [array, first, last])));
+        return Ok(call("array_part", [array, first, last]));
     }
     let mut arguments = vec![array];
     for subscript in subscripts {
@@ -82,53 +93,32 @@ fn subscripted(root: &mut Expr, chain: &mut [AccessExpr]) -> Result<Option<Expr>
         };
         arguments.push(take(index));
     }
-    Ok(Some(call("array_subscript", arguments)))
+    Ok(call("array_subscript", arguments))
 }
 
 pub(crate) fn respell_call(function: &mut ast::Function) -> Option<Expr> {
     let name = last_name(&function.name);
     match &*name {
-        "unnest" => {
-            arguments(function).for_each(flatten);
-            None
-        }
         "array_agg" => Some(call("rectangular", [collected(function), string("aggregated")])),
         "json_agg" | "jsonb_agg" => {
             function.name = Ident::new("array_agg").into();
             Some(call(if name == "json_agg" { "json_from_collected" } else { "to_jsonb" }, [collected(function)]))
         }
-        _ => SET_RETURNING.contains(&&*name).then(|| call("unnest", [Expr::Function(function.clone())])),
+        // Each row becomes an object of one member, and those are collected and then merged.
+        "json_object_agg" | "jsonb_object_agg" => {
+            let member = call("json_build_object", arguments(function).map(take).collect::<Vec<_>>());
+            let ast::FunctionArguments::List(list) = &mut function.args else { return None };
+            list.args = vec![FunctionArg::Unnamed(FunctionArgExpr::Expr(cast(member, ast::DataType::Text)))];
+            function.name = Ident::new("array_agg").into();
+            let object = call("json_from_members", [collected(function)]);
+            Some(if name == "json_object_agg" { object } else { call("jsonb", [object]) })
+        }
+        _ => None,
     }
 }
 
 fn collected(array_agg: &mut ast::Function) -> Expr {
     super::collectors::respell(array_agg).unwrap_or_else(|| Expr::Function(array_agg.clone()))
-}
-
-/// It runs after the factor's arguments have been respelled, and after it has been given an alias.
-pub(crate) fn respell_factor(factor: &mut TableFactor) {
-    match factor {
-        TableFactor::UNNEST { array_exprs, .. } => array_exprs.iter_mut().for_each(flatten),
-        TableFactor::Table { name, args: Some(args), alias, .. } if SET_RETURNING.contains(&&*last_name(name)) => {
-            let arguments = args.args.iter_mut().filter_map(|argument| match argument {
-                FunctionArg::Unnamed(FunctionArgExpr::Expr(argument)) => Some(take(argument)),
-                _ => None,
-            });
-            *factor = TableFactor::UNNEST {
-                array_exprs: vec![call(&last_name(name), arguments)],
-                alias: alias.take(),
-                with_offset: false,
-                with_offset_alias: None,
-                with_ordinality: false,
-            };
-        }
-        _ => {}
-    }
-}
-
-/// `unnest` gives the elements of an array, however many dimensions it has.
-fn flatten(array: &mut Expr) {
-    *array = call("array_flatten", [take(array)]);
 }
 
 /// `value op ANY (array)` or `value op ALL (array)`, for an array that is computed.
@@ -143,7 +133,27 @@ pub(crate) fn quantified(value: &mut Expr, op: &BinaryOperator, array: &Expr, is
         (LtEq, true) => Gt,
         (Gt, true) => LtEq,
         (GtEq, true) => Lt,
-        _ => return Err(Error::unsupported(format!("{op} ANY and {op} ALL take only an array that is written out"))),
+        // Any other operator is applied to each element in a subquery.
+        _ => {
+            let element = Expr::Identifier(quoted("array element"));
+            let elements = call("unnest", [call("array_flatten", [array.clone()])]);
+            let elements =
+                select_of(vec![SelectItem::ExprWithAlias { expr: elements, alias: quoted("array element") }])?;
+            let test = SelectItem::UnnamedExpr(binary(take(value), op.clone(), element));
+            let subquery = select_from(vec![test], derived(elements, "array elements", []))?;
+            let decisive = Box::new(Expr::value(ast::Value::Boolean(!is_all)));
+            let found = Expr::InSubquery { expr: decisive, subquery, negated: is_all };
+            let if_null = ast::CaseWhen { condition: Expr::IsNotNull(array.clone().into()), result: found };
+            let no_token = ast::helpers::attached_token::AttachedToken::empty;
+            let conditions = vec![if_null];
+            return Ok(Expr::Case {
+                case_token: no_token(),
+                end_token: no_token(),
+                operand: None,
+                conditions,
+                else_result: None,
+            });
+        }
     };
     let any = call("compare_with_any", [take(value), array.clone(), string(tested.to_string())]);
     Ok(if is_all { Expr::UnaryOp { op: UnaryOperator::Not, expr: any.into() } } else { any })

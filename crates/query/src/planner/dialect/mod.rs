@@ -3,9 +3,11 @@
 
 pub(crate) mod collectors;
 pub(crate) mod containers;
+pub(crate) mod key_groups;
 pub(crate) mod namesakes;
 pub(crate) mod row_in;
 pub(crate) mod rows;
+pub(crate) mod set_returning;
 pub(crate) mod spellings;
 pub(crate) mod times;
 pub(crate) mod whole_rows;

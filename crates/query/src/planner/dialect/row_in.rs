@@ -8,14 +8,12 @@
 //! `EXISTS` is false where `IN` would be null. So this is done only under a filter's `AND`s and `OR`s, where the two
 //! come to the same.
 
-use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, SelectItem, SetExpr, TableAlias, TableAliasColumnDef, TableFactor,
-};
+use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, SelectItem, SetExpr};
 use itertools::Itertools;
 use silt_core::Result;
 
 use super::rows::{MAX_COMPARED_FIELDS, fields_of};
-use crate::planner::tree::syntax::{binary, number, quoted, select_from, take};
+use crate::planner::tree::syntax::{binary, derived, number, quoted, select_from, take};
 
 pub(crate) fn respell(filter: &mut Expr) -> Result<()> {
     let (fields, rows, negated) = match filter {
@@ -32,9 +30,7 @@ pub(crate) fn respell(filter: &mut Expr) -> Result<()> {
         _ => return Ok(()),
     };
     let name = |index: usize| quoted(format!("row field {index}"));
-    let columns = (0..fields.len()).map(|index| TableAliasColumnDef { name: name(index), data_type: None }).collect();
-    let alias = Some(TableAlias { explicit: true, name: quoted("listed rows"), columns, at: None });
-    let listed = TableFactor::Derived { lateral: false, subquery: rows, alias, sample: None };
+    let listed = derived(rows, "listed rows", (0..fields.len()).map(name));
     let mut query = select_from(vec![SelectItem::UnnamedExpr(number(1))], listed)?;
 
     let equal = |(index, field)| binary(Expr::Identifier(name(index)), BinaryOperator::Eq, field);

@@ -15,7 +15,9 @@ use silt_core::{Error, Result};
 use silt_sql::walk::walk_expressions_mut;
 
 use crate::planner::tree::parse::too_complex;
-use crate::planner::tree::syntax::{MAX_COPIED_BYTES, arguments, binary, call, flow, last_name, narrow, outcome, take};
+use crate::planner::tree::syntax::{
+    MAX_COPIED_BYTES, arguments, binary, call, flow, last_name, literal, narrow, outcome, take,
+};
 
 /// Each field of a compared row makes the tree deeper.
 pub(crate) const MAX_COMPARED_FIELDS: usize = 32;
@@ -26,6 +28,12 @@ pub(crate) fn spell_out(query: &mut Query) -> Result<()> {
     }))?;
     outcome(walk_expressions_mut(query, |expr| {
         make_value(expr);
+        // DataFusion would not let the elements of an array that is written out refer to an outer query.
+        if let Expr::Array(array) = expr
+            && array.elem.iter().any(|element| literal(element).is_none())
+        {
+            *expr = call("make_array", std::mem::take(&mut array.elem));
+        }
         // DataFusion would take a `count(t.*)` that is still here for `count(*)`.
         match has_table_wildcard(expr) {
             true => ControlFlow::Break(Error::unsupported("table.* is a value only in the query that reads the table")),

@@ -5,8 +5,8 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, CharacterLength, DataType, ExactNumberInfo, Expr, LimitClause, NamedWindowDefinition,
-    NamedWindowExpr, Select, SelectItem, SetExpr, SetOperator, SetQuantifier, TableAlias, TableAliasColumnDef,
-    TableFactor, UnaryOperator, Value, VisitorMut, WindowSpec, WindowType,
+    NamedWindowExpr, Select, SelectItem, SetExpr, SetOperator, SetQuantifier, TableFactor, UnaryOperator, Value,
+    VisitorMut, WindowSpec, WindowType,
 };
 use itertools::Itertools;
 use silt_core::error::SqlState;
@@ -15,14 +15,14 @@ use silt_sql::types::convert::array_items;
 use silt_sql::types::input::Decimal;
 use silt_sql::walk::walk_mut;
 
-use super::{collectors, containers, rows, times};
+use super::{collectors, containers, rows, set_returning, times};
 use crate::planner::checks::empty_catalogs;
 use crate::planner::checks::listed;
 use crate::planner::tree::names;
 use crate::planner::tree::parse::too_complex;
 use crate::planner::tree::syntax::{
     MAX_COPIED_BYTES, arguments, binary, call, cast, data_type, flow, last_name, literal, mark, name_of, narrow, null,
-    number, outcome, quoted, string, string_in, take,
+    number, operator, outcome, string, string_in, take,
 };
 use crate::settings::QuerySettings;
 
@@ -72,6 +72,7 @@ impl VisitorMut for Dialect<'_> {
             return ControlFlow::Break(Error::unsupported("SELECT INTO is not allowed inside another statement"));
         }
         flow(select.selection.as_mut().map_or(Ok(()), super::row_in::respell))?;
+        flow(set_returning::list_columns(select))?;
         names::name_columns(select);
         for item in &mut select.projection {
             if let SelectItem::ExprWithAlias { expr, .. } = item {
@@ -112,33 +113,11 @@ impl VisitorMut for Dialect<'_> {
     }
 
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
-        // DataFusion would ignore them.
-        if let TableFactor::Table { sample: Some(_), .. }
-        | TableFactor::Table { with_ordinality: true, .. }
-        | TableFactor::Derived { sample: Some(_), .. } = factor
-        {
-            return ControlFlow::Break(Error::unsupported("TABLESAMPLE and WITH ORDINALITY are not supported"));
+        // DataFusion would ignore it.
+        if let TableFactor::Table { sample: Some(_), .. } | TableFactor::Derived { sample: Some(_), .. } = factor {
+            return ControlFlow::Break(Error::unsupported("TABLESAMPLE is not supported"));
         }
-        // The one column of `generate_series(1, 9) g` is called `g`.
-        let (function, alias) = match factor {
-            TableFactor::Table { name, args: Some(_), alias, .. } => {
-                name.0.drain(..name.0.len() - 1);
-                (last_name(name), alias)
-            }
-            TableFactor::UNNEST { array_exprs, alias, .. } if array_exprs.len() == 1 => ("unnest".to_owned(), alias),
-            _ => return ControlFlow::Continue(()),
-        };
-        let alias =
-            alias.get_or_insert(TableAlias { explicit: true, name: quoted(function), columns: vec![], at: None });
-        if alias.columns.is_empty() {
-            alias.columns.push(TableAliasColumnDef { name: alias.name.clone(), data_type: None });
-        }
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
-        containers::respell_factor(factor);
-        ControlFlow::Continue(())
+        flow(set_returning::respell_factor(factor))
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
@@ -154,6 +133,7 @@ impl Dialect<'_> {
     /// Changes `expr` in place, or returns what to put there.
     fn respell(&self, expr: &mut Expr) -> Result<Option<Expr>> {
         use BinaryOperator::*;
+        let is_case_blind = matches!(expr, Expr::ILike { .. });
         Ok(match expr {
             Expr::Value(value) => respell_literal(&mut value.value)?,
             Expr::BinaryOp { left, op: Plus | Minus | Multiply | Divide | Modulo, right } => {
@@ -161,13 +141,9 @@ impl Dialect<'_> {
                 None
             }
             Expr::BinaryOp { op, .. } if let PGCustomBinaryOperator(name) = &*op => {
-                // psql writes `OPERATOR(pg_catalog.~)`.
-                *op = match name.last().map(String::as_str) {
-                    Some("~") => PGRegexMatch,
-                    Some("!~") => PGRegexNotMatch,
-                    Some("=") => Eq,
-                    _ => return Ok(None),
-                };
+                // Tools write an operator with its schema, as in `OPERATOR(pg_catalog.~)`.
+                let Some(plain) = name.last().and_then(|symbol| operator(symbol)) else { return Ok(None) };
+                *op = plain;
                 None
             }
             // The parser takes this keyword for a column.
@@ -208,8 +184,28 @@ impl Dialect<'_> {
             Expr::AnyOp { left, compare_op, right, .. } => quantified(left, compare_op, right, false)?,
             Expr::AllOp { left, compare_op, right } => quantified(left, compare_op, right, true)?,
             // Text always compares by its bytes.
-            Expr::Collate { expr, collation } if ["C", "POSIX", "default"].contains(&&*last_name(collation)) => {
+            Expr::Collate { expr, collation }
+                if ["C", "POSIX", "default", "ucs_basic"].contains(&&*last_name(collation)) =>
+            {
                 Some(take(expr))
+            }
+            Expr::Collate { collation, .. } => {
+                return Err(Error::unsupported(format!(
+                    "collation {collation} is not supported: text compares as in \"C\""
+                )));
+            }
+            // The parser leaves `ANY` and `ALL` after `LIKE` to the pattern.
+            Expr::Like { negated, any, expr, pattern, escape_char: None }
+            | Expr::ILike { negated, any, expr, pattern, escape_char: None }
+                if let Some((array, is_all)) = containers::patterns_of(pattern, *any) =>
+            {
+                let op = match (is_case_blind, *negated) {
+                    (false, false) => PGLikeMatch,
+                    (false, true) => PGNotLikeMatch,
+                    (true, false) => PGILikeMatch,
+                    (true, true) => PGNotILikeMatch,
+                };
+                quantified(expr, &op, &array, is_all)?
             }
             Expr::Function(function) => self.respell_call(function)?,
             _ => containers::respell(expr)?,
@@ -260,16 +256,19 @@ impl Dialect<'_> {
                 {
                     Some(cast(string("{}"), data_type("text[]")?))
                 }
-                ast::FunctionArguments::Subquery(query) if let Some(array) = collectors::array_of(query) => Some(array),
-                _ => return Err(Error::unsupported("this ARRAY(SELECT …) is not supported; use array_agg")),
+                ast::FunctionArguments::Subquery(query) => Some(collectors::array_of(query.clone())?),
+                _ => {
+                    return Err(Error::invalid(
+                        SqlState::SYNTAX_ERROR,
+                        "ARRAY takes a subquery, or a list in brackets",
+                    ));
+                }
             },
             // DataFusion's are unsigned, and would make decimals of the integers beside them.
             "row_number" | "rank" | "dense_rank" => {
                 Some(cast(Expr::Function(function.clone()), DataType::BigInt(None)))
             }
             "gen_random_uuid" => Some(cast(call("uuid", []), DataType::Uuid)),
-            // DataFusion's returns an array.
-            "generate_series" => Some(call("unnest", [Expr::Function(function.clone())])),
             "mod" => match &mut arguments(function).collect::<Vec<_>>()[..] {
                 [left, right] => Some(binary(take(left), BinaryOperator::Modulo, take(right))),
                 _ => None,
@@ -282,7 +281,7 @@ impl Dialect<'_> {
                 arguments(function).for_each(narrow);
                 None
             }
-            _ => containers::respell_call(function),
+            _ => set_returning::respell_call(function)?.or_else(|| containers::respell_call(function)),
         })
     }
 }

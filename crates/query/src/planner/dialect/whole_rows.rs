@@ -9,16 +9,17 @@
 //! ```
 //!
 //! `count(b.*)` only asks whether the row is there, so it reads a constant instead. Inside a row, `ROW(b.*, 1)`
-//! stands for the list of `b`'s columns.
+//! stands for the list of `b`'s columns. A row value does not know the names of its fields, so a function that makes
+//! JSON of one reads a column that has the row as JSON already. The row of a function of one column is that column.
 
 use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
-    Distinct, DuplicateTreatment, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr, OrderByKind,
-    Query, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, TableAlias, TableFactor, TableWithJoins,
-    Value, Visitor, VisitorMut,
+    Distinct, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr,
+    OrderByKind, Query, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, TableAlias, TableFactor,
+    TableWithJoins, Value, Visitor, VisitorMut,
 };
 use itertools::Itertools;
 use silt_core::{Error, HIDDEN_KEY, Result};
@@ -27,9 +28,12 @@ use silt_sql::walk::{walk, walk_mut};
 use super::rows;
 use crate::planner::tree::columns::{NameLookup, Visible, VisibleColumns, label};
 use crate::planner::tree::names;
-use crate::planner::tree::syntax::{arguments, flow, last_name, name_of, outcome, quoted, select_from, take};
+use crate::planner::tree::syntax::{
+    arguments, call, flow, last_name, name_of, outcome, quoted, select_from, string, take,
+};
 
 const ROW_COLUMN: &str = "whole row";
+const JSON_COLUMN: &str = "row as json";
 const PRESENCE_COLUMN: &str = "row is present";
 
 pub(crate) fn spell_out(query: &mut Query, relations: &dyn NameLookup) -> Result<()> {
@@ -67,6 +71,7 @@ impl Visitor for Survey {
     fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
         match expr {
             Expr::Identifier(ident) => self.bare_names.extend([name_of(ident)]),
+            Expr::Function(function) if makes_json(function) => self.has_wildcard = true,
             other => self.has_wildcard |= rows::has_table_wildcard(other),
         }
         ControlFlow::Continue(())
@@ -133,7 +138,8 @@ impl WholeRowRewriter<'_> {
         self.scopes.push(self.columns.of_from(&mut select.from).ok());
         let Some(scopes) = self.scopes.iter().map(Option::as_deref).collect::<Option<Vec<_>>>() else { return Ok(()) };
         let own = scopes[scopes.len() - 1];
-        let mut references = References { own, scopes: &scopes, subquery_depth: 0, used: HashSet::new() };
+        let mut references =
+            References { own, scopes: &scopes, subquery_depth: 0, used: HashSet::new(), uses_json: false };
 
         // As a key, a bare name means a result column before it means a table.
         let results: HashSet<_> = select.projection.iter().filter_map(names::of_item).collect();
@@ -173,6 +179,7 @@ struct References<'a> {
     subquery_depth: usize,
     /// The tables that need the extra columns.
     used: HashSet<String>,
+    uses_json: bool,
 }
 
 impl References<'_> {
@@ -203,24 +210,67 @@ impl References<'_> {
         Ok(columns.map(|column| column.expr.clone()).collect())
     }
 
+    /// The column that a bare name means, if it is the name of a function of one column.
+    fn scalar_named_by(&self, expr: &Expr) -> Option<Expr> {
+        let Expr::Identifier(ident) = expr else { return None };
+        let (name, mut columns) = (name_of(ident), self.scopes.iter().rev().copied().flatten());
+        if columns.clone().any(|column| column.name == name) {
+            return None;
+        }
+        columns.find(|column| column.table.as_ref() == Some(&name)).filter(|it| it.is_scalar).map(|it| it.expr.clone())
+    }
+
+    /// Makes JSON of the row that an argument is, or that it collects. Returns whether there was one.
+    fn replace_with_json(&mut self, argument: &mut Expr) -> bool {
+        const COLLECTORS: [&str; 4] = ["array_agg", "array_sort", "rectangular", "named_cast"];
+        spell_table_arguments(argument);
+        match argument {
+            _ if self.scalar_named_by(argument).is_some() => false,
+            _ if self.table_named_by(argument).is_some() => {
+                self.uses_json = true;
+                self.replace(argument, JSON_COLUMN);
+                true
+            }
+            Expr::Nested(inner) => self.replace_with_json(inner),
+            Expr::Array(array) => {
+                array.elem.iter_mut().fold(false, |any, element| self.replace_with_json(element) | any)
+            }
+            Expr::Function(function) if COLLECTORS.contains(&&*last_name(&function.name)) => {
+                arguments(function).next().is_some_and(|collected| self.replace_with_json(collected))
+            }
+            _ => {
+                let Some(fields) = rows::fields_of(argument) else { return false };
+                if fields.iter().any(|field| matches!(field, Expr::QualifiedWildcard(..))) {
+                    return false;
+                }
+                let named = (1..).zip(fields).map(|(number, field)| (format!("f{number}"), take(field)));
+                *argument = json_of_row(named.collect());
+                true
+            }
+        }
+    }
+
     fn replace(&mut self, expr: &mut Expr, column: &str) {
-        if let Some(table) = self.table_named_by(expr) {
+        if let Some(scalar) = self.scalar_named_by(expr) {
+            *expr = scalar;
+        } else if let Some(table) = self.table_named_by(expr) {
             *expr = Expr::CompoundIdentifier(vec![quoted(&table), quoted(column)]);
             self.used.insert(table);
         }
     }
 
     fn spell(&mut self, expr: &mut Expr) -> Result<()> {
+        spell_table_arguments(expr);
+        if let Expr::Function(function) = expr
+            && makes_json(function)
+            && arguments(function).fold(false, |any, argument| self.replace_with_json(argument) | any)
+            && last_name(&function.name) == "json_from_collected"
+        {
+            function.name = quoted("json_from_collected_rows").into();
+        }
         if let Expr::Function(function) = expr
             && let FunctionArguments::List(list) = &mut function.args
         {
-            // The parser has another form for `t.*` as an argument.
-            for argument in &mut list.args {
-                if let FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(table)) = argument {
-                    let wildcard = Expr::QualifiedWildcard(table.clone(), AttachedToken::empty());
-                    *argument = FunctionArg::Unnamed(FunctionArgExpr::Expr(wildcard));
-                }
-            }
             let is_distinct = list.duplicate_treatment == Some(DuplicateTreatment::Distinct);
             if last_name(&function.name) == "count" && !is_distinct {
                 arguments(function).for_each(|counted| self.replace(counted, PRESENCE_COLUMN));
@@ -238,6 +288,28 @@ impl References<'_> {
         self.replace(expr, ROW_COLUMN);
         Ok(())
     }
+}
+
+/// The parser has another form for `t.*` as an argument. This gives it the usual one.
+fn spell_table_arguments(expr: &mut Expr) {
+    let Expr::Function(Function { args: FunctionArguments::List(list), .. }) = expr else { return };
+    for argument in &mut list.args {
+        if let FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(table)) = argument {
+            let wildcard = Expr::QualifiedWildcard(table.clone(), AttachedToken::empty());
+            *argument = FunctionArg::Unnamed(FunctionArgExpr::Expr(wildcard));
+        }
+    }
+}
+
+fn makes_json(function: &Function) -> bool {
+    let name = last_name(&function.name);
+    ["to_json", "to_jsonb", "row_to_json", "array_to_json", "json_from_collected", "json_of_row"].contains(&&*name)
+        || name.starts_with("json_build_")
+        || name.starts_with("jsonb_build_")
+}
+
+fn json_of_row(fields: Vec<(String, Expr)>) -> Expr {
+    call("json_of_row", fields.into_iter().flat_map(|(name, value)| [string(names::shown(&name)), value]))
 }
 
 impl VisitorMut for References<'_> {
@@ -278,7 +350,7 @@ fn list_wildcards(items: &mut Vec<SelectItem>, columns: &[Visible]) {
     }
 }
 
-/// Wraps each table whose whole row is used in a subquery that adds the two columns.
+/// Wraps each table whose whole row is used in a subquery that adds the extra columns.
 fn add_rows(joins: &mut TableWithJoins, references: &References<'_>) -> Result<()> {
     for factor in std::iter::once(&mut joins.relation).chain(joins.joins.iter_mut().map(|join| &mut join.relation)) {
         if let TableFactor::NestedJoin { table_with_joins, .. } = factor {
@@ -286,8 +358,22 @@ fn add_rows(joins: &mut TableWithJoins, references: &References<'_>) -> Result<(
         }
         let Some(table) = label(factor).filter(|table| references.used.contains(table)) else { continue };
         let columns = references.columns_of(&table)?;
-        let added = [(Expr::Tuple(columns.clone()), ROW_COLUMN), (Expr::value(Value::Boolean(true)), PRESENCE_COLUMN)];
-        let added = added.map(|(expr, name)| SelectItem::ExprWithAlias { expr, alias: quoted(name) });
+        let mut added =
+            vec![(Expr::Tuple(columns.clone()), ROW_COLUMN), (Expr::value(Value::Boolean(true)), PRESENCE_COLUMN)];
+        if references.uses_json {
+            // PostgreSQL would name the fields as the table does, and not as the alias does.
+            if matches!(factor, TableFactor::Table { alias: Some(alias), .. } if !alias.columns.is_empty()) {
+                return Err(Error::unsupported(format!(
+                    "to make JSON of \"{table}\", rename its columns in a subquery"
+                )));
+            }
+            let own = references.own.iter().filter(|column| column.table.as_ref() == Some(&table));
+            added.push((
+                json_of_row(own.map(|column| (column.name.clone(), column.expr.clone())).collect()),
+                JSON_COLUMN,
+            ));
+        }
+        let added = added.into_iter().map(|(expr, name)| SelectItem::ExprWithAlias { expr, alias: quoted(name) });
         let columns = columns.into_iter().chain(references.hidden_key_of(&table));
         let mut inner = factor.clone();
         let lateral =

@@ -16,6 +16,9 @@ use super::syntax::{binary, call, last_name, name_of, quoted};
 /// Each `*` in a nest of subqueries may double the work.
 const MAX_COLUMNS_LISTED: usize = 200_000;
 
+/// The alias of the one item of a subquery that stands for a function of one column.
+pub(crate) const SCALAR_RESULT: &str = "result of a function";
+
 /// A column of a `FROM` clause.
 #[derive(Clone)]
 pub(crate) struct Visible {
@@ -25,6 +28,8 @@ pub(crate) struct Visible {
     pub expr: Expr,
     /// Whether `USING` made it of a column from each side.
     pub is_merged: bool,
+    /// Whether it is the only column of a function, so that the name of its table means this column and not a row.
+    pub is_scalar: bool,
 }
 
 pub(crate) struct VisibleColumns<'a> {
@@ -116,7 +121,13 @@ impl<'a> VisibleColumns<'a> {
                 for name in names {
                     let (ours, theirs) = (take_named(&mut left, &name)?, take_named(&mut right, &name)?);
                     conditions.push(binary(ours.clone(), BinaryOperator::Eq, theirs.clone()));
-                    merged.push(Visible { table: None, name, expr: merge(ours, theirs), is_merged: true });
+                    merged.push(Visible {
+                        table: None,
+                        name,
+                        expr: merge(ours, theirs),
+                        is_merged: true,
+                        is_scalar: false,
+                    });
                 }
                 let all = conditions.into_iter().reduce(|all, next| binary(all, BinaryOperator::And, next));
                 *constraint = JoinConstraint::On(all.unwrap_or(Expr::value(Value::Boolean(true))));
@@ -128,6 +139,12 @@ impl<'a> VisibleColumns<'a> {
 
     fn of_factor(&mut self, factor: &mut TableFactor) -> Result<Vec<Visible>> {
         let label = label(factor);
+        let is_scalar = match &*factor {
+            TableFactor::Derived { subquery, .. } => subquery.body.as_select().is_some_and(|select| {
+                matches!(&select.projection[..], [SelectItem::ExprWithAlias { alias, .. }] if alias.value == SCALAR_RESULT)
+            }),
+            other => matches!(other, TableFactor::Table { args: Some(_), .. }),
+        };
         let (names, alias) = match factor {
             TableFactor::NestedJoin { table_with_joins, alias: None } => return self.of_joins(table_with_joins),
             TableFactor::Table { name, args: None, alias, .. } => {
@@ -150,7 +167,7 @@ impl<'a> VisibleColumns<'a> {
                 Some(label) => Expr::CompoundIdentifier(vec![quoted(label), quoted(&name)]),
                 None => Expr::Identifier(quoted(&name)),
             };
-            Visible { table: label.clone(), name, expr, is_merged: false }
+            Visible { table: label.clone(), name, expr, is_merged: false, is_scalar }
         };
         Ok(names.into_iter().map(visible).collect())
     }
@@ -203,6 +220,11 @@ fn renamed<'a>(names: Vec<String>, aliases: impl Iterator<Item = &'a Ident>) -> 
 pub(crate) trait NameLookup {
     /// The columns of the table or view of this name, if there is one.
     fn column_names(&self, name: &ObjectName) -> Option<Vec<String>>;
+
+    /// The columns of the primary key, if this is the name of a table.
+    fn key_names(&self, name: &ObjectName) -> Option<Vec<String>>;
+
+    fn is_aggregate(&self, name: &str) -> bool;
 
     fn is_scalar_function(&self, name: &str) -> bool;
 }

@@ -74,6 +74,13 @@ impl Dialect for Grammar {
         })
     }
 
+    /// The parser reserves these words for the clauses of other dialects.
+    fn is_table_factor_alias(&self, is_explicit: bool, word: &Keyword, parser: &mut Parser) -> bool {
+        use Keyword::{CLUSTER, FORMAT, GLOBAL, SAMPLE, SETTINGS, SORT, START, TOP};
+        matches!(word, CLUSTER | FORMAT | GLOBAL | SAMPLE | SETTINGS | SORT | START | TOP)
+            || POSTGRES.is_table_factor_alias(is_explicit, word, parser)
+    }
+
     as_postgres! {
         dialect() -> TypeId;
         identifier_quote_style(name: &str) -> Option<char>;

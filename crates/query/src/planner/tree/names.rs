@@ -8,7 +8,7 @@ use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    DataType, Expr, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, TrimWhereField,
+    AccessExpr, DataType, Expr, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, TrimWhereField,
 };
 use silt_sql::walk::walk_expressions;
 
@@ -20,6 +20,11 @@ const NAMELESS: &str = "?column?";
 /// A column's name without its suffix.
 pub(crate) fn shown(name: &str) -> &str {
     name.split(SUFFIX_MARK).next().unwrap_or(name)
+}
+
+/// A name for the column at this position, which the client sees as `name` although an earlier column has that too.
+pub(crate) fn repeated(name: &str, index: usize) -> String {
+    format!("{name}{SUFFIX_MARK}{index}")
 }
 
 pub(crate) fn name_columns(select: &mut Select) {
@@ -38,7 +43,7 @@ pub(crate) fn name_columns(select: &mut Select) {
         let may_be_in_wildcard = has_wildcard && is_unnamed && is_column(without_casts(expr));
         let repeats = !taken.insert(name.clone()) || may_be_in_wildcard;
         if repeats || (is_unnamed && !is_column(expr)) {
-            let alias = quoted(if repeats { format!("{name}{SUFFIX_MARK}{index}") } else { name });
+            let alias = quoted(if repeats { repeated(&name, index) } else { name });
             *item = SelectItem::ExprWithAlias { expr: take(expr), alias };
         }
     }
@@ -68,7 +73,7 @@ pub(crate) fn reveal_sort_keys(query: &mut Query) {
         };
         let is_computed = !is_column(expr) || of_expr(expr).as_ref() != Some(&name);
         if is_computed && keys.iter().any(|key| !is_bare(&key.expr) && mentions(&key.expr, &name, in_table)) {
-            let alias = quoted(format!("{name}{SUFFIX_MARK}{index}"));
+            let alias = quoted(repeated(&name, index));
             keys.iter_mut().filter(|key| is_bare(&key.expr)).for_each(|key| key.expr = Expr::Identifier(alias.clone()));
             *item = SelectItem::ExprWithAlias { expr: take(expr), alias };
         }
@@ -100,6 +105,11 @@ fn of_expr(expr: &Expr) -> Option<String> {
         Expr::Identifier(ident) => return Some(name_of(ident)),
         Expr::CompoundIdentifier(idents) => return idents.last().map(name_of),
         Expr::Function(function) => return Some(last_name(&function.name)),
+        Expr::CompoundFieldAccess { access_chain, .. }
+            if let Some(field) = access_chain.iter().rev().find_map(field_name) =>
+        {
+            return Some(field);
+        }
         Expr::Nested(inner) | Expr::Collate { expr: inner, .. } | Expr::CompoundFieldAccess { root: inner, .. } => {
             return of_expr(inner);
         }
@@ -129,6 +139,10 @@ fn of_expr(expr: &Expr) -> Option<String> {
         _ => return None,
     };
     Some(word.to_owned())
+}
+
+fn field_name(access: &AccessExpr) -> Option<String> {
+    if let AccessExpr::Dot(Expr::Identifier(name)) = access { Some(name_of(name)) } else { None }
 }
 
 fn of_type(ty: &DataType) -> String {

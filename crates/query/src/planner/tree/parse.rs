@@ -36,7 +36,7 @@ pub fn parse(sql: &str) -> Result<Statement> {
 
 /// They must have come from [`tokens`], which bounds their depth.
 pub(crate) fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Statement> {
-    let mut tokens = create_table::respell(without_casts_of_offsets(tokens));
+    let mut tokens = create_table::respell(with_stars_as_fields(without_casts_of_offsets(tokens)));
     if writes::has_exclusion(&tokens) {
         return Err(Error::unsupported("an EXCLUDE constraint is not supported"));
     }
@@ -72,6 +72,16 @@ fn without_casts_of_offsets(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan
     });
     for at in casts.flatten().collect_vec() {
         tokens[at].token = Token::Whitespace(Whitespace::Space);
+    }
+    tokens
+}
+
+/// The parser cannot read the star of `(f(x)).*`. So it becomes a field of that name.
+fn with_stars_as_fields(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    for at in 2..tokens.len() {
+        if matches!([at - 2, at - 1, at].map(|at| &tokens[at].token), [Token::RParen, Token::Period, Token::Mul]) {
+            tokens[at].token = Token::make_word("*", Some('"'));
+        }
     }
     tokens
 }

@@ -47,14 +47,38 @@ pub(crate) fn call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Exp
     })
 }
 
-/// `SELECT items FROM table`.
-pub(crate) fn select_from(items: Vec<ast::SelectItem>, table: ast::TableFactor) -> Result<Box<ast::Query>> {
+/// `SELECT items`, with no `FROM`.
+pub(crate) fn select_of(items: Vec<ast::SelectItem>) -> Result<Box<ast::Query>> {
     let template = Parser::new(&PostgreSqlDialect {}).try_with_sql("SELECT 1").and_then(|mut sql| sql.parse_query());
     let mut query = template.map_err(Error::internal)?;
     let ast::SetExpr::Select(select) = &mut *query.body else { unreachable!("the template is a SELECT") };
     select.projection = items;
+    Ok(query)
+}
+
+/// `SELECT items FROM table`.
+pub(crate) fn select_from(items: Vec<ast::SelectItem>, table: ast::TableFactor) -> Result<Box<ast::Query>> {
+    let mut query = select_of(items)?;
+    let ast::SetExpr::Select(select) = &mut *query.body else { unreachable!("the template is a SELECT") };
     select.from = vec![ast::TableWithJoins { relation: table, joins: Vec::new() }];
     Ok(query)
+}
+
+/// `(query) AS alias(columns)`.
+pub(crate) fn derived(
+    query: Box<ast::Query>,
+    alias: &str,
+    columns: impl IntoIterator<Item = Ident>,
+) -> ast::TableFactor {
+    let columns = columns.into_iter().map(|name| ast::TableAliasColumnDef { name, data_type: None }).collect();
+    let alias = Some(ast::TableAlias { explicit: true, name: quoted(alias), columns, at: None });
+    ast::TableFactor::Derived { lateral: false, subquery: query, alias, sample: None }
+}
+
+/// The operator that is written so.
+pub(crate) fn operator(symbol: &str) -> Option<BinaryOperator> {
+    let parsed = Parser::new(&PostgreSqlDialect {}).try_with_sql(&format!("a {symbol} b")).ok()?.parse_expr().ok()?;
+    if let Expr::BinaryOp { op, .. } = parsed { Some(op) } else { None }
 }
 
 pub(crate) fn data_type(name: &str) -> Result<DataType> {

@@ -1,6 +1,7 @@
 //! Passes over the logical plan that give expressions PostgreSQL's types, and its checked arithmetic and casts.
 
 pub(crate) mod calls;
+mod jsonb_keys;
 pub(crate) mod limits;
 pub(crate) mod operands;
 pub(crate) mod quotients;

@@ -34,6 +34,7 @@ use crate::planner::checks::listed;
 use crate::planner::dialect::collectors;
 use crate::planner::rewrite;
 use crate::planner::tree::syntax::{is_mark, last_name};
+use crate::planner::workarounds::correlated::Unnester;
 use crate::planner::workarounds::{case_types, correlated, structure};
 
 /// Past this, the exact scale of a product leaves too few of 38 digits before the point.
@@ -173,7 +174,8 @@ fn cast_to(expr: &mut Expr, ty: DataType) {
     *expr = cast(std::mem::take(expr), ty);
 }
 
-pub(crate) fn align_all(plan: LogicalPlan) -> Result<LogicalPlan> {
+/// Settles the lists of operands in every node, and chooses the overload of each call.
+pub(crate) fn align_all(plan: LogicalPlan, unnester: Unnester) -> Result<LogicalPlan> {
     // Once one node's columns have changed, so may those of any above it.
     let mut is_stale = false;
     let aligned = plan.transform_up_with_subqueries(|mut node| {
@@ -196,11 +198,12 @@ pub(crate) fn align_all(plan: LogicalPlan) -> Result<LogicalPlan> {
                 Expr::ScalarFunction(mut call) if call.func == *TYPED_CASE => Ok(call.args.swap_remove(0)),
                 Expr::ScalarFunction(call) => Ok(calls::adapt(call, &schema)),
                 Expr::BinaryExpr(binary) => divide(binary, &inputs, &schema, &mut is_stale),
+                other if unnester == Unnester::Silt => correlated::by_length(other, &schema),
                 other => correlated::recast(other, &schema, is_filter),
             }
         })?;
         let aligned = if is_stale { aligned.map_data(LogicalPlan::recompute_schema)? } else { aligned };
-        if !is_filter {
+        if !is_filter || unnester == Unnester::Silt {
             return Ok(aligned);
         }
         let minded = aligned

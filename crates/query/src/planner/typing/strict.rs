@@ -90,8 +90,19 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
             FLOAT_NULLIF.call(call.args)
         }
         Expr::ScalarFunction(call) => Expr::ScalarFunction(bounded(call, schema)?),
-        Expr::AggregateFunction(mut call) if ["sum", "avg"].contains(&call.func.name()) && !call.params.distinct => {
-            call.params.args = call.params.args.into_iter().map(any_nan).collect();
+        Expr::AggregateFunction(mut call) => {
+            let params = &mut call.params;
+            if ["sum", "avg"].contains(&call.func.name()) && !params.distinct {
+                params.args = std::mem::take(&mut params.args).into_iter().map(any_nan).collect();
+            }
+            // DataFusion computes the arguments for every row, even those that the filter is there to keep from them.
+            if let Some(filter) = &params.filter {
+                for value in params.args.iter_mut().chain(params.order_by.iter_mut().map(|key| &mut key.expr)) {
+                    if may_fail(value, schema) {
+                        *value = when((**filter).clone(), std::mem::take(value)).end()?;
+                    }
+                }
+            }
             Expr::AggregateFunction(call)
         }
         // DataFusion takes an item for a constant if it is one when there are no rows, as a CASE may be.
@@ -118,6 +129,31 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
         }
         other => other,
     })
+}
+
+/// Whether computing it could raise an error for some rows and not for others. When in doubt, it could.
+fn may_fail(value: &Expr, schema: &DFSchema) -> bool {
+    let type_of = |expr: &Expr| expr.get_type(schema).unwrap_or(DataType::Null);
+    let has_room = |ty: DataType| ty.is_floating() || matches!(ty, DataType::Decimal128(..38, _));
+    let is_risky = |expr: &Expr| {
+        Ok(match expr {
+            Expr::BinaryExpr(BinaryExpr { op: Operator::Plus | Operator::Minus | Operator::Multiply, .. }) => {
+                !has_room(type_of(expr))
+            }
+            Expr::BinaryExpr(BinaryExpr { op, .. }) => !op.supports_propagation() && !op.is_logic_operator(),
+            Expr::Cast(cast) => match (type_of(&cast.expr), cast.field.data_type()) {
+                (from, to) if from.is_integer() && to.is_integer() => from.primitive_width() > to.primitive_width(),
+                (from, DataType::Decimal128(precision, scale)) if from.is_integer() => (*precision as i8) - scale < 19,
+                (DataType::Decimal128(digits, places), DataType::Decimal128(precision, scale)) => {
+                    places > *scale || digits as i8 - places > *precision as i8 - scale
+                }
+                (from, to) => !(from.is_numeric() && *to == DataType::Float64),
+            },
+            Expr::ScalarFunction(call) => call.func != *ONE_NAN,
+            _ => false,
+        })
+    };
+    (value.any_column_refs() || value.contains_outer()) && value.exists(is_risky).unwrap_or(true)
 }
 
 /// If a key of `ROLLUP` is constant or sorted, DataFusion believes that it stays so, though some rows make it null.

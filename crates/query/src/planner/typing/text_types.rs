@@ -6,12 +6,13 @@
 //!
 //! The invariant is that JSON never turns into text unnoticed. An expression may take JSON only if there is a rule for
 //! it here, or a signature in the lists, that also gives the type of its result. Anything else is refused. In the other
-//! direction, a quoted literal that meets JSON is checked and, for `JSONB`, put into normal form.
+//! direction, a quoted literal that meets JSON is checked and, for `JSONB`, put into normal form. Wherever values of
+//! `JSONB` are compared, sorted or grouped, their [keys](super::jsonb_keys) take their place.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::{DataType, SchemaRef};
+use datafusion::arrow::datatypes::{DataType, FieldRef, SchemaRef};
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, DFSchemaRef, DataFusionError, Result, ScalarValue};
@@ -35,6 +36,8 @@ use silt_sql::functions::lists::{Kind, LISTS};
 use silt_sql::functions::overloads::Overloads;
 use silt_sql::functions::signature::Type;
 use silt_sql::types::{TimeZone, convert};
+
+use super::jsonb_keys::{group_by_keys, is_row, keys_of_rows, use_key};
 
 /// Rows in memory that have the columns of a table, such as those that a statement has just written.
 #[derive(Debug)]
@@ -100,10 +103,19 @@ impl Resolver {
         let schema = merge_schema(&node.data.inputs());
         let names = NamePreserver::new(&node.data);
         let mut computed = Vec::new();
+        // The expressions of a node are keys to sort or join by, except for those in this range.
+        let results = match &node.data {
+            LogicalPlan::Sort(_) | LogicalPlan::Join(_) => 0..0,
+            LogicalPlan::Distinct(Distinct::On(on)) => on.on_expr.len()..on.on_expr.len() + on.select_expr.len(),
+            _ => 0..usize::MAX,
+        };
         let mut resolve_root = |root: Expr| {
             let name = names.save(&root);
-            let (root, ty) = self.expr(root, &schema)?;
-            let root = name.restore(root);
+            let (root, mut ty) = self.expr(root, &schema)?;
+            let mut root = name.restore(root);
+            if !results.contains(&computed.len()) && ty.take() == Some(ColumnType::Jsonb) && !is_row(&root, &schema) {
+                use_key(&mut root);
+            }
             computed.push(ty.map(|ty| (ty, root.qualified_name())));
             Ok(Transformed::yes(root))
         };
@@ -116,7 +128,7 @@ impl Resolver {
 
         let inputs = &self.scopes[outer_scopes..];
         let width = node.schema().fields().len();
-        let types = match &mut node {
+        let types: Vec<_> = match &mut node {
             LogicalPlan::TableScan(scan) => self.of_table(scan),
             LogicalPlan::Projection(_) => in_order(0).collect(),
             LogicalPlan::Distinct(Distinct::On(on)) => in_order(on.on_expr.len()).take(width).collect(),
@@ -137,7 +149,7 @@ impl Resolver {
                 inputs[inputs.len() - 1].1.clone()
             }
             LogicalPlan::Union(_) | LogicalPlan::RecursiveQuery(_) => {
-                (0..width).map(|index| common_column_type(&node, inputs, index)).collect::<Result<_>>()?
+                (0..width).map(|index| common_column_type(inputs, index)).collect::<Result<_>>()?
             }
             _ => {
                 let of_column = |column: Column| {
@@ -149,7 +161,11 @@ impl Resolver {
             }
         };
         self.scopes.truncate(outer_scopes);
-        Ok((node, types))
+        let is_jsonb = |(ty, field): (&TextType, &FieldRef)| {
+            *ty == Some(ColumnType::Jsonb) && !matches!(field.data_type(), DataType::Struct(_))
+        };
+        let is_jsonb = Vec::from_iter(types.iter().zip(node.schema().fields()).map(is_jsonb));
+        Ok((if is_jsonb.contains(&true) { group_by_keys(node, &is_jsonb)? } else { node }, types))
     }
 
     fn of_table(&self, scan: &TableScan) -> Vec<TextType> {
@@ -206,7 +222,12 @@ impl Resolver {
 
     fn compare_with_rows(&mut self, value: &mut Expr, ty: TextType, rows: &mut Subquery) -> Result<TextType> {
         match self.subquery(rows)? {
-            Some(ColumnType::Jsonb) => require(value, ty, ColumnType::Jsonb).map(|()| None),
+            Some(ColumnType::Jsonb) => {
+                require(value, ty, ColumnType::Jsonb)?;
+                use_key(value);
+                rows.subquery = keys_of_rows(Arc::clone(&rows.subquery))?;
+                Ok(None)
+            }
             other if is_json(other) || is_json(ty) => Err(refusal("this comparison")),
             _ => Ok(None),
         }
@@ -232,6 +253,10 @@ fn is_untyped(expr: &Expr) -> bool {
         Expr::Literal(value, _) => matches!(value, ScalarValue::Utf8(_) | ScalarValue::Null),
         _ => matches!(expr, Expr::Placeholder(_)),
     }
+}
+
+fn is_null(expr: &Expr) -> bool {
+    expr.as_literal().is_some_and(ScalarValue::is_null)
 }
 
 /// Checks that an expression is of the wanted type, or reads it as that type if it has none yet.
@@ -265,16 +290,23 @@ fn unify<'a>(values: impl Iterator<Item = (&'a mut Expr, TextType)>) -> Result<T
     Ok(Some(json))
 }
 
+/// Prepares values that are compared with each other. The type `JSON` has no comparisons.
 fn compare<'a>(values: impl Iterator<Item = (&'a mut Expr, TextType)>) -> Result<TextType> {
-    if unify(values)? == Some(ColumnType::Json) { Err(refusal("this comparison")) } else { Ok(None) }
+    let mut values: Vec<_> = values.collect();
+    match unify(values.iter_mut().map(|(value, ty)| (&mut **value, *ty)))? {
+        Some(ColumnType::Jsonb) => values.into_iter().for_each(|(value, _)| use_key(value)),
+        Some(_) => return Err(refusal("this comparison")),
+        None => {}
+    }
+    Ok(None)
 }
 
-fn common_column_type(union: &LogicalPlan, sides: &[(DFSchemaRef, Vec<TextType>)], index: usize) -> Result<TextType> {
+fn common_column_type(sides: &[(DFSchemaRef, Vec<TextType>)], index: usize) -> Result<TextType> {
     let typed = sides.iter().filter(|(schema, _)| !schema.field(index).data_type().is_null());
     let types: Vec<_> = typed.map(|(_, types)| types[index]).collect();
     match types[..] {
         [first, ..] if types.iter().all(|&ty| ty == first) => Ok(first),
-        _ if types.iter().any(|&ty| is_json(ty)) => Err(refusal(union.display())),
+        _ if types.iter().any(|&ty| is_json(ty)) => Err(refusal("UNION")),
         _ => Ok(None),
     }
 }
@@ -290,6 +322,7 @@ fn by_signature(call: &mut ScalarFunction, types: &[TextType], schema: &DFSchema
     // These four are listed for JSONB, and do the same for JSON.
     let reads_json = ["->", "->>", "#>", "#>>"].contains(&call.func.name()) && types[0] == Some(ColumnType::Json);
     let as_json = |ty: Type| as_json(if reads_json && ty == Type::Jsonb { Type::Json } else { ty });
+    let parameters_are_index = parameters.get(1) == Some(&Type::Int4);
     let mut elements = Vec::new();
     for ((argument, &ty), parameter) in call.args.iter_mut().zip(types).zip(parameters) {
         match (parameter, as_json(parameter)) {
@@ -307,7 +340,21 @@ fn by_signature(call: &mut ScalarFunction, types: &[TextType], schema: &DFSchema
             _ => return Err(refusal(call.func.name())),
         }
     }
-    let element = unify(elements.into_iter())?;
+    let element = match call.func.name() {
+        "<" | "<=" | ">" | ">=" | "@>" | "<@" | "&&" | "compare_with_any" | "array_position" | "array_positions" => {
+            compare(elements.into_iter())?
+        }
+        // `array_remove(a, NULL)` compares no two values.
+        name @ ("array_remove" | "array_replace") if is_json(types[0]) && !is_null(elements[1].0) => {
+            return Err(to_datafusion(Error::unsupported(format!("{name} can look only for NULL among JSON values"))));
+        }
+        _ => unify(elements.into_iter())?,
+    };
+    // Unlike `JSON`, a scalar of `JSONB` is its own first element.
+    if reads_json && parameters_are_index {
+        let name = if call.func.name() == "->" { "json_array_element" } else { "json_array_element_text" };
+        call.func = LISTS.overloaded(Kind::Function, name).expect("it is listed");
+    }
     Ok(match returns {
         Type::Array | Type::Element => element,
         _ => as_json(returns),
@@ -366,7 +413,28 @@ fn over_json(expr: &mut Expr, types: &[TextType], schema: &DFSchema) -> Result<T
             Ok(None)
         }
         Expr::ScalarFunction(call) => match call.func.name() {
-            "coalesce" | "nullif" | "make_array" => unify(call.args.iter_mut().zip(each)),
+            "nullif" if types.contains(&Some(ColumnType::Jsonb)) => {
+                let ty = unify(call.args.iter_mut().zip(each))?;
+                *expr = listed_call("jsonb_nullif", std::mem::take(&mut call.args));
+                Ok(ty)
+            }
+            "array_sort" if types[0] == Some(ColumnType::Jsonb) => {
+                let defaults = ["ASC", "NULLS FIRST", "ALL"].into_iter().skip(call.args.len() - 1).map(lit);
+                *expr = listed_call("jsonb_sort", std::mem::take(&mut call.args).into_iter().chain(defaults).collect());
+                Ok(types[0])
+            }
+            "named_cast"
+                if let [Expr::ScalarFunction(sort), marker] = &mut call.args[..]
+                    && sort.name() == "jsonb_sort"
+                    && *marker == lit("DISTINCT") =>
+            {
+                sort.args[3] = marker.clone();
+                Ok(types[0])
+            }
+            // The only rows with named fields that hold JSON are those of `json_each` and its like.
+            "named_struct" => Ok(types[types.len() - 1]),
+            "get_field" => Ok(types[0].filter(|_| call.args[1] == lit("value"))),
+            "coalesce" | "make_array" => unify(call.args.iter_mut().zip(each)),
             "pg_typeof" => {
                 let is_array = call.args[0].get_type(schema)?.is_nested();
                 let name = if types[0] == Some(ColumnType::Json) { "json" } else { "jsonb" };
@@ -375,17 +443,34 @@ fn over_json(expr: &mut Expr, types: &[TextType], schema: &DFSchema) -> Result<T
             }
             "numeric" if types[0] == Some(ColumnType::Jsonb) => Ok(None),
             "named_cast" | "typed_case" | "rectangular" | "array_sort" => Ok(types[0]),
-            "record" => Ok(None),
+            "record" | "ordinals" => Ok(None),
             name => Err(refusal(name)),
         },
-        Expr::AggregateFunction(call) => by_name(call.func.name()),
-        Expr::WindowFunction(call) => match call.fun.name() {
-            "lag" | "lead" => unify(call.params.args.iter_mut().zip(each).step_by(2)),
-            _ if call.params.args.is_empty() => Ok(None),
-            name => by_name(name),
-        },
-        other => Err(refusal(other.variant_name())),
+        Expr::AggregateFunction(call) => {
+            let params = &mut call.params;
+            let keys = params.order_by.iter_mut().map(|key| &mut key.expr);
+            use_keys(keys, &types[params.args.len() + usize::from(params.filter.is_some())..]);
+            if params.distinct && call.func.name() == "count" {
+                use_keys(params.args.iter_mut(), types);
+            }
+            by_name(call.func.name())
+        }
+        Expr::WindowFunction(call) => {
+            let params = &mut call.params;
+            let keys = params.partition_by.iter_mut().chain(params.order_by.iter_mut().map(|key| &mut key.expr));
+            use_keys(keys, &types[params.args.len()..]);
+            match call.fun.name() {
+                "lag" | "lead" => unify(params.args.iter_mut().zip(each).step_by(2)),
+                _ if params.args.is_empty() => Ok(None),
+                name => by_name(name),
+            }
+        }
+        _ => Err(refusal("this operator")),
     }
+}
+
+fn use_keys<'a>(values: impl Iterator<Item = &'a mut Expr>, types: &[TextType]) {
+    values.zip(types).filter(|(_, ty)| **ty == Some(ColumnType::Jsonb)).for_each(|(value, _)| use_key(value));
 }
 
 fn listed_call(name: &str, arguments: Vec<Expr>) -> Expr {

@@ -1,5 +1,5 @@
-//! Subqueries in shapes that DataFusion cannot run, recast as the one that it runs best: an aggregate, matched to the
-//! outer row by equalities on plain columns.
+//! Recasts the simple subqueries, which are left to DataFusion, as the shape that it runs best: an aggregate that is
+//! matched to the outer row by equalities on plain columns. `decorrelation/simple.rs` says which those are.
 //!
 //! | written | becomes |
 //! |---|---|
@@ -28,28 +28,21 @@ use silt_sql::functions::limits::ONLY_ROW;
 
 const ITEM: &str = "__item";
 
+/// Who turns the subqueries of a query into joins.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Unnester {
+    DataFusion,
+    Silt,
+}
+
 /// `schema` is what `expr` reads. In a filter, DataFusion has better plans for `EXISTS` and `IN` than these.
 pub(crate) fn recast(expr: Expr, schema: &DFSchema, is_in_filter: bool) -> Result<Expr> {
     let negate = |negated, expr| if negated { not(expr) } else { expr };
     match by_length(expr, schema)? {
         Expr::ScalarSubquery(query) if !query.outer_ref_columns.is_empty() => scalar(query),
-        Expr::SetComparison(comparison) if is_total(&comparison.subquery)? => {
-            Ok(binary_expr(*comparison.expr, comparison.op, scalar(comparison.subquery)?))
-        }
         Expr::SetComparison(mut comparison) => {
             comparison.subquery.subquery = Arc::new(renamed(&comparison.subquery)?.build()?);
             Ok(Expr::SetComparison(comparison))
-        }
-        // DataFusion would ignore it.
-        Expr::Exists(Exists { subquery, .. })
-            if !subquery.outer_ref_columns.is_empty()
-                && matches!(&*subquery.subquery, LogicalPlan::Limit(limit) if limit.skip.is_some()) =>
-        {
-            not_impl_err!("OFFSET is not supported in a correlated EXISTS")
-        }
-        Expr::Exists(Exists { subquery, negated }) if is_total(&subquery)? => Ok(lit(!negated)),
-        Expr::InSubquery(InSubquery { expr, subquery, negated }) if is_total(&subquery)? => {
-            Ok(negate(negated, (*expr).eq(scalar(subquery)?)))
         }
         Expr::Exists(Exists { subquery, negated }) if !is_in_filter => {
             let rows = match &*subquery.subquery {
@@ -63,8 +56,8 @@ pub(crate) fn recast(expr: Expr, schema: &DFSchema, is_in_filter: bool) -> Resul
     }
 }
 
-/// Intervals compare by their whole lengths.
-fn by_length(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
+/// Makes `IN` and `ANY` compare intervals by their whole lengths.
+pub(crate) fn by_length(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     if let Expr::InSubquery(InSubquery { expr: needle, subquery, .. })
     | Expr::SetComparison(SetComparison { expr: needle, subquery, .. }) = &mut expr
         && matches!(needle.get_type(schema), Ok(DataType::Interval(_) | DataType::Duration(_)))
@@ -80,20 +73,6 @@ fn by_length(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         **needle = length(std::mem::take(needle));
     }
     Ok(expr)
-}
-
-/// Whether it is a correlated aggregate with no groups. That has a row even if nothing matches, which a join forgets.
-fn is_total(query: &Subquery) -> Result<bool> {
-    let is_total = |plan: &LogicalPlan| matches!(plan, LogicalPlan::Aggregate(totals) if totals.group_expr.is_empty());
-    match &*query.subquery {
-        LogicalPlan::Projection(projection) if !query.outer_ref_columns.is_empty() => match &*projection.input {
-            LogicalPlan::Filter(having) if is_total(&having.input) => {
-                not_impl_err!("HAVING without GROUP BY is not supported in a correlated EXISTS or IN")
-            }
-            input => Ok(is_total(input)),
-        },
-        _ => Ok(false),
-    }
 }
 
 /// In a filter DataFusion takes an `IN` that is null for one that is false. That is harmless under `AND` and `OR`,
@@ -144,6 +123,7 @@ fn may_be_null(within: &InSubquery, schema: &DFSchema) -> Result<bool> {
     Ok(has_null_items || within.expr.nullable(schema)?)
 }
 
+/// Recasts a correlated scalar subquery as in the table above.
 fn scalar(query: Subquery) -> Result<Expr> {
     let first_column = |plan: &LogicalPlan| Expr::Column(plan.schema().qualified_field(0).into());
     match &*query.subquery {
@@ -173,13 +153,6 @@ fn scalar(query: Subquery) -> Result<Expr> {
                 let totals = rows.aggregate(Vec::<Expr>::new(), totals.aggr_expr.clone())?;
                 let subquery = Arc::new(totals.project(projection.expr.clone())?.build()?);
                 return Ok(Expr::ScalarSubquery(Subquery { subquery, ..query }));
-            }
-            // DataFusion would lose the row that it has when nothing matches.
-            LogicalPlan::Filter(having)
-                if matches!(&*having.input, LogicalPlan::Aggregate(totals) if totals.group_expr.is_empty())
-                    && !projection.expr[0].any_column_refs() =>
-            {
-                return not_impl_err!("a correlated subquery with HAVING but no GROUP BY must return an aggregate");
             }
             rows if rows.max_rows().is_none_or(|rows| rows > 1) => {
                 let value = aggregate(rows.clone(), max(projection.expr[0].clone().unalias()), &query)?;
@@ -230,12 +203,8 @@ pub(crate) fn check_outer_types(plan: &LogicalPlan) -> Result<()> {
         }
         Ok(TreeNodeRecursion::Continue)
     };
-    let checked = plan.apply_with_subqueries(|node| {
-        if let LogicalPlan::Join(lateral) = node {
-            check(&lateral.right, lateral.left.schema())?;
-        }
-        node.apply_subqueries(|subquery| check(subquery, &merge_schema(&node.inputs())))
-    });
+    let checked = plan
+        .apply_with_subqueries(|node| node.apply_subqueries(|subquery| check(subquery, &merge_schema(&node.inputs()))));
     checked.map(drop)
 }
 

@@ -6,7 +6,7 @@
 //! | workaround | tests |
 //! |---|---|
 //! | [`case_types`], [`ignored`] | `structure.slt` |
-//! | [`correlated`], [`correlated_casts`], [`pull_up`] | `subqueries.slt` |
+//! | [`correlated`], [`correlated_casts`] | `subqueries.slt` |
 //! | [`distinct_texts`] | `tests/cluster/memory_limit.rs` |
 //! | [`frames`] | `windows.slt` |
 //! | [`grouping`] | `grouping.slt` |
@@ -26,6 +26,5 @@ pub(crate) mod optimiser;
 pub(crate) mod options;
 pub(crate) mod ordering;
 pub(crate) mod physical;
-pub(crate) mod pull_up;
 pub(crate) mod structure;
 pub(crate) mod using;

@@ -1,8 +1,7 @@
 //! Orders that DataFusion would forget, or take from how a value is stored.
 //!
 //! `array_agg(a) FROM (SELECT a … ORDER BY b)` becomes `array_agg(a ORDER BY b)`, and likewise `row_number() OVER ()`.
-//! Intervals are ordered by their whole
-//! length, not field by field, and -0 is the same as 0.
+//! Intervals are ordered by their whole length, not field by field, and -0 is the same as 0.
 //!
 //! The tests of sorts in subqueries, of intervals and of the two zeros in `random_finds.slt` show when this can go.
 
@@ -39,7 +38,7 @@ pub(crate) fn keep_sort_below_offset(node: LogicalPlan) -> Result<LogicalPlan> {
 }
 
 /// The order of a call, if it has none and its result depends on the order of its input.
-fn missing_order(expr: &mut Expr) -> Option<&mut Vec<SortExpr>> {
+pub(crate) fn missing_order(expr: &mut Expr) -> Option<&mut Vec<SortExpr>> {
     const BY_POSITION: [&str; 7] = ["row_number", "ntile", "lag", "lead", "first_value", "last_value", "nth_value"];
     let collects = |name| ["array_agg", "string_agg"].contains(&name);
     let (minds, order) = match expr {

@@ -2,6 +2,7 @@
 //! test of each, which shows when it can go.
 
 use datafusion::arrow::datatypes::{DataType, FieldRef};
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, NullEquality, Result, TableReference, not_impl_err};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::type_coercion::binary::type_union_coercion;
@@ -13,14 +14,12 @@ use itertools::Itertools;
 use silt_sql::functions::arithmetic::{QUOTIENT_SCALE, exact_scale};
 use silt_sql::functions::records::{RECORD_IS_NOT_NULL, RECORD_IS_NULL};
 
-use super::pull_up;
-
 /// Refuses a node that DataFusion would answer wrongly.
 pub(crate) fn check(node: &LogicalPlan) -> Result<()> {
     match node {
         LogicalPlan::RecursiveQuery(query) => check_recursive_types(&query.recursive_term),
         LogicalPlan::Sort(sort) => check_row_keys(&sort.expr, sort.input.schema()),
-        other => pull_up::check(other),
+        _ => Ok(()),
     }
 }
 
@@ -112,6 +111,16 @@ fn values_as_floats(values: &Values) -> Result<Option<LogicalPlan>> {
     LogicalPlanBuilder::values(rows)?.build().map(Some)
 }
 
+fn takes_only_outer_columns(call: &Expr, schema: &DFSchema) -> bool {
+    let mut references = Vec::new();
+    let _ = call.apply(|expr| {
+        references.extend(if let Expr::ScalarSubquery(query) = expr { &query.outer_ref_columns[..] } else { &[] });
+        Ok(TreeNodeRecursion::Continue)
+    });
+    let is_own = |reference: &&Expr| matches!(reference, Expr::OuterReferenceColumn(_, it) if schema.has_column(it));
+    (call.contains_outer() || !references.is_empty()) && !call.any_column_refs() && !references.iter().any(is_own)
+}
+
 /// Respells the tests for null and for truth, and refuses the operators and calls that DataFusion would misread.
 pub(crate) fn repair(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     use Operator::{Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq};
@@ -148,7 +157,7 @@ pub(crate) fn repair(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             not_impl_err!("DISTINCT is not supported for bit_xor")
         }
         // Such an aggregate belongs to the outer query, and DataFusion would compute it in the inner one.
-        Expr::AggregateFunction(_) if expr.contains_outer() && !expr.any_column_refs() => {
+        Expr::AggregateFunction(_) if takes_only_outer_columns(&expr, schema) => {
             not_impl_err!("an aggregate in a subquery cannot take only columns of the outer query")
         }
         Expr::WindowFunction(call) if call.params.distinct && !["count", "sum", "avg"].contains(&call.fun.name()) => {

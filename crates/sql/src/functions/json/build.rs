@@ -34,9 +34,31 @@ pub fn to_json(call: &Call) -> Result<ArrayRef> {
     Ok(Arc::new(encode(&call.array(0)?, ",", &call.zone()?)?))
 }
 
-/// The result of `json_agg`, from that of `array_agg`.
-pub(crate) fn from_collected(call: &Call) -> Result<ArrayRef> {
-    Ok(Arc::new(encode(&call.array(0)?, ", ", &call.zone()?)?))
+/// The result of `json_agg`, from that of `array_agg`. PostgreSQL begins a new line for each row or array.
+pub(crate) fn from_collected(call: &Call, are_rows: bool) -> Result<ArrayRef> {
+    let arrays = call.array(0)?;
+    let are_arrays = arrays.as_list_opt::<i32>().is_some_and(|arrays| arrays.value_type().is_nested());
+    let json = encode(&arrays, if are_rows || are_arrays { ", \n " } else { ", " }, &call.zone()?)?;
+    // It does not begin one for a null. No other line of this text can begin with that word after a comma and a space.
+    let joined = json.iter().map(|json| json.map(|json| json.replace(", \n null", ", null")));
+    Ok(if are_rows || are_arrays { Arc::new(joined.collect::<StringViewArray>()) } else { Arc::new(json) })
+}
+
+/// `row_to_json`, whose argument the planner has made JSON already.
+pub(crate) fn row_to_json(call: &Call) -> Result<ArrayRef> {
+    if !matches!(*call.borrowed_array(0)?.data_type(), EMBEDDED | DataType::Struct(_)) {
+        return Err(Error::invalid(SqlState::UNDEFINED_FUNCTION, "row_to_json takes a row"));
+    }
+    to_json(call)
+}
+
+/// `json_of_row(name, value, …)`: the JSON of a row that has these fields.
+pub(crate) fn row(call: &Call) -> Result<ArrayRef> {
+    let columns = encoded_arguments(call)?;
+    call.map_rows(&[], |row| {
+        let member = |(name, value)| format!("{}:{}", or_null(name, row), or_null(value, row));
+        Ok(format!("{{{}}}", columns.iter().tuples().map(member).format(",")))
+    })
 }
 
 pub fn array(call: &Call) -> Result<ArrayRef> {
@@ -80,9 +102,6 @@ fn encode(values: &ArrayRef, separator: &str, zone: &TimeZone) -> Result<StringV
     let each =
         |spell: &dyn Fn(&str) -> String| Ok(output_text(values, zone)?.iter().map(|text| text.map(spell)).collect());
     if let Some(arrays) = values.as_list_opt::<i32>() {
-        if arrays.value_type().is_nested() && separator != "," {
-            return Err(Error::unsupported("json_agg of arrays or rows is not supported; use jsonb_agg"));
-        }
         let elements = encode(arrays.values(), ",", zone)?;
         let array = |(row, bounds): (usize, &[i32])| {
             let elements = (bounds[0]..bounds[1]).map(|index| or_null(&elements, index as usize));
@@ -91,7 +110,9 @@ fn encode(values: &ArrayRef, separator: &str, zone: &TimeZone) -> Result<StringV
         return Ok(arrays.value_offsets().windows(2).enumerate().map(array).collect());
     }
     match PgType::of(values.data_type()).as_column() {
-        _ if values.data_type().is_nested() => Err(Error::unsupported("a row cannot be converted to JSON")),
+        _ if values.data_type().is_nested() => {
+            Err(Error::unsupported("a row can be converted to JSON only in the query that makes it"))
+        }
         _ if matches!(*values.data_type(), EMBEDDED | DataType::Boolean) => {
             Ok(cast(values, &DataType::Utf8View, zone)?.as_string_view().clone())
         }

@@ -18,7 +18,7 @@ pub(super) enum Level<'a> {
     Scalar(&'a str),
 }
 
-fn unreadable(error: serde_json::Error) -> Error {
+pub(super) fn unreadable(error: serde_json::Error) -> Error {
     Error::invalid(SqlState::INVALID_TEXT, format!("invalid JSON: {error}"))
 }
 

@@ -5,11 +5,16 @@
 
 pub mod build;
 mod document;
+pub(super) mod members;
+pub mod order;
 
+use datafusion::arrow::array::{ArrayRef, AsArray};
+use datafusion::arrow::datatypes::DataType;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
 use self::document::{Level, as_text, place, string};
+use super::Call;
 use super::rowwise::{Row, TextArray};
 use super::text::{int, invalid_argument};
 
@@ -20,6 +25,27 @@ pub(super) fn member<'a>(json: &'a str, name: &str) -> Result<Option<&'a str>> {
 pub(super) fn element(json: &str, index: i32) -> Result<Option<&str>> {
     let Level::Array(elements) = Level::read(json)? else { return Ok(None) };
     Ok(place(index, elements.len()).map(|place| elements[place]))
+}
+
+/// As [`element`], for `JSONB`, in which a scalar is its own first element.
+pub(super) fn jsonb_element(json: &str, index: i32) -> Result<Option<&str>> {
+    if json.starts_with(['[', '{']) { element(json, index) } else { Ok(matches!(index, 0 | -1).then_some(json)) }
+}
+
+/// `value[step]…`, in which each step is a name or an index.
+pub(super) fn subscript(call: &Call) -> Result<ArrayRef> {
+    let mut arrays = vec![call.array(0)?];
+    for argument in 1..call.argument_count() {
+        let ty = call.borrowed_array(argument)?.data_type();
+        if !(ty.is_integer() || ty.is_string() || ty.is_null()) {
+            return Err(Error::invalid(SqlState::DATATYPE_MISMATCH, "a subscript of JSONB must be an integer or text"));
+        }
+        arrays.push(call.array_as(argument, &DataType::Utf8View)?);
+    }
+    call.map_rows(&Vec::from_iter(&arrays), |row| {
+        let mut texts = arrays.iter().map(|texts| texts.as_string_view().value(row));
+        at_path(texts.next().unwrap_or_default(), texts.map(Some).collect())
+    })
 }
 
 pub(super) fn at_path<'a>(json: &'a str, path: TextArray) -> Result<Option<&'a str>> {
@@ -75,15 +101,6 @@ pub(super) fn elements(json: &str) -> Result<TextArray<'_>> {
 
 pub(super) fn elements_as_text(json: &str) -> Result<Vec<Option<String>>> {
     elements_of(json)?.into_iter().map(as_text).collect()
-}
-
-pub(super) fn keys(json: &str) -> Result<Vec<Option<String>>> {
-    let Level::Object(members) = Level::read(json)? else {
-        return Err(invalid_argument(format!("a JSON {} has no keys", type_name(json)?)));
-    };
-    let mut names: Vec<_> = members.into_keys().collect();
-    names.sort_by_key(String::len);
-    Ok(names.into_iter().map(Some).collect())
 }
 
 /// Two objects are merged. Anything else is joined as arrays, in which what is not an array is one element.

@@ -9,6 +9,7 @@ use itertools::Itertools;
 
 use super::List;
 use crate::functions::arrays::{self, by_dimensions, by_length};
+use crate::functions::json;
 use crate::functions::overloads::{Argument, Returns};
 use crate::functions::rowwise::TEXT_ARRAY;
 use crate::functions::signature::Type::*;
@@ -51,11 +52,11 @@ fn operators(list: &mut List) {
         .kernel(&[Text, TextArray], TEXT_ARRAY, arrays::prepend);
 
     // `planner/dialect/containers.rs` respells syntax as these.
-    list.internal("array_subscript").kernel(
-        &[Array, Int4, More],
-        Returns::computed(Element, innermost),
-        arrays::element,
-    );
+    list.internal("array_subscript")
+        .kernel(&[Array, Int4, More], Returns::computed(Element, innermost), arrays::element)
+        .kernel(&[Jsonb, Any, More], Jsonb, json::subscript);
+    list.internal("or_empty_array").kernel(&[Array], Array, arrays::or_empty);
+    list.internal("ordinals").scalars([Arc::clone(&arrays::ORDINALS)]);
     list.internal("array_part").kernel(&[Array, Int4, Int4], Array, arrays::slice);
     let flat = Returns::computed(Array, |arguments| DataType::new_list(innermost(arguments), true));
     list.internal("array_flatten").kernel(&[Array], flat, arrays::flatten);
@@ -78,7 +79,7 @@ fn innermost(arguments: &[Argument<'_>]) -> DataType {
 }
 
 fn functions(list: &mut List) {
-    list.postgres("array unnest").planned();
+    list.postgres("array unnest _pg_expandarray").planned();
     list.postgres("array_append").kernel(&[Array, Element], Array, arrays::append);
     list.postgres("array_prepend").kernel(&[Element, Array], Array, arrays::prepend);
     list.postgres("array_cat").kernel(&[Array, Array], Array, arrays::concatenate);
@@ -87,6 +88,8 @@ fn functions(list: &mut List) {
     list.postgres("array_position").kernels(&[Array, Element], &[Int4], Int4, arrays::position);
     let subscripts = Returns::computed(Int4, |_| DataType::new_list(DataType::Int32, true));
     list.postgres("array_positions").kernel(&[Array, Element], subscripts, arrays::positions);
+    list.postgres("generate_subscripts").kernels(&[Array, Int4], &[Bool], subscripts, arrays::subscripts);
+    list.internal("element_numbers").kernel(&[Array], subscripts, arrays::element_numbers);
     list.postgres("array_to_string").kernels(&[Array, Text], &[Text], Text, arrays::join);
 
     list.postgres("array_length array_upper").kernel(&[Array, Int4], Int4, |call| by_length(call, |length| length));

@@ -1,11 +1,13 @@
 //! `JSON` and `JSONB`. A signature here also tells `planner/typing/text_types.rs` which arguments and results are JSON.
 
+use std::sync::Arc;
+
 use datafusion::arrow::array::ArrayRef;
 use silt_core::Result;
 
 use super::List;
 use crate::functions::Call;
-use crate::functions::json::{self, PathEdit, build, text_of};
+use crate::functions::json::{self, PathEdit, build, members, order, text_of};
 use crate::functions::overloads::Returns;
 use crate::functions::rowwise::{TEXT_ARRAY, text_array_type};
 use crate::functions::signature::Type::*;
@@ -18,7 +20,12 @@ pub(super) fn list(list: &mut List) {
     list.casts(&[Json, Jsonb], &[Text]);
     list.internal("json jsonb");
     list.internal("jsonb_of_type").kernel(&[Text, Text], Text, |call| call.map2(json::require_type));
+    list.internal("jsonb_key").scalars([Arc::clone(&order::JSONB_KEY)]);
+    list.internal("jsonb_sort").kernel(&[Array, Text, Text, Text], Array, order::sort);
+    list.internal("jsonb_nullif")
+        .kernel(&[Jsonb, Jsonb], Jsonb, |call| call.map_arguments_if_first(order::null_if_equal));
     reading(list);
+    rows(list);
     changing(list);
     building(list);
 }
@@ -27,21 +34,28 @@ fn reading(list: &mut List) {
     list.operator("->").kernel(&[Jsonb, Text], Jsonb, |call| call.map2(json::member)).kernel(
         &[Jsonb, Int4],
         Jsonb,
-        |call| call.map2(json::element),
+        |call| call.map2(json::jsonb_element),
     );
     list.operator("->>")
         .kernel(&[Jsonb, Text], Text, |call| call.map2(|object, name| text_of(json::member(object, name)?)))
-        .kernel(&[Jsonb, Int4], Text, |call| call.map2(|array, index| text_of(json::element(array, index)?)));
+        .kernel(&[Jsonb, Int4], Text, |call| call.map2(|array, index| text_of(json::jsonb_element(array, index)?)));
+    list.postgres("json_array_element").kernel(&[Json, Int4], Json, |call| call.map2(json::element));
+    list.postgres("json_array_element_text")
+        .kernel(&[Json, Int4], Text, |call| call.map2(|array, index| text_of(json::element(array, index)?)));
     list.operator("#>").kernel(&[Jsonb, TextArray], Jsonb, |call| call.map2(json::at_path));
     list.operator("#>>")
         .kernel(&[Jsonb, TextArray], Text, |call| call.map2(|value, path| text_of(json::at_path(value, path)?)));
-    list.operator("@>").kernel(&[Jsonb, Jsonb], Bool, |call| call.map2(json::contains));
-    list.operator("<@").kernel(&[Jsonb, Jsonb], Bool, |call| call.map2(|inner, outer| json::contains(outer, inner)));
-    list.operator("?").kernel(&[Jsonb, Text], Bool, |call| call.map2(json::has_key));
-    list.operator("?&")
-        .kernel(&[Jsonb, TextArray], Bool, |call| call.map2(|value, keys| json::has_keys(value, keys, true)));
-    list.operator("?|")
-        .kernel(&[Jsonb, TextArray], Bool, |call| call.map2(|value, keys| json::has_keys(value, keys, false)));
+    let tests: [(_, _, _, JsonKernel); 5] = [
+        ("@>", "jsonb_contains", Jsonb, |call| call.map2(json::contains)),
+        ("<@", "jsonb_contained", Jsonb, |call| call.map2(|inner, outer| json::contains(outer, inner))),
+        ("?", "jsonb_exists", Text, |call| call.map2(json::has_key)),
+        ("?&", "jsonb_exists_all", TextArray, |call| call.map2(|value, keys| json::has_keys(value, keys, true))),
+        ("?|", "jsonb_exists_any", TextArray, |call| call.map2(|value, keys| json::has_keys(value, keys, false))),
+    ];
+    for (operator, function, operand, body) in tests {
+        list.postgres(function).kernel(&[Jsonb, operand], Bool, body);
+        list.operator_for(operator, function);
+    }
 
     // Each function is listed twice, and the first name takes `JSON`.
     let mut both = |names: [&'static str; 2], more: &[_], returns: fn(_) -> Returns, body: JsonKernel| {
@@ -72,18 +86,35 @@ fn reading(list: &mut List) {
         |_| TEXT_ARRAY,
         |call| call.map1(json::elements_as_text),
     );
-    list.postgres("jsonb_object_keys").kernel(&[Jsonb], TEXT_ARRAY, |call| call.map1(json::keys));
+    both(["json_object_keys", "jsonb_object_keys"], &[], |_| TEXT_ARRAY, |call| call.map1(members::names));
+    list.postgres("jsonb_pretty").kernel(&[Jsonb], Text, |call| call.map1(|json| members::pretty(json, 0)));
+}
+
+/// `planner/dialect/set_returning.rs` respells the functions that return rows as the internal ones here.
+fn rows(list: &mut List) {
+    list.postgres("json_each json_each_text jsonb_each jsonb_each_text").planned();
+    list.postgres("json_to_record json_to_recordset jsonb_to_record jsonb_to_recordset").planned();
+    for (ty, values, texts, object) in [
+        (Json, "json_values", "json_values_text", "json_require_object"),
+        (Jsonb, "jsonb_values", "jsonb_values_text", "jsonb_require_object"),
+    ] {
+        list.internal(values).kernel(&[ty], Returns::computed(ty, text_array_type), |call| call.map1(members::values));
+        list.internal(texts).kernel(&[ty], TEXT_ARRAY, |call| call.map1(members::values_as_text));
+        list.internal(object).kernel(&[ty], ty, |call| call.map1(members::require_object));
+    }
 }
 
 fn changing(list: &mut List) {
     list.postgres("jsonb_concat").kernel(&[Jsonb, Jsonb], Jsonb, |call| call.map2(json::concatenate));
-    list.operator("-")
+    list.postgres("jsonb_delete")
         .kernel(&[Jsonb, Text], Jsonb, |call| call.map2(|value, key| json::without_keys(value, vec![Some(key)])))
         .kernel(&[Jsonb, TextArray], Jsonb, |call| call.map2(json::without_keys))
         .kernel(&[Jsonb, Int4], Jsonb, |call| call.map2(json::without_element));
-    list.operator("#-").kernel(&[Jsonb, TextArray], Jsonb, |call| {
+    list.operator_for("-", "jsonb_delete");
+    list.postgres("jsonb_delete_path").kernel(&[Jsonb, TextArray], Jsonb, |call| {
         call.map_arguments(|row| json::edit(row.text(0), &row.text_array(1), PathEdit::Delete))
     });
+    list.operator_for("#-", "jsonb_delete_path");
     list.postgres("jsonb_set").kernels(&[Jsonb, TextArray, Jsonb], &[Bool], Jsonb, |call| {
         call.map_arguments(|row| {
             let edit = PathEdit::Set { value: row.text(2), creates: row.optional_bool(3).unwrap_or(true) };
@@ -96,6 +127,7 @@ fn changing(list: &mut List) {
             json::edit(row.text(0), &row.text_array(1), edit)
         })
     });
+    list.postgres("json_strip_nulls").kernel(&[Json], Json, |call| call.map1(|json| members::without_nulls(json, 0)));
     list.postgres("jsonb_strip_nulls").kernel(&[Jsonb], Jsonb, |call| call.map1(json::without_nulls));
 }
 
@@ -111,6 +143,19 @@ fn building(list: &mut List) {
         list.postgres(of_json).kernel(&[], Json, body).kernel(&[Any, More], Json, body);
         list.postgres(of_jsonb).kernel(&[], Jsonb, normalised).kernel(&[Any, More], Jsonb, normalised);
     }
-    list.postgres("json_agg jsonb_agg").planned();
-    list.internal("json_from_collected").kernel(&[Any], Json, build::from_collected);
+    list.postgres("row_to_json").kernel(&[Any], Json, build::row_to_json);
+    list.postgres("array_to_json").kernel(&[Any], Json, build::to_json);
+    list.internal("json_of_row").kernel(&[Any, More], Json, build::row);
+    list.postgres("json_object").kernel(&[TextArray], Json, |call| call.map1(members::object_of_pairs)).kernel(
+        &[TextArray, TextArray],
+        Json,
+        |call| call.map2(members::object_of),
+    );
+    list.postgres("jsonb_object")
+        .kernel(&[TextArray], Jsonb, |call| build::as_jsonb(call.map1(members::object_of_pairs)))
+        .kernel(&[TextArray, TextArray], Jsonb, |call| build::as_jsonb(call.map2(members::object_of)));
+    list.postgres("json_agg jsonb_agg json_object_agg jsonb_object_agg").planned();
+    list.internal("json_from_collected").kernel(&[Any], Json, |call| build::from_collected(call, false));
+    list.internal("json_from_collected_rows").kernel(&[Any], Json, |call| build::from_collected(call, true));
+    list.internal("json_from_members").kernel(&[TextArray], Json, |call| call.map1(members::merged));
 }

@@ -71,7 +71,7 @@ fn cutting(list: &mut List) {
         .kernel(&[Text, Text], Text, |call| call.map_arguments(regex::substring))
         .kernel(&[Text, Text, Text], Text, |call| call.map_arguments(regex::similar_substring));
     list.postgres("left").delegate(&[Text, Int4], Text, unicode::left());
-    list.postgres("right").delegate(&[Text, Int4], Text, unicode::right());
+    list.postgres("right").kernel(&[Text, Int4], Text, |call| call.map2(text::right));
     list.postgres("split_part").kernel(&[Text, Text, Int4], Text, |call| call.map3(text::split_part));
     list.postgres("string_to_array string_to_table").kernels(&[Text, Text], &[Text], TEXT_ARRAY, text::string_to_array);
 

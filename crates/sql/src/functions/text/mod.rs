@@ -97,6 +97,18 @@ pub(super) fn trim_end<'a>(bytes: &'a [u8], unwanted: &[u8]) -> &'a [u8] {
     &bytes[..bytes.len() - bytes.iter().rev().take_while(|byte| unwanted.contains(byte)).count()]
 }
 
+/// The last `count` characters, or all but the first `-count`. PostgreSQL skips none for the least count, which it cannot
+/// negate.
+pub(super) fn right(text: &str, count: i32) -> Result<&str> {
+    let start = match count {
+        i32::MIN => Some(0),
+        _ if count < 0 => text.char_indices().nth(count.unsigned_abs() as usize).map(|(at, _)| at),
+        0 => None,
+        _ => Some(text.char_indices().nth_back(count as usize - 1).map_or(0, |(at, _)| at)),
+    };
+    Ok(start.map_or("", |start| &text[start..]))
+}
+
 pub(super) fn split_part<'a>(text: &'a str, separator: &str, field: i32) -> Result<&'a str> {
     let part = match field {
         0 => return Err(invalid_argument("field position must not be zero")),

@@ -1,0 +1,242 @@
+//! The domain of a subquery: the outer values for which it is computed.
+//!
+//! The outer rows are read twice, once for the domain and once to be joined to the results. The invariant is that the
+//! domain has every value that the second reading finds. So rows that might differ from one reading to the next, as
+//! those below a `LIMIT` may, are computed once and kept in memory.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::{DataType, Field};
+use datafusion::common::{Column, DFSchema, NullEquality, Result, UnnestOptions, not_impl_err};
+use datafusion::datasource::cte_worktable::CteWorkTable;
+use datafusion::datasource::source_as_provider;
+use datafusion::execution::{FunctionRegistry, SessionState};
+use datafusion::functions::core::expr_fn::{get_field, r#struct};
+use datafusion::logical_expr::utils::conjunction;
+use datafusion::logical_expr::{
+    Distinct, Expr, ExprSchemable, Filter, Join, JoinConstraint, JoinType, LogicalPlan, LogicalPlanBuilder, Operator,
+    Projection, binary_expr, cast, lit,
+};
+use silt_core::Error;
+use silt_core::error::SqlState;
+use silt_sql::error::to_datafusion;
+
+use super::references::{each_subexpression, free_references, scalar_subquery};
+
+/// Makes names for the columns that this pass adds. No two are alike, so no query can hide one with its own.
+#[derive(Default)]
+pub(super) struct FreshNames(Cell<usize>);
+
+impl FreshNames {
+    pub fn fresh(&self, purpose: &str) -> String {
+        self.0.update(|count| count + 1);
+        format!("__{purpose} {}", self.0.get())
+    }
+}
+
+pub(super) struct Domain {
+    pub rows: LogicalPlan,
+    /// For each outer column that the subquery refers to, the same value as a reference to the domain.
+    pub renamed: BTreeMap<Column, Expr>,
+    /// Whether each outer row is a row of the domain. If not, outer rows with equal values share one.
+    pub has_all_rows: bool,
+    /// What each of its columns is in the outer row.
+    sources: Vec<Expr>,
+}
+
+impl Domain {
+    /// The distinct values of the outer rows for which `guard` is true. It may replace `outer` with a copy in memory.
+    pub fn of_distinct_values(
+        outer: &mut LogicalPlan,
+        subquery: &LogicalPlan,
+        guard: Option<&Expr>,
+        names: &FreshNames,
+        state: &SessionState,
+    ) -> Result<Self> {
+        let OuterColumns { sources, aliases, renamed } = bind(outer.schema(), subquery, true, names)?;
+        let needed = Vec::from_iter(sources.iter().chain(guard).flat_map(Expr::column_refs));
+        if reads_work_table(origin(outer, &needed)) {
+            return not_impl_err!("this subquery cannot refer to the rows of the recursive query that it is in");
+        }
+        if !is_repeatable(origin(outer, &needed)) {
+            *outer = in_memory(outer.clone(), names, state)?;
+        }
+        let mut rows = LogicalPlanBuilder::from(origin(outer, &needed).clone());
+        if let Some(guard) = guard {
+            rows = rows.filter(guard.clone())?;
+        }
+        let values = sources.iter().zip(&aliases).map(|(source, name)| source.clone().alias(name));
+        let rows = LogicalPlanBuilder::from(projected(rows.build()?, values)?).distinct()?.build()?;
+        Ok(Self { rows, renamed, has_all_rows: false, sources })
+    }
+
+    /// The outer rows themselves, under new names. It also returns the expressions that restore the old names.
+    pub fn of_all_rows(outer: LogicalPlan, subquery: &LogicalPlan, names: &FreshNames) -> Result<(Self, Vec<Expr>)> {
+        let OuterColumns { mut sources, mut aliases, renamed } = bind(outer.schema(), subquery, false, names)?;
+        let mut restored = Vec::new();
+        for own in outer.schema().columns() {
+            let name = names.fresh("outer");
+            restored.push(column(&name).alias_qualified(own.relation.clone(), &own.name));
+            sources.push(Expr::Column(own));
+            aliases.push(name);
+        }
+        let rows = projected(outer, sources.iter().zip(&aliases).map(|(source, name)| source.clone().alias(name)))?;
+        Ok((Self { rows, renamed, has_all_rows: true, sources }, restored))
+    }
+
+    pub fn columns(&self) -> Vec<Expr> {
+        columns_of(self.rows.schema())
+    }
+
+    /// The conditions under which a row of the results belongs to an outer row.
+    pub fn matches_outer_row(&self) -> impl Iterator<Item = Expr> {
+        self.matches(self.sources.clone())
+    }
+
+    /// The conditions under which the domain's columns hold these values.
+    pub fn matches(&self, values: Vec<Expr>) -> impl Iterator<Item = Expr> {
+        let fields = self.rows.schema().fields().iter();
+        fields.zip(values).map(|(field, value)| {
+            let op = if field.is_nullable() { Operator::IsNotDistinctFrom } else { Operator::Eq };
+            binary_expr(value, op, column(field.name()))
+        })
+    }
+}
+
+/// For each column that a subquery refers to: its value in the outer row, and its name in the domain.
+#[derive(Default)]
+struct OuterColumns {
+    sources: Vec<Expr>,
+    aliases: Vec<String>,
+    renamed: BTreeMap<Column, Expr>,
+}
+
+fn bind(outer: &DFSchema, subquery: &LogicalPlan, is_grouped: bool, names: &FreshNames) -> Result<OuterColumns> {
+    let mut bindings = OuterColumns::default();
+    for (wanted, reference) in free_references(subquery) {
+        let Ok((_, actual)) = outer.qualified_field_from_column(&wanted) else {
+            let message = format!("subquery uses ungrouped column \"{wanted}\" from outer query");
+            return Err(to_datafusion(Error::invalid(SqlState::GROUPING_ERROR, message)));
+        };
+        // A union or a quotient may have changed the column's type since the subquery was planned.
+        let (was, is) = (reference.field.data_type(), actual.data_type());
+        let value = Expr::Column(wanted.clone());
+        let value = match was {
+            _ if was == is => value,
+            _ if (was.is_integer() && is.is_integer()) || (was.is_string() && is.is_string()) => {
+                cast(value, was.clone())
+            }
+            _ => return not_impl_err!("a subquery cannot refer to {wanted} here: cast it where it is made"),
+        };
+        // Grouping takes -0 and 0 for one value, and a subquery can tell them apart. So a float is carried as text.
+        let carried = if is_grouped && was.is_floating() { DataType::Utf8View } else { was.clone() };
+        let name = names.fresh("outer");
+        let field = Arc::new(Field::new(&name, carried.clone(), true));
+        let in_domain = Expr::OuterReferenceColumn(field, Column::new_unqualified(&name));
+        let (source, in_domain) =
+            if carried == *was { (value, in_domain) } else { (cast(value, carried), cast(in_domain, was.clone())) };
+        bindings.sources.push(source);
+        bindings.aliases.push(name);
+        bindings.renamed.insert(wanted, in_domain);
+    }
+    Ok(bindings)
+}
+
+/// The smallest part of a plan that has every combination of values that the plan has in these columns.
+fn origin<'a>(plan: &'a LogicalPlan, columns: &[&Column]) -> &'a LogicalPlan {
+    let LogicalPlan::Join(join) = plan else { return plan };
+    let has_all = |side: &LogicalPlan| columns.iter().all(|column| side.schema().has_column(column));
+    let is_cross = join.join_type == JoinType::Inner && join.on.is_empty() && join.filter.is_none();
+    if (is_cross || join.join_type == JoinType::Left) && has_all(&join.left) {
+        origin(&join.left, columns)
+    } else if is_cross && has_all(&join.right) {
+        origin(&join.right, columns)
+    } else {
+        plan
+    }
+}
+
+/// Whether it reads the last round of a recursive query that encloses it. Those rows can be read only once.
+fn reads_work_table(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::RecursiveQuery(_) => false,
+        LogicalPlan::TableScan(scan) => source_as_provider(&scan.source).is_ok_and(|table| table.is::<CteWorkTable>()),
+        _ => plan.inputs().into_iter().any(reads_work_table),
+    }
+}
+
+/// Whether the plan is sure to give the same rows each time that it runs at one snapshot. A scalar subquery always
+/// does, because the engine runs it once however many copies of it a plan has.
+fn is_repeatable(plan: &LogicalPlan) -> bool {
+    const EXACT: [&str; 7] = ["count", "min", "max", "float_min", "float_max", "bool_and", "bool_or"];
+    let mut is_sure = match plan {
+        LogicalPlan::Limit(_) | LogicalPlan::Window(_) | LogicalPlan::Distinct(Distinct::On(_)) => false,
+        // The system tables show the present moment.
+        LogicalPlan::TableScan(scan) => scan.table_name.schema() != Some("silt"),
+        _ => true,
+    };
+    each_subexpression(plan, |expr| match expr {
+        Expr::AggregateFunction(call) => {
+            let is_float = |value: &Expr| value.get_type(plan.inputs()[0].schema()).is_ok_and(|ty| ty.is_floating());
+            let is_exact_sum = ["sum", "avg"].contains(&call.func.name()) && !call.params.args.iter().any(is_float);
+            is_sure &= is_exact_sum || EXACT.contains(&call.func.name());
+        }
+        Expr::InSubquery(within) => is_sure &= is_repeatable(&within.subquery.subquery),
+        other => is_sure &= !other.is_volatile_node(),
+    });
+    is_sure && plan.inputs().into_iter().all(is_repeatable)
+}
+
+/// The same rows, read from an array that a scalar subquery collects.
+fn in_memory(rows: LogicalPlan, names: &FreshNames, state: &SessionState) -> Result<LogicalPlan> {
+    let (name, columns) = (names.fresh("rows"), rows.schema().columns());
+    let collected = state.udaf("array_agg")?.call(vec![r#struct(columns_of(rows.schema()))]).alias(&name);
+    let array = scalar_subquery(LogicalPlanBuilder::from(rows).aggregate(Vec::<Expr>::new(), [collected])?.build()?);
+    let each = LogicalPlanBuilder::empty(true)
+        .project([array.alias(&name)])?
+        .unnest_column_with_options(Column::new_unqualified(&name), UnnestOptions::new().with_preserve_nulls(false))?;
+    let field = |(index, own): (usize, Column)| {
+        get_field(column(&name), format!("c{index}")).alias_qualified(own.relation, own.name)
+    };
+    projected(each.build()?, columns.into_iter().enumerate().map(field))
+}
+
+pub(super) fn column(name: &str) -> Expr {
+    Expr::Column(Column::new_unqualified(name))
+}
+
+pub(super) fn columns_of(schema: &DFSchema) -> Vec<Expr> {
+    schema.columns().into_iter().map(Expr::Column).collect()
+}
+
+pub(super) fn projected(rows: LogicalPlan, values: impl IntoIterator<Item = Expr>) -> Result<LogicalPlan> {
+    Projection::try_new(values.into_iter().collect(), Arc::new(rows)).map(LogicalPlan::Projection)
+}
+
+pub(super) fn filtered(rows: LogicalPlan, condition: Expr) -> Result<LogicalPlan> {
+    Filter::try_new(condition, Arc::new(rows)).map(LogicalPlan::Filter)
+}
+
+/// These columns of `rows` under the names that `schema` has in the same places, and then the `others`.
+pub(super) fn relabelled(
+    rows: LogicalPlan,
+    columns: Vec<Column>,
+    schema: &DFSchema,
+    others: Vec<Expr>,
+) -> Result<LogicalPlan> {
+    let relabel = |(old, new): (Column, Column)| Expr::Column(old).alias_qualified(new.relation, new.name);
+    projected(rows, columns.into_iter().zip(schema.columns()).map(relabel).chain(others))
+}
+
+pub(super) fn joined(
+    left: LogicalPlan,
+    right: LogicalPlan,
+    kind: JoinType,
+    conditions: impl IntoIterator<Item = Expr>,
+) -> Result<LogicalPlan> {
+    let condition = conjunction(conditions).or((kind != JoinType::Inner).then(|| lit(true)));
+    let (left, right, nulls) = (Arc::new(left), Arc::new(right), NullEquality::NullEqualsNothing);
+    Join::try_new(left, right, Vec::new(), condition, kind, JoinConstraint::On, nulls, false).map(LogicalPlan::Join)
+}

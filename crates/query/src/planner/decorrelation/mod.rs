@@ -1,0 +1,348 @@
+//! Turns any correlated subquery, and any `LATERAL` join, into ordinary joins.
+//!
+//! DataFusion can do this for a few shapes, which [`simple`] recognises and leaves to it. All others are unnested as in
+//! Neumann and Kemper's "Unnesting Arbitrary Queries". The *domain* of a subquery is the set of distinct values that
+//! the outer rows have in the columns that it refers to. The subquery is computed once for the whole domain, and its
+//! results are joined back to the outer rows:
+//!
+//! ```text
+//! SELECT a.id, (SELECT max(b.v) FROM b WHERE b.k < a.k) FROM a
+//!
+//! domain   SELECT DISTINCT k FROM a
+//! results  SELECT domain.k, max(b.v) FROM domain JOIN b ON b.k < domain.k GROUP BY domain.k
+//! query    SELECT a.id, results.max FROM a LEFT JOIN results ON results.k IS NOT DISTINCT FROM a.k
+//! ```
+//!
+//! This pass runs after every expression has its type and has been made strict, so what it builds is never coerced. It
+//! works from the root down, so the node at hand never refers to a query outside itself. Each node keeps the names and
+//! the types of its columns.
+
+mod domain;
+mod push;
+mod references;
+pub(super) mod simple;
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Result, ScalarValue, not_impl_err};
+use datafusion::execution::SessionState;
+use datafusion::functions_aggregate::expr_fn::{count, first_value};
+use datafusion::logical_expr::expr::{Case, SetQuantifier};
+use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
+use datafusion::logical_expr::{
+    Distinct, Expr, ExprSchemable, FetchType, Filter, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator,
+    binary_expr, lit, not, when,
+};
+use silt_sql::error::to_datafusion;
+use silt_sql::functions::limits::ONLY_ROW;
+
+use self::domain::{Domain, FreshNames, column, columns_of, filtered, joined, projected, relabelled};
+pub(super) use self::references::MarksLateral;
+use self::references::{as_lateral, as_outer, is_correlated, subquery_in};
+use super::checks::allow;
+use super::rewrite::each_root;
+
+pub(super) fn apply(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
+    Decorrelator { names: FreshNames::default(), state }.rewrite(plan)
+}
+
+struct Decorrelator<'a> {
+    names: FreshNames,
+    state: &'a SessionState,
+}
+
+impl Decorrelator<'_> {
+    /// A plan that has nothing to unnest is returned untouched, so its scalar subqueries keep their addresses.
+    fn rewrite(&mut self, node: LogicalPlan) -> Result<LogicalPlan> {
+        if !has_work(&node) {
+            return Ok(node);
+        }
+        // Each domain is a copy of a part of the plan, so nested subqueries can make it grow very fast.
+        allow::check(&node).map_err(to_datafusion)?;
+        let has_subqueries = node.expressions().iter().any(needs_unnesting);
+        match node {
+            LogicalPlan::Subquery(lateral) => self.rewrite(Arc::unwrap_or_clone(lateral.subquery)),
+            LogicalPlan::Filter(filter) => self.filter(filter),
+            LogicalPlan::Join(join) if has_subqueries => self.rewrite(without_subqueries_in_condition(join)?),
+            LogicalPlan::Join(join) if is_correlated(&join.right) => self.lateral_join(join),
+            LogicalPlan::Distinct(Distinct::On(on)) if has_subqueries => {
+                let windowed = push::distinct_on_as_window(on, &self.names)?;
+                self.rewrite(windowed)
+            }
+            LogicalPlan::Values(values) if has_subqueries => {
+                let selected = push::values_over(one_row()?, &values, &self.names)?;
+                self.rewrite(projected(selected, columns_of(&values.schema))?)
+            }
+            node => {
+                let node = node.map_children(|input| self.rewrite(input).map(Transformed::yes))?.data;
+                let node = with_fresh_schema(node)?;
+                if has_subqueries { self.attach_subqueries(node) } else { self.rewrite_within_subqueries(node) }
+            }
+        }
+    }
+
+    /// Rewrites the insides of the uncorrelated subqueries that stay in a node's expressions.
+    fn rewrite_within_subqueries(&mut self, node: LogicalPlan) -> Result<LogicalPlan> {
+        let rewritten = node.map_subqueries(|subquery| {
+            let LogicalPlan::Subquery(mut query) = subquery else { unreachable!("a subquery is shown as this node") };
+            if has_work(&query.subquery) {
+                query.subquery = Arc::new(self.rewrite(Arc::unwrap_or_clone(query.subquery))?);
+            }
+            Ok(Transformed::yes(LogicalPlan::Subquery(query)))
+        })?;
+        Ok(rewritten.data)
+    }
+
+    /// The conditions that need no unnesting are applied first. That makes the domains smaller, and spares a subquery
+    /// the rows on which it would fail, as with `WHERE jsonb_typeof(j) = 'array'`.
+    fn filter(&mut self, filter: Filter) -> Result<LogicalPlan> {
+        let (late, mut early): (Vec<_>, Vec<_>) =
+            split_conjunction_owned(filter.predicate).into_iter().partition(condition_needs_unnesting);
+        let mut rows = Arc::unwrap_or_clone(filter.input);
+        if let LogicalPlan::Join(join) = &mut rows
+            && matches!(join.join_type, JoinType::Inner | JoinType::Left)
+        {
+            let is_of_left = |condition: &mut Expr| {
+                let columns = condition.column_refs();
+                !condition.is_volatile() && columns.iter().all(|column| join.left.schema().has_column(column))
+            };
+            if let Some(condition) = conjunction(early.extract_if(.., is_of_left).collect::<Vec<_>>()) {
+                join.left = Arc::new(filtered(LogicalPlan::clone(&join.left), condition)?);
+            }
+        }
+        rows = self.rewrite(rows)?;
+        if let Some(condition) = conjunction(early) {
+            rows = self.rewrite_within_subqueries(filtered(rows, condition)?)?;
+        }
+        match conjunction(late) {
+            Some(condition) => self.attach_subqueries(filtered(rows, condition)?),
+            None => Ok(rows),
+        }
+    }
+
+    fn lateral_join(&mut self, join: Join) -> Result<LogicalPlan> {
+        if !matches!(join.join_type, JoinType::Inner | JoinType::Left) {
+            return not_impl_err!("only an inner or a left join can refer from one side to the other");
+        }
+        let mut outer = self.rewrite(Arc::unwrap_or_clone(join.left))?;
+        let inner = Arc::unwrap_or_clone(join.right);
+        let rows = if join.join_type == JoinType::Inner && push::treats_rows_singly(&inner) {
+            // The outer rows themselves can pass through the subquery, so there is nothing to join back.
+            let (domain, restored) = Domain::of_all_rows(outer, &inner, &self.names)?;
+            let own_columns = columns_of(inner.schema());
+            let rows = projected(push::through(inner, &domain, &self.names)?, [restored, own_columns].concat())?;
+            join.filter.into_iter().try_fold(rows, filtered)?
+        } else {
+            let domain = Domain::of_distinct_values(&mut outer, &inner, None, &self.names, self.state)?;
+            let results = push::through(inner, &domain, &self.names)?;
+            let rows = joined(outer, results, join.join_type, domain.matches_outer_row().chain(join.filter))?;
+            projected(rows, columns_of(&join.schema))?
+        };
+        self.rewrite(rows)
+    }
+
+    /// Joins the result of each of a node's subqueries to its input, as columns that take the subquery's place.
+    fn attach_subqueries(&mut self, node: LogicalPlan) -> Result<LogicalPlan> {
+        let columns = columns_of(node.schema());
+        let mut rows = match &node.inputs()[..] {
+            [input] => references::with_hidden_sort_columns(&node, input)?,
+            _ => return not_impl_err!("a subquery is not supported in this place"),
+        };
+        let node = each_root(node, |root| self.attach(root, &mut rows, None))?.data;
+        let node = node.map_children(|_| Ok(Transformed::yes(rows.clone())))?.data.recompute_schema()?;
+        projected(self.rewrite_within_subqueries(node)?, columns)
+    }
+
+    /// Returns what to compute in place of `expr`. Only the rows for which `guard` is true will use the result.
+    fn attach(&mut self, expr: Expr, rows: &mut LogicalPlan, guard: Option<&Expr>) -> Result<Expr> {
+        if !needs_unnesting(&expr) {
+            return Ok(expr);
+        }
+        let expr = match expr {
+            Expr::Case(case) => return self.attach_in_case(case, rows, guard).map(Expr::Case),
+            expr => expr.map_children(|operand| self.attach(operand, rows, guard).map(Transformed::yes))?.data,
+        };
+        let negate = |negated, test| if negated { not(test) } else { test };
+        match expr {
+            Expr::ScalarSubquery(query) => self.scalar(Arc::unwrap_or_clone(query.subquery), rows, guard),
+            Expr::Exists(exists) => {
+                Ok(negate(exists.negated, self.exists(Arc::unwrap_or_clone(exists.subquery.subquery), rows, guard)?))
+            }
+            Expr::InSubquery(within) => {
+                let any = self.any(*within.expr, Operator::Eq, &within.subquery.subquery, rows, guard)?;
+                Ok(negate(within.negated, any))
+            }
+            Expr::SetComparison(set) => {
+                // A comparison holds for all rows if its opposite holds for none.
+                let is_all = set.quantifier == SetQuantifier::All;
+                let Some(op) = (if is_all { set.op.negate() } else { Some(set.op) }) else {
+                    return not_impl_err!("{} ALL is not supported with a subquery", set.op);
+                };
+                Ok(negate(is_all, self.any(*set.expr, op, &set.subquery.subquery, rows, guard)?))
+            }
+            other => Ok(other),
+        }
+    }
+
+    /// A subquery in a branch is computed only for the rows that take the branch.
+    fn attach_in_case(&mut self, mut case: Case, rows: &mut LogicalPlan, guard: Option<&Expr>) -> Result<Case> {
+        if let Some(subject) = &mut case.expr {
+            **subject = self.attach(std::mem::take(subject), rows, guard)?;
+        }
+        let subject = case.expr.clone();
+        // The branches so far, each with the result that the row does not get past it.
+        let mut passed: Vec<(Box<Expr>, Box<Expr>)> = Vec::new();
+        let reaches = |branches: Vec<_>, otherwise: bool| -> Result<Option<Expr>> {
+            if branches.is_empty() {
+                return Ok(guard.cloned());
+            }
+            let test = Expr::Case(Case::new(subject.clone(), branches, Some(lit(otherwise).into())));
+            match guard {
+                _ if test.is_volatile() => Ok(guard.cloned()),
+                Some(guard) => when(guard.clone(), test).otherwise(lit(false)).map(Some),
+                None => Ok(Some(test)),
+            }
+        };
+        for (condition, result) in &mut case.when_then_expr {
+            **condition = self.attach(std::mem::take(condition), rows, reaches(passed.clone(), true)?.as_ref())?;
+            let taken = [passed.clone(), vec![(condition.clone(), lit(true).into())]].concat();
+            **result = self.attach(std::mem::take(result), rows, reaches(taken, false)?.as_ref())?;
+            passed.push((condition.clone(), lit(false).into()));
+        }
+        if let Some(result) = &mut case.else_expr {
+            **result = self.attach(std::mem::take(result), rows, reaches(passed, true)?.as_ref())?;
+        }
+        Ok(case)
+    }
+
+    fn scalar(&mut self, query: LogicalPlan, rows: &mut LogicalPlan, guard: Option<&Expr>) -> Result<Expr> {
+        let (value, row_count) = (self.names.fresh("value"), self.names.fresh("count"));
+        let first_column = columns_of(query.schema()).swap_remove(0);
+        if has_at_most_one_row(&query) {
+            self.join_results(projected(query, [first_column.alias(&value)])?, Vec::new(), rows, guard)?;
+            return Ok(column(&value));
+        }
+        let totals = vec![first_value(first_column, Vec::new()).alias(&value), count(lit(1)).alias(&row_count)];
+        self.join_results(query, totals, rows, guard)?;
+        Ok(ONLY_ROW.call(vec![column(&value), column(&row_count)]))
+    }
+
+    fn exists(&mut self, query: LogicalPlan, rows: &mut LogicalPlan, guard: Option<&Expr>) -> Result<Expr> {
+        let row_count = self.names.fresh("count");
+        let totals = vec![count(lit(1)).alias(&row_count)];
+        if !is_correlated(&query) {
+            let counted = LogicalPlanBuilder::from(query).limit(0, Some(1))?.aggregate(Vec::<Expr>::new(), totals)?;
+            return Ok(references::scalar_subquery(counted.build()?).gt(lit(0_i64)));
+        }
+        self.join_results(query, totals, rows, guard)?;
+        Ok(column(&row_count).is_not_null())
+    }
+
+    /// `needle op ANY (query)` is true if it holds for some row. Otherwise it is null if it might have held, because
+    /// one side is null.
+    fn any(
+        &mut self,
+        needle: Expr,
+        op: Operator,
+        query: &LogicalPlan,
+        rows: &mut LogicalPlan,
+        guard: Option<&Expr>,
+    ) -> Result<Expr> {
+        let name = self.names.fresh("item");
+        let items = projected(query.clone(), [columns_of(query.schema()).swap_remove(0).alias(&name)])?;
+        let holds = binary_expr(as_outer(needle.clone(), rows.schema())?, op, column(&name));
+        let is_true = self.exists(filtered(items.clone(), holds)?, rows, guard)?;
+        let has_null = self.exists(filtered(items.clone(), column(&name).is_null())?, rows, guard)?;
+        let mut might_hold = has_null;
+        if needle.nullable(rows.schema())? {
+            might_hold = might_hold.or(needle.is_null().and(self.exists(items, rows, guard)?));
+        }
+        when(is_true, lit(true)).when(might_hold, lit(ScalarValue::Boolean(None))).otherwise(lit(false))
+    }
+
+    /// Adds columns to `rows`: these aggregates of the subquery or, if there are none, the columns of its one row. They
+    /// are null where it has no row.
+    fn join_results(
+        &mut self,
+        query: LogicalPlan,
+        totals: Vec<Expr>,
+        rows: &mut LogicalPlan,
+        guard: Option<&Expr>,
+    ) -> Result<()> {
+        let domain = Domain::of_distinct_values(rows, &query, guard, &self.names, self.state)?;
+        let mut results = push::through(query, &domain, &self.names)?;
+        if !totals.is_empty() {
+            results = LogicalPlanBuilder::from(results).aggregate(domain.columns(), totals)?.build()?;
+        }
+        *rows = joined(rows.clone(), self.rewrite(results)?, JoinType::Left, domain.matches_outer_row())?;
+        Ok(())
+    }
+}
+
+/// An equivalent of a join whose condition has subqueries, with that condition in a filter.
+fn without_subqueries_in_condition(mut join: Join) -> Result<LogicalPlan> {
+    let condition = join.filter.take().expect("only a join's filter can have subqueries");
+    let (left, right) = (LogicalPlan::clone(&join.left), LogicalPlan::clone(&join.right));
+    let (kept, optional) = match join.join_type {
+        JoinType::Inner => return filtered(LogicalPlan::Join(join), condition),
+        JoinType::Left => (left, right),
+        JoinType::Right => (right, left),
+        _ => return not_impl_err!("this subquery is not supported in the condition of a full join"),
+    };
+    let partners = as_lateral(filtered(optional, as_outer(condition, kept.schema())?)?);
+    projected(joined(kept, partners, JoinType::Left, [])?, columns_of(&join.schema))
+}
+
+fn one_row() -> Result<LogicalPlan> {
+    LogicalPlanBuilder::empty(true).build()
+}
+
+/// A column that came from a subquery may have been declared never to be null, and now comes from an outer join.
+fn with_fresh_schema(node: LogicalPlan) -> Result<LogicalPlan> {
+    let LogicalPlan::Union(union) = node else { return node.recompute_schema() };
+    push::union_of(union.inputs.iter().map(|side| (LogicalPlan::clone(side), side.schema().columns())), &[])
+        .and_then(|sides| relabelled(sides.clone(), sides.schema().columns(), &union.schema, Vec::new()))
+}
+
+fn has_at_most_one_row(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::Aggregate(totals) => totals.group_expr.is_empty(),
+        LogicalPlan::Limit(limit) if matches!(limit.get_fetch_type(), Ok(FetchType::Literal(Some(0 | 1)))) => true,
+        LogicalPlan::EmptyRelation(_) => true,
+        LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Filter(_) | LogicalPlan::Sort(_) => {
+            has_at_most_one_row(plan.inputs()[0])
+        }
+        _ => false,
+    }
+}
+
+/// Whether an expression has a subquery other than an uncorrelated scalar one, which the engine runs beforehand.
+fn needs_unnesting(root: &Expr) -> bool {
+    let is_one = |expr: &Expr| match expr {
+        Expr::ScalarSubquery(query) => Ok(is_correlated(&query.subquery)),
+        other => Ok(subquery_in(other).is_some()),
+    };
+    root.exists(is_one).expect("the search cannot fail")
+}
+
+/// As one of a filter's conditions, an uncorrelated `IN` is left to DataFusion, which makes a semi-join of it.
+fn condition_needs_unnesting(condition: &Expr) -> bool {
+    match condition {
+        Expr::InSubquery(within) if !within.negated => {
+            is_correlated(&within.subquery.subquery) || needs_unnesting(&within.expr)
+        }
+        other => needs_unnesting(other),
+    }
+}
+
+fn has_work(plan: &LogicalPlan) -> bool {
+    let has_own = match plan {
+        LogicalPlan::Subquery(_) => true,
+        LogicalPlan::Filter(filter) => split_conjunction(&filter.predicate).into_iter().any(condition_needs_unnesting),
+        node => node.expressions().iter().any(needs_unnesting),
+    };
+    has_own
+        || plan.inputs().into_iter().any(has_work)
+        || references::subqueries_of(plan).iter().any(|expr| subquery_in(expr).is_some_and(|it| has_work(&it.subquery)))
+}

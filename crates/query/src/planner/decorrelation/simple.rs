@@ -1,0 +1,88 @@
+//! The subqueries that are left to DataFusion, because it joins them to their outer rows without reading those twice.
+//!
+//! Such a subquery stands in a filter or a select list, and refers only to that node's input, from its own `WHERE`:
+//!
+//! | subquery | may be matched to the outer row by |
+//! |---|---|
+//! | `EXISTS` or `IN` of plain rows, as one of a filter's conditions | any condition |
+//! | the same anywhere else, and a scalar subquery of plain rows, of one total, or with `LIMIT 1` | equalities |
+//!
+//! DataFusion accepts many more, and answers some of them wrongly. [`crate::planner::workarounds::correlated`] recasts
+//! the ones above as it needs them.
+
+use datafusion::common::tree_node::TreeNode;
+use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::{BinaryExpr, Expr, FetchType, LogicalPlan, Operator};
+
+use super::references::{each_subexpression, free_references, is_correlated, provides, subqueries_of, subquery_in};
+
+/// Whether all the subqueries of a plan are simple.
+pub(crate) fn are_all_simple(plan: &LogicalPlan) -> bool {
+    !matches!(plan, LogicalPlan::Subquery(_))
+        && plan.inputs().into_iter().all(are_all_simple)
+        && subqueries_of(plan).iter().all(|expr| is_simple(expr, plan))
+}
+
+fn is_simple(expr: &Expr, node: &LogicalPlan) -> bool {
+    let query = &*subquery_in(expr).expect("it holds a subquery").subquery;
+    let references = free_references(query);
+    let is_scalar = matches!(expr, Expr::ScalarSubquery(_));
+    if !are_all_simple(query) || !references.keys().all(|column| provides(node, column)) {
+        return false;
+    }
+    if is_scalar && references.is_empty() {
+        return true;
+    }
+    let is_condition = match node {
+        LogicalPlan::Filter(filter) => split_conjunction(&filter.predicate).contains(&expr),
+        LogicalPlan::Projection(_) => false,
+        _ => return false,
+    };
+    match expr {
+        Expr::InSubquery(within) if has_subquery(&within.expr) => false,
+        Expr::SetComparison(set) => references.is_empty() && is_condition && !has_subquery(&set.expr),
+        _ => references.is_empty() || has_simple_shape(query, is_scalar, is_condition && !is_scalar),
+    }
+}
+
+fn has_simple_shape(query: &LogicalPlan, is_scalar: bool, takes_any_condition: bool) -> bool {
+    use LogicalPlan::*;
+    let mut nodes = vec![query];
+    while let [.., last @ (Limit(_) | Projection(_) | Sort(_) | Aggregate(_))] = nodes[..] {
+        let mut is_plain = true;
+        each_subexpression(last, |it| {
+            is_plain &= !matches!(it, Expr::OuterReferenceColumn(..)) && subquery_in(it).is_none()
+        });
+        if !is_plain {
+            return false;
+        }
+        nodes.push(last.inputs()[0]);
+    }
+    let filter = match nodes[..] {
+        [Projection(_), Filter(filter)] => filter,
+        [Projection(_), Aggregate(totals), Filter(filter)] if is_scalar && totals.group_expr.is_empty() => filter,
+        [Limit(limit), Projection(_), Filter(filter)]
+        | [Limit(limit), Sort(_), Projection(_), Filter(filter)]
+        | [Limit(limit), Projection(_), Sort(_), Projection(_), Filter(filter)]
+            if is_scalar
+                && limit.skip.is_none()
+                && matches!(limit.get_fetch_type(), Ok(FetchType::Literal(Some(1)))) =>
+        {
+            filter
+        }
+        _ => return false,
+    };
+    let mut matching = split_conjunction(&filter.predicate).into_iter().filter(|condition| condition.contains_outer());
+    !is_correlated(&filter.input)
+        && matching.all(|condition| !has_subquery(condition) && (takes_any_condition || is_equality(condition)))
+}
+
+/// Whether it equates something of the subquery's rows with something of the outer row.
+fn is_equality(condition: &Expr) -> bool {
+    let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) = condition else { return false };
+    [(left, right), (right, left)].iter().any(|(inner, outer)| !inner.contains_outer() && !outer.any_column_refs())
+}
+
+fn has_subquery(root: &Expr) -> bool {
+    root.exists(|expr| Ok(subquery_in(expr).is_some())).expect("the search cannot fail")
+}

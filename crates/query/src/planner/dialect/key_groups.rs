@@ -1,0 +1,180 @@
+//! `GROUP BY` a table's primary key lets the query select the table's other columns.
+//!
+//! Such a column has one value in each group, so adding it to the `GROUP BY` changes no group. Only the columns that are
+//! used outside an aggregate are added, since each one makes the grouping slower.
+
+use std::collections::HashSet;
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    Expr, GroupByExpr, OrderBy, OrderByKind, Query, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr,
+    TableFactor, TableWithJoins, Value, Visitor, VisitorMut,
+};
+use silt_sql::walk::{walk, walk_mut};
+
+use crate::planner::tree::columns::{NameLookup, label};
+use crate::planner::tree::names;
+use crate::planner::tree::syntax::{last_name, literal, name_of, quoted};
+
+pub(crate) fn spell_out(query: &mut Query, relations: &dyn NameLookup) {
+    let _ = walk_mut(query, &mut KeyGrouper { relations, common_tables: HashSet::new() });
+}
+
+struct KeyGrouper<'a> {
+    relations: &'a dyn NameLookup,
+    /// The names of all `WITH` queries so far. They hide tables, and have no keys.
+    common_tables: HashSet<String>,
+}
+
+impl VisitorMut for KeyGrouper<'_> {
+    type Break = ();
+
+    /// `ORDER BY` lies outside its `SELECT` in the tree.
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        self.common_tables
+            .extend(query.with.iter().flat_map(|with| &with.cte_tables).map(|it| name_of(&it.alias.name)));
+        if let (SetExpr::Select(select), Some(order)) = (&mut *query.body, &query.order_by) {
+            self.add_dependent_columns(select, Some(order));
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+        self.add_dependent_columns(select, None);
+        ControlFlow::Continue(())
+    }
+}
+
+impl KeyGrouper<'_> {
+    fn add_dependent_columns(&self, select: &mut Select, order: Option<&OrderBy>) {
+        let GroupByExpr::Expressions(keys, _) = &select.group_by else { return };
+        if keys.is_empty() || matches!(keys[..], [Expr::GroupingSets(_)]) {
+            return;
+        }
+        let grouped = Vec::from_iter(keys.iter().filter_map(|key| grouped_column(key, &select.projection)));
+        let mut added = Vec::new();
+        for factor in select.from.iter().flat_map(factors_of) {
+            let (TableFactor::Table { name, args: None, alias, .. }, Some(table)) = (factor, label(factor)) else {
+                continue;
+            };
+            let is_hidden = name.0.len() == 1 && self.common_tables.contains(&last_name(name));
+            if is_hidden || alias.as_ref().is_some_and(|alias| !alias.columns.is_empty()) {
+                continue;
+            }
+            let is_among = |mentions: &[Mention], column: &str| mentions.iter().any(|it| it.means(&table, column));
+            if !self.relations.key_names(name).is_some_and(|key| key.iter().all(|column| is_among(&grouped, column))) {
+                continue;
+            }
+            let used = self.used_columns(select, order);
+            let columns = self.relations.column_names(name).unwrap_or_default().into_iter();
+            let wanted = columns.filter(|column| is_among(&used, column) && !is_among(&grouped, column));
+            added.extend(wanted.map(|column| Expr::CompoundIdentifier(vec![quoted(&table), quoted(column)])));
+        }
+        if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
+            keys.extend(added);
+        }
+    }
+
+    fn used_columns(&self, select: &Select, order: Option<&OrderBy>) -> Vec<Mention> {
+        let mut finder =
+            UngroupedColumns { relations: self.relations, open_aggregates: 0, open_queries: 0, found: Vec::new() };
+        let _ = walk(&select.projection, &mut finder);
+        select.having.iter().for_each(|having| _ = walk(having, &mut finder));
+        if let Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) = order {
+            let results = Vec::from_iter(select.projection.iter().filter_map(names::of_item));
+            let is_result = |key: &Expr| matches!(key, Expr::Identifier(name) if results.contains(&name_of(name)));
+            keys.iter().filter(|key| !is_result(&key.expr)).for_each(|key| _ = walk(key, &mut finder));
+        }
+        finder.found.extend(select.projection.iter().filter_map(|item| match item {
+            SelectItem::Wildcard(_) => Some(Mention { table: None, column: None }),
+            SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), _) => {
+                Some(Mention { table: Some(last_name(table)), column: None })
+            }
+            _ => None,
+        }));
+        finder.found
+    }
+}
+
+fn factors_of(from: &TableWithJoins) -> Vec<&TableFactor> {
+    let factors = std::iter::once(&from.relation).chain(from.joins.iter().map(|join| &join.relation));
+    let flattened = factors.flat_map(|factor| match factor {
+        TableFactor::NestedJoin { table_with_joins, alias: None } => factors_of(table_with_joins),
+        other => vec![other],
+    });
+    flattened.collect()
+}
+
+/// A column as a query names it. A wildcard leaves out the column, and a bare name the table.
+struct Mention {
+    table: Option<String>,
+    column: Option<String>,
+}
+
+impl Mention {
+    fn of(expr: &Expr) -> Option<Self> {
+        match expr {
+            Expr::Nested(inner) => Self::of(inner),
+            Expr::Identifier(column) => Some(Self { table: None, column: Some(name_of(column)) }),
+            Expr::CompoundIdentifier(parts) if let [.., table, column] = &parts[..] => {
+                Some(Self { table: Some(name_of(table)), column: Some(name_of(column)) })
+            }
+            _ => None,
+        }
+    }
+
+    fn means(&self, table: &str, column: &str) -> bool {
+        self.table.as_deref().is_none_or(|it| it == table) && self.column.as_deref().is_none_or(|it| it == column)
+    }
+}
+
+/// The column that a key of `GROUP BY` is, either itself or by its position in the select list.
+fn grouped_column(key: &Expr, items: &[SelectItem]) -> Option<Mention> {
+    let Some(Value::Number(digits, _)) = literal(key) else { return Mention::of(key) };
+    let before =
+        items.get(..digits.parse().ok()?).filter(|items| items.iter().all(|it| names::of_item(it).is_some()))?;
+    match before.last()? {
+        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Mention::of(expr),
+        _ => None,
+    }
+}
+
+/// Finds the columns that are not inside one of the query's own aggregates.
+struct UngroupedColumns<'a> {
+    relations: &'a dyn NameLookup,
+    open_aggregates: usize,
+    open_queries: usize,
+    found: Vec<Mention>,
+}
+
+impl UngroupedColumns<'_> {
+    fn is_own_aggregate(&self, expr: &Expr) -> bool {
+        let Expr::Function(call) = expr else { return false };
+        self.open_queries == 0 && call.over.is_none() && self.relations.is_aggregate(&last_name(&call.name))
+    }
+}
+
+impl Visitor for UngroupedColumns<'_> {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
+        self.open_queries += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
+        self.open_queries -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+        self.open_aggregates += usize::from(self.is_own_aggregate(expr));
+        self.found.extend(Mention::of(expr).filter(|_| self.open_aggregates == 0));
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+        self.open_aggregates -= usize::from(self.is_own_aggregate(expr));
+        ControlFlow::Continue(())
+    }
+}

@@ -1,0 +1,135 @@
+//! PostgreSQL's order and equality of `JSONB`, as keys whose bytes compare in that order.
+//!
+//! The normal text will not do. It keeps the zeros that end a fraction, although `1.0` equals `1`, and it puts `10`
+//! before `9`. The order is: null, strings, numbers, booleans, arrays and then objects. Among arrays or objects, the one
+//! with fewer members comes first, and those of one size compare member by member.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, BinaryArray, ListArray, UInt32Array};
+use datafusion::arrow::buffer::OffsetBuffer;
+use datafusion::arrow::compute::take;
+use datafusion::arrow::datatypes::{DataType, Field};
+use itertools::Itertools;
+use silt_core::Result;
+
+use super::document::{Level, as_text};
+use super::without_zeros;
+use crate::error::from_arrow;
+use crate::functions::rowwise::Row;
+use crate::functions::{Call, Function, LazyUdf, Nulls};
+use crate::types::convert::plain;
+
+/// `jsonb_key(value)`: the key of a value, or the keys of an array's elements.
+pub static JSONB_KEY: LazyUdf = LazyUdf::new(|| {
+    let returns = |types: &[&DataType]| types.first().map(|ty| key_type(ty));
+    Function::udf("jsonb_key", Nulls::IfFirstArgumentIs, returns, |call| keys(&call.array(0)?))
+});
+
+/// The first byte of the key of each kind of value.
+enum Rank {
+    /// PostgreSQL puts an empty array before everything else, unless it is inside another value.
+    LoneEmptyArray,
+    Null,
+    String,
+    Negative,
+    NotNegative,
+    False,
+    True,
+    Array,
+    Object,
+}
+
+fn key_type(ty: &DataType) -> DataType {
+    if let DataType::List(item) = ty { DataType::new_list(key_type(item.data_type()), true) } else { DataType::Binary }
+}
+
+fn keys(values: &ArrayRef) -> Result<ArrayRef> {
+    if let Some(arrays) = values.as_list_opt::<i32>() {
+        let keys = keys(arrays.values())?;
+        let field = Arc::new(Field::new_list_field(keys.data_type().clone(), true));
+        return Ok(Arc::new(ListArray::new(field, arrays.offsets().clone(), keys, arrays.nulls().cloned())));
+    }
+    let texts = plain(values, &DataType::Utf8View)?;
+    let keys = texts.as_string_view().iter().map(|json| json.map(key).transpose());
+    Ok(Arc::new(keys.collect::<Result<BinaryArray>>()?))
+}
+
+fn key(json: &str) -> Result<Vec<u8>> {
+    if json == "[]" {
+        return Ok(vec![Rank::LoneEmptyArray as u8]);
+    }
+    let mut key = Vec::with_capacity(json.len() + 8);
+    write_key(json, &mut key).map(|()| key)
+}
+
+/// No key is a prefix of another, so the keys of members can follow each other.
+fn write_key(json: &str, key: &mut Vec<u8>) -> Result<()> {
+    let begin = |key: &mut Vec<u8>, rank: Rank, length: usize| {
+        key.push(rank as u8);
+        key.extend((length as u32).to_be_bytes());
+    };
+    match Level::read(json)? {
+        Level::Object(members) => {
+            begin(key, Rank::Object, members.len());
+            for (name, member) in members.iter().sorted_by_key(|(name, _)| name.len()) {
+                key.extend(name.bytes().chain([0]));
+                write_key(member, key)?;
+            }
+        }
+        Level::Array(elements) => {
+            begin(key, Rank::Array, elements.len());
+            elements.iter().try_for_each(|element| write_key(element, key))?;
+        }
+        Level::Scalar("null") => key.push(Rank::Null as u8),
+        Level::Scalar("false") => key.push(Rank::False as u8),
+        Level::Scalar("true") => key.push(Rank::True as u8),
+        Level::Scalar(string) if string.starts_with('"') => {
+            key.push(Rank::String as u8);
+            key.extend(as_text(string)?.unwrap_or_default().bytes().chain([0]));
+        }
+        Level::Scalar(number) => {
+            let (digits, start) = (without_zeros(number.trim_start_matches('-')), key.len() + 1);
+            let is_negative = number.starts_with('-');
+            let rank = if is_negative { Rank::Negative } else { Rank::NotNegative };
+            begin(key, rank, digits.find('.').unwrap_or(digits.len()));
+            key.extend(digits.bytes().chain([0]));
+            if is_negative {
+                key[start..].iter_mut().for_each(|byte| *byte = !*byte);
+            }
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn null_if_equal<'a>(row: Row<'a>) -> Result<Option<&'a str>> {
+    let is_equal = row.optional_text(1).map(key).transpose()? == Some(key(row.text(0))?);
+    Ok((!is_equal).then_some(row.text(0)))
+}
+
+/// `jsonb_sort(array, direction, place of nulls, is_distinct)`, whose first three arguments are those of `array_sort`.
+pub(crate) fn sort(call: &Call) -> Result<ArrayRef> {
+    let (arrays, mut picked, mut lengths) = (call.array(0)?, Vec::new(), Vec::new());
+    let arrays = arrays.as_list::<i32>();
+    let keys = keys(arrays.values())?;
+    let keys = Vec::from_iter(keys.as_binary::<i32>());
+    let says = |argument, word: &str| -> Result<bool> {
+        let words = call.array(argument)?;
+        Ok(words.as_string_view().iter().flatten().next().is_some_and(|it| it.eq_ignore_ascii_case(word)))
+    };
+    let (descends, nulls_first, is_distinct) = (says(1, "DESC")?, says(2, "NULLS FIRST")?, says(3, "DISTINCT")?);
+    for bounds in arrays.value_offsets().windows(2) {
+        let mut places = Vec::from_iter(bounds[0] as u32..bounds[1] as u32);
+        let key = |&place: &u32| keys[place as usize];
+        places.sort_by(|a, b| {
+            let by_value = if descends { key(b).cmp(&key(a)) } else { key(a).cmp(&key(b)) };
+            (key(a).is_none() != nulls_first).cmp(&(key(b).is_none() != nulls_first)).then(by_value)
+        });
+        places.dedup_by(|a, b| is_distinct && key(a) == key(b));
+        lengths.push(places.len());
+        picked.extend(places);
+    }
+    let values = take(arrays.values(), &UInt32Array::from(picked), None).map_err(|error| from_arrow(&error))?;
+    let field = Arc::new(Field::new_list_field(values.data_type().clone(), true));
+    Ok(Arc::new(ListArray::new(field, OffsetBuffer::from_lengths(lengths), values, arrays.nulls().cloned())))
+}
