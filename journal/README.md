@@ -22,7 +22,7 @@ Many early figures come from a machine that was busy with other work, and say so
 **Rewriting**
 - [A steward that remembers nothing](stateless-steward.md)
 - [Which files to merge](compaction-policy.md), and [what a rewritten row costs](rewrite-speed.md)
-- [The first load](first-load.md), and [two thousand tables](two-thousand-tables.md)
+- [The first load](first-load.md), [loading a table from files](bulk-load.md), and [two thousand tables](two-thousand-tables.md)
 
 **Reading**
 - [The object client](object-client.md), [the cache](cache.md), and [why it holds no LSNs](counts-not-snapshots.md)

@@ -39,7 +39,7 @@ pub async fn assert_comes_to_rest(cluster: &Cluster) {
     let snapshot = eventually("the log comes to rest", rest).await;
     let catalog = &snapshot.catalog;
     assert!(catalog.jobs.is_empty() && catalog.retired.is_empty() && catalog.open_checkpoint.is_none());
-    assert!(catalog.tablets.values().all(|tablet| tablet.split.is_none()));
+    assert!(catalog.tablets.values().all(|tablet| tablet.split.is_none()) && catalog.loads.is_empty());
 
     let stats = delta.stats(catalog, snapshot.lsn).await;
     assert_eq!(stats.len(), catalog.tablets.len());

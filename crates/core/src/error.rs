@@ -190,6 +190,9 @@ sql_states! {
     OBJECT_IN_USE = b"55006",
     CANCELLED = b"57014",
     SHUTTING_DOWN = b"57P01",
+    IO_ERROR = b"58030",
+    UNDEFINED_FILE = b"58P01",
+    DUPLICATE_FILE = b"58P02",
 }
 
 impl SqlState {

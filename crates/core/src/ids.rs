@@ -59,7 +59,7 @@ id! {
     TabletId(u32)
 }
 id! {
-    /// A fold or a compaction.
+    /// A fold, a compaction or a load.
     JobId(u64)
 }
 id! {

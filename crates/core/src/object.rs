@@ -5,6 +5,7 @@
 //! {epoch}/jobs/{job}/{attempt}-{n}.parquet       a base file
 //! {epoch}/jobs/{job}/{attempt}-{n}.index         its key index
 //! {epoch}/jobs/{job}/{attempt}-{n}.bitmaps       delete bitmaps of other files
+//! {epoch}/jobs/{job}/{attempt}-{n}.shuffle       rows that a load passes from one node to another
 //! {epoch}/checkpoints/{lsn}/{attempt}-{n}.pack   new rows and tombstones of many tablets
 //! {epoch}/checkpoints/{lsn}/{attempt}-{n}.manifest
 //! ```
@@ -45,6 +46,11 @@ impl ObjectName {
     /// The folder of this epoch's packs and manifests.
     pub fn checkpoints_prefix(epoch: Epoch) -> Self {
         Self(format!("{}/checkpoints", Self::epoch_prefix(epoch)).into())
+    }
+
+    /// The folder of one job's or one load's objects.
+    pub fn job_prefix(epoch: Epoch, job: JobId) -> Self {
+        Self(format!("{}/jobs/{:016}", Self::epoch_prefix(epoch), job.0).into())
     }
 
     pub fn new(epoch: Epoch, publisher: Publisher, attempt: u64, serial: u32, extension: &str) -> Self {

@@ -30,7 +30,8 @@ use crate::{Error, Result};
 /// 6. The body of a proposal is compressed with Zstandard.
 /// 7. The catalog has schemas and comments, a view has the meanings of its names, and a role has a search path.
 /// 8. Tables have sequences and named constraints. Columns may be times, intervals or arrays, and may round seconds.
-pub const DATA_VERSION: u16 = 8;
+/// 9. The catalog has loads, and `cluster.json` has the locations that `COPY` may use.
+pub const DATA_VERSION: u16 = 9;
 
 /// The version of the messages between nodes. It need not be raised together with [`DATA_VERSION`].
 pub const PROTOCOL_VERSION: u16 = 9;

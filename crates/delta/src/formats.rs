@@ -29,6 +29,7 @@ fn delta_messages() {
         .request::<Ask<Stats>>()
         .request::<Ask<pack::Pack>>()
         .request::<AwaitIndexes>()
+        .request::<AwaitLoad>()
         .envelope::<Batch>(staged::FORMAT)
         .envelope::<(Vec<silt_log::Record>, Lsn)>(tail::FORMAT)
         .check();

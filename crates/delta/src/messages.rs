@@ -195,3 +195,17 @@ impl Request for AwaitIndexes {
     const METHOD: &'static str = "delta.await_indexes";
     type Reply = ();
 }
+
+/// Answered once the node has read the log up to `placed_at`, where a bulk load was placed on it, and has these key indexes
+/// on its disk.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AwaitLoad {
+    pub placed_at: Lsn,
+    pub indexes: Vec<silt_core::catalog::KeyIndex>,
+}
+
+impl Request for AwaitLoad {
+    const METHOD: &'static str = "delta.await_load";
+    const LANE: Lane = Lane::Bulk;
+    type Reply = ();
+}

@@ -46,7 +46,7 @@ async fn main() -> Result<()> {
     });
     let settings = Arc::new(FoldSettings::default());
     let rewrite = async |runs| {
-        let mut rewrite = Rewrite::new(job.clone(), Epoch(1), 64 << 20, &host, store.clone(), settings.clone());
+        let mut rewrite = Rewrite::new((&*job).into(), Epoch(1), 64 << 20, &host, store.clone(), settings.clone());
         rewrite.merge(runs).await?;
         rewrite.finish().await
     };

@@ -1,10 +1,19 @@
-//! The recorded formats of the messages that run jobs.
+//! The recorded formats of the messages that run jobs and loads, and of the rows that a load passes through the store.
 
+use silt_core::change::Batch;
 use silt_formats::Record;
 
+use crate::load::{FindDuplicates, RemoveDuplicates, SEGMENT, WriteFiles};
 use crate::runner::{HasJob, RunJob};
 
 #[test]
 fn fold_messages() {
-    Record::sent("fold").request::<RunJob>().request::<HasJob>().check();
+    Record::sent("fold")
+        .request::<RunJob>()
+        .request::<HasJob>()
+        .request::<WriteFiles>()
+        .request::<FindDuplicates>()
+        .request::<RemoveDuplicates>()
+        .envelope::<Batch>(SEGMENT)
+        .check();
 }

@@ -10,10 +10,11 @@
 //!
 //! Neither has durable state. All of that is in the catalog, and the log's state machine checks every step, so either
 //! may crash, pause or run twice. Read [`plan`] for the decisions, [`runner`] for a job, and [`rewrite`] for its inner
-//! loop.
+//! loop. A bulk [`load`] writes base files with that same loop.
 
 #[cfg(test)]
 mod formats;
+pub mod load;
 pub mod plan;
 pub mod rewrite;
 pub mod runner;
@@ -30,7 +31,7 @@ use silt_store::Store;
 
 pub use self::runner::serve_jobs;
 pub use self::scheduler::Scheduler;
-pub use self::settings::{FoldSettings, RosterSettings};
+pub use self::settings::{FoldSettings, LoadSettings, RosterSettings};
 
 /// All that a scheduler or a runner can reach. Cheap to clone.
 #[derive(Clone)]

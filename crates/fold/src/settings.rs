@@ -88,7 +88,8 @@ silt_core::settings! {
         /// How often the whole bucket is listed, to delete objects that were written but never published.
         pub sweep_interval: Duration = Duration::from_secs(600),
 
-        /// A delta node that has been down for this long counts as lost, and its tablets are given to others.
+        /// A delta node that has been down for this long counts as lost, and its tablets are given to others. A load
+        /// whose coordinator has been silent for this long is aborted.
         pub lost_after: Duration = Duration::from_secs(60),
         /// How many tablets may be catching up on one delta node at once.
         pub max_moves_per_node: usize = 256,
@@ -124,5 +125,23 @@ silt_core::settings! {
         pub leave_timeout: Duration = Duration::from_secs(90),
         /// A query node that has been down for this long loses its place, and others load its share.
         pub lost_after: Duration = Duration::from_secs(20),
+    }
+}
+
+silt_core::settings! {
+    pub struct LoadSettings {
+        /// Memory for all the tasks of loads and exports that one query node runs at once.
+        pub memory_bytes: u64 = 2048 * MIB,
+        /// How much of a load's input one task reads. A row group of a Parquet object is never divided.
+        pub task_input_bytes: u64 = 32 * MIB,
+        /// How many bytes of rows a task gathers before it passes them on through the store.
+        pub shuffle_bytes: u64 = 32 * MIB,
+        /// In a transaction block, an input smaller than this goes through the log even if its table is empty, so that later
+        /// statements of the block can read the table.
+        pub min_bulk_in_block_bytes: u64 = 64 * MIB,
+        /// How many times a task is tried, on one node after another, before its load fails.
+        pub max_task_attempts: u32 = 6,
+        /// How many bytes of rows, as they are held in memory, go into each object of `COPY … TO`.
+        pub export_object_bytes: u64 = 128 * MIB,
     }
 }

@@ -1,7 +1,7 @@
 //! Thread pools for blocking or long-running work, which would otherwise stall the async threads.
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tokio::runtime::{Builder, Handle};
@@ -16,18 +16,46 @@ pub struct Cores(Executor);
 #[derive(Clone)]
 enum Executor {
     /// If `foreground` is absent, foreground work runs on the blocking pool of the caller's runtime.
-    Threads { background: Arc<rayon::ThreadPool>, foreground: Option<Handle> },
+    Threads { background: Arc<BackgroundPool>, foreground: Option<Handle> },
     /// Says how long each task takes.
     Simulated(Arc<dyn Fn() -> Duration + Send + Sync>),
+}
+
+/// Threads of low priority, which start when they are first given work.
+struct BackgroundPool {
+    threads: usize,
+    pool: OnceLock<rayon::ThreadPool>,
+}
+
+impl BackgroundPool {
+    fn new(threads: usize) -> Arc<Self> {
+        Arc::new(Self { threads, pool: OnceLock::new() })
+    }
+
+    fn started(&self) -> &rayon::ThreadPool {
+        self.pool.get_or_init(|| {
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(self.threads).thread_name(|_| "background".into());
+            pool.start_handler(|_| ThreadPriority::Background.adopt()).build().expect("the process can start threads")
+        })
+    }
 }
 
 impl Cores {
     /// Real threads. Background work may take up to half of this process's cores.
     pub fn threads() -> std::io::Result<Self> {
-        let threads = std::thread::available_parallelism()?.get().div_ceil(2);
-        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "background".into());
-        let pool = pool.start_handler(|_| ThreadPriority::Background.adopt()).build();
-        Ok(Self(Executor::Threads { background: Arc::new(pool.map_err(std::io::Error::other)?), foreground: None }))
+        let background = BackgroundPool::new(std::thread::available_parallelism()?.get().div_ceil(2));
+        // A thread inherits the priority of the one that starts it, so they start here.
+        background.started();
+        Ok(Self(Executor::Threads { background, foreground: None }))
+    }
+
+    /// Gives background work a pool of its own, for work that is rare but may then take this many cores.
+    #[must_use]
+    pub fn with_background_threads(mut self, threads: usize) -> Self {
+        if let Executor::Threads { background, .. } = &mut self.0 {
+            *background = BackgroundPool::new(threads);
+        }
+        self
     }
 
     /// Gives foreground work a bounded pool, for a process in which it allocates a great deal. The pool is never dropped.
@@ -60,7 +88,7 @@ impl Cores {
 
     /// How many background tasks can run at once.
     pub fn background_threads(&self) -> usize {
-        if let Executor::Threads { background, .. } = &self.0 { background.current_num_threads() } else { 1 }
+        if let Executor::Threads { background, .. } = &self.0 { background.threads } else { 1 }
     }
 
     /// Runs disk I/O, or computation that a client is waiting for.
@@ -84,7 +112,7 @@ impl Cores {
     pub async fn background<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         let Executor::Threads { background: pool, .. } = &self.0 else { return self.foreground(work).await };
         let (done, result) = tokio::sync::oneshot::channel();
-        pool.spawn_fifo(move || drop(done.send(catch_unwind(AssertUnwindSafe(work)))));
+        pool.started().spawn_fifo(move || drop(done.send(catch_unwind(AssertUnwindSafe(work)))));
         result.await.expect("the pool outlives its work").unwrap_or_else(|panic| resume_unwind(panic))
     }
 }

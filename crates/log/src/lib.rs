@@ -28,16 +28,16 @@ mod state_machine;
 pub mod transaction;
 
 pub use self::access::{AccessDdl, PUBLIC, RoleOption};
-pub use self::client::{DurablePin, Incoming, LogClient, Stager, TableLock};
+pub use self::client::{DurablePin, Incoming, LogClient, OpenLoad, Stager, TableLock};
 pub use self::commit_delay::CommitDelay;
 pub use self::ddl::{Alteration, Ddl, NamingDdl};
-pub use self::maintenance::{Accepted, FoldEverything, JobPlan, Maintenance, WarmOutput};
+pub use self::maintenance::{Accepted, FoldEverything, JobPlan, LoadCommand, Maintenance, WarmOutput};
 pub use self::node::LogNode;
 pub use self::record::{Feed, Record, Step};
-pub use self::report::{CacheReport, DeltaReport, Progress, Report, Reports};
+pub use self::report::{CacheReport, DeltaReport, LoadPhase, LoadProgress, Progress, Report, Reports};
 pub use self::settings::LogSettings;
 pub use self::snapshot::Snapshot;
-pub use self::state_machine::{CheckpointState, Limits, StateMachine};
+pub use self::state_machine::{CheckpointState, Limits, StateMachine, check_unchanged, open_load};
 pub use self::transaction::{
     CommitRequest, Conflict, LockId, Op, Outcome, ReadSet, ReadSetKind, SourcePosition, StagingId, too_busy,
 };

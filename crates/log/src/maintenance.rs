@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use silt_core::catalog::{Checkpoint, Edit, HeatMap, Job, JobOutput, Member, Rosters};
+use silt_core::catalog::{BulkLoad, Checkpoint, Edit, File, HeatMap, Job, JobOutput, Member, Rosters};
 use silt_core::{FileId, HashRange, JobId, Lsn, NodeName, SequenceId, TableId, TabletId};
 use silt_host::rpc::Request;
 
@@ -79,6 +79,30 @@ pub enum Maintenance {
         table: TableId,
         sequence: SequenceId,
         count: u32,
+    },
+    Load(LoadCommand),
+}
+
+/// A step of a load, other than its commit. That is an [`Op::Load`](crate::Op::Load) of a transaction.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LoadCommand {
+    Begin {
+        table: TableId,
+        coordinator: NodeName,
+        bulk: Option<BulkLoad>,
+    },
+    /// Adds some files to a bulk load that has not been placed.
+    Announce {
+        load: JobId,
+        files: Vec<Arc<File>>,
+    },
+    /// Chooses the replicas of a bulk load's tablets, which then fetch its key indexes. It may be repeated.
+    Place {
+        load: JobId,
+    },
+    /// Does nothing if the load is closed.
+    Abort {
+        load: JobId,
     },
 }
 

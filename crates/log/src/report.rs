@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::Member;
-use silt_core::{Lsn, NodeName, TableId};
+use silt_core::{JobId, Lsn, NodeName, TableId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
@@ -19,6 +19,10 @@ pub struct Report {
     pub load: u32,
     /// The few tables for which its open transactions hold the most changes, and how many.
     pub incoming: Vec<(TableId, u64)>,
+    /// The loads that it coordinates.
+    pub loads: Vec<(JobId, LoadProgress)>,
+    /// Those of its loads in the catalog that it has given up, or that it began before a restart.
+    pub ended_loads: Vec<JobId>,
     /// From a delta node, once it has drawn level with the log after its start or its last full rebuild.
     pub delta: Option<DeltaReport>,
     /// From a delta node, always.
@@ -36,6 +40,8 @@ impl Report {
             hears_stranded: false,
             load: 0,
             incoming: Vec::new(),
+            loads: Vec::new(),
+            ended_loads: Vec::new(),
             delta: None,
             progress: None,
             cache: None,
@@ -51,6 +57,45 @@ pub struct DeltaReport {
     pub used_bytes: u64,
     /// The few tables that use the most of it.
     pub heaviest: Vec<(TableId, u64)>,
+}
+
+/// How far a load has got.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoadProgress {
+    pub phase: LoadPhase,
+    /// How many of this phase's tasks have finished, and how many it has.
+    pub tasks_done: u64,
+    pub tasks: u64,
+    pub rows_read: u64,
+}
+
+/// The phases of a load, in order. It skips those that it does not need.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LoadPhase {
+    /// Finding where the rows of large text objects begin.
+    #[default]
+    Dividing,
+    Reading,
+    Writing,
+    FindingDuplicates,
+    RemovingDuplicates,
+    /// The replicas are fetching the key indexes.
+    Indexing,
+    Committing,
+}
+
+impl LoadPhase {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Dividing => "dividing",
+            Self::Reading => "reading",
+            Self::Writing => "writing",
+            Self::FindingDuplicates => "finding duplicates",
+            Self::RemovingDuplicates => "removing duplicates",
+            Self::Indexing => "indexing",
+            Self::Committing => "committing",
+        }
+    }
 }
 
 /// What the scheduler needs to know of a query node in order to plan the rosters.

@@ -21,7 +21,7 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
-    /// The last entry that wrote to the table or truncated it, or zero. Its rows have been the same ever since, though
+    /// The last entry that wrote to the table, loaded it or truncated it, or zero. Its rows have been the same ever since, though
     /// a swap may have moved them.
     pub fn last_write(&self, table: TableId) -> Lsn {
         self.last_writes.get(&table).copied().unwrap_or(Lsn::ZERO)

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use silt_core::access::{Privileges, RoleId};
 use silt_core::change::{Batch, KeyHashes};
-use silt_core::{Error, Lsn, SequenceId, TableId};
+use silt_core::{Error, JobId, Lsn, SequenceId, TableId};
 
 use crate::{CommitDelay, Ddl};
 
@@ -64,6 +64,8 @@ pub enum Op<B = Batch> {
         sequence: SequenceId,
         count: u64,
     },
+    /// Commits a bulk load. It comes before the transaction's writes, and only a superuser may send it.
+    Load(JobId),
 }
 
 impl From<Ddl> for Op {

@@ -1,6 +1,7 @@
 //! The one binary: a node of any role, the commands that run a cluster of them on one machine, and the S3 emulator.
 
 mod certs;
+mod client;
 mod emulator;
 mod local;
 mod memory;
@@ -33,6 +34,10 @@ enum Subcommands {
     Demo(silt_bench::DemoArgs),
     /// Start a cluster on this machine, or whatever of it has stopped, and wait until it answers SQL
     Up(local::Up),
+    /// Run SQL, and print its results
+    Sql(client::SqlOptions),
+    /// Load Parquet, CSV or JSON files into a table, from this machine or from a bucket
+    Load(client::LoadOptions),
     /// List a cluster's nodes
     Status(local::Status),
     /// List the settings with their defaults, or with the values that a cluster's nodes are using
@@ -62,6 +67,8 @@ impl Subcommands {
     fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Up(up) => process::run(up.run()),
+            Self::Sql(sql) => process::run(sql.run()),
+            Self::Load(load) => process::run(load.run()),
             Self::Status(status) => process::run(status.run()),
             Self::Settings(settings) => process::run(settings.run()),
             Self::Scale(scale) => process::run(scale.run()),

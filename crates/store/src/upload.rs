@@ -50,23 +50,32 @@ impl Store {
 
     /// Of callers that race for a name, exactly one wins, provided that their bytes differ.
     pub async fn put_if_absent(&self, name: &ObjectName, bytes: Bytes) -> Result<PutOutcome> {
-        let (path, attempts) = (self.path(name), AtomicU32::new(0));
+        self.put_at_if_absent(&self.path(name), bytes, AttemptFailure::from).await.map_err(|error| error.context(name))
+    }
+
+    /// `failure` says what to do about an error of the put itself.
+    pub(crate) async fn put_at_if_absent(
+        &self,
+        path: &Path,
+        bytes: Bytes,
+        failure: fn(object_store::Error) -> AttemptFailure,
+    ) -> Result<PutOutcome> {
+        let attempts = AtomicU32::new(0);
         let put = || async {
             attempts.fetch_add(1, Ordering::Relaxed);
-            match self.objects.put_opts(&path, bytes.clone().into(), PutMode::Create.into()).await {
+            match self.objects.put_opts(path, bytes.clone().into(), PutMode::Create.into()).await {
                 Ok(_) => return Ok(PutOutcome::Won),
                 Err(object_store::Error::AlreadyExists { .. }) => {}
-                Err(error) => return Err(error.into()),
+                Err(error) => return Err(failure(error)),
             }
             // S3 also refuses a put while a rival is under way, and the rival may yet fail.
-            let existing = if_present(self.objects.get(&path).await)?;
+            let existing = if_present(self.objects.get(path).await)?;
             let existing =
                 existing.ok_or_else(|| AttemptFailure::Transient("another put is under way".into()))?.bytes().await?;
             let ours = attempts.load(Ordering::Relaxed) > 1 && existing == bytes;
             Ok(if ours { PutOutcome::Won } else { PutOutcome::Lost(existing) })
         };
-        let race = self.sender.send(self.request("put", bytes.len() as u64, true), put).await;
-        let race = race.map_err(|error| error.context(name))?;
+        let race = self.sender.send(self.request("put", bytes.len() as u64, true), put).await?;
         counter!("silt_store_written_bytes_total").increment(bytes.len() as u64);
         Ok(race)
     }

@@ -51,7 +51,7 @@ pub(crate) fn reserve(reservation: &Reservation, bytes: u64) -> Result<()> {
     }
 }
 
-fn too_large() -> Error {
+pub(crate) fn too_large() -> Error {
     Error::invalid(SqlState::LIMIT_EXCEEDED, "the transaction is too large: divide it into several")
 }
 

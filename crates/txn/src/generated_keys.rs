@@ -23,6 +23,15 @@ pub(crate) async fn require_new(
     write: &mut TableWrite,
 ) -> Result<()> {
     let Some(keys) = writer.take_generated_keys() else { return Ok(()) };
+    require_absent(workspace, keys, write).await
+}
+
+/// The same for these keys of the write, wherever they were generated.
+pub(crate) async fn require_absent(
+    workspace: &mut Workspace,
+    keys: KeySelection,
+    write: &mut TableWrite,
+) -> Result<()> {
     // Generated keys differ from each other, but not from those that the statement's other rows give.
     if let KeySelection::Only(generated) = &keys {
         let mut seen = HashSet::new();

@@ -12,6 +12,9 @@
 //!
 //! Read `transaction`, `workspace`, `write_set` and `commit` first. `overlay` is how later statements see earlier ones.
 
+// The compiler must look through a task of a load, and the query that computes its defaults, to see that it is `Send`.
+#![recursion_limit = "256"]
+
 mod buffer;
 mod catalog_view;
 mod commit;
@@ -36,15 +39,18 @@ use std::time::Duration;
 
 use silt_core::Result;
 use silt_core::access::{RoleId, denied, stored_source_name};
+use silt_fold::load::TableLoader;
 use silt_host::Host;
+use silt_host::rpc::Routes;
 use silt_log::{CommitDelay, Maintenance, SourcePosition};
 use silt_query::Engine;
+use silt_store::ExternalStores;
 
 use self::buffer::Budgets;
 pub use self::ddl::access::verifier_of;
-use self::resources::Resources;
+use self::resources::{ObjectAccess, Resources};
 use self::sequences::NodeSequences;
-pub use self::sql::{CopyFormat, CopyHeader, CopyIn, CopyOptions, Done, Returned, SqlWriter};
+pub use self::sql::{CopyFormat, CopyHeader, CopyIn, CopyOptions, Done, Export, Returned, SqlWriter, nested_as_json};
 pub use self::table_writer::WriteMode;
 pub use self::transaction::Transaction;
 pub use self::write_set::Savepoint;
@@ -86,7 +92,20 @@ impl TransactionManager {
             sequences: NodeSequences::new(),
             budgets: Budgets::new(&settings),
             settings,
+            objects: Default::default(),
         }))
+    }
+
+    /// From now on, lets `COPY` use these stores, and runs tasks of every node's loads.
+    pub fn serve_loads(&self, loader: TableLoader, stores: Arc<ExternalStores>, routes: &mut Routes) {
+        loader.serve(routes);
+        sql::serve_loads(&self.0, routes);
+        self.0.objects.get_or_init(|| ObjectAccess { loader, stores });
+    }
+
+    /// Begins a `COPY … TO` a location, if the role may write there and nothing is there yet.
+    pub async fn export(&self, role: RoleId, url: &str) -> Result<Export> {
+        Export::begin(&self.0, role, url).await
     }
 
     /// Begins a transaction that has the rights of `role`. It costs nothing until the first statement.

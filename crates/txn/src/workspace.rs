@@ -103,6 +103,7 @@ impl Workspace {
         if let Some(stored) = earlier.and_then(|view| view.snapshot().catalog.tables.get(&table.id)) {
             self.assumed_names.entry(table.id).or_insert_with(|| stored.name.clone());
         }
+        self.writes.refuse_if_loaded(table)?;
         if self.role == RoleId::ADMIN {
             return Ok(());
         }

@@ -6,12 +6,12 @@
 use std::sync::Arc;
 
 use silt_core::access::RoleId;
-use silt_core::catalog::Catalog;
+use silt_core::catalog::{Catalog, Table};
 use silt_core::change::Batch;
 use silt_core::error::SqlState;
 use silt_core::{Column, Error, Result, Sequence, TableId};
 use silt_host::Host;
-use silt_log::{Ddl, Incoming, ReadSet, Snapshot};
+use silt_log::{Ddl, Incoming, OpenLoad, ReadSet, Snapshot};
 
 use crate::buffer::Buffer;
 use crate::convert;
@@ -22,6 +22,8 @@ pub(crate) struct WriteSet {
     steps: Vec<WriteStep>,
     /// Tables that it has locked or that it has searched, and that nobody else may write before it commits.
     table_reads: Vec<ReadSet>,
+    /// Bulk loads that are ready to commit. They come before every step.
+    loads: Vec<OpenLoad>,
     /// A savepoint follows this many steps, so later writes must not be appended to any of them.
     saved_steps: usize,
     buffer: Buffer,
@@ -44,6 +46,7 @@ fn truncated_by(ddl: &Ddl, catalog: &Catalog) -> Option<TableId> {
 pub struct Savepoint {
     steps: usize,
     table_reads: usize,
+    loads: usize,
 }
 
 impl WriteSet {
@@ -51,6 +54,7 @@ impl WriteSet {
         Self {
             steps: Vec::new(),
             table_reads: Vec::new(),
+            loads: Vec::new(),
             saved_steps: 0,
             buffer: Buffer::new(&resources.budgets, &resources.settings),
             incoming: resources.engine.log().incoming(),
@@ -63,7 +67,30 @@ impl WriteSet {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.steps.is_empty()
+        self.steps.is_empty() && self.loads.is_empty()
+    }
+
+    pub fn loads(&self) -> &[OpenLoad] {
+        &self.loads
+    }
+
+    /// Whether a bulk load of this table could come before every step, and mean the same as it would after them.
+    pub fn may_bulk_load(&self, table: TableId) -> bool {
+        self.steps.iter().all(|step| matches!(step, WriteStep::Write(write) if write.table.id != table))
+    }
+
+    pub fn push_load(&mut self, load: OpenLoad) {
+        assert!(self.may_bulk_load(load.load.table), "a bulk load is the first thing that happens to its table");
+        self.loads.push(load);
+    }
+
+    /// The rows of a bulk load are in no snapshot until it commits, so later statements could not see them.
+    pub fn refuse_if_loaded(&self, table: &Table) -> Result<()> {
+        if self.loads.iter().any(|open| open.load.table == table.id) {
+            let message = format!("{} cannot be used in the transaction that bulk loads it; commit first", table.name);
+            return Err(Error::unsupported(message));
+        }
+        Ok(())
     }
 
     pub fn steps(&self) -> &[WriteStep] {
@@ -95,12 +122,13 @@ impl WriteSet {
 
     pub fn savepoint(&mut self) -> Savepoint {
         self.saved_steps = self.steps.len();
-        Savepoint { steps: self.steps.len(), table_reads: self.table_reads.len() }
+        Savepoint { steps: self.steps.len(), table_reads: self.table_reads.len(), loads: self.loads.len() }
     }
 
     pub fn roll_back_to(&mut self, savepoint: Savepoint) {
         self.steps.truncate(savepoint.steps);
         self.table_reads.truncate(savepoint.table_reads);
+        self.loads.truncate(savepoint.loads);
         self.saved_steps = self.steps.len();
     }
 

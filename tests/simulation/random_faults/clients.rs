@@ -1,4 +1,4 @@
-//! A query node, and its clients that do without SQL: they use the log and the delta as the transaction manager and the
+//! The clients of a query node that do without SQL: they use the log and the delta as the transaction manager and the
 //! scan do.
 //!
 //! They all work on the same few keys. They learn what a table holds only by reading it, never from the oracle.
@@ -8,26 +8,23 @@ use std::time::Duration;
 
 use futures::stream;
 use parking_lot::Mutex;
+use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
-use rand::{Rng, SeedableRng};
 use silt_core::catalog::{Catalog, Table};
 use silt_core::{ColumnId, Error, ErrorKind, KeyHash, Result, Schema, TableId, Value};
 use silt_fold::Context;
 use silt_log::{CommitRequest, Ddl, LockId, Op, Outcome, ReadSet, ReadSetKind, Snapshot, SourcePosition};
-use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::oracle::{Intent, Oracle, Premise, RECEIPTS};
-use super::sql;
 use crate::harness::{
-    Equipment, Pins, Rows, Write, batch, encode_key, first_schema, is_passing, key_of, random_alteration, random_write,
-    read_table,
+    Pins, Rows, Write, batch, encode_key, first_schema, is_passing, key_of, random_alteration, random_write, read_table,
 };
 
 pub const TABLES: [(&str, bool); 2] = [("plain", false), ("versioned", true)];
 pub const QUERY_NODES: [&str; 2] = ["query-2", "query-3"];
-const WRITERS: usize = 2;
+pub const WRITERS: usize = 2;
 
 /// What all clients share.
 #[derive(Clone)]
@@ -36,22 +33,31 @@ pub struct Workload {
     pub keys: i64,
     /// The longest that a client rests between statements.
     pub rest: Duration,
-    /// Whether each query node also runs a real engine and transaction manager, for the [`sql`] clients.
+    /// Whether each query node also runs a real engine and transaction manager, for the [`sql`](super::sql) clients.
     pub has_sql: bool,
+    /// Whether each query node also runs bulk loads.
+    pub has_loads: bool,
 }
 
-struct Client {
-    workload: Workload,
-    node: Context,
-    pins: Pins,
-    random: StdRng,
+impl Workload {
+    /// Which of the [`TABLES`] the writers are leaving to the loads for now.
+    pub fn quiet_table(&self) -> usize {
+        self.oracle.lock().next_number() / 40 % TABLES.len()
+    }
+}
+
+pub struct Client {
+    pub workload: Workload,
+    pub node: Context,
+    pub pins: Pins,
+    pub random: StdRng,
 }
 
 /// A transaction in the making: what is sent, and what it means.
 #[derive(Default)]
-struct Draft {
-    transaction: CommitRequest,
-    intent: Intent,
+pub struct Draft {
+    pub transaction: CommitRequest,
+    pub intent: Intent,
 }
 
 /// Writer 0 of each node is a source. It has nothing in memory, so it carries on after a crash.
@@ -59,41 +65,18 @@ pub fn source_of(node: &str) -> String {
     format!("source on {node}")
 }
 
-pub async fn query_node(equipment: Equipment, workload: Workload) {
-    let (node, pins, mut tasks) = (equipment.connect().await, Pins::default(), JoinSet::new());
-    // The log node that it first heard from may not know of the tables.
-    while node.log.snapshot().await.is_err() {}
-    let client = || {
-        let random = StdRng::seed_from_u64(node.host.random.next_u64());
-        Client { workload: workload.clone(), node: node.clone(), pins: pins.clone(), random }
-    };
-    for writer in 0..WRITERS {
-        tasks.spawn(client().keep_writing(writer));
-    }
-    tasks.spawn(client().keep_reading(Duration::ZERO));
-    tasks.spawn(client().keep_reading(Duration::from_secs(4)));
-    tasks.spawn(client().keep_taking_snapshots());
-    let (mut reader, mut _serving) = (None, None);
-    if workload.has_sql {
-        let mut routes = node.host.rpc.routes();
-        reader = Some(sql::start(&node, &workload, &mut routes, &mut tasks).await);
-        _serving = Some(equipment.network.serve(&equipment.name, routes));
-    }
-    pins.keep_reporting(node, reader).await;
-}
-
 impl Client {
-    async fn rest(&mut self) {
+    pub async fn rest(&mut self) {
         sleep(self.workload.rest.mul_f64(self.random.random())).await;
     }
 
-    async fn snapshot(&self) -> Result<Snapshot> {
+    pub async fn snapshot(&self) -> Result<Snapshot> {
         let before = self.workload.oracle.lock().known.clone();
         self.node.log.snapshot().await.inspect(|snapshot| self.workload.oracle.lock().took(snapshot, before))
     }
 
     /// Nothing else that it does can keep it waiting, so it is there to catch an old leader out.
-    async fn keep_taking_snapshots(mut self) {
+    pub async fn keep_taking_snapshots(mut self) {
         loop {
             self.snapshot().await.inspect_err(assert_passing).ok();
             self.rest().await;
@@ -101,7 +84,7 @@ impl Client {
     }
 
     /// Each snapshot is read up to `longest` after it was taken.
-    async fn keep_reading(mut self, longest: Duration) {
+    pub async fn keep_reading(mut self, longest: Duration) {
         loop {
             if let Ok(snapshot) = self.snapshot().await {
                 let _pin = self.random.random_bool(0.7).then(|| self.pins.pin(snapshot.lsn));
@@ -115,7 +98,7 @@ impl Client {
         }
     }
 
-    async fn read(&mut self, snapshot: &Snapshot, table: TableId) -> Result<Rows> {
+    pub async fn read(&mut self, snapshot: &Snapshot, table: TableId) -> Result<Rows> {
         let found = match read_table(&self.node, &snapshot.catalog, table, snapshot.lsn).await {
             Err(error) if error.kind == ErrorKind::Corrupt => {
                 let horizon = self.snapshot().await?.catalog.horizon;
@@ -129,7 +112,7 @@ impl Client {
         Ok(rows)
     }
 
-    async fn keep_writing(mut self, writer: usize) {
+    pub async fn keep_writing(mut self, writer: usize) {
         loop {
             self.write_once(writer).await.inspect_err(assert_passing).ok();
             self.rest().await;
@@ -159,7 +142,7 @@ impl Client {
         (writer == 0).then_some(SourcePosition { name, sequence, previous: None })
     }
 
-    async fn commit(&mut self, writer: usize, Draft { mut transaction, mut intent }: Draft) -> Result<Outcome> {
+    pub async fn commit(&mut self, writer: usize, Draft { mut transaction, mut intent }: Draft) -> Result<Outcome> {
         let number = self.workload.oracle.lock().next_number();
         let receipt = [(ColumnId(1), Value::Int(writer as i64)), (ColumnId(2), Value::Int(number as i64))];
         let receipt = vec![Write::Upsert(receipt.into())];
@@ -172,8 +155,16 @@ impl Client {
         outcome
     }
 
+    /// A load commits only if nobody writes its table meanwhile. So with loads, writers mostly keep to one table at a time.
+    fn table_name(&mut self) -> &'static str {
+        if self.workload.has_loads && self.random.random_bool(0.9) {
+            return TABLES[1 - self.workload.quiet_table()].0;
+        }
+        TABLES.choose(&mut self.random).unwrap().0
+    }
+
     fn table(&mut self, catalog: &Catalog) -> Arc<Table> {
-        catalog.table_named(TABLES.choose(&mut self.random).unwrap().0).unwrap().clone()
+        catalog.table_named(self.table_name()).unwrap().clone()
     }
 
     fn writes(&mut self, schema: &Schema, count: std::ops::Range<usize>) -> Vec<Write> {
@@ -183,7 +174,7 @@ impl Client {
     }
 
     /// Upserts and deletes.
-    fn whole_writes(&mut self, schema: &Schema, count: std::ops::Range<usize>) -> Vec<Write> {
+    pub fn whole_writes(&mut self, schema: &Schema, count: std::ops::Range<usize>) -> Vec<Write> {
         let whole = |write| if let Write::Merge(values) = write { Write::Upsert(values) } else { write };
         self.writes(schema, count).into_iter().map(whole).collect()
     }
@@ -212,7 +203,7 @@ impl Client {
     /// After a conflict it locks the table, as the transaction manager does, and tries once more.
     async fn read_modify_write(&mut self, writer: usize) -> Result<()> {
         let mut lock: Option<LockId> = None;
-        let name = TABLES.choose(&mut self.random).unwrap().0;
+        let name = self.table_name();
         loop {
             let (mut draft, snapshot) = (Draft::default(), self.snapshot().await?);
             let table = snapshot.catalog.table_named(name).unwrap();
@@ -278,7 +269,7 @@ impl Client {
 }
 
 impl Draft {
-    fn write(&mut self, table: &Table, writes: Vec<Write>, hints: Option<&Rows>) {
+    pub fn write(&mut self, table: &Table, writes: Vec<Write>, hints: Option<&Rows>) {
         self.transaction.ops.push(Op::Write(batch(table.id, &table.schema, &writes, hints)));
         self.intent.writes.push((table.name.to_string(), writes));
     }
@@ -290,6 +281,6 @@ fn read_set(table: &Table, read: &Snapshot, writes: Option<&[Write]>, kind: Read
     ReadSet { table: table.id, since: read.lsn, keys, kind }
 }
 
-fn assert_passing(error: &Error) {
+pub fn assert_passing(error: &Error) {
     assert!(is_passing(error), "a client got {:?}: {error}", error.kind);
 }

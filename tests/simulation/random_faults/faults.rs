@@ -14,7 +14,8 @@ use silt_host::Disk;
 use silt_host::simulated::MemoryDisk;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::clients::{QUERY_NODES, Workload, query_node};
+use super::clients::{QUERY_NODES, Workload};
+use super::query_node::query_node;
 use crate::harness::{FaultModel, LOG_NODES, Machines};
 
 const FAULTS: usize = 20;

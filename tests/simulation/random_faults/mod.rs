@@ -9,7 +9,7 @@
 //!    for the [`durable_pins`] snapshots too.
 //!
 //! With `SILT_SQL=1`, each query node also has a real reader, engine and transaction manager, and [`sql`] clients for
-//! them.
+//! them. With `SILT_LOADS=1`, each also runs [bulk loads](loads).
 //!
 //! `SILT_SEEDS=1000..2000` runs other seeds. This replays one, and tells its story:
 //!
@@ -20,7 +20,9 @@
 mod clients;
 mod durable_pins;
 mod faults;
+mod loads;
 mod oracle;
+mod query_node;
 mod seeds;
 mod sql;
 
@@ -42,7 +44,7 @@ use self::clients::{QUERY_NODES, TABLES, Workload, source_of};
 use self::durable_pins::DurablePins;
 use self::faults::{Calm, FaultInjector};
 use self::oracle::Oracle;
-use self::seeds::{exit_on_trouble, on_a_large_stack, run_all};
+use self::seeds::{ClientMix, exit_on_trouble, on_a_large_stack, run_all};
 use crate::harness::{Cluster, ClusterSettings, FaultModel, Machines, Moment, Table, eventually};
 use crate::histories::{hasty_folds, seeds, tiny_delta, tiny_files};
 use crate::scheduling::assert_comes_to_rest;
@@ -56,10 +58,10 @@ const PINS_RELEASED_WITHIN: Duration = Duration::from_secs(10);
 type Counts = BTreeMap<&'static str, u64>;
 
 /// Runs seeds that must all pass, and adds up their tallies.
-fn total_of(seeds: Range<u64>, has_sql: bool) -> BTreeMap<String, u64> {
+fn total_of(seeds: Range<u64>, mix: ClientMix) -> BTreeMap<String, u64> {
     let (mut total, mut failures) = (BTreeMap::<String, u64>::new(), Vec::new());
-    let mode = if has_sql { "SILT_SQL=1 " } else { "" };
-    for (seed, outcome) in run_all(seeds, has_sql) {
+    let mode = mix.variable().map(|name| format!("{name}=1 ")).unwrap_or_default();
+    for (seed, outcome) in run_all(seeds, mix) {
         match outcome {
             Ok(output) => tally_in(&output).for_each(|(what, count)| *total.entry(what.into()).or_default() += count),
             Err(why) => failures.push(format!("{mode}SILT_SEED={seed} failed: {}", why.trim())),
@@ -73,7 +75,7 @@ fn total_of(seeds: Range<u64>, has_sql: bool) -> BTreeMap<String, u64> {
 
 #[test]
 fn every_promise_is_kept() {
-    let total = total_of(seeds("0..200"), false);
+    let total = total_of(seeds("0..200"), ClientMix::Plain);
     // A seed in which nothing gets done proves nothing.
     if total["seeds"] >= 200 {
         let rare = ["resent", "conflict", "unknown", "refused", "over budget", "schema changed", "splits", "moves"];
@@ -85,17 +87,30 @@ fn every_promise_is_kept() {
 
 #[test]
 fn sql_clients_are_told_the_truth_and_never_hang() {
-    let total = total_of(seeds("0..60"), true);
+    let total = total_of(seeds("0..60"), ClientMix::WithSql);
     if total["seeds"] >= 60 {
         let common = ["SQL commits", "SQL refusals", "SQL reads", "SQL cancellations", "SQL reads left unpolled"];
         assert!(common.into_iter().chain(["SQL unknown"]).all(|what| total[what] > total["seeds"]));
     }
 }
 
+#[test]
+fn bulk_loads_appear_whole_or_not_at_all() {
+    let total = total_of(seeds("0..80"), ClientMix::WithLoads);
+    if total["seeds"] >= 80 {
+        assert!(total["bulk loads"] > total["seeds"]);
+        let refusals = ["loads overtaken by a write", "loads overtaken by DDL", "loads overtaken by a split"];
+        assert!(
+            refusals.into_iter().chain(["loads aborted", "loads with duplicates"]).all(|what| total.contains_key(what))
+        );
+    }
+}
+
 /// Another process has other addresses and other hash seeds.
 #[test]
 fn a_seed_replays_exactly_in_another_process() {
-    let run = || [false, true].into_iter().flat_map(|has_sql| run_all(seeds("0..12"), has_sql).into_values());
+    let mixes = [ClientMix::Plain, ClientMix::WithSql, ClientMix::WithLoads];
+    let run = || mixes.into_iter().flat_map(|mix| run_all(seeds("0..12"), mix).into_values());
     for (once, again) in run().zip(run()) {
         let (once, again) = (once.unwrap(), again.unwrap());
         assert!(tally_in(&once).any(|(what, _)| what == "digest"));
@@ -107,12 +122,12 @@ fn a_seed_replays_exactly_in_another_process() {
 #[ignore = "the others run it, in a process of its own"]
 fn one_seed() {
     let Ok(seed) = std::env::var("SILT_SEED").map(|seed| seed.parse().unwrap()) else { return };
-    let has_sql = std::env::var("SILT_SQL").is_ok_and(|value| value == "1");
+    let mix = ClientMix::of_environment();
     let mut random = StdRng::seed_from_u64(seed);
     let counts = on_a_large_stack(move || {
         Lockstep::run(ms(&mut random, &[4, 7, 10]), async |lockstep| {
             exit_on_trouble(lockstep.stopwatch());
-            timeout(Duration::from_secs(3600), live(seed, has_sql, random, lockstep)).await.expect("the seed hangs")
+            timeout(Duration::from_secs(3600), live(seed, mix, random, lockstep)).await.expect("the seed hangs")
         })
     });
     counts.into_iter().for_each(|(what, count)| println!("\n{what} = {count}"));
@@ -122,7 +137,8 @@ fn tally_in(output: &str) -> impl Iterator<Item = (&str, u64)> {
     output.lines().filter_map(|line| line.split_once(" = ").and_then(|(what, it)| Some((what, it.parse().ok()?))))
 }
 
-async fn live(seed: u64, has_sql: bool, mut random: StdRng, lockstep: Lockstep) -> Counts {
+async fn live(seed: u64, mix: ClientMix, mut random: StdRng, lockstep: Lockstep) -> Counts {
+    let (has_sql, has_loads) = (mix == ClientMix::WithSql, mix == ClientMix::WithLoads);
     let (oracle, stopwatch) = (Arc::new(Mutex::new(Oracle::new())), lockstep.stopwatch());
     let listener = oracle.clone();
     let mut settings = settings(&mut random);
@@ -138,7 +154,8 @@ async fn live(seed: u64, has_sql: bool, mut random: StdRng, lockstep: Lockstep) 
     oracle.lock().begin(first);
 
     let keys = *[6, 30, 80].choose(&mut random).unwrap();
-    let workload = Workload { oracle: oracle.clone(), keys, rest: ms(&mut random, &[150, 400, 800]), has_sql };
+    let workload =
+        Workload { oracle: oracle.clone(), keys, rest: ms(&mut random, &[150, 400, 800]), has_sql, has_loads };
     let calm = Calm { network_delay: ms(&mut random, &[0, 3, 12]), slowness: ms(&mut random, &[0, 4, 15]) };
     cluster.machines.set_store_latency(ms(&mut random, &[0, 10, 60]));
     let rests = random.random_bool(0.25);

@@ -254,6 +254,16 @@ impl Oracle {
     }
 
     fn edit(&mut self, State { catalog, tables, .. }: &mut State, lsn: Lsn, edit: &Edit) {
+        if let Edit::CommitLoad { load, table } = edit {
+            let then = self.state_at(catalog.loads[load].bulk.unwrap().empty_at);
+            let shape = |catalog: &Catalog| {
+                let table = &catalog.tables[table];
+                (table.schema.clone(), Vec::from_iter(catalog.tablets_of(table).map(|it| (it.id, it.split.clone()))))
+            };
+            assert!(then.tables[table].rows.is_empty(), "load {load} took a table with rows for empty");
+            assert!(Arc::ptr_eq(&then.tables[table], &tables[table]), "load {load} committed after a write, at {lsn}");
+            assert!(shape(&then.catalog) == shape(catalog), "load {load} committed after a split or DDL, at {lsn}");
+        }
         Arc::make_mut(catalog).apply(lsn, edit);
         match edit {
             Edit::CreateTable { table, .. } | Edit::TruncateTable { table } => {
@@ -265,6 +275,8 @@ impl Oracle {
             }
             Edit::DropTable { table } => drop(tables.remove(table)),
             Edit::Swap { .. } => self.note("swaps", lsn),
+            Edit::CommitLoad { .. } => self.note("bulk loads", lsn),
+            Edit::AbortLoad { .. } => self.note("loads aborted", lsn),
             Edit::FinishSplit { .. } => self.note("splits", lsn),
             Edit::PlaceTablet { .. } => self.note("moves", lsn),
             Edit::FinishCheckpoint(checkpoint) => self.note("checkpoints", &checkpoint.manifest),

@@ -126,7 +126,41 @@ SQL_BUGS = {
         "if before.row.is_some() != after.row.is_some() || after.outranks(&change?.1) {",
     ),
 }
-ALL_BUGS = BUGS | SQL_BUGS
+
+# These are in code that only bulk loads reach.
+LOAD_BUGS = {
+    # A load commits although its table has been written since it began.
+    "load-overlooks-a-write": (
+        "log/src/state_machine/load.rs",
+        "if last_write > bulk.empty_at {",
+        "if false && last_write > bulk.empty_at {",
+    ),
+    # The objects of an open load are taken for orphans.
+    "load-collected-while-open": (
+        "fold/src/plan/garbage.rs",
+        " && !catalog.loads.contains_key(&job)",
+        "",
+    ),
+    # A partial update that found no row before a load is not checked again after it.
+    "load-leaves-hints-fresh": (
+        "core/src/catalog/edit.rs",
+        "tablet.folded_through = lsn;",
+        "",
+    ),
+    # A table that has only markers is taken for empty, so the load revives deleted keys.
+    "load-overlooks-markers": (
+        "fold/src/load/bulk.rs",
+        " || stats.markers > 0",
+        "",
+    ),
+    # Of a key's rows in two stretches, the earlier wins.
+    "load-keeps-the-first": (
+        "fold/src/load/duplicates.rs",
+        "files.into_iter().sorted_by_key(|&(stretch, _)| stretch)",
+        "files.into_iter().sorted_by_key(|&(stretch, _)| Reverse(stretch))",
+    ),
+}
+ALL_BUGS = BUGS | SQL_BUGS | LOAD_BUGS
 
 
 def verdict(test):
@@ -153,7 +187,8 @@ def main(arguments):
             continue
         try:
             (CRATES / path).write_text(source.replace(right, wrong))
-            caught = verdict("sql_clients" if name in SQL_BUGS else "every_promise_is_kept")
+            test = "sql_clients" if name in SQL_BUGS else "bulk_loads" if name in LOAD_BUGS else "every_promise_is_kept"
+            caught = verdict(test)
         finally:
             (CRATES / path).write_text(source)
         print(f"{name}: {caught or 'NOT CAUGHT'}", flush=True)

@@ -30,14 +30,38 @@ const LONGEST_SEED: Duration = Duration::from_secs(300);
 const EXCUSES: [&str; 2] = ["is not in the object store", "the simulated disk failed"];
 const MOST_FAILURES: usize = 10;
 
+/// Which clients a seed has, beside those that every seed has.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ClientMix {
+    Plain,
+    WithSql,
+    WithLoads,
+}
+
+impl ClientMix {
+    /// The environment variable that chooses it, when it is set to 1.
+    pub fn variable(self) -> Option<&'static str> {
+        match self {
+            Self::Plain => None,
+            Self::WithSql => Some("SILT_SQL"),
+            Self::WithLoads => Some("SILT_LOADS"),
+        }
+    }
+
+    pub fn of_environment() -> Self {
+        let is_chosen = |mix: &Self| mix.variable().is_some_and(|name| std::env::var(name).is_ok_and(|it| it == "1"));
+        [Self::WithSql, Self::WithLoads].into_iter().find(is_chosen).unwrap_or(Self::Plain)
+    }
+}
+
 /// What each seed printed: on its standard output if it passed, or else on its standard error.
-pub fn run_all(seeds: Range<u64>, has_sql: bool) -> BTreeMap<u64, Result<String, String>> {
+pub fn run_all(seeds: Range<u64>, mix: ClientMix) -> BTreeMap<u64, Result<String, String>> {
     let (seeds, outcomes) = (Mutex::new(seeds), Mutex::new(BTreeMap::new()));
     let failures = Mutex::new(0);
     let next = || seeds.lock().next().filter(|_| *failures.lock() < MOST_FAILURES);
     let work = || {
         while let Some(seed) = next() {
-            let outcome = run(seed, has_sql).inspect_err(|_| *failures.lock() += 1);
+            let outcome = run(seed, mix).inspect_err(|_| *failures.lock() += 1);
             outcomes.lock().insert(seed, outcome);
         }
     };
@@ -46,10 +70,12 @@ pub fn run_all(seeds: Range<u64>, has_sql: bool) -> BTreeMap<u64, Result<String,
     outcomes.into_inner()
 }
 
-fn run(seed: u64, has_sql: bool) -> Result<String, String> {
+fn run(seed: u64, mix: ClientMix) -> Result<String, String> {
     let mut command = Command::new(std::env::current_exe().unwrap());
     command.args(["--exact", "random_faults::one_seed", "--ignored", "--nocapture"]).env("SILT_SEED", seed.to_string());
-    command.env("SILT_SQL", u8::from(has_sql).to_string());
+    for other in [ClientMix::WithSql, ClientMix::WithLoads] {
+        command.envs(other.variable().map(|name| (name, if other == mix { "1" } else { "0" })));
+    }
     let output = command.output().unwrap();
     let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
     if output.status.success() { Ok(text(&output.stdout)) } else { Err(text(&output.stderr)) }

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Annotations, Catalog, Checkpoint, HeatMap, Job, JobOutput, Member, Namespace, Pin, Relation, Retired, Rosters,
-    Split, Table, Tablet, View,
+    Annotations, Catalog, Checkpoint, File, HeatMap, Job, JobOutput, Load, Member, Namespace, Pin, Relation, Retired,
+    Rosters, Split, Table, Tablet, View,
 };
 use crate::access::AccessEdit;
 use crate::{
@@ -127,6 +127,27 @@ pub enum Edit {
         sequence: SequenceId,
         count: u64,
     },
+
+    BeginLoad(Arc<Load>),
+    AnnounceLoad {
+        load: JobId,
+        files: Vec<Arc<File>>,
+    },
+    PlaceLoad {
+        load: JobId,
+        replicas: Vec<Vec<NodeName>>,
+    },
+    /// Replaces the tablets of an empty table with new ones that hold the load's files.
+    ///
+    /// This is the only way in which a table gains rows that are not in the log. Whatever follows the log to keep something
+    /// derived from a table, such as an aggregate, must build it again from the files.
+    CommitLoad {
+        load: JobId,
+        table: TableId,
+    },
+    AbortLoad {
+        load: JobId,
+    },
 }
 
 impl Catalog {
@@ -201,6 +222,19 @@ impl Catalog {
             Edit::Swap { job } => self.swap(lsn, *job),
             Edit::AbortJob { job } => {
                 self.jobs.remove(job);
+            }
+
+            Edit::BeginLoad(load) => {
+                self.next.job = load.id.next();
+                self.loads.insert(load.id, load.clone());
+            }
+            Edit::AnnounceLoad { load, files } => {
+                Arc::make_mut(&mut self.loads[load]).files.extend(files.iter().map(|file| (file.id, file.clone())));
+            }
+            Edit::PlaceLoad { load, replicas } => Arc::make_mut(&mut self.loads[load]).replicas.clone_from(replicas),
+            Edit::CommitLoad { load, .. } => self.commit_load(lsn, *load),
+            Edit::AbortLoad { load } => {
+                self.loads.remove(load);
             }
 
             Edit::BeginSplit { tablet, split_ranges } => {
@@ -336,6 +370,20 @@ impl Catalog {
             tablet.folded_through = job.begun;
         }
         self.retire(lsn, retired);
+    }
+
+    fn commit_load(&mut self, lsn: Lsn, load: JobId) {
+        let load = self.loads.remove(&load).expect("only an open load commits");
+        let hash_ranges = load.hash_ranges();
+        assert_eq!(load.replicas.len(), hash_ranges.len(), "a load is placed before it commits");
+        self.retire_tablets(lsn, load.table);
+        Arc::make_mut(&mut self.tables[&load.table]).tablets.clear();
+        for (hashes, replicas) in hash_ranges.into_iter().zip(&load.replicas) {
+            let tablet = self.add_tablet(lsn, load.table, hashes, replicas.clone());
+            tablet.files = load.files_in(hashes).map(|file| (file.id, file.clone())).collect();
+            // A partial update that found no row before this must not expect to find one in the delta.
+            tablet.folded_through = lsn;
+        }
     }
 
     fn finish_split(&mut self, lsn: Lsn, parent: TabletId) {

@@ -8,6 +8,7 @@
 mod edit;
 mod file;
 mod heat;
+mod load;
 mod member;
 mod namespace;
 mod relation;
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 pub use self::edit::Edit;
 pub use self::file::{Bitmap, ColumnStats, File, KeyIndex};
 pub use self::heat::{Heat, HeatMap, SCAN_HEAT, SortKeyRange, TableHeat};
+pub use self::load::{BulkLoad, Load};
 pub use self::member::{Member, MemberState, Role};
 pub use self::namespace::{Namespace, Namespaces};
 pub use self::relation::{Annotations, OnCommit, View};
@@ -55,6 +57,9 @@ pub struct Catalog {
     /// The open jobs.
     #[serde(deserialize_with = "crate::envelope::bounded_map")]
     pub jobs: OrdMap<JobId, Arc<Job>>,
+    /// The open loads.
+    #[serde(deserialize_with = "crate::envelope::bounded_map_since::<9, _, _, _>")]
+    pub loads: OrdMap<JobId, Arc<Load>>,
     #[serde(deserialize_with = "crate::envelope::bounded_map")]
     pub members: OrdMap<NodeName, Arc<Member>>,
     #[serde(deserialize_with = "crate::version::since::<3, _, _>")]
@@ -167,6 +172,7 @@ impl Catalog {
             annotations: OrdMap::new(),
             tablets: OrdMap::new(),
             jobs: OrdMap::new(),
+            loads: OrdMap::new(),
             members: OrdMap::new(),
             rosters: Arc::default(),
             access: Arc::default(),

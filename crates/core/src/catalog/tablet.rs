@@ -16,7 +16,7 @@ pub struct Tablet {
     pub table: TableId,
     pub hashes: HashRange,
     pub born: Lsn,
-    /// The tablet that it was split from. Without one, it was born empty.
+    /// The tablet that it was split from. Without one, it was born with an empty delta.
     pub parent: Option<TabletId>,
     /// The delta nodes that should hold it. One that was just added may not have caught up.
     pub replicas: Vec<NodeName>,

@@ -12,13 +12,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use itertools::Itertools;
-use silt_core::catalog::{Catalog, Job, JobOutput, Member, MemberState, Table};
+use silt_core::catalog::{Catalog, Job, JobOutput, Load, Member, MemberState, Table};
 use silt_core::{ColumnId, Error, KeyHash, Lsn, Result, TableId, TabletId};
 use silt_host::Host;
 
 use self::replicas::Replicas;
 use crate::messages::{
-    Ask, AwaitIndexes, DeletedVersions, Describe, GetJobInput, GetMarkers, HasApplied, Locate, Stats, TabletRequest,
+    Ask, AwaitIndexes, AwaitLoad, DeletedVersions, Describe, GetJobInput, GetMarkers, HasApplied, Locate, Stats,
+    TabletRequest,
 };
 use crate::{Fetched, JobInput, Location, TabletStats, TabletView, Want};
 
@@ -141,6 +142,11 @@ impl DeltaClient {
         questions.iter().zip(answers).filter_map(|((tablet, _), answer)| Some((*tablet, answer.ok()?))).collect()
     }
 
+    /// Figures for each tablet of one table, in the order of their hash ranges. The catalog must be that of `at`.
+    pub async fn table_stats(&self, catalog: &Catalog, table: &Table, at: Lsn) -> Result<Vec<TabletStats>> {
+        self.ask_all(catalog, at, table.tablets.values().map(|&tablet| (tablet, Stats)).collect()).await
+    }
+
     /// Those of the tablets that this one node has applied up to `at`. None, unless it says so within `timeout`.
     pub async fn reached(&self, node: &Member, tablets: Vec<TabletId>, at: Lsn, timeout: Duration) -> Vec<TabletId> {
         if tablets.is_empty() {
@@ -160,6 +166,12 @@ impl DeltaClient {
         let up = names.filter_map(|name| catalog.members.get(name)).filter(|member| member.state == MemberState::Up);
         let calls = up.map(|member| self.replicas.host.rpc.call(&member.rpc, &request, timeout)).collect_vec();
         join_all(calls).await.iter().all(Result::is_ok)
+    }
+
+    /// Waits, for at most `timeout`, until one node has the indexes of the tablets that a bulk load has placed on it.
+    pub async fn await_load(&self, node: &Member, load: &Load, placed_at: Lsn, timeout: Duration) -> Result<()> {
+        let indexes = load.files_for(&node.name).iter().map(|file| file.index.clone()).collect();
+        Ok(self.replicas.host.rpc.call(&node.rpc, &AwaitLoad { placed_at, indexes }, timeout).await?)
     }
 
     async fn ask_one<Q: TabletRequest>(&self, catalog: &Catalog, job: &Job, question: Q) -> Result<Q::Answer> {

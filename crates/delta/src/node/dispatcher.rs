@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use silt_core::catalog::{self, Catalog, Checkpoint, Edit, Job};
+use silt_core::catalog::{self, Catalog, Checkpoint, Edit, Job, Load};
 use silt_core::{HashRange, JobId, Lsn, Result, TableId, TabletId, UnixMillis};
 use silt_log::{Record, StagingId, Step};
 use tokio::sync::OwnedSemaphorePermit;
@@ -57,7 +57,7 @@ pub struct Dispatcher {
     pub placement_changed: bool,
     /// The staged batches of every table, because a tablet may be adopted between the staging and the commit.
     staged: BTreeMap<StagingId, Vec<StagedBatch>>,
-    /// Keeps indexes from being swept before their swap.
+    /// Keeps indexes from being swept before their swap, or before their load commits.
     announced: BTreeMap<JobId, Vec<Arc<Download>>>,
 }
 
@@ -203,10 +203,13 @@ impl Dispatcher {
         let before = self.catalog.clone();
         self.catalog.apply(dispatch.lsn, edit);
         match edit {
-            Edit::CreateTable { table, .. } | Edit::TruncateTable { table } | Edit::DropTable { table } => {
+            Edit::CreateTable { table, .. }
+            | Edit::TruncateTable { table }
+            | Edit::DropTable { table }
+            | Edit::CommitLoad { table, .. } => {
                 let old = before.tables.get(table).into_iter().flat_map(|table| table.tablets.values());
                 old.for_each(|&tablet| self.retire(dispatch, tablet, Event::Retire));
-                self.create_tablets(dispatch.lsn, *table);
+                self.create_tablets(dispatch, *table);
             }
             Edit::AlterTable { table, schema, .. } => self.give_table(dispatch, *table, &Event::Alter(schema.clone())),
             Edit::BeginJob(job) => self.give(dispatch, job.tablet, Event::BeginJob(job.clone())),
@@ -237,20 +240,32 @@ impl Dispatcher {
             Edit::AnnounceOutput { job, .. } => {
                 self.announced.insert(*job, self.indexes_of(&self.catalog.jobs[job]));
             }
+            Edit::PlaceLoad { load, .. } => {
+                self.announced.insert(*load, self.indexes_of_load(&self.catalog.loads[load]));
+            }
             _ => {}
         }
-        if self.catalog.jobs.len() < before.jobs.len() {
-            self.announced.retain(|job, _| self.catalog.jobs.contains_key(job));
+        let Catalog { jobs, loads, .. } = &self.catalog;
+        if jobs.len() < before.jobs.len() || loads.len() < before.loads.len() {
+            self.announced.retain(|id, _| jobs.contains_key(id) || loads.contains_key(id));
         }
     }
 
-    fn create_tablets(&mut self, lsn: Lsn, table: TableId) {
+    /// Makes the table's tablets, which have just been born. They are empty unless they have a bulk load's files.
+    fn create_tablets(&mut self, dispatch: &mut Dispatch, table: TableId) {
+        let lsn = dispatch.lsn;
         let Some(table) = self.catalog.tables.get(&table).cloned() else { return };
         for id in table.tablets.values() {
             let entry = &self.catalog.tablets[id];
             if self.scope.holds(&self.node, entry) {
                 let tablet = DeltaTablet::new(*id, entry.hashes, lsn, table.schema.clone(), self.catalog.rules);
-                self.add(self.node.new_mailbox(entry, Some(tablet), self.purpose));
+                let mailbox = self.node.new_mailbox(entry, Some(tablet), self.purpose);
+                if !entry.files.is_empty() {
+                    let files = Vec::from_iter(entry.files.values().cloned());
+                    let indexes = files.iter().map(|file| self.node.indexes.want(&file.index)).collect();
+                    dispatch.give(&mailbox, Event::Load { files, indexes });
+                }
+                self.add(mailbox);
             }
         }
     }
@@ -277,7 +292,15 @@ impl Dispatcher {
     }
 
     fn fetch_announced(&mut self) {
-        self.announced = self.catalog.jobs.values().map(|job| (job.id, self.indexes_of(job))).collect();
+        let of_jobs = self.catalog.jobs.values().map(|job| (job.id, self.indexes_of(job)));
+        let of_loads = self.catalog.loads.values().map(|load| (load.id, self.indexes_of_load(load)));
+        self.announced = of_jobs.chain(of_loads).collect();
+    }
+
+    /// Starts fetching the indexes of the tablets that a bulk load will place on this node.
+    fn indexes_of_load(&self, load: &Load) -> Vec<Arc<Download>> {
+        let files = if self.purpose == Purpose::Following { load.files_for(&self.node.name) } else { Vec::new() };
+        files.iter().map(|file| self.node.indexes.want(&file.index)).collect()
     }
 
     /// Starts fetching the indexes of a job's output, if it is for one of this dispatcher's tablets.

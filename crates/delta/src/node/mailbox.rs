@@ -14,7 +14,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use silt_core::catalog::Job;
+use silt_core::catalog::{File, Job};
 use silt_core::change::Batch;
 use silt_core::{Error, ErrorKind, HashRange, JobId, Lsn, Result, Schema, TableId, TabletId, UnixMillis};
 use tokio::sync::{Notify, OwnedSemaphorePermit};
@@ -50,6 +50,10 @@ pub enum Event {
     AbortJob(JobId),
     Swap {
         job: Arc<Job>,
+        indexes: Vec<Arc<Download>>,
+    },
+    Load {
+        files: Vec<Arc<File>>,
         indexes: Vec<Arc<Download>>,
     },
     BeginSplit(Vec<HashRange>),
@@ -263,7 +267,7 @@ impl Mailbox {
             state.deferred_changes = 0;
             return Some(Stop::Idle);
         };
-        if let Event::Swap { indexes, .. } = &next.event
+        if let Event::Swap { indexes, .. } | Event::Load { indexes, .. } = &next.event
             && let Some(missing) = indexes.iter().find(|index| index.outcome().is_none())
         {
             return Some(Stop::AwaitIndex(missing.clone()));
@@ -304,6 +308,10 @@ impl Mailbox {
             Event::Swap { job, indexes } => {
                 let indexes = indexes.iter().filter_map(|index| index.outcome()).collect::<Result<_>>()?;
                 self.lock_for(|tablet| tablet.swap(lsn, job, indexes))
+            }
+            Event::Load { files, indexes } => {
+                let indexes = indexes.iter().filter_map(|index| index.outcome()).collect::<Result<Vec<_>>>()?;
+                always(&|tablet| tablet.add_loaded(lsn, files, indexes.clone()))
             }
             Event::BeginSplit(split_ranges) => always(&|tablet| tablet.begin_split(split_ranges)),
             Event::FinishSplit { children } => {

@@ -10,7 +10,8 @@ use super::pack_writer;
 use super::{DeltaState, Mailbox};
 use crate::Want;
 use crate::messages::{
-    Ask, AwaitIndexes, DeletedVersions, Describe, GetJobInput, GetMarkers, HasApplied, Locate, Stats, TabletRequest,
+    Ask, AwaitIndexes, AwaitLoad, DeletedVersions, Describe, GetJobInput, GetMarkers, HasApplied, Locate, Stats,
+    TabletRequest,
 };
 use crate::tablet::Copies;
 
@@ -24,6 +25,7 @@ pub fn add_routes(node: &Arc<DeltaState>, routes: &mut Routes) {
     routes.on(node, answer::<Stats>);
     routes.on(node, reached);
     routes.on(node, await_indexes);
+    routes.on(node, await_load);
     routes.on(node, pack_writer::write);
 }
 
@@ -91,6 +93,15 @@ async fn await_indexes(node: Arc<DeltaState>, AwaitIndexes { tablet, job, files 
     if let Some(mailbox) = mailbox {
         // If this fails, the swap does the work itself, and meets the error.
         node.host.cores.foreground(move || find_copies(&mailbox, job, Copies::new(&files, &indexes)).ok()).await;
+    }
+    Ok(())
+}
+
+async fn await_load(node: Arc<DeltaState>, AwaitLoad { placed_at, indexes }: AwaitLoad) -> Result<()> {
+    // From there on the dispatcher holds the indexes, so they stay when this call has ended.
+    node.reach(placed_at, Vec::new()).await?;
+    for download in Vec::from_iter(indexes.iter().map(|index| node.indexes.want(index))) {
+        download.finished_or_set_back().await?;
     }
     Ok(())
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use silt_core::catalog::Job;
+use silt_core::catalog::{File, Job};
 use silt_core::{Error, FileId, HashRange, JobId, KeyHash, Lsn, Result, TabletId};
 use silt_part::index::IndexReader;
 
@@ -165,6 +165,15 @@ impl DeltaTablet {
             self.unfolded_since = None;
         }
         Ok(())
+    }
+
+    /// Gives a tablet the files of the bulk load that it was born of. `indexes` are those of the files, in order.
+    pub fn add_loaded(&mut self, lsn: Lsn, files: &[Arc<File>], indexes: Vec<Arc<IndexReader>>) {
+        assert!(self.chunks.is_empty() && self.files.is_empty(), "a load's files are its tablet's first parts");
+        assert_eq!(indexes.len(), files.len(), "each loaded file has one index");
+        for (file, index) in files.iter().zip(indexes) {
+            self.files.insert(file.id, BaseFile::new(file.clone(), index, lsn, Tombstones::none()));
+        }
     }
 
     pub fn begin_split(&mut self, split_ranges: &[HashRange]) {

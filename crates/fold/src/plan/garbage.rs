@@ -42,7 +42,9 @@ pub fn orphans(
     let mut needed = referred_to_after(catalog, Lsn::ZERO);
     needed.extend(checkpoint.iter().chain(catalog.checkpoints().map(|checkpoint| &checkpoint.manifest)));
     let can_never_be_published = |name: &ObjectName| match name.publisher() {
-        Some(Publisher::Job(job)) => job < catalog.next.job && !catalog.jobs.contains_key(&job),
+        Some(Publisher::Job(job)) => {
+            job < catalog.next.job && !catalog.jobs.contains_key(&job) && !catalog.loads.contains_key(&job)
+        }
         Some(Publisher::Checkpoint { lsn: checkpoint_lsn }) => {
             checkpoint_lsn <= lsn && catalog.open_checkpoint != Some(checkpoint_lsn)
         }

@@ -42,6 +42,18 @@ pub fn split_ranges(
     Some(hashes.divide([2, 4].into_iter().find(serves).unwrap_or(most).min(most)))
 }
 
+/// How many tablets splits would give a table of this size and rate of change.
+pub fn settled_tablets(rows: u64, changes_per_second: f64, settings: &FoldSettings) -> u32 {
+    let mut tablets = 1;
+    loop {
+        let first = HashRange::ALL.divide(tablets)[0];
+        match split_ranges(first, rows / u64::from(tablets), changes_per_second / f64::from(tablets), settings) {
+            Some(split_ranges) => tablets *= split_ranges.len() as u32,
+            None => return tablets,
+        }
+    }
+}
+
 /// The split ranges for a table's only tablet, if the changes of one `rate_window` already call for the boldest split.
 /// Short of that there is no hurry, and to choose too few would mean rewriting the load.
 pub fn ranges_for_load(hashes: HashRange, changes: u64, settings: &FoldSettings) -> Option<Vec<HashRange>> {
@@ -53,16 +65,8 @@ pub fn ranges_for_load(hashes: HashRange, changes: u64, settings: &FoldSettings)
 mod tests {
     use super::*;
 
-    /// How many tablets a table of this size and rate ends with.
-    fn settles_at(rows: u64, rate: f64) -> usize {
-        let mut tablets = 1;
-        loop {
-            let first = HashRange::ALL.divide(tablets as u32)[0];
-            match split_ranges(first, rows / tablets as u64, rate / tablets as f64, &FoldSettings::default()) {
-                Some(split_ranges) => tablets *= split_ranges.len(),
-                None => return tablets,
-            }
-        }
+    fn settles_at(rows: u64, rate: f64) -> u32 {
+        settled_tablets(rows, rate, &FoldSettings::default())
     }
 
     #[test]

@@ -9,18 +9,19 @@
 //! blocks and a few files, however long the runs are.
 
 mod file_builder;
+mod file_run;
 mod merge;
 mod sorted_block;
 
 use std::pin::pin;
 use std::sync::Arc;
 
-use futures::stream::{self, BoxStream};
-use futures::{Stream, StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 use silt_core::catalog::{File, Job};
 use silt_core::object::Publisher;
-use silt_core::{Epoch, Error, FileId, ObjectName, Result, Schema};
+use silt_core::{Epoch, Error, FileId, HashRange, JobId, ObjectName, Result, Schema};
 use silt_delta::Marker;
 use silt_host::{Cores, Host};
 use silt_part::{BlockEncoder, EncodedBlock, FileWriter, Vector};
@@ -28,23 +29,33 @@ use silt_store::Store;
 use tokio::task::JoinSet;
 
 use self::file_builder::FileBuilder;
+pub(crate) use self::file_run::{file_run, sorted_block};
 use self::merge::{Merge, OutputBlock, range_of};
-pub use self::sorted_block::SortedBlock;
+pub use self::sorted_block::{SortedBlock, SortedRun};
 use crate::FoldSettings;
 
 const INPUT_BLOCKS_AT_ONCE: usize = 8;
 const BLOCKS_AT_ONCE: usize = 3;
 const UPLOADS_AT_ONCE: usize = 3;
 
-/// The blocks of one part, in sort order.
-pub struct SortedRun {
-    pub inputs: BoxStream<'static, Result<SortedBlock>>,
-    /// How many blocks are still to come. A run begins with at least one.
-    pub count: u32,
+/// What shapes the files of a rewrite.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OutputShape {
+    /// The job or the load that may publish them.
+    pub job: JobId,
+    pub schema: Arc<Schema>,
+    /// No file straddles two of these.
+    pub split_ranges: Vec<HashRange>,
+}
+
+impl From<&Job> for OutputShape {
+    fn from(job: &Job) -> Self {
+        Self { job: job.id, schema: job.schema.clone(), split_ranges: job.split_ranges.clone() }
+    }
 }
 
 pub struct Rewrite {
-    job: Arc<Job>,
+    shape: OutputShape,
     epoch: Epoch,
     /// Sets this attempt's names apart from those of any other at the same job.
     attempt: u64,
@@ -61,7 +72,7 @@ pub struct Rewrite {
 impl Rewrite {
     /// Its files end at about `file_bytes`.
     pub fn new(
-        job: Arc<Job>,
+        shape: OutputShape,
         epoch: Epoch,
         file_bytes: u64,
         host: &Host,
@@ -69,8 +80,8 @@ impl Rewrite {
         settings: Arc<FoldSettings>,
     ) -> Self {
         Self {
-            builders: job.split_ranges.iter().map(|_| None).collect(),
-            job,
+            builders: shape.split_ranges.iter().map(|_| None).collect(),
+            shape,
             epoch,
             attempt: host.random.next_u64(),
             file_bytes,
@@ -86,9 +97,9 @@ impl Rewrite {
     pub async fn merge(&mut self, runs: Vec<SortedRun>) -> Result<()> {
         self.builders.iter_mut().flatten().for_each(FileBuilder::end_rows);
         let cores = self.cores.clone();
-        let schema = self.job.schema.clone();
+        let schema = self.shape.schema.clone();
         let encoder = FileWriter::new(&schema)?.encoder();
-        let merge = Merge::new(runs.len(), self.job.split_ranges.clone(), self.settings.max_block_bytes);
+        let merge = Merge::new(runs.len(), self.shape.split_ranges.clone(), self.settings.max_block_bytes);
         let encoded = blocks(merge, runs, cores.clone()).map_ok(move |block| {
             let (cores, schema, encoder) = (cores.clone(), schema.clone(), encoder.clone());
             async move { cores.background(move || Ok((encode(&block, &schema, &encoder)?, block))).await }
@@ -113,7 +124,7 @@ impl Rewrite {
     pub async fn add_markers(&mut self, markers: Vec<Marker>) -> Result<()> {
         let file_keys = self.settings.max_file_keys;
         for marker in markers {
-            let range = range_of(&self.job.split_ranges, &marker.key);
+            let range = range_of(&self.shape.split_ranges, &marker.key);
             let mut builder = self.builder(range, |builder| builder.keys() < file_keys).await?;
             builder.add_marker(&marker);
             self.builders[range] = Some(builder);
@@ -140,12 +151,12 @@ impl Rewrite {
             }
             self.upload(builder).await?;
         }
-        FileBuilder::new(self.job.schema.clone(), self.job.split_ranges[range])
+        FileBuilder::new(self.shape.schema.clone(), self.shape.split_ranges[range])
     }
 
     async fn upload(&mut self, builder: FileBuilder) -> Result<()> {
         self.await_uploads(UPLOADS_AT_ONCE - 1).await?;
-        let id = FileId { job: self.job.id, serial: (self.uploaded.len() + self.uploads.len()) as u32 };
+        let id = FileId { job: self.shape.job, serial: (self.uploaded.len() + self.uploads.len()) as u32 };
         let name = |extension| ObjectName::new(self.epoch, Publisher::Job(id.job), self.attempt, id.serial, extension);
         let (parquet_name, index_name) = (name("parquet"), name("index"));
         let (cores, store) = (self.cores.clone(), self.store.clone());
@@ -192,19 +203,6 @@ fn blocks(merge: Merge, runs: Vec<SortedRun>, cores: Cores) -> impl Stream<Item 
         Ok(Some((stream::iter(blocks).map(Ok), (merge, runs, cores))))
     });
     steps.try_flatten()
-}
-
-impl SortedRun {
-    pub fn of(inputs: impl IntoIterator<Item = SortedBlock>) -> Self {
-        let inputs = inputs.into_iter().map(Ok).collect_vec();
-        Self { count: inputs.len() as u32, inputs: stream::iter(inputs).boxed() }
-    }
-
-    async fn next_block(&mut self, index: usize) -> Result<(usize, SortedBlock)> {
-        let input = self.inputs.try_next().await?.ok_or_else(|| Error::internal("a run ended early"))?;
-        self.count -= 1;
-        Ok((index, input))
-    }
 }
 
 fn encode(block: &OutputBlock, schema: &Schema, encoder: &BlockEncoder) -> Result<EncodedBlock> {

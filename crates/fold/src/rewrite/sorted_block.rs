@@ -5,7 +5,10 @@
 
 use std::cmp::Ordering;
 
-use silt_core::{Class, Datum, Schema, key};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use itertools::Itertools;
+use silt_core::{Class, Datum, Error, Result, Schema, key};
 use silt_part::Vector;
 
 pub struct SortedBlock {
@@ -15,6 +18,13 @@ pub struct SortedBlock {
     pub(super) entries: Vec<SortEntry>,
     sort_keys: Vec<u8>,
     rows: Vec<RowLayout>,
+}
+
+/// The blocks of one part, in sort order.
+pub struct SortedRun {
+    pub inputs: BoxStream<'static, Result<SortedBlock>>,
+    /// How many blocks are still to come. A run begins with at least one.
+    pub count: u32,
 }
 
 /// A reference to a row, for sorting. Most comparisons are decided by the prefix of the sort key, and never read the
@@ -71,6 +81,19 @@ impl SortedBlock {
     /// The size of the row's values, with no dictionary or narrowing.
     pub(super) fn plain_bytes(&self, row: u32) -> u64 {
         self.rows[row as usize].plain_bytes.into()
+    }
+}
+
+impl SortedRun {
+    pub fn of(inputs: impl IntoIterator<Item = SortedBlock>) -> Self {
+        let inputs = inputs.into_iter().map(Ok).collect_vec();
+        Self { count: inputs.len() as u32, inputs: stream::iter(inputs).boxed() }
+    }
+
+    pub(super) async fn next_block(&mut self, index: usize) -> Result<(usize, SortedBlock)> {
+        let input = self.inputs.try_next().await?.ok_or_else(|| Error::internal("a run ended early"))?;
+        self.count -= 1;
+        Ok((index, input))
     }
 }
 

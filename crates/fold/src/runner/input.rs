@@ -6,22 +6,19 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use roaring::RoaringBitmap;
 use silt_core::catalog::{Catalog, File, Job};
-use silt_core::{ColumnId, ColumnType, Error, Extent, PartId, Result, Schema};
+use silt_core::{Error, Extent, PartId, Result};
 use silt_delta::{ChunkView, Fetched, Marker, TabletView, Want};
 use silt_part::index::{Entry, IndexReader};
-use silt_part::{BLOCK_ROWS, DeleteBitmap, FileLayout, Vector};
-use tokio_util::task::AbortOnDropHandle;
+use silt_part::{DeleteBitmap, Vector};
 
 use crate::Context;
-use crate::rewrite::{SortedBlock, SortedRun};
+use crate::rewrite::{SortedBlock, SortedRun, file_run, sorted_block};
 
-/// How many blocks of each file are on their way from the store.
-const READ_AHEAD: usize = 2;
 const CHUNKS_AT_ONCE: usize = 4;
 
 /// Reads a job's inputs. It is cheap to clone.
@@ -52,8 +49,11 @@ impl JobReader {
 
     /// A run for each file that has a live row.
     pub async fn file_runs(&self) -> Result<Vec<SortedRun>> {
-        let live = self.files.iter().filter(|file| self.view.dead_in(file) < file.rows);
-        futures::future::try_join_all(live.map(|file| self.file_run(file)).collect_vec()).await
+        let live = self.files.iter().map(Arc::as_ref).filter(|file| self.view.dead_in(file) < file.rows);
+        let Context { store, host, .. } = &self.context;
+        let run =
+            |file| file_run(store.clone(), host.cores.clone(), self.job.schema.clone(), file, self.dead_in_file(file));
+        futures::future::try_join_all(live.map(run).collect_vec()).await
     }
 
     /// The chunks that have a live row, oldest first.
@@ -146,72 +146,4 @@ impl JobReader {
         };
         self.context.host.cores.background(move || encoded.iter().map(|bytes| Vector::decode(bytes)).collect()).await
     }
-
-    async fn file_run(&self, file: &File) -> Result<SortedRun> {
-        let store = self.context.store.clone();
-        let cores = self.context.host.cores.clone();
-        let schema = self.job.schema.clone();
-        let footer =
-            file.footer.clone().ok_or_else(|| Error::corrupt(format!("{} has rows and no footer", file.id)))?;
-        let (footer_bytes, dead) = futures::try_join!(store.get_extent(&footer), self.dead_in_file(file))?;
-        // A panic in the Parquet library would end a delta node, except on a background thread.
-        let checksum = file.footer_checksum;
-        let layout = Arc::new(cores.background(move || FileLayout::parse(footer_bytes, checksum)).await?);
-        let dead = Arc::new(dead);
-
-        let columns = schema.columns.iter().filter_map(|column| Some((column.id, layout.column_type(column.id)?)));
-        let columns: Arc<[_]> = columns.collect();
-        let blocks = (0..layout.blocks()).filter_map(|block| {
-            let rows = block * BLOCK_ROWS..block * BLOCK_ROWS + layout.block_rows(block);
-            let ranges = columns.iter().filter_map(|&(id, _)| layout.byte_range(block, id));
-            let extents = ranges.map(|bytes| Extent { object: footer.object.clone(), bytes }).collect_vec();
-            (!dead.contains_range(rows.clone())).then_some((block, rows, extents))
-        });
-        let blocks = blocks.collect_vec();
-        let count = blocks.len() as u32;
-
-        // Each read is a task, so that it goes on while the merge attends to other runs.
-        let reads = stream::iter(blocks).map(move |(block, rows, extents)| {
-            let store = store.clone();
-            AbortOnDropHandle::new(tokio::spawn(async move {
-                Ok::<_, Error>((block, rows, store.get_extents(&extents).await?))
-            }))
-        });
-        let inputs = reads.buffered(READ_AHEAD).map(|read| read.map_err(Error::internal)?).and_then(
-            move |(block, rows, bytes)| {
-                let (cores, schema, layout) = (cores.clone(), schema.clone(), layout.clone());
-                let (columns, dead) = (columns.clone(), dead.clone());
-                let decode = move || {
-                    let vectors = columns.iter().zip(bytes).map(|(&(id, _), bytes)| layout.decode(block, id, bytes));
-                    sorted_block(&schema, &columns, vectors.try_collect()?, rows, &dead)
-                };
-                async move { cores.background(decode).await }
-            },
-        );
-        Ok(SortedRun { inputs: inputs.boxed(), count })
-    }
-}
-
-/// Converts a block to the job's schema, and sorts its live rows. The block has the `rows` of a part that was written
-/// with these `columns`.
-fn sorted_block(
-    schema: &Schema,
-    columns: &[(ColumnId, ColumnType)],
-    vectors: Vec<Vector>,
-    rows: std::ops::Range<u32>,
-    dead: &RoaringBitmap,
-) -> Result<SortedBlock> {
-    let fits =
-        |(vector, (_, ty)): (&Vector, &(_, ColumnType))| vector.len() == rows.len() && vector.class() == ty.class();
-    if vectors.len() != columns.len() || !vectors.iter().zip(columns).all(fits) {
-        return Err(Error::corrupt("a block is not of the shape that its part claims"));
-    }
-    let vectors = schema.columns.iter().map(|column| match columns.iter().position(|(id, _)| *id == column.id) {
-        Some(index) => vectors[index].widen(columns[index].1, column.ty),
-        None => Vector::constant(column.ty.class(), column.backfill.as_datum(), rows.len()),
-    });
-    let mut live = RoaringBitmap::new();
-    live.insert_range(rows.clone());
-    live -= dead;
-    Ok(SortedBlock::new(schema, vectors.collect(), live.iter().map(|position| position - rows.start).collect()))
 }

@@ -22,7 +22,7 @@ use silt_log::Maintenance;
 
 use self::input::JobReader;
 use crate::Context;
-use crate::rewrite::{Rewrite, SortedRun};
+use crate::rewrite::{OutputShape, Rewrite, SortedRun};
 
 /// Answered once the job is swapped in.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -101,8 +101,14 @@ pub async fn write_output(context: &Context, catalog: &Catalog, job: &Arc<Job>, 
     let (inputs, delta_markers) = JobReader::open(context, catalog, job).await?;
 
     let files = async {
-        let mut rewrite =
-            Rewrite::new(job.clone(), catalog.epoch, request.file_bytes, host, store.clone(), settings.clone());
+        let mut rewrite = Rewrite::new(
+            OutputShape::from(&**job),
+            catalog.epoch,
+            request.file_bytes,
+            host,
+            store.clone(),
+            settings.clone(),
+        );
         let mut runs = inputs.file_runs().await?;
         // To bound memory, chunks are merged a bounded slice at a time. The resulting files overlap, until a
         // compaction.

@@ -1,4 +1,4 @@
-//! The scheduler: six loops, in the process of the log's leader, that act on the [plans](crate::plan).
+//! The scheduler: seven loops, in the process of the log's leader, that act on the [plans](crate::plan).
 //!
 //! The loops do not wait for each other, so an unavailable store or a lagging delta node delays only the work that
 //! needs it. None keeps state that the next leader would miss.
@@ -7,6 +7,7 @@ mod active_set;
 mod checkpoints;
 mod collector;
 mod horizon;
+mod loads;
 mod monitor;
 mod placement;
 mod rewrites;
@@ -56,6 +57,7 @@ impl Scheduler {
                     checkpoints::run(&context, &housekeeping),
                     horizon::run(&context, &housekeeping),
                     collector::run(&context, &housekeeping),
+                    loads::run(&context),
                     placement::run(&context, &traffic),
                     rosters::run(&context, &roster_settings),
                 )

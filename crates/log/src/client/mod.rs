@@ -10,6 +10,7 @@
 //! - [`stager`] sends ahead the transactions that are too large for one entry.
 //! - [`table_locks`] makes a table's other writers wait.
 //! - [`durable_pins`] records pinned snapshots in the log.
+//! - [`loads`] keeps this node's loads open in the log.
 //! - [`search`] finds the keys that were written, once the state machine has forgotten them.
 
 mod commit;
@@ -17,6 +18,7 @@ mod durable_pins;
 mod feed;
 mod incoming;
 mod link;
+mod loads;
 mod routing;
 mod search;
 mod stager;
@@ -43,6 +45,8 @@ use self::feed::{FeedReader, ReadAhead};
 pub use self::incoming::Incoming;
 use self::incoming::IncomingTotals;
 use self::link::LeaderLink;
+use self::loads::HeldLoads;
+pub use self::loads::OpenLoad;
 pub use self::stager::Stager;
 use self::stager::Stagings;
 pub use self::table_locks::TableLock;
@@ -70,6 +74,7 @@ struct ClientState {
     incoming: Arc<IncomingTotals>,
     durable_pins: Arc<HeldPins>,
     feed: Arc<FeedReader>,
+    loads: Arc<HeldLoads>,
     read_ahead: Mutex<Option<ReadAhead>>,
     _tasks: JoinSet<()>,
 }
@@ -96,6 +101,7 @@ impl LogClient {
             stagings,
             incoming: Arc::default(),
             durable_pins: Arc::default(),
+            loads: Arc::default(),
             read_ahead: Mutex::default(),
             _tasks: tasks,
         }))
@@ -182,7 +188,7 @@ impl LogClient {
         Incoming::new(self.0.incoming.clone())
     }
 
-    /// Sends heartbeats until it is dropped. It fills in [`Report::incoming`] and [`Report::ended_pins`].
+    /// Sends heartbeats until it is dropped. It fills in what they say of incoming changes, pins and loads.
     pub async fn keep_reporting(&self, mut report: impl FnMut() -> Report + Send) -> Infallible {
         let settings = &self.link().settings;
         let mut leader = self.link().leader.subscribe();
@@ -192,6 +198,8 @@ impl LogClient {
             let catalog = self.latest().catalog;
             report.ended_pins = self.0.durable_pins.ended(&report.member.name, &catalog);
             self.link().routing.lock().rank = rank_among_peers(&catalog, &report.member);
+            report.loads = self.0.loads.running();
+            report.ended_loads = self.0.loads.ended(&report.member.name, &catalog);
             // A heartbeat is neither retried nor awaited for long, because the next one is fresher.
             timeout(settings.down_after / 2, self.link().try_leader(&report)).await.ok();
             timeout(settings.report_interval, leader.changed()).await.ok();

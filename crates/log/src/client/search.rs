@@ -27,7 +27,7 @@ impl LogClient {
     /// The keys written after `since`, at least up to `until`. `earlier` is any catalog from no later than `since`.
     ///
     /// Returns `None` if any key may have been written: the entries are gone, there are too many keys, or the table was
-    /// truncated.
+    /// truncated or bulk loaded.
     pub async fn keys_written(
         &self,
         table: TableId,
@@ -47,7 +47,9 @@ impl LogClient {
                 let is_wanted = |changed: &TableId| *changed == table && lsn > since;
                 match step {
                     Step::Write(batch) if is_wanted(&batch.table) => written.extend(batch.hashes.iter()),
-                    Step::Edit(Edit::TruncateTable { table }) if is_wanted(table) => return Ok(None),
+                    Step::Edit(Edit::TruncateTable { table } | Edit::CommitLoad { table, .. }) if is_wanted(table) => {
+                        return Ok(None);
+                    }
                     Step::CommitStaged { table, .. } if is_wanted(table) && !has_restarted => {
                         after = checkpoint_lsn;
                         has_restarted = true;

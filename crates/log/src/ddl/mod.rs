@@ -26,7 +26,7 @@ pub(crate) use self::naming::drop_schema;
 use crate::AccessDdl;
 
 const MAX_COLUMNS: usize = 1600;
-const MAX_TABLETS: u32 = 1024;
+pub(crate) const MAX_TABLETS: u32 = 1024;
 const REPLICAS: usize = 2;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -298,7 +298,7 @@ fn drop_relation(catalog: &Catalog, name: &RelationName, cascade: bool) -> Resul
 }
 
 /// Gives each new tablet to the delta nodes that have the fewest, preferring those that are running.
-fn place(catalog: &Catalog, tablets: u32) -> Result<Vec<Vec<NodeName>>> {
+pub(crate) fn place(catalog: &Catalog, tablets: u32) -> Result<Vec<Vec<NodeName>>> {
     if !(1..=MAX_TABLETS).contains(&tablets) {
         return Err(Error::invalid(SqlState::INVALID_PARAMETER, format!("tablets must be from 1 to {MAX_TABLETS}")));
     }

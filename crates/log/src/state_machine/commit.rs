@@ -14,6 +14,7 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Lsn, Result, SchemaVersion, SequenceId, TableId};
 
 use super::StateMachine;
+use super::checks::require;
 use crate::proposal::{BatchHeader, Commit, Decision, StagingPiece};
 use crate::{Conflict, Ddl, Op, Outcome, ReadSet, ReadSetKind, SourcePosition, StagingId};
 
@@ -189,6 +190,15 @@ impl StateMachine {
                         plan.decisions.push(Decision::Edit(edit));
                     }
                 }
+                Op::Load(load) => {
+                    // The recent writes do not yet have this transaction's own, so a load would not notice them.
+                    let is_first = plan.decisions.iter().all(|it| matches!(it, Decision::Edit(_)));
+                    require(is_first, "a load comes before its transaction's writes")?;
+                    for edit in self.load_commit(&plan.catalog, *load, actor)? {
+                        Arc::make_mut(&mut plan.catalog).apply(self.lsn, &edit);
+                        plan.decisions.push(Decision::Edit(edit));
+                    }
+                }
                 Op::Staged { id, void } => {
                     let once = commit.stagings().filter(|other| other == id).count() == 1;
                     let staging = self.stagings.get(id).filter(|_| once).ok_or_else(staging_gone)?;
@@ -218,7 +228,9 @@ impl StateMachine {
                     Some(hashes) => hashes.into_iter().for_each(|hashes| self.recent.note_keys(lsn, *table, hashes)),
                     None => self.recent.note_every_key(lsn, *table),
                 },
-                Decision::Edit(Edit::TruncateTable { table }) => self.recent.note_every_key(lsn, *table),
+                Decision::Edit(Edit::TruncateTable { table } | Edit::CommitLoad { table, .. }) => {
+                    self.recent.note_every_key(lsn, *table)
+                }
                 Decision::Edit(Edit::DropTable { table }) => self.recent.drop_table(*table),
                 _ => {}
             }

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use silt_core::catalog::{Catalog, Edit, Job, JobOutput, MemberState, Role, Tablet};
-use silt_core::error::SqlState;
 use silt_core::names::is_temporary_schema;
 use silt_core::{Error, HashRange, JobId, Lsn, NodeName, Result, TabletId};
 
 use super::StateMachine;
+use super::checks::{distinct, refusal, require};
 use super::commit::reservation;
 use crate::ddl::drop_schema;
 use crate::proposal::Decision;
@@ -183,6 +183,7 @@ impl StateMachine {
                 require(is_sound, "a group or a node is listed twice")?;
                 Some(Edit::SetRosters(rosters))
             }
+            Maintenance::Load(command) => self.load_edit(command)?,
             Maintenance::AddHeat(mut recorded) => {
                 recorded.tables =
                     recorded.tables.into_iter().filter(|(id, _)| catalog.tables.contains_key(id)).collect();
@@ -231,17 +232,4 @@ fn divides(split_ranges: &[HashRange], whole: HashRange) -> bool {
     (first.first, last.last) == (whole.first, whole.last)
         && split_ranges.iter().all(|range| range.first <= range.last)
         && split_ranges.windows(2).all(|pair| pair[0].last.0.checked_add(1) == Some(pair[1].first.0))
-}
-
-fn distinct(items: impl IntoIterator<Item: Ord>) -> bool {
-    let mut seen = BTreeSet::new();
-    items.into_iter().all(|item| seen.insert(item))
-}
-
-fn require(condition: bool, otherwise: &str) -> Result<()> {
-    if condition { Ok(()) } else { Err(refusal(otherwise)) }
-}
-
-fn refusal(why: &str) -> Error {
-    Error::invalid(SqlState::OUT_OF_SEQUENCE, why)
 }

@@ -7,9 +7,12 @@
 //! - [`commit`] validates transactions and keeps their stagings.
 //! - [`recent`] remembers which keys were written lately, to validate read sets against.
 //! - [`maintenance`] checks the commands for jobs, splits, checkpoints and members.
+//! - [`load`] checks the steps of a load.
 //! - [`replies`] makes every proposal idempotent.
 
+mod checks;
 mod commit;
+mod load;
 mod maintenance;
 #[cfg(test)]
 mod naming_tests;
@@ -28,6 +31,7 @@ use silt_core::catalog::{Catalog, Rules};
 use silt_core::{Epoch, Lsn, TableId, UnixMillis};
 
 pub(crate) use self::commit::Staging;
+pub use self::load::{check_unchanged, open_load};
 use self::recent::RecentWrites;
 use self::replies::Replies;
 use crate::proposal::{Command, Decision, ProposalHeader, Reply};

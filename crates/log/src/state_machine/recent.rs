@@ -55,6 +55,10 @@ impl RecentWrites {
         self.tables.iter().map(|(table, marks)| (*table, marks.last_write))
     }
 
+    pub fn last_write(&self, table: TableId) -> Lsn {
+        self.tables.get(&table).map_or(Lsn::ZERO, |marks| marks.last_write)
+    }
+
     pub fn note_keys(&mut self, lsn: Lsn, table: TableId, hashes: KeyHashes) {
         assert!(self.ring.back().is_none_or(|(last, ..)| *last <= lsn), "the ring is in LSN order");
         let marks = self.tables.entry(table).or_insert(Marks { last_write: lsn, lost_through: Lsn::ZERO });

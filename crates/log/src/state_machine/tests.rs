@@ -1,3 +1,5 @@
+mod loads;
+
 use std::sync::Arc;
 
 use bytes::Bytes;

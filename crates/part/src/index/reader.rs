@@ -82,6 +82,11 @@ impl IndexReader {
         })
     }
 
+    /// A cursor at the first entry, for merging several indexes in key order. It holds one page of each level.
+    pub fn cursor(&self) -> Result<IndexCursor<'_>> {
+        Ok(IndexCursor { index: self, path: vec![(self.read_root()?, 0)] })
+    }
+
     /// The encoded page directory of one of the file's blocks, or `None` if the index is too old to have any.
     pub fn page_directory(&self, block: u32) -> Result<Option<Bytes>> {
         let bounds = self.noting_damage(self.read_root())?.directory_bounds().nth(block as usize);
@@ -172,6 +177,36 @@ impl IndexReader {
             }
         };
         Ok(VisitedPage { page: &uncached.insert(held).1, children: None })
+    }
+}
+
+/// Reads an index's entries in key order, past any cache.
+pub struct IndexCursor<'a> {
+    index: &'a IndexReader,
+    /// The pages from the root down, each with the number of its next item.
+    path: Vec<(Page, usize)>,
+}
+
+impl IndexCursor<'_> {
+    /// The root, a branch and a leaf.
+    const LEVELS: usize = 3;
+
+    /// Returns the next entry, and puts its key in `key`.
+    pub fn advance(&mut self, key: &mut Vec<u8>) -> Result<Option<Entry>> {
+        loop {
+            let is_leaf = self.path.len() == Self::LEVELS;
+            let Some((page, next)) = self.path.last_mut() else { return Ok(None) };
+            let item = std::mem::replace(next, *next + 1);
+            if item == page.len() {
+                self.path.pop();
+            } else if is_leaf {
+                page.key_into(item, key);
+                return Ok(Some(entry(page, item)));
+            } else {
+                let child = self.index.read_child(page, item)?;
+                self.path.push((child, 0));
+            }
+        }
     }
 }
 

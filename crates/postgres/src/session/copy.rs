@@ -1,4 +1,8 @@
 //! The two sub-protocols of `COPY`. The transaction manager reads what comes in; what goes out is written here.
+//!
+//! A `COPY` from or to object storage needs neither, and is only handed to the transaction manager.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 use datafusion::sql::sqlparser::ast::{self, CopySource, CopyTarget};
@@ -9,6 +13,7 @@ use silt_sql::types::output::Printer;
 use silt_txn::{CopyFormat, CopyHeader, CopyOptions, Transaction};
 
 use super::Session;
+use super::block::BlockState;
 use super::cursor::write_fields;
 use super::words::StatementWords;
 use crate::wire::{ClientMessage, violation};
@@ -45,6 +50,22 @@ impl Session {
         Ok(0)
     }
 
+    /// Runs a `COPY … FROM 's3://…'`. `is_last` says that the client sent no more statements with it.
+    pub(super) async fn load(&mut self, sql: &str, is_last: bool) -> Result<u64> {
+        if self.block.resent.is_none() {
+            let mut writes = self.take_writes()?;
+            let is_last = is_last && self.block.state == BlockState::Implicit;
+            let loading = self.server.sql_writer.load(&mut writes, sql, &self.variables.query, is_last);
+            let loaded = self.client.watch(loading).await;
+            self.block.writes = Some(writes);
+            match loaded {
+                Err(error) => self.fail_unless_resend(error).await?,
+                done => return done,
+            }
+        }
+        Ok(0)
+    }
+
     async fn add_copy(&mut self, writes: &mut Transaction, sql: &str, stage: &mut Stage) -> Result<u64> {
         let mut copy = self.client.watch(self.server.sql_writer.copy_in(writes, sql, &self.variables.query)).await?;
         self.client.replies.begin_copy_in(copy.is_binary(), copy.columns());
@@ -76,19 +97,13 @@ impl Session {
         // The options are read as they are for `COPY … FROM`, so only the text before them goes to the SQL parser.
         let mut words = StatementWords::new(sql);
         words.find_outermost(&["to"]);
-        let options = if words.eat("stdout") { words.rest() } else { "" };
+        words.eat("program");
+        words.next();
+        let options = words.rest();
         let head = &sql[..sql.len() - options.len()];
         let ast::Statement::Copy { source, target, .. } = silt_query::parse(head)? else {
             return Err(Error::internal("a COPY was parsed as something else"));
         };
-        if target != CopyTarget::Stdout {
-            return Err(Error::invalid(
-                SqlState::NOT_ALLOWED,
-                "COPY can only write to STDOUT; psql's \\copy writes a file",
-            ));
-        }
-        let options = CopyOptions::for_copy_to(options)?;
-        let lines = LineWriter { options: &options };
         let query = match source {
             CopySource::Query(query) => query.to_string(),
             CopySource::Table { table_name, columns } if columns.is_empty() => format!("SELECT * FROM {table_name}"),
@@ -96,7 +111,30 @@ impl Session {
                 format!("SELECT {} FROM {table_name}", columns.iter().join(", "))
             }
         };
-        let mut cursor = self.query(&query.into(), &[]).await?;
+        match target {
+            CopyTarget::Stdout => self.send_copy(&query.into(), CopyOptions::for_copy_to(options)?).await,
+            CopyTarget::File { filename } if filename.contains("://") => {
+                CopyOptions::check_for_export(options)?;
+                self.export(&query.into(), &filename).await
+            }
+            _ => {
+                let message = "COPY writes only to STDOUT or to s3://…; psql's \\copy writes a file";
+                Err(Error::invalid(SqlState::NOT_ALLOWED, message))
+            }
+        }
+    }
+
+    async fn export(&mut self, query: &Arc<str>, url: &str) -> Result<u64> {
+        let role = self.role();
+        let export = self.client.watch(self.server.transactions.export(role, url)).await?;
+        let query = self.query_request(query, &[]).await?;
+        let rows = self.client.watch(self.server.engine.run(query)).await?;
+        self.client.watch(export.write(rows, &self.variables.query.time_zone)).await
+    }
+
+    async fn send_copy(&mut self, query: &Arc<str>, options: CopyOptions) -> Result<u64> {
+        let lines = LineWriter { options: &options };
+        let mut cursor = self.query(query, &[]).await?;
         let names = cursor.columns.iter().map(|column| &*column.name).collect_vec();
         let replies = &mut self.client.replies;
         replies.begin_copy_out(options.format == CopyFormat::Binary, names.len());

@@ -58,6 +58,7 @@ impl Session {
                 "LOCK TABLE"
             }
             Statement::CopyIn(sql) => return Ok(copied(Box::pin(self.copy_in(sql)).await?)),
+            Statement::Load(sql) => return Ok(copied(Box::pin(self.load(sql, position.is_last)).await?)),
             Statement::CopyOut(sql) => return Ok(copied(Box::pin(self.copy_out(sql)).await?)),
             Statement::Begin(modes) => self.begin(*modes).map(|()| "BEGIN")?,
             Statement::Commit | Statement::Rollback => {

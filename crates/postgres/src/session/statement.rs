@@ -29,6 +29,8 @@ pub(super) enum Statement {
         excludes_writers: bool,
     },
     CopyIn(Arc<str>),
+    /// `COPY … FROM 's3://…'`.
+    Load(Arc<str>),
     CopyOut(Arc<str>),
     Begin(Modes),
     Commit,
@@ -123,7 +125,11 @@ impl Statement {
             }
             b"copy" => {
                 let is_out = words.find_outermost(&["from", "to"]) == Some("to");
-                return Ok(if is_out { Self::CopyOut(sql.into()) } else { Self::CopyIn(sql.into()) });
+                return Ok(match (is_out, words.peek().is_some_and(|source| source.ends_with('\''))) {
+                    (true, _) => Self::CopyOut(sql.into()),
+                    (false, true) => Self::Load(sql.into()),
+                    (false, false) => Self::CopyIn(sql.into()),
+                });
             }
             b"begin" | b"start" => {
                 words.eat_any(&["transaction", "work"]);
@@ -164,9 +170,12 @@ impl Statement {
     /// How much of the client's text it holds.
     pub fn size_bytes(&self) -> usize {
         match self {
-            Self::Query(sql) | Self::Write(sql) | Self::Command(sql) | Self::CopyIn(sql) | Self::CopyOut(sql) => {
-                sql.len()
-            }
+            Self::Query(sql)
+            | Self::Write(sql)
+            | Self::Command(sql)
+            | Self::CopyIn(sql)
+            | Self::Load(sql)
+            | Self::CopyOut(sql) => sql.len(),
             Self::Declare { query: sql, .. } | Self::Execute { arguments: Some(sql), .. } => sql.len(),
             Self::Lock { sql, .. } => sql.len(),
             Self::Prepare { statement, .. } => statement.size_bytes(),

@@ -42,7 +42,7 @@ macro_rules! row {
 }
 
 #[rustfmt::skip]
-const TABLES: [(&str, ColumnList, Fill); 18] = [
+const TABLES: [(&str, ColumnList, Fill); 19] = [
     ("nodes", &[("name", Text), ("role", Text), ("state", Text), ("leader", Boolean), ("rpc", Text), ("http", Text),
         ("sql", Text), ("replica_group", BigInt), ("duty", Text)], |source| source.nodes().boxed()),
     ("tables", &[("name", Text), ("live_rows", BigInt), ("dead_rows", BigInt), ("delta_bytes", BigInt),
@@ -56,6 +56,9 @@ const TABLES: [(&str, ColumnList, Fill); 18] = [
     ("jobs", &[("job", BigInt), ("kind", Text), ("table_name", Text), ("tablet", BigInt), ("node", Text),
         ("input_files", BigInt), ("begun_lsn", BigInt), ("begun_at", TimestampTz), ("table_schema", Text)],
         |source| source.jobs().boxed()),
+    ("loads", &[("load", BigInt), ("table_name", Text), ("method", Text), ("node", Text), ("phase", Text),
+        ("tasks_done", BigInt), ("tasks", BigInt), ("rows_read", BigInt), ("begun_at", TimestampTz),
+        ("table_schema", Text)], |source| source.loads().boxed()),
     ("queries", &[("id", BigInt), ("connection", Int), ("elapsed_seconds", Double), ("query", Text), ("node", Text),
         ("role", Text)], |source| source.queries().boxed()),
     ("settings", &[("name", Text), ("value", Text)], |source| source.settings().boxed()),
@@ -365,6 +368,30 @@ impl RowSource {
             let kind = if job.folds_delta { "fold" } else { "compaction" };
             let (inputs, begun_micros) = (job.files.len() as u64, job.begun_at.0 as i64 * 1000);
             row![job.id.0, kind, table, job.tablet.0, job.runner.as_str(), inputs, job.begun.0, begun_micros, schema]
+        });
+        Ok(rows.collect())
+    }
+
+    /// The progress of a load is null while its coordinator is not heard from.
+    async fn loads(&self) -> Result<Vec<SystemRow>> {
+        let reports = self.node.log().reports().await?.members;
+        let visible = self.stored().loads.values().filter(|load| self.sees_stats_of(load.table));
+        let rows = visible.map(|load| {
+            let progress = reports.iter().flat_map(|report| &report.loads).find(|(id, _)| *id == load.id);
+            let progress = progress.map(|(_, progress)| progress);
+            let (schema, table) = self.parts_of(load.table);
+            row![
+                load.id.0,
+                table,
+                if load.bulk.is_some() { "bulk" } else { "log" },
+                load.coordinator.as_str(),
+                progress.map(|it| it.phase.as_str()),
+                progress.map(|it| it.tasks_done),
+                progress.map(|it| it.tasks),
+                progress.map(|it| it.rows_read),
+                load.begun_at.0 as i64 * 1000,
+                schema
+            ]
         });
         Ok(rows.collect())
     }

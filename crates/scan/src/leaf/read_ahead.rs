@@ -26,12 +26,12 @@ const READ_AHEAD_BYTES: u64 = 128 << 20;
 /// The window of one partition is at least this many batches, if the node has room.
 const MIN_WINDOW_BATCHES: u64 = 2;
 
-type Load = BoxFuture<'static, Result<Vec<ScanBlock>>>;
+type PendingBlocks = BoxFuture<'static, Result<Vec<ScanBlock>>>;
 
 enum PendingBatch {
     /// Its vectors were all in memory. They are taken only when they are needed, so it holds nothing meanwhile.
     Cached(Vec<PlannedBlock>),
-    Loading(Load, Reservation),
+    Loading(PendingBlocks, Reservation),
 }
 
 struct BatchesAhead {
@@ -92,7 +92,7 @@ fn read_picked(
 
 impl BatchesAhead {
     /// Gives back the last batch's reservation, tops the window up, and takes its first batch.
-    fn next_batch(&mut self) -> Option<Load> {
+    fn next_batch(&mut self) -> Option<PendingBlocks> {
         self.consuming = None;
         while self.batches.len() < self.max_batches
             && let Some(batch) = self.start_batch()
@@ -133,7 +133,7 @@ impl BatchesAhead {
         Some(PendingBatch::Loading(self.load(blocks), reservation))
     }
 
-    fn load(&self, batch: Vec<PlannedBlock>) -> Load {
+    fn load(&self, batch: Vec<PlannedBlock>) -> PendingBlocks {
         let spec = self.spec.clone();
         let context = self.context.clone();
         let load = async move {
@@ -163,7 +163,7 @@ fn apply_key_filters(spec: &ScanSpec, mut block: ScanBlock) -> Option<ScanBlock>
 
 /// Starts a read now, and lets it go on while its consumer is busy, so that it gives its fetch permit back in any case. A
 /// task is spawned only if the cache cannot answer at once.
-fn start_eagerly(mut load: Load) -> Load {
+fn start_eagerly(mut load: PendingBlocks) -> PendingBlocks {
     match (&mut load).now_or_never() {
         Some(result) => ready(result).boxed(),
         None => {

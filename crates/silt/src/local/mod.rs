@@ -34,6 +34,11 @@ pub use self::up::Up;
 /// How long a process may take to stop before it is killed.
 const DOWN_GRACE: Duration = Duration::from_secs(10);
 
+/// Where the query nodes of the cluster in this folder answer SQL.
+pub fn sql_addresses(dir: &std::path::Path) -> Result<Vec<String>> {
+    Ok(ClusterSpec::load(dir)?.nodes(Role::Query).into_iter().filter_map(|node| node.sql).collect())
+}
+
 #[derive(clap::Args)]
 struct ClusterDir {
     /// The cluster's folder

@@ -59,6 +59,8 @@ pub struct ClusterSpec {
     pub certs: Option<PathBuf>,
     #[serde(default, deserialize_with = "silt_core::version::since::<5, _, _>")]
     pub admin_password_file: Option<PathBuf>,
+    #[serde(default, deserialize_with = "silt_core::version::since::<9, _, _>")]
+    pub allowed_locations: Vec<String>,
     pub overrides: Vec<String>,
 }
 
@@ -181,6 +183,7 @@ impl ClusterSpec {
             ("memory", Some(self.memory_of(role, memory::machine_bytes()).bytes().to_string())),
             ("certs", self.certs.as_ref().map(|path| path.display().to_string())),
             ("admin-password-file", daemon.password_file.as_ref().map(|path| path.display().to_string())),
+            ("allow-location", (!self.allowed_locations.is_empty()).then(|| self.allowed_locations.join(","))),
             ("set", (!self.overrides.is_empty()).then(|| self.overrides.join(","))),
         ];
         daemon.arguments.extend(flags.into_iter().filter_map(|(flag, value)| Some(format!("--{flag}={}", value?))));

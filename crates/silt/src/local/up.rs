@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use silt_core::ObjectName;
 use silt_core::catalog::Role;
 use silt_core::settings::parse_size;
-use silt_store::Store;
+use silt_store::{BucketLocation, Store};
 
 use super::daemon;
 use super::plan::{AutoscaleRange, ClusterSpec, MOST_DELTA_NODES, MOST_QUERY_NODES};
@@ -61,6 +61,9 @@ pub struct Up {
     /// A file with the password to give the role silt, if that has none yet
     #[arg(long, env = "SILT_ADMIN_PASSWORD_FILE", value_name = "FILE", value_parser = existing_path)]
     admin_password_file: Option<PathBuf>,
+    /// A prefix that COPY may read and write; may be repeated, or be empty to allow none again [default: none]
+    #[arg(long, env = "SILT_ALLOW_LOCATION", value_name = "s3://BUCKET/PREFIX", value_delimiter = ',', value_parser = parse_location)]
+    allow_location: Option<Vec<String>>,
     #[command(flatten)]
     overrides: Overrides,
 }
@@ -83,6 +86,10 @@ fn parse_autoscale(text: &str) -> Result<Autoscale, String> {
 fn parse_store(text: &str) -> Result<String, &'static str> {
     let known = matches!(text, "local" | "emulator") || text.strip_prefix("s3://").is_some_and(|rest| !rest.is_empty());
     if known { Ok(text.trim_end_matches('/').into()) } else { Err("expected local, emulator or s3://bucket/prefix") }
+}
+
+fn parse_location(text: &str) -> silt_core::Result<String> {
+    if text.is_empty() { Ok(String::new()) } else { Ok(text.parse::<BucketLocation>()?.to_string()) }
 }
 
 impl Up {
@@ -130,6 +137,7 @@ impl Up {
             cache_bytes: None,
             certs: None,
             admin_password_file: None,
+            allowed_locations: Vec::new(),
             query_memory: None,
             delta_memory: None,
             overrides,
@@ -184,6 +192,9 @@ impl Up {
         plan.delta_budget_bytes = self.delta_budget.or(plan.delta_budget_bytes);
         plan.certs = self.certs.clone().or(plan.certs);
         plan.admin_password_file = self.admin_password_file.clone().or(plan.admin_password_file);
+        if let Some(locations) = &self.allow_location {
+            plan.allowed_locations = locations.iter().filter(|location| !location.is_empty()).cloned().collect();
+        }
         plan.cache_bytes = self.cache_size.or(plan.cache_bytes);
         plan.query_memory = self.query_memory.or(plan.query_memory);
         plan.delta_memory = self.delta_memory.or(plan.delta_memory);

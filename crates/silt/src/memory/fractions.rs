@@ -34,7 +34,7 @@ impl MemoryLimit {
     }
 
     fn divide_query_node(self, cache_bytes: Option<u64>, settings: &mut Settings) {
-        let Settings { cache, engine, txn, postgres, .. } = settings;
+        let Settings { cache, engine, txn, load, postgres, .. } = settings;
         let sixty_fourths = |count: u64| (self.bytes() - BASELINE_BYTES) / 64 * count;
 
         let most_in_memory = sixty_fourths(36);
@@ -54,6 +54,7 @@ impl MemoryLimit {
         txn.working_bytes = sixty_fourths(12);
         // Every open writer holds a batch or two that no budget counts.
         txn.batch_bytes = txn.batch_bytes.min((self.bytes() / (16 * KIB)) as usize);
+        load.memory_bytes = sixty_fourths(24);
         postgres.message_buffer_bytes = sixty_fourths(6);
         postgres.max_connections = postgres.max_connections.min((self.bytes() / (512 * KIB)) as usize);
         postgres.max_message_bytes = postgres.max_message_bytes.min((self.bytes() / 32) as usize);

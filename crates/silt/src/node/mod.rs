@@ -8,10 +8,12 @@ mod options;
 mod roles;
 mod security;
 
+use std::sync::Arc;
+
 use anyhow::{Context, Result};
 use silt_core::catalog::Role;
 use silt_host::Host;
-use silt_store::Store;
+use silt_store::{ExternalStores, Store};
 
 pub use self::http::{Health, NodeStatus, Vitals, serve as serve_http};
 pub use self::options::NodeOptions;
@@ -62,6 +64,11 @@ pub async fn run(options: NodeOptions) -> Result<()> {
         store: Store::open(&options.store)
             .with_context(|| options.store.clone())?
             .with_settings(settings.store.clone()),
+        external_stores: Arc::new(ExternalStores::new(
+            options.allow_location.clone(),
+            &options.store,
+            settings.store.clone(),
+        )?),
         member,
         memory: options.memory(),
         join: options.join,

@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use silt_core::catalog::{Member, MemberState, Role};
 use silt_core::settings::parse_size;
+use silt_store::BucketLocation;
 use tokio::net::{TcpListener, UdpSocket};
 
 use super::security::SecurityOptions;
@@ -56,6 +57,9 @@ pub struct NodeOptions {
     /// The most memory that the process may have resident; at least 1GiB [default: 15/16 of the machine or container]
     #[arg(long, env = "SILT_MEMORY", value_name = "SIZE")]
     memory: Option<MemoryLimit>,
+    /// A prefix that COPY may read and write, with the AWS_* variables; may be repeated [default: none]
+    #[arg(long, env = "SILT_ALLOW_LOCATION", value_name = "s3://BUCKET/PREFIX", value_delimiter = ',')]
+    pub allow_location: Vec<BucketLocation>,
     /// Hold a lock on this file for as long as the process runs
     #[arg(long, env = "SILT_PID_FILE", value_name = "FILE")]
     pub pid_file: Option<PathBuf>,

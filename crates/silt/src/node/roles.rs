@@ -19,12 +19,13 @@ use silt_core::NodeName;
 use silt_core::catalog::{Catalog, Member, MemberState, Role};
 use silt_delta::{DeltaClient, DeltaNode};
 use silt_fold::Scheduler;
+use silt_fold::load::TableLoader;
 use silt_host::memory::{Governor, QueryNodeMemory};
 use silt_host::{Host, grpc};
 use silt_log::{LogClient, LogNode, Maintenance, Report};
 use silt_query::Engine;
 use silt_scan::reader::TableReader;
-use silt_store::Store;
+use silt_store::{ExternalStores, Store};
 use silt_txn::TransactionManager;
 use tokio::net::TcpListener;
 use tokio::time::timeout;
@@ -40,6 +41,7 @@ const FAREWELL_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct RunningNode {
     pub host: Host,
     pub store: Store,
+    pub external_stores: Arc<ExternalStores>,
     pub member: Member,
     pub memory: MemoryLimit,
     pub join: Vec<String>,
@@ -148,6 +150,7 @@ impl RunningNode {
         });
         let Settings { postgres, txn, rosters, .. } = self.settings.clone();
         let transactions = TransactionManager::new(engine.clone(), self.host.clone(), txn);
+        transactions.serve_loads(self.loader(log.clone()), self.external_stores.clone(), &mut routes);
         if let Some(verifier) = &self.credentials.first_password {
             self.stop.run_until_cancelled(set_first_password(&transactions, verifier)).await.transpose()?;
         }
@@ -206,6 +209,13 @@ impl RunningNode {
             store: self.store.background(),
             settings: Arc::new(self.settings.fold.clone()),
         }
+    }
+
+    /// A load may use every core, at a lower priority than queries.
+    fn loader(&self, log: LogClient) -> TableLoader {
+        let mut context = self.fold_context(log);
+        context.host.cores = context.host.cores.with_background_threads(self.memory.cores());
+        TableLoader::new(context, self.settings.load.clone())
     }
 
     fn delta_client(&self) -> DeltaClient {

@@ -1,5 +1,6 @@
 //! The real binary, through a real client. All such tests share this one program, because each link is slow.
 
+mod bucket;
 mod damage;
 mod harness;
 mod load;
@@ -9,7 +10,9 @@ mod wire;
 
 mod benchmark;
 mod chaos;
+mod client_commands;
 mod commands;
+mod copy_objects;
 mod delta_nodes;
 mod durability;
 mod elastic;

@@ -178,6 +178,7 @@ async fn ops(
     let writes = workspace.writes_mut();
     let total_bytes = writes.table_writes_mut().map(|write| write.size_bytes()).sum();
     let Resources { engine, host, settings, .. } = &*resources;
+    ops.extend(writes.loads().iter().map(|open| Op::Load(open.load.id)));
     for step in writes.steps_mut() {
         let write = match step {
             WriteStep::Write(write) => write,

@@ -23,7 +23,8 @@ use silt_query::{ParsePermit, QuerySettings, ResultColumn};
 use silt_sql::types::{Parameter, PgType};
 
 use self::cache::ParseCache;
-pub use self::copy::{CopyFormat, CopyHeader, CopyIn, CopyOptions};
+pub(crate) use self::copy::serve_loads;
+pub use self::copy::{CopyFormat, CopyHeader, CopyIn, CopyOptions, Export, nested_as_json};
 use self::merge::MergeRequest;
 use self::parameters::ParameterPlaces;
 use self::request::UpdateRequest;
@@ -147,6 +148,19 @@ impl SqlWriter {
     ) -> Result<CopyIn> {
         let _permit = transaction.workspace().resources().engine.admit(sql).await?;
         CopyIn::begin(transaction, &self.cache.copy(sql)?, settings).await
+    }
+
+    /// Runs a `COPY … FROM 's3://…'`, and returns its number of rows. `is_last` says that the transaction will commit straight after it.
+    pub async fn load(
+        &self,
+        transaction: &mut Transaction,
+        sql: &str,
+        settings: &Arc<QuerySettings>,
+        is_last: bool,
+    ) -> Result<u64> {
+        let workspace = transaction.workspace();
+        let bindings = workspace.begin_statement(&[], settings);
+        copy::load(workspace, sql, &bindings, is_last).await
     }
 
     /// Whether a `COPY` is binary, and how many columns it names. Its table need not exist.

@@ -2,7 +2,7 @@
 
 use silt_core::Result;
 
-use super::CopyRow;
+use super::row::CopyRow;
 
 const SIGNATURE: &[u8; 11] = b"PGCOPY\n\xff\r\n\0";
 

@@ -9,14 +9,16 @@ use memchr::{memchr, memchr3};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
-use super::CopyRow;
 use super::options::{CopyFormat, CopyHeader, CopyOptions};
+use super::row::CopyRow;
 
 pub(super) struct DelimitedDecoder {
     options: Arc<CopyOptions>,
     /// For each field, its `FORCE_NULL` and `FORCE_NOT_NULL`. Empty if there are none.
     forced: Vec<(bool, bool)>,
     header: CopyHeader,
+    /// Whether a line with only `\.` ends the data.
+    has_end_marker: bool,
     has_ended: bool,
     /// How far the search for the line's end has got, so that a long line in small messages is searched only once.
     searched: usize,
@@ -46,7 +48,25 @@ impl DelimitedDecoder {
             );
         }
         let (options, header) = (options.clone(), options.header);
-        Ok(Self { options, forced, header, has_ended: false, searched: 0, in_quotes: false, spelled: Vec::new() })
+        Ok(Self {
+            options,
+            forced,
+            header,
+            has_end_marker: true,
+            has_ended: false,
+            searched: 0,
+            in_quotes: false,
+            spelled: Vec::new(),
+        })
+    }
+
+    /// Readies it for whole lines of an object. Only those at its start can have a header. As in a file that PostgreSQL 18
+    /// reads, no line of CSV ends the data.
+    pub fn read_object(&mut self, is_at_start: bool) {
+        self.has_end_marker = self.options.format == CopyFormat::Text;
+        if !is_at_start {
+            self.header = CopyHeader::Absent;
+        }
     }
 
     /// Takes one line, if it is whole. Returns how many bytes that was.
@@ -69,7 +89,7 @@ impl DelimitedDecoder {
         };
         self.searched = 0;
         match std::mem::replace(&mut self.header, CopyHeader::Absent) {
-            _ if line == b"\\." => self.has_ended = true,
+            _ if line == b"\\." && self.has_end_marker => self.has_ended = true,
             CopyHeader::Absent => {
                 let fields = self.split(line, row, |row, field, value| row.set(field, value, false))?;
                 row.end(fields)?;

@@ -1,11 +1,15 @@
 //! `COPY … FROM STDIN`: the hot path.
 //!
-//! Messages may split the data anywhere, so they are gathered in one buffer, from whose front a decoder takes whole
-//! rows. Fields go from there straight into a [`RowWriter`]; nothing is allocated for a row.
+//! A [`decoder`] takes whole rows from the messages, and puts their fields in a [`row`].
+//! [`objects`] is `COPY` from and to object storage, which uses the same decoders.
 
 mod binary;
+mod decoder;
 mod delimited;
+mod json;
+mod objects;
 mod options;
+mod row;
 mod statement;
 #[cfg(test)]
 mod tests;
@@ -13,24 +17,19 @@ mod tests;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use silt_core::access::Privileges;
-use silt_core::catalog::Table;
-use silt_core::error::SqlState;
-use silt_core::{ColumnType, Datum, Error, Result};
+use silt_core::Result;
 use silt_query::QuerySettings;
-use silt_sql::types::{TimeZone, input};
 
-use self::binary::BinaryDecoder;
-use self::delimited::DelimitedDecoder;
+use self::decoder::CopyDecoder;
+pub use self::objects::{Export, nested_as_json};
+pub(crate) use self::objects::{load, serve_loads};
 pub use self::options::{CopyFormat, CopyHeader, CopyOptions};
 pub(super) use self::statement::CopyStatement;
-use crate::TxnSettings;
 use crate::defaults::refill;
 use crate::generated_keys;
 use crate::table_write::TableWrite;
 use crate::transaction::Transaction;
 use crate::values::literal::Bindings;
-use crate::values::rows::{self, DELETED, RowWriter};
 use crate::values::syntax;
 use crate::workspace::Workspace;
 
@@ -43,7 +42,7 @@ pub struct CopyIn {
 
 impl CopyIn {
     pub fn is_binary(&self) -> bool {
-        matches!(self.loader.decoder, Decoder::Binary(_))
+        self.loader.is_binary()
     }
 
     /// How many fields a row has.
@@ -69,9 +68,7 @@ impl CopyIn {
                 )
             })
             .await?;
-        let may_delete = loader.row.columns.contains(&None);
-        let needed = if may_delete { Privileges::INSERT | Privileges::DELETE } else { Privileges::INSERT };
-        workspace.authorize(&loader.row.writer.table, needed).await?;
+        workspace.authorize(&loader.row.writer.table, loader.row.privileges()).await?;
         Ok(Self { write: TableWrite::new(&loader.row.writer.table, None), loader, bindings })
     }
 
@@ -103,121 +100,5 @@ impl CopyIn {
             refill(workspace, &mut self.loader.row.writer, &mut self.write, &self.bindings).await?;
         }
         Ok(())
-    }
-}
-
-/// Turns bytes into changes. It does no I/O.
-struct CopyDecoder {
-    input: Vec<u8>,
-    consumed: usize,
-    max_input_bytes: usize,
-    decoder: Decoder,
-    row: CopyRow,
-}
-
-enum Decoder {
-    Delimited(DelimitedDecoder),
-    Binary(BinaryDecoder),
-}
-
-impl CopyDecoder {
-    fn new(
-        statement: &Arc<CopyStatement>,
-        table: &Arc<Table>,
-        zone: &TimeZone,
-        settings: &TxnSettings,
-    ) -> Result<Self> {
-        let names = &statement.columns;
-        let given = match names.is_empty() {
-            true => (0..table.schema.visible_columns().len()).collect(),
-            false => syntax::columns(table, names.iter().filter(|&name| name != DELETED))?,
-        };
-        let mut columns: Vec<_> = given.iter().copied().map(Some).collect();
-        if let Some(field) = names.iter().position(|name| name == DELETED) {
-            syntax::require_key(table, DELETED)?;
-            columns.insert(field, None);
-        }
-        let row = CopyRow { writer: RowWriter::new(table, &given, zone, settings), columns, is_deleted: false };
-        let decoder = match statement.options.format {
-            CopyFormat::Binary => Decoder::Binary(BinaryDecoder::default()),
-            CopyFormat::Text | CopyFormat::Csv => Decoder::Delimited(DelimitedDecoder::new(&statement.options, &row)?),
-        };
-        // Escapes can make a row's text several times as long as the row.
-        Ok(Self { input: Vec::new(), consumed: 0, max_input_bytes: 5 * settings.max_row_bytes, decoder, row })
-    }
-
-    fn push(&mut self, data: &[u8]) {
-        self.input.drain(..std::mem::take(&mut self.consumed));
-        self.input.extend_from_slice(data);
-    }
-
-    /// Loads the whole rows that have come. Returns false if it had to stop because the writer needs a refill.
-    fn load(&mut self, is_last: bool) -> Result<bool> {
-        while !self.row.writer.needs_refill() {
-            let input = &self.input[self.consumed..];
-            let taken = match &mut self.decoder {
-                Decoder::Delimited(decoder) => decoder.take(input, is_last, &mut self.row)?,
-                Decoder::Binary(decoder) => decoder.take(input, is_last, &mut self.row)?,
-            };
-            match taken {
-                0 if input.len() > self.max_input_bytes => return Err(self.row.writer.too_long()),
-                0 => return Ok(true),
-                _ => self.consumed += taken,
-            }
-        }
-        Ok(false)
-    }
-}
-
-/// Where a decoder puts a row's fields.
-struct CopyRow {
-    writer: RowWriter,
-    /// Each field's column. `None` is [`DELETED`].
-    columns: Vec<Option<usize>>,
-    is_deleted: bool,
-}
-
-impl CopyRow {
-    #[inline]
-    fn set(&mut self, field: usize, value: Option<&[u8]>, is_binary: bool) -> Result<()> {
-        match (self.columns.get(field), value) {
-            (Some(&Some(column)), Some(bytes)) if is_binary => self.writer.set_binary(column, bytes)?,
-            (Some(&Some(column)), Some(text)) => self.writer.set_text(column, text)?,
-            (Some(&Some(column)), None) => self.writer.set(column, Datum::Null),
-            (Some(None), None | Some(b"f")) if !is_binary => self.is_deleted = false,
-            (Some(None), value) => self.is_deleted = self.truth(value, is_binary)?,
-            (None, _) => return Err(self.malformed(None, "there is data after the last column")),
-        }
-        Ok(())
-    }
-
-    fn truth(&self, value: Option<&[u8]>, is_binary: bool) -> Result<bool> {
-        let mut scratch = Vec::new();
-        let truth = match value {
-            None => Ok(Datum::Null),
-            Some(bytes) if is_binary => input::binary(ColumnType::Boolean, bytes, &mut scratch),
-            Some(text) => input::text(ColumnType::Boolean, text, &self.writer.zone, &mut scratch),
-        };
-        let located = |error| rows::locate(&self.writer.table.name, Some(DELETED), self.writer.rows_ended + 1, error);
-        Ok(truth.map_err(located)? == Datum::Int(1))
-    }
-
-    #[inline]
-    fn end(&mut self, fields: usize) -> Result<()> {
-        match self.columns.get(fields) {
-            Some(_) => Err(self.malformed(Some(fields), "the row ends before this column")),
-            None if self.is_deleted => self.writer.delete(),
-            None => self.writer.upsert(),
-        }
-    }
-
-    fn name_of(&self, field: usize) -> &str {
-        self.columns[field].map_or(DELETED, |column| &self.writer.table.schema.columns[column].name)
-    }
-
-    #[cold]
-    fn malformed(&self, field: Option<usize>, why: &str) -> Error {
-        let (column, error) = (field.map(|field| self.name_of(field)), Error::invalid(SqlState::BAD_COPY_FORMAT, why));
-        rows::locate(&self.writer.table.name, column, self.writer.rows_ended + 1, error)
     }
 }

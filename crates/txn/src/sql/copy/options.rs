@@ -15,6 +15,19 @@ use crate::values::syntax::{self, syntax_error};
 
 /// Stands for every column in a list of columns.
 const ALL_COLUMNS: &str = "*";
+const KNOWN_OPTIONS: [&str; 11] = [
+    "freeze",
+    "on_error",
+    "encoding",
+    "header",
+    "delimiter",
+    "null",
+    "quote",
+    "escape",
+    "force_null",
+    "force_not_null",
+    "force_quote",
+];
 
 #[derive(Debug)]
 pub struct CopyOptions {
@@ -34,6 +47,10 @@ pub enum CopyFormat {
     Text,
     Csv,
     Binary,
+    /// One object for each row. It can only be read.
+    Json,
+    /// It is only for object storage.
+    Parquet,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,6 +65,7 @@ pub enum CopyHeader {
 pub(super) enum CopyDirection {
     From,
     To,
+    ToObjects,
 }
 
 /// Each option's name and arguments.
@@ -59,6 +77,8 @@ impl CopyFormat {
             "text" => Some(Self::Text),
             "csv" => Some(Self::Csv),
             "binary" => Some(Self::Binary),
+            "json" => Some(Self::Json),
+            "parquet" => Some(Self::Parquet),
             _ => None,
         }
     }
@@ -82,8 +102,22 @@ impl CopyOptions {
 
     /// Reads the text that follows `TO STDOUT`.
     pub fn for_copy_to(text: &str) -> Result<Self> {
-        let mut parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(text).map_err(syntax_error)?;
-        Self::read(&mut parser, CopyDirection::To)
+        let options = Self::parse(text, CopyDirection::To)?;
+        syntax::refuse(
+            matches!(options.format, CopyFormat::Json | CopyFormat::Parquet),
+            "this format in COPY TO STDOUT",
+        )?;
+        Ok(options)
+    }
+
+    /// Checks the text that follows `TO 's3://…'`.
+    pub fn check_for_export(text: &str) -> Result<()> {
+        let format = Self::parse(text, CopyDirection::ToObjects)?.format;
+        syntax::refuse(format != CopyFormat::Parquet, "COPY to object storage in any format but parquet")
+    }
+
+    fn parse(text: &str, direction: CopyDirection) -> Result<Self> {
+        Self::read(&mut Parser::new(&PostgreSqlDialect {}).try_with_sql(text).map_err(syntax_error)?, direction)
     }
 
     /// Whether `COPY … TO` must quote this column's values even where they need no quotes.
@@ -91,7 +125,7 @@ impl CopyOptions {
         self.force_quote.iter().any(|forced| forced == column || forced == ALL_COLUMNS)
     }
 
-    /// Reads the rest of a statement, after its `STDIN` or `STDOUT`.
+    /// Reads the rest of a statement, after its `STDIN`, `STDOUT` or location.
     pub(super) fn read(parser: &mut Parser<'_>, direction: CopyDirection) -> Result<Self> {
         let _ = parser.parse_keyword(Keyword::WITH);
         let options = if parser.consume_token(&Token::LParen) { listed_options(parser) } else { old_options(parser) };
@@ -110,6 +144,7 @@ impl CopyOptions {
         let format =
             options.iter().find(|(name, _)| name == "format").map(|(_, format)| format.concat().to_ascii_lowercase());
         let format = match format {
+            None if direction == CopyDirection::ToObjects => CopyFormat::Parquet,
             None => CopyFormat::Text,
             Some(name) => CopyFormat::named(&name).ok_or_else(|| invalid(format!("COPY has no format \"{name}\"")))?,
         };
@@ -117,7 +152,7 @@ impl CopyOptions {
         let mut escape = None;
         let is_from = direction == CopyDirection::From;
         let is_csv = format == CopyFormat::Csv;
-        let is_delimited = format != CopyFormat::Binary;
+        let is_delimited = is_csv || format == CopyFormat::Text;
         for (name, arguments) in options {
             let argument = arguments.concat();
             let byte = || match *argument.as_bytes() {
@@ -138,6 +173,10 @@ impl CopyOptions {
                 ("force_null", _) if is_csv && is_from => copy.force_null.clone_from(arguments),
                 ("force_not_null", _) if is_csv && is_from => copy.force_not_null.clone_from(arguments),
                 ("force_quote", _) if is_csv && !is_from => copy.force_quote.clone_from(arguments),
+                // The value of an option that Silt does not know may be a secret.
+                (name, _) if !KNOWN_OPTIONS.contains(&name) => {
+                    return Err(syntax::unsupported(format!("the COPY option {name}")));
+                }
                 _ => return Err(syntax::unsupported(format!("in this COPY, the option {name} {argument}").trim_end())),
             }
         }

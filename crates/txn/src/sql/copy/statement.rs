@@ -1,4 +1,4 @@
-//! The text of a `COPY … FROM STDIN`. sqlparser's own rule expects rows after it, and lacks many spellings of options.
+//! The text of a `COPY … FROM`. sqlparser's own rule expects rows after it, and lacks many spellings of options.
 
 use std::sync::Arc;
 
@@ -10,6 +10,7 @@ use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::names::WrittenName;
 use silt_core::{Error, Result};
+use silt_store::BucketLocation;
 
 use super::options::{CopyDirection, CopyFormat, CopyOptions, names};
 use crate::values::syntax::{self, syntax_error};
@@ -20,6 +21,8 @@ pub(crate) struct CopyStatement {
     /// Empty for all of them.
     pub(super) columns: Vec<String>,
     pub(super) options: Arc<CopyOptions>,
+    /// Absent for `STDIN`.
+    pub(super) location: Option<BucketLocation>,
 }
 
 impl CopyStatement {
@@ -41,13 +44,21 @@ impl CopyStatement {
             ));
         }
         parser.expect_keyword(Keyword::FROM).map_err(syntax_error)?;
-        if !parser.parse_keyword(Keyword::STDIN) {
-            return Err(Error::invalid(
-                SqlState::NOT_ALLOWED,
-                "COPY reads only from STDIN; in psql, use \\copy for a file",
-            ));
-        }
+        let location = match parser.next_token().token {
+            Token::Word(word) if word.keyword == Keyword::STDIN => None,
+            Token::SingleQuotedString(url) | Token::EscapedStringLiteral(url) if url.contains("://") => {
+                Some(url.parse()?)
+            }
+            _ => {
+                let message = "COPY reads only from STDIN or from s3://…; for a file, use silt load or psql's \\copy";
+                return Err(Error::invalid(SqlState::NOT_ALLOWED, message));
+            }
+        };
         let options = CopyOptions::read(parser, CopyDirection::From)?;
-        Ok(Self { table, columns, options: Arc::new(options) })
+        syntax::refuse(
+            location.is_none() && options.format == CopyFormat::Parquet,
+            "COPY FROM STDIN in the format parquet",
+        )?;
+        Ok(Self { table, columns, options: Arc::new(options), location })
     }
 }

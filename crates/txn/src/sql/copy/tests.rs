@@ -1,9 +1,12 @@
 use proptest::prelude::*;
 use silt_core::ColumnType::{BigInt, Text};
+use silt_core::catalog::Table;
 use silt_core::change::Action;
-use silt_core::{Class, Schema, TableId, Value, key, row};
+use silt_core::{Class, ColumnType, Datum, Schema, TableId, Value, key, row};
+use silt_sql::types::TimeZone;
 
 use super::*;
+use crate::TxnSettings;
 
 /// A row of `t (id BIGINT PRIMARY KEY, a TEXT, b TEXT)`, or a delete.
 type Loaded = (i64, Option<[Option<String>; 2]>);
@@ -138,10 +141,40 @@ fn fuzz_copy_data() {
     });
 }
 
+const JSON_ROWS: &str = r#"[{"id": -7, "a": "\u00e9\"", "B": {"x": [1e3]}},
+    {"b": null, "id": "8", "a": 1.50e+1}]"#;
+
+#[test]
+fn json_members_are_matched_by_name_and_keep_their_digits() {
+    let text = |text: &str| Some(text.to_owned());
+    let expected = vec![(-7, Some([text("é\""), text(r#"{"x": [1e3]}"#)])), (8, Some([text("1.50e+1"), None]))];
+    assert_eq!(load("FROM STDIN (FORMAT json)", JSON_ROWS.as_bytes().chunks(1)), Ok(expected));
+    let code = |columns: &str, data: &str| {
+        let loaded = load(&format!("{columns} FROM STDIN (FORMAT json)"), [data.as_bytes()]);
+        loaded.err().map(|error| error.sql_state().as_str().to_owned()).unwrap_or_default()
+    };
+    assert_eq!([code("", r#"{"id": 1, "c": 2}"#), code("(id)", r#"{"id": 1, "c": 2}"#)], ["42703", ""]);
+    assert_eq!([code("", r#"{"id": 1"#), code("", "1"), code("", r#"{"a": "x"}"#)], ["22P04", "22P04", "23502"]);
+}
+
+#[test]
+fn fuzz_copy_json() {
+    silt_fuzz::fuzz(&[JSON_ROWS.into()], |input| {
+        let Some(input) = Some(input).filter(|input| input.len() < 1000) else { return };
+        assert_eq!(
+            load("FROM STDIN (FORMAT json)", input.chunks(3)).ok(),
+            load("FROM STDIN (FORMAT json)", [input]).ok()
+        );
+    });
+}
+
 #[test]
 fn fuzz_copy_statement() {
-    let examples =
-        ["(id, \"a\") FROM STDIN (FORMAT csv, FORCE_NULL (a), QUOTE E'\\'')", "from stdin with csv null 'x';"];
+    let examples = [
+        "(id, \"a\") FROM STDIN (FORMAT csv, FORCE_NULL (a), QUOTE E'\\'')",
+        "from stdin with csv null 'x';",
+        "FROM 's3://b/c/' (FORMAT json)",
+    ];
     silt_fuzz::fuzz(&examples.map(Vec::from), |input| drop(load(&String::from_utf8_lossy(input), [&b"1,a\n"[..]])));
 }
 

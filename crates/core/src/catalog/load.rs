@@ -1,0 +1,56 @@
+//! Loads: statements that read objects on many nodes, and write objects of their own as they go.
+//!
+//! A load takes its id from the same sequence as jobs do, and its objects are named and collected as a job's are. Unlike a
+//! job it reads nothing of the database, so it holds back neither the horizon nor a checkpoint, however long it runs.
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use super::File;
+use crate::{FileId, HashRange, JobId, Lsn, NodeName, SchemaVersion, TableId, UnixMillis};
+
+/// An open load. Its objects are kept until it commits or is aborted.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Load {
+    pub id: JobId,
+    pub table: TableId,
+    pub begun_at: UnixMillis,
+    /// The query node that runs the statement.
+    pub coordinator: NodeName,
+    /// Absent if its rows are to go through the log. Such a load is only ever aborted, once its rows have been read back.
+    pub bulk: Option<BulkLoad>,
+    /// The base files that it has announced.
+    #[serde(deserialize_with = "crate::envelope::bounded_map")]
+    pub files: OrdMap<FileId, Arc<File>>,
+    /// The replicas of each of its tablets. They are chosen when all its files have been announced, and are empty until then.
+    pub replicas: Vec<Vec<NodeName>>,
+}
+
+/// The terms of a load that bypasses the log. Its commit replaces the table's tablets with new ones that hold its files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BulkLoad {
+    /// The snapshot at which the table was found to have no rows and no markers.
+    pub empty_at: Lsn,
+    pub schema: SchemaVersion,
+    /// How many tablets the table will have. They divide the hashes evenly.
+    pub tablets: u32,
+}
+
+impl Load {
+    /// The hash range of each of its tablets. A load that goes through the log has one range for all its rows.
+    pub fn hash_ranges(&self) -> Vec<HashRange> {
+        HashRange::ALL.divide(self.bulk.map_or(1, |bulk| bulk.tablets))
+    }
+
+    pub fn files_in(&self, hashes: HashRange) -> impl Iterator<Item = &Arc<File>> {
+        self.files.values().filter(move |file| file.hashes == hashes)
+    }
+
+    /// The files of the tablets that are to be placed on this node.
+    pub fn files_for(&self, node: &NodeName) -> Vec<&Arc<File>> {
+        let placed = self.hash_ranges().into_iter().zip(&self.replicas).filter(|(_, replicas)| replicas.contains(node));
+        placed.flat_map(|(hashes, _)| self.files_in(hashes)).collect()
+    }
+}

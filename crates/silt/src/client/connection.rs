@@ -1,0 +1,105 @@
+//! Which cluster a command connects to, and as whom.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use futures::StreamExt;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use tokio_postgres::config::SslMode;
+use tokio_postgres::{AsyncMessage, Client, Config};
+use tokio_postgres_rustls::MakeRustlsConnect;
+
+use crate::local;
+
+const DEFAULT_URL: &str = "postgresql://127.0.0.1:5432";
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct ConnectionOptions {
+    /// The folder of a cluster that `silt up` started
+    #[arg(long, env = "SILT_DIR", value_name = "FOLDER")]
+    dir: Option<PathBuf>,
+    /// Any cluster, as postgresql://USER@HOST:PORT; a password is taken from PGPASSWORD [default: port 5432 of this machine]
+    #[arg(long, env = "SILT_URL", hide_env_values = true)]
+    url: Option<String>,
+    /// The ca.crt of `silt certs`. The connection then uses TLS, and checks the node's certificate and name
+    #[arg(long, env = "PGSSLROOTCERT", value_name = "FILE")]
+    ca: Option<PathBuf>,
+}
+
+impl ConnectionOptions {
+    /// The server's notices are printed as they come.
+    pub async fn connect(&self) -> Result<Client> {
+        let (config, tls) = (self.config()?, self.tls()?);
+        let (client, mut connection) = config.connect(tls).await.map_err(explain).context("cannot connect")?;
+        tokio::spawn(async move {
+            let mut messages = futures::stream::poll_fn(|context| connection.poll_message(context));
+            while let Some(Ok(message)) = messages.next().await {
+                if let AsyncMessage::Notice(notice) = message {
+                    eprintln!("{}: {}", notice.severity().to_lowercase(), notice.message());
+                }
+            }
+        });
+        Ok(client)
+    }
+
+    /// Runs some work on a connection. Ctrl-C asks the server to cancel it, so that its outcome is still reported.
+    pub async fn cancellable<T>(&self, client: &Client, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let mut work = std::pin::pin!(work);
+        tokio::select! {
+            outcome = &mut work => return outcome,
+            _ = tokio::signal::ctrl_c() => client.cancel_token().cancel_query(self.tls()?).await?,
+        }
+        tokio::select! {
+            outcome = work => outcome,
+            _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted before the server answered")),
+        }
+    }
+
+    fn config(&self) -> Result<Config> {
+        let url = match (&self.url, &self.dir) {
+            (Some(url), _) => url.clone(),
+            (None, Some(dir)) => format!("postgresql://{}", local::sql_addresses(dir)?.join(",")),
+            (None, None) => DEFAULT_URL.to_owned(),
+        };
+        let mut config: Config = url.parse().context("--url is not a PostgreSQL connection string")?;
+        if config.get_user().is_none() {
+            config.user("silt");
+        }
+        if config.get_dbname().is_none() {
+            config.dbname(silt_query::DATABASE);
+        }
+        if let (None, Ok(password)) = (config.get_password(), std::env::var("PGPASSWORD")) {
+            config.password(password);
+        }
+        if self.ca.is_some() {
+            config.ssl_mode(SslMode::Require);
+        } else {
+            anyhow::ensure!(config.get_ssl_mode() != SslMode::Require, "TLS needs --ca");
+            config.ssl_mode(SslMode::Disable);
+        }
+        config.connect_timeout(CONNECT_TIMEOUT);
+        Ok(config)
+    }
+
+    fn tls(&self) -> Result<MakeRustlsConnect> {
+        let mut roots = rustls::RootCertStore::empty();
+        if let Some(path) = &self.ca {
+            for certificate in CertificateDer::pem_file_iter(path).with_context(|| path.display().to_string())? {
+                roots.add(certificate?)?;
+            }
+        }
+        let provider = rustls::crypto::aws_lc_rs::default_provider().into();
+        let builder = rustls::ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
+        Ok(MakeRustlsConnect::new(builder.with_root_certificates(roots).with_no_client_auth()))
+    }
+}
+
+/// The server's own message with its SQLSTATE, if the error is the server's.
+pub fn explain(error: tokio_postgres::Error) -> anyhow::Error {
+    let Some(refusal) = error.as_db_error() else { return error.into() };
+    let hint = refusal.hint().map(|hint| format!("\nhint: {hint}")).unwrap_or_default();
+    anyhow!("{} ({}){hint}", refusal.message(), refusal.code().code())
+}

@@ -1,0 +1,147 @@
+//! What `silt load` is given: local files, or a location in a bucket.
+
+use std::io::{Read, Seek, SeekFrom};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use arrow::datatypes::Schema;
+use bytes::Bytes;
+use parquet::arrow::parquet_to_arrow_schema;
+use parquet::errors::ParquetError;
+use parquet::file::metadata::ParquetMetaDataReader;
+use silt_store::{BucketLocation, ExternalObject, ExternalStore, StoreSettings};
+
+/// How much of a text file its columns are guessed from.
+const SAMPLE_BYTES: u64 = 4 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum FileFormat {
+    Parquet,
+    Csv,
+    Json,
+}
+
+impl FileFormat {
+    pub fn of_name(name: &str) -> Option<Self> {
+        match name.rsplit_once('.')?.1.to_ascii_lowercase().as_str() {
+            "parquet" | "pq" => Some(Self::Parquet),
+            "csv" | "tsv" => Some(Self::Csv),
+            "json" | "jsonl" | "ndjson" => Some(Self::Json),
+            _ => None,
+        }
+    }
+}
+
+pub enum LoadInput {
+    /// There is at least one, and they are in the order in which to load them.
+    Files(Vec<PathBuf>),
+    Bucket(BucketLocation),
+}
+
+impl LoadInput {
+    pub fn of(sources: &[String]) -> Result<Self> {
+        if let Some(url) = sources.iter().find(|source| source.contains("://")) {
+            ensure!(sources.len() == 1, "give either one location in a bucket, or local files");
+            return Ok(Self::Bucket(url.parse()?));
+        }
+        let mut files = Vec::new();
+        for source in sources {
+            add_files(source.as_ref(), &mut files).with_context(|| source.clone())?;
+        }
+        ensure!(!files.is_empty(), "there is no file with anything in it");
+        Ok(Self::Files(files))
+    }
+
+    /// The name that says what format it is in, if any does.
+    pub fn name(&self) -> String {
+        match self {
+            Self::Files(files) => files[0].display().to_string(),
+            Self::Bucket(location) => location.to_string(),
+        }
+    }
+
+    /// For a bucket, this needs the `AWS_*` variables here too, and not only on the nodes.
+    pub async fn first_file(&self) -> Result<InputFile> {
+        match self {
+            Self::Files(files) => Ok(InputFile::Local(files[0].clone())),
+            Self::Bucket(location) => {
+                let store = ExternalStore::open(location, StoreSettings::default())?;
+                let objects = store.list(location).await.context("cannot list it with this shell's AWS_* variables")?;
+                let first =
+                    objects.into_iter().next().with_context(|| format!("there is no object under {location}"))?;
+                Ok(InputFile::Object(store, first))
+            }
+        }
+    }
+}
+
+/// Adds a file, or those under a folder in order of name. Hidden and empty files in a folder are left out.
+fn add_files(path: &Path, files: &mut Vec<PathBuf>) -> Result<()> {
+    let metadata = path.metadata()?;
+    if metadata.is_file() {
+        files.extend((metadata.len() > 0).then(|| path.to_owned()));
+        return Ok(());
+    }
+    ensure!(metadata.is_dir(), "it is neither a file nor a folder; for a pipe, use psql's \\copy");
+    let mut entries = path.read_dir()?.collect::<Result<Vec<_>, _>>()?;
+    entries.retain(|entry| !entry.file_name().as_encoded_bytes().starts_with(b"."));
+    entries.sort_by_key(|entry| entry.file_name());
+    entries.iter().try_for_each(|entry| add_files(&entry.path(), files))
+}
+
+/// One file or object, of which only a little is to be read.
+pub enum InputFile {
+    Local(PathBuf),
+    Object(ExternalStore, ExternalObject),
+}
+
+impl InputFile {
+    pub fn name(&self) -> String {
+        match self {
+            Self::Local(path) => path.display().to_string(),
+            Self::Object(store, object) => store.url_of(&object.key),
+        }
+    }
+
+    /// Its start, and whether that is all of it.
+    pub async fn sample(&self) -> Result<(Bytes, bool)> {
+        let size_bytes = self.size_bytes()?;
+        Ok((self.read(0..size_bytes.min(SAMPLE_BYTES)).await?, size_bytes <= SAMPLE_BYTES))
+    }
+
+    pub async fn parquet_schema(&self) -> Result<Schema> {
+        let (size_bytes, mut reader) = (self.size_bytes()?, ParquetMetaDataReader::new());
+        let mut tail_bytes = SAMPLE_BYTES;
+        loop {
+            let tail = self.read(size_bytes.saturating_sub(tail_bytes)..size_bytes).await?;
+            match reader.try_parse_sized(&tail, size_bytes) {
+                Ok(()) => break,
+                Err(ParquetError::NeedMoreData(needed)) if needed as u64 > tail_bytes => tail_bytes = needed as u64,
+                Err(error) => bail!(error),
+            }
+        }
+        let metadata = reader.finish()?;
+        let file = metadata.file_metadata();
+        Ok(parquet_to_arrow_schema(file.schema_descr(), file.key_value_metadata())?)
+    }
+
+    fn size_bytes(&self) -> Result<u64> {
+        match self {
+            Self::Local(path) => Ok(path.metadata()?.len()),
+            Self::Object(_, object) => Ok(object.size_bytes),
+        }
+    }
+
+    async fn read(&self, bytes: Range<u64>) -> Result<Bytes> {
+        match self {
+            Self::Local(path) => {
+                let (mut file, mut found) = (std::fs::File::open(path)?, vec![0; (bytes.end - bytes.start) as usize]);
+                file.seek(SeekFrom::Start(bytes.start))?;
+                file.read_exact(&mut found)?;
+                Ok(found.into())
+            }
+            Self::Object(store, object) => Ok(store.read(object, bytes).await?),
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! `COPY` from and to object storage.
+//!
+//! A `COPY … FROM 's3://…'` is a [load](silt_fold::load). Its coordinator lists the objects once, divides them into
+//! **sections**, and has the query nodes decode those into changes. What becomes of the changes depends on the table:
+//!
+//! - If it has no rows and no markers, they are written straight into base files, and the transaction commits those.
+//! - Otherwise the coordinator reads them back in order into the transaction's write set, like any other upserts.
+//!
+//! Either way the table ends up as if the objects had been upserted in order of name and then of row, in one commit.
+//!
+//! | module | what it holds |
+//! |---|---|
+//! | `load` | The statement, on its coordinator. |
+//! | `read` | The task that decodes some sections. |
+//! | `lines`, `row_groups` | How text objects and Parquet objects are divided into sections, and how Parquet is decoded. |
+//! | `export` | `COPY … TO`. |
+//! | `access` | Who may use which location. |
+
+mod access;
+mod export;
+mod lines;
+mod load;
+mod read;
+mod row_groups;
+mod section;
+
+use std::sync::Arc;
+
+use silt_host::rpc::Routes;
+
+pub use self::export::Export;
+pub(crate) use self::load::load;
+pub use self::row_groups::nested_as_json;
+use crate::resources::Resources;
+
+pub(crate) fn serve_loads(resources: &Arc<Resources>, routes: &mut Routes) {
+    routes.on(resources, lines::count_lines);
+    routes.on(resources, read::read_sections);
+}
+
+#[cfg(test)]
+mod formats {
+    use silt_formats::Record;
+
+    #[test]
+    fn load_messages() {
+        Record::sent("copy").request::<super::lines::CountLines>().request::<super::read::ReadSections>().check();
+    }
+}

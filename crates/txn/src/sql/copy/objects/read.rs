@@ -1,0 +1,175 @@
+//! The task that decodes some sections of a load's input into changes, and passes them on through the shuffle.
+//!
+//! It runs on any query node, in a transaction of its own that never commits. That is what computes the defaults and the
+//! hidden keys of its rows, just as for `COPY … FROM STDIN`.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt};
+use serde::{Deserialize, Serialize};
+use silt_core::access::RoleId;
+use silt_core::catalog::Table;
+use silt_core::{Error, Result};
+use silt_fold::load::{LoadTask, ShuffleObject, ShuffleTarget, ShuffleWriter, TableLoader};
+use silt_host::rpc::{Lane, Request};
+use silt_log::CommitDelay;
+use silt_query::QuerySettings;
+use silt_store::ExternalStore;
+
+use super::access;
+use super::lines::{TEXT_MEMORY_BYTES, read_text};
+use super::row_groups::{self, DECODING_MEMORY_BYTES, ParquetDecoder};
+use super::section::Section;
+use crate::TxnSettings;
+use crate::defaults::refill;
+use crate::resources::Resources;
+use crate::sql::copy::decoder::CopyDecoder;
+use crate::sql::copy::options::CopyFormat;
+use crate::sql::copy::statement::CopyStatement;
+use crate::table_write::TableWrite;
+use crate::values::literal::Bindings;
+use crate::values::rows::RowWriter;
+use crate::workspace::Workspace;
+
+/// How many bytes of changes a background thread makes at a time.
+const BATCH_BYTES: usize = 1 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ReadSections {
+    pub statement: LoadStatement,
+    pub target: ShuffleTarget,
+    pub sections: Vec<Section>,
+}
+
+/// What every task must know of the statement and its session.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct LoadStatement {
+    pub sql: Arc<str>,
+    pub table: Arc<Table>,
+    pub role: RoleId,
+    pub settings: Arc<QuerySettings>,
+    pub now_micros: i64,
+}
+
+impl Request for ReadSections {
+    const METHOD: &'static str = "load.read_sections";
+    const LANE: Lane = Lane::Bulk;
+    type Reply = Vec<ShuffleObject>;
+}
+
+impl LoadTask for ReadSections {
+    fn memory_bytes(&self) -> u64 {
+        let input_bytes = |section: &Section| match section.row_groups.is_empty() {
+            true => TEXT_MEMORY_BYTES,
+            false => section.size_bytes() + DECODING_MEMORY_BYTES,
+        };
+        self.target.memory_bytes() + self.sections.iter().map(input_bytes).max().unwrap_or(0)
+    }
+
+    fn input_bytes(&self) -> u64 {
+        // A request takes about as long as a quarter of a megabyte is given.
+        self.sections.iter().map(|section| section.size_bytes().max(256 << 10)).sum()
+    }
+}
+
+struct SectionReader<'a> {
+    loader: &'a TableLoader,
+    store: ExternalStore,
+    statement: Arc<CopyStatement>,
+    table: Arc<Table>,
+    workspace: Workspace,
+    bindings: Bindings,
+    settings: TxnSettings,
+    shuffle: ShuffleWriter,
+}
+
+pub(super) async fn read_sections(resources: Arc<Resources>, task: ReadSections) -> Result<Vec<ShuffleObject>> {
+    let statement = Arc::new(CopyStatement::parse(&task.statement.sql)?);
+    let location = statement.location.as_ref().ok_or_else(|| Error::internal("a load has no location"))?;
+    let (loader, store) = access::open(&resources, location)?;
+    let _memory = loader.reserve(task.memory_bytes()).await?;
+    let LoadStatement { table, role, settings, now_micros, .. } = task.statement;
+    let mut workspace = Workspace::new(resources.clone(), role, CommitDelay::Off);
+    let mut bindings = workspace.begin_statement(&[], &settings);
+    bindings.now_micros = now_micros;
+    let settings = TxnSettings { batch_bytes: BATCH_BYTES, ..resources.settings.clone() };
+    let shuffle = ShuffleWriter::new(loader, task.target);
+    let mut reader = SectionReader { loader, store, statement, table, workspace, bindings, settings, shuffle };
+    for section in &task.sections {
+        match reader.statement.options.format {
+            CopyFormat::Parquet => reader.read_row_groups(section).await?,
+            _ => reader.read_lines(section).await?,
+        }
+    }
+    reader.shuffle.finish().await
+}
+
+/// Either kind of decoder.
+trait RowDecoder: Send + 'static {
+    fn writer(&mut self) -> &mut RowWriter;
+}
+
+impl RowDecoder for CopyDecoder {
+    fn writer(&mut self) -> &mut RowWriter {
+        &mut self.row.writer
+    }
+}
+
+impl RowDecoder for ParquetDecoder {
+    fn writer(&mut self) -> &mut RowWriter {
+        &mut self.row.writer
+    }
+}
+
+impl SectionReader<'_> {
+    async fn read_row_groups(&mut self, section: &Section) -> Result<()> {
+        let (store, object) = (&self.store, &section.object);
+        let (footer, bytes) = futures::try_join!(
+            row_groups::read_footer(self.loader, store, object),
+            store.read(object, section.bytes.clone())
+        )?;
+        let columns = (&self.table, &self.statement.columns[..]);
+        let decoder = ParquetDecoder::new(footer, (section, bytes), columns, self.bindings.zone(), &self.settings);
+        let mut decoder = decoder.map_err(|error| error.context(store.url_of(&object.key)))?;
+        decoder.writer().rows_ended = section.rows_before;
+        let mut decoder = self.decode(section, decoder, ParquetDecoder::load).await?;
+        self.shuffle.write(decoder.writer().take_batch()).await
+    }
+
+    async fn read_lines(&mut self, section: &Section) -> Result<()> {
+        let mut decoder = CopyDecoder::new(&self.statement, &self.table, self.bindings.zone(), &self.settings)?;
+        decoder.read_object(section.bytes.start == 0);
+        decoder.writer().rows_ended = section.rows_before;
+        let store = self.store.clone();
+        let mut texts = read_text(&store, &section.object, section.bytes.clone()).boxed();
+        while let Some(text) = texts.try_next().await? {
+            decoder.push(&text);
+            decoder = self.decode(section, decoder, |decoder| decoder.load(false)).await?;
+        }
+        let mut decoder = self.decode(section, decoder, |decoder| decoder.load(true)).await?;
+        self.shuffle.write(decoder.writer().take_batch()).await
+    }
+
+    /// Calls `load` on a background thread until it has taken all its input, and serves the decoder's writer in between.
+    async fn decode<D: RowDecoder>(
+        &mut self,
+        section: &Section,
+        mut decoder: D,
+        load: fn(&mut D) -> Result<bool>,
+    ) -> Result<D> {
+        loop {
+            let is_done;
+            (is_done, decoder) = self.loader.context.host.cores.background(move || (load(&mut decoder), decoder)).await;
+            if is_done.map_err(|error| error.context(self.store.url_of(&section.object.key)))? {
+                return Ok(decoder);
+            }
+            let writer = decoder.writer();
+            if writer.is_full() {
+                self.shuffle.write(writer.take_batch()).await?;
+            }
+            let mut unused = TableWrite::new(&self.table, None);
+            refill(&mut self.workspace, writer, &mut unused, &self.bindings).await?;
+            assert!(unused.batches.is_empty(), "a writer that is not full keeps its rows");
+        }
+    }
+}

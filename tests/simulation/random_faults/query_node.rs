@@ -1,0 +1,39 @@
+//! A query node: it runs the clients of one seed, and sends heartbeats.
+
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use tokio::task::JoinSet;
+
+use super::clients::{Client, WRITERS, Workload};
+use super::loads::keep_loading;
+use super::sql;
+use crate::harness::{Equipment, Pins};
+
+pub async fn query_node(equipment: Equipment, workload: Workload) {
+    let (node, pins, mut tasks) = (equipment.connect().await, Pins::default(), JoinSet::new());
+    // The log node that it first heard from may not know of the tables.
+    while node.log.snapshot().await.is_err() {}
+    let client = || {
+        let random = StdRng::seed_from_u64(node.host.random.next_u64());
+        Client { workload: workload.clone(), node: node.clone(), pins: pins.clone(), random }
+    };
+    for writer in 0..WRITERS {
+        tasks.spawn(client().keep_writing(writer));
+    }
+    tasks.spawn(client().keep_reading(Duration::ZERO));
+    tasks.spawn(client().keep_reading(Duration::from_secs(4)));
+    tasks.spawn(client().keep_taking_snapshots());
+    let (mut reader, mut _serving) = (None, None);
+    if workload.has_sql {
+        let mut routes = node.host.rpc.routes();
+        reader = Some(sql::start(&node, &workload, &mut routes, &mut tasks).await);
+        _serving = Some(equipment.network.serve(&equipment.name, routes));
+    } else if workload.has_loads {
+        let mut routes = node.host.rpc.routes();
+        tasks.spawn(keep_loading(client(), &mut routes));
+        _serving = Some(equipment.network.serve(&equipment.name, routes));
+    }
+    pins.keep_reporting(node, reader).await;
+}
