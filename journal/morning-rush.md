@@ -136,7 +136,7 @@ trouble, and back on 8 the cluster worked off the backlog at 750,000 a second. I
 A source has one transaction in flight and one due every 250 ms, so it falls behind for good once a commit takes longer than that. Our reading is that the
 state sustains itself: followers that are late are not asked for the log, so the leader's link fills, and that keeps the followers late. We did not test this. The
 remedies to try are several messages in flight to each follower, delta nodes that read from followers even when those are a little behind, and sending writers to
-only a few nodes.
+only a few nodes. [The leader's link](the-leaders-link.md) says what came of them.
 
 ## `elastic`
 

@@ -27,7 +27,7 @@ use crate::{Error, Result};
 /// 3. The catalog has the rosters of the query nodes, and `cluster.json` has the memory of its nodes.
 /// 4. The catalog has a heat map.
 /// 5. The catalog has roles and privileges, and a transaction names its role. Key indexes have page directories.
-/// 6. The body of a proposal is compressed with Zstandard.
+/// 6. The body of a proposal may be compressed with Zstandard.
 /// 7. The catalog has schemas and comments, a view has the meanings of its names, and a role has a search path.
 /// 8. Tables have sequences and named constraints. Columns may be times, intervals or arrays, and may round seconds.
 /// 9. The catalog has loads, and `cluster.json` has the locations that `COPY` may use.

@@ -1,7 +1,8 @@
 //! The compression of proposals' bodies, and of the catalog that a starting node downloads.
 //!
-//! Every byte of a body crosses the network once for each log node and each delta node, and is synced three times. So
-//! it is worth Zstandard's entropy coding, which also shrinks digits and identifiers that never repeat.
+//! Every byte of a body crosses the network once for each log node and each delta node. So between machines it is worth
+//! Zstandard's entropy coding, which also shrinks digits and identifiers that never repeat. Over loopback, bytes cost
+//! less than the CPU time to save them, and LZ4 is the better choice. The sender chooses, and a reader takes either.
 
 use std::cell::RefCell;
 
@@ -22,11 +23,22 @@ thread_local! {
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
-pub(crate) fn compress(plain: &[u8]) -> Bytes {
-    COMPRESSOR.with_borrow_mut(|it| it.compress(plain)).expect("writing to memory cannot fail").into()
+#[derive(Clone, Copy)]
+pub(crate) enum Compression {
+    Lz4,
+    Zstd,
 }
 
-/// The size that the output of [`compress`] says it will have when it is decompressed.
+impl Compression {
+    pub fn compress(self, plain: &[u8]) -> Bytes {
+        match self {
+            Self::Lz4 => lz4_flex::compress(plain).into(),
+            Self::Zstd => COMPRESSOR.with_borrow_mut(|it| it.compress(plain)).expect("memory cannot fail").into(),
+        }
+    }
+}
+
+/// The size that a Zstandard frame says it will have when it is decompressed.
 pub(crate) fn plain_size(compressed: &[u8]) -> Result<usize> {
     let size_bytes = get_frame_content_size(compressed).ok().flatten();
     size_bytes.map(|it| it as usize).ok_or_else(|| Error::corrupt("compressed data does not begin with its size"))
@@ -34,8 +46,8 @@ pub(crate) fn plain_size(compressed: &[u8]) -> Result<usize> {
 
 /// Fails unless the result has exactly `size_bytes`.
 ///
-/// Earlier builds wrote a body as an LZ4 block. No such block begins with Zstandard's magic number, because it would
-/// then refer to bytes before its own start.
+/// The formats need no tag. No LZ4 block begins with Zstandard's magic number, because it would then refer to bytes
+/// before its own start.
 pub(crate) fn decompress(compressed: &[u8], size_bytes: usize) -> Result<Bytes> {
     let is_zstd = compressed.starts_with(&MAGICNUMBER.to_le_bytes());
     let max_ratio = if is_zstd { MAX_ZSTD_RATIO } else { MAX_LZ4_RATIO };
@@ -58,10 +70,10 @@ mod tests {
 
     #[test]
     fn both_formats_are_read_but_only_at_their_true_size() {
-        let zstd_inside = compress(&[7; 1000]).to_vec();
+        let zstd_inside = Compression::Zstd.compress(&[7; 1000]).to_vec();
         for plain in [b"a".to_vec(), vec![0; 4 << 20], zstd_inside] {
-            assert_eq!(plain_size(&compress(&plain)), Ok(plain.len()));
-            for compressed in [compress(&plain).to_vec(), lz4_flex::compress(&plain)] {
+            assert_eq!(plain_size(&Compression::Zstd.compress(&plain)), Ok(plain.len()));
+            for compressed in [Compression::Zstd, Compression::Lz4].map(|it| it.compress(&plain)) {
                 assert_eq!(decompress(&compressed, plain.len()).unwrap(), plain);
                 assert!(decompress(&compressed, plain.len() + 1).is_err());
                 assert!(decompress(&compressed, usize::MAX).is_err());

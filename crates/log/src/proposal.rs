@@ -17,7 +17,7 @@ use silt_core::change::{Batch, KeyHashes};
 use silt_core::envelope::{Format, Payload};
 use silt_core::{Error, KeyHash, Lsn, Result, SchemaVersion, TableId, UnixMillis};
 
-use crate::compression::{compress, decompress};
+use crate::compression::{Compression, decompress};
 use crate::{Accepted, CommitRequest, Maintenance, Op, Outcome, ReadSet, Record, SourcePosition, StagingId, Step};
 
 /// A header has a version of its own, because log nodes copy it untouched into entries of whatever version they write.
@@ -139,11 +139,11 @@ impl ProposalBuilder {
         self.0.iter().map(|changes| changes.len() as u64).sum()
     }
 
-    pub fn body(self) -> Bytes {
+    pub fn body(self, compression: Compression) -> Bytes {
         match &self.0[..] {
             [] => Bytes::new(),
-            [only] => compress(only),
-            many => compress(&many.concat()),
+            [only] => compression.compress(only),
+            many => compression.compress(&many.concat()),
         }
     }
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Catalog, Edit};
 use silt_core::{Error, Lsn, Result, TableId, TabletId};
 
-use crate::compression::{compress, decompress, plain_size};
+use crate::compression::{Compression, decompress, plain_size};
 
 /// An MVCC snapshot: one LSN for all tables, with the catalog as of that LSN. It is cheap to clone.
 #[derive(Clone, Debug)]
@@ -107,7 +107,7 @@ pub(crate) struct PackedSnapshot(Bytes);
 impl PackedSnapshot {
     /// The update must have the whole catalog.
     pub fn pack(whole: &SnapshotUpdate) -> Self {
-        Self(compress(&postcard::to_io(whole, Vec::new()).expect("writing to memory cannot fail")))
+        Self(Compression::Zstd.compress(&postcard::to_io(whole, Vec::new()).expect("writing to memory cannot fail")))
     }
 
     pub fn size_bytes(&self) -> u64 {

@@ -161,7 +161,7 @@ async fn send(
 ) -> Result<Delivery> {
     let mut builder = ProposalBuilder::default();
     let commits = transactions.into_iter().map(|transaction| builder.commit(transaction)).collect();
-    let body = link.compute(builder.size_bytes(), || builder.body()).await;
+    let body = link.compress(builder).await;
     let began = Instant::now();
     let reply = link.propose(Command::Commit(commits), body, options).await;
     metrics::histogram!("silt_log_proposal_seconds").record(began.elapsed());

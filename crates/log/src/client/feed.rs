@@ -3,7 +3,8 @@
 //! The leader has each entry a few milliseconds sooner, and a query waits until the delta nodes have its snapshot. But
 //! each delta node takes a whole copy of the log, over the link that replication needs. So a reader turns to a
 //! [follower](super::routing) when the delta nodes together need more than `log.leader_feed_bytes_per_second`, and
-//! whenever it has a backlog. The second rule relieves a leader whose link is too slow to reach that rate.
+//! whenever it has a backlog. The second rule relieves a leader whose link is too slow to reach that rate, so it
+//! does not apply over loopback.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -118,7 +119,7 @@ impl FeedReader {
         load.full_page_time = if has_backlog { took.min(MAX_EXTRA_WAIT) } else { Duration::ZERO };
         load.period.1 += size_bytes;
         let (began, period_bytes) = load.period;
-        let mut is_heavy = has_backlog;
+        let mut is_heavy = has_backlog && !self.link.is_on_one_machine();
         if began.elapsed() >= RATE_PERIOD {
             let catalog = self.link.latest().catalog;
             let readers = catalog.members_with(Role::Delta).filter(|it| it.state != MemberState::Down).count();

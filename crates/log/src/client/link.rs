@@ -4,6 +4,7 @@
 //! [long poll](super::watch) open to every log node. As soon as any of them knows of a later leader, calls to the old
 //! one are abandoned.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,8 +17,9 @@ use tokio::time::{Instant, timeout};
 
 use super::INLINE_BYTES;
 use super::routing::Routing;
+use crate::compression::Compression;
 use crate::messages::{AdmissionOptions, ClusterView, GetSnapshot, Leader, Propose, Proposed};
-use crate::proposal::{Command, Proposal, ProposalHeader, Reply};
+use crate::proposal::{Command, Proposal, ProposalBuilder, ProposalHeader, Reply};
 use crate::snapshot::SnapshotUpdate;
 use crate::{Accepted, LogSettings, Maintenance, Snapshot, too_busy};
 
@@ -164,6 +166,17 @@ impl LeaderLink {
             Delivery::Decided(Reply::Maintain(result)) => result,
             other => Err(unexpected(&other)),
         }
+    }
+
+    /// Whether every log node is reached over loopback, so that no link can be a limit.
+    pub fn is_on_one_machine(&self) -> bool {
+        self.addresses.lock().iter().all(|address| address.parse::<SocketAddr>().is_ok_and(|it| it.ip().is_loopback()))
+    }
+
+    /// Returns the body of a proposal.
+    pub async fn compress(&self, builder: ProposalBuilder) -> bytes::Bytes {
+        let compression = if self.is_on_one_machine() { Compression::Lz4 } else { Compression::Zstd };
+        self.compute(builder.size_bytes(), move || builder.body(compression)).await
     }
 
     /// Runs `work` here if it is small, or else where it stalls no one.

@@ -110,7 +110,7 @@ impl Stager {
                 if builder.size_bytes() > MAX_PIECE_BYTES {
                     return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "a row is larger than 256 MiB"));
                 }
-                let body = link.compute(builder.size_bytes(), || builder.body()).await;
+                let body = link.compress(builder).await;
                 packed
                     .send((StagingPiece { staging, number, first, total_bytes, batches: batch_headers }, body))
                     .await

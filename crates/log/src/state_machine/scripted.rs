@@ -5,6 +5,7 @@ use silt_core::Result;
 use silt_core::change::Batch;
 
 use super::StateMachine;
+use crate::compression::Compression;
 use crate::proposal::{Command, Proposal, ProposalBuilder, ProposalHeader, Reply, StagingPiece};
 use crate::{Accepted, CommitRequest, Maintenance, Outcome, Record, StagingId};
 
@@ -43,7 +44,7 @@ impl StateMachine {
 
     fn run(&mut self, command: Command, builder: ProposalBuilder) -> (Reply, Record) {
         let header = ProposalHeader { id: self.lsn.0.into(), after: self.lsn, command };
-        let proposal = Proposal::new(&header, builder.body());
+        let proposal = Proposal::new(&header, builder.body(Compression::Lz4));
         let (reply, decisions) = self.decide(header);
         (reply, proposal.record(self.lsn, self.now, &decisions).expect("it was packed a moment ago"))
     }

@@ -13,6 +13,7 @@ use silt_core::{
 };
 
 use super::{Limits, StateMachine};
+use crate::compression::Compression;
 use crate::proposal::{Command, Proposal, ProposalBuilder, ProposalHeader, Reply};
 use crate::{
     Alteration, CommitRequest, Ddl, JobPlan, Maintenance, Op, Outcome, ReadSet, ReadSetKind, Record, SourcePosition,
@@ -324,7 +325,7 @@ fn transactions_in_one_entry_see_those_before_them() {
             .commit(&CommitRequest { read_sets: vec![read_set], ..CommitRequest::of([Op::Write(batch(T, 0, keys))]) })
     });
     let header = ProposalHeader { id: 99, after: since, command: Command::Commit(commits.into()) };
-    let proposal = Proposal::new(&header, builder.body());
+    let proposal = Proposal::new(&header, builder.body(Compression::Zstd));
     let (Reply::Commit(outcomes), decisions) = state.decide(header) else { panic!() };
     assert!(matches!(outcomes[1], Ok(Outcome::Conflict { checked, .. }) if checked == since));
     let record = proposal.record(state.lsn(), state.now(), &decisions).unwrap();

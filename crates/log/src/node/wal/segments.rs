@@ -209,6 +209,7 @@ mod tests {
     use silt_core::{ColumnType, Datum, Epoch, Schema, SchemaVersion, TableId, UnixMillis, row};
 
     use super::*;
+    use crate::compression::Compression;
     use crate::node::raft::{Stamped, log_id};
     use crate::proposal::{Command, Proposal, ProposalBuilder, ProposalHeader};
     use crate::{CommitRequest, Ddl, Op, StateMachine, Step};
@@ -226,7 +227,8 @@ mod tests {
         batch.push(Change { key: b"k", version: Some(2), action: Action::Delete });
         let write = Op::Write(batch.finish(TableId(1), SchemaVersion::ZERO));
         let command = Command::Commit(vec![builder.commit(&CommitRequest::of([write]))]);
-        let proposal = Proposal::new(&ProposalHeader { id: 99, after: state.lsn(), command }, builder.body());
+        let proposal =
+            Proposal::new(&ProposalHeader { id: 99, after: state.lsn(), command }, builder.body(Compression::Zstd));
         let payload = EntryPayload::Normal(Stamped { at: UnixMillis(5), proposal });
 
         silt_fuzz::fuzz(&[ENTRY.encode(&RaftEntry { log_id: log_id(1, 2), payload })], |input| {
