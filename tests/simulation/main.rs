@@ -3,6 +3,7 @@
 //!
 //! - [`stories`] are races, scripted one step at a time.
 //! - [`histories`] run one random history under many settings and faults.
+//! - [`keys`] numbers rows, merges them and changes their key, on a lossy network while log nodes crash.
 //! - [`scheduling`] checks what a cluster does when it is left to itself.
 //! - [`random_faults`] runs many clients at once under every fault that we know of.
 //! - [`rosters`] changes the query nodes while log nodes fail.
@@ -13,6 +14,7 @@
 
 mod harness;
 mod histories;
+mod keys;
 mod random_faults;
 mod rosters;
 mod scheduling;

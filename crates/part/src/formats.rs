@@ -1,13 +1,14 @@
 //! The recorded formats of vectors, bitmaps, key indexes and files.
 
+use arrow::datatypes::IntervalMonthDayNano;
 use bytes::Bytes;
 use parquet::file::metadata::ParquetMetaDataReader;
 use silt_core::catalog::Bitmap;
-use silt_core::{Class, ColumnType, Datum, Extent, FileId, JobId, Lsn, PartId, Position, Schema, UnixMillis};
+use silt_core::{Class, ColumnType, Datum, Extent, FileId, JobId, Lsn, PartId, Position, Schema, UnixMillis, Value};
 use silt_formats::Record;
 
 use crate::index::{Entry, IndexReader, IndexWriter, Key, page};
-use crate::vector::wire;
+use crate::vector::{composite, wire};
 use crate::{BLOCK_ROWS, DeleteBitmap, FileWriter, Vector, bitmap, file};
 
 #[test]
@@ -31,6 +32,22 @@ fn vectors() {
         record = record.sample(name, vector, bytes, Vector::decode);
     }
     record.check();
+}
+
+#[test]
+fn intervals_and_arrays() {
+    let (interval, mut interval_bytes) = (IntervalMonthDayNano::new(14, -2, -500_000_000), Vec::new());
+    composite::encode_interval(interval, &mut interval_bytes);
+    let (items, mut array_bytes) = (vec![Value::Int(7), Value::Null, Value::Int(-300)], Vec::new());
+    items.iter().for_each(|item| composite::push_item(item.as_datum(), &mut array_bytes));
+    Record::stored("composites")
+        .sample("interval", interval, interval_bytes, composite::decode_interval)
+        .sample("array", items, array_bytes, |bytes| {
+            let mut items = Vec::new();
+            composite::decode_items(Class::Int, bytes, &mut items)?;
+            Ok(items.into_iter().map(Datum::to_value).collect())
+        })
+        .check();
 }
 
 #[test]

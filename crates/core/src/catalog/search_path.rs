@@ -96,15 +96,27 @@ impl SearchPath {
 
     /// The user's table or view that a name means, if there is one. Privileges are the caller's to check.
     pub fn find(&self, catalog: &Catalog, role: RoleId, written: &WrittenName) -> Result<Option<RelationName>> {
-        let existing =
-            |schema| Some(RelationName::new(schema, &written.name)).filter(|it| catalog.names.contains_key(it));
+        let schemas = self.searched(catalog, role, written)?;
+        Ok(schemas
+            .into_iter()
+            .map(|schema| RelationName::new(schema, &written.name))
+            .find(|name| catalog.names.contains_key(name)))
+    }
+
+    /// The schemas in which a name is looked for, in order.
+    pub fn searched<'a>(
+        &'a self,
+        catalog: &'a Catalog,
+        role: RoleId,
+        written: &'a WrittenName,
+    ) -> Result<Vec<&'a str>> {
         if let Some(schema) = &written.schema {
-            return Ok(existing(self.schema_meant(schema)?));
+            return Ok(vec![self.schema_meant(schema)?]);
         }
         self.check_temporary(catalog)?;
         let first = self.own_temporary().filter(|own| catalog.namespaces.contains(own));
         let first = first.filter(|_| !self.lists(OWN_TEMPORARY_SCHEMA));
-        Ok(first.into_iter().chain(self.usable(catalog, role)).find_map(existing))
+        Ok(first.into_iter().chain(self.usable(catalog, role)).collect())
     }
 
     /// Fails if the session has lost its temporary tables. Otherwise the name of one could silently come to mean a

@@ -8,8 +8,8 @@ use silt_core::catalog::{
 };
 use silt_core::change::{Action, Batch, BatchBuilder, Change};
 use silt_core::{
-    Column, ColumnDefault, ColumnId, ColumnType, Epoch, Extent, FileId, HashRange, Lsn, Result, Schema, SchemaVersion,
-    TableId, TabletId, UnixMillis, Value,
+    Column, ColumnDefault, ColumnId, ColumnType, Constraint, ConstraintKind, Epoch, Extent, FileId, HashRange, Lsn,
+    Result, Schema, SchemaVersion, Sequence, SequenceId, SequenceKind, TableId, TabletId, UnixMillis, Value,
 };
 
 use super::{Limits, StateMachine};
@@ -408,4 +408,56 @@ fn no_staging_spans_a_checkpoint_and_only_the_open_checkpoint_is_finished() {
         script.propose(Maintenance::FinishCheckpoint(Checkpoint { lsn: checkpoint_lsn, manifest: "m".into() })).is_ok()
     };
     assert_eq!([finish(abandoned), finish(open), finish(open)], [false, true, false]);
+}
+
+/// Makes `v` a `SERIAL`, or gives it a new sequence.
+fn number_by(id: u64) -> Ddl {
+    let kind = SequenceKind::Serial;
+    let sequence = Sequence { id: SequenceId(id), kind, first: 1, start: 1, increment: 1, min: 1, max: 1000 };
+    alter(Alteration::SetDefault { name: "v".into(), default: ColumnDefault::Sequence(sequence) })
+}
+
+#[test]
+fn ranges_of_a_sequence_never_overlap() {
+    let mut script = Script::new();
+    let reserve = |script: &mut Script, id, count| match script
+        .propose(Maintenance::ReserveValues { table: T, sequence: SequenceId(id), count })
+        .as_deref()
+    {
+        Ok([Edit::ReserveValues { count, .. }]) => Some(*count),
+        _ => None,
+    };
+    assert_eq!(reserve(&mut script, 1, 10), None);
+    let used = |id| Op::UsedValues { table: T, sequence: SequenceId(id), count: 3 };
+    assert_eq!(script.commit(CommitRequest::of([number_by(1).into(), used(1), used(2)])), "ok");
+    assert_eq!(reserve(&mut script, 1, 10), Some(13));
+    assert_eq!(script.ddl(add("x", false)), "ok");
+    assert_eq!(script.ddl(Ddl::Truncate { name: "t".into() }), "ok");
+    assert_eq!(reserve(&mut script, 1, 10), Some(23));
+
+    assert_eq!(script.ddl(number_by(2)), "ok");
+    assert_eq!((reserve(&mut script, 1, 10), reserve(&mut script, 2, 10)), (None, Some(10)));
+    assert_eq!(script.follower.tables[&T].reserved.len(), 1);
+}
+
+#[test]
+fn a_new_key_empties_the_table_that_was_read_and_no_other() {
+    let mut script = Script::new();
+    let set_key = |table, columns: &[&str]| {
+        alter(Alteration::SetKey { table, columns: columns.iter().map(|&name| name.into()).collect() })
+    };
+    assert_eq!(script.ddl(set_key(TableId(9), &["v"])), "40001");
+    let before = script.state.lsn();
+    assert_eq!(script.ddl(set_key(T, &[])), "ok");
+    assert!(matches!(script.last[..], [Step::Edit(Edit::TruncateTable { .. }), Step::Edit(Edit::AlterTable { .. })]));
+    assert_eq!(script.read_set(ReadSetKind::Unchanged, before, Some("a")), "all conflicting");
+    assert_eq!(script.commit(CommitRequest::of([Op::Write(batch(T, 0, "a"))])), "schema changed");
+
+    assert_eq!(script.ddl(add("x", false)), "ok");
+    assert!(script.follower.tables[&T].schema.has_hidden_key());
+    let unique = Constraint { name: "u".into(), kind: ConstraintKind::Unique };
+    assert_eq!(script.ddl(alter(Alteration::AddConstraint(unique))), "42P16");
+    assert_eq!(script.ddl(set_key(T, &["x"])), "ok");
+    let schema = &script.follower.tables[&T].schema;
+    assert_eq!((schema.columns.len(), &schema.order_by, schema.columns[2].nullable), (3, &schema.key, false));
 }

@@ -3,6 +3,7 @@
 mod bucket;
 mod damage;
 mod harness;
+mod keys;
 mod load;
 mod upkeep;
 mod warming;
@@ -36,6 +37,7 @@ mod rosters;
 mod scans;
 mod schemas;
 mod sql;
+mod stored_types;
 mod tls;
 mod tpch;
 mod upgrades;

@@ -35,6 +35,15 @@ async fn copy(cluster: &Cluster, sql: &str, data: &str) -> String {
 #[tokio::test]
 async fn each_statement_needs_each_of_its_privileges() {
     let (cluster, admin, ann) = start().await;
+    rows(&admin, "CREATE TABLE loose (id SERIAL, n INT); GRANT ALL ON loose TO ann").await;
+    for sql in [
+        "SELECT setval('loose_id_seq', 9)",
+        "TRUNCATE loose RESTART IDENTITY",
+        "ALTER TABLE loose ADD PRIMARY KEY (id)",
+    ] {
+        assert_denied(&ann, sql).await;
+    }
+    rows(&admin, "REVOKE ALL ON loose FROM ann").await;
     let cases: &[(&str, &[&str])] = &[
         ("SELECT * FROM t", &["SELECT ON t"]),
         ("SELECT count(*) FROM silt.public.t", &["SELECT ON t"]),
@@ -66,6 +75,14 @@ async fn each_statement_needs_each_of_its_privileges() {
             &["INSERT ON t", "UPDATE ON t", "SELECT ON t", "SELECT ON secret"],
         ),
         ("UPDATE t SET n = 0", &["UPDATE ON t"]),
+        ("UPDATE loose SET n = 0", &["UPDATE ON loose"]),
+        ("DELETE FROM loose WHERE n = 42", &["DELETE ON loose", "SELECT ON loose"]),
+        ("SELECT nextval('loose_id_seq')", &["INSERT ON loose"]),
+        (
+            "MERGE INTO loose USING secret s ON loose.n = s.n WHEN MATCHED AND id = 1 THEN DELETE
+             WHEN MATCHED THEN UPDATE SET n = 0 WHEN NOT MATCHED THEN INSERT DEFAULT VALUES",
+            &["SELECT ON loose", "INSERT ON loose", "UPDATE ON loose", "DELETE ON loose", "SELECT ON secret"],
+        ),
         ("UPDATE t SET n = n + 1", &["UPDATE ON t", "SELECT ON t"]),
         ("UPDATE t SET n = 0 WHERE k = 1", &["UPDATE ON t", "SELECT ON t"]),
         ("UPDATE t SET n = 0 FROM secret", &["UPDATE ON t", "SELECT ON t", "SELECT ON secret"]),

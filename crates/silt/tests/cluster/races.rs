@@ -13,7 +13,7 @@ const FORGETFUL: &str = "--set=log.bootstrap.recent_bytes=1024";
 const SHORT_HOLDS: &str = "--set=log.lock_lease=200ms";
 
 /// Runs `writers` clients, spread over both query nodes, and another that repeats `meanwhile` until they finish.
-async fn race<T>(
+pub async fn race<T>(
     cluster: &Cluster,
     writers: usize,
     meanwhile: impl AsyncFn(&Client),
@@ -34,7 +34,7 @@ async fn race<T>(
     }
 }
 
-async fn fold(client: &Client) {
+pub async fn fold(client: &Client) {
     rows(client, "CHECKPOINT").await;
 }
 
@@ -46,7 +46,7 @@ pub async fn count(client: &Client, sql: &str) -> u64 {
     }
 }
 
-async fn start(more: &[&str]) -> (Cluster, Client) {
+pub async fn start(more: &[&str]) -> (Cluster, Client) {
     let cluster = Cluster::with(&[&["--set=fold.scheduler_interval=20ms"], more].concat()).await;
     let client = cluster.client(0).await;
     (cluster, client)

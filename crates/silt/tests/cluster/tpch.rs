@@ -87,7 +87,7 @@ fn is_same(ours: &str, theirs: &str) -> bool {
 }
 
 /// The rows of each statement. `make test` puts the repository's own Python first on the path.
-async fn duckdb(statements: &[String]) -> Vec<Vec<String>> {
+pub async fn duckdb(statements: &[String]) -> Vec<Vec<String>> {
     let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/tpch/duck.py");
     let mut python = tokio::process::Command::new("python3");
     let output = python.arg(script).arg(serde_json::to_string(statements).unwrap()).output().await.unwrap();

@@ -142,6 +142,10 @@ impl AlterPlanner<'_> {
                 self.alterations.push(Alteration::WidenColumn { name: name.clone(), to: declared_type(data_type)? });
                 Alteration::SetSecondDigits { name, digits: second_digits(data_type) }
             }
+            // The parser gives `RESTART` this form.
+            AddGenerated { generated_as: None, sequence_options } => {
+                identity::restart(self.workspace, &table, column, sequence_options.as_deref().unwrap_or_default())?
+            }
             AddGenerated { generated_as: Some(generated), sequence_options } => {
                 self.check_may_become_identity(column)?;
                 let options = sequence_options.as_deref().unwrap_or_default();

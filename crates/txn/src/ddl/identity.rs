@@ -32,9 +32,6 @@ pub(super) fn define(
     kind: SequenceKind,
     options: &[SequenceOptions],
 ) -> Result<ColumnDefault> {
-    let invalid = |message: &str| Error::invalid(SqlState::INVALID_PARAMETER, message);
-    let number =
-        |expr: &Expr| expr.to_string().parse::<i64>().map_err(|_| invalid("a sequence's options must be BIGINTs"));
     let (least, greatest) =
         Sequence::limits_of(ty).ok_or_else(|| invalid("an identity column must be a SMALLINT, an INT or a BIGINT"))?;
     let (mut increment, mut min, mut max, mut start) = (1, None, None, None);
@@ -63,10 +60,55 @@ pub(super) fn define(
 
 /// The DDL that gives a column a sequence like its present one, which begins at `first`.
 pub(crate) fn renumber(workspace: &Workspace, table: &Table, column: &Column, first: i128) -> Ddl {
+    Ddl::AlterTable {
+        name: table.name.clone(),
+        if_exists: false,
+        alterations: vec![renumbering(workspace, column, first)],
+    }
+}
+
+fn renumbering(workspace: &Workspace, column: &Column, first: i128) -> Alteration {
     let old = column.sequence().expect("only a column with a sequence is renumbered");
     let default = ColumnDefault::Sequence(Sequence { id: new_id(workspace), first, ..*old });
-    let alterations = vec![Alteration::SetDefault { name: column.name.clone(), default }];
-    Ddl::AlterTable { name: table.name.clone(), if_exists: false, alterations }
+    Alteration::SetDefault { name: column.name.clone(), default }
+}
+
+/// `ALTER COLUMN … RESTART [WITH value]`, where the value comes as a `START` option.
+pub(super) fn restart(
+    workspace: &Workspace,
+    table: &Table,
+    column: &Column,
+    options: &[SequenceOptions],
+) -> Result<Alteration> {
+    let Some(sequence) = column.sequence().filter(|sequence| sequence.kind != SequenceKind::Serial) else {
+        let message = format!("{}.{} is not an identity column", table.name, column.name);
+        return Err(Error::invalid(SqlState::OUT_OF_SEQUENCE, message));
+    };
+    let first = match options {
+        [] => sequence.start,
+        [SequenceOptions::StartWith(value, _)] => number(value)?,
+        _ => return Err(syntax::syntax_error("GENERATED must be followed by ALWAYS or BY DEFAULT")),
+    };
+    check_within(table, column, first)?;
+    Ok(renumbering(workspace, column, first.into()))
+}
+
+pub(crate) fn check_within(table: &Table, column: &Column, value: i64) -> Result<()> {
+    if column.sequence().is_some_and(|sequence| (sequence.min..=sequence.max).contains(&value)) {
+        return Ok(());
+    }
+    Err(Error::invalid(
+        SqlState::OUT_OF_RANGE,
+        format!("{value} is outside the limits of {}", table.sequence_name(column)),
+    ))
+}
+
+fn number(expr: &Expr) -> Result<i64> {
+    expr.to_string().parse().map_err(|_| invalid("a sequence's options must be BIGINTs"))
+}
+
+fn invalid(message: &str) -> Error {
+    Error::invalid(SqlState::INVALID_PARAMETER, message)
 }
 
 /// What `RESTART IDENTITY` adds to the truncation of a table.

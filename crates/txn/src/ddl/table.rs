@@ -197,6 +197,8 @@ fn apply_options(table: &RelationName, options: &CreateTableOptions, schema: &mu
             "version_column" => {
                 schema.version_column = Some(listed()?.into_iter().exactly_one().map_err(|_| invalid())?)
             }
+            // These tune PostgreSQL's heap, which Silt does not have, and they change no answer there either.
+            hint if hint == "fillfactor" || hint.starts_with("autovacuum_") => {}
             _ => return Err(invalid()),
         }
     }

@@ -16,7 +16,7 @@ use silt_core::catalog::{Catalog, Table};
 use silt_core::error::SqlState;
 use silt_core::names::{WrittenName, split_names};
 use silt_core::{Column, ColumnType, Error, Result, Sequence, Value};
-use silt_query::{QuerySettings, ResultColumn};
+use silt_query::ResultColumn;
 
 use super::parameters::ParameterPlaces;
 use super::{Done, Returned};
@@ -123,10 +123,7 @@ async fn call(workspace: &mut Workspace, arguments: &[Value], bindings: &Binding
             value.map(Some).map_err(|error| error.context(format_args!("{}.{}", table.name, column.name)))
         }
         [Value::Int(value)] | [Value::Int(value), Value::Int(_)] => {
-            if !(sequence.min..=sequence.max).contains(&value) {
-                let message = format!("{value} is outside the limits of {}", table.sequence_name(column));
-                return Err(Error::invalid(SqlState::OUT_OF_RANGE, message));
-            }
+            identity::check_within(table, column, value)?;
             let skipped = if rest.get(1) == Some(&Value::Int(0)) { 0 } else { sequence.increment };
             let ddl = identity::renumber(workspace, table, column, i128::from(value) + i128::from(skipped));
             workspace.push_ddl(ddl).await.map(|_| Some(value))
@@ -139,11 +136,7 @@ async fn call(workspace: &mut Workspace, arguments: &[Value], bindings: &Binding
 fn find<'a>(catalog: &'a Catalog, text: &str, bindings: &Bindings) -> Result<(&'a Table, &'a Column, &'a Sequence)> {
     let absent = || Error::invalid(SqlState::UNDEFINED_TABLE, format!("sequence \"{text}\" does not exist"));
     let written = WrittenName::from_parts(&split_names(text, '.').ok_or_else(absent)?)?;
-    let QuerySettings { search_path, role, .. } = &*bindings.settings;
-    let schemas = match &written.schema {
-        Some(schema) => Vec::from_iter((!search_path.hides(schema)).then_some(schema.as_str())),
-        None => search_path.usable(catalog, *role).collect(),
-    };
+    let schemas = bindings.settings.search_path.searched(catalog, bindings.settings.role, &written)?;
     let columns = catalog.tables.values().flat_map(|table| table.schema.columns.iter().map(move |it| (&**table, it)));
     let sequences = columns.filter_map(|(table, column)| Some((table, column, column.sequence()?)));
     let named = sequences.filter(|(table, column, _)| table.sequence_name(column).name() == written.name).collect_vec();

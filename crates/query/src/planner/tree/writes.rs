@@ -7,6 +7,7 @@
 //! | `OVERRIDING SYSTEM VALUE`, `OVERRIDING USER VALUE` | read it with [`Overriding`] |
 //! | `THEN DO NOTHING` in a `MERGE` | an `UPDATE` with no assignments |
 //! | `THEN INSERT DEFAULT VALUES` | one row with no values |
+//! | `ALTER COLUMN c RESTART WITH 5` | `ADD GENERATED AS IDENTITY (START WITH 5)`, with neither `ALWAYS` nor `BY DEFAULT` |
 //! | a join as the source of a `MERGE` | the join in parentheses |
 
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
@@ -75,6 +76,7 @@ pub(super) fn respell(tokens: &mut Vec<TokenWithSpan>) {
         overriding_as_hint(tokens);
     } else if is_word(first, "create") || is_word(first, "alter") {
         sort_identity_options(tokens);
+        restart_as_identity(tokens);
     }
 }
 
@@ -121,6 +123,26 @@ fn sort_identity_options(tokens: &mut [TokenWithSpan]) {
         }
         let mut sorted = ranked.into_iter().sorted_by_key(|(rank, _)| *rank).map(|(_, token)| token.clone());
         list.fill_with(|| sorted.next().unwrap_or(TokenWithSpan::wrap(Token::Whitespace(Whitespace::Space))));
+    }
+}
+
+/// It respells only a `RESTART` that is the statement's last alteration.
+fn restart_as_identity(tokens: &mut Vec<TokenWithSpan>) {
+    let words = solid(tokens).collect_vec();
+    let is_it = |&at: &usize| {
+        let before = |back: usize, word| at >= back && is_word(words[at - back].1, word);
+        let follows_name =
+            before(2, "column") && before(3, "alter") || at > 2 && before(2, "alter") && !before(1, "column");
+        follows_name && is_word(words[at].1, "restart")
+    };
+    let Some(at) = (0..words.len()).find(is_it).map(|at| words[at].0) else { return };
+    let mut value = tokens.split_off(at).split_off(1);
+    value.retain(|token| !matches!(token.token, Token::Whitespace(_) | Token::SemiColon));
+    let keyword = |word| TokenWithSpan::wrap(Token::make_keyword(word));
+    tokens.extend(["ADD", "GENERATED", "AS", "IDENTITY"].map(keyword));
+    if !value.is_empty() {
+        tokens.extend([TokenWithSpan::wrap(Token::LParen), keyword("START")]);
+        tokens.extend(value.into_iter().chain([TokenWithSpan::wrap(Token::RParen)]));
     }
 }
 

@@ -155,7 +155,10 @@ fn fuzz_value() {
     use silt_core::ColumnType::*;
     let numeric = Numeric { precision: 38, scale: 9 };
     let types = [Boolean, BigInt, Real, numeric, Varchar { max_chars: Some(3) }, Bytea, Uuid, Date, TimestampTz, Jsonb];
-    let examples: [&[u8]; 6] = [
+    let types = [&types[..], &[Time, Interval, Int.array(), Interval.array(), Text.array()]].concat();
+    let examples: [&[u8]; 8] = [
+        br#"{"1 day 2:03", NULL, 4}"#,
+        b"\0\0\0\x01\0\0\0\x01\0\0\0\x17\0\0\0\x02\0\0\0\x01\0\0\0\x04\0\0\0\x07\xff\xff\xff\xff",
         b" -12.50e+3 ",
         b"2024-02-29 23:59:60.1234567+05:30 BC",
         b"\\x00ff",
@@ -164,7 +167,7 @@ fn fuzz_value() {
         b"\0\x02\0\0\x40\0\0\x04\0\x0c\x13\x88",
     ];
     silt_fuzz::fuzz(&examples.map(Vec::from), |input| {
-        for ty in types {
+        for &ty in &types {
             super::text(ty, input, &crate::TimeZone::utc(), &mut Vec::new()).ok();
             super::binary(ty, input, &mut Vec::new()).ok();
         }

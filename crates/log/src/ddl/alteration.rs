@@ -1,0 +1,259 @@
+//! The changes that can be made to a table's schema, and the rules that every schema must meet.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use silt_core::catalog::Table;
+use silt_core::error::SqlState;
+use silt_core::{
+    Class, Column, ColumnDefault, ColumnId, ColumnType, Constraint, ConstraintKind, Error, RelationName, Result,
+    Schema, TableId, Value,
+};
+
+const MAX_COLUMNS: usize = 1600;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Alteration {
+    /// The log gives the column its id. One that is not nullable needs a `backfill`.
+    AddColumn {
+        column: Column,
+        if_not_exists: bool,
+    },
+    DropColumn {
+        name: String,
+        if_exists: bool,
+    },
+    RenameColumn {
+        name: String,
+        to: String,
+    },
+    WidenColumn {
+        name: String,
+        to: ColumnType,
+    },
+    SetDefault {
+        name: String,
+        default: ColumnDefault,
+    },
+    DropNotNull {
+        name: String,
+    },
+    /// Only older log entries have this, and it is refused if a view uses the table. See [`NamingDdl::Rename`].
+    RenameTable {
+        to: RelationName,
+    },
+    /// The sender has found no null in the column with these ids, and has the whole table in its read set.
+    SetNotNull {
+        name: String,
+        table: TableId,
+        column: ColumnId,
+    },
+    /// Empties the table with this id, and makes these columns its key, or gives it a hidden key if there are none. The
+    /// sender writes the rows again under their new keys, and has the whole table in its read set.
+    SetKey {
+        table: TableId,
+        columns: Vec<String>,
+    },
+    AddConstraint(Constraint),
+    DropConstraint {
+        name: String,
+    },
+    /// It may not lower them, since the stored values would have to be rounded.
+    SetSecondDigits {
+        name: String,
+        digits: Option<u8>,
+    },
+}
+
+/// `is_meant` says whether an id that the sender gave names the table that is being altered.
+pub(super) fn alter_column(
+    altered: &Table,
+    is_meant: impl Fn(TableId) -> bool,
+    schema: &mut Schema,
+    alteration: &Alteration,
+) -> Result<()> {
+    let table = &altered.name;
+    let find = |schema: &Schema, name: &str| {
+        schema.visible_columns().iter().position(|column| column.name == name).ok_or_else(|| {
+            let message = format!("column \"{name}\" of relation \"{table}\" does not exist");
+            Error::invalid(SqlState::UNDEFINED_COLUMN, message)
+        })
+    };
+    match alteration {
+        Alteration::AddColumn { column, if_not_exists: true } if find(schema, &column.name).is_ok() => {}
+        Alteration::DropColumn { name, if_exists: true } if find(schema, name).is_err() => {}
+        Alteration::AddColumn { column, .. } => {
+            if !column.nullable && column.backfill == Value::Null {
+                let message = format!("{table}.{}: a new NOT NULL column needs a default", column.name);
+                return Err(Error::invalid(SqlState::NOT_NULL_VIOLATION, message));
+            }
+            let end = schema.visible_columns().len();
+            schema.columns.insert(end, Column { id: schema.next_column, ..column.clone() });
+            schema.next_column = schema.next_column.next();
+        }
+        Alteration::DropColumn { name, .. } => {
+            let id = schema.columns.remove(find(schema, name)?).id;
+            if schema.key.contains(&id) || schema.version_column == Some(id) {
+                return Err(Error::unsupported(format!("{table}.{name}: a key or version column cannot be dropped")));
+            }
+            schema.order_by.retain(|&sorted| sorted != id);
+            if schema.order_by.is_empty() {
+                schema.order_by.clone_from(&schema.key);
+            }
+        }
+        Alteration::RenameColumn { name, to } => {
+            let index = find(schema, name)?;
+            schema.columns[index].name.clone_from(to);
+        }
+        Alteration::WidenColumn { name, to } => {
+            let index = find(schema, name)?;
+            let column = &mut schema.columns[index];
+            let to = *to;
+            let from = column.ty;
+            let compared = schema.key.contains(&column.id) || schema.version_column == Some(column.id);
+            if !is_sound(to) || !from.widens_to(to) || (compared && !from.is_held_like(to)) {
+                return Err(Error::unsupported(format!("{table}.{name} cannot be widened from {from} to {to}")));
+            }
+            column.ty = to;
+            column.backfill = from.widen(column.backfill.as_datum(), to).to_value();
+            match &mut column.default {
+                ColumnDefault::Constant(value) => *value = from.widen(value.as_datum(), to).to_value(),
+                ColumnDefault::Sequence(sequence) => sequence.widen(from, to),
+                ColumnDefault::Expression(_) => {}
+            }
+        }
+        Alteration::SetDefault { name, default } => {
+            let index = find(schema, name)?;
+            schema.columns[index].default = default.clone();
+        }
+        Alteration::DropNotNull { name } => {
+            let index = find(schema, name)?;
+            schema.columns[index].nullable = true;
+        }
+        Alteration::SetNotNull { name, table: searched, column } => {
+            let index = find(schema, name)?;
+            if schema.columns[index].id != *column || !is_meant(*searched) {
+                return Err(Error::retry(format!("{table} was altered meanwhile; nothing was written")));
+            }
+            schema.columns[index].nullable = false;
+        }
+        Alteration::SetKey { table: rewritten, columns } => {
+            if !is_meant(*rewritten) {
+                return Err(Error::retry(format!("{table} was altered meanwhile; nothing was written")));
+            }
+            let key = columns.iter().map(|name| Ok(schema.columns[find(schema, name)?].id)).collect::<Result<_>>()?;
+            set_key(schema, key)?;
+        }
+        Alteration::AddConstraint(constraint) => {
+            // The old one may have gone with its column, which nothing here would know.
+            schema.constraints.retain(|old| old != constraint || old.kind != ConstraintKind::Unenforced);
+            schema.constraints.push(constraint.clone());
+        }
+        Alteration::DropConstraint { name } => schema.constraints.retain(|constraint| constraint.name != *name),
+        Alteration::SetSecondDigits { name, digits } => {
+            let index = find(schema, name)?;
+            if digits.unwrap_or(6) < schema.columns[index].second_digits.unwrap_or(6) {
+                return Err(Error::unsupported(format!("{table}.{name} cannot be given fewer places of a second")));
+            }
+            schema.columns[index].second_digits = *digits;
+        }
+        Alteration::RenameTable { .. } => {}
+    }
+    Ok(())
+}
+
+fn set_key(schema: &mut Schema, key: Vec<ColumnId>) -> Result<()> {
+    if schema.version_column.is_some() {
+        return Err(Error::unsupported(
+            "a table with a version_column cannot be rewritten, as it would forget its deletes",
+        ));
+    }
+    if key != schema.key {
+        if let Some(unique) = schema.constraints.iter().find(|it| it.kind == ConstraintKind::Unique) {
+            let message = format!("cannot drop the primary key, because constraint \"{}\" depends on it", unique.name);
+            return Err(Error::invalid(SqlState::DEPENDENT_OBJECTS, message));
+        }
+        schema.constraints.retain(|constraint| constraint.kind != ConstraintKind::PrimaryKey);
+    }
+    if schema.order_by == schema.key {
+        schema.order_by.clone_from(&key);
+    }
+    schema.columns.truncate(schema.visible_columns().len());
+    schema.columns.iter_mut().for_each(|column| column.nullable &= !key.contains(&column.id));
+    schema.key = key;
+    if schema.key.is_empty() {
+        schema.add_hidden_key();
+    }
+    Ok(())
+}
+
+/// Everything that the layers below take for granted about a schema.
+pub(super) fn check_schema(table: &RelationName, schema: &Schema) -> Result<()> {
+    if schema.visible_columns().len() > MAX_COLUMNS {
+        let message = format!("{table}: a table can have at most {MAX_COLUMNS} columns");
+        return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, message));
+    }
+    let mut names = BTreeSet::new();
+    let mut ids = BTreeSet::new();
+    for column in &schema.columns {
+        let name = &column.name;
+        if !names.insert(name) {
+            let message = format!("column \"{name}\" of relation \"{table}\" already exists");
+            return Err(Error::invalid(SqlState::DUPLICATE_COLUMN, message));
+        }
+        let default = if let ColumnDefault::Constant(value) = &column.default { value } else { &Value::Null };
+        let fits = is_sound(column.ty) && is_of(default, column.ty) && is_of(&column.backfill, column.ty);
+        if !fits || !ids.insert(column.id) || column.id >= schema.next_column {
+            return Err(bad_definition(format!("{table}.{name} has a bad type, default or id")));
+        }
+        if column.sequence().is_some_and(|sequence| !sequence.suits(column.ty)) {
+            return Err(bad_definition(format!("{table}.{name}: its sequence does not suit its type")));
+        }
+        if !column.ty.compares_as_stored() && schema.key.iter().chain(&schema.order_by).any(|&id| id == column.id) {
+            return Err(Error::unsupported(format!(
+                "{table}.{name}: an interval or an array cannot be in a key or in order_by"
+            )));
+        }
+        if column.nullable && (schema.key.contains(&column.id) || schema.version_column == Some(column.id)) {
+            return Err(bad_definition(format!("{table}.{name}: a key or version column cannot be nullable")));
+        }
+    }
+    let mut constraint_names = BTreeSet::new();
+    if let Some(Constraint { name, .. }) = schema.constraints.iter().find(|it| !constraint_names.insert(&it.name)) {
+        let message = format!("constraint \"{name}\" for relation \"{table}\" already exists");
+        return Err(Error::invalid(SqlState::DUPLICATE_OBJECT, message));
+    }
+    if schema.has_hidden_key() && schema.constraints.iter().any(|it| it.kind != ConstraintKind::Unenforced) {
+        return Err(bad_definition(format!("{table} has no primary key, so nothing in it can be unique")));
+    }
+    if schema.key.is_empty() || !schema.key.iter().chain(&schema.order_by).all(|id| ids.contains(id)) {
+        return Err(bad_definition(format!("{table} needs a primary key and an order made of its own columns")));
+    }
+    if schema.version_column.is_some_and(|id| schema.column(id).is_none_or(|column| column.ty.class() != Class::Int)) {
+        return Err(bad_definition(format!("{table}: the version column must be an integer, a date or a timestamp")));
+    }
+    Ok(())
+}
+
+fn is_sound(ty: ColumnType) -> bool {
+    !matches!(ty.item(), ColumnType::Numeric { precision, scale } if !(1..=38).contains(&precision) || scale > precision)
+}
+
+fn is_of(value: &Value, ty: ColumnType) -> bool {
+    match (value, ty) {
+        (Value::Null, _) => true,
+        (Value::Int(int), ColumnType::SmallInt) => i16::try_from(*int).is_ok(),
+        (Value::Int(int), ColumnType::Int) => i32::try_from(*int).is_ok(),
+        (Value::Int(_), _) => ty.class() == Class::Int,
+        (Value::Float(_), _) => ty.class() == Class::Float,
+        (Value::Bytes(_), _) => ty.class() == Class::Bytes,
+        (Value::Decimal(decimal), ColumnType::Numeric { precision, .. }) => {
+            decimal.unsigned_abs() < 10_u128.pow(precision.into())
+        }
+        (Value::Decimal(_), _) => false,
+    }
+}
+
+pub(super) fn bad_definition(message: String) -> Error {
+    Error::invalid(SqlState::INVALID_TABLE_DEFINITION, message)
+}
