@@ -2,12 +2,14 @@
 //!
 //! Read [`Store`] first: it turns a call into requests of a fair size. `request` sees one request through retries
 //! and hedges, `concurrency` limits how many are in flight, `window` limits their bytes, `pacing` spaces out those of
-//! cache warming, and `hedging` decides when one is slow. `folder` is the store for a cluster on one machine.
+//! cache warming, and `hedging` decides when one is slow. `diagnosis` explains failures, and `folder` is the store for a
+//! cluster on one machine.
 //! [`ExternalStore`] is for the objects that `COPY` reads and writes, in the places that `location` allows.
 //! The [`Cache`] knows nothing of the store: it holds decoded values, from wherever they came.
 
 mod cache;
 mod concurrency;
+mod diagnosis;
 mod external;
 mod folder;
 mod hedging;
@@ -20,6 +22,7 @@ mod upload;
 mod window;
 
 pub use self::cache::{Cache, CacheKey, CacheSettings, Cached};
+pub use self::diagnosis::StoreProblem;
 pub use self::external::{ExternalObject, ExternalStore, ExternalStores};
 pub use self::location::BucketLocation;
 pub use self::settings::StoreSettings;

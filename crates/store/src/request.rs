@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::StoreSettings;
 use crate::concurrency::ConcurrencyLimit;
+use crate::diagnosis::{RecentFailures, StoreProblem};
 use crate::hedging::{Hedging, LatencyClass};
 use crate::pacing::Pacer;
 use crate::window::TransferWindow;
@@ -56,6 +57,8 @@ pub(crate) struct StoreRequest {
 pub(crate) enum AttemptFailure {
     Throttled(String),
     Transient(String),
+    /// The key, the bucket or the region is wrong.
+    Refused(String),
     Permanent(Error),
 }
 
@@ -64,13 +67,16 @@ impl From<object_store::Error> for AttemptFailure {
         use object_store::Error::*;
         // The library keeps HTTP statuses private, so they are read from its message.
         let message = error.to_string();
+        let explanation = match StoreProblem::of(&error) {
+            StoreProblem::Refused(why) => return Self::Refused(why),
+            problem => problem.to_string(),
+        };
         match error {
             NotFound { .. } => Self::Permanent(Error::corrupt(message)),
-            PermissionDenied { .. } | Unauthenticated { .. } | InvalidPath { .. } | NotImplemented { .. } => {
-                Self::Permanent(Error::internal(message))
-            }
-            _ if message.contains("SlowDown") || message.contains("Too Many Requests") => Self::Throttled(message),
-            _ => Self::Transient(message),
+            PermissionDenied { .. } | Unauthenticated { .. } => Self::Refused(explanation),
+            InvalidPath { .. } | NotImplemented { .. } => Self::Permanent(Error::internal(message)),
+            _ if message.contains("SlowDown") || message.contains("Too Many Requests") => Self::Throttled(explanation),
+            _ => Self::Transient(explanation),
         }
     }
 }
@@ -78,6 +84,7 @@ impl From<object_store::Error> for AttemptFailure {
 /// What all of a process's requests share.
 pub(crate) struct RequestSender {
     pub settings: StoreSettings,
+    pub failures: RecentFailures,
     all: ConcurrencyLimit,
     /// Background work passes through this first, so it can never fill `all`, nor queue far ahead of a query.
     background: ConcurrencyLimit,
@@ -91,6 +98,7 @@ pub(crate) struct RequestSender {
 impl RequestSender {
     pub fn new(settings: StoreSettings, random: Random) -> Self {
         Self {
+            failures: RecentFailures::default(),
             all: ConcurrencyLimit::new(settings.max_requests),
             background: ConcurrencyLimit::new(settings.max_background_requests),
             pacer: Pacer::new(),
@@ -123,6 +131,9 @@ impl RequestSender {
                 last_failure = match self.send_hedged(request, &attempt).await {
                     Ok(answer) => return Ok(answer),
                     Err(AttemptFailure::Permanent(error)) => return Err(error),
+                    Err(AttemptFailure::Refused(why)) => {
+                        return Err(Error::internal(format!("the object store refused the request: {why}")));
+                    }
                     Err(AttemptFailure::Throttled(why)) if request.priority != Priority::Query => {
                         pause = LONGEST_BACKGROUND_BACKOFF.min(backoff * BACKGROUND_BACKOFF_FACTOR);
                         why
@@ -211,6 +222,11 @@ impl RequestSender {
         let outcome = timeout(allowed, Box::pin(attempt())).await;
         let outcome =
             outcome.unwrap_or_else(|_| Err(AttemptFailure::Transient(format!("no reply within {allowed:?}"))));
+        match &outcome {
+            Err(AttemptFailure::Transient(why)) => self.failures.record(StoreProblem::Away(why.clone())),
+            Err(AttemptFailure::Refused(why)) => self.failures.record(StoreProblem::Refused(why.clone())),
+            Ok(_) | Err(AttemptFailure::Throttled(_) | AttemptFailure::Permanent(_)) => self.failures.clear(),
+        }
         if let Err(AttemptFailure::Throttled(_)) = outcome {
             counter!("silt_store_throttled_total").increment(1);
             // Background work gives way whoever was refused. Queries give way only to their own refusals.

@@ -74,11 +74,20 @@ impl Store {
 
     /// `s3://bucket/prefix`, with the usual `AWS_*` variables, or the path of a folder.
     pub fn open(url: &str) -> Result<Self> {
+        Self::open_with(url, [])
+    }
+
+    /// As [`Self::open`], but these `AWS_*` variables take the place of the environment's.
+    pub fn open_with<'a>(url: &str, variables: impl IntoIterator<Item = (&'a String, &'a String)>) -> Result<Self> {
         match url.split_once("://").unwrap_or(("file", url)) {
             ("file", path) => Ok(Self::new(Arc::new(FolderStore::open(path.as_ref())?), Random::from_os())),
             ("s3", place) => {
                 let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
-                Self::s3(AmazonS3Builder::from_env().with_bucket_name(bucket), prefix)
+                let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
+                for (name, value) in variables {
+                    builder = builder.with_config(name.to_lowercase().parse().map_err(Error::internal)?, value);
+                }
+                Self::s3(builder, prefix)
             }
             _ => Err(Error::unsupported(format!("the store {url} is neither s3://bucket/prefix nor a folder"))),
         }
@@ -307,7 +316,8 @@ where
 
 pub(crate) fn if_present<T>(outcome: object_store::Result<T>) -> object_store::Result<Option<T>> {
     match outcome {
-        Err(object_store::Error::NotFound { .. }) => Ok(None),
+        // A missing bucket has the same status as a missing object, but says nothing about that object (I7).
+        Err(error @ object_store::Error::NotFound { .. }) if !error.to_string().contains("NoSuchBucket") => Ok(None),
         outcome => outcome.map(Some),
     }
 }

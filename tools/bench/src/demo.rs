@@ -1,5 +1,6 @@
 //! `silt demo`: a cluster with a small live stream, to be poked at until Ctrl-C.
 
+use std::io::{IsTerminal, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +14,9 @@ use crate::fleet::Fleet;
 use crate::history::NEVER;
 use crate::plan::{Driver, Plan, Size};
 use crate::workload::{SECOND, Workload};
+
+/// `games`, `items`, `players` and one numbered table, which the dashboards need. The benchmark's others are only filler.
+const TABLES: u32 = 4;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct DemoArgs {
@@ -31,6 +35,7 @@ pub fn demo(args: DemoArgs) -> anyhow::Result<()> {
 
 async fn show(args: DemoArgs) -> anyhow::Result<()> {
     let mut plan = Plan { dashboards_per_second: 1.0, ..Plan::new(Size::Smoke, rand::random()) };
+    plan.shape.tables = TABLES;
     plan.resize(plan.shape.orders, args.rate.into());
     println!("Starting 3 log, 2 delta and {} query nodes on the S3 emulator", args.cluster.query_nodes.unwrap_or(2));
     let cluster = Cluster::new(&args.cluster, 2, Cores::default())?;
@@ -51,13 +56,27 @@ async fn show(args: DemoArgs) -> anyhow::Result<()> {
             run.fleet.set(nodes.sql_addresses());
             let absent = nodes.nodes.iter().filter(|node| node.state != "up");
             let absent: String = absent.map(|node| format!(" | {} is {}", node.name, node.state)).collect();
-            println!("{}{absent}", run.progress_line());
+            show_status(&format!("{}{absent}", run.progress_line()));
             run.history.lock().forget();
         }
     };
     tokio::select! {
         () = run.drive(Driver::ONLY) => Ok(()),
         failed = report => failed,
+    }
+}
+
+/// On a terminal, each status takes the place of the last, so that the instructions stay in view.
+fn show_status(line: &str) {
+    const CLEAR_LINE: &str = "\r\x1b[K";
+    const WRAPPING_OFF: &str = "\x1b[?7l";
+    const WRAPPING_ON: &str = "\x1b[?7h";
+    let mut output = std::io::stdout();
+    if output.is_terminal() {
+        print!("{CLEAR_LINE}{WRAPPING_OFF}{line}{WRAPPING_ON}");
+        output.flush().ok();
+    } else {
+        println!("{line}");
     }
 }
 

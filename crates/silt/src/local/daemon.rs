@@ -60,6 +60,8 @@ pub struct ProcessStatus {
     pub state: MemberState,
     pub leader: bool,
     pub group: Option<(u32, Duty)>,
+    /// Why its latest requests to the object store failed, if they did.
+    pub store_problem: Option<String>,
 }
 
 impl Daemon {
@@ -69,19 +71,23 @@ impl Daemon {
             Some(pid) if !is_paused(pid) => self.ask(pid).await,
             _ => None,
         };
-        let NodeStatus { state, leader, group } = answer.unwrap_or(MemberState::Down.into());
-        ProcessStatus { pid, state, leader, group }
+        let (NodeStatus { state, leader, group }, store_problem) = answer.unwrap_or((MemberState::Down.into(), None));
+        ProcessStatus { pid, state, leader, group, store_problem }
     }
 
-    async fn ask(&self, pid: Pid) -> Option<NodeStatus> {
+    pub fn is_running(&self) -> bool {
+        self.pid().is_some()
+    }
+
+    async fn ask(&self, pid: Pid) -> Option<(NodeStatus, Option<String>)> {
         let path = if self.name == EMULATOR { "_emulator/faults" } else { "status" };
         let reply = self.get(path).await?;
         if self.name == EMULATOR {
-            return Some(MemberState::Up.into());
+            return Some((MemberState::Up.into(), None));
         }
         // Another cluster may have taken the port.
         let health = reply.json::<Health>().await.ok().filter(|health| health.pid == pid.as_raw())?;
-        Some(health.status)
+        Some((health.status, health.store_problem))
     }
 
     /// The value of a metric that has no labels.

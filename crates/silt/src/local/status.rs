@@ -6,6 +6,7 @@ use anyhow::Result;
 use futures::future::join_all;
 use nix::unistd::Pid;
 use serde_json::json;
+use silt_core::catalog::MemberState;
 
 use super::ClusterDir;
 use super::daemon::{Daemon, EMULATOR, ProcessStatus};
@@ -25,7 +26,11 @@ impl Status {
         let plan = ClusterSpec::load(&self.cluster.dir)?;
         let daemons = plan.daemons();
         let seen = Vec::from_iter(daemons.iter().zip(join_all(daemons.iter().map(Daemon::look)).await));
-        let text = if self.json { format!("{:#}\n", as_json(&plan, &seen)) } else { as_table(&seen) };
+        let text = if self.json {
+            format!("{:#}\n", as_json(&plan, &seen))
+        } else {
+            as_table(&seen) + &store_line(&plan, &seen)
+        };
         // The reader may be `head`, and gone.
         std::io::stdout().write_all(text.as_bytes()).ok();
         Ok(())
@@ -34,13 +39,13 @@ impl Status {
 
 fn as_json(plan: &ClusterSpec, seen: &[(&Daemon, ProcessStatus)]) -> serde_json::Value {
     let (mut nodes, mut emulator, mut autoscaler) = (Vec::new(), None, None);
-    for (daemon, ProcessStatus { pid, state, leader, group }) in seen {
+    for (daemon, ProcessStatus { pid, state, leader, group, store_problem }) in seen {
         let (pid, dir) = (pid.map(Pid::as_raw), daemon.folder.to_string_lossy());
         let (group, duty) = group.unzip();
         match daemon.role {
             Some(role) => nodes.push(json!({
                 "name": daemon.name, "role": role, "pid": pid, "state": state, "leader": leader,
-                "replica_group": group, "duty": duty,
+                "replica_group": group, "duty": duty, "store_problem": store_problem,
                 "dir": dir, "rpc": daemon.rpc, "http": daemon.http, "sql": daemon.sql,
             })),
             None if daemon.name == EMULATOR => {
@@ -68,4 +73,19 @@ fn as_table(seen: &[(&Daemon, ProcessStatus)]) -> String {
         line([&daemon.name, &state, &group, &pid, &daemon.http, daemon.sql.as_deref().unwrap_or("")])
     });
     line(["NAME", "STATE", "GROUP", "PID", "HTTP", "SQL"]) + &rows.collect::<String>()
+}
+
+/// The store as the nodes find it. Their keys may differ from those of this process.
+fn store_line(plan: &ClusterSpec, seen: &[(&Daemon, ProcessStatus)]) -> String {
+    let answering =
+        Vec::from_iter(seen.iter().filter(|(node, seen)| node.role.is_some() && seen.state != MemberState::Down));
+    let mut problems = answering.iter().filter_map(|(node, seen)| Some((&node.name, seen.store_problem.as_ref()?)));
+    let verdict = match problems.next() {
+        Some((name, problem)) => {
+            format!("is failing on {} of {} nodes. {name}: {problem}", problems.count() + 1, answering.len())
+        }
+        None if answering.is_empty() => "is not in use by any node.".into(),
+        None => "answered the nodes' latest requests.".into(),
+    };
+    format!("\nThe store ({}) {verdict}\n", plan.store)
 }

@@ -6,9 +6,9 @@ use anyhow::{Context, Result, ensure};
 use silt_core::ObjectName;
 use silt_core::catalog::Role;
 use silt_core::settings::parse_size;
-use silt_store::{BucketLocation, Store};
+use silt_store::{BucketLocation, Store, StoreProblem};
 
-use super::daemon;
+use super::daemon::{self, Daemon};
 use super::plan::{AutoscaleRange, ClusterSpec, MOST_DELTA_NODES, MOST_QUERY_NODES};
 use super::readiness::wait_until_up;
 use super::{ClusterDir, DOWN_GRACE, scale};
@@ -104,6 +104,7 @@ impl Up {
             Some(old) => self.amend(old, overrides).await?,
             None => self.create(overrides.unwrap_or_default()).await?,
         };
+        check_store(&plan).await?;
         if old.as_ref() != Some(&plan) {
             plan.save()?;
         }
@@ -146,11 +147,6 @@ impl Up {
         while let Some(address) = first_taken(&plan).await {
             ensure!(self.port.is_none() && plan.port < 30_000, "{address} is in use; choose another --port");
             plan.port += PORTS;
-        }
-        // Nor its store, and nodes would wait for a mistyped one for ever.
-        if plan.store.starts_with("s3://") {
-            let listing = async { Store::open(&plan.store)?.list(&ObjectName::cluster()).await };
-            listing.await.with_context(|| format!("cannot use {}; check it and the AWS_* variables", plan.store))?;
         }
         Ok(plan)
     }
@@ -204,6 +200,25 @@ impl Up {
         }
         plan
     }
+}
+
+/// Nodes that are about to start get this process's keys, so a mistake in them can be reported before anything starts.
+async fn check_store(plan: &ClusterSpec) -> Result<()> {
+    if !plan.store.starts_with("s3://") || plan.all_nodes().iter().all(Daemon::is_running) {
+        return Ok(());
+    }
+    let checking = async {
+        let store = Store::open_with(&plan.store, &plan.store_variables)?;
+        match store.check().await {
+            Err(problem @ StoreProblem::Silent) => {
+                eprintln!("waiting for {}: {problem}", plan.store);
+                store.list(&ObjectName::cluster()).await?;
+            }
+            outcome => outcome?,
+        }
+        anyhow::Ok(())
+    };
+    checking.await.with_context(|| format!("cannot use {}", plan.store))
 }
 
 async fn first_taken(plan: &ClusterSpec) -> Option<String> {

@@ -15,6 +15,7 @@ use nix::sys::time::TimeValLike;
 use serde::{Deserialize, Serialize};
 use silt_core::NodeName;
 use silt_core::catalog::{Duty, MemberState};
+use silt_store::Store;
 use tokio::net::TcpListener;
 
 use crate::settings::Settings;
@@ -30,6 +31,8 @@ pub struct Health {
     pub pid: i32,
     #[serde(flatten)]
     pub status: NodeStatus,
+    /// Why its latest requests to the object store failed, if they did.
+    pub store_problem: Option<String>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -53,12 +56,13 @@ type StateProbe = Box<dyn Fn() -> NodeStatus + Send + Sync>;
 #[derive(Clone)]
 pub struct Vitals {
     name: NodeName,
+    store: Option<Store>,
     probe: Arc<OnceLock<StateProbe>>,
 }
 
 impl Vitals {
-    pub fn new(name: NodeName) -> Self {
-        Self { name, probe: Arc::default() }
+    pub fn new(name: NodeName, store: Option<Store>) -> Self {
+        Self { name, store, probe: Arc::default() }
     }
 
     pub fn follow(&self, probe: impl Fn() -> NodeStatus + Send + Sync + 'static) {
@@ -67,7 +71,8 @@ impl Vitals {
 
     fn health(&self) -> Health {
         let status = self.probe.get().map_or(MemberState::Starting.into(), |probe| probe());
-        Health { name: self.name.clone(), pid: std::process::id() as i32, status }
+        let store_problem = self.store.as_ref().and_then(Store::problem).map(|problem| problem.to_string());
+        Health { name: self.name.clone(), pid: std::process::id() as i32, status, store_problem }
     }
 }
 

@@ -10,10 +10,10 @@ mod security;
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use silt_core::catalog::Role;
 use silt_host::Host;
-use silt_store::{ExternalStores, Store};
+use silt_store::{ExternalStores, Store, StoreProblem};
 
 pub use self::http::{Health, NodeStatus, Vitals, serve as serve_http};
 pub use self::options::NodeOptions;
@@ -50,7 +50,9 @@ pub async fn run(options: NodeOptions) -> Result<()> {
 
     let (member, sockets) = options.bind().await?;
     tracing::info!(name = %member.name, rpc = member.rpc, http = member.http, sql = member.sql, "starting");
-    let vitals = Vitals::new(member.name.clone());
+    let store =
+        Store::open(&options.store).with_context(|| options.store.clone())?.with_settings(settings.store.clone());
+    let vitals = Vitals::new(member.name.clone(), Some(store.clone()));
     let http = http::serve(sockets.http, vitals.clone(), settings.clone())?;
     let mut host = Host::real(&folder.join("disk")).with_context(|| folder.display().to_string())?;
     host.cores = match options.role {
@@ -61,9 +63,7 @@ pub async fn run(options: NodeOptions) -> Result<()> {
     };
     let node = RunningNode {
         host,
-        store: Store::open(&options.store)
-            .with_context(|| options.store.clone())?
-            .with_settings(settings.store.clone()),
+        store: store.clone(),
         external_stores: Arc::new(ExternalStores::new(
             options.allow_location.clone(),
             &options.store,
@@ -82,7 +82,18 @@ pub async fn run(options: NodeOptions) -> Result<()> {
     tokio::select! {
         outcome = tokio::spawn(node.run(sockets.rpc, sockets.sql)) => outcome??,
         outcome = http => outcome?,
+        Err(refusal) = check_store(&store, &options.store) => return Err(refusal),
     }
     tracing::info!("stopped");
+    Ok(())
+}
+
+/// A node stops if the store refuses it from the start. It keeps running if the store is away, because much works without it.
+async fn check_store(store: &Store, url: &str) -> Result<()> {
+    match store.check().await {
+        Err(StoreProblem::Refused(why)) => bail!("cannot use {url}: {why}"),
+        Err(why) => tracing::warn!("cannot use {url} yet: {why}"),
+        Ok(()) => {}
+    }
     Ok(())
 }

@@ -1,15 +1,18 @@
 //! What was acknowledged is there: on another node at once, and after the whole cluster stops, on each kind of store.
 
+use std::process::Stdio;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 
+use nix::sys::signal::Signal;
 use silt_emulator::{Emulator, FaultModel};
 use tokio::net::TcpListener;
+use tokio::process::Command;
 use tokio::task::JoinSet;
 use tokio_postgres::Client;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::harness::{Cluster, eventually, rows, rows_with_retry, try_rows};
+use crate::harness::{Cluster, eventually, http, rows, rows_with_retry, try_rows};
 
 const WRITERS: usize = 4;
 /// Each step writes its own key, and deletes the one from so many steps before.
@@ -58,6 +61,86 @@ async fn nothing_is_lost_on_an_s3_endpoint() {
     cluster.up().await;
     survives_stops(&cluster).await;
     assert!(!cluster.dir.join("store").exists());
+}
+
+#[tokio::test]
+async fn nothing_is_lost_on_an_s3_server_that_is_not_ours() {
+    let mut cluster = Cluster::prepare(&["--store=s3://warehouse/silt", "--set=store.upload_part_bytes=5MiB"]).await;
+    let endpoint = format!("http://127.0.0.1:{}", cluster.port + 50);
+    let mut moto = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../.venv/bin/python"));
+    moto.args(["-m", "moto.server", "--host=127.0.0.1", &format!("--port={}", cluster.port + 50)]);
+    // SAFETY: this one system call is safe between fork and exec.
+    unsafe { moto.pre_exec(|| Ok(nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?)) };
+    let _moto = moto.stdout(Stdio::null()).stderr(Stdio::null()).kill_on_drop(true).spawn().expect("run `make tools`");
+    let create_bucket = async || http().put(format!("{endpoint}/warehouse")).send().await.ok()?.error_for_status().ok();
+    eventually("moto to make the bucket", create_bucket).await;
+    cluster.set_variable("AWS_ENDPOINT_URL", &endpoint);
+    cluster.set_variable("AWS_ACCESS_KEY_ID", "any");
+    cluster.set_variable("AWS_SECRET_ACCESS_KEY", "any");
+    cluster.up().await;
+    survives_stops(&cluster).await;
+
+    // This file is large enough to be uploaded in parts, and it is read back by ranges on nodes with empty caches.
+    let load = "CREATE TABLE wide (k INT PRIMARY KEY, v TEXT) WITH (tablets = 1);
+                INSERT INTO wide SELECT i, encode(sha512(i::text::bytea), 'base64') FROM generate_series(1, 120000) s(i)";
+    rows_with_retry(&cluster.client(0).await, load).await;
+    rows_with_retry(&cluster.client(0).await, "CHECKPOINT").await;
+    cluster.down().await;
+    for name in ["query-1", "query-2", "delta-1", "delta-2"] {
+        cluster.wipe(name);
+    }
+    cluster.up().await;
+    let intact = "SELECT count(*) FROM wide WHERE v = encode(sha512(k::text::bytea), 'base64')";
+    assert_eq!(rows_with_retry(&cluster.client(0).await, intact).await, ["120000"]);
+    let listing = http().get(format!("{endpoint}/warehouse?list-type=2")).send().await.unwrap().text().await.unwrap();
+    let has_parts = |tag: &str| tag.split("</ETag>").next().is_some_and(|tag| tag.contains('-'));
+    assert!(listing.split("<ETag>").skip(1).any(has_parts), "no object was uploaded in parts: {listing}");
+}
+
+#[tokio::test]
+async fn a_wrong_key_bucket_or_endpoint_is_reported_in_one_line() {
+    let mut cluster = Cluster::prepare(&["--store=s3://silt/prefix"]).await;
+    let listener = TcpListener::bind(("127.0.0.1", cluster.port + 50)).await.unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    let emulator = Emulator::open(&cluster.dir.join("elsewhere"), FaultModel::none(), 0).unwrap();
+    let _serving = AbortOnDropHandle::new(tokio::spawn(emulator.serve(listener)));
+    let right = [("AWS_ENDPOINT_URL", &*endpoint), ("AWS_ACCESS_KEY_ID", "silt"), ("AWS_SECRET_ACCESS_KEY", "silt")];
+    for (name, value) in right {
+        cluster.set_variable(name, value);
+    }
+    let port = format!("--port={}", cluster.port);
+    let complaint = async |cluster: &Cluster, store: &str| {
+        let output = cluster.try_silt(&["up", store, &port]).await;
+        let text = String::from_utf8(output.stderr).unwrap();
+        // On a busy machine, it may first say that it is waiting.
+        let lines = text.lines().filter(|line| !line.starts_with("waiting for"));
+        assert!(!output.status.success() && lines.count() == 1 && !text.contains('<'), "{text}");
+        text
+    };
+    let text = complaint(&cluster, "--store=s3://absent/prefix").await;
+    assert!(text.contains("the bucket does not exist"), "{text}");
+
+    let nobody = format!("http://127.0.0.1:{}", cluster.port + 51);
+    for exists in [false, true] {
+        for ((name, value), wrong) in right.into_iter().zip([&*nobody, "stranger", "guess"]) {
+            cluster.set_variable(name, wrong);
+            let text = complaint(&cluster, "--store=s3://silt/prefix").await;
+            assert!(text.contains(name), "with a cluster that exists: {exists}; {text}");
+            cluster.set_variable(name, value);
+        }
+        cluster.up().await;
+        assert!(cluster.silt(&["status"]).await.contains("The store (s3://silt/prefix) answered"));
+        cluster.down().await;
+    }
+
+    cluster.up().await;
+    let outage = http().put(format!("{endpoint}/_emulator/faults")).body(r#"{"outage": true}"#);
+    outage.send().await.unwrap().error_for_status().unwrap();
+    rows(&cluster.client(0).await, "CREATE TABLE t (k INT PRIMARY KEY); INSERT INTO t VALUES (1)").await;
+    let client = cluster.client(0).await;
+    let _folding = AbortOnDropHandle::new(tokio::spawn(async move { client.batch_execute("CHECKPOINT").await }));
+    eventually("the outage to show", async || cluster.silt(&["status"]).await.contains("is failing on").then_some(()))
+        .await;
 }
 
 /// Stops the cluster in the middle of writing, with some rows in files and some only in the log, politely and not.

@@ -37,7 +37,7 @@ impl Autoscaler {
         pid_file::claim(&self.pid_file).await?;
         let plan = ClusterSpec::load(&self.cluster.dir)?;
         let me = plan.autoscaler().context("this cluster has no --autoscale")?;
-        let vitals = Vitals::new(me.name.as_str().into());
+        let vitals = Vitals::new(me.name.as_str().into(), None);
         vitals.follow(|| MemberState::Up.into());
         let settings = Settings::default().with(&plan.overrides)?;
         let http = node::serve_http(process::listen(&me.http).await?, vitals, settings.clone())?;

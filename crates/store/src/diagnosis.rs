@@ -1,0 +1,103 @@
+//! Saying in one line what is wrong with the store.
+//!
+//! The client library reports a failure as a chain of its own layers that ends in S3's reply, which is XML. An operator
+//! needs only the cause, and what to check.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use silt_core::ObjectName;
+use tokio::time::timeout;
+
+use crate::Store;
+
+/// How long [`Store::check`] keeps trying. It leaves a command time to report within two seconds.
+const CHECK_TIMEOUT: Duration = Duration::from_millis(1700);
+/// A healthy store fails single requests now and then, but not this many in a row.
+const FAILURES_OF_AN_OUTAGE: u32 = 3;
+
+/// S3's codes for a request that cannot succeed until the operator changes something, and what that is.
+const REFUSALS: [(&str, &str); 8] = [
+    ("InvalidAccessKeyId", "the access key is unknown; check AWS_ACCESS_KEY_ID"),
+    ("SignatureDoesNotMatch", "the secret key is wrong; check AWS_SECRET_ACCESS_KEY"),
+    ("NotSignedUp", "the access key is unknown; check AWS_ACCESS_KEY_ID"),
+    ("InvalidToken", "the session token is not valid; check AWS_SESSION_TOKEN"),
+    ("AccessDenied", "access is denied; check the key and the bucket's policy"),
+    ("NoSuchBucket", "the bucket does not exist"),
+    ("InvalidBucketName", "that is not a valid name for a bucket"),
+    ("AuthorizationHeaderMalformed", "the bucket is in another region; check AWS_REGION"),
+];
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreProblem {
+    /// The store has answered that the key, the bucket or the region is wrong.
+    #[error("{0}")]
+    Refused(String),
+    /// Requests fail. That may be an outage, or a wrong endpoint.
+    #[error("{0}")]
+    Away(String),
+    /// No request has failed yet, so the store may only be slow.
+    #[error("it has not answered yet; check AWS_ENDPOINT_URL and AWS_ACCESS_KEY_ID")]
+    Silent,
+}
+
+impl StoreProblem {
+    pub(crate) fn of(error: &object_store::Error) -> Self {
+        let message = error.to_string();
+        if let Some(code) = between(&message, "<Code>", "</Code>") {
+            return match REFUSALS.iter().find(|(known, _)| *known == code) {
+                Some((_, advice)) => Self::Refused(format!("{advice} ({code})")),
+                None => Self::Away(format!("{code}: {}", between(&message, "<Message>", "</Message>").unwrap_or(""))),
+            };
+        }
+        if message.contains("169.254.169.254") {
+            return Self::Away("AWS_ACCESS_KEY_ID is not set, and this machine has no instance role".into());
+        }
+        let causes = std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
+        let cause = causes.last().map_or(String::new(), |cause| cause.to_string());
+        let cause = cause.lines().next().unwrap_or_default();
+        match between(&message, "://", "/") {
+            Some(endpoint) if message.contains("error sending request") => {
+                Self::Away(format!("{endpoint} cannot be reached: {cause}; check AWS_ENDPOINT_URL"))
+            }
+            _ => Self::Away(message.lines().next().unwrap_or_default().to_owned()),
+        }
+    }
+}
+
+fn between<'a>(text: &'a str, start: &str, end: &str) -> Option<&'a str> {
+    Some(text.split_once(start)?.1.split_once(end)?.0)
+}
+
+/// The attempts that have failed since the store last answered one.
+#[derive(Default)]
+pub(crate) struct RecentFailures(Mutex<Option<(u32, StoreProblem)>>);
+
+impl RecentFailures {
+    pub fn clear(&self) {
+        *self.0.lock() = None;
+    }
+
+    pub fn record(&self, problem: StoreProblem) {
+        let mut recent = self.0.lock();
+        *recent = Some((recent.as_ref().map_or(1, |(count, _)| count.saturating_add(1)), problem));
+    }
+}
+
+impl Store {
+    /// What has gone wrong with this process's latest requests, if they are failing. It sends nothing.
+    pub fn problem(&self) -> Option<StoreProblem> {
+        let (count, problem) = self.sender.failures.0.lock().clone()?;
+        (count >= FAILURES_OF_AN_OUTAGE || matches!(problem, StoreProblem::Refused(_))).then_some(problem)
+    }
+
+    /// Finds out, in under two seconds, whether the store can be listed.
+    pub async fn check(&self) -> Result<(), StoreProblem> {
+        let otherwise = match timeout(CHECK_TIMEOUT, self.list(&ObjectName::cluster())).await {
+            Ok(Ok(_)) => return Ok(()),
+            Ok(Err(error)) => StoreProblem::Away(error.to_string()),
+            Err(_) => StoreProblem::Silent,
+        };
+        Err(self.problem().unwrap_or(otherwise))
+    }
+}
