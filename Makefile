@@ -57,7 +57,7 @@ regress: tools
 
 # TPC-H against stock DataFusion. It needs 25 GB of memory and of disk. For example: make tpch OPTIONS="--scale 1"
 tpch:
-	cargo build --workspace --locked --release --bin silt --bench tpch
+	cargo build --workspace --locked --profile bench --bin silt --bench tpch
 	dir=$$(mktemp -d) && trap 'target/release/silt down --now --dir $$dir/silt; rm -rf $$dir' EXIT && \
 	target/release/silt up --dir $$dir/silt --port 18000 && \
 	cargo bench --workspace --locked --bench tpch -- \

@@ -167,7 +167,8 @@ impl Up {
         // Those that are to go must first run, to hand over their tablets.
         new.delta_nodes = new.delta_nodes.max(old.delta_nodes);
         let ClusterSpec { query_nodes, delta_nodes, autoscale, .. } = new;
-        if new != (ClusterSpec { query_nodes, delta_nodes, autoscale, ..old.clone() }) {
+        let has_new_options = new != ClusterSpec { query_nodes, delta_nodes, autoscale, ..old.clone() };
+        if has_new_options && old.all_nodes().iter().any(Daemon::is_running) {
             eprintln!("note: nodes that are already running keep their old options until they are restarted");
         }
         if autoscale.is_none() {
