@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::str::FromStr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use silt_core::access::RoleId;
@@ -31,6 +32,12 @@ silt_core::settings! {
         pub threads: usize = 0,
         /// A query that reads more rows than this runs on separate threads, so that it does not delay small queries.
         pub small_query_rows: usize = 1 << 20,
+        /// A query that has had the equivalent of all the node's cores for this long gives way to other queries. Zero means
+        /// that no query, connection or role ever does.
+        pub demote_after: Duration = Duration::from_millis(250),
+        /// While the cores are saturated and a large query has waited this long to start, new ones are refused. For those that
+        /// give way to others, the limit is twenty times as long.
+        pub max_queue_wait: Duration = Duration::from_secs(2),
         /// Cache warming.
         pub warming: WarmingSettings = WarmingSettings::default(),
     }
@@ -39,8 +46,8 @@ silt_core::settings! {
 /// The part of a session that its queries can see.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct QuerySettings {
-    /// The role whose rights the query has. By default it has none. Rights are checked before a plan leaves its node.
-    #[serde(skip)]
+    /// The role whose rights the query has. By default it has none. Rights are checked before a plan leaves its node,
+    /// and workers use the role only to share out their cores.
     pub role: RoleId,
     /// Names are resolved before a plan leaves its node.
     #[serde(skip)]

@@ -30,6 +30,8 @@ pub enum Side {
     Rescale,
     /// One query node stalls, crawls and dies, and no dashboard may notice
     SlowNode,
+    /// Large queries saturate the cores, and small tiles must hardly notice
+    Hogs,
     /// Finds the rate that saturates each fleet, and the CPU time of each kind of tile
     Capacity,
     /// Nothing is folded until the delta is at its budget
@@ -158,6 +160,10 @@ impl Plan {
             }
             Side::SlowNode => {
                 (self.warm_up, self.measured) = (20 * SECOND, 4 * 23 * SECOND);
+                (self.bursts, self.reuse_aggregates) = (false, false);
+            }
+            Side::Hogs => {
+                (self.warm_up, self.measured) = (20 * SECOND, 3 * 30 * SECOND);
                 (self.bursts, self.reuse_aggregates) = (false, false);
             }
             Side::BigDelta => self.delta_versions = std::mem::take(&mut shape.orders),

@@ -263,8 +263,8 @@ impl EnteredAttempt {
         let result = self.result.clone();
         let racer = self.racer;
         async move {
-            let mut stream = execute_counted(context.memory_pool(), || execute_stream(plan, context.clone()))
-                .map_err(decode_error)?;
+            let mut stream =
+                execute_counted(&context, || execute_stream(plan, context.clone())).map_err(decode_error)?;
             let mut buffered = Vec::new();
             let mut row_count = 0;
             loop {

@@ -89,7 +89,7 @@ impl ExecutionPlan for TaskRootExec {
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> DataFusionResult<SendableRecordBatchStream> {
         let lease = context.session_config().get_extension::<Lease>();
-        let batches = execute_counted(context.memory_pool(), || self.input.execute(partition, context.clone()));
+        let batches = execute_counted(&context, || self.input.execute(partition, context.clone()));
         let batches = batches.map_err(|error| encode_error(&decode_error(error)))?;
         let batches = AssertUnwindSafe(batches).catch_unwind().map(|batch| match batch {
             Ok(batch) => batch.map_err(decode_error),

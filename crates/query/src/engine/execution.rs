@@ -27,7 +27,7 @@ use crate::distributed::{self, Attempt, AttemptOutcome, Distribution, FailedAtte
 use crate::joins::{self, KeyScanner};
 use crate::planner::WantedResult;
 use crate::planner::plan_cache::BoundPlan;
-use crate::runtime::{QueryId, execute_counted, sessions};
+use crate::runtime::{CpuAccount, QueryId, execute_counted, sessions};
 use crate::settings::{Distribute, QuerySettings};
 use crate::windows;
 
@@ -46,6 +46,7 @@ pub(super) struct Execution {
     settings: Arc<QuerySettings>,
     state: SessionState,
     context: Arc<TaskContext>,
+    cpu: CpuAccount,
     /// A query gets an id only when it is first distributed.
     id: OnceLock<QueryId>,
 }
@@ -54,7 +55,8 @@ impl Execution {
     pub(super) fn new(engine: Engine, state: SessionState) -> Self {
         let context = sessions::context(state.config().clone(), engine.0.memory.for_query());
         let settings = state.config().get_extension().expect("a query's session has its settings");
-        Self { engine, settings, state, context, id: OnceLock::new() }
+        let cpu = CpuAccount::of(&context).expect("a query's session has its account");
+        Self { engine, settings, state, context, cpu, id: OnceLock::new() }
     }
 
     /// Optimises and runs a plan, and sends its rows to `batches`.
@@ -217,7 +219,7 @@ impl Execution {
         let late = primary.until_late(&result);
         let primary = primary.enter(&result).expect("the result is new");
         let work = primary.send_rows(batches.clone());
-        let primary = pin!(primary.supervise(threads.run_large(work)));
+        let primary = pin!(primary.supervise(threads.run_large(&self.cpu, work)));
 
         let hedge = pin!(async {
             late.await;
@@ -259,8 +261,8 @@ impl Execution {
         let running = Arc::clone(&physical);
         let context = Arc::clone(&self.context);
         let work = async move {
-            let mut stream = execute_counted(context.memory_pool(), || execute_stream(running, context.clone()))
-                .map_err(from_datafusion)?;
+            let mut stream =
+                execute_counted(&context, || execute_stream(running, context.clone())).map_err(from_datafusion)?;
             while let Some(batch) = stream.try_next().await.map_err(from_datafusion)? {
                 if batch.num_rows() > 0 && batches.send(batch).await.is_err() {
                     break;
@@ -271,7 +273,7 @@ impl Execution {
         if rows_handled(&*physical) <= self.engine.0.settings.small_query_rows {
             work.await?;
         } else {
-            self.engine.0.threads.run_large(work).await?;
+            self.engine.0.threads.run_large(&self.cpu, work).await?;
         }
         Ok(physical)
     }

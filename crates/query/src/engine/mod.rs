@@ -71,8 +71,8 @@ impl Engine {
         spill_folder: Option<PathBuf>,
     ) -> Result<Self> {
         let memory = QueryMemory::new(&settings, spill_folder.as_deref())?;
-        let threads = Threads::start(settings.threads, reader.cores())?;
-        let sessions = Sessions::new(threads.count(), memory.clone());
+        let threads = Threads::start(&settings, reader.cores())?;
+        let sessions = Sessions::new(threads.count(), memory.clone(), threads.ledger().clone());
         Ok(Self(Arc::new(EngineState {
             reader,
             log,

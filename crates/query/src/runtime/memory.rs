@@ -17,22 +17,23 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use datafusion::common::{Result as DataFusionResult, resources_datafusion_err};
-use datafusion::execution::SendableRecordBatchStream;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryLimit, MemoryPool, MemoryReservation};
 use datafusion::execution::object_store::{DefaultObjectStoreRegistry, ObjectStoreRegistry};
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use silt_core::Result;
 use silt_host::memory::MemoryAccount;
-use silt_host::{ByteBudget, Reservation};
+use silt_host::{ByteBudget, Reservation, stall};
 use silt_scan::fused::{LayoutCache, SummaryCache};
 use silt_sql::error::{from_datafusion, to_datafusion};
 use silt_sql::scratch;
 
+use super::fairness::CpuAccount;
 use crate::settings::EngineSettings;
 
 /// Without this bound, the first partition to merge its spilled files would take the memory that the others need for
@@ -145,21 +146,27 @@ impl QueryMemory {
     }
 }
 
-/// Starts a stream of a query's batches. What it allocates is charged to the query that `pool` belongs to, and it ends with
-/// an error if that query's account fails.
+/// Starts a stream of a query's batches. What it allocates, and the time that it takes, are charged to the query that
+/// `context` belongs to. It ends with an error if that query's memory account fails.
 pub(crate) fn execute_counted(
-    pool: &Arc<dyn MemoryPool>,
+    context: &TaskContext,
     start: impl FnOnce() -> DataFusionResult<SendableRecordBatchStream>,
 ) -> DataFusionResult<SendableRecordBatchStream> {
-    let Some(QueryPool { account, .. }) = pool.downcast_ref() else { return scratch::counted_in(pool, start) };
-    let batches = account.charge(|| scratch::counted_in(pool, start))?;
+    let pool = context.memory_pool();
+    let (Some(QueryPool { account, .. }), Some(cpu)) = (pool.downcast_ref(), CpuAccount::of(context)) else {
+        return scratch::counted_in(pool, start);
+    };
+    let batches = cpu.charge(|| account.charge(|| scratch::counted_in(pool, start)))?;
     let schema = batches.schema();
-    let counted = stream::unfold(Some((batches, account.clone())), async |running| {
-        let (mut batches, account) = running?;
-        match account.run(batches.next().map(Ok)).await {
-            Ok(batch) => Some((batch?, Some((batches, account)))),
-            Err(error) => Some((Err(to_datafusion(error)), None)),
-        }
+    let counted = stream::unfold(Some((batches, account.clone())), move |running| {
+        let next = async move {
+            let (mut batches, account) = running?;
+            match account.run(batches.next().map(Ok)).await {
+                Ok(batch) => Some((batch?, Some((batches, account)))),
+                Err(error) => Some((Err(to_datafusion(error)), None)),
+            }
+        };
+        cpu.clone().run(Box::pin(stall::inherit(next)))
     });
     Ok(Box::pin(RecordBatchStreamAdapter::new(schema, counted.fuse())))
 }

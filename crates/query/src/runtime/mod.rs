@@ -2,13 +2,17 @@
 //!
 //! The queries that this node coordinates and the tasks that it runs for other nodes draw on the same ones.
 
+mod admission;
 mod collecting;
+mod decaying_rate;
+mod fairness;
 mod memory;
 mod parsing;
 mod queue_length;
 pub(crate) mod sessions;
 mod threads;
 
+pub(crate) use self::fairness::CpuAccount;
 pub(crate) use self::memory::{QueryId, QueryMemory, execute_counted};
 pub(crate) use self::parsing::ParseBudget;
 pub use self::parsing::ParsePermit;

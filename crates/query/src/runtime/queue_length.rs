@@ -6,8 +6,9 @@
 //!
 //! Unlike a mean delay, a length is not diluted by a stream of tiny queries, and it adds up over nodes.
 
-use std::f64::consts::LN_2;
 use std::time::{Duration, Instant};
+
+use super::decaying_rate::DecayingRate;
 
 /// Waiting counts for half as much after this long.
 const HALF_LIFE: Duration = Duration::from_secs(1);
@@ -15,21 +16,17 @@ const HALF_LIFE: Duration = Duration::from_secs(1);
 const LONGEST_SAMPLE: Duration = Duration::from_millis(500);
 
 pub(super) struct QueueLength {
-    /// Older seconds count for less.
-    waited_seconds: f64,
-    as_of: Instant,
+    waiting: DecayingRate,
     sampled: Instant,
 }
 
 impl QueueLength {
     pub fn new(now: Instant) -> Self {
-        Self { waited_seconds: 0.0, as_of: now, sampled: now }
+        Self { waiting: DecayingRate::new(now, HALF_LIFE), sampled: now }
     }
 
     pub fn add_wait(&mut self, now: Instant, wait: Duration) {
-        let kept = 0.5_f64.powf(now.duration_since(self.as_of).div_duration_f64(HALF_LIFE));
-        self.waited_seconds = self.waited_seconds * kept + wait.as_secs_f64();
-        self.as_of = now;
+        self.waiting.add(now, wait);
     }
 
     /// The recent mean, given how many queries that have started are waiting at this moment.
@@ -37,7 +34,7 @@ impl QueueLength {
         let interval = now.duration_since(self.sampled).min(LONGEST_SAMPLE);
         self.sampled = now;
         self.add_wait(now, interval * waiting_now);
-        self.waited_seconds * LN_2 / HALF_LIFE.as_secs_f64()
+        self.waiting.at(now)
     }
 }
 

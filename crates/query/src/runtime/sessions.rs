@@ -11,6 +11,7 @@ use silt_scan::fused::KeepLayouts;
 use silt_sql::functions::lists::{LISTS, Registered};
 
 use super::collecting;
+use super::fairness::CpuLedger;
 use super::memory::{QueryId, QueryMemory};
 use crate::joins::JoinOptions;
 use crate::planner::workarounds::{self, optimiser, physical};
@@ -69,25 +70,6 @@ fn with_aggregates(builder: SessionStateBuilder) -> SessionState {
     state
 }
 
-/// Scans and optimiser rules find the settings among the configuration's extensions.
-fn apply(mut state: SessionState, settings: &Arc<QuerySettings>) -> SessionState {
-    configure(state.config_mut(), settings);
-    state.mark_start_execution();
-    state
-}
-
-fn configure(config: &mut SessionConfig, settings: &Arc<QuerySettings>) {
-    config.set_extension(Arc::clone(settings));
-    config.set_extension(Arc::new(settings.reuse_aggregates));
-    config.set_extension(Arc::new(KeepLayouts(settings.keep_layouts)));
-    if settings.worst_join_sides {
-        config.options_mut().extensions.insert(JoinOptions { worst_sides: true });
-    }
-    if !settings.time_zone.is_utc() {
-        config.options_mut().execution.time_zone = Some(settings.time_zone.name().to_owned());
-    }
-}
-
 /// A context to run a plan in. It has no functions, because a plan holds its own, and copying hundreds of names would
 /// cost more than a small scan.
 pub(crate) fn context(config: SessionConfig, memory: Arc<RuntimeEnv>) -> Arc<TaskContext> {
@@ -103,19 +85,20 @@ pub(crate) struct Sessions {
     /// Each query takes a copy, so it has only the functions that optimiser rules look up: aggregates.
     base: Arc<SessionState>,
     memory: QueryMemory,
+    ledger: Arc<CpuLedger>,
 }
 
 impl Sessions {
-    pub(crate) fn new(threads: usize, memory: QueryMemory) -> Self {
+    pub(crate) fn new(threads: usize, memory: QueryMemory, ledger: Arc<CpuLedger>) -> Self {
         let functions = Arc::new(build(threads, memory.for_query()));
         let mut base = with_aggregates(builder(threads, memory.for_query()));
         base.config_mut().set_extension(memory.summary_cache.clone());
         base.config_mut().set_extension(memory.layout_cache.clone());
-        Self { threads, functions, base: Arc::new(base), memory }
+        Self { threads, functions, base: Arc::new(base), memory, ledger }
     }
 
     pub(crate) fn for_query(&self, settings: &Arc<QuerySettings>) -> SessionState {
-        apply(SessionState::clone(&self.base), settings)
+        self.apply(SessionState::clone(&self.base), settings)
     }
 
     pub(crate) fn functions(&self) -> &Arc<SessionState> {
@@ -131,7 +114,7 @@ impl Sessions {
         extension: Arc<T>,
     ) -> Arc<TaskContext> {
         let mut config = self.base.config().clone().with_extension(extension);
-        configure(&mut config, settings);
+        self.configure(&mut config, settings);
         context(config, self.memory.for_task(query))
     }
 
@@ -150,7 +133,27 @@ impl Sessions {
         config.options_mut().extensions = extensions;
         *state.config_mut() =
             config.with_extension(self.memory.summary_cache.clone()).with_extension(self.memory.layout_cache.clone());
-        apply(state, settings)
+        self.apply(state, settings)
+    }
+
+    /// Scans and optimiser rules find the settings among the configuration's extensions.
+    fn apply(&self, mut state: SessionState, settings: &Arc<QuerySettings>) -> SessionState {
+        self.configure(state.config_mut(), settings);
+        state.mark_start_execution();
+        state
+    }
+
+    fn configure(&self, config: &mut SessionConfig, settings: &Arc<QuerySettings>) {
+        config.set_extension(Arc::clone(settings));
+        config.set_extension(Arc::new(self.ledger.open_account(settings.connection, settings.role)));
+        config.set_extension(Arc::new(settings.reuse_aggregates));
+        config.set_extension(Arc::new(KeepLayouts(settings.keep_layouts)));
+        if settings.worst_join_sides {
+            config.options_mut().extensions.insert(JoinOptions { worst_sides: true });
+        }
+        if !settings.time_zone.is_utc() {
+            config.options_mut().execution.time_zone = Some(settings.time_zone.name().to_owned());
+        }
     }
 }
 

@@ -1,40 +1,37 @@
-//! The threads that queries run on: one pool for planning and small queries, and one for large queries.
+//! The threads that queries run on: one pool for planning and small queries, one for large queries, and one for those that have
+//! been [demoted](super::fairness).
 //!
 //! Tokio does not preempt a task, and a scan runs for long between yields. On shared threads, a small query would wait
 //! behind every partition of a large one at each of its steps. In a pool of its own it waits only for the kernel, which
 //! is told to put it first.
 //!
-//! Large queries also pass through admission control, which limits how many start at once.
+//! Large queries also pass through [admission control](super::admission).
 //!
-//! A simulated host has no threads, so there both pools are the runtime that the engine was made on.
+//! A simulated host has no threads, so there every pool is the runtime that the engine was made on.
 
 use std::any::Any;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use datafusion::common::runtime::{JoinSetTracer, set_join_set_tracer};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use silt_core::Result;
-use silt_host::stall::{self, waiting_for};
+use silt_host::stall;
 use silt_host::{Cores, ThreadPriority, memory};
 use silt_sql::error::from_join;
 use silt_sql::scratch;
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::admission::QueryAdmission;
+use super::fairness::{self, CpuAccount, CpuLedger, Demotion};
 use super::queue_length::QueueLength;
+use crate::settings::EngineSettings;
 
 /// Plans are walked recursively, so stacks are large. This takes address space, and memory only as it is used.
 const STACK_BYTES: usize = 128 << 20;
-/// How many large queries may start at once, for each thread. More would only share the same cores and hold more
-/// memory.
-const ADMITTED_PER_THREAD: usize = 2;
-/// After this long a query gives up its permit and goes on running, so that long queries and slow clients do not keep
-/// the rest from starting.
-const MAX_PERMIT_TIME: Duration = Duration::from_millis(500);
 
 /// The threads that tasks run on. Those that serve the network must stay free to answer heartbeats.
 #[derive(Clone)]
@@ -47,26 +44,42 @@ pub(crate) struct Threads {
     count: usize,
     small: ThreadPool,
     large: ThreadPool,
-    admission: Semaphore,
+    demoted: ThreadPool,
+    ledger: Arc<CpuLedger>,
+    admission: QueryAdmission,
     queue: Arc<Mutex<QueueLength>>,
     /// Each large query that has started holds a clone, so the reference count is their number plus one.
     running: Arc<()>,
 }
 
 impl Threads {
-    pub(crate) fn start(count: usize, cores: &Cores) -> Result<Self> {
+    pub(crate) fn start(settings: &EngineSettings, cores: &Cores) -> Result<Self> {
         // It fails only if another engine in this process has set the same tracer.
         set_join_set_tracer(&Inherit).ok();
-        let count = if count > 0 { count } else { std::thread::available_parallelism()?.get() };
+        let count = if settings.threads > 0 { settings.threads } else { std::thread::available_parallelism()?.get() };
         let small = ThreadPool::start("small-query", count, cores, || {})?;
         let large = ThreadPool::start("large-query", count, cores, || ThreadPriority::Scan.adopt())?;
-        let admission = Semaphore::new(count * ADMITTED_PER_THREAD);
+        let demoted = ThreadPool::start("demoted-query", count, cores, || {
+            ThreadPriority::Background.adopt();
+            fairness::join_demoted_pool();
+        })?;
+        // A simulation must not depend on how long its work really takes.
+        let ledger = match settings.demote_after {
+            _ if cores.are_simulated() => CpuLedger::new(usize::MAX, None),
+            after if after.is_zero() => CpuLedger::new(count, None),
+            after => CpuLedger::new(count, Some(Demotion { after, pool: demoted.handle.clone() })),
+        };
+        let admission = QueryAdmission::new(ledger.clone(), count, settings.max_queue_wait);
         let queue = Arc::new(Mutex::new(QueueLength::new(Instant::now())));
-        Ok(Self { count, small, large, admission, queue, running: Arc::default() })
+        Ok(Self { count, small, large, demoted, ledger, admission, queue, running: Arc::default() })
     }
 
     pub(crate) fn count(&self) -> usize {
         self.count
+    }
+
+    pub(crate) fn ledger(&self) -> &Arc<CpuLedger> {
+        &self.ledger
     }
 
     /// The threads for the tasks that this node runs for other nodes' queries.
@@ -77,7 +90,7 @@ impl Threads {
     pub(crate) fn queries_waiting(&self) -> f64 {
         // One query may well use every thread without waiting, so it is not counted. Nor is our own reference.
         let beside_one = Arc::strong_count(&self.running).saturating_sub(2) as u32;
-        let waiting = if self.large.has_idle_thread() { 0 } else { beside_one };
+        let waiting = if self.large.has_idle_thread() && self.demoted.has_idle_thread() { 0 } else { beside_one };
         self.queue.lock().length(Instant::now(), waiting)
     }
 
@@ -92,17 +105,15 @@ impl Threads {
     /// Waits for admission, and then runs `work` in the pool for large queries. Dropping the future stops it.
     pub(crate) async fn run_large<T: Send + 'static>(
         &self,
+        account: &CpuAccount,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
         let queued = Instant::now();
-        let permit = waiting_for(|| "admission as a large query".to_owned(), self.admission.acquire()).await;
-        let _running = Arc::clone(&self.running);
-        let mut task = std::pin::pin!(self.spawn(&self.large, queued, work));
-        if let Ok(result) = tokio::time::timeout(MAX_PERMIT_TIME, &mut task).await {
-            return result;
-        }
-        drop(permit);
-        task.await
+        let start = || async {
+            let _running = Arc::clone(&self.running);
+            self.spawn(&self.large, queued, work).await
+        };
+        self.admission.run(account, start).await
     }
 
     /// Starts `work` at once in the pool for large queries. It is for the hedge of a query that was already admitted,
@@ -130,15 +141,19 @@ impl Threads {
     }
 }
 
-/// Makes DataFusion's own tasks part of the statement that spawned them: their waits, their functions' results and their
-/// allocations all count as its. A process can have only one such tracer.
+/// Makes DataFusion's own tasks part of the statement that spawned them: their waits, their functions' results, their
+/// allocations and their time all count as its. A process can have only one such tracer.
 struct Inherit;
 
 type Erased = Box<dyn Any + Send>;
 
 impl JoinSetTracer for Inherit {
     fn trace_future(&self, task: BoxFuture<'static, Erased>) -> BoxFuture<'static, Erased> {
-        stall::inherit(memory::inherit(scratch::inherit(task))).boxed()
+        let task = stall::inherit(memory::inherit(scratch::inherit(task))).boxed();
+        match CpuAccount::current() {
+            Some(account) => account.run(task).boxed(),
+            None => task,
+        }
     }
 
     fn trace_block(&self, work: Box<dyn FnOnce() -> Erased + Send>) -> Box<dyn FnOnce() -> Erased + Send> {

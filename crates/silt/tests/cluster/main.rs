@@ -27,6 +27,7 @@ mod memory;
 mod memory_limit;
 mod objects;
 mod outages;
+mod overload;
 mod plans;
 mod privileges;
 mod protocol;

@@ -13,9 +13,9 @@ use tokio_postgres::Client;
 use crate::harness::{Cluster, error_code, eventually, rows, rows_with_retry};
 
 const LIMIT_MIB: u64 = 1024;
-/// A node of 1 GiB uses eight cores at most. It has three runtimes with a thread for each and as many that may block, a pool
+/// A node of 1 GiB uses eight cores at most. It has four runtimes with a thread for each and as many that may block, a pool
 /// that decodes, and a few single threads. An idle pool for background work has a thread for every other core.
-const MAX_THREADS: u64 = 6 * 8 + 10 + 6;
+const MAX_THREADS: u64 = 8 * 8 + 10 + 6;
 
 /// The table's rows each have a kilobyte of text that no dictionary can shorten, but that is small in the object store.
 const ROWS: u64 = 1_200_000;

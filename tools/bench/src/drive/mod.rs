@@ -167,7 +167,7 @@ impl DriverState {
         self.history.lock().lateness.push(self.now().saturating_sub(due).try_into().unwrap_or(u32::MAX));
     }
 
-    fn note_failure(&self, what: &str, failure: &Failure) {
+    pub fn note_failure(&self, what: &str, failure: &Failure) {
         self.recent.lock().errors += 1;
         let first = || Errors { count: 0, first_at: self.now(), first_message: failure.to_string() };
         self.history.lock().errors.entry(format!("{what} {}", failure.sqlstate())).or_insert_with(first).count += 1;
@@ -175,6 +175,6 @@ impl DriverState {
 }
 
 /// Waits before another attempt: briefly at first, since there may be another node, and never for long.
-async fn back_off(attempt: usize) {
+pub async fn back_off(attempt: usize) {
     tokio::time::sleep(Duration::from_millis(5 << attempt.min(5))).await;
 }

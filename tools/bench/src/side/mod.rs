@@ -6,6 +6,7 @@ mod calm;
 mod capacity;
 mod elastic;
 mod failure;
+mod hogs;
 mod purge;
 mod rescale;
 mod resizing;
@@ -96,6 +97,7 @@ pub async fn perform(run: &Arc<DriverState>, cluster: Option<&Cluster>) -> anyho
         Some(Side::ManyTables) => Ok(Script::judged_by(judge_many_tables)),
         Some(Side::Calm) => Ok(calm::perform(run).await),
         Some(Side::Alone) => Ok(alone::perform(run).await),
+        Some(Side::Hogs) => hogs::perform(run).await,
         Some(Side::Purge) => purge::perform(run).await,
         Some(Side::BigDelta) => big_delta::perform(run).await,
         Some(Side::Elastic) => elastic::perform(run, cluster.ok()).await,
