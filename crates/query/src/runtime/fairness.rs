@@ -152,6 +152,10 @@ impl CpuAccount {
         is_demoted.load(Relaxed)
     }
 
+    pub(super) fn is_demoted(&self) -> bool {
+        self.0.is_demoted.load(Relaxed)
+    }
+
     /// Notes that the query has asked for admission, and returns whether it had already done so, as for a subquery.
     pub(super) fn note_admission(&self) -> bool {
         self.0.was_admitted.swap(true, Relaxed)
@@ -162,7 +166,7 @@ impl CpuAccount {
         self,
         mut task: Pin<Box<impl Future<Output = T> + Send + ?Sized + 'static>>,
     ) -> T {
-        let must_move = || self.0.is_demoted.load(Relaxed) && REST_ALLOWED.get().is_none();
+        let must_move = || self.is_demoted() && REST_ALLOWED.get().is_none();
         let here = poll_fn(|context| match must_move() {
             true => Poll::Ready(None),
             false => self.charge(|| task.as_mut().poll(context)).map(Some),
@@ -199,6 +203,12 @@ impl CpuAccount {
             ledger.usage.lock().add(Instant::now(), *connection, *role, Duration::from_nanos(reports * REPORT_NS));
             self.review();
         }
+    }
+}
+
+impl std::fmt::Debug for CpuAccount {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} ns of connection {}", self.0.used_ns.load(Relaxed), self.0.connection)
     }
 }
 

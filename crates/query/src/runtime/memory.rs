@@ -1,7 +1,8 @@
 //! The memory that queries hold in their operators.
 //!
 //! Of the node's budget, one query may take half, and all large queries together seven eighths. The rest is kept for
-//! queries that hold little, so no number of large ones can fail a small one. An operator that is refused spills if
+//! queries that hold little, so no number of large ones can fail a small one. [Demoted](super::fairness) queries stop
+//! short of another eighth, which leaves room for a dashboard's joins. An operator that is refused spills if
 //! it can, and otherwise fails its query with `53200`.
 //!
 //! A query has one pool on each node. All of its tasks there draw on it, whichever stage, subquery or attempt they
@@ -14,7 +15,7 @@ use std::collections::HashMap;
 use std::fmt;
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use datafusion::common::{Result as DataFusionResult, resources_datafusion_err};
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
@@ -135,6 +136,7 @@ impl QueryMemory {
     fn new_pool(&self, account: MemoryAccount) -> Arc<dyn MemoryPool> {
         Arc::new(QueryPool {
             account,
+            cpu: OnceLock::new(),
             reservation: self.node.reserve(0),
             understated_bytes: 0.into(),
             spillers: 0.into(),
@@ -153,9 +155,11 @@ pub(crate) fn execute_counted(
     start: impl FnOnce() -> DataFusionResult<SendableRecordBatchStream>,
 ) -> DataFusionResult<SendableRecordBatchStream> {
     let pool = context.memory_pool();
-    let (Some(QueryPool { account, .. }), Some(cpu)) = (pool.downcast_ref(), CpuAccount::of(context)) else {
+    let (Some(QueryPool { account, cpu: first_cpu, .. }), Some(cpu)) = (pool.downcast_ref(), CpuAccount::of(context))
+    else {
         return scratch::counted_in(pool, start);
     };
+    first_cpu.get_or_init(|| cpu.clone());
     let batches = cpu.charge(|| account.charge(|| scratch::counted_in(pool, start)))?;
     let schema = batches.schema();
     let counted = stream::unfold(Some((batches, account.clone())), move |running| {
@@ -175,6 +179,8 @@ pub(crate) fn execute_counted(
 #[derive(Debug)]
 struct QueryPool {
     account: MemoryAccount,
+    /// The account of the first of its tasks to start here.
+    cpu: OnceLock<CpuAccount>,
     /// The query's bytes in the node's budget.
     reservation: Reservation,
     /// How much of that is held by the [`UNDERSTATED`] operators.
@@ -201,9 +207,14 @@ impl QueryPool {
         let query_bytes = self.reserved();
         let node_bytes = self.node_used_bytes();
 
-        // The last eighth of the node's budget is only for small queries.
+        // The last eighth of the node's budget is only for small queries, and the one before it is not for demoted ones.
         let is_small = query_bytes <= self.node_limit_bytes() / 128;
-        let node_limit = if is_small { self.node_limit_bytes() } else { self.node_limit_bytes() / 8 * 7 };
+        let eighths = match self.cpu.get() {
+            _ if is_small => 8,
+            Some(cpu) if cpu.is_demoted() => 6,
+            _ => 7,
+        };
+        let node_limit = self.node_limit_bytes() / 8 * eighths;
 
         // Operators that can spill are made to do so well below the limit, the largest first. That leaves room for the
         // operators that cannot spill, and for merging what was spilled. A sort starts earlier still, because it must
