@@ -22,7 +22,7 @@ use silt_log::WarmOutput;
 use silt_scan::reader::{Part, ReadPriority};
 use silt_scan::warming::{Holders, Loader, WhenFull};
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Distribution;
 use super::placement::{Placement, Share};
@@ -104,11 +104,12 @@ impl Distribution {
         let Warming { loader, share_loads, .. } = &self.0.warming;
         let _load = ShareLoad::begin(share_loads);
         let holders = RosterHolders::new(catalog, &self.0.me.name);
+        let began = Instant::now();
         let load = async || {
             // The second pass finds the files that were swapped in during the first. Chunks go last, since they live for
             // only seconds.
-            loader.load_files(&holders, WhenFull::EvictOthers).await?;
-            loader.load_files(&holders, WhenFull::Stop).await?;
+            loader.load_files(&holders, WhenFull::EvictOthers, began).await?;
+            loader.load_files(&holders, WhenFull::Stop, began).await?;
             loader.load_changes(&holders).await
         };
         while let Err(error) = load().await {
@@ -149,7 +150,7 @@ impl Distribution {
                 // The first estimate of the working set should not wait for its round.
                 if round % TOP_UPS_PER_FULL_ONE == 0 || loader.working_set_bytes() == 0 {
                     loader.load_changes(&holders).await?;
-                    loader.load_files(&holders, WhenFull::Stop).await
+                    loader.load_files(&holders, WhenFull::Stop, Instant::now()).await
                 } else {
                     loader.load_changes_of_big_tables(&holders).await
                 }

@@ -97,8 +97,9 @@ impl Loader {
         self.working_set_bytes.load(Ordering::Relaxed)
     }
 
-    /// Loads the footers and vectors of this node's share of the files. They never change, so it pins no snapshot.
-    pub async fn load_files(&self, holders: &dyn Holders, when_full: WhenFull) -> Result<()> {
+    /// Loads the footers and vectors of this node's share of the files. They never change, so it pins no snapshot. This is
+    /// one pass of a load that may have several.
+    pub async fn load_files(&self, holders: &dyn Holders, when_full: WhenFull, load_began: Instant) -> Result<()> {
         let catalog = self.reader.latest_catalog();
         let fetcher = Fetcher::new(self, holders, self.reader.paced_context(catalog.horizon));
         let tables = HotTable::all(&catalog);
@@ -128,7 +129,7 @@ impl Loader {
         self.is_overfull.store(is_overfull, Ordering::Relaxed);
         let runs = missing_runs(blocks, budget_bytes, &fetcher.context, &self.random);
         make_room(runs.iter().flatten().map(|block| block.size_bytes).sum());
-        fetcher.runs(runs).await?;
+        fetcher.runs(runs, load_began).await?;
 
         let share_bytes: u64 = share.iter().map(|(file, vectors)| self.reader.cached_bytes(&file.part, vectors)).sum();
         metrics::gauge!("silt_cache_share_bytes").set(share_bytes as f64);

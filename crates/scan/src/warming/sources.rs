@@ -56,9 +56,10 @@ impl<'a> Fetcher<'a> {
         Self { loader, holders, context, began: Instant::now() }
     }
 
-    /// Fetches the runs in about their order, and skips those for which the cache has no room.
-    pub async fn runs(&self, runs: Vec<Run>) -> Result<()> {
-        let head_start_ends = Instant::now() + self.head_start(&runs);
+    /// Fetches the runs in about their order, and skips those for which the cache has no room. All the passes of one load
+    /// share one head start, which counts from `load_began`.
+    pub async fn runs(&self, runs: Vec<Run>, load_began: Instant) -> Result<()> {
+        let head_start_ends = Instant::now() + self.head_start(&runs, HEAD_START.saturating_sub(load_began.elapsed()));
         let is_in_head_start = || Instant::now() < head_start_ends;
         // A lane that puts a run back goes on, so no run is left in the queue when the other lanes have ended.
         let queue = Mutex::new(VecDeque::from_iter(runs.into_iter().map(|run| (run, 0))));
@@ -111,15 +112,16 @@ impl<'a> Fetcher<'a> {
         try_join(store_lanes, try_join_all((0..settings.peer_lanes).map(|_| peer_lane()))).await.map(drop)
     }
 
-    /// How long the peers are left to lend these runs by themselves. Every loader is taken to want as much as this one.
-    fn head_start(&self, runs: &[Run]) -> Duration {
+    /// How long the peers are left to lend these runs by themselves: all of `time_left`, or none. Every loader is taken to
+    /// want as much as this one.
+    fn head_start(&self, runs: &[Run], time_left: Duration) -> Duration {
         let others = self.holders.everyone().into_iter().filter(|member| member.name != self.loader.node);
         let (loading, serving): (Vec<_>, Vec<_>) = others.partition(|member| member.state == MemberState::Starting);
         let wanted_bytes =
             runs.iter().flatten().map(|block| block.size_bytes).sum::<u64>() * (1 + loading.len() as u64);
         let settings = &self.loader.settings;
-        let lent_bytes = settings.max_lent_bytes_per_second.saturating_mul(serving.len() as u64 * HEAD_START.as_secs());
-        if settings.peer_lanes > 0 && wanted_bytes < lent_bytes { HEAD_START } else { Duration::ZERO }
+        let lent_bytes = settings.max_lent_bytes_per_second.saturating_mul(serving.len() as u64 * time_left.as_secs());
+        if settings.peer_lanes > 0 && wanted_bytes < lent_bytes { time_left } else { Duration::ZERO }
     }
 
     /// A long load outlives some of its files, and may fill the cache.
