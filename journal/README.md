@@ -35,6 +35,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [Filters, joins and groups inside the scan](inside-the-scan.md), and [sums straight from the codes](sums-on-codes.md)
 - [Reusing aggregates](reusing-aggregates.md), and why it gains little on the benchmark
 - [The slowest dashboards](the-tail.md), and [not waiting for a slow node](hedging.md)
+- [Who gives way when queries want more than the cores](who-gives-way.md)
 - [Joins of big tables, and TPC-H](joins-by-key-filters.md), and [the memory that a query did not count](uncounted-memory.md)
 - [PostgreSQL's meaning on DataFusion](postgresql-on-datafusion.md), and [what random queries found](random-queries.md)
 - [Lists of functions, and edge values](lists-of-functions.md)
