@@ -9,6 +9,8 @@ Many early figures come from a machine that was busy with other work, and say so
 - [One form for columns, and two counts for a snapshot](one-form-for-columns.md)
 - [A cluster on one machine](local-cluster.md), and [nodes that come and go](nodes-come-and-go.md)
 - [Delta nodes at size](delta-nodes-at-size.md): open files, slow links and balance
+- [Slow links, again](slow-links.md): why a delta node is never overtaken
+- [Slopes and limits](slopes-and-limits.md): slowing writers gradually, and the memory of delta nodes
 - [What stopped an independent reader](an-independent-reader.md) of the documents
 
 **Writing**

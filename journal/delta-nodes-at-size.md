@@ -119,4 +119,4 @@ One run on two VMs, after all of the above. One delta node's link was held to 15
 170 s. No insert failed, and the count was right. The load was slowed to a fifth or less for most of that time. But **the node rebuilt
 itself twice, and was still not up 45 s after the load had ended.** The leader gave it up once, early on, when it had received only 38 MB
 in a window. The second rebuild came because a pack that the first was reading had been deleted. It was up when we looked again, two minutes later.
-We did not find out why the checkpoints stopped waiting for it.
+We did not find out then why the checkpoints stopped waiting for it. [A later page](slow-links.md) replaces much of this design.

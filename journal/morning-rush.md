@@ -74,7 +74,7 @@ That was the second try. **The first ran at about 200,000 rows a second, mainly 
 tablets. While a node is taking over a tablet, writers get a quarter of what that node receives. A node that has no lag receives only what was just
 written, so the writers' allowance shrinks to its floor and stays there until the move ends. We saw all four delta nodes at the end of the log while
 writes were still being throttled. Two of the log nodes also had poor links then. We did not fix this, but loaded with moves and throttling switched
-off, by the settings that are now called `fold.max_moves_per_node=0` and a very large `log.min_replica_bytes_per_second`.
+off, by the settings that are now called `fold.max_moves_per_node=0` and a very large `log.min_replica_bytes_per_second`. [It was fixed later](slow-links.md).
 
 ## What each fleet can do
 

@@ -105,6 +105,21 @@ silt_core::settings! {
     }
 }
 
+impl FoldSettings {
+    /// These settings, with the sizes of files and buffers lowered so that any one job fits in this much memory. The
+    /// scheduler must plan by the same sizes as the runner with the least, or it would merge that runner's files for ever.
+    pub(crate) fn within(&self, job_memory_bytes: u64) -> Self {
+        Self {
+            min_file_bytes: self.min_file_bytes.min(job_memory_bytes / 8),
+            max_file_bytes: self.max_file_bytes.min(job_memory_bytes / 8),
+            max_block_bytes: self.max_block_bytes.min(job_memory_bytes / 8),
+            sort_buffer_bytes: self.sort_buffer_bytes.min(job_memory_bytes / 8),
+            max_file_keys: self.max_file_keys.min(job_memory_bytes / 256),
+            ..self.clone()
+        }
+    }
+}
+
 silt_core::settings! {
     pub struct RosterSettings {
         /// The usual number of query nodes in a replica group. A group is larger if the working set needs it. Half this

@@ -49,7 +49,7 @@ impl Cores {
         Ok(Self(Executor::Threads { background, foreground: None }))
     }
 
-    /// Gives background work a pool of its own, for work that is rare but may then take this many cores.
+    /// Gives background work a pool of its own, with this many threads. They start when they are first needed.
     #[must_use]
     pub fn with_background_threads(mut self, threads: usize) -> Self {
         if let Executor::Threads { background, .. } = &mut self.0 {

@@ -57,6 +57,16 @@ pub struct DeltaReport {
     pub used_bytes: u64,
     /// The few tables that use the most of it.
     pub heaviest: Vec<(TableId, u64)>,
+    /// The part of `used_bytes` that cannot spill to disk, and the memory that the node has for that.
+    pub unspillable_bytes: u64,
+    pub unspillable_budget_bytes: u64,
+    /// The memory that it has for folds and compactions.
+    pub job_memory_bytes: u64,
+}
+
+impl DeltaReport {
+    /// About what a new row adds to `unspillable_bytes`: a short key, and its entry in the key index.
+    pub const UNSPILLABLE_ROW_BYTES: u64 = 40;
 }
 
 /// How far a load has got.

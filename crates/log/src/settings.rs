@@ -10,8 +10,6 @@ use crate::Limits;
 pub(crate) const POLL_WAIT: Duration = Duration::from_millis(500);
 /// A staged transaction whose query node has been silent for this long is aborted.
 pub(crate) const STAGING_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
-/// Writers are refused when this many entries are not yet covered by a checkpoint, because each costs a little memory.
-pub(crate) const BUDGET_ENTRIES: u64 = 2_000_000;
 
 silt_core::settings! {
     pub struct LogSettings {
@@ -39,6 +37,10 @@ silt_core::settings! {
 
         /// Writers are refused when this much of the log is not yet covered by a checkpoint.
         pub budget_bytes: u64 = 8 * GIB,
+        /// Writers are also refused when this many entries are not yet covered, because each costs a little memory.
+        pub budget_entries: u64 = 2_000_000,
+        /// Memory for the proposals that the leader has queued or in flight. Beyond it, their senders must try again.
+        pub intake_bytes: u64 = 512 * MIB,
         /// How long admission control may delay a write before it refuses it.
         pub max_admission_delay: Duration = Duration::from_secs(1),
         /// A lagging delta node that receives less than this is taken to be broken, and writers are not slowed for it. If

@@ -197,7 +197,7 @@ impl Story {
         let latest = self.cluster.snapshot().await.catalog;
         let Runner { catalog: at_begin, output } = self.runners.get_mut(&id).unwrap();
         let catalog = if latest.jobs.contains_key(&id) { &latest } else { &*at_begin };
-        let request = RunJob { job: id, file_bytes: 1 << 20, is_thorough: true };
+        let request = RunJob { job: id, input_bytes: 0, file_bytes: 1 << 20, is_thorough: true };
         Ok(output
             .insert(Arc::new(write_output(&self.cluster.client, catalog, &catalog.jobs[&id], request).await?))
             .clone())

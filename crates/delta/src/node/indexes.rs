@@ -46,6 +46,8 @@ struct IndexContext {
     store: Store,
     retry_interval: Duration,
     download_permits: Semaphore,
+    /// How many of those permits a large index takes, so that a small node has fewer large reads in memory.
+    permits_if_large: u32,
     room: Arc<PageBudget>,
     /// By the serial number of an [`OnDisk`]. A name would not do, because a damaged file is replaced under its name.
     open_files: Cache<u64, Arc<dyn disk::DiskFile>>,
@@ -98,6 +100,8 @@ impl Indexes {
             store,
             retry_interval: RETRY_INTERVAL,
             download_permits: Semaphore::new(DOWNLOADS_AT_ONCE),
+            permits_if_large: (4 * READ_BYTES * DOWNLOADS_AT_ONCE as u64 / settings.index_cache_bytes.max(1))
+                .clamp(1, 16) as u32,
             room: PageBudget::new(settings.index_cache_bytes),
             open_files: Cache::new(settings.max_open_indexes),
             next_serial: AtomicU64::new(0),
@@ -210,8 +214,9 @@ struct LocalCopy {
 
 impl LocalCopy {
     async fn obtain(self: Arc<Self>) -> Result<IndexReader> {
-        let IndexContext { host, download_permits, retry_interval, .. } = &*self.shared;
-        let _permit = download_permits.acquire().await;
+        let IndexContext { host, download_permits, permits_if_large, retry_interval, .. } = &*self.shared;
+        let permits = if self.index.size_bytes > READ_BYTES / 8 { *permits_if_large } else { 1 };
+        let _permits = download_permits.acquire_many(permits).await;
         let this = self.clone();
         let reuse = move || this.open(this.shared.host.disk.open(&this.name).ok()??).ok();
         if let Some(reader) = host.cores.foreground(reuse).await {

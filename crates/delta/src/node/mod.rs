@@ -166,6 +166,10 @@ impl DeltaNode {
         self.0.host.cores.foreground(read).await
     }
 
+    pub fn job_memory_bytes(&self) -> u64 {
+        self.0.settings.job_memory_bytes
+    }
+
     /// Every tablet that it holds had applied this much at the last upkeep.
     pub fn applied(&self) -> Lsn {
         self.0.status.lock().report.applied
@@ -233,6 +237,9 @@ impl DeltaState {
             budget_bytes: settings.budget_bytes,
             used_bytes: 0,
             heaviest: Vec::new(),
+            unspillable_bytes: 0,
+            unspillable_budget_bytes: settings.unspillable_bytes,
+            job_memory_bytes: settings.job_memory_bytes,
         };
         Self {
             host: host.clone(),

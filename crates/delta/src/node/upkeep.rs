@@ -59,14 +59,19 @@ fn round(node: &DeltaState, mut accounts: Accounts) -> Accounts {
         }
     }
 
-    let TabletUsage { delta_bytes, retained_bytes, spillable_bytes, dead_set_bytes, .. } = accounts.sum;
+    let TabletUsage { delta_bytes, retained_bytes, sealed_bytes, spillable_bytes, dead_set_bytes, .. } = accounts.sum;
     let staged_bytes = node.staging.size_bytes();
     let report = DeltaReport {
         applied,
         budget_bytes: node.settings.budget_bytes,
         used_bytes: delta_bytes + retained_bytes + staged_bytes,
         heaviest: accounts.heaviest(HEAVIEST_TABLES),
+        unspillable_bytes: (delta_bytes + retained_bytes).saturating_sub(sealed_bytes)
+            + node.staging.changes() * DeltaReport::UNSPILLABLE_ROW_BYTES,
+        unspillable_budget_bytes: node.settings.unspillable_bytes,
+        job_memory_bytes: node.settings.job_memory_bytes,
     };
+    gauge!("silt_delta_unspillable_bytes").set(report.unspillable_bytes as f64);
     gauge!("silt_delta_used_bytes").set(report.used_bytes as f64);
     gauge!("silt_delta_budget_bytes").set(report.budget_bytes as f64);
     *node.status.lock() = DeltaStatus { is_up, is_in_step, report };
@@ -78,6 +83,8 @@ fn round(node: &DeltaState, mut accounts: Accounts) -> Accounts {
     gauge!("silt_delta_dead_set_bytes").set(dead_set_bytes as f64);
 
     if let Some(excess @ 1..) = spillable_bytes.checked_sub(node.settings.chunk_memory_bytes) {
+        // Applying a large commit makes chunks faster than a disk takes them.
+        let _paused = (excess > node.settings.chunk_memory_bytes / 2).then(|| node.workers.pause());
         spill(node, &accounts.with(|usage| usage.spillable_bytes), excess.min(SPILL_BYTES_PER_ROUND));
     }
     if let Some(excess @ 1..) = dead_set_bytes.checked_sub(node.settings.dead_set_bytes) {

@@ -14,7 +14,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use silt_core::Lsn;
 use silt_host::Cores;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
@@ -44,6 +44,8 @@ pub struct Workers {
     /// A permit for each KiB that may be queued.
     room: Arc<Semaphore>,
     room_kib: u32,
+    /// Workers pass through this before each quantum.
+    gate: RwLock<()>,
 }
 
 impl Workers {
@@ -59,6 +61,7 @@ impl Workers {
             mailbox_stalled: Notify::new(),
             room: Arc::new(Semaphore::new(room_kib as usize)),
             room_kib,
+            gate: RwLock::default(),
         }
     }
 
@@ -69,6 +72,11 @@ impl Workers {
             self.release_deferred();
         }
         self.room.clone().acquire_many_owned(kib).await.expect("it is never closed")
+    }
+
+    /// No worker begins another quantum until the guard is dropped.
+    pub fn pause(&self) -> RwLockWriteGuard<'_, ()> {
+        self.gate.write()
     }
 
     /// `bytes` is roughly how much work they have.
@@ -148,6 +156,7 @@ impl Workers {
 
     fn drain(&self) {
         while let Some(mailbox) = self.next_mailbox() {
+            drop(self.gate.read());
             match mailbox.run() {
                 Stop::Idle => {}
                 Stop::Yield => {

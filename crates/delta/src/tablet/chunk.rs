@@ -115,6 +115,10 @@ impl Chunk {
         matches!(self.body, ChunkBody::Open(_))
     }
 
+    pub fn is_sealed(&self) -> bool {
+        matches!(self.body, ChunkBody::Sealed { .. })
+    }
+
     /// While it is open, this depends only on the values, so replicas agree on it.
     pub fn body_bytes(&self) -> u64 {
         self.body_bytes

@@ -92,6 +92,8 @@ pub struct TabletUsage {
     pub retained_bytes: u64,
     /// The bytes of the sealed chunks that are still in memory, whichever snapshots need them.
     pub spillable_bytes: u64,
+    /// The bytes of all the sealed chunks, in memory or on disk. The rest of the delta can never spill.
+    pub sealed_bytes: u64,
     /// The bytes of the files' dead-row bitmaps that are in memory. They are not counted in any other field.
     pub dead_set_bytes: u64,
     pub files: usize,
@@ -195,6 +197,7 @@ impl DeltaTablet {
             count(chunk.life, (chunk.body_bytes() + chunk.keys.size_bytes(), chunk.rows.size_bytes()));
             count(chunk.life, chunk.tombstones.size_bytes(0));
             usage.chunk_bytes += if chunk.life.is_alive() { chunk.body_bytes() } else { 0 };
+            usage.sealed_bytes += if chunk.is_sealed() { chunk.body_bytes() } else { 0 };
             usage.spillable_bytes += chunk.spillable().map_or(0, |_| chunk.body_bytes());
         }
         usage.dead_set_bytes = self.files.values().map(|file| file.tombstones.dead.resident_bytes()).sum();

@@ -7,6 +7,7 @@
 mod bitmaps;
 mod handover;
 mod input;
+mod memory;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -21,6 +22,7 @@ use silt_host::rpc::{Request, Routes};
 use silt_log::Maintenance;
 
 use self::input::JobReader;
+use self::memory::JobMemory;
 use crate::Context;
 use crate::rewrite::{OutputShape, Rewrite, SortedRun};
 
@@ -28,6 +30,8 @@ use crate::rewrite::{OutputShape, Rewrite, SortedRun};
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct RunJob {
     pub job: JobId,
+    /// About how much it will read.
+    pub input_bytes: u64,
     /// The size at which files end.
     pub file_bytes: u64,
     /// Publish every tombstone.
@@ -70,18 +74,27 @@ impl Jobs {
 pub fn serve_jobs(context: &Context, node: DeltaNode, routes: &mut Routes) {
     let jobs = Jobs::default();
     routes.on(&jobs, Jobs::has);
-    routes.on(
-        &(Context { store: context.store.background().windowed(), local: Some(node), ..context.clone() }, jobs),
-        run,
-    );
+    let memory = Arc::new(JobMemory::new(node.job_memory_bytes()));
+    let context = Context {
+        store: context.store.background().windowed(),
+        settings: Arc::new(context.settings.within(node.job_memory_bytes())),
+        local: Some(node),
+        ..context.clone()
+    };
+    routes.on(&(context, jobs, memory), run);
 }
 
-async fn run((context, jobs): (Context, Jobs), request: RunJob) -> Result<()> {
+async fn run((context, jobs, memory): (Context, Jobs, Arc<JobMemory>), request: RunJob) -> Result<()> {
     let _token = jobs.enter(request.job);
     let log = &context.log;
     let catalog = log.snapshot().await?.catalog;
     let job = catalog.jobs.get(&request.job).ok_or_else(|| Error::retry(format!("job {} is closed", request.job)))?;
-    let output = Arc::new(write_output(&context, &catalog, job, request).await?);
+    let output = {
+        let needed_bytes =
+            memory::needed_bytes(&catalog, job, request.input_bytes, request.file_bytes, &context.settings);
+        let _memory = memory.reserve(needed_bytes).await;
+        Arc::new(write_output(&context, &catalog, job, request).await?)
+    };
     log.propose(Maintenance::AnnounceOutput { job: job.id, output: output.clone() }).await?;
 
     handover::wait(&context, job, &output).await?;

@@ -101,7 +101,9 @@ impl Rewrites<'_> {
         // A tablet that came after a `CHECKPOINT` had ended is not awaited, though it has never been seen clean.
         let wanted = wanted.filter(|_| self.folded_through < wanted);
         let now = host.clock.now();
-        let budgets = reports.members.iter().filter_map(|report| Some(report.delta.as_ref()?.budget_bytes));
+        let deltas = || reports.members.iter().filter_map(|report| report.delta.as_ref());
+        let budgets = deltas().map(|delta| delta.budget_bytes.min(delta.unspillable_budget_bytes));
+        let settings = &settings.within(deltas().map(|delta| delta.job_memory_bytes).min().unwrap_or(u64::MAX));
         let runners = runners(catalog, &reports);
         self.end_jobs_of_lagging_runners(&runners, &reports);
         let planner = JobPlanner {
@@ -304,7 +306,8 @@ fn runners(catalog: &Catalog, reports: &Reports) -> Vec<NodeName> {
 
 /// Asks the runner to run the job, and waits until it ends, times out, or turns out to be lost.
 async fn call(context: Context, address: String, job: JobId, order: JobOrder, allowed: Duration) -> Result<()> {
-    let request = RunJob { job, file_bytes: order.file_bytes, is_thorough: order.is_thorough() };
+    let request =
+        RunJob { job, input_bytes: order.input_bytes, file_bytes: order.file_bytes, is_thorough: order.is_thorough() };
     let cannot_finish = |catalog: &Catalog| {
         catalog.members.get(&order.plan.runner).is_none_or(|runner| runner.state == MemberState::Down)
             || !catalog.tablets.contains_key(&order.plan.tablet)

@@ -65,7 +65,8 @@ pub trait ElasticCache: Send + 'static {
     fn set_capacity(&self, bytes: u64);
 }
 
-/// What a query node offers its governor. Without it, the governor only returns freed memory to the kernel.
+/// What a query node offers its governor. Without it, the governor only returns freed memory to the kernel, and stalls
+/// the threads that allocate while others spill or finish their work.
 pub struct QueryNodeMemory {
     pub cache: Box<dyn ElasticCache>,
     pub overflow_folder: PathBuf,
@@ -95,8 +96,6 @@ pub struct Governor {
     usage: UsageGauge,
     purge: fn(),
     thread: Thread,
-    /// Stalling is of use only where something can be evicted or failed meanwhile.
-    may_stall: bool,
     overflow: Option<Overflow>,
     /// The largest allocation that has found the usage past the reclaim mark since the last sample.
     wanted_bytes: AtomicU64,
@@ -115,7 +114,6 @@ impl Governor {
             let created = Overflow::create(&node.overflow_folder, node.overflow_bytes);
             created.inspect_err(|error| tracing::warn!(%error, "failed queries cannot overflow to the disk")).ok()
         });
-        let may_stall = query_node.is_some();
         if limit_bytes < MIN_LIMIT_FOR_HUGE_PAGES {
             allow_huge_pages(false);
         }
@@ -132,7 +130,6 @@ impl Governor {
             usage: UsageGauge::open(),
             purge,
             thread: thread::Builder::new().name("memory".into()).spawn(govern)?.thread().clone(),
-            may_stall,
             overflow,
             wanted_bytes: 0.into(),
             purge_requests: 0.into(),
@@ -169,7 +166,7 @@ impl Governor {
     fn wait_for_room(&self, bytes: u64, max_stall: Duration) -> bool {
         let started = Instant::now();
         // A failed query frees its memory sooner if it is not held up.
-        while self.may_stall && MemoryAccount::with_current(MemoryAccount::has_failed) != Some(true) {
+        while MemoryAccount::with_current(MemoryAccount::has_failed) != Some(true) {
             let usage_bytes = self.usage.bytes() + bytes;
             if usage_bytes > self.marks.reclaim {
                 self.wanted_bytes.fetch_max(bytes, Relaxed);

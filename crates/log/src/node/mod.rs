@@ -47,7 +47,6 @@ use self::stall::Stall;
 use self::wal::Wal;
 use crate::commit_delay::{CommitDelay, GroupQueue};
 use crate::messages::{ClusterView, DownloadCatalog, FeedPage, Follow, Leader, Watch};
-use crate::settings::BUDGET_ENTRIES;
 use crate::settings::POLL_WAIT;
 use crate::{LogClient, LogSettings, Report};
 
@@ -331,7 +330,7 @@ impl Voting {
                 metrics::gauge!("silt_log_untruncated_bytes").set(applied.untruncated().log_bytes as f64);
                 metrics::gauge!("silt_log_lsn").set(applied.state().lsn().0 as f64);
                 let unsaved = applied.state().catalog().checkpoint.as_ref().is_some_and(|it| it.lsn > saved);
-                (unsaved, applied.history.trim(saved, self.settings.retention_bytes, BUDGET_ENTRIES / 8))
+                (unsaved, applied.history.trim(saved, self.settings.retention_bytes, self.settings.budget_entries / 8))
             };
             if unsaved {
                 self.raft.trigger().snapshot().await.map_err(Error::internal)?;

@@ -9,7 +9,15 @@ use crate::harness::*;
 
 async fn report_delta(client: &LogClient, used_bytes: u64) {
     let applied = client.snapshot().await.unwrap().lsn;
-    let delta = DeltaReport { applied, budget_bytes: 1_000_000, used_bytes, heaviest: vec![(TABLE, used_bytes)] };
+    let delta = DeltaReport {
+        applied,
+        budget_bytes: 1_000_000,
+        used_bytes,
+        heaviest: vec![(TABLE, used_bytes)],
+        unspillable_bytes: 0,
+        unspillable_budget_bytes: u64::MAX,
+        job_memory_bytes: u64::MAX,
+    };
     client
         .heartbeat(Report { delta: Some(delta), ..Report::new(member("delta", Role::Delta, "delta")) })
         .await

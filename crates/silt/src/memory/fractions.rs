@@ -9,15 +9,15 @@ use silt_core::settings::{GIB, KIB, MIB};
 use super::MemoryLimit;
 use crate::settings::Settings;
 
-/// What a query node needs whatever it does: the mapped binary, stacks, the catalog, plan caches and RPC buffers.
+/// What a node needs whatever it does: the mapped binary, stacks, the catalog, plan caches and RPC buffers.
 const BASELINE_BYTES: u64 = 256 * MIB;
 /// A busy thread holds batches between its operators and pages of the allocator, so a small node cannot use many cores.
 const BYTES_PER_CORE: u64 = 128 * MIB;
-/// The limit at which a delta node's budgets reach their defaults. They shrink in proportion below it.
+/// With this much beyond the baseline, a delta node's caches and buffers have their defaults. They shrink in proportion below it.
 const FULL_DELTA_NODE_BYTES: u64 = 12 * GIB;
 
 impl MemoryLimit {
-    /// How many cores a query node uses.
+    /// How many cores a node uses.
     pub fn cores(self) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         cores.min((self.bytes() / BYTES_PER_CORE) as usize)
@@ -28,8 +28,7 @@ impl MemoryLimit {
         match role {
             Role::Query => self.divide_query_node(cache_bytes, settings),
             Role::Delta => self.divide_delta_node(settings),
-            // A log node's buffers are a few hundred megabytes in all.
-            Role::Log => {}
+            Role::Log => self.divide_log_node(settings),
         }
     }
 
@@ -61,7 +60,7 @@ impl MemoryLimit {
     }
 
     fn divide_delta_node(self, settings: &mut Settings) {
-        let delta = &mut settings.delta;
+        let (delta, usable_bytes) = (&mut settings.delta, self.bytes() - BASELINE_BYTES);
         let budgets = [
             &mut delta.chunk_memory_bytes,
             &mut delta.staged_memory_bytes,
@@ -70,9 +69,22 @@ impl MemoryLimit {
             &mut delta.spill_cache_bytes,
             &mut delta.queue_bytes,
         ];
+        let mut left_bytes = usable_bytes;
         for budget in budgets {
-            *budget = *budget * (self.bytes().min(FULL_DELTA_NODE_BYTES) / MIB) / (FULL_DELTA_NODE_BYTES / MIB);
+            *budget = *budget * (usable_bytes.min(FULL_DELTA_NODE_BYTES) / MIB) / (FULL_DELTA_NODE_BYTES / MIB);
+            left_bytes -= *budget;
         }
+        // A checkpoint holds up to ten packs at once.
+        delta.pack_bytes = delta.pack_bytes.min(usable_bytes / 192);
+        delta.job_memory_bytes = delta.job_memory_bytes.min(usable_bytes / 4);
+        delta.unspillable_bytes = left_bytes - 10 * delta.pack_bytes - delta.job_memory_bytes;
+    }
+
+    fn divide_log_node(self, settings: &mut Settings) {
+        let (log, usable_bytes) = (&mut settings.log, self.bytes() - BASELINE_BYTES);
+        // A proposal is in memory several times over while it is received, written and replicated.
+        log.intake_bytes = log.intake_bytes.min(usable_bytes / 8);
+        log.budget_entries = log.budget_entries.min(usable_bytes / KIB);
     }
 }
 
@@ -98,6 +110,8 @@ mod tests {
     #[test]
     fn a_small_delta_node_has_smaller_budgets() {
         let chunk_mib = |gib| divided(Role::Delta, gib, None).delta.chunk_memory_bytes / MIB;
-        assert_eq!([3, 12, 64].map(chunk_mib), [512, 2048, 2048]);
+        assert_eq!([1, 3, 64].map(chunk_mib), [128, 469, 2048]);
+        let unspillable_mib = |gib| divided(Role::Delta, gib, None).delta.unspillable_bytes / MIB;
+        assert_eq!([1, 16].map(unspillable_mib), [248, 7168]);
     }
 }

@@ -28,7 +28,7 @@ const DISK_THREADS: usize = 8;
 pub fn thread_counts(options: &NodeOptions) -> ThreadCounts {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     match options.role {
-        Role::Log => ThreadCounts::default(),
+        Role::Log => ThreadCounts { asynchronous: Some(options.memory().cores()), blocking: None },
         // Its async threads only carry messages. More would wake one another, and each would keep memory.
         Role::Delta => ThreadCounts { asynchronous: Some((cores / 8).max(4).min(cores)), blocking: None },
         Role::Query => ThreadCounts { asynchronous: Some(options.memory().cores()), blocking: Some(DISK_THREADS) },
@@ -57,7 +57,10 @@ pub async fn run(options: NodeOptions) -> Result<()> {
     let mut host = Host::real(&folder.join("disk")).with_context(|| folder.display().to_string())?;
     host.cores = match options.role {
         Role::Log => host.cores,
-        Role::Delta => host.cores.with_foreground_threads(silt_delta::FOREGROUND_THREADS)?,
+        Role::Delta => host
+            .cores
+            .with_background_threads(options.memory().cores().div_ceil(2))
+            .with_foreground_threads(silt_delta::FOREGROUND_THREADS)?,
         // These decode what is fetched. The two extra threads are for transactions that wait for their spill files.
         Role::Query => host.cores.with_foreground_threads(options.memory().cores() + 2)?,
     };

@@ -63,6 +63,7 @@ impl RunningNode {
     }
 
     async fn log(&self, rpc: TcpListener) -> Result<()> {
+        Governor::start(self.memory.bytes(), allocator::purge, None)?;
         let mut routes = self.host.rpc.routes();
         let (host, store, settings) = (self.host.clone(), self.store.clone(), self.settings.log.clone());
         let (node, running) =

@@ -18,6 +18,8 @@ const QUERIES: usize = 50;
 const ROUNDS: usize = 5;
 /// How long the cluster is left at its budget.
 const AT_BUDGET: Micros = 20 * SECOND;
+/// How long writes may go on being refused once folding has resumed.
+const REFUSED_AFTER_RESUMING: Micros = 10 * SECOND;
 const RECOVERY: Micros = 600 * SECOND;
 
 /// Room for the versions at 200 bytes each with half as much again, and for the million players. A cluster that was
@@ -60,7 +62,13 @@ pub async fn perform(run: &Arc<DriverState>) -> anyhow::Result<Script> {
     run.sleep_until(refused + AT_BUDGET).await;
     let resumed = announce(run, "turning folding on");
     set_folding(&run.fleet, "on").await?;
-    let recovered = stream_catches_up(run, RECOVERY).await.then(|| run.now());
+    let refusals = || run.history.lock().errors.get("write 53000").map_or(0, |errors| errors.count);
+    let (recovered, refusals_by_then) =
+        tokio::join!(async { stream_catches_up(run, RECOVERY).await.then(|| run.now()) }, async {
+            run.sleep_until(resumed + REFUSED_AFTER_RESUMING).await;
+            refusals()
+        });
+    let late_refusals = refusals() - refusals_by_then;
     let excused = std::iter::once(scans_began..run.now()).collect();
     run.end_at(run.now().max(run.plan.warm_up) + 10 * SECOND);
 
@@ -88,6 +96,11 @@ pub async fn perform(run: &Arc<DriverState>) -> anyhow::Result<Script> {
                 format!("p50 {usual:.0} ms, then {slowed:.0} ms"),
             ),
             Verdict::new("Memory stops growing", late <= 1.05 * early, format!("{early:.0} MiB, then {late:.0} MiB")),
+            Verdict::new(
+                "Refusals end soon after folding resumes",
+                late_refusals == 0,
+                format!("{late_refusals} after the first 10 s"),
+            ),
             Verdict::new("It recovers by itself", recovered.is_some(), recovery),
         ]
     };

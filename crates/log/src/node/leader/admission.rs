@@ -1,5 +1,4 @@
-//! Admission control: whether there is room for a write. This is the backpressure on writers, and it is a pure function
-//! of the pressure and the write.
+//! Admission control: whether there is room for a write, and how long it must wait. This is the backpressure on writers.
 //!
 //! ```text
 //! fraction of a budget    0 ─────────── 0.7 ────────── 0.9 ────────── 1
@@ -8,16 +7,27 @@
 //! ```
 //!
 //! A write is heavy if it is large, or if its table holds much of the fullest delta. So a runaway table stops short of
-//! the budget, and leaves the last tenth to the rest. Nothing here has a memory: once folds and checkpoints have made
-//! room, writes pass again.
+//! the budget, and leaves the last tenth to the rest.
+//!
+//! **The way in is a slope.** A delay for each write would not slow a thousand writers, because they all wait at once. So
+//! slowed writes also take turns in a [`WriteQueue`], at a rate that falls with the room that is left. Their wait grows
+//! steadily to the longest that is allowed, and only then is the room used up.
+//!
+//! **So is the way out.** Folding a full delta frees nothing until the swaps are done and the horizon has passed them,
+//! which can take a minute. While such folds are under way, heavy writes are slowed up to 0.95 instead of being refused.
 
 use std::time::Duration;
 
 use silt_core::error::SqlState;
 use silt_core::{Error, TableId};
+use tokio::time::Instant;
 
-const SLOW_HEAVY_FROM: f64 = 0.7;
+use crate::DeltaReport;
+use crate::proposal::BatchHeader;
+
+pub(super) const SLOW_HEAVY_FROM: f64 = 0.7;
 const REFUSE_HEAVY_FROM: f64 = crate::Reports::AT_BUDGET;
+const REFUSE_HEAVY_WHILE_FOLDING_FROM: f64 = 0.95;
 /// A table is heavy from this fraction of what a node uses, and a write from this fraction of a budget.
 pub(super) const HEAVY_TABLE_FRACTION: f64 = 0.25;
 const HEAVY_WRITE_FRACTION: f64 = 1.0 / 64.0;
@@ -26,6 +36,8 @@ const AS_GOOD_AS_EMPTY: f64 = 0.25;
 /// At its slowest, a write takes this long, and as long again for each of these many bytes.
 const SLOWEST: Duration = Duration::from_millis(5);
 const SLOWEST_BYTES: f64 = 10_000.0;
+/// Slowed writes together go at about the rate at which the room that is left would last this long.
+const ROOM_LASTS: Duration = Duration::from_secs(30);
 
 /// Something that fills up: one delta node, or the log.
 #[derive(Clone, Copy, Debug)]
@@ -37,16 +49,45 @@ pub(super) struct BudgetUse {
 #[derive(Debug)]
 pub(super) struct Pressure {
     pub deltas: Vec<BudgetUse>,
+    /// For each delta node, the memory for the part of its delta that cannot spill to disk.
+    pub unspillable: Vec<BudgetUse>,
     pub log_bytes: BudgetUse,
     pub log_entries: BudgetUse,
     pub heavy_tables: Vec<TableId>,
+    /// Whether a heavy table has folds that are about to make room.
+    pub is_folding: bool,
+}
+
+/// What a write takes of the budgets.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct WriteCost {
+    /// What it certainly takes.
+    pub size_bytes: u64,
+    /// What it will probably take in a delta, and how much of that cannot spill.
+    pub delta_bytes: u64,
+    pub unspillable_bytes: u64,
 }
 
 #[derive(Debug, PartialEq)]
 pub(super) enum Admission {
     Pass,
-    Slow(Duration),
+    Slow(Slowdown),
     Refuse(Error),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) struct Slowdown {
+    /// The least that the write waits.
+    delay: Duration,
+    /// How long it keeps the next write in its queue waiting.
+    turn: Duration,
+    is_heavy: bool,
+}
+
+/// When the next slowed write may go. Light writes never queue behind heavy ones.
+pub(super) struct WriteQueue {
+    next_heavy: Instant,
+    next_light: Instant,
 }
 
 impl BudgetUse {
@@ -55,56 +96,168 @@ impl BudgetUse {
     }
 }
 
+impl WriteCost {
+    pub fn of<'a>(batches: impl IntoIterator<Item = &'a BatchHeader>) -> Self {
+        batches.into_iter().fold(Self::default(), |sum, batch| Self {
+            size_bytes: sum.size_bytes + batch.size_bytes(),
+            delta_bytes: sum.delta_bytes + batch.cost_bytes(),
+            unspillable_bytes: sum.unspillable_bytes + batch.hashes.len() as u64 * DeltaReport::UNSPILLABLE_ROW_BYTES,
+        })
+    }
+
+    /// The cost of a transaction of `total_bytes` whose rows are like those of this sample.
+    pub fn extrapolated(sample: Self, total_bytes: u64) -> Self {
+        let samples = total_bytes as f64 / sample.size_bytes.max(1) as f64;
+        let unspillable_bytes = (sample.unspillable_bytes as f64 * samples) as u64;
+        Self { size_bytes: total_bytes, delta_bytes: total_bytes, unspillable_bytes }
+    }
+}
+
 impl Pressure {
-    /// `size_bytes` is what the write certainly takes, and `cost_bytes` what it probably will.
-    pub fn admit(&self, tables: &[TableId], size_bytes: u64, cost_bytes: u64) -> Admission {
-        let deltas = self.deltas.iter().map(|&budget| ("delta", budget, size_bytes, cost_bytes));
-        let log = [("log", self.log_bytes, size_bytes, size_bytes), ("log", self.log_entries, 0, 0)];
-        let heavy_table = tables.iter().any(|table| self.heavy_tables.contains(table));
-        let mut slowness = 0.0_f64;
+    pub fn admit(&self, tables: &[TableId], write: WriteCost) -> Admission {
+        let WriteCost { size_bytes, delta_bytes, unspillable_bytes } = write;
+        let for_deltas = if self.is_folding { REFUSE_HEAVY_WHILE_FOLDING_FROM } else { REFUSE_HEAVY_FROM };
+        let deltas = self.deltas.iter().map(|&budget| ("delta", budget, size_bytes, delta_bytes, for_deltas));
+        let memories = self
+            .unspillable
+            .iter()
+            .map(|&budget| ("delta's memory", budget, unspillable_bytes, unspillable_bytes, for_deltas));
+        let log = [
+            ("log", self.log_bytes, size_bytes, size_bytes, REFUSE_HEAVY_FROM),
+            ("log", self.log_entries, 0, 0, REFUSE_HEAVY_FROM),
+        ];
+        let is_heavy_table = tables.iter().any(|table| self.heavy_tables.contains(table));
+        let mut slowdown: Option<Slowdown> = None;
         let mut full = None;
-        for (name, budget, size, cost) in deltas.chain(log) {
+        for (name, budget, size, cost, refuse_heavy_from) in deltas.chain(memories).chain(log) {
             if size > budget.limit {
                 let why =
-                    format!("a transaction of {size} bytes can never fit the {name}'s budget of {}", budget.limit);
+                    format!("a transaction of {size} bytes can never fit the {name}, whose budget is {}", budget.limit);
                 return Admission::Refuse(Error::invalid(SqlState::LIMIT_EXCEEDED, why));
             }
-            let heavy = heavy_table || cost as f64 >= HEAVY_WRITE_FRACTION * budget.limit as f64;
-            let (slow, refuse) = if heavy { (SLOW_HEAVY_FROM, REFUSE_HEAVY_FROM) } else { (REFUSE_HEAVY_FROM, 1.0) };
+            let is_heavy = is_heavy_table || cost as f64 >= HEAVY_WRITE_FRACTION * budget.limit as f64;
+            let (slow, refuse) = if is_heavy { (SLOW_HEAVY_FROM, refuse_heavy_from) } else { (REFUSE_HEAVY_FROM, 1.0) };
             let fraction = budget.fraction_with(cost);
             if fraction > refuse && budget.fraction_with(0) > AS_GOOD_AS_EMPTY {
                 full = Some(name);
             }
-            slowness = slowness.max(((fraction - slow) / (refuse - slow)).min(1.0));
+            let slowness = ((fraction - slow) / (refuse - slow)).min(1.0);
+            if slowness > 0.0 {
+                let room_bytes = ((refuse - fraction) * budget.limit as f64).max(1.0);
+                // However little room is left, the queue is no slower than one writer alone. So a small budget fills soon.
+                let turn = f64::min(ROOM_LASTS.as_secs_f64() / room_bytes, SLOWEST.as_secs_f64() / SLOWEST_BYTES);
+                let slowdown = slowdown.get_or_insert_default();
+                slowdown.delay =
+                    slowdown.delay.max(SLOWEST.mul_f64(slowness * (1.0 + delta_bytes as f64 / SLOWEST_BYTES)));
+                slowdown.turn = slowdown.turn.max(Duration::from_secs_f64(slowness * turn * cost as f64));
+                slowdown.is_heavy |= is_heavy;
+            }
         }
         match full {
             Some(name) => Admission::Refuse(Error::over_budget(format!(
                 "the {name} is at its budget; nothing was written, so wait and resend"
             ))),
-            None if slowness > 0.0 => {
-                Admission::Slow(SLOWEST.mul_f64(slowness * (1.0 + cost_bytes as f64 / SLOWEST_BYTES)))
-            }
-            None => Admission::Pass,
+            None => slowdown.map_or(Admission::Pass, Admission::Slow),
         }
+    }
+}
+
+impl WriteQueue {
+    pub fn new() -> Self {
+        Self { next_heavy: Instant::now(), next_light: Instant::now() }
+    }
+
+    /// Returns how long the write must wait. One whose turn is further off than `longest` goes after that long anyway.
+    pub fn join(&mut self, slowdown: Slowdown, longest: Duration) -> Duration {
+        let next = if slowdown.is_heavy { &mut self.next_heavy } else { &mut self.next_light };
+        let now = Instant::now();
+        let wait = next.saturating_duration_since(now);
+        if wait < longest {
+            *next = now + wait + slowdown.turn.min(longest);
+        }
+        wait.max(slowdown.delay).min(longest)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::cmp::Reverse;
+    use std::collections::BinaryHeap;
+
     use super::*;
 
     const RUNAWAY: TableId = TableId(1);
     const QUIET: TableId = TableId(2);
 
-    fn verdict(limit: u64, used_percent: u64, table: TableId, size_bytes: u64) -> String {
+    fn pressure(used: u64, limit: u64) -> Pressure {
         let roomy = BudgetUse { used: 0, limit: u64::MAX };
-        let deltas = vec![roomy, BudgetUse { used: limit / 100 * used_percent, limit }];
-        let pressure = Pressure { deltas, log_bytes: roomy, log_entries: roomy, heavy_tables: vec![RUNAWAY] };
-        match pressure.admit(&[table], size_bytes, size_bytes) {
+        Pressure {
+            deltas: vec![roomy, BudgetUse { used, limit }],
+            unspillable: vec![roomy],
+            log_bytes: roomy,
+            log_entries: roomy,
+            heavy_tables: vec![RUNAWAY],
+            is_folding: false,
+        }
+    }
+
+    fn write(size_bytes: u64) -> WriteCost {
+        WriteCost { size_bytes, delta_bytes: size_bytes, unspillable_bytes: size_bytes / 4 }
+    }
+
+    fn name(admission: Admission) -> String {
+        match admission {
             Admission::Pass => "pass".into(),
             Admission::Slow(_) => "slow".into(),
             Admission::Refuse(error) => error.sql_state().as_str().into(),
         }
+    }
+
+    fn verdict(limit: u64, used_percent: u64, table: TableId, size_bytes: u64) -> String {
+        name(pressure(limit / 100 * used_percent, limit).admit(&[table], write(size_bytes)))
+    }
+
+    #[test]
+    fn folds_that_are_under_way_let_a_refused_table_go_on_slowly() {
+        let folding = |used| name(Pressure { is_folding: true, ..pressure(used, 1000) }.admit(&[RUNAWAY], write(1)));
+        assert_eq!([verdict(1000, 91, RUNAWAY, 1), folding(910), folding(960)], ["53000", "slow", "53000"]);
+    }
+
+    #[test]
+    fn memory_for_keys_is_a_budget_like_the_others() {
+        let verdict = |used, size_bytes| {
+            let pressure = Pressure { unspillable: vec![BudgetUse { used, limit: 1000 }], ..pressure(0, u64::MAX) };
+            name(pressure.admit(&[RUNAWAY], write(size_bytes)))
+        };
+        assert_eq!(
+            [verdict(0, 4), verdict(800, 4), verdict(950, 4), verdict(0, 5000)],
+            ["pass", "slow", "53000", "54000"]
+        );
+    }
+
+    /// Each of 800 sources has a write of 16 kB due four times a second, and one in flight. Nothing is folded.
+    #[tokio::test(start_paused = true)]
+    async fn many_writers_are_slowed_gradually_before_any_is_refused() {
+        let (limit, period, longest) = (30 << 30, Duration::from_millis(250), Duration::from_secs(1));
+        let (mut used, mut queue, began) = (limit / 10 * 7, WriteQueue::new(), Instant::now());
+        let mut due = BinaryHeap::from_iter((0..800).map(|source| Reverse(began + period * source / 800)));
+        let mut first_waits_of = [100, 400, 900].map(|ms| (Duration::from_millis(ms), None));
+        loop {
+            let Reverse(at) = due.pop().unwrap();
+            tokio::time::advance(at.saturating_duration_since(Instant::now())).await;
+            let wait = match pressure(used, limit).admit(&[RUNAWAY], write(16_000)) {
+                Admission::Pass => Duration::ZERO,
+                Admission::Slow(slowdown) => queue.join(slowdown, longest),
+                Admission::Refuse(_) => break,
+            };
+            used += 16_000;
+            due.push(Reverse(at + wait.max(period)));
+            for (_, first) in first_waits_of.iter_mut().filter(|(least, _)| wait >= *least) {
+                first.get_or_insert(at);
+            }
+        }
+        let moments = Vec::from_iter(first_waits_of.iter().map(|(_, first)| first.unwrap()).chain([Instant::now()]));
+        assert!(moments.windows(2).all(|pair| pair[1] - pair[0] > Duration::from_secs(5)), "{moments:?}");
     }
 
     #[test]

@@ -14,21 +14,19 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use silt_core::{ErrorKind, Result, TableId};
+use silt_core::catalog::{Catalog, Tablet};
+use silt_core::{ErrorKind, Lsn, Result, TableId};
 use silt_host::{ByteBudget, Reservation};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::LeaderContext;
-use super::admission::{Admission, BudgetUse, HEAVY_TABLE_FRACTION, Pressure};
+use super::admission::{Admission, BudgetUse, HEAVY_TABLE_FRACTION, Pressure, SLOW_HEAVY_FROM, WriteCost, WriteQueue};
 use super::flow_control::WriteWeight;
 use super::lock_queue::{LockQueue, LockTicket};
 use crate::messages::{AdmissionOptions, GrantedLock, LockTables, Propose, Proposed};
-use crate::proposal::{BatchHeader, Command, Commit, Proposal, Reply, StagingPiece};
-use crate::settings::BUDGET_ENTRIES;
+use crate::proposal::{Command, Commit, Proposal, Reply, StagingPiece};
 use crate::{LockId, Maintenance, Op, Outcome};
 
-/// The most memory for all the proposals that the leader has queued or in flight.
-const MAX_HELD_BYTES: u64 = 512 << 20;
 const RECHECK: Duration = Duration::from_millis(10);
 /// How long the leader remembers that a checkpoint or a write was waiting. It is long enough for the sender to try
 /// again.
@@ -40,7 +38,10 @@ pub(super) struct Intake {
     /// No new transaction may begin staging before this.
     checkpoint_wanted_until: Mutex<Instant>,
     /// The cost of the largest write that is waiting for room, and when it last asked.
-    wanted: Mutex<(u64, Instant)>,
+    wanted: Mutex<(WriteCost, Instant)>,
+    slowed: Mutex<WriteQueue>,
+    /// The cost of the last staged transaction to be admitted. Rows that have yet to arrive are taken to be like its rows.
+    last_staging: Mutex<WriteCost>,
     held_bytes: ByteBudget,
     /// The cost of writes that have been admitted but not yet applied.
     admitted_bytes: ByteBudget,
@@ -54,7 +55,9 @@ impl Intake {
             lock_queue: LockQueue::default(),
             locks: Mutex::default(),
             checkpoint_wanted_until: Mutex::new(Instant::now()),
-            wanted: Mutex::new((0, Instant::now())),
+            wanted: Mutex::new((WriteCost::default(), Instant::now())),
+            slowed: Mutex::new(WriteQueue::new()),
+            last_staging: Mutex::default(),
             held_bytes: ByteBudget::default(),
             admitted_bytes: ByteBudget::default(),
             opening: ByteBudget::default(),
@@ -70,9 +73,9 @@ impl Intake {
         self.locks.lock().entry(lock.0).and_modify(|(_, until)| *until = Instant::now() + lease);
     }
 
-    pub fn wanted_bytes(&self) -> u64 {
-        let (cost_bytes, at) = *self.wanted.lock();
-        if at.elapsed() < 5 * LINGER { cost_bytes } else { 0 }
+    pub fn wanted(&self) -> WriteCost {
+        let (cost, at) = *self.wanted.lock();
+        if at.elapsed() < 5 * LINGER { cost } else { WriteCost::default() }
     }
 }
 
@@ -86,7 +89,9 @@ impl LeaderContext {
                 self.note(&command);
                 self.append(proposal).await.map(Proposed::Decided)
             }
-            _ if self.leadership.intake.held_bytes.used_bytes() > MAX_HELD_BYTES.max(proposal.size_bytes()) => {
+            _ if self.leadership.intake.held_bytes.used_bytes()
+                > self.node.settings.intake_bytes.max(proposal.size_bytes()) =>
+            {
                 Ok(Proposed::Later)
             }
             Command::Commit(commits) => self.commit(proposal, &commits, options, in_doubt).await,
@@ -118,15 +123,14 @@ impl LeaderContext {
         if all_resent && !in_doubt && !has_room {
             return Ok(Proposed::Decided(Reply::Commit(vec![Ok(Outcome::Resent); commits.len()])));
         }
-        let batch_headers = || commits.iter().flat_map(Commit::batch_headers);
-        let size_bytes = batch_headers().map(BatchHeader::size_bytes).sum();
-        let cost_bytes = batch_headers().map(BatchHeader::cost_bytes).sum();
+        let cost = WriteCost::of(commits.iter().flat_map(Commit::batch_headers));
+        let WriteCost { size_bytes, delta_bytes: cost_bytes, .. } = cost;
         let _admitted = if in_doubt || has_room {
             self.leadership.intake.admitted_bytes.reserve(cost_bytes)
         } else if options.grouped || lock.is_some() {
             // Neither a group nor the holder of a lock may be kept waiting, because other writers wait behind it.
             let pressure = self.pressure();
-            match pressure.admit(&tables, size_bytes, cost_bytes) {
+            match pressure.admit(&tables, cost) {
                 Admission::Pass if !options.grouped || self.passes_throttle(&pressure, &tables, size_bytes) => {}
                 _ if options.grouped => {
                     let heavy = tables.iter().any(|table| pressure.heavy_tables.contains(table));
@@ -138,7 +142,7 @@ impl LeaderContext {
             }
             self.leadership.intake.admitted_bytes.reserve(cost_bytes)
         } else if self.wait_for_throttle(|| self.passes_throttle(&self.pressure(), &tables, size_bytes)).await {
-            self.find_room(&tables, size_bytes, cost_bytes).await?
+            self.find_room(&tables, cost).await?
         } else {
             return Ok(Proposed::Later);
         };
@@ -186,7 +190,9 @@ impl LeaderContext {
         if !resent && options.lock.is_none() && !self.wait_for_throttle(has_credit).await {
             return Ok(Proposed::Later);
         }
-        let _admitted = if resent { None } else { Some(self.find_room(&tables, total_bytes, total_bytes).await?) };
+        let cost = WriteCost::extrapolated(WriteCost::of(&piece.batches), total_bytes);
+        let _admitted = if resent { None } else { Some(self.find_room(&tables, cost).await?) };
+        *self.leadership.intake.last_staging.lock() = cost;
         let _opening = self.leadership.intake.opening.reserve(1);
         if checkpoint_wanted() { Ok(Proposed::Later) } else { self.append(proposal).await.map(Proposed::Decided) }
     }
@@ -251,19 +257,19 @@ impl LeaderContext {
         self.leadership.intake.locks.lock().retain(|_, (_, until)| Instant::now() < *until);
     }
 
-    async fn find_room(&self, tables: &[TableId], size_bytes: u64, cost_bytes: u64) -> Result<Reservation> {
-        let began = Instant::now();
+    async fn find_room(&self, tables: &[TableId], cost: WriteCost) -> Result<Reservation> {
+        let (began, cost_bytes) = (Instant::now(), cost.delta_bytes);
         loop {
             let left = self.max_delay().saturating_sub(began.elapsed());
-            let delay = match self.pressure().admit(tables, size_bytes, cost_bytes) {
+            let delay = match self.pressure().admit(tables, cost) {
                 Admission::Pass => return Ok(self.leadership.intake.admitted_bytes.reserve(cost_bytes)),
-                Admission::Slow(delay) => delay,
+                Admission::Slow(slowdown) => self.leadership.intake.slowed.lock().join(slowdown, left),
                 Admission::Refuse(error) if error.kind != ErrorKind::OverBudget => return Err(error),
                 Admission::Refuse(error) => {
                     {
                         let mut wanted = self.leadership.intake.wanted.lock();
-                        if cost_bytes >= wanted.0 || wanted.1.elapsed() > LINGER {
-                            *wanted = (cost_bytes, Instant::now());
+                        if cost_bytes >= wanted.0.delta_bytes || wanted.1.elapsed() > LINGER {
+                            *wanted = (cost, Instant::now());
                         }
                     }
                     if left.is_zero() {
@@ -276,7 +282,7 @@ impl LeaderContext {
             };
             metrics::counter!("silt_log_writes_slowed_total").increment(1);
             let admitted = self.leadership.intake.admitted_bytes.reserve(cost_bytes);
-            sleep(delay.min(left)).await;
+            sleep(delay).await;
             return Ok(admitted);
         }
     }
@@ -287,21 +293,30 @@ impl LeaderContext {
         let applied = self.node.applier.applied();
         let staged_bytes: u64 = applied.state().stagings().values().map(|staging| staging.awaited_bytes).sum();
         let coming_bytes = staged_bytes + self.leadership.intake.admitted_bytes.used_bytes();
+        let last_staging = *self.leadership.intake.last_staging.lock();
+        let coming_unspillable_bytes = WriteCost::extrapolated(last_staging, coming_bytes).unspillable_bytes;
         let log = applied.untruncated();
-        let mut deltas = Vec::new();
+        let (mut deltas, mut unspillable) = (Vec::new(), Vec::new());
         let mut heavy_tables = Vec::new();
         for delta in members.deltas(settings.down_after) {
             let unapplied_bytes = applied.history.totals_after(delta.applied).cost_bytes;
             deltas
                 .push(BudgetUse { used: delta.used_bytes + unapplied_bytes + coming_bytes, limit: delta.budget_bytes });
+            // What the node has yet to apply is taken to be like what it has.
+            let ratio = delta.unspillable_bytes as f64 / delta.used_bytes.max(1) as f64;
+            let used = delta.unspillable_bytes + (unapplied_bytes as f64 * ratio) as u64 + coming_unspillable_bytes;
+            unspillable.push(BudgetUse { used, limit: delta.unspillable_budget_bytes });
             let heavy =
                 delta.heaviest.iter().filter(|it| it.1 as f64 >= HEAVY_TABLE_FRACTION * delta.used_bytes as f64);
             heavy_tables.extend(heavy.map(|(table, _)| *table));
         }
+        let is_pressed = deltas.iter().chain(&unspillable).any(|budget| budget.fraction_with(0) > SLOW_HEAVY_FROM);
         Pressure {
+            is_folding: is_pressed && heavy_tables.iter().any(|table| is_folding(applied.state().catalog(), *table)),
             deltas,
+            unspillable,
             log_bytes: BudgetUse { used: log.log_bytes + coming_bytes, limit: settings.budget_bytes },
-            log_entries: BudgetUse { used: log.entries, limit: BUDGET_ENTRIES },
+            log_entries: BudgetUse { used: log.entries, limit: settings.budget_entries },
             heavy_tables,
         }
     }
@@ -322,4 +337,12 @@ impl LeaderContext {
         metrics::counter!("silt_log_table_locks_total").increment(1);
         Ok(Some(lock))
     }
+}
+
+/// Whether a fold of the table is running, or has been swapped in but has yet to free its chunks.
+fn is_folding(catalog: &Catalog, table: TableId) -> bool {
+    let is_folding = |tablet: &Tablet| {
+        tablet.folded_through >= catalog.horizon.max(Lsn(1)) || catalog.jobs_of(tablet.id).any(|job| job.folds_delta)
+    };
+    catalog.tables.get(&table).is_some_and(|table| catalog.tablets_of(table).any(|tablet| is_folding(tablet)))
 }

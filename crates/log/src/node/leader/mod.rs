@@ -174,10 +174,13 @@ impl LeaderContext {
         drop(applied);
         // A large write can be waiting for room in a delta that is only half full. Counting it tells the scheduler to
         // fold.
-        let wanted = self.leadership.intake.wanted_bytes();
+        let wanted = self.leadership.intake.wanted();
         let pressure = self.pressure();
-        let delta_pressure = pressure.deltas.iter().map(|delta| delta.fraction_with(wanted)).fold(0.0, f64::max);
-        let log_pressure = pressure.log_bytes.fraction_with(wanted).max(pressure.log_entries.fraction_with(0));
+        let delta_pressure = pressure.deltas.iter().map(|delta| delta.fraction_with(wanted.delta_bytes));
+        let memory_pressure = pressure.unspillable.iter().map(|memory| memory.fraction_with(wanted.unspillable_bytes));
+        let delta_pressure = delta_pressure.chain(memory_pressure).fold(0.0, f64::max);
+        let log_pressure =
+            pressure.log_bytes.fraction_with(wanted.delta_bytes).max(pressure.log_entries.fraction_with(0));
         let (members, complete) = self.leadership.members.lock().reports(&catalog);
         let oldest_pin = members.iter().filter_map(|report| report.oldest_pinned).min();
         let flow = self.leadership.flow.lock();
