@@ -6,8 +6,8 @@ The tests are not part of this repository: bring the source of PostgreSQL 15. Ev
 PostgreSQL. Each query that works there, or fails on its data, then runs on Silt, over copies of the tables that it
 names. Rows are compared without their order, and fractions to six digits.
 
-Silt may refuse a query. It may not give other rows, answer where PostgreSQL fails, or have an internal error, unless
-regress-accepted.txt has the query's id and a reason.
+Silt may refuse a query. It may not give other rows, answer where PostgreSQL fails, have an internal error, or show
+DataFusion's insides in a message, unless regress-accepted.txt has the query's id and a reason.
 """
 
 import argparse
@@ -45,7 +45,9 @@ COLUMN_TYPES = re.compile(
     r"|character varying(\(\d+\))?|bytea|uuid|date|timestamp with(out)? time zone|jsonb?"
 )
 INTEGER_OIDS, FRACTION_OIDS = {20, 21, 23}, {700, 701, 1700}
-FAULTS = {"differs", "answered, where PostgreSQL fails", "internal error", "connection lost"}
+FAULTS = {"differs", "answered, where PostgreSQL fails", "internal error", "connection lost", "shows insides"}
+# A Rust struct, one of Arrow's types, or a node of a plan. What is in quotes comes from the query.
+INSIDES = re.compile(r"\w \{ |\b(Utf8|Int(16|32|64)|Float64|Decimal128|Some\(|DataFusion)|[a-z](Exec|Expr|Plan)\b")
 
 
 def statements(text):
@@ -93,6 +95,8 @@ def difference(ours, theirs):
 
 def verdict(ours, theirs):
     """A word for the outcome, and its detail."""
+    if ours.state and INSIDES.search(re.sub(r'"[^"]*"?', "", ours.message)):
+        return "shows insides", ours.message
     if ours.state:
         otherwise = "both fail" if theirs.state else "refused"
         return {"57014": "timeout", "XX000": "internal error", "08006": "connection lost"}.get(ours.state, otherwise), ours.message

@@ -25,11 +25,31 @@ pub enum ErrorKind {
 pub struct Error {
     pub kind: ErrorKind,
     pub message: String,
+    /// It stays on the node that planned the statement.
+    #[serde(skip)]
+    advice: Option<Box<Advice>>,
+}
+
+/// What helps a user to correct a statement.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Advice {
+    hint: Option<String>,
+    near: Option<Near>,
+    position: Option<usize>,
+}
+
+/// A place in a statement, counted from 1. What the error names is the nearest such thing at or after that place, or
+/// else before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Near {
+    pub line: u32,
+    pub column: u32,
+    pub is_before: bool,
 }
 
 impl Error {
     pub fn new(kind: ErrorKind, message: impl ToString) -> Self {
-        Self { kind, message: message.to_string() }
+        Self { kind, message: message.to_string(), advice: None }
     }
 
     pub fn over_budget(message: impl ToString) -> Self {
@@ -63,7 +83,38 @@ impl Error {
     /// Says where it happened, keeping the kind.
     #[must_use]
     pub fn context(self, place: impl std::fmt::Display) -> Self {
-        Self { kind: self.kind, message: format!("{place}: {}", self.message) }
+        Self { message: format!("{place}: {}", self.message), ..self }
+    }
+
+    #[must_use]
+    pub fn with_hint(mut self, hint: impl ToString) -> Self {
+        self.advice.get_or_insert_default().hint = Some(hint.to_string());
+        self
+    }
+
+    #[must_use]
+    pub fn with_near(mut self, near: impl Into<Option<Near>>) -> Self {
+        self.advice.get_or_insert_default().near = near.into();
+        self
+    }
+
+    /// The position counts the characters of what the client sent, from 1.
+    #[must_use]
+    pub fn at_position(mut self, position: usize) -> Self {
+        self.advice.get_or_insert_default().position = Some(position);
+        self
+    }
+
+    pub fn hint(&self) -> Option<&str> {
+        self.advice.as_ref()?.hint.as_deref()
+    }
+
+    pub fn near(&self) -> Option<Near> {
+        self.advice.as_ref()?.near
+    }
+
+    pub fn position(&self) -> Option<usize> {
+        self.advice.as_ref()?.position
     }
 
     pub fn is_retry(&self) -> bool {
@@ -182,6 +233,7 @@ sql_states! {
     GENERATED_ALWAYS = b"428C9",
     SEQUENCE_EXHAUSTED = b"2200H",
     INVALID_TABLE_DEFINITION = b"42P16",
+    WINDOWING_ERROR = b"42P20",
     OUT_OF_MEMORY = b"53200",
     TOO_MANY_CONNECTIONS = b"53300",
     LIMIT_EXCEEDED = b"54000",

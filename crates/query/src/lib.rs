@@ -15,6 +15,7 @@
 mod activity;
 mod distributed;
 mod engine;
+mod explain;
 mod joins;
 mod planner;
 mod request;

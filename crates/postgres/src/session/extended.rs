@@ -13,6 +13,7 @@ use silt_sql::{Parameter, PgType};
 
 use super::block::BlockState;
 use super::cursor::check_width;
+use super::diagnosis::{chars_before, with_position};
 use super::perform::StatementPosition;
 use super::portal::Portal;
 use super::prepared::{Described, Prepared};
@@ -24,7 +25,9 @@ use crate::wire::{Bind, Formats, NamedObject, violation};
 impl Session {
     pub(super) fn parse(&mut self, name: String, sql: &str, type_oids: Vec<u32>) -> Result<()> {
         let mut statements = split(sql);
-        let statement = Statement::classify(statements.next().unwrap_or_default())?;
+        let text = statements.next().unwrap_or_default();
+        let chars_before = chars_before(text, sql);
+        let statement = Statement::classify(text).map_err(|error| with_position(error, text, chars_before))?;
         if statements.next().is_some() {
             return Err(Error::invalid(
                 SqlState::SYNTAX_ERROR,
@@ -32,7 +35,7 @@ impl Session {
             ));
         }
         self.refuse_if_failed(&statement)?;
-        self.keep_statement(name, Prepared::new(statement, type_oids))?;
+        self.keep_statement(name, Prepared { chars_before, ..Prepared::new(statement, type_oids) })?;
         self.client.replies.parsed();
         Ok(())
     }
@@ -113,7 +116,7 @@ impl Session {
         }
         self.begin_statement();
         let underlying = self.underlying(prepared)?;
-        let (mut inferred, columns) = self.infer(&underlying).await?;
+        let (mut inferred, columns) = self.infer(&underlying).await.map_err(|error| prepared.locate(error))?;
         if !Arc::ptr_eq(&underlying, prepared) {
             inferred.clear();
         }
@@ -171,7 +174,8 @@ impl Session {
             depends_on_position && self.block.state == BlockState::Implicit && self.client.sync_is_next().await?;
         self.begin_statement();
         let position = StatementPosition { is_first: self.block.is_blank(), is_last };
-        let outcome = self.perform(&portal.prepared.statement, &portal.parameters, position).await?;
+        let outcome = self.perform(&portal.prepared.statement, &portal.parameters, position).await;
+        let outcome = outcome.map_err(|error| portal.prepared.locate(error))?;
         // The client decodes rows by the types that it was told, perhaps before an `ALTER TABLE`.
         let oids = |columns: &[ResultColumn]| columns.iter().map(|column| column.ty.oid()).collect::<Vec<_>>();
         if let Some(described) = portal.prepared.described.get()

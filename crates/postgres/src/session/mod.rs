@@ -21,6 +21,7 @@
 mod block;
 mod copy;
 mod cursor;
+mod diagnosis;
 mod extended;
 mod login;
 mod perform;

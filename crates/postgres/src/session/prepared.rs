@@ -11,6 +11,7 @@ use silt_query::ResultColumn;
 use silt_sql::PgType;
 
 use super::Session;
+use super::diagnosis::with_position;
 use super::statement::Statement;
 
 const MAX_STATEMENTS: usize = 10_000;
@@ -22,6 +23,8 @@ pub(super) struct Prepared {
     pub declared_oids: Vec<u32>,
     /// This is filled in the first time that the statement's types are needed, and never changes afterwards.
     pub described: OnceLock<Described>,
+    /// The blanks and comments that the client sent before the statement. The position of an error counts them.
+    pub chars_before: usize,
 }
 
 /// The types that planning found for a statement's parameters and result.
@@ -33,7 +36,15 @@ pub(super) struct Described {
 
 impl Prepared {
     pub fn new(statement: Statement, declared_oids: Vec<u32>) -> Self {
-        Self { statement, declared_oids, described: OnceLock::new() }
+        Self { statement, declared_oids, described: OnceLock::new(), chars_before: 0 }
+    }
+
+    /// Gives an error of this statement its position in the text.
+    pub fn locate(&self, error: Error) -> Error {
+        match &self.statement {
+            Statement::Query(sql) | Statement::Write(sql) => with_position(error, sql, self.chars_before),
+            _ => error,
+        }
     }
 
     /// The type that the client declared for a parameter, or else the one that planning has found, if any.

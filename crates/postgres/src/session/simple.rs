@@ -2,6 +2,7 @@
 
 use silt_core::Result;
 
+use super::diagnosis::{chars_before, with_position};
 use super::perform::StatementPosition;
 use super::statement::Statement;
 use super::{Session, words};
@@ -16,10 +17,11 @@ impl Session {
         let mut is_first = true;
         while let Some(text) = statements.next() {
             let position = StatementPosition { is_first, is_last: statements.peek().is_none() };
-            let statement = Statement::classify(text)?;
+            let located = |error| with_position(error, text, chars_before(text, sql));
+            let statement = Statement::classify(text).map_err(located)?;
             self.check_login().map_err(|error| self.client.fatal(error))?;
             self.begin_statement();
-            let mut outcome = self.perform(&statement, &[], position).await?;
+            let mut outcome = self.perform(&statement, &[], position).await.map_err(located)?;
             if let Some(columns) = self.columns_of(&outcome) {
                 let columns = columns.to_vec();
                 self.client.replies.columns(Some(&columns), &Formats::default());

@@ -173,21 +173,26 @@ impl ReplyBuffer {
 
     pub fn error(&mut self, severity: Severity, error: &Error) {
         let severity = if severity == Severity::Fatal { "FATAL" } else { "ERROR" };
-        self.report(b'E', severity, error.sql_state().as_str(), &error.message);
+        let position = error.position().map(|position| position.to_string());
+        let more = [(b'H', error.hint()), (b'P', position.as_deref())];
+        self.report(b'E', severity, error.sql_state().as_str(), &error.message, &more);
     }
 
     pub fn warning(&mut self, code: SqlState, message: &str) {
-        self.report(b'N', "WARNING", code.as_str(), message);
+        self.report(b'N', "WARNING", code.as_str(), message, &[]);
     }
 
     pub fn notice(&mut self, message: &str) {
-        self.report(b'N', "NOTICE", "00000", message);
+        self.report(b'N', "NOTICE", "00000", message, &[]);
     }
 
-    fn report(&mut self, tag: u8, severity: &str, code: &str, message: &str) {
+    fn report(&mut self, tag: u8, severity: &str, code: &str, message: &str, more: &[(u8, Option<&str>)]) {
         let message = &message[..message.floor_char_boundary(MAX_ERROR_BYTES)];
         self.message(tag, |body| {
-            for (field, text) in [(b'S', severity), (b'V', severity), (b'C', code), (b'M', message)] {
+            let more = more.iter().filter_map(|&(field, text)| Some((field, text?)));
+            for (field, text) in
+                [(b'S', severity), (b'V', severity), (b'C', code), (b'M', message)].into_iter().chain(more)
+            {
                 body.push(field);
                 string(text, body);
             }

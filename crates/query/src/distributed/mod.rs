@@ -44,7 +44,9 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::display::DisplayableExecutionPlan;
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::prelude::SessionConfig;
-use datafusion_distributed::{DistributedExec, DistributedExt, DistributedMetricsFormat, Worker};
+use datafusion_distributed::{
+    DistributedExec, DistributedExt, DistributedMetricsFormat, Worker, rewrite_distributed_plan_with_metrics,
+};
 use http::HeaderMap;
 use parking_lot::Mutex;
 use silt_core::catalog::{Catalog, Member, MemberState, Role};
@@ -73,6 +75,7 @@ use self::stages::{StagePlanner, url_of};
 use self::warming::Warming;
 use self::worker_set::WorkerSet;
 use crate::activity::{ListQueries, RunningQuery};
+use crate::explain::Operator;
 use crate::runtime::{QueryId, Sessions, TaskThreads};
 use crate::settings::{Distribute, Hedge, QuerySettings};
 
@@ -389,4 +392,16 @@ pub(crate) async fn explain(plan: &Arc<dyn ExecutionPlan>, has_run: bool) -> Res
         Ok(TreeNodeRecursion::Continue)
     });
     walked.map(|_| text).map_err(from_datafusion)
+}
+
+/// The operators of a plan, with those that other nodes ran or would run.
+pub(crate) async fn operators(plan: &Arc<dyn ExecutionPlan>, has_run: bool) -> Result<Vec<Operator>> {
+    let mut plan = Arc::clone(plan);
+    if plan.is::<DistributedExec>() && has_run {
+        let measured = rewrite_distributed_plan_with_metrics(plan, DistributedMetricsFormat::Aggregated);
+        plan = measured.await.map_err(from_datafusion)?;
+    }
+    Ok(Operator::of(&*plan, has_run, &|node, operator| {
+        node.downcast_ref::<GatherExec>().into_iter().for_each(|gather| gather.add_workers_to(operator));
+    }))
 }

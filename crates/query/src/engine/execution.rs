@@ -21,11 +21,13 @@ use silt_core::{Error, Result};
 use silt_scan::leaf::Estimate;
 use silt_sql::error::from_datafusion;
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
 use super::{Engine, subqueries};
 use crate::distributed::{self, Attempt, AttemptOutcome, Distribution, FailedAttempt, ResultRace};
+use crate::explain::{self, Timings};
 use crate::joins::{self, KeyScanner};
-use crate::planner::WantedResult;
+use crate::planner::ExplainOptions;
 use crate::planner::plan_cache::BoundPlan;
 use crate::runtime::{CpuAccount, QueryId, execute_counted, sessions};
 use crate::settings::{Distribute, QuerySettings};
@@ -61,7 +63,7 @@ impl Execution {
 
     /// Optimises and runs a plan, and sends its rows to `batches`.
     pub(super) async fn send_rows(&self, plan: LogicalPlan, batches: mpsc::Sender<RecordBatch>) -> Result<()> {
-        let plan = self.optimise(plan).await?;
+        let plan = self.optimise(plan, &mut Timings::default()).await?;
         self.run(plan, batches).await
     }
 
@@ -76,12 +78,13 @@ impl Execution {
     pub(super) async fn send_plan(
         &self,
         plan: LogicalPlan,
-        wanted: WantedResult,
+        options: ExplainOptions,
+        mut timings: Timings,
         to: mpsc::Sender<RecordBatch>,
     ) -> Result<()> {
-        let plan = self.optimise(plan).await?;
-        let is_analyze = wanted == WantedResult::PlanWithMetrics;
-        let physical = if is_analyze {
+        let plan = self.optimise(plan, &mut timings).await?;
+        let began = Instant::now();
+        let physical = if options.analyze {
             let (batches, mut unwanted) = mpsc::channel(1);
             let discard_rows = async { while unwanted.recv().await.is_some() {} };
             let (physical, ()) = tokio::join!(self.stream(&plan, None, batches, true), discard_rows);
@@ -92,16 +95,30 @@ impl Execution {
                 PlacedPlan::Distributed(attempt) => attempt.plan().clone(),
             }
         };
-        let text = distributed::explain(&physical, is_analyze).await?;
-        let lines: ArrayRef = Arc::new(StringViewArray::from_iter_values(text.lines()));
+        timings.execution = began.elapsed();
+        let lines = if options.is_json {
+            let operators = distributed::operators(&physical, options.analyze).await?;
+            vec![explain::json(&operators, options.analyze.then_some(&timings))]
+        } else if options.analyze && !options.verbose {
+            explain::text(&distributed::operators(&physical, true).await?, &timings)
+        } else {
+            distributed::explain(&physical, options.analyze).await?.lines().map(str::to_owned).collect()
+        };
+        let lines: ArrayRef = Arc::new(StringViewArray::from_iter_values(lines));
         to.send(RecordBatch::try_from_iter([("plan", lines)]).map_err(Error::internal)?).await.ok();
         Ok(())
     }
 
-    async fn optimise(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+    async fn optimise(&self, plan: LogicalPlan, timings: &mut Timings) -> Result<LogicalPlan> {
+        let began = Instant::now();
         let plan = subqueries::evaluate(plan, self).await?;
+        let evaluated = Instant::now();
         let plan = self.state.optimizer().optimize(plan, &self.state, |_, _| {}).map_err(from_datafusion)?;
-        self.with_key_filters(plan).await
+        let optimising = evaluated.elapsed();
+        let plan = self.with_key_filters(plan).await?;
+        timings.planning += optimising;
+        timings.subqueries = began.elapsed().saturating_sub(optimising);
+        Ok(plan)
     }
 
     /// Finds the keys that the plan's joins can match, and gives them to its scans as filters. The operators stay the

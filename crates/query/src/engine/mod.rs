@@ -28,13 +28,15 @@ use silt_host::rpc::Routes;
 use silt_log::LogClient;
 use silt_scan::reader::TableReader;
 use silt_sql::types::PgType;
+use tokio::time::Instant;
 
 use self::execution::Execution;
 pub use self::row_stream::RowStream;
 use crate::activity::{Activity, ListQueries, RunningQuery};
 use crate::distributed::Distribution;
+use crate::explain::Timings;
 use crate::planner::plan_cache::{BoundPlan, CacheLookup, GenericPlan, PlanCache, QueryShape};
-use crate::planner::{self, Relations, Sources, WantedResult};
+use crate::planner::{self, ExplainOptions, Relations, Sources, WantedResult};
 use crate::request::{Query, QueryDescription, QueryScope, ResultColumn, Sql};
 use crate::rights::Rights;
 use crate::runtime::{ParseBudget, ParsePermit, QueryMemory, Sessions, Threads};
@@ -154,7 +156,8 @@ impl Engine {
                 let rows = output.begin(bound.generic.columns.clone());
                 return Execution::new(engine.clone(), state).send_bound_rows(bound, rows).await;
             }
-            let (syntax, wanted, scope) = engine.parse_and_take_snapshot(query.sql, query.scope).await?;
+            let (began, mut timings) = (Instant::now(), Timings::default());
+            let (syntax, wanted, scope) = engine.parse_and_take_snapshot(query.sql, query.scope, &mut timings).await?;
             let (plan, columns) = {
                 let relations = Relations::new(engine.sources(), &state, &query.settings, scope.as_ref());
                 let planned = planner::plan(syntax, &query.parameters, &relations)?;
@@ -166,7 +169,10 @@ impl Engine {
             let execution = Execution::new(engine.clone(), state);
             match wanted {
                 WantedResult::Rows => execution.send_rows(plan, output.begin(columns)).await,
-                _ => execution.send_plan(plan, wanted, output.begin(plan_columns())).await,
+                WantedResult::Plan(options) => {
+                    timings.planning = began.elapsed().saturating_sub(timings.snapshot);
+                    execution.send_plan(plan, options, timings, output.begin(plan_columns(options))).await
+                }
             }
         })
         .await
@@ -178,11 +184,12 @@ impl Engine {
         let _permit = self.admit_query(&query).await?;
         let engine = self.clone();
         let task = self.0.threads.spawn_small(async move {
-            let (syntax, wanted, scope) = engine.parse_and_take_snapshot(query.sql, query.scope).await?;
+            let (syntax, wanted, scope) =
+                engine.parse_and_take_snapshot(query.sql, query.scope, &mut Timings::default()).await?;
             let state = engine.0.sessions.for_query(&query.settings);
             let relations = Relations::new(engine.sources(), &state, &query.settings, scope.as_ref());
             let (parameters, columns) = planner::describe_parameters(syntax, &query.parameters, &relations)?;
-            let columns = if wanted == WantedResult::Rows { columns } else { plan_columns() };
+            let columns = if let WantedResult::Plan(options) = wanted { plan_columns(options) } else { columns };
             let named = relations.named();
             Ok(QueryDescription { parameters, columns, relations: named.directly })
         });
@@ -231,16 +238,19 @@ impl Engine {
         &self,
         sql: Sql,
         scope: Option<QueryScope>,
+        timings: &mut Timings,
     ) -> Result<(Box<ast::Query>, WantedResult, Option<QueryScope>)> {
         let statement = match sql {
             Sql::Text(text) => planner::parse(&text)?,
             Sql::Parsed(statement) => *statement,
         };
         let (syntax, wanted) = planner::query_of(statement)?;
+        let parsed_at = Instant::now();
         let scope = match scope {
             None if planner::names_a_relation(&syntax) => Some(QueryScope::at(self.0.reader.snapshot().await?)),
             scope => scope,
         };
+        timings.snapshot = parsed_at.elapsed();
         Ok((syntax, wanted, scope))
     }
 }
@@ -287,6 +297,7 @@ fn cacheable_shape(query: &Query) -> Option<QueryShape> {
 }
 
 /// The columns of the result of `EXPLAIN`.
-fn plan_columns() -> Vec<ResultColumn> {
-    vec![ResultColumn { name: "QUERY PLAN".to_owned(), ty: PgType::TEXT }]
+fn plan_columns(options: ExplainOptions) -> Vec<ResultColumn> {
+    let ty = if options.is_json { silt_core::ColumnType::Json.into() } else { PgType::TEXT };
+    vec![ResultColumn { name: "QUERY PLAN".to_owned(), ty }]
 }

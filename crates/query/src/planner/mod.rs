@@ -33,6 +33,7 @@ use datafusion::common::tree_node::Transformed;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast;
+use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_sql::error::from_datafusion;
 use silt_sql::types::{BaseType, Parameter, PgType};
@@ -57,25 +58,48 @@ use crate::request::ResultColumn;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum WantedResult {
     Rows,
-    Plan,
-    /// The plan, after running it.
-    PlanWithMetrics,
+    Plan(ExplainOptions),
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct ExplainOptions {
+    /// Whether to run the query, and show what each operator did.
+    pub analyze: bool,
+    /// Whether to show every operator and metric of a run, on lines of any length.
+    pub verbose: bool,
+    pub is_json: bool,
+}
+
+impl ExplainOptions {
+    fn set(&mut self, option: &ast::UtilityOption) -> Result<()> {
+        let value = option.arg.as_ref().map(|value| value.to_string().trim_matches('\'').to_lowercase());
+        let is_on = !matches!(value.as_deref(), Some("false" | "off" | "0"));
+        match (&*option.name.value.to_lowercase(), value.as_deref()) {
+            ("analyze" | "analyse", _) => self.analyze = is_on,
+            ("verbose", _) => self.verbose = is_on,
+            ("format", Some(format @ ("text" | "json"))) => self.is_json = format == "json",
+            ("format", _) => return Err(Error::unsupported("EXPLAIN has only the formats TEXT and JSON")),
+            // These choose among figures that Silt either always shows or does not have.
+            ("costs" | "buffers" | "timing" | "summary" | "settings" | "wal", _) => {}
+            (name, _) => {
+                return Err(Error::invalid(SqlState::SYNTAX_ERROR, format!("unrecognized EXPLAIN option \"{name}\"")));
+            }
+        }
+        Ok(())
+    }
 }
 
 /// The only statements that reach DataFusion: a query, alone or after `EXPLAIN`.
 pub(crate) fn query_of(statement: ast::Statement) -> Result<(Box<ast::Query>, WantedResult)> {
     match statement {
         ast::Statement::Query(query) => Ok((query, WantedResult::Rows)),
-        ast::Statement::Explain { statement, analyze, options, .. } => {
+        ast::Statement::Explain { statement, analyze, verbose, options, .. } => {
             let ast::Statement::Query(query) = *statement else {
                 return Err(Error::unsupported("only a query can be explained"));
             };
-            let analyzes = |option: &ast::UtilityOption| {
-                let is_off = |value: &ast::Expr| ["false", "off", "0"].contains(&&*value.to_string().to_lowercase());
-                option.name.value.eq_ignore_ascii_case("analyze") && !option.arg.as_ref().is_some_and(is_off)
-            };
-            let analyze = analyze || options.iter().flatten().any(analyzes);
-            Ok((query, if analyze { WantedResult::PlanWithMetrics } else { WantedResult::Plan }))
+            let mut wanted = ExplainOptions { analyze, verbose, is_json: false };
+            options.iter().flatten().try_for_each(|option| wanted.set(option))?;
+            Ok((query, WantedResult::Plan(wanted)))
         }
         _ => Err(Error::unsupported("this statement is not supported")),
     }

@@ -26,6 +26,8 @@ fn builder(threads: usize, runtime: Arc<RuntimeEnv>) -> SessionStateBuilder {
     // Each partition of a sort sets this much aside before it reads a row, however few there are.
     options.execution.sort_spill_reservation_bytes = 1 << 20;
     options.sql_parser.parse_float_as_decimal = true;
+    // A column then knows where it was written, which gives an error its position.
+    options.sql_parser.collect_spans = true;
 
     let mut planners: Vec<Arc<dyn ExprPlanner>> = vec![Arc::new(ListedOperators), Arc::new(Operators)];
     planners.extend(SessionStateDefaults::default_expr_planners());

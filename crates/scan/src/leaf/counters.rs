@@ -28,6 +28,8 @@ impl ScanCounters {
                 cache_misses: counter("cache_misses"),
                 store_bytes: counter("store_bytes"),
                 delta_bytes: counter("delta_bytes"),
+                store_time: MetricBuilder::new(metrics).subset_time("store_time", 0),
+                delta_time: MetricBuilder::new(metrics).subset_time("delta_time", 0),
             },
         }
     }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use datafusion::physical_plan::metrics::Count;
+use datafusion::physical_plan::metrics::{Count, Time};
 use futures::future::{try_join, try_join_all};
 use itertools::{Either, Itertools};
 use metrics::counter;
@@ -33,6 +33,9 @@ pub struct ReadCounters {
     pub cache_misses: Count,
     pub store_bytes: Count,
     pub delta_bytes: Count,
+    /// How long the requests took, added up. Many are under way at once.
+    pub store_time: Time,
+    pub delta_time: Time,
 }
 
 /// One block of a part, with what it takes to fetch it.
@@ -328,6 +331,7 @@ impl ReadContext {
         let size_bytes: u64 = extents.iter().map(Extent::size_bytes).sum();
         self.counters.store_bytes.add(size_bytes as usize);
         counter!("silt_scan_store_bytes_total").increment(size_bytes);
+        let _timer = self.counters.store_time.timer();
         read.await.map_err(|error| match error.kind {
             // Past the horizon, a missing object has been garbage collected rather than lost.
             ErrorKind::Corrupt if self.reader.latest_catalog().horizon > self.at => self.too_old(),
@@ -346,6 +350,7 @@ impl ReadContext {
         let catalog = latest.catalog;
         let calls =
             wants.chunks(WANTS_PER_CALL).map(|wants| self.reader.0.delta.fetch(&catalog, self.at, wants.to_vec()));
+        let _timer = (!wants.is_empty()).then(|| self.counters.delta_time.timer());
         let fetched = try_join_all(calls).await?.into_iter().flatten().collect_vec();
         let size = |fetched: &Fetched| match fetched {
             Fetched::Rows(vectors) => vectors.iter().map(Bytes::len).sum(),

@@ -158,7 +158,8 @@ async fn random_queries_agree_with_the_ordinary_operators() {
     assert_ne!(answer(&fused, groups).await, before);
     assert_eq!(answer(&old, groups).await, before);
 
-    let joined = "EXPLAIN ANALYZE SELECT label, count(*) FROM facts JOIN near ON k = mid WHERE flag GROUP BY label";
+    let joined =
+        "EXPLAIN ANALYZE VERBOSE SELECT label, count(*) FROM facts JOIN near ON k = mid WHERE flag GROUP BY label";
     let plan = rows(&fused, joined).await;
     let ran = |operator: &str| plan.iter().any(|line| line.contains(operator) && line.contains("output_rows"));
     assert!(ran("FusedExec") && !ran("HashJoinExec") && !ran("FilterExec"), "{plan:#?}");

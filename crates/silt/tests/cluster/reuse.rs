@@ -184,7 +184,7 @@ async fn summaries_stay_within_their_bound() {
 
 /// The last counter of this name in `EXPLAIN ANALYZE`, as it is printed.
 async fn counted(client: &Client, query: &str, counter: &str) -> String {
-    let plan = rows(client, &format!("EXPLAIN ANALYZE {query}")).await.join("\n");
+    let plan = rows(client, &format!("EXPLAIN ANALYZE VERBOSE {query}")).await.join("\n");
     let (_, rest) = plan.rsplit_once(&format!("{counter}=")).unwrap_or_else(|| panic!("no {counter} in {plan}"));
     rest.split([',', ']']).next().unwrap().to_owned()
 }

@@ -14,7 +14,7 @@ pub const NO_TOP_UPS: &str = "--set=engine.warming.top_up_interval=1h";
 
 /// One counter of `EXPLAIN ANALYZE`, for each scan on each node. Big ones are rounded.
 pub async fn counters<const N: usize>(client: &Client, sql: &str, names: [&str; N]) -> [Vec<f64>; N] {
-    let plan = rows(client, &format!("EXPLAIN ANALYZE {sql}")).await;
+    let plan = rows(client, &format!("EXPLAIN ANALYZE VERBOSE {sql}")).await;
     names.map(|name| {
         let values = plan.iter().filter_map(|line| line.split_once(&format!(" {name}="))?.1.split([',', ']']).next());
         let parse = |value: &str| match value.split_once(' ') {

@@ -95,7 +95,7 @@ async fn explain_analyze_says_what_each_node_did() {
     let [pruned] = counters(&client, &format!("{sql} WHERE k >= 10000"), ["parts_pruned"]).await;
     assert!(pruned.len() == NODES.len() && pruned.iter().sum::<f64>() > 0.0, "{pruned:?}");
 
-    let plan = rows(&client, &format!("EXPLAIN ANALYZE {sql}")).await.join("\n");
+    let plan = rows(&client, &format!("EXPLAIN ANALYZE VERBOSE {sql}")).await.join("\n");
     assert!(NODES.iter().all(|node| plan.contains(&format!("node={node}"))), "{plan}");
 }
 

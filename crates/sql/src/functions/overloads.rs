@@ -17,13 +17,13 @@ use datafusion::logical_expr::{
     TypeSignature, Volatility, cast, lit,
 };
 use itertools::Itertools;
-use silt_core::error::SqlState;
+use silt_core::error::{Near, SqlState};
 use silt_core::{Error, Result};
 
 use super::arithmetic::QUOTIENT_SCALE;
 use super::signature::{self, Type};
 use super::{Call, Function, Nulls};
-use crate::error::to_datafusion;
+use crate::error::{FUNCTION_HINT, near, to_datafusion};
 use crate::types::PgType;
 use crate::types::input::Decimal;
 
@@ -130,8 +130,9 @@ impl Overloads {
 
     /// Whether these operands are for DataFusion's own operator. It is an error if no overload takes them.
     pub fn is_native(&self, operands: &[&Expr], schema: &DFSchema) -> DataFusionResult<bool> {
-        let operands: Vec<_> = operands.iter().map(|operand| argument(operand, schema)).try_collect()?;
-        Ok(matches!(self.choose(&operands).map_err(to_datafusion)?.body, Body::Native))
+        let given: Vec<_> = operands.iter().map(|operand| argument(operand, schema)).try_collect()?;
+        let chosen = self.choose(&given).map_err(|error| to_datafusion(error.with_near(landmark(operands))))?;
+        Ok(matches!(chosen.body, Body::Native))
     }
 
     pub fn mentions_json(&self) -> bool {
@@ -226,8 +227,26 @@ impl Overloads {
             (Kind::Operator, types) => format!("operator {problem}: {name} {}", types.join(" ")),
             (Kind::Function, types) => format!("function {name}({}) {problem}", types.join(", ")),
         };
-        Error::invalid(code, message)
+        Error::invalid(code, message).with_hint(match (self.kind, code) {
+            (_, SqlState::AMBIGUOUS_FUNCTION) => {
+                "Could not choose a best candidate. You might need to add explicit type casts."
+            }
+            (Kind::Function, _) => FUNCTION_HINT,
+            (Kind::Operator, _) => {
+                "No operator matches the given name and argument types. You might need to add explicit type casts."
+            }
+        })
     }
+}
+
+/// Where an operator was written: after the columns of its left operand, or before those of its right one.
+fn landmark(operands: &[&Expr]) -> Option<Near> {
+    let spans =
+        |operand: &Expr| operand.column_refs().into_iter().filter_map(|column| column.spans.first()).collect_vec();
+    let (right, left) = operands.split_last()?;
+    let after_left =
+        left.iter().flat_map(|left| spans(left)).max_by_key(|span| span.end).map(|it| near(it, true, false));
+    after_left.or_else(|| spans(right).into_iter().min_by_key(|span| span.start).map(|it| near(it, false, true)))
 }
 
 fn argument<'a>(expr: &'a Expr, schema: &DFSchema) -> DataFusionResult<Argument<'a>> {

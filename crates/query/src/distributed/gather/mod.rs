@@ -66,6 +66,7 @@ use super::stages::is_identical_on_every_node;
 use super::top_groups::{HeadsExec, Ranking, ThresholdExec};
 use super::worker_set::WorkerSet;
 use crate::Plan;
+use crate::explain::{Operator, WorkerReport};
 
 /// Puts a [`GatherExec`] in place of each scan that is spread, together with the operators above it that can run on the
 /// same node. Returns `None` if the rows of some scan have to be shuffled between workers.
@@ -225,11 +226,22 @@ impl GatherExec {
     /// What each node ran, with its metrics, if they were asked for. Otherwise, the fragment that they all would run.
     pub fn explain(&self) -> String {
         let reports = self.tasks.iter().filter_map(|task| Some((&task.member.name, task.report.get()?)));
-        let reports = reports.map(|(name, report)| format!("On {name}:\n{report}")).join("");
+        let reports =
+            reports.map(|(name, report)| format!("On {name}:\n{}", WorkerReport::decode(report).verbose)).join("");
         if reports.is_empty() {
             format!("On each node:\n{}", DisplayableExecutionPlan::new(&*self.fragment).indent(false))
         } else {
             reports
+        }
+    }
+
+    /// Like [`Self::explain`], as the inputs of this gather's own operator.
+    pub fn add_workers_to(&self, operator: &mut Operator) {
+        if self.tasks.iter().all(|task| task.report.get().is_none()) {
+            return operator.add_fragment(&*self.fragment);
+        }
+        for (task, report) in self.tasks.iter().filter_map(|task| Some((task, task.report.get()?))) {
+            operator.add_worker(task.member.name.to_string(), WorkerReport::decode(report));
         }
     }
 }

@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::RecordBatch;
 use datafusion::execution::TaskContext;
-use datafusion::physical_plan::display::DisplayableExecutionPlan;
 use datafusion_proto::bytes::physical_plan_from_bytes_with_extension_codec;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
@@ -28,6 +27,7 @@ use crate::distributed::assignment::Assignment;
 use crate::distributed::codec::DividedScan;
 use crate::distributed::lease::{Lease, TaskId, lease_lost};
 use crate::distributed::task_root::{TaskRootExec, decode_error};
+use crate::explain::WorkerReport;
 
 pub(super) type BatchStream = BoxStream<'static, Result<RecordBatch>>;
 
@@ -157,5 +157,5 @@ pub(super) fn execute(plan: &Plan, context: Arc<TaskContext>) -> Result<BatchStr
 }
 
 pub(super) fn metrics_of(plan: &Plan) -> String {
-    DisplayableExecutionPlan::with_metrics(&**plan).indent(false).to_string()
+    WorkerReport::encode(&**plan)
 }

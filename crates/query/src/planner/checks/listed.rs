@@ -13,7 +13,7 @@ use datafusion::sql::sqlparser::ast::{self, BinaryOperator, CastKind, TableFacto
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
-use silt_sql::error::to_datafusion;
+use silt_sql::error::{similar_names, to_datafusion};
 use silt_sql::functions::lists::{Kind, LISTS};
 use silt_sql::functions::overloads::Overloads;
 use silt_sql::functions::signature::Type;
@@ -85,7 +85,10 @@ fn check_function(name: &ast::ObjectName) -> Result<()> {
 }
 
 pub(crate) fn no_such_function(name: &str) -> Error {
+    let known = LISTS.public_names();
+    let hint = similar_names("function", name, known.iter().map(|known| (&**known, known.clone())));
     Error::invalid(SqlState::UNDEFINED_FUNCTION, format!("function {name} does not exist"))
+        .with_hint(hint.unwrap_or_else(|| "The table silt.functions lists the functions that Silt has.".to_owned()))
 }
 
 fn check_type_name(ty: &ast::DataType) -> Result<()> {

@@ -10,7 +10,7 @@ use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Whitespace};
 use itertools::Itertools;
 use silt_core::access::before_password;
-use silt_core::error::SqlState;
+use silt_core::error::{Near, SqlState};
 use silt_core::{Error, Result};
 
 use super::create_table;
@@ -51,7 +51,7 @@ pub(crate) fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Statement> {
         Ok(Ok([statement])) => Ok(statement),
         Ok(Err(_)) => Err(syntax_error("expected one statement")),
         Err(ParserError::RecursionLimitExceeded) => Err(too_complex()),
-        Err(ParserError::ParserError(message) | ParserError::TokenizerError(message)) => Err(syntax_error(message)),
+        Err(ParserError::ParserError(message) | ParserError::TokenizerError(message)) => Err(from_parser(&message)),
     }
 }
 
@@ -90,7 +90,9 @@ pub(crate) fn tokens(sql: &str) -> Result<Vec<TokenWithSpan>> {
     if sql.len() > MAX_TEXT_BYTES {
         return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "the statement is longer than 16 MiB"));
     }
-    let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location().map_err(syntax_error)?;
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql)
+        .tokenize_with_location()
+        .map_err(|error| from_parser(&error.to_string()))?;
     let mut open = vec![Bracketed::default()];
     let mut nots = 0;
     for token in tokens.iter().filter(|token| !matches!(token.token, Token::Whitespace(_))) {
@@ -148,6 +150,21 @@ impl Bracketed {
 
 fn is_chained(keyword: Keyword) -> bool {
     matches!(keyword, Keyword::UNION | Keyword::INTERSECT | Keyword::EXCEPT | Keyword::JOIN | Keyword::CASE)
+}
+
+/// The parser says `Expected: ), found: x at Line: 1, Column: 8`. This puts that in PostgreSQL's words.
+fn from_parser(message: &str) -> Error {
+    let (message, place) = message.rsplit_once(" at Line: ").unwrap_or((message, ""));
+    let near = place.split_once(", Column: ").and_then(|(line, column)| {
+        Some(Near { line: line.parse().ok()?, column: column.parse().ok()?, is_before: false })
+    });
+    let Some((expected, found)) = message.strip_prefix("Expected: ").and_then(|rest| rest.split_once(", found: "))
+    else {
+        return syntax_error(message);
+    };
+    let place = if found == "EOF" { "end of input".to_owned() } else { format!("or near \"{found}\"") };
+    let error = Error::invalid(SqlState::SYNTAX_ERROR, format!("syntax error at {place}"));
+    error.with_hint(format!("Expected {expected}.")).with_near(near)
 }
 
 fn syntax_error(message: impl std::fmt::Display) -> Error {

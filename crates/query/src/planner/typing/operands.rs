@@ -35,7 +35,7 @@ use crate::planner::dialect::collectors;
 use crate::planner::rewrite;
 use crate::planner::tree::syntax::{is_mark, last_name};
 use crate::planner::workarounds::correlated::Unnester;
-use crate::planner::workarounds::{case_types, correlated, structure};
+use crate::planner::workarounds::{case_types, correlated, grouping, structure};
 
 /// Past this, the exact scale of a product leaves too few of 38 digits before the point.
 const MAX_PRODUCT_SCALE: i8 = 20;
@@ -202,6 +202,7 @@ pub(crate) fn align_all(plan: LogicalPlan, unnester: Unnester) -> Result<Logical
                 other => correlated::recast(other, &schema, is_filter),
             }
         })?;
+        let aligned = aligned.map_data(grouping::match_arguments_to_keys)?;
         let aligned = if is_stale { aligned.map_data(LogicalPlan::recompute_schema)? } else { aligned };
         if !is_filter || unnester == Unnester::Silt {
             return Ok(aligned);

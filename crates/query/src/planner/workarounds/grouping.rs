@@ -10,6 +10,8 @@
 
 use std::ops::ControlFlow;
 
+use datafusion::logical_expr::utils::grouping_set_to_exprlist;
+use datafusion::logical_expr::{self as logical, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Distinct, Expr, GroupByExpr, OrderBy, OrderByKind, Query, Select, SelectItem, Value, VisitorMut,
 };
@@ -18,6 +20,7 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_sql::walk::{walk_expressions, walk_mut};
 
+use crate::planner::rewrite::each_expr;
 use crate::planner::tree::names;
 use crate::planner::tree::parse::too_complex;
 use crate::planner::tree::syntax::{
@@ -241,4 +244,27 @@ fn is_constant(expr: &Expr) -> bool {
         _ => ControlFlow::Continue(()),
     };
     walk_expressions(expr, stop_at_column).is_continue()
+}
+
+/// DataFusion looks for the arguments of `grouping` among the keys as they are. A key that a pass has changed keeps its
+/// old name in an alias, so the argument that stands for it needs the same alias.
+pub(crate) fn match_arguments_to_keys(node: LogicalPlan) -> datafusion::common::Result<LogicalPlan> {
+    let LogicalPlan::Aggregate(totals) = &node else { return Ok(node) };
+    let keys = grouping_set_to_exprlist(&totals.group_expr)?.into_iter();
+    let renamed = keys.filter(|key| matches!(key, logical::Expr::Alias(_))).cloned().collect_vec();
+    if renamed.is_empty() {
+        return Ok(node);
+    }
+    let matched = each_expr(node, |mut expr| {
+        if let logical::Expr::AggregateFunction(call) = &mut expr
+            && call.func.name() == "grouping"
+        {
+            for argument in &mut call.params.args {
+                let key = renamed.iter().find(|&key| key.clone().unalias() == *argument);
+                *argument = key.unwrap_or(argument).clone();
+            }
+        }
+        Ok(expr)
+    })?;
+    Ok(matched.data)
 }

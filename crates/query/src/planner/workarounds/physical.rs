@@ -21,6 +21,7 @@ use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::limit::LocalLimitExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::union::UnionExec;
 use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use silt_sql::functions::casts::NAMED_CAST;
@@ -38,6 +39,7 @@ pub(crate) fn rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
     rules.insert(0, Arc::new(RepairRule("HideOuterConstants", hide_outer_constants)));
     rules.insert(0, Arc::new(RepairRule("HideRunningExtremes", hide_running_extremes)));
     rules.insert(0, Arc::new(RepairRule("HideComputedOrders", hide_computed_orders)));
+    rules.insert(0, Arc::new(RepairRule("HideEqualColumns", hide_equal_columns)));
     rules.push(Arc::new(RepairRule("SeparateThresholds", separate_thresholds)));
     rules.push(Arc::new(RepairRule("CountRepeatedColumns", count_repeated_columns)));
     rules
@@ -106,6 +108,20 @@ fn hide_computed_orders(plan: Plan) -> Result<Transformed<Plan>> {
             return Ok(Transformed::no(rows));
         }
         hide(rows, &columns).map(Transformed::yes)
+    })
+}
+
+/// If two columns of a union's side are equal, DataFusion leaves the second out of that side's order. The union does not
+/// know that they are equal, so its sorted sides then seem not to be sorted by both, and the plan is refused.
+fn hide_equal_columns(plan: Plan) -> Result<Transformed<Plan>> {
+    if !plan.is::<UnionExec>() {
+        return Ok(Transformed::no(plan));
+    }
+    plan.map_children(|side| {
+        let classes = side.equivalence_properties().eq_group().iter();
+        let copies = classes.flat_map(|class| class.iter().filter_map(|it| it.downcast_ref::<Column>()).skip(1));
+        let copies = Vec::from_iter(copies.map(Column::index));
+        if copies.is_empty() { Ok(Transformed::no(side)) } else { hide(side, &copies).map(Transformed::yes) }
     })
 }
 

@@ -3,6 +3,8 @@
 use itertools::Itertools;
 
 use super::{List, ListEntry};
+use crate::functions::numbers::decimals;
+use crate::functions::numbers::template::{Printed, to_char};
 use crate::functions::rowwise::typed::{Kernels, TypedKernel};
 use crate::functions::signature::Type::{self, *};
 use crate::functions::time::{constructors, fields, operators, series, templates, truncation, years};
@@ -42,7 +44,17 @@ pub(super) fn list(list: &mut List) {
     list.postgres("make_timestamp").typed(constructors::make_timestamp());
     list.postgres("make_timestamptz").typed(constructors::make_timestamptz());
     list.postgres("make_interval").typed(constructors::make_interval());
-    list.postgres("to_char").typed(templates::to_char());
+    let whole = |unscaled| Printed::Exact { unscaled, scale: 0 };
+    let float = |value, digits: u32| Printed::Float { value, significant_digits: digits as usize };
+    list.postgres("to_char")
+        .typed(templates::to_char())
+        .kernel(&[Numeric, Text], Text, decimals::to_char)
+        .kernel(&[Int4, Text], Text, move |call| call.map2(|it: i32, text| to_char(whole(it.into()), text)))
+        .kernel(&[Int8, Text], Text, move |call| call.map2(|it: i64, text| to_char(whole(it.into()), text)))
+        .kernel(&[Float4, Text], Text, move |call| {
+            call.map2(|it: f32, text| to_char(float(it.into(), f32::DIGITS), text))
+        })
+        .kernel(&[Float8, Text], Text, move |call| call.map2(|it: f64, text| to_char(float(it, f64::DIGITS), text)));
     list.postgres("to_date").typed(templates::to_date());
     list.postgres("to_timestamp").typed(templates::to_timestamp()).typed(constructors::from_epoch());
     list.postgres("generate_series").typed(series::generate_series());

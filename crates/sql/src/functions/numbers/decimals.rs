@@ -9,6 +9,7 @@ use datafusion::common::ScalarValue;
 use silt_core::Result;
 
 use super::bucket;
+use super::template::{self, Printed};
 use crate::functions::Call;
 use crate::functions::arithmetic::{division_by_zero, exact_scale, overflow};
 use crate::functions::overloads::{Argument, Returns};
@@ -127,4 +128,9 @@ pub(super) fn ten_to(exponent: i32) -> Result<i128> {
 
 pub(super) fn fitting(value: Option<i128>) -> Result<i128> {
     value.filter(|value| value.unsigned_abs() < 10_u128.pow(MAX_DIGITS as u32)).ok_or_else(overflow)
+}
+
+pub(crate) fn to_char(call: &Call) -> Result<ArrayRef> {
+    let [scale] = scales(call);
+    call.map2(|unscaled, text| template::to_char(Printed::Exact { unscaled, scale }, text))
 }

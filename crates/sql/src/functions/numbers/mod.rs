@@ -7,6 +7,7 @@ pub(super) mod decimals;
 pub(super) mod floats;
 pub(super) mod integers;
 pub(super) mod powers;
+pub(super) mod template;
 
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};

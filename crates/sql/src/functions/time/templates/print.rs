@@ -8,6 +8,7 @@ use silt_core::{Error, Result};
 
 use super::super::values::{Instant, Timestamp};
 use super::{Case, Item, Pattern, ROMAN_MONTHS, Template, TemplateField};
+use crate::functions::numbers::template::ordinal_suffix;
 use crate::types::TimeZone;
 use crate::types::calendar::{
     DAY_MICROS, EPOCH_JULIAN_DAY, HOUR_MICROS, MINUTE_MICROS, MONTHS, SECOND_MICROS, WEEKDAYS, date_of, period_of,
@@ -161,13 +162,7 @@ impl Writer<'_> {
     fn padded(&mut self, value: i64, width: u32) {
         self.text(format_args!("{value:0width$}", width = width as usize));
         if let Some(case) = self.pattern.ordinal {
-            let suffix = match (value.abs() / 10 % 10, value.abs() % 10) {
-                (1, _) | (_, 0 | 4..) => "th",
-                (_, 1) => "st",
-                (_, 2) => "nd",
-                _ => "rd",
-            };
-            self.in_case(suffix, case);
+            self.in_case(ordinal_suffix(&value.to_string()), case);
         }
     }
 
