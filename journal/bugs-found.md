@@ -75,3 +75,5 @@ each new one, at the end. Bugs that were planted on purpose are not here.
 | The leader forgot a node's heartbeats as soon as it asked to be removed. Until that was applied it seemed silent, and marking it as down brought it back. | The node that had left stayed in `silt.nodes` for ten minutes. | `scale_grows_and_drains_the_query_tier`, in 5 runs of 30 | It is forgotten afterwards. The first guess, a late heartbeat, was wrong, although the leader now ignores that too. |
 | A transaction found the tables of its DDL by name at its commit, and those of its blind writes in its first snapshot. | If someone swapped two tables by renaming them, it could truncate one and fill the other, or write to the one that had been swapped out. | Reading, and then a test | The log checks what each name means. `a_transaction_fails_if_its_table_was_swapped_or_its_lock_was_broken`; [schemas](schemas-and-temporary-tables.md) |
 | The planner knew a table by the last part of its name. | In the first version with schemas, `a.t JOIN b.t USING (k)` was a cross join, and a subquery on `b.t` could capture `a.t.k`. | Comparing with PostgreSQL by hand | Namesakes get aliases first. `schemas.slt`; [schemas](schemas-and-temporary-tables.md) |
+| `JSONB` was compared, sorted and grouped as its text. | `'1.0'::jsonb = '1'` was false, and 10 sorted before 9. | PostgreSQL's regression queries | Keys in PostgreSQL's order take its place. `analyst_forms.slt`, `edges/json.txt` |
+| `right(s, -2147483648)` skipped every character. | It gave an empty text, where PostgreSQL gives the whole. | Edge values | It has its own kernel. `edges/strings.txt` |

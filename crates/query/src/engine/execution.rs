@@ -8,6 +8,7 @@ use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 
 use datafusion::arrow::array::{ArrayRef, RecordBatch, StringViewArray};
+use datafusion::common::DataFusionError;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::{SessionState, TaskContext};
 use datafusion::logical_expr::LogicalPlan;
@@ -113,7 +114,7 @@ impl Execution {
         let began = Instant::now();
         let plan = subqueries::evaluate(plan, self).await?;
         let evaluated = Instant::now();
-        let plan = self.state.optimizer().optimize(plan, &self.state, |_, _| {}).map_err(from_datafusion)?;
+        let plan = self.state.optimizer().optimize(plan, &self.state, |_, _| {}).map_err(from_optimiser)?;
         let optimising = evaluated.elapsed();
         let plan = self.with_key_filters(plan).await?;
         timings.planning += optimising;
@@ -309,6 +310,17 @@ impl KeyScanner for Execution {
 
     fn reservation(&self) -> MemoryReservation {
         MemoryConsumer::new("a key filter").register(self.context.memory_pool())
+    }
+}
+
+/// All the query's names have been found by now. If the optimiser misses a column, it has lost it itself.
+fn from_optimiser(error: DataFusionError) -> Error {
+    match error.find_root() {
+        DataFusionError::SchemaError(details, _) => {
+            tracing::warn!(%details, "the optimiser has lost or repeated a column");
+            Error::unsupported("this form of query cannot be optimised: try writing it in another way")
+        }
+        _ => from_datafusion(error),
     }
 }
 
