@@ -75,7 +75,7 @@ use self::stages::{StagePlanner, url_of};
 use self::warming::Warming;
 use self::worker_set::WorkerSet;
 use crate::activity::{ListQueries, RunningQuery};
-use crate::explain::Operator;
+use crate::explain::ShownOperator;
 use crate::runtime::{QueryId, Sessions, TaskThreads};
 use crate::settings::{Distribute, Hedge, QuerySettings};
 
@@ -395,13 +395,13 @@ pub(crate) async fn explain(plan: &Arc<dyn ExecutionPlan>, has_run: bool) -> Res
 }
 
 /// The operators of a plan, with those that other nodes ran or would run.
-pub(crate) async fn operators(plan: &Arc<dyn ExecutionPlan>, has_run: bool) -> Result<Vec<Operator>> {
+pub(crate) async fn operators(plan: &Arc<dyn ExecutionPlan>, has_run: bool) -> Result<Vec<ShownOperator>> {
     let mut plan = Arc::clone(plan);
     if plan.is::<DistributedExec>() && has_run {
         let measured = rewrite_distributed_plan_with_metrics(plan, DistributedMetricsFormat::Aggregated);
         plan = measured.await.map_err(from_datafusion)?;
     }
-    Ok(Operator::of(&*plan, has_run, &|node, operator| {
+    Ok(ShownOperator::of(&*plan, has_run, &|node, operator| {
         node.downcast_ref::<GatherExec>().into_iter().for_each(|gather| gather.add_workers_to(operator));
     }))
 }

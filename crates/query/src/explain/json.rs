@@ -2,10 +2,10 @@
 
 use serde_json::{Map, Value, json};
 
-use super::{Operator, Timings, milliseconds};
+use super::{ShownOperator, Timings, milliseconds};
 
 /// A query has timings only if it was run. All times are in milliseconds.
-pub(crate) fn json(roots: &[Operator], timings: Option<&Timings>) -> String {
+pub(crate) fn json(roots: &[ShownOperator], timings: Option<&Timings>) -> String {
     let plan = match roots {
         [root] => operator(root),
         _ => json!({ "Node Type": "Result", "Plans": Vec::from_iter(roots.iter().map(operator)) }),
@@ -21,7 +21,7 @@ pub(crate) fn json(roots: &[Operator], timings: Option<&Timings>) -> String {
     format!("{:#}", json!([whole]))
 }
 
-fn operator(node: &Operator) -> Value {
+fn operator(node: &ShownOperator) -> Value {
     let counters = node.counters.iter().map(|(name, &value)| {
         (name.clone(), if name.ends_with("_time") { milliseconds(node.time(name)).into() } else { value.into() })
     });

@@ -1,6 +1,6 @@
 //! What `EXPLAIN` prints.
 //!
-//! A physical plan becomes a tree of [`Operator`]s, which [`text`] lays out for a terminal and [`json`] for programs.
+//! A physical plan becomes a tree of [`ShownOperator`]s, which [`text`] lays out for a terminal and [`json`] for programs.
 //! After a run, the tree has only the operators that did work. Those that a scan took over are named on its line, and the
 //! trees of a gather's workers are added up into one.
 
@@ -22,7 +22,7 @@ pub(crate) use self::text::text;
 const USEFUL_METRICS: [&str; 3] = ["spill_count", "spilled_bytes", "build_input_rows"];
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Operator {
+pub(crate) struct ShownOperator {
     name: String,
     /// What DataFusion says of its keys, conditions and so on.
     detail: String,
@@ -36,7 +36,7 @@ pub(crate) struct Operator {
     absorbed: Vec<String>,
     /// If it gathers from several nodes, what each did.
     workers: Vec<WorkerSummary>,
-    inputs: Vec<Operator>,
+    inputs: Vec<ShownOperator>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,13 +53,13 @@ struct WorkerSummary {
 pub(crate) struct WorkerReport {
     /// The plan with all its metrics, for `VERBOSE`.
     pub verbose: String,
-    pub operators: Vec<Operator>,
+    pub operators: Vec<ShownOperator>,
 }
 
 impl WorkerReport {
     pub fn encode(plan: &dyn ExecutionPlan) -> String {
         let verbose = DisplayableExecutionPlan::with_metrics(plan).indent(false).to_string();
-        let report = Self { verbose, operators: Operator::of(plan, true, &|_, _| {}) };
+        let report = Self { verbose, operators: ShownOperator::of(plan, true, &|_, _| {}) };
         serde_json::to_string(&report).expect("it has only plain fields")
     }
 
@@ -87,7 +87,7 @@ impl Timings {
     }
 }
 
-impl Operator {
+impl ShownOperator {
     /// The tree of a plan. There may be several roots, or none, if the topmost operators are left out. `complete` is shown
     /// each operator, and may add the parts of the plan that ran on other nodes.
     pub fn of(plan: &dyn ExecutionPlan, has_run: bool, complete: &dyn Fn(&dyn ExecutionPlan, &mut Self)) -> Vec<Self> {
@@ -179,7 +179,7 @@ impl Operator {
 }
 
 /// Adds each of `others` to the operator in the same place, if that is of the same kind.
-fn merge(operators: &mut Vec<Operator>, others: Vec<Operator>) {
+fn merge(operators: &mut Vec<ShownOperator>, others: Vec<ShownOperator>) {
     for (place, other) in others.into_iter().enumerate() {
         let Some(operator) = operators.get_mut(place).filter(|operator| operator.name == other.name) else {
             operators.push(other);

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 
-use super::{Operator, Timings, milliseconds};
+use super::{ShownOperator, Timings, milliseconds};
 
 /// With psql's margin, a line then takes 80 columns.
 const WIDTH: usize = 78;
@@ -24,10 +24,10 @@ const MAX_INDENT: usize = 30;
 const MAX_DETAIL_LINES: usize = 2;
 const MAX_WORKERS: usize = 5;
 
-pub(crate) fn text(roots: &[Operator], timings: &Timings) -> Vec<String> {
+pub(crate) fn text(roots: &[ShownOperator], timings: &Timings) -> Vec<String> {
     let mut lines = Vec::new();
     roots.iter().for_each(|root| write_operator(root, 0, &mut lines));
-    let total = |part: &dyn Fn(&Operator) -> Duration| roots.iter().map(|root| root.sum(part)).sum::<Duration>();
+    let total = |part: &dyn Fn(&ShownOperator) -> Duration| roots.iter().map(|root| root.sum(part)).sum::<Duration>();
     let steps = [
         ("Snapshot Time", timings.snapshot, ""),
         ("Planning Time", timings.planning, ""),
@@ -43,7 +43,7 @@ pub(crate) fn text(roots: &[Operator], timings: &Timings) -> Vec<String> {
     lines
 }
 
-fn write_operator(operator: &Operator, depth: usize, lines: &mut Vec<String>) {
+fn write_operator(operator: &ShownOperator, depth: usize, lines: &mut Vec<String>) {
     let arrow = depth.checked_sub(1).map_or(String::new(), |depth| " ".repeat(MAX_INDENT.min(2 * depth)) + "-> ");
     let rows = operator.rows.map(|rows| format!("rows={rows}"));
     let time = (!operator.busy.is_zero()).then(|| format!("time={}", duration(operator.busy)));

@@ -66,7 +66,7 @@ use super::stages::is_identical_on_every_node;
 use super::top_groups::{HeadsExec, Ranking, ThresholdExec};
 use super::worker_set::WorkerSet;
 use crate::Plan;
-use crate::explain::{Operator, WorkerReport};
+use crate::explain::{ShownOperator, WorkerReport};
 
 /// Puts a [`GatherExec`] in place of each scan that is spread, together with the operators above it that can run on the
 /// same node. Returns `None` if the rows of some scan have to be shuffled between workers.
@@ -236,7 +236,7 @@ impl GatherExec {
     }
 
     /// Like [`Self::explain`], as the inputs of this gather's own operator.
-    pub fn add_workers_to(&self, operator: &mut Operator) {
+    pub fn add_workers_to(&self, operator: &mut ShownOperator) {
         if self.tasks.iter().all(|task| task.report.get().is_none()) {
             return operator.add_fragment(&*self.fragment);
         }

@@ -17,7 +17,7 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
 #[derive(Clone, Copy, PartialEq)]
-enum Pattern {
+enum NumberPattern {
     Nine,
     Zero,
     Point,
@@ -64,10 +64,10 @@ fn invalid(message: &str) -> Error {
     Error::invalid(SqlState::SYNTAX_ERROR, format!("invalid number template: {message}"))
 }
 
-fn parse(mut template: &str) -> Vec<Pattern> {
-    use Pattern::*;
+fn parse(mut template: &str) -> Vec<NumberPattern> {
+    use NumberPattern::*;
     #[rustfmt::skip]
-    const WORDS: [(&str, Pattern); 16] = [
+    const WORDS: [(&str, NumberPattern); 16] = [
         ("9", Nine), ("0", Zero), (".", Point), ("D", Point), (",", Separator), ("G", Separator), ("SG", PlusOrMinus),
         ("S", Sign), ("MI", Minus), ("PL", Plus), ("PR", Brackets), ("FM", Fill), ("V", Shift), ("EEEE", Exponent),
         ("B", Ignored), ("C", Ignored),
@@ -94,7 +94,7 @@ fn parse(mut template: &str) -> Vec<Pattern> {
 
 /// What a template says about the number as a whole.
 struct NumberTemplate {
-    patterns: Vec<Pattern>,
+    patterns: Vec<NumberPattern>,
     /// The slots before the point, those after it, and those after `V`, which also count among the first.
     whole: usize,
     places: usize,
@@ -103,11 +103,11 @@ struct NumberTemplate {
 
 impl NumberTemplate {
     fn read(template: &str) -> Result<Self> {
-        use Pattern::*;
+        use NumberPattern::*;
         let patterns = parse(template);
         let digits_after = |mark| patterns.iter().skip_while(|&&it| it != mark).filter(|it| is_digit(it)).count();
         let (places, shift) = (digits_after(Point), digits_after(Shift));
-        let count = |kinds: &[Pattern]| patterns.iter().filter(|it| kinds.contains(it)).count();
+        let count = |kinds: &[NumberPattern]| patterns.iter().filter(|it| kinds.contains(it)).count();
         let fixed_signs = count(&[Minus, Plus, PlusOrMinus]).min(1);
         if count(&[Point]) + count(&[Shift]).min(1) > 1 {
             return Err(invalid("it may have only one point, or V"));
@@ -121,13 +121,13 @@ impl NumberTemplate {
         Ok(Self { whole: count(&[Nine, Zero]) - places, places, shift, patterns })
     }
 
-    fn has(&self, pattern: Pattern) -> bool {
+    fn has(&self, pattern: NumberPattern) -> bool {
         self.patterns.contains(&pattern)
     }
 }
 
-fn is_digit(pattern: &Pattern) -> bool {
-    matches!(pattern, Pattern::Nine | Pattern::Zero)
+fn is_digit(pattern: &NumberPattern) -> bool {
+    matches!(pattern, NumberPattern::Nine | NumberPattern::Zero)
 }
 
 pub(crate) fn to_char(number: Printed, template: &str) -> Result<String> {
@@ -135,22 +135,22 @@ pub(crate) fn to_char(number: Printed, template: &str) -> Result<String> {
     let roman = template
         .patterns
         .iter()
-        .find_map(|it| if let Pattern::Roman { is_upper } = it { Some(*is_upper) } else { None });
+        .find_map(|it| if let NumberPattern::Roman { is_upper } = it { Some(*is_upper) } else { None });
     if matches!(number, Printed::Float { value, .. } if !value.is_finite()) {
         return Err(Error::unsupported("to_char cannot format NaN or an infinity"));
     }
-    if template.has(Pattern::Exponent) {
+    if template.has(NumberPattern::Exponent) {
         return Ok(scientific(number, template.places));
     }
     let Some(is_upper) = roman else { return Ok(positional(number, &template)) };
-    if template.patterns.iter().any(|it| !matches!(it, Pattern::Roman { .. } | Pattern::Fill)) {
+    if template.patterns.iter().any(|it| !matches!(it, NumberPattern::Roman { .. } | NumberPattern::Fill)) {
         return Err(Error::unsupported("in a number template, RN goes only with FM"));
     }
     let (is_negative, whole, _) = rounded(number, 0, 0);
     let numeral =
         whole.parse().ok().filter(|it| !is_negative && (1..4000).contains(it)).map_or("#".repeat(15), numeral);
     let numeral = if is_upper { numeral } else { numeral.to_lowercase() };
-    Ok(if template.has(Pattern::Fill) { numeral } else { format!("{numeral:>15}") })
+    Ok(if template.has(NumberPattern::Fill) { numeral } else { format!("{numeral:>15}") })
 }
 
 /// Whether the number is negative, and its digits before and after the point, once it is multiplied by `10^shift`.
@@ -186,17 +186,17 @@ fn without_digits(size: u128, count: usize) -> u128 {
 /// What each slot shows. A space is padding before the number, and the slots past the end show nothing.
 fn slots(whole: &str, fraction: &str, template: &NumberTemplate) -> Vec<char> {
     let digits = template.patterns.iter().filter(|it| is_digit(it)).collect_vec();
-    let point = template.has(Pattern::Point).then_some('.');
+    let point = template.has(NumberPattern::Point).then_some('.');
     if whole.len() > template.whole {
         let hashes = |count| std::iter::repeat_n('#', count);
         return hashes(template.whole).chain(point).chain(hashes(fraction.len())).collect();
     }
     // From the first `0` of the template to its last, zeros are shown even where they mean nothing.
-    let first_zero = digits[..template.whole].iter().position(|&&it| it == Pattern::Zero);
+    let first_zero = digits[..template.whole].iter().position(|&&it| it == NumberPattern::Zero);
     let forced_places =
-        digits[template.whole..].iter().rposition(|&&it| it == Pattern::Zero).map_or(0, |last| last + 1);
+        digits[template.whole..].iter().rposition(|&&it| it == NumberPattern::Zero).map_or(0, |last| last + 1);
     let needed_places = fraction.trim_end_matches('0').len().max(forced_places);
-    let shown_places = if template.has(Pattern::Fill) { needed_places } else { template.places };
+    let shown_places = if template.has(NumberPattern::Fill) { needed_places } else { template.places };
     let hides_units = whole == "0" && first_zero.is_none() && !fraction.is_empty() && shown_places > 0;
 
     let padding =
@@ -207,7 +207,7 @@ fn slots(whole: &str, fraction: &str, template: &NumberTemplate) -> Vec<char> {
 }
 
 fn positional(number: Printed, template: &NumberTemplate) -> String {
-    use Pattern::*;
+    use NumberPattern::*;
     let (is_negative, whole, fraction) = rounded(number, template.shift, template.places);
     let slots = slots(&whole, &fraction, template);
     let (sign, pad) = (if is_negative { "-" } else { "+" }, if template.has(Fill) { "" } else { " " });
