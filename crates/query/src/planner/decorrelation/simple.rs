@@ -72,15 +72,19 @@ fn has_simple_shape(query: &LogicalPlan, is_scalar: bool, takes_any_condition: b
         }
         _ => return false,
     };
+    // Below `LIMIT 1`, only a plain column can be matched.
+    let needs_column = matches!(query, Limit(_));
     let mut matching = split_conjunction(&filter.predicate).into_iter().filter(|condition| condition.contains_outer());
     !is_correlated(&filter.input)
-        && matching.all(|condition| !has_subquery(condition) && (takes_any_condition || is_equality(condition)))
+        && matching
+            .all(|condition| !has_subquery(condition) && (takes_any_condition || is_equality(condition, needs_column)))
 }
 
 /// Whether it equates something of the subquery's rows with something of the outer row.
-fn is_equality(condition: &Expr) -> bool {
+fn is_equality(condition: &Expr, needs_column: bool) -> bool {
     let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) = condition else { return false };
-    [(left, right), (right, left)].iter().any(|(inner, outer)| !inner.contains_outer() && !outer.any_column_refs())
+    let is_inner = |side: &Expr| if needs_column { side.try_as_col().is_some() } else { !side.contains_outer() };
+    [(left, right), (right, left)].iter().any(|(inner, outer)| is_inner(inner) && !outer.any_column_refs())
 }
 
 fn has_subquery(root: &Expr) -> bool {
