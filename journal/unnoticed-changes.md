@@ -41,18 +41,18 @@ now starts a few at a time. The threads that serve the network, which go before 
 | Every node topped up sixteen small tables every 2 s. A node with two statements a second made nearly 40 calls a second to the delta. | Small tables are topped up every 10 s. |
 | The memory governor woke 200 times a second on every node, which was 2.6% of the cores. | It does so only near the limit. |
 
-With those, the 44 query nodes used 1.5 to 2.1 cores instead of 2.4 to 3.3. We did not measure the three apart. Groups of 8 nodes instead of 20 used no fewer cores, so the default stays.
+With those, the 44 query nodes used 1.4 to 2.1 cores instead of 2.4 to 3.3. We did not measure the three apart. Groups of 8 nodes instead of 20 used no fewer cores, so the default stays.
 
 These are the worst dashboards in milliseconds while growing, and in brackets what was allowed. Shrinking passed in every run.
 
 | run | before | after |
 |---|---|---|
-| `rescale` | **2,611** (731); **2,771** (544); 6,411 (7,741, from a cold tile before the change) | **539** (491); 302 (490) |
+| `rescale` | **2,611** (731); **2,771** (544); 6,411 (7,741, from a cold tile before the change) | **539** (491); 302 (490); 362 (826); 830 (1,278); 303 (514) |
 | `rescale --quiet 310`, with one seed | **7,522** (674) | **739** (506) |
 | what its joiners fetched, against what they hold | **1.20** | 1.03 |
 | `rescale --kill-halfway` | missed its leaver | 459 (784), and 327 (655) while shrinking |
 
-**So it holds in some runs and not in others.** The remaining waits go with bursts of page faults, when twenty new processes each touch the memory for their first large tile on the same
+The last three `rescale` runs also had cheaper plans for the two heaviest tiles. **Four runs of five pass, and the quiet one does not.** The remaining waits go with bursts of page faults, when twenty new processes each touch the memory for their first large tile on the same
 six cores. The undisturbed 44 have such waits too, of 277 to 862 ms. In the quiet run the slowest tile was still a look-up that met the compactions.
 
 `--kill-halfway` now kills its leaver as soon as one is seen to drain, when it is still serving. It kills its joiner four seconds after the last one has appeared.
@@ -67,15 +67,21 @@ dashboard and had a p99 of 581 ms. The build at the start of this work took 467 
 | ordinary plans | 362 | 368 | 228 | 170 | 0.8 |
 | shuffled, before this work | 488 | 869 | 410 | 385 | 2.0 |
 | shuffled, with the budget below, on another VM and seed | 987 | 1,412 | 1,497 | 1,099 | 3.1 |
+| shuffled, at the end, with the first VM and seed | 930 | 990 | 443 | 838 | 2.3 |
+| the same, with a new seed | 671 | 1,116 | 789 | 864 | 1.8 |
+
+All of these pass. But the undisturbed p99 of shuffles varied from 345 to 987 ms, because a burst of them fills the six cores, and the VMs' own speed varied from minute to minute.
+That may be all that the regression was. To see whether this work had made shuffles dearer, we ran 6 million orders at two dashboards a second on the busy development machine. A
+dashboard took 559 ms of CPU before it and 476 after.
 
 **An ordinary dashboard is dearer, and huge pages are about half of that.** On one VM and seed it took 161 ms of CPU with the older build, 201 with the governor, and 184 with
 `--query-memory 7GiB`. On a machine of 32 GiB each node gets 3 GiB, and a node of under 4 GiB has no huge pages. We kept that rule, since their slack is what breaks a small node's limit.
-We did not find the rest.
+We did not find the rest. At the end of this work the same run took 145 ms, with the cheaper plans.
 
 ## Hedges and pauses
 
 A coordinator now hedges at most 5% of its attempts. A strict bound would fail the first queries after a quiet time, so a worker that has been silent for 200 ms is hedged against
-for free. In the last run above, each coordinator hedged about 50 of its 900 tiles, free ones included.
+for free. In the third run above, each coordinator hedged about 50 of its 900 tiles, free ones included.
 
 **The long waits after a pause on 58 VMs were not reproduced.** With 28 nodes on one VM, stopping a node of each group for 8 s gave worst dashboards of 478 and 977 ms. No roster changed, since a node
 keeps its place for 20 s. We did see the store refuse 250 requests a second when a fold came during a pause. By reading, we found two more things that grow with an overload. Each waiting query probed each of
@@ -91,7 +97,7 @@ starved there. The remedy to try is to fetch all the columns that the node has l
 **A failed query could take a node past its limit** because of huge pages in the page cache. We pinned a node of 1 GiB to two cores beside twelve busy loops, and repeated two of the queries of the test
 `memory_that_nothing_reserves…`. It reached 1,077 MiB. Our guess had been that the timer's signal waited for a preempted thread. So we gave each thread a timer of its own, and it reached 1,138. Sampling
 showed the overflow's resident pages rising by 640 MiB between two ticks of the clock. The kernel had cached the file in pages of 2 MiB, and a thread that read a few bytes of each long list mapped a whole page each time.
-In a small program, such a thread mapped 702 MiB in one tick, and 29 with `MADV_RANDOM`, which keeps the file in small pages. The overflow now has that advice, and we dropped the timers. In ten such queries the node then reached at most 595 MiB.
+In a small program, such a thread mapped 702 MiB in one tick, and 29 with `MADV_RANDOM`, which keeps the file in small pages. The overflow now has that advice, and we dropped the timers. In 34 such queries the node then reached at most 644 MiB.
 
 **The 34 MiB that the audit saw were a leak.** Repeating its greedy queries with short timeouts, 3 rounds of 40 left 34 to 75 MiB reserved for as long as we watched, which was 40 s. datafusion-distributed keeps a worker's tasks in a
 cache that drops a removed entry only at some later use. So the last query in stages kept its hash tables until the next such query. A node now uses that cache every 350 ms for as long as any task holds a lease.
