@@ -41,3 +41,22 @@ The caches of a delta node already followed its limit. Three things did not.
 stopped it at 1,052 and 1,221 MiB. The new one peaked at 837 and 820 MiB, and its log nodes at 329.
 
 The price is that a transaction must fit its keys in that budget. On a node of 1 GiB, one of over six million rows now fails with `54000`.
+
+## What grows over a long run
+
+```
+silt bench --size quick --orders 10000000 --rate 100000 --dashboards 0.3 --sources 100 --warm-up 10 --measure 1080 --check-one-in 1000 --query-nodes 1 -- --delta-memory 1GiB
+```
+
+On a VM of 6 cores we read each node's live allocations and resident size once a minute. They are in MiB.
+
+| minute | 1 | 5 | 10 | 14 | 18 |
+|---|---|---|---|---|---|
+| a log node: live; resident | 172; 436 | 197; 469 | 230; 590 | 241; 612 | 248; 621 |
+| a delta node: live; resident | 319; 671 | 309; 651 | 333; 706 | 366; 790 | 346; 805 |
+
+We found no leak, but eighteen minutes cannot rule out a slow one. A log node grows by 7 MiB a minute for ten minutes, and then by about two. That fits its remembered replies,
+which are kept for five to ten minutes, although we did not confirm it with a profile. A delta node's caches of index pages and dead rows were full after the first minute here, but on a large node
+they take 1.25 GiB and fill as the table grows. **More than half of the resident size is not live,** and is mostly freed memory that the allocator keeps until the node is near its limit.
+
+The two delta nodes peaked at 978 and 985 MiB. That is within the limit, but with little to spare.

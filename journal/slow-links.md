@@ -52,6 +52,9 @@ These are single runs, from before the last fault in the table was fixed and bef
 | failed inserts; the slowest | 0; 22 s | 0; 56 s |
 | the empty node was up after | about 195 s, during the load | about 325 s, which was 110 s after the load |
 
+A third run had those last two changes, 50 Mbit/s and `--delta-budget 2GiB`, so that the empty node had to restore a checkpoint while later ones finished. It inserted 45 million
+rows in seven minutes with no error and no rebuild. The node was wiped after 150 s, and was up about 150 s later, during the load.
+
 **The load comes in bursts.** It runs at 1.6 million rows a second until the node is 1 GiB behind, and then at half the link's speed until the node has caught up. It
 also runs freely while the node is down, and the node must fetch all of that afterwards. Readers use the other replica meanwhile. `up` still means
 that a node has reached where the log ended when its rebuild began, so it may lag by more than that word suggests.
