@@ -3,16 +3,8 @@
 //! The client library reports a failure as a chain of its own layers that ends in S3's reply, which is XML. An operator
 //! needs only the cause, and what to check.
 
-use std::time::Duration;
-
 use parking_lot::Mutex;
-use silt_core::ObjectName;
-use tokio::time::timeout;
 
-use crate::Store;
-
-/// How long [`Store::check`] keeps trying. It leaves a command time to report within two seconds.
-const CHECK_TIMEOUT: Duration = Duration::from_millis(1700);
 /// A healthy store fails single requests now and then, but not this many in a row.
 const FAILURES_OF_AN_OUTAGE: u32 = 3;
 
@@ -82,22 +74,10 @@ impl RecentFailures {
         let mut recent = self.0.lock();
         *recent = Some((recent.as_ref().map_or(1, |(count, _)| count.saturating_add(1)), problem));
     }
-}
 
-impl Store {
-    /// What has gone wrong with this process's latest requests, if they are failing. It sends nothing.
+    /// The latest failure, unless it may have been a passing one.
     pub fn problem(&self) -> Option<StoreProblem> {
-        let (count, problem) = self.sender.failures.0.lock().clone()?;
+        let (count, problem) = self.0.lock().clone()?;
         (count >= FAILURES_OF_AN_OUTAGE || matches!(problem, StoreProblem::Refused(_))).then_some(problem)
-    }
-
-    /// Finds out, in under two seconds, whether the store can be listed.
-    pub async fn check(&self) -> Result<(), StoreProblem> {
-        let otherwise = match timeout(CHECK_TIMEOUT, self.list(&ObjectName::cluster())).await {
-            Ok(Ok(_)) => return Ok(()),
-            Ok(Err(error)) => StoreProblem::Away(error.to_string()),
-            Err(_) => StoreProblem::Silent,
-        };
-        Err(self.problem().unwrap_or(otherwise))
     }
 }

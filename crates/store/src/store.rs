@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
@@ -20,6 +21,7 @@ use silt_host::Random;
 use silt_host::stall::waiting_for;
 
 use crate::StoreSettings;
+use crate::diagnosis::StoreProblem;
 use crate::folder::FolderStore;
 use crate::request::{AttemptFailure, Priority, RequestSender, StoreRequest};
 use crate::settings::MAX_REQUESTS_PER_CALL;
@@ -28,6 +30,8 @@ use crate::settings::MAX_REQUESTS_PER_CALL;
 const COALESCE_GAP_BYTES: u64 = 256 << 10;
 /// S3's limit.
 const DELETES_PER_REQUEST: usize = 1000;
+/// How long [`Store::check`] keeps trying. It leaves a command time to report within two seconds.
+const CHECK_TIMEOUT: Duration = Duration::from_millis(1700);
 
 /// Cheap to clone. Clones share their limits, and what they have learnt of the store's speed.
 #[derive(Clone)]
@@ -141,6 +145,21 @@ impl Store {
     /// others may come to wait for that request.
     pub async fn wait_for_turn(&self) {
         self.sender.pacer.wait_for_turn().await;
+    }
+
+    /// What has gone wrong with this process's latest requests, if they are failing. It sends nothing.
+    pub fn problem(&self) -> Option<StoreProblem> {
+        self.sender.failures.problem()
+    }
+
+    /// Finds out, in under two seconds, whether the store can be listed.
+    pub async fn check(&self) -> Result<(), StoreProblem> {
+        let otherwise = match tokio::time::timeout(CHECK_TIMEOUT, self.list(&ObjectName::cluster())).await {
+            Ok(Ok(_)) => return Ok(()),
+            Ok(Err(error)) => StoreProblem::Away(error.to_string()),
+            Err(_) => StoreProblem::Silent,
+        };
+        Err(self.problem().unwrap_or(otherwise))
     }
 
     /// A whole object, which must exist.
