@@ -52,7 +52,8 @@ pub(super) fn by_bitmaps(totals: &Aggregate, functions: &dyn FunctionRegistry) -
     LogicalPlanBuilder::from(groups).project(named)?.build().map(Some)
 }
 
-/// A sum is not among them: a part of it may overflow where the whole does not.
+/// Returns the call if it can be computed for subgroups first, and then combined. That is not so for a sum, because a partial
+/// sum may overflow where the whole does not.
 fn in_two_steps(aggregate: &Expr) -> Option<&AggregateFunction> {
     match aggregate {
         Expr::Alias(alias) => in_two_steps(&alias.expr),

@@ -40,7 +40,7 @@ pub(crate) fn describe(
     let types: Vec<_> = types.into_iter().map(|ty| ty.unwrap_or(PgType::TEXT)).collect();
     let mut query = query;
     for_each_placeholder(&mut query, |index, expr| {
-        // Text is bound as a bare literal, which may take another type. So does a placeholder.
+        // A text parameter stays a placeholder. Its value will be bound as a quoted literal, and both take their type from their context.
         if !is_text(types[index]) {
             *expr = typed(null(), Some(types[index]))?;
         }
@@ -60,7 +60,7 @@ fn infer(mut query: Box<ast::Query>, types: &mut Vec<Option<PgType>>, relations:
             Expr::Cast { expr, data_type, .. } if let Some(index) = index_of(expr) => {
                 types[index] = types[index].or_else(|| named_type(data_type, relations));
             }
-            // An array takes its type from what is looked for in it.
+            // In `x = ANY($1)`, the parameter is an array of the type of `x`. That is inferred as if it were `x IN ($1)`.
             Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. }
             | Expr::AllOp { left, compare_op: BinaryOperator::NotEq, right }
                 if let Some(index) = index_of(right).filter(|&index| types[index].is_none()) =>
@@ -118,7 +118,8 @@ fn named_type(name: &ast::DataType, relations: &Relations<'_>) -> Option<PgType>
     }
 }
 
-/// Drivers declare text for strings that are meant as dates or UUIDs, so it is left as open as a quoted literal.
+/// Drivers declare a parameter as text even if it is meant as a date or a UUID. So a text parameter takes its type from its
+/// context, as a quoted literal does.
 pub(super) fn is_text(ty: PgType) -> bool {
     matches!(ty.as_column(), Some(ColumnType::Text | ColumnType::Varchar { .. }))
 }

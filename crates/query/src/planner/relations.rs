@@ -1,7 +1,7 @@
 //! What the names in a query mean.
 //!
 //! A name is looked up when the planner meets it, so a query costs the same among 2,000 tables as among two. Nothing
-//! else can be found: no name means a file or a URL, and the only table functions count.
+//! else can be found: no name means a file or a URL, and the only table functions are those on the lists.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -56,11 +56,11 @@ const MAX_VIEW_DEPTH: usize = 64;
 /// The tables and views of the catalog that a query reads.
 #[derive(Clone, Debug, Default)]
 pub struct Named {
-    /// Those in its own text, by what it calls them.
+    /// The relations that the query's own text names, by the names that it uses.
     pub directly: BTreeMap<WrittenName, RelationName>,
-    /// Those, and the ones behind its views.
+    /// Those relations, and also the ones that their views read.
     pub all: BTreeSet<RelationName>,
-    /// Each use of one, for the check of privileges.
+    /// Every use of a relation, which is what privileges are checked against.
     pub(crate) reads: BTreeSet<RelationRead>,
 }
 
@@ -85,7 +85,7 @@ pub(crate) struct Relations<'a> {
     sources: Sources<'a>,
     pub(super) state: &'a SessionState,
     pub(super) settings: &'a Arc<QuerySettings>,
-    /// Absent if the query names no relation.
+    /// It is absent if the query names no relation, since such a query takes no snapshot.
     scope: Option<&'a QueryScope>,
     session: SessionInputs<'a>,
     found: RefCell<HashMap<RelationName, Arc<dyn TableProvider>>>,
@@ -165,7 +165,7 @@ impl<'a> Relations<'a> {
     fn system_relation(&self, schema: &str, name: &str, scope: &QueryScope) -> Option<Result<Arc<dyn TableProvider>>> {
         let relation = match schema {
             "silt" => Ok(system::table(name, &self.sources.system, scope, self.settings)?),
-            // Most names come here first, and are spared the search.
+            // Almost every name is tried in this schema first, so those that cannot be in it are ruled out quickly.
             "pg_catalog" if !name.starts_with("pg_") => return None,
             _ if !SYSTEM_SCHEMAS.contains(&schema) => return None,
             _ => {
@@ -225,7 +225,7 @@ impl<'a> Relations<'a> {
         let (simplifier, nothing) = (ExprSimplifier::new(context), DFSchema::empty());
         let argument = argument.transform_up(|expr| listed::resolve(expr, &nothing).map(Transformed::yes))?.data;
         let argument = match argument.get_type(&nothing)? {
-            // So is a parameter while its statement is described.
+            // A parameter also has this type while its statement is being described.
             DataType::Null => lit(ScalarValue::Null),
             ty if ty.is_integer() => cast(argument, DataType::Int64),
             _ => argument,

@@ -24,7 +24,7 @@ pub(crate) fn each_root(
         Ok(Transformed::yes(name.restore(change(root)?)))
     };
     node.map_expressions(|root| match root {
-        // Each of its members is a column.
+        // Each member of a grouping set is a column of the result, so each must keep its own name.
         Expr::GroupingSet(_) => root.map_children(&mut rewrite),
         _ => rewrite(root),
     })

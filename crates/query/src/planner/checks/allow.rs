@@ -18,18 +18,19 @@ use silt_sql::walk::walk;
 use crate::planner::tree::parse::too_complex;
 use crate::planner::tree::syntax::{last_name, name_of, outcome};
 
-/// Views that each name the last one twice double the plan, and the optimiser cannot be interrupted.
+/// The most nodes that a plan may have. In a chain of views that each name the previous one twice, every view doubles the
+/// plan, and the optimiser cannot be interrupted.
 const MAX_NODES: usize = 10_000;
 
-/// `FROM` items, counting those of a `WITH` query each time that it is named.
+/// The most `FROM` items that a query may have, counting those of a `WITH` query each time that it is named.
 const MAX_FROM_ITEMS: usize = 1_000;
 
-/// Building the plan takes time that grows faster than its size, so this much is checked before.
+/// Refuses a query with too many `FROM` items. It looks at the syntax tree, because merely building a huge plan takes too long.
 pub(crate) fn check_size(query: &Query) -> Result<()> {
     #[derive(Default)]
     struct Counter {
         items: usize,
-        /// Of each `WITH` query so far, whatever its scope.
+        /// The number of items in each `WITH` query that has been seen so far, whatever its scope.
         weights: HashMap<String, usize>,
         /// For each query being visited, the count when it began, and the names of its `WITH` queries yet to end.
         open: Vec<(usize, Vec<String>)>,

@@ -30,12 +30,13 @@ pub(crate) struct GenericPlan {
     pub columns: Vec<ResultColumn>,
     /// All roles share the plan, so each query checks its own rights to these.
     pub reads: BTreeSet<RelationRead>,
-    /// Of the placeholders.
+    /// The type of each placeholder.
     pub(super) types: Vec<DataType>,
-    /// What the names in its text meant, what those and the relations behind its views were, and each table's schema. The
-    /// plan holds for as long as none of these changes.
+    /// The relation that each name in the query's text meant. The plan is valid while this field and the next two are.
     written: BTreeMap<WrittenName, RelationName>,
+    /// Every table and view that the query reads, those behind its views included.
     names: Vec<(RelationName, Relation)>,
+    /// The columns that each of those tables had.
     schemas: Vec<(TableId, Arc<Schema>)>,
     pub(super) layouts: Layouts,
 }
@@ -48,7 +49,7 @@ pub(crate) struct BoundPlan {
 }
 
 impl GenericPlan {
-    /// `None` unless the plan depends on nothing but the shape and the catalog.
+    /// Plans and optimises a shape. Returns `None` if the plan would depend on anything besides the shape and the catalog.
     pub fn make(shape: &QueryShape, relations: Relations<'_>) -> Option<Self> {
         let (plan, columns) = analyse(relations.plan(shape.query()?).ok()?, &relations).ok()?;
         let (catalog, state) = (relations.catalog()?, relations.state);
@@ -76,6 +77,7 @@ impl GenericPlan {
         })
     }
 
+    /// Whether the plan is still valid for a session with these settings, under this catalog.
     pub fn holds_in(&self, catalog: &Catalog, settings: &QuerySettings) -> bool {
         let find = |written| settings.search_path.find(catalog, settings.role, written);
         self.written.iter().all(|(written, meant)| find(written).is_ok_and(|found| found.as_ref() == Some(meant)))
@@ -83,7 +85,8 @@ impl GenericPlan {
             && self.schemas.iter().all(|(id, schema)| catalog.tables.get(id).is_some_and(|it| it.schema == *schema))
     }
 
-    /// It must [hold](Self::holds_in) in the snapshot's catalog.
+    /// Fills in one query's values, and its snapshot's tables. The plan must be [valid](Self::holds_in) under that snapshot's
+    /// catalog. Returns `None` if a value does not fit its column's type.
     pub fn bind(
         self: Arc<Self>,
         shape: &QueryShape,
@@ -126,10 +129,13 @@ fn placeholder(expr: &Expr) -> Option<usize> {
     if let Expr::Placeholder(placeholder) = expr { index_in(&placeholder.id) } else { None }
 }
 
-/// `None` unless each placeholder is only ever compared, in a filter, with a column whose type suits it.
+/// Finds the type of each placeholder. Returns `None` unless every use of every placeholder is a comparison, in a filter, with
+/// a column whose type suits the way in which the value was written.
 fn types_of_placeholders(plan: &LogicalPlan, spellings: &[ValueSpelling]) -> Option<Vec<DataType>> {
     use Operator::*;
-    let (mut types, mut unexplained) = (vec![None; spellings.len()], 0);
+    let mut types = vec![None; spellings.len()];
+    // Each use of a placeholder adds one, and each use that turns out to be such a comparison takes one away.
+    let mut unexplained = 0;
     let mut visit = |node: &LogicalPlan, expr: &Expr| {
         unexplained += i32::from(placeholder(expr).is_some());
         let LogicalPlan::Filter(filter) = node else { return None };
@@ -161,7 +167,8 @@ fn types_of_placeholders(plan: &LogicalPlan, spellings: &[ValueSpelling]) -> Opt
     types.into_iter().collect::<Option<_>>().filter(|_| visited.is_ok() && unexplained == 0)
 }
 
-/// Whether the optimiser would make the same of it at any time. Subqueries are run, or recast, with an eye to values.
+/// Whether optimising this plan gives the same result at any time. That is not so if it calls a function such as `now()`, or
+/// has a subquery, because subqueries are run or rewritten according to the values that they meet.
 fn is_reusable(plan: &LogicalPlan) -> Result<bool> {
     let depends_on_session = |expr: &Expr| {
         Ok(match expr {

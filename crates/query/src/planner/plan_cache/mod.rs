@@ -34,7 +34,7 @@ use crate::settings::PlanCacheMode;
 
 const MOST_PLANS: usize = 512;
 const MOST_SHAPES_SEEN: usize = 4096;
-/// A shape that could not be planned may fit once its tables have changed.
+/// A shape that could not have a generic plan is tried again after this long, because its tables may have changed.
 const UNFIT_FOR: Duration = Duration::from_secs(60);
 
 /// A node's generic plans. They hold no snapshot and no rows.
@@ -61,6 +61,7 @@ impl PlanCache {
         Self { plans: Cache::new(MOST_PLANS), seen: Cache::new(MOST_SHAPES_SEEN), hasher: Default::default() }
     }
 
+    /// Returns `None` if the query should be planned in the ordinary way: its shape is new, or cannot have a generic plan.
     pub fn find(&self, shape: &QueryShape, mode: PlanCacheMode) -> Option<CacheLookup> {
         match self.plans.get(&shape.key) {
             Some(CachedPlan::Made(plan)) => return Some(CacheLookup::Made(plan)),
@@ -73,7 +74,7 @@ impl PlanCache {
         is_wanted.then_some(CacheLookup::NotYet)
     }
 
-    /// `None` says that the shape cannot have one.
+    /// Stores a shape's generic plan or, given `None`, the fact that it cannot have one.
     pub fn keep(&self, shape: &QueryShape, plan: Option<Arc<GenericPlan>>) {
         self.plans
             .insert(shape.key.clone(), plan.map_or_else(|| CachedPlan::UnfitSince(Instant::now()), CachedPlan::Made));

@@ -35,13 +35,13 @@ use super::logical::{BoundPlan, rewrite};
 use super::stand_ins::{Sizes, StandIn};
 use crate::Plan;
 
-/// The order of more joins than this is worth choosing afresh.
+/// A plan with more scans than this is planned afresh each time, because the order of its joins matters more than that cost.
 const MOST_SCANS: usize = 3;
 const MOST_LAYOUTS: usize = 16;
 
 impl BoundPlan {
-    /// What DataFusion's physical planner would make of `plan`, if that can be had without asking it. `plan` is this
-    /// one's own, though its tables may know more by now.
+    /// Returns the physical plan for `plan` by copying a cached one, or `None` if DataFusion's planner has to be asked.
+    /// `plan` is `self.plan`, except that its scans may have been given key filters since.
     pub async fn operators(&self, plan: &LogicalPlan, state: &SessionState) -> Result<Option<Plan>> {
         let Some(scans) = scans_of(plan, state).await? else { return Ok(None) };
         let size = |scan: &Plan| {
@@ -89,7 +89,8 @@ impl BoundPlan {
     }
 }
 
-/// The plan's scans, unless they are many, or two are of one table, or one might be answered by its count alone.
+/// Makes the plan's scans. Returns `None` if there are too many, if two read the same table, or if one reads no column, since
+/// DataFusion may answer such a scan from its count of rows.
 async fn scans_of(plan: &LogicalPlan, state: &SessionState) -> Result<Option<Vec<Plan>>> {
     let mut wanted = Vec::new();
     plan.apply(|node| {
@@ -114,8 +115,8 @@ fn scan_of(scans: &[Plan], table: TableId) -> Option<&Plan> {
     scans.iter().find(|scan| as_scan(scan).spec().table == table)
 }
 
-/// The same operators over these scans, sharing no state with the original. It fails on a kind that might, or that
-/// might hold a value which only a filter is given.
+/// Copies the operators of `plan` onto these scans, so that the copy shares no state with the original, and puts `values` into
+/// its filters. Without `values` it makes the template for later copies, and fails if an operator is not known to be safe to copy.
 fn copy(plan: &Plan, scans: &[Plan], values: Option<&[ScalarValue]>) -> Result<Plan> {
     if let Some(scan) = plan.downcast_ref::<ScanExec>() {
         return scan_of(scans, scan.spec().table).cloned().ok_or_else(|| internal_datafusion_err!("a strange scan"));
@@ -159,7 +160,7 @@ fn with_values(
     let replaced = root.transform_up(|expr| {
         Ok(match (unknown(&expr), expr.downcast_ref::<InListExpr>()) {
             (Some(unknown), _) => Transformed::yes(lit(values[unknown.index].clone())),
-            // Only a list that is made from literals is looked up as a set.
+            // DataFusion builds a hash set only for a list that has literals when it is made, so the list is made again.
             (_, Some(within)) => {
                 Transformed::yes(in_list(within.expr().clone(), within.list().to_vec(), &within.negated(), schema)?)
             }

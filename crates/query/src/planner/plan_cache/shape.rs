@@ -28,7 +28,7 @@ pub(crate) struct QueryShape {
     literals: Vec<String>,
 }
 
-/// All that a generic plan depends on, but for the catalog.
+/// Everything that a generic plan depends on, except the catalog.
 #[derive(PartialEq, Eq, Hash)]
 pub(super) struct ShapeKey {
     tokens: Vec<Token>,
@@ -43,7 +43,7 @@ pub(super) struct ShapeKey {
 pub(super) enum ValueSpelling {
     Number,
     Quoted,
-    /// Quoted, after the name of its type.
+    /// A quoted string after the name of a type, as in `DATE '2027-01-04'`.
     Typed(ColumnType),
 }
 
@@ -52,8 +52,10 @@ impl QueryShape {
         let zone = &settings.time_zone;
         let all = tokens(Some(sql).filter(|sql| sql.len() <= MOST_TEXT_BYTES)?).ok()?;
         let (mut tokens, mut spellings, mut literals) = (Vec::with_capacity(all.len()), Vec::new(), Vec::new());
-        // The last tokens that were not blank, and where the last of them is.
-        let (mut before, mut last_place) = ([Cue::Other; 2], 0);
+        // What the last two tokens other than white space were, the latest first.
+        let mut before = [Cue::Other; 2];
+        // The index in `tokens` of the latest of them.
+        let mut last_place = 0;
         let (mut is_in_where, mut is_in_list) = (false, false);
         for TokenWithSpan { token, .. } in all {
             let cue = match &token {
@@ -67,7 +69,7 @@ impl QueryShape {
                     continue;
                 }
                 Token::Word(word) => match word.keyword {
-                    // The one in `FILTER (WHERE …)` is part of a column's name.
+                    // The values in `FILTER (WHERE …)` are left in place, because they become part of a column's name.
                     Keyword::WHERE => {
                         is_in_where = before[0] != Cue::Open;
                         Cue::Other
@@ -108,12 +110,15 @@ impl QueryShape {
                     (ValueSpelling::of_parameter(parameter.ty, &text)?, text, lead)
                 }
                 (token, _) => {
-                    (before, last_place, is_in_list) = ([cue, before[0]], tokens.len(), false);
+                    before = [cue, before[0]];
+                    last_place = tokens.len();
+                    is_in_list = false;
                     tokens.push(token);
                     continue;
                 }
             };
-            (before, is_in_list) = ([Cue::Literal, lead], lead == Cue::Item);
+            before = [Cue::Literal, lead];
+            is_in_list = lead == Cue::Item;
             spellings.push(spelling);
             literals.push(text);
             tokens.push(Token::Placeholder(format!("${}", literals.len())));
@@ -125,14 +130,14 @@ impl QueryShape {
         })
     }
 
-    /// With its placeholders.
+    /// Parses the shape, with its placeholders. Returns `None` unless it is a plain query.
     pub fn query(&self) -> Option<Box<ast::Query>> {
         let statement = parse_tokens(self.key.tokens.iter().cloned().map(TokenWithSpan::wrap).collect());
         let (query, wanted) = statement.and_then(query_of).ok()?;
         (wanted == WantedResult::Rows).then_some(query)
     }
 
-    /// Its literals in the types of their columns, unless one does not have exactly the same value there.
+    /// Converts the query's literals to the types of their columns. Returns `None` if that would change the value of any.
     pub(super) fn values(&self, types: &[DataType], zone: &TimeZone) -> Option<Vec<ScalarValue>> {
         let value = |(text, ty): (&String, &DataType)| match ty {
             DataType::Utf8View => Some(ScalarValue::Utf8View(Some(text.clone()))),
@@ -151,7 +156,7 @@ impl QueryShape {
     }
 }
 
-/// What a token says of the next.
+/// What a token tells us about the one that follows it, such as that it is the operand of a comparison.
 #[derive(Clone, Copy, PartialEq)]
 enum Cue {
     Comparison,

@@ -12,26 +12,27 @@ use std::sync::Arc;
 
 use crate::Plan;
 
-/// A generic plan's physical plans, oldest first. One is `None` if its operators are of kinds that cannot be copied.
+/// A generic plan's physical plans, oldest first. An entry has no plan if its operators could not be copied, so that
+/// this is not tried again.
 #[derive(Default)]
 pub(super) struct Layouts(pub Mutex<Vec<(Sizes, Option<Plan>)>>);
 
-/// All that the choice of operators depends on.
+/// Everything that the choice of physical operators depends on, besides the logical plan.
 #[derive(PartialEq)]
 pub(super) struct Sizes {
     pub partitions: usize,
     pub repartitions_groups: bool,
     pub repartitions_rows: bool,
-    /// Each one's partitions and, if there is a join, the logarithm of its rows.
+    /// The number of each scan's partitions and, if the plan has a join, the logarithm of its rows.
     pub scans: Vec<(usize, Option<u32>)>,
 }
 
-/// A table at no snapshot.
+/// Takes the place of a table in a generic plan. It has the table's columns but no snapshot, so it keeps no data alive.
 #[derive(Debug)]
 pub(super) struct StandIn {
     pub table: TableId,
     pub schema: SchemaRef,
-    /// While operators are being chosen.
+    /// A real scan of the table, which is present only while physical operators are being chosen.
     pub scan: Option<Plan>,
 }
 

@@ -13,7 +13,7 @@ use silt_core::{Error, Result};
 use super::names;
 use super::syntax::{binary, call, last_name, name_of, quoted};
 
-/// Each `*` in a nest of subqueries may double the work.
+/// The most columns that are listed for one query. In nested subqueries, each `*` can double their number.
 const MAX_COLUMNS_LISTED: usize = 200_000;
 
 /// The alias of the one item of a subquery that stands for a function of one column.
@@ -104,7 +104,7 @@ impl<'a> VisibleColumns<'a> {
         Ok(from.iter_mut().map(|joins| self.of_joins(joins)).collect::<Result<Vec<_>>>()?.concat())
     }
 
-    /// Rewrites the joins on the way.
+    /// Lists the columns of a `FROM` item, and rewrites any `USING` in its joins as `ON`.
     fn of_joins(&mut self, from: &mut TableWithJoins) -> Result<Vec<Visible>> {
         let mut left = self.of_factor(&mut from.relation)?;
         for join in &mut from.joins {
@@ -198,7 +198,7 @@ fn take_named(columns: &mut Vec<Visible>, name: &str) -> Result<Expr> {
     }
 }
 
-/// What qualifies its columns.
+/// The name by which a query qualifies this item's columns.
 pub(crate) fn label(factor: &TableFactor) -> Option<String> {
     match factor {
         TableFactor::Table { name, alias: None, .. } => Some(last_name(name)),

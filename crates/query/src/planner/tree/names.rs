@@ -80,7 +80,7 @@ pub(crate) fn reveal_sort_keys(query: &mut Query) {
     }
 }
 
-/// `None` for a wildcard.
+/// The name of an item's result column, or `None` if the item is a wildcard.
 pub(crate) fn of_item(item: &SelectItem) -> Option<String> {
     match item {
         SelectItem::UnnamedExpr(expr) => Some(of_expr(expr).unwrap_or_else(|| NAMELESS.to_owned())),

@@ -17,9 +17,9 @@ use super::create_table;
 use super::grammar::Grammar;
 use super::writes;
 
-/// Operators on any path from the root.
+/// The most operators that may lie on one path from the root of the tree.
 const MAX_DEPTH: usize = 2_000;
-/// Parentheses and subqueries inside each other.
+/// The most parentheses and subqueries that may be nested inside each other.
 const MAX_NESTING: usize = 200;
 /// A tree takes about a hundred times the memory of its text.
 const MAX_TEXT_BYTES: usize = 16 << 20;
@@ -34,7 +34,7 @@ pub fn parse(sql: &str) -> Result<Statement> {
     })
 }
 
-/// They must have come from [`tokens`], which bounds their depth.
+/// Parses one statement from tokens. They must have come from [`tokens`], which bounds the depth of the tree.
 pub(crate) fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Statement> {
     let mut tokens = create_table::respell(with_stars_as_fields(without_casts_of_offsets(tokens)));
     if writes::has_exclusion(&tokens) {
@@ -46,10 +46,10 @@ pub(crate) fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Statement> {
     }
     let grammar = Grammar::for_tokens(tokens.len(), is_merge);
     let mut parser = Parser::new(&grammar).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);
-    match parser.parse_statements().map(<[_; 1]>::try_from) {
+    match parser.parse_statements() {
         _ if grammar.is_exhausted() => Err(too_complex()),
-        Ok(Ok([statement])) => Ok(statement),
-        Ok(Err(_)) => Err(syntax_error("expected one statement")),
+        Ok(mut statements) if statements.len() == 1 => Ok(statements.remove(0)),
+        Ok(_) => Err(syntax_error("expected one statement")),
         Err(ParserError::RecursionLimitExceeded) => Err(too_complex()),
         Err(ParserError::ParserError(message) | ParserError::TokenizerError(message)) => Err(from_parser(&message)),
     }
@@ -96,7 +96,7 @@ pub(crate) fn tokens(sql: &str) -> Result<Vec<TokenWithSpan>> {
     let mut open = vec![Bracketed::default()];
     let mut nots = 0;
     for token in tokens.iter().filter(|token| !matches!(token.token, Token::Whitespace(_))) {
-        // The parser would call these a syntax error.
+        // A long run of `NOT`s is counted here, because the parser would report it as a syntax error and not as too complex.
         nots = if matches!(&token.token, Token::Word(word) if word.keyword == Keyword::NOT) { nots + 1 } else { 0 };
         let nesting = open.len();
         let group = &mut open[nesting - 1];
@@ -129,12 +129,12 @@ pub(crate) fn tokens(sql: &str) -> Result<Vec<TokenWithSpan>> {
 /// What is between a pair of brackets. Its items lie side by side in the tree, so only the deepest counts.
 #[derive(Default)]
 struct Bracketed {
-    /// In the present item.
+    /// The operators in the item that is being read.
     operators: usize,
-    /// The deepest group in the present item.
+    /// The depth of the deepest pair of brackets in that item.
     inner: usize,
     deepest_item: usize,
-    /// Words that deepen the tree even across items.
+    /// The count of words such as `UNION` and `JOIN`, each of which deepens the tree for all the items.
     chained: usize,
 }
 

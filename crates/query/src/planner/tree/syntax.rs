@@ -10,7 +10,7 @@ use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use silt_core::{Error, Result};
 
-/// An operand that is written more than once doubles with each level of nesting.
+/// The longest operand that a rewrite may repeat. Without a bound, nested rewrites would double the query at each level.
 pub(crate) const MAX_COPIED_BYTES: usize = 16 << 10;
 
 pub(crate) fn null() -> Expr {
@@ -75,7 +75,7 @@ pub(crate) fn derived(
     ast::TableFactor::Derived { lateral: false, subquery: query, alias, sample: None }
 }
 
-/// The operator that is written so.
+/// The operator that has this spelling.
 pub(crate) fn operator(symbol: &str) -> Option<BinaryOperator> {
     let parsed = Parser::new(&PostgreSqlDialect {}).try_with_sql(&format!("a {symbol} b")).ok()?.parse_expr().ok()?;
     if let Expr::BinaryOp { op, .. } = parsed { Some(op) } else { None }
@@ -95,12 +95,12 @@ pub(crate) fn take(expr: &mut Expr) -> Expr {
     std::mem::replace(expr, null())
 }
 
-/// Lower case, unless it was quoted.
+/// The name that an identifier stands for, which is in lower case unless it was quoted.
 pub(crate) fn name_of(ident: &Ident) -> String {
     if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
 }
 
-/// Without its schema.
+/// The last part of a qualified name, without its schema.
 pub(crate) fn last_name(name: &ObjectName) -> String {
     name.0.last().and_then(|part| part.as_ident()).map(name_of).unwrap_or_default()
 }
