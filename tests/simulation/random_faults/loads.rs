@@ -7,11 +7,11 @@
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use silt_core::catalog::Table;
-use silt_core::{ColumnId, Error, Result, Value};
+use silt_core::{Column, ColumnId, ColumnType, Error, Result, Value};
 use silt_fold::LoadSettings;
 use silt_fold::load::{ShuffleWriter, TableLoader};
 use silt_host::rpc::Routes;
-use silt_log::{Ddl, Maintenance, Op, Outcome, Snapshot};
+use silt_log::{Alteration, Ddl, Maintenance, Op, Outcome, Snapshot};
 
 use super::clients::{Client, Draft, TABLES, WRITERS, assert_passing};
 use crate::harness::{Write, batch};
@@ -69,6 +69,7 @@ async fn load_once(client: &mut Client, loader: &TableLoader) -> Result<()> {
         0 => return Ok(()),
         1..4 => client.rest().await,
         4 => begin_split(client, &snapshot, table).await,
+        5 => alter(client, table).await?,
         _ => {}
     }
 
@@ -115,4 +116,13 @@ async fn begin_split(client: &Client, snapshot: &Snapshot, table: &Table) {
         let split = Maintenance::BeginSplit { tablet: tablet.id, split_ranges: tablet.hashes.divide(2) };
         client.node.log.propose(split).await.ok();
     }
+}
+
+/// The other clients write to a table whenever they alter it, so their DDL never decides a load's fate.
+async fn alter(client: &mut Client, table: &Table) -> Result<()> {
+    let column = Column::new(ColumnId::ZERO, "added", ColumnType::Int);
+    let alterations = vec![Alteration::AddColumn { column, if_not_exists: true }];
+    let mut draft = Draft::default();
+    draft.transaction.ops.push(Ddl::AlterTable { name: table.name.clone(), if_exists: false, alterations }.into());
+    client.commit(WRITERS, draft).await.map(drop)
 }

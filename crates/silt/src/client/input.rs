@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use arrow::datatypes::Schema;
 use bytes::Bytes;
+use flate2::read::MultiGzDecoder;
 use parquet::arrow::parquet_to_arrow_schema;
 use parquet::errors::ParquetError;
 use parquet::file::metadata::ParquetMetaDataReader;
@@ -24,13 +25,17 @@ pub enum FileFormat {
 
 impl FileFormat {
     pub fn of_name(name: &str) -> Option<Self> {
-        match name.rsplit_once('.')?.1.to_ascii_lowercase().as_str() {
+        match name.trim_end_matches(".gz").rsplit_once('.')?.1.to_ascii_lowercase().as_str() {
             "parquet" | "pq" => Some(Self::Parquet),
             "csv" | "tsv" => Some(Self::Csv),
             "json" | "jsonl" | "ndjson" => Some(Self::Json),
             _ => None,
         }
     }
+}
+
+pub fn is_gzip(name: &str) -> bool {
+    name.ends_with(".gz")
 }
 
 pub enum LoadInput {
@@ -107,7 +112,14 @@ impl InputFile {
     /// Its start, and whether that is all of it.
     pub async fn sample(&self) -> Result<(Bytes, bool)> {
         let size_bytes = self.size_bytes()?;
-        Ok((self.read(0..size_bytes.min(SAMPLE_BYTES)).await?, size_bytes <= SAMPLE_BYTES))
+        let start = self.read(0..size_bytes.min(SAMPLE_BYTES)).await?;
+        if !is_gzip(&self.name()) {
+            return Ok((start, size_bytes <= SAMPLE_BYTES));
+        }
+        // The stream may be cut short, and then what came before its end will do.
+        let mut text = Vec::new();
+        let read = MultiGzDecoder::new(&start[..]).take(SAMPLE_BYTES).read_to_end(&mut text);
+        Ok((text.into(), read.is_ok_and(|count| (count as u64) < SAMPLE_BYTES)))
     }
 
     pub async fn parquet_schema(&self) -> Result<Schema> {

@@ -4,7 +4,7 @@
 //! `silt.loads`. Local files are sent with `COPY … FROM STDIN`, all in one transaction.
 
 use std::convert::Infallible;
-use std::io::Read;
+use std::io::{Read, Seek};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::time::{Duration, Instant};
@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use arrow::array::RecordBatch;
 use bytes::Bytes;
+use flate2::read::MultiGzDecoder;
 use futures::SinkExt;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use silt_sql::types::TimeZone;
@@ -22,7 +23,7 @@ use tokio_postgres::{Client, SimpleQueryMessage, Statement};
 
 use super::connection::{ConnectionOptions, explain};
 use super::inference::{self, InferredColumns};
-use super::input::{FileFormat, InputFile, LoadInput};
+use super::input::{FileFormat, InputFile, LoadInput, is_gzip};
 use super::progress::ProgressBar;
 
 const MESSAGE_BYTES: u64 = 256 << 10;
@@ -78,7 +79,8 @@ impl LoadOptions {
         let is_prefix = matches!(input, LoadInput::Bucket(_));
         let format = self.format.or(FileFormat::of_name(&name)).or(is_prefix.then_some(FileFormat::Parquet));
         let format = format.with_context(|| format!("cannot tell the format of {name}; give --format"))?;
-        let delimiter = self.delimiter.unwrap_or(if name.ends_with(".tsv") { '\t' } else { ',' });
+        let delimiter =
+            self.delimiter.unwrap_or(if name.trim_end_matches(".gz").ends_with(".tsv") { '\t' } else { ',' });
         let delimiter = u8::try_from(delimiter).ok().filter(u8::is_ascii).context("--delimiter must be ASCII")?;
 
         let client = self.connection.connect().await?;
@@ -206,13 +208,16 @@ impl FileLoad<'_> {
             let header = self.columns_of(&InputFile::Local(path.to_owned())).await?;
             list = format!("({})", column_list(&Vec::from_iter(header.iter().map(|(name, _)| name_in(table, name)))));
         }
-        let mut file = std::fs::File::open(path)?;
-        let (size_bytes, mut sent_bytes) = (file.metadata()?.len(), 0);
+        let file = &std::fs::File::open(path)?;
+        let size_bytes = file.metadata()?.len();
+        let mut text: Box<dyn Read> = match is_gzip(&path.to_string_lossy()) {
+            true => Box::new(MultiGzDecoder::new(file)),
+            false => Box::new(file),
+        };
         let messages = std::iter::from_fn(|| {
             let mut message = Vec::new();
-            let read = file.by_ref().take(MESSAGE_BYTES).read_to_end(&mut message);
-            sent_bytes += message.len();
-            show(sent_bytes as f64 / size_bytes as f64);
+            let read = text.by_ref().take(MESSAGE_BYTES).read_to_end(&mut message);
+            show({ file }.stream_position().unwrap_or(0) as f64 / size_bytes as f64);
             read.map(|count| (count > 0).then_some(message)).map_err(Into::into).transpose()
         });
         self.copy_in(&list, &self.options("true"), messages).await

@@ -1,5 +1,6 @@
 //! `silt sql` and `silt load`, as a user runs them.
 
+use std::io::Write;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{Decimal128Array, ListArray, TimestampMillisecondArray, UInt64Array};
@@ -55,14 +56,20 @@ async fn silt_load_makes_a_table_from_a_file_or_an_object_of_each_format() {
             [r#"1|NULL|{"a": 1}"#, "2|1.5|NULL"],
         ),
     ];
-    for (format, bytes, expected) in files {
+    let zipped = files[1..].iter().map(|(format, bytes, expected)| {
+        let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+        encoder.write_all(bytes).unwrap();
+        (format!("{format}.gz"), encoder.finish().unwrap(), *expected)
+    });
+    let plain = files.iter().map(|(format, bytes, expected)| (format.to_string(), bytes.clone(), *expected));
+    for (format, bytes, expected) in plain.chain(zipped) {
         let path = cluster.dir.join(format!("file.{format}"));
         std::fs::write(&path, &bytes).unwrap();
         bucket.put(&format!("data/file.{format}"), bytes).await;
         for (place, source) in
             [("local", path.display().to_string()), ("remote", format!("s3://silt/data/file.{format}"))]
         {
-            let table = format!("{place}_{format}");
+            let table = format!("{place}_{}", format.replace('.', "_"));
             for options in [&["--create", "--key=id"][..], &[]] {
                 let printed = cluster.silt(&[&["load", &table, &source], options].concat()).await;
                 assert!(printed.contains(&format!("Loaded 3 rows into {table}")), "{printed}");

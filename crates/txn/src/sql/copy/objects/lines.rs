@@ -21,6 +21,7 @@ use silt_log::{LoadPhase, OpenLoad};
 use silt_store::{BucketLocation, ExternalObject, ExternalStore};
 
 use super::access;
+use super::gzip::is_gzip;
 use super::section::Section;
 use crate::resources::Resources;
 use crate::sql::copy::options::{CopyFormat, CopyHeader, CopyOptions};
@@ -126,7 +127,7 @@ pub(super) async fn divide(
     };
     let range_bytes = loader.settings.task_input_bytes.max(1);
     let ranges_of = |object: &ExternalObject| {
-        let is_divided = is_divisible && object.size_bytes > range_bytes;
+        let is_divided = is_divisible && !is_gzip(object) && object.size_bytes > range_bytes;
         ranges(0..if is_divided { object.size_bytes } else { 0 }, range_bytes)
     };
     let tasks = objects.iter().flat_map(|object| {

@@ -13,11 +13,13 @@
 //! | `load` | The statement, on its coordinator. |
 //! | `read` | The task that decodes some sections. |
 //! | `lines`, `row_groups` | How text objects and Parquet objects are divided into sections, and how Parquet is decoded. |
+//! | `gzip` | Compressed text. |
 //! | `export` | `COPY … TO`. |
 //! | `access` | Who may use which location. |
 
 mod access;
 mod export;
+mod gzip;
 mod lines;
 mod load;
 mod read;

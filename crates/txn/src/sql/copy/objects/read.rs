@@ -17,6 +17,7 @@ use silt_query::QuerySettings;
 use silt_store::ExternalStore;
 
 use super::access;
+use super::gzip::{Gunzip, is_gzip};
 use super::lines::{TEXT_MEMORY_BYTES, read_text};
 use super::row_groups::{self, DECODING_MEMORY_BYTES, ParquetDecoder};
 use super::section::Section;
@@ -142,9 +143,23 @@ impl SectionReader<'_> {
         decoder.writer().rows_ended = section.rows_before;
         let store = self.store.clone();
         let mut texts = read_text(&store, &section.object, section.bytes.clone()).boxed();
-        while let Some(text) = texts.try_next().await? {
-            decoder.push(&text);
-            decoder = self.decode(section, decoder, |decoder| decoder.load(false)).await?;
+        let located = |error: Error| error.context(store.url_of(&section.object.key));
+        let mut gunzip = is_gzip(&section.object).then(Gunzip::new);
+        while let Some(mut bytes) = texts.try_next().await? {
+            while !bytes.is_empty() {
+                let unpack = move || {
+                    let text = match &mut gunzip {
+                        Some(gunzip) => gunzip.take(&mut bytes).map(Into::into),
+                        None => Ok(std::mem::take(&mut bytes)),
+                    };
+                    text.map(|text| decoder.push(&text)).map(|()| (decoder, gunzip, bytes))
+                };
+                (decoder, gunzip, bytes) = self.loader.context.host.cores.background(unpack).await.map_err(located)?;
+                decoder = self.decode(section, decoder, |decoder| decoder.load(false)).await?;
+            }
+        }
+        if let Some(gunzip) = gunzip {
+            decoder.push(&gunzip.finish().map_err(located)?);
         }
         let mut decoder = self.decode(section, decoder, |decoder| decoder.load(true)).await?;
         self.shuffle.write(decoder.writer().take_batch()).await

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use datafusion::arrow::array::{Array, ArrayRef, RecordBatch, StringBuilder};
 use datafusion::arrow::compute::cast;
-use datafusion::arrow::datatypes::{DataType, Field};
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Schema as ArrowSchema};
 use datafusion::arrow::json::writer::{EncoderOptions, make_encoder};
 use parquet::DecodeResult;
 use parquet::arrow::ProjectionMask;
@@ -78,7 +78,15 @@ fn parse_footer(footer: &[u8]) -> Result<ArrowReaderMetadata> {
     decoding(|| {
         let metadata = ParquetMetaDataReader::decode_metadata(&footer[..footer.len() - FOOTER_SIZE]);
         let metadata = Arc::new(metadata.map_err(Error::corrupt)?);
-        ArrowReaderMetadata::try_new(metadata, ArrowReaderOptions::new()).map_err(Error::corrupt)
+        let stored =
+            ArrowReaderMetadata::try_new(metadata.clone(), ArrowReaderOptions::new()).map_err(Error::corrupt)?;
+        // A long string may be stored once for thousands of rows. Views share it, where plain strings would copy it.
+        let as_view = |field: &FieldRef| match field.data_type() {
+            DataType::Utf8 | DataType::LargeUtf8 => Field::clone(field).with_data_type(DataType::Utf8View),
+            _ => Field::clone(field),
+        };
+        let schema = Arc::new(ArrowSchema::new(Vec::from_iter(stored.schema().fields().iter().map(as_view))));
+        ArrowReaderMetadata::try_new(metadata, ArrowReaderOptions::new().with_schema(schema)).map_err(Error::corrupt)
     })
 }
 
