@@ -65,6 +65,13 @@ async fn only_holders_of_the_clusters_certificates_get_in() {
         psql(&client(&theirs, "first"), &["SELECT 1"], "").await.unwrap_err().contains("certificate verify failed")
     );
 
+    for (authority, password, gets_in) in [(&ours, "first", true), (&ours, "wrong", false), (&theirs, "first", false)] {
+        let mut sql = Command::new(SILT);
+        sql.args(["sql", "SELECT 1", &format!("--url=postgresql://silt@127.0.0.1:{}", cluster.port), "--ca"]);
+        let output = run(sql.arg(authority.join("ca.crt")).env("PGPASSWORD", password)).await;
+        assert_eq!(output.status.success(), gets_in, "{output:?}");
+    }
+
     // These cross every kind of channel: Raft, the delta, folds, tasks, and stages that shuffle.
     let join = "SELECT count(*) FROM t a JOIN t b ON a.n = b.k";
     let commands = [
