@@ -54,6 +54,18 @@ The rows have the 19 columns of the benchmark's orders, in order of `created_at`
 A row takes about 63 bytes in the input, 123 in the shuffle and 77 in the base. The coordinator's peak was 4.4 GB. On another machine, two nodes of
 `--memory 1GiB` loaded 8 million rows with a peak of 837 MiB.
 
+## What the simulation catches
+
+Five bugs were planted, one at a time, and the default 80 seeds caught each. They are in `planted_bugs.py`.
+
+| bug | first seed to fail | how it showed |
+|---|---|---|
+| The commit overlooks a write. | 0 | The oracle saw a load commit after one. |
+| An open load's objects are collected. | 2 | A reader missed a file. |
+| A table that has only markers counts as empty. | 7 | A key differed from the model. |
+| The earlier of two duplicates wins. | 8 | A key differed from the model. |
+| A hint from before the load stays fresh. | 71, and no other | A replica could not apply a partial update. |
+
 ## What is left
 
 - Sixteen machines are under eight times as fast as one. The single node had sixteen shards of the emulator to itself, while sixteen nodes shared their
