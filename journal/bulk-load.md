@@ -72,3 +72,5 @@ Five bugs were planted, one at a time, and the default 80 seeds caught each. The
   cores with them. A phase also waits for its slowest task. How much each of these costs was not measured.
 - With recurring keys spread evenly, 192 files were written twice, and the rate missed the aim.
 - CSV and JSON were not timed, and nothing was run against a real store.
+- Two nodes of `--memory 1GiB` loaded 1.9 GB of rows of 32 KB each, from CSV and from Parquet, with a peak of 910 MiB. But an export straight after the first
+  load failed with `53000`, because its node was full. It passed when it was run again, and the cause was not found.
