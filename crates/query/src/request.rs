@@ -8,9 +8,10 @@ use datafusion::catalog::TableProvider;
 use datafusion::sql::sqlparser::ast;
 use silt_core::catalog::Catalog;
 use silt_core::names::WrittenName;
-use silt_core::{RelationName, Schema};
+use silt_core::{ColumnType, RelationName, Schema};
 use silt_scan::reader::ReadSnapshot;
-use silt_sql::types::{Parameter, PgType};
+use silt_sql::types::declared::plain_numeric;
+use silt_sql::types::{BaseType, Parameter, PgType};
 
 use crate::settings::QuerySettings;
 
@@ -80,4 +81,23 @@ pub fn arrow_schema(schema: &Schema) -> SchemaRef {
 pub struct ResultColumn {
     pub name: String,
     pub ty: PgType,
+    /// Whether a column or a cast gave a `NUMERIC` its digits. Otherwise they only suit the values of this query.
+    pub(crate) is_declared: bool,
+}
+
+impl ResultColumn {
+    pub fn new(name: impl Into<String>, ty: PgType) -> Self {
+        Self { name: name.into(), ty, is_declared: true }
+    }
+
+    /// The type of a table's column that is made from this one. As in PostgreSQL, a computed `NUMERIC` becomes a plain
+    /// one, so that rows which are added later are not rounded to the digits that the first ones happened to have.
+    pub fn stored_type(&self) -> ColumnType {
+        match self.ty.base {
+            BaseType::Column(ColumnType::Numeric { scale, .. }) if !self.is_declared => {
+                PgType { base: BaseType::Column(plain_numeric(scale)), ..self.ty }.stored()
+            }
+            _ => self.ty.stored(),
+        }
+    }
 }

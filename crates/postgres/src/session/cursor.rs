@@ -51,8 +51,7 @@ impl ResultCursor {
             .iter()
             .map(|(name, values)| (name, Arc::new(StringViewArray::from_iter_values(values)) as ArrayRef));
         let batch = RecordBatch::try_from_iter(arrays).map_err(Error::internal);
-        let columns =
-            columns.iter().map(|&(name, _)| ResultColumn { name: name.to_owned(), ty: PgType::TEXT }).collect();
+        let columns = columns.iter().map(|&(name, _)| ResultColumn::new(name, PgType::TEXT)).collect();
         Self { columns, batches: stream::iter([batch]).boxed(), zone: TimeZone::utc(), printers: vec![], rows: 0..0 }
     }
 

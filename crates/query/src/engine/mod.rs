@@ -299,5 +299,5 @@ fn cacheable_shape(query: &Query) -> Option<QueryShape> {
 /// The columns of the result of `EXPLAIN`.
 fn plan_columns(options: ExplainOptions) -> Vec<ResultColumn> {
     let ty = if options.is_json { silt_core::ColumnType::Json.into() } else { PgType::TEXT };
-    vec![ResultColumn { name: "QUERY PLAN".to_owned(), ty }]
+    vec![ResultColumn::new("QUERY PLAN", ty)]
 }

@@ -34,7 +34,7 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast;
 use silt_core::error::SqlState;
-use silt_core::{Error, Result};
+use silt_core::{ColumnType, Error, Result};
 use silt_sql::error::from_datafusion;
 use silt_sql::types::{BaseType, Parameter, PgType};
 
@@ -128,9 +128,14 @@ fn analyse(plan: LogicalPlan, relations: &Relations<'_>) -> Result<(LogicalPlan,
     let columns = plan.schema().fields().iter().zip(text_types).map(|(field, text_type)| {
         let ty = PgType::of(field.data_type());
         let text_type = text_type.filter(|_| !matches!(field.data_type(), DataType::Struct(_)));
+        let base = match text_type {
+            None | Some(ColumnType::Numeric { .. }) => ty.base,
+            Some(text_type) => BaseType::Column(text_type),
+        };
         ResultColumn {
             name: names::shown(field.name()).to_owned(),
-            ty: PgType { base: text_type.map_or(ty.base, BaseType::Column), ..ty },
+            ty: PgType { base, ..ty },
+            is_declared: text_type.map(BaseType::Column) == Some(base),
         }
     });
     let columns = columns.collect();

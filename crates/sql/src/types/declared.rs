@@ -12,7 +12,13 @@ use silt_core::{ColumnType, Error, Result};
 /// PostgreSQL's own limit.
 const MAX_VARCHAR: u64 = 10 << 20;
 /// Any `BIGINT` fits, and so does a quotient, which has 16 places.
-const PLAIN_NUMERIC: ColumnType = ColumnType::Numeric { precision: 38, scale: 16 };
+const PLAIN_SCALE: u8 = 16;
+const PLAIN_NUMERIC: ColumnType = ColumnType::Numeric { precision: 38, scale: PLAIN_SCALE };
+
+/// Plain `NUMERIC`, with more places if it needs them to hold values of this scale.
+pub fn plain_numeric(scale: u8) -> ColumnType {
+    ColumnType::Numeric { precision: 38, scale: scale.max(PLAIN_SCALE) }
+}
 
 /// The type that a cast to this name gives.
 pub fn column_type(ty: &DataType) -> Result<ColumnType> {

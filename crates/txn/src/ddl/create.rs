@@ -91,7 +91,7 @@ fn columns_of_result(given: &[ColumnDef], result: &[ResultColumn]) -> Result<Vec
     }
     let define = |(index, column): (usize, &ResultColumn)| {
         let name = given.get(index).map_or_else(|| column.name.clone(), |given| syntax::name(&given.name));
-        column_definition(&name, column.ty.stored(), true)
+        column_definition(&name, column.stored_type(), true)
     };
     result.iter().enumerate().map(define).collect()
 }

@@ -20,6 +20,7 @@ use silt_core::catalog::Catalog;
 use silt_core::names::{WrittenName, no_such_relation};
 use silt_core::{RelationName, Result};
 use silt_log::Ddl;
+use silt_log::ddl::wrong_kind;
 
 use self::tokens::Tokens;
 use crate::values::literal::Bindings;
@@ -106,6 +107,13 @@ pub(crate) async fn define(workspace: &mut Workspace, statement: &Statement, bin
             let names = find(&Vec::from_iter(names), *if_exists)?;
             let verb = if *kind == ObjectType::Table { "DROP TABLE" } else { "DROP VIEW" };
             (verb, drops(&catalog, *kind, names, *if_exists, *cascade))
+        }
+        // Silt has none, so each name is either absent or of another kind.
+        Statement::Drop { object_type: ObjectType::MaterializedView, if_exists, names, .. } => {
+            if let Some(name) = find(&Vec::from_iter(names), *if_exists)?.first() {
+                return Err(wrong_kind(name, "materialized view"));
+            }
+            ("DROP MATERIALIZED VIEW", Vec::new())
         }
         _ => {
             let text = statement.to_string();

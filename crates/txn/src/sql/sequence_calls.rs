@@ -56,7 +56,7 @@ impl SequenceCalls {
                 ("setval", Some(arguments)) if (2..=3).contains(&arguments.len()) => calls.push(arguments),
                 _ => return Err(refusal()),
             }
-            columns.push(ResultColumn { name: alias.unwrap_or(name), ty: ColumnType::BigInt.into() });
+            columns.push(ResultColumn::new(alias.unwrap_or(name), ColumnType::BigInt.into()));
         }
         syntax::refuse(
             select.distinct.is_some() || query.order_by.is_some(),

@@ -298,7 +298,10 @@ impl RowWriter {
     fn refuse_nulls(&self, mut columns: impl Iterator<Item = usize>) -> Result<()> {
         match columns.find(|&column| matches!(self.current.values[column], RowValue::Scalar(Datum::Null))) {
             Some(column) => {
-                Err(self.at(Some(column), Error::invalid(SqlState::NOT_NULL_VIOLATION, "it may not be null")))
+                // These are PostgreSQL's words, which some tools look for.
+                let name = &self.table.schema.columns[column].name;
+                let message = format!("null value in column \"{name}\" violates not-null constraint");
+                Err(self.at(Some(column), Error::invalid(SqlState::NOT_NULL_VIOLATION, message)))
             }
             None => Ok(()),
         }

@@ -10,8 +10,9 @@ use datafusion::sql::sqlparser::ast::{
 };
 use itertools::Itertools;
 use silt_core::error::SqlState;
-use silt_core::{Error, Result};
+use silt_core::{ColumnType, Error, Result};
 use silt_sql::types::convert::array_items;
+use silt_sql::types::declared::column_type;
 use silt_sql::types::input::Decimal;
 use silt_sql::walk::walk_mut;
 
@@ -167,13 +168,18 @@ impl Dialect<'_> {
                 array.elem.iter_mut().for_each(narrow);
                 None
             }
-            Expr::Cast { expr: value, data_type, .. } => match respell_cast(value, data_type)? {
-                None if literal(value).is_none() => {
+            Expr::Cast { expr: value, data_type, .. } => {
+                let respelled = respell_cast(value, data_type)?;
+                // Arrow's type does not say that these were declared, so `typing/text_types.rs` reads it from the name.
+                let declares =
+                    matches!(column_type(data_type), Ok(ColumnType::Varchar { .. } | ColumnType::Numeric { .. }));
+                if declares || respelled.is_none() && literal(value).is_none() {
                     let name = string(data_type.to_string());
-                    Some(call("named_cast", [take(expr), name]))
+                    Some(call("named_cast", [respelled.unwrap_or_else(|| take(expr)), name]))
+                } else {
+                    respelled
                 }
-                respelled => respelled,
-            },
+            }
             Expr::TypedString(typed) => {
                 let mut text = Expr::Value(typed.value.clone());
                 respell_cast(&mut text, &mut typed.data_type)?

@@ -2,7 +2,8 @@
 //!
 //! To Arrow they are all strings. Yet clients decode them differently, `||` merges two `JSONB` values where it joins
 //! two texts, and `upper` of JSON is an error. So this pass works out the type of every column and expression, from the
-//! tables upwards. For an array, it is the type of the elements.
+//! tables upwards. For an array, it is the type of the elements. In the same way it follows the `NUMERIC`s whose digits
+//! were declared, by a column or a cast, because a table that is made from the result keeps the digits of only those.
 //!
 //! The invariant is that JSON never turns into text unnoticed. An expression may take JSON only if there is a rule for
 //! it here, or a signature in the lists, that also gives the type of its result. Anything else is refused. In the other
@@ -30,14 +31,16 @@ use silt_core::{ColumnType, Error};
 
 use silt_scan::leaf::SiltTable;
 use silt_sql::error::to_datafusion;
-use silt_sql::functions::casts::{TO_JSON, TO_JSONB};
+use silt_sql::functions::casts::{NAMED_CAST, TO_JSON, TO_JSONB};
 use silt_sql::functions::json::build::EMBEDDED;
 use silt_sql::functions::lists::{Kind, LISTS};
 use silt_sql::functions::overloads::Overloads;
 use silt_sql::functions::signature::Type;
+use silt_sql::types::declared::column_type;
 use silt_sql::types::{TimeZone, convert};
 
 use super::jsonb_keys::{group_by_keys, is_row, keys_of_rows, use_key};
+use crate::planner::tree::syntax::data_type;
 
 /// Rows in memory that have the columns of a table, such as those that a statement has just written.
 #[derive(Debug)]
@@ -67,7 +70,7 @@ impl TableProvider for TypedRows {
     }
 }
 
-/// `None` for plain text, and for what is not a string.
+/// `None` for plain text, for a `NUMERIC` that was computed, and for every other type.
 pub(crate) type TextType = Option<ColumnType>;
 
 /// Returns the plan with its JSON operations settled, and the types of its columns.
@@ -169,8 +172,8 @@ impl Resolver {
     }
 
     fn of_table(&self, scan: &TableScan) -> Vec<TextType> {
-        let is_special =
-            |ty: &ColumnType| matches!(ty, ColumnType::Varchar { .. } | ColumnType::Json | ColumnType::Jsonb);
+        use ColumnType::{Json, Jsonb, Numeric, Varchar};
+        let is_special = |ty: &ColumnType| matches!(ty, Varchar { .. } | Json | Jsonb | Numeric { .. });
         let name = scan.table_name.table();
         let provider = source_as_provider(&scan.source).ok();
         if let Some(rows) = provider.as_ref().and_then(|provider| provider.downcast_ref::<TypedRows>()) {
@@ -215,6 +218,7 @@ impl Resolver {
             Expr::ScalarFunction(call) if call.func == *TO_JSONB => Some(ColumnType::Jsonb),
             Expr::ScalarFunction(call) if Overloads::of(&call.func).is_some() => by_signature(call, &types, schema)?,
             _ if types.iter().any(|&ty| is_json(ty)) => over_json(&mut expr, &types, schema)?,
+            Expr::ScalarFunction(call) if call.func == *NAMED_CAST => declared_by_cast(&call.args),
             _ => None,
         };
         Ok((expr, ty))
@@ -237,6 +241,13 @@ impl Resolver {
 /// The innermost scope that has the column decides.
 fn find(scopes: &[(DFSchemaRef, Vec<TextType>)], column: &Column) -> TextType {
     scopes.iter().rev().find_map(|(schema, types)| Some(types[schema.maybe_index_of_column(column)?]))?
+}
+
+/// The type that a `named_cast` names, if it is a `VARCHAR` or a `NUMERIC(p,s)`.
+fn declared_by_cast(arguments: &[Expr]) -> TextType {
+    let name = arguments.get(1)?.as_literal()?.try_as_str()??;
+    let ty = column_type(&data_type(name).ok()?).ok()?;
+    matches!(ty, ColumnType::Varchar { .. } | ColumnType::Numeric { .. }).then_some(ty)
 }
 
 fn is_json(ty: TextType) -> bool {
@@ -307,6 +318,9 @@ fn common_column_type(sides: &[(DFSchemaRef, Vec<TextType>)], index: usize) -> R
     match types[..] {
         [first, ..] if types.iter().all(|&ty| ty == first) => Ok(first),
         _ if types.iter().any(|&ty| is_json(ty)) => Err(refusal("UNION")),
+        [_, ..] if types.iter().all(|ty| matches!(ty, Some(ColumnType::Varchar { .. }))) => {
+            Ok(Some(ColumnType::Varchar { max_chars: None }))
+        }
         _ => Ok(None),
     }
 }

@@ -210,7 +210,9 @@ impl AccessParser<'_> {
         if !self.tokens.eat_any(&["all privileges", "all"]) {
             let named =
                 |token: &Token| if let Token::Word(word) = token { Privileges::named(&word.value) } else { None };
-            let listed = self.tokens.list(|tokens| tokens.take("a privilege", named))?;
+            let listed = self.tokens.list(|tokens| {
+                tokens.take("a privilege", named).map_err(|error| error.context("unrecognized privilege type"))
+            })?;
             privileges = listed.into_iter().reduce(|all, one| all | one);
         }
         syntax::refuse(self.tokens.eat("("), "a privilege on some columns (use a view)")?;
