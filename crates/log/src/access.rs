@@ -125,7 +125,7 @@ impl AccessDdl {
 }
 
 /// A view runs with its owner's rights, so if anything could be given to anyone, that would be a way to borrow them.
-fn new_owner(access: &Access, actor: RoleId, name: &str) -> Result<RoleId> {
+pub(crate) fn new_owner(access: &Access, actor: RoleId, name: &str) -> Result<RoleId> {
     let owner = access.id_of(name)?;
     if access.may_become(actor, owner) { Ok(owner) } else { Err(denied(format!("must be member of role \"{name}\""))) }
 }

@@ -33,11 +33,12 @@ pub(crate) async fn refill(
         tokio::task::yield_now().await;
     }
     for generator in writer.generators.iter_mut().filter(|generator| generator.needs_supply()) {
-        generator.supply = Some(match writer.table.schema.columns[generator.column].sequence() {
-            Some(sequence) => {
+        let column = &writer.table.schema.columns[generator.column];
+        generator.supply = Some(match column.sequence() {
+            Some(_) => {
                 // A statement borrows as many as it has used, so what it cannot give back is less than it wrote.
                 let wanted = writer.rows_ended.clamp(1, MAX_DRAW);
-                Supply::Sequence(Box::pin(workspace.borrow_values(writer.table.id, sequence, wanted)).await?)
+                Supply::Sequence(Box::pin(workspace.borrow_values(&writer.table, column, wanted)).await?)
             }
             None => Supply::HiddenKeys(HiddenKeys::new(&workspace.resources().host)),
         });

@@ -49,6 +49,7 @@ use silt_store::ExternalStores;
 use self::buffer::Budgets;
 pub use self::ddl::access::verifier_of;
 use self::resources::{ObjectAccess, Resources};
+pub use self::sequences::CurrentValues;
 use self::sequences::NodeSequences;
 pub use self::sql::{CopyFormat, CopyHeader, CopyIn, CopyOptions, Done, Export, Returned, SqlWriter, nested_as_json};
 pub use self::table_writer::WriteMode;

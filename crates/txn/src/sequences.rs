@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use silt_core::catalog::Edit;
 use silt_core::error::SqlState;
-use silt_core::{Error, ErrorKind, Result, Sequence, SequenceId, TableId};
+use silt_core::{Error, ErrorKind, RelationName, Result, Sequence, SequenceId, TableId};
 use silt_log::{LogClient, Maintenance, Op};
 use tokio::time::Instant;
 
@@ -42,7 +42,47 @@ impl FreeRange {
         let mut free = self.ordinals.lock();
         let ordinals = free.start..free.end.min(free.start.saturating_add(wanted));
         free.start = ordinals.end;
-        (!ordinals.is_empty()).then(|| BorrowedValues { sequence: *sequence, ordinals, lender: self.clone() })
+        (!ordinals.is_empty()).then(|| BorrowedValues {
+            sequence: *sequence,
+            ordinals,
+            lender: self.clone(),
+            last_taken: None,
+            session: None,
+        })
+    }
+}
+
+/// The last value that one session has had from each sequence, for `currval` and `lastval`. A rollback does not change it.
+#[derive(Clone, Default)]
+pub struct CurrentValues(Arc<Mutex<CurrentValuesState>>);
+
+#[derive(Default)]
+struct CurrentValuesState {
+    /// A value counts only while the name still means the sequence with this id.
+    by_name: BTreeMap<RelationName, (SequenceId, i64)>,
+    last_used: Option<RelationName>,
+}
+
+impl CurrentValues {
+    pub fn forget(&self) {
+        *self.0.lock() = CurrentValuesState::default();
+    }
+
+    pub(crate) fn of(&self, name: &RelationName, sequence: &Sequence) -> Option<i64> {
+        self.0.lock().by_name.get(name).filter(|(id, _)| *id == sequence.id).map(|&(_, value)| value)
+    }
+
+    pub(crate) fn of_last_used(&self) -> Option<i64> {
+        let state = self.0.lock();
+        Some(state.by_name.get(state.last_used.as_ref()?)?.1)
+    }
+
+    pub(crate) fn set(&self, name: RelationName, sequence: &Sequence, value: i64) {
+        let by_name = &mut self.0.lock().by_name;
+        if by_name.len() >= MAX_SEQUENCES {
+            by_name.pop_first();
+        }
+        by_name.insert(name, (sequence.id, value));
     }
 }
 
@@ -51,9 +91,17 @@ pub(crate) struct BorrowedValues {
     sequence: Sequence,
     ordinals: Range<u64>,
     lender: Arc<FreeRange>,
+    last_taken: Option<i64>,
+    /// Where the last value is noted, and under which name, once the statement has finished with these.
+    session: Option<(CurrentValues, RelationName)>,
 }
 
 impl BorrowedValues {
+    pub fn noted_in(mut self, session: CurrentValues, name: RelationName) -> Self {
+        self.session = Some((session, name));
+        self
+    }
+
     pub fn is_empty(&self) -> bool {
         self.ordinals.is_empty()
     }
@@ -61,12 +109,16 @@ impl BorrowedValues {
     pub fn take(&mut self) -> Result<i64> {
         let ordinal = self.ordinals.next().expect("values are borrowed before they are taken");
         let ended = || Error::invalid(SqlState::SEQUENCE_EXHAUSTED, "its sequence has reached its last value");
-        self.sequence.value(ordinal).ok_or_else(ended)
+        Ok(*self.last_taken.insert(self.sequence.value(ordinal).ok_or_else(ended)?))
     }
 }
 
 impl Drop for BorrowedValues {
     fn drop(&mut self) {
+        if let Some(((session, name), value)) = self.session.take().zip(self.last_taken) {
+            session.set(name.clone(), &self.sequence, value);
+            session.0.lock().last_used = Some(name);
+        }
         let mut free = self.lender.ordinals.lock();
         if free.start == self.ordinals.end {
             free.start = self.ordinals.start;

@@ -17,6 +17,7 @@ use silt_query::{QueryScope, QuerySettings};
 use crate::commit::{CommitEnding, OptimisticCommit};
 use crate::ddl;
 use crate::resources::Resources;
+use crate::sequences::CurrentValues;
 use crate::table_writer::{TableWriter, WriteMode};
 use crate::values::syntax;
 use crate::workspace::Workspace;
@@ -38,6 +39,12 @@ impl Transaction {
             commit_delay,
             commit_in_flight: Arc::default(),
         }
+    }
+
+    /// Makes it note the values that it takes from sequences in those of its session.
+    pub fn with_current_values(mut self, values: CurrentValues) -> Self {
+        self.workspace.current_values = Some(values);
+        self
     }
 
     /// The role whose rights it has.

@@ -12,7 +12,7 @@ use futures::future::BoxFuture;
 use silt_core::access::{Privileges, RoleId};
 use silt_core::catalog::{Catalog, SearchPath, Table, TemporarySchema};
 use silt_core::change::Batch;
-use silt_core::{Error, ErrorKind, RelationName, Result, Sequence, TableId};
+use silt_core::{Column, Error, ErrorKind, RelationName, Result, TableId};
 use silt_host::Reservation;
 use silt_log::{CommitDelay, Ddl, NamingDdl, Op, ReadSet, ReadSetKind, Snapshot};
 use silt_query::{QueryScope, QuerySettings, RowStream};
@@ -23,7 +23,7 @@ use silt_sql::walk::Tree;
 use crate::catalog_view::CatalogView;
 use crate::overlay::{self, Overlay};
 use crate::resources::Resources;
-use crate::sequences::{BorrowedValues, PrivateSequences};
+use crate::sequences::{BorrowedValues, CurrentValues, PrivateSequences};
 use crate::table_write::{KeySelection, TableWrite};
 use crate::values::literal::Bindings;
 use crate::write_set::{Savepoint, WriteSet, WriteStep};
@@ -51,6 +51,8 @@ pub(crate) struct Workspace {
     redo: Option<Arc<dyn Redo>>,
     began_micros: i64,
     private_sequences: PrivateSequences,
+    /// Absent unless the transaction belongs to a SQL session.
+    pub current_values: Option<CurrentValues>,
 }
 
 /// A lone statement that can compute some of its keys again, after another transaction has written them.
@@ -83,6 +85,7 @@ impl Workspace {
             is_lone: false,
             redo: None,
             private_sequences: PrivateSequences::default(),
+            current_values: None,
         }
     }
 
@@ -129,13 +132,20 @@ impl Workspace {
     }
 
     /// Borrows at least one value of a table's sequence, and at most `wanted`.
-    pub async fn borrow_values(&mut self, table: TableId, sequence: &Sequence, wanted: u64) -> Result<BorrowedValues> {
+    pub async fn borrow_values(&mut self, table: &Table, column: &Column, wanted: u64) -> Result<BorrowedValues> {
+        let sequence = column.sequence().expect("only a column with a sequence has values to borrow");
         let has_it =
-            |catalog: &Catalog| catalog.tables.get(&table).is_some_and(|it| it.schema.has_sequence(sequence.id));
-        if self.view.as_ref().is_some_and(|view| has_it(view.catalog()) && !has_it(&view.snapshot().catalog)) {
-            return Ok(self.private_sequences.borrow(table, sequence, wanted));
-        }
-        self.resources.sequences.borrow(self.resources.engine.log(), table, sequence, wanted).await
+            |catalog: &Catalog| catalog.tables.get(&table.id).is_some_and(|it| it.schema.has_sequence(sequence.id));
+        let values =
+            if self.view.as_ref().is_some_and(|view| has_it(view.catalog()) && !has_it(&view.snapshot().catalog)) {
+                self.private_sequences.borrow(table.id, sequence, wanted)
+            } else {
+                self.resources.sequences.borrow(self.resources.engine.log(), table.id, sequence, wanted).await?
+            };
+        Ok(match &self.current_values {
+            Some(session) => values.noted_in(session.clone(), table.sequence_name(column)),
+            None => values,
+        })
     }
 
     pub fn private_sequences(&self) -> &PrivateSequences {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Annotations, Catalog, Checkpoint, File, HeatMap, Job, JobOutput, Load, Member, Namespace, Pin, Relation, Retired,
-    Rosters, Split, Table, Tablet, View,
+    Rosters, Split, Table, Tablet, UnusedSequence, View,
 };
 use crate::access::AccessEdit;
 use crate::{
@@ -148,6 +148,11 @@ pub enum Edit {
     AbortLoad {
         load: JobId,
     },
+
+    SetUnusedSequence {
+        name: RelationName,
+        unused: Option<UnusedSequence>,
+    },
 }
 
 impl Catalog {
@@ -208,6 +213,11 @@ impl Catalog {
                 assert!(self.names_in(name).next().is_none(), "only an empty namespace is dropped");
                 self.namespaces.by_name.remove(name);
                 Arc::make_mut(&mut self.access).forget_schema(name);
+            }
+            Edit::SetUnusedSequence { name, unused } => {
+                let sequences = &mut self.namespaces.by_name[name.schema()].unused_sequences;
+                sequences.remove(name.name());
+                sequences.extend(unused.map(|unused| (name.name().to_owned(), unused)));
             }
             Edit::Rename(renamed) => self.rename(renamed),
             Edit::Annotate { name, annotations } => {

@@ -27,7 +27,7 @@ pub use self::file::{Bitmap, ColumnStats, File, KeyIndex};
 pub use self::heat::{Heat, HeatMap, SCAN_HEAT, SortKeyRange, TableHeat};
 pub use self::load::{BulkLoad, Load};
 pub use self::member::{Member, MemberState, Role};
-pub use self::namespace::{Namespace, Namespaces};
+pub use self::namespace::{Namespace, Namespaces, UnusedSequence};
 pub use self::relation::{Annotations, OnCommit, View};
 pub use self::roster::{Duty, NextRoster, ReplicaGroup, Roster, Rosters};
 pub use self::rules::Rules;
@@ -206,6 +206,13 @@ impl Catalog {
     pub fn names_in<'a>(&'a self, schema: &'a str) -> impl Iterator<Item = &'a RelationName> {
         let from_first = self.names.range(RelationName::new(schema, "")..);
         from_first.map(|(name, _)| name).take_while(move |name| name.schema() == schema)
+    }
+
+    /// The columns whose sequences have this name. There can be several, as `a.b_c` and `a_b.c` show.
+    pub fn columns_with_sequence(&self, name: &RelationName) -> impl Iterator<Item = (&Table, &Column)> {
+        let tables = self.tables.values().filter(|table| table.name.schema() == name.schema());
+        let columns = tables.flat_map(|table| table.schema.columns.iter().map(move |column| (&**table, column)));
+        columns.filter(|(table, column)| column.sequence().is_some() && table.sequence_name(column) == *name)
     }
 
     /// The table's tablets, in the order of their hash ranges.

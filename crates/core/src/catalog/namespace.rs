@@ -6,8 +6,9 @@
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use crate::NodeName;
+use crate::access::RoleId;
 use crate::names::{OWN_TEMPORARY_SCHEMA, PUBLIC_SCHEMA};
+use crate::{NodeName, RelationName, Sequence};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Namespaces {
@@ -24,6 +25,15 @@ pub struct Namespace {
     pub comment: Option<String>,
     /// If it holds a session's temporary tables, this is the query node that the session is connected to.
     pub session_node: Option<NodeName>,
+    #[serde(deserialize_with = "crate::envelope::bounded_map_since::<10, _, _, _>")]
+    pub unused_sequences: OrdMap<String, UnusedSequence>,
+}
+
+/// A sequence that `CREATE SEQUENCE` has made, and that no column has taken as its default. It has given no values.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct UnusedSequence {
+    pub sequence: Sequence,
+    pub owner: RoleId,
 }
 
 /// A new cluster has only `public`, and so has one from before there were schemas.
@@ -36,6 +46,10 @@ impl Default for Namespaces {
 impl Namespaces {
     pub fn contains(&self, name: &str) -> bool {
         self.by_name.contains_key(name)
+    }
+
+    pub fn unused_sequence(&self, name: &RelationName) -> Option<&UnusedSequence> {
+        self.by_name.get(name.schema())?.unused_sequences.get(name.name())
     }
 
     /// The names of the temporary schemas, each with its session's node.

@@ -6,6 +6,7 @@
 mod alteration;
 mod dependents;
 mod naming;
+mod sequence;
 
 use std::sync::Arc;
 
@@ -22,6 +23,7 @@ use self::dependents::{check_unused, drop_with_views, views_over};
 pub use self::naming::NamingDdl;
 use self::naming::check_free;
 pub(crate) use self::naming::drop_schema;
+pub use self::sequence::SequenceDdl;
 use crate::AccessDdl;
 
 pub(crate) const MAX_TABLETS: u32 = 1024;
@@ -72,6 +74,7 @@ pub enum Ddl {
         owner: RoleId,
     },
     Naming(NamingDdl),
+    Sequence(SequenceDdl),
 }
 
 impl Ddl {
@@ -157,7 +160,7 @@ impl Ddl {
             Self::RewriteView { name, .. } => {
                 Err(Error::retry(format!("view \"{name}\" was changed meanwhile; nothing was written")))
             }
-            Self::Access(_) | Self::Naming(_) => access.acting(role).map(drop),
+            Self::Access(_) | Self::Naming(_) | Self::Sequence(_) => access.acting(role).map(drop),
         }
     }
 
@@ -224,6 +227,7 @@ impl Ddl {
             }
             Self::Access(ddl) => Ok(ddl.edits(catalog, role)?.into_iter().map(Edit::Access).collect()),
             Self::Naming(ddl) => ddl.edits(catalog, role),
+            Self::Sequence(ddl) => ddl.edits(catalog, role),
         }
     }
 }

@@ -88,9 +88,11 @@ impl NamingDdl {
                 if *if_exists && !catalog.namespaces.contains(name) {
                     return Ok(Vec::new());
                 }
-                owned_namespace(catalog, actor, name)?;
-                if let Some(inside) = catalog.names_in(name).next().filter(|_| !cascade) {
-                    let message = format!("cannot drop schema \"{name}\" because \"{}\" is in it", inside.name());
+                let namespace = owned_namespace(catalog, actor, name)?;
+                let sequences = namespace.unused_sequences.keys().map(String::as_str);
+                let mut contents = catalog.names_in(name).map(RelationName::name).chain(sequences);
+                if let Some(inside) = contents.next().filter(|_| !cascade) {
+                    let message = format!("cannot drop schema \"{name}\" because \"{inside}\" is in it");
                     return Err(Error::invalid(SqlState::DEPENDENT_OBJECTS, message));
                 }
                 Ok(drop_schema(catalog, name))
@@ -148,12 +150,16 @@ pub(crate) fn drop_schema(catalog: &Catalog, name: &str) -> Vec<Edit> {
     edits
 }
 
-/// Checks that a new table or view could have this name.
+/// Checks that a new table, view or sequence could have this name.
 pub(super) fn check_free(catalog: &Catalog, name: &RelationName) -> Result<()> {
-    if catalog.names.contains_key(name) {
-        return Err(Error::invalid(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists")));
+    if catalog.names.contains_key(name) || catalog.namespaces.unused_sequence(name).is_some() {
+        return Err(already_exists(name));
     }
     if catalog.namespaces.contains(name.schema()) { Ok(()) } else { Err(no_such_schema(name.schema())) }
+}
+
+pub(super) fn already_exists(name: &RelationName) -> Error {
+    Error::invalid(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists"))
 }
 
 fn check_owns(catalog: &Catalog, actor: RoleId, name: &RelationName) -> Result<()> {
@@ -185,7 +191,7 @@ fn new_namespace(catalog: &Catalog, name: &str, session_node: Option<NodeName>) 
     if catalog.namespaces.by_name.len() >= MAX_SCHEMAS {
         return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "there are too many schemas"));
     }
-    let namespace = Namespace { id: catalog.namespaces.next_id, comment: None, session_node };
+    let namespace = Namespace { id: catalog.namespaces.next_id, session_node, ..Namespace::default() };
     Ok(Edit::PutNamespace { name: name.to_owned(), namespace })
 }
 

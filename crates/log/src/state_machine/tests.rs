@@ -441,6 +441,24 @@ fn ranges_of_a_sequence_never_overlap() {
 }
 
 #[test]
+fn an_unused_sequence_is_given_up_only_once() {
+    let mut script = Script::new();
+    let create = |name: &str, id| {
+        let kind = silt_core::SequenceKind::Serial;
+        let sequence =
+            silt_core::Sequence { id: SequenceId(id), kind, first: 1, start: 1, increment: 1, min: 1, max: 9 };
+        Ddl::Sequence(crate::SequenceDdl::Create { name: name.into(), sequence, if_not_exists: false })
+    };
+    let remove = |id| Ddl::Sequence(crate::SequenceDdl::Remove { name: "s".into(), id: SequenceId(id) });
+    assert_eq!([create("t", 1), create("s", 1), create("s", 2)].map(|ddl| script.ddl(ddl)), ["42P07", "ok", "42P07"]);
+    assert!(script.follower.namespaces.unused_sequence(&"s".into()).is_some());
+    assert_eq!(
+        [remove(1), remove(1), create("s", 2), remove(1)].map(|ddl| script.ddl(ddl)),
+        ["ok", "40001", "ok", "40001"]
+    );
+}
+
+#[test]
 fn a_new_key_empties_the_table_that_was_read_and_no_other() {
     let mut script = Script::new();
     let set_key = |table, columns: &[&str]| {

@@ -192,6 +192,7 @@ impl Session {
         self.server
             .transactions
             .begin(self.role(), if pause > COMMIT_DELAY_AFTER { CommitDelay::On } else { CommitDelay::Off })
+            .with_current_values(self.current_values.clone())
     }
 
     fn mixed_read_and_write(&self) -> Error {

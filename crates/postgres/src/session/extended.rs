@@ -96,7 +96,7 @@ impl Session {
                     // A write must not run before its `Execute`, so its columns are found by planning alone.
                     Statement::Write(sql)
                         if StatementWords::new(sql).find_outermost(&["returning"]).is_some()
-                            || super::statement::changes_sequence(sql) =>
+                            || super::statement::uses_sequence(sql) =>
                     {
                         Box::pin(self.described(&portal.prepared)).await?.columns.clone()
                     }

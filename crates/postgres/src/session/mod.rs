@@ -48,7 +48,7 @@ use silt_core::error::SqlState;
 use silt_core::{Error, ErrorKind, NodeName, Result};
 use silt_host::stall::StallWatch;
 use silt_query::Engine;
-use silt_txn::{SqlWriter, TransactionManager};
+use silt_txn::{CurrentValues, SqlWriter, TransactionManager};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -100,6 +100,7 @@ struct Session {
     /// Whether the client is likely to be waiting for what is buffered, even if it has sent more.
     has_rows_to_send: bool,
     last_began_writing: Instant,
+    current_values: CurrentValues,
 }
 
 pub(crate) async fn run(socket: TcpStream, server: Arc<Server>) {
@@ -155,6 +156,7 @@ impl Session {
             is_idle: true,
             has_rows_to_send: false,
             last_began_writing: Instant::now(),
+            current_values: CurrentValues::default(),
         }
     }
 

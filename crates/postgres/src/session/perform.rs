@@ -117,8 +117,13 @@ impl Session {
             Statement::DiscardAll => {
                 self.refuse_in_block("DISCARD ALL")?;
                 self.statements.clear();
+                self.current_values.forget();
                 Box::pin(self.discard_temporary_tables()).await?;
                 self.reset_all().map(|()| "DISCARD ALL")?
+            }
+            Statement::DiscardSequences => {
+                self.current_values.forget();
+                "DISCARD SEQUENCES"
             }
             Statement::DiscardTemporary => {
                 self.refuse_in_block("DISCARD TEMP")?;

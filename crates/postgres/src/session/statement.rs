@@ -51,6 +51,7 @@ pub(super) enum Statement {
     Reset(Option<String>),
     Show(Option<String>),
     DiscardAll,
+    DiscardSequences,
     DiscardTemporary,
     Checkpoint,
     SetFolding(bool),
@@ -114,7 +115,7 @@ impl Statement {
                 let is_weak = words.find_outermost(&["in"]).is_some() && words.eat_any(&weak_modes);
                 return Ok(Self::Lock { sql: sql.into(), excludes_writers: !is_weak });
             }
-            b"select" if changes_sequence(sql) || selects_into(&mut words) => return Ok(Self::Write(sql.into())),
+            b"select" if uses_sequence(sql) || selects_into(&mut words) => return Ok(Self::Write(sql.into())),
             b"select" | b"values" | b"explain" | b"(" => return Ok(Self::Query(sql.into())),
             b"table" => return Ok(Self::Query(format!("SELECT * FROM {}", words.rest()).into())),
             b"with" => {
@@ -142,7 +143,8 @@ impl Statement {
             b"show" => Self::Show(if words.eat("all") { None } else { Some(variable(&mut words)?) }),
             b"discard" if words.eat("all") => Self::DiscardAll,
             b"discard" if words.eat_any(&["temp", "temporary"]) => Self::DiscardTemporary,
-            b"discard" if words.eat_any(&["plans", "sequences"]) => Self::Needless("DISCARD"),
+            b"discard" if words.eat("sequences") => Self::DiscardSequences,
+            b"discard" if words.eat("plans") => Self::Needless("DISCARD"),
             b"checkpoint" => Self::Checkpoint,
             b"prepare" => return prepare(&mut words),
             b"execute" => return execute(&mut words),
@@ -185,12 +187,12 @@ impl Statement {
     }
 }
 
-/// Whether it is a `SELECT` that begins with a call of `nextval` or `setval`.
-pub(super) fn changes_sequence(sql: &str) -> bool {
+/// Whether it is a `SELECT` that begins with a call of a function on sequences.
+pub(super) fn uses_sequence(sql: &str) -> bool {
     let mut words = StatementWords::new(sql);
     let is_query = words.eat("select");
     words.eat("pg_catalog .");
-    is_query && words.eat_any(&["nextval (", "setval ("])
+    is_query && words.eat_any(&["nextval (", "setval (", "currval (", "lastval ("])
 }
 
 /// Whether the words after `SELECT` make a table of its result.
@@ -204,7 +206,7 @@ fn is_command(mut words: StatementWords<'_>) -> bool {
         return true;
     }
     words.next();
-    if words.eat_any(&["role", "user", "group", "owned", "default privileges", "schema"]) {
+    if words.eat_any(&["role", "user", "group", "owned", "default privileges", "schema", "sequence"]) {
         return true;
     }
     // A column may be called `owner`, as in `RENAME owner TO keeper`, so the words must come right after the name.

@@ -36,7 +36,14 @@ async fn copy(cluster: &Cluster, sql: &str, data: &str) -> String {
 async fn each_statement_needs_each_of_its_privileges() {
     let (cluster, admin, ann) = start().await;
     rows(&admin, "CREATE TABLE loose (id SERIAL, n INT); GRANT ALL ON loose TO ann").await;
+    rows(&admin, "CREATE SEQUENCE loose_n_seq").await;
     for sql in [
+        "CREATE SEQUENCE mine",
+        "DROP SEQUENCE loose_n_seq",
+        "ALTER SEQUENCE loose_n_seq OWNER TO ann",
+        "ALTER SEQUENCE loose_n_seq OWNED BY loose.n",
+        "ALTER TABLE loose ALTER n SET DEFAULT nextval('loose_n_seq')",
+        "ALTER SEQUENCE loose_id_seq RESTART",
         "SELECT setval('loose_id_seq', 9)",
         "TRUNCATE loose RESTART IDENTITY",
         "ALTER TABLE loose ADD PRIMARY KEY (id)",

@@ -14,6 +14,7 @@ use silt_sql::types::round_seconds;
 use super::constraints::{DeclaredConstraints, second_key};
 use super::identity;
 use super::rekey::Rekeying;
+use super::sequence::take_as_default;
 use super::table::{column_name, define_column, define_default};
 use crate::defaults::draw_defaults;
 use crate::values::literal::Bindings;
@@ -133,7 +134,10 @@ impl AlterPlanner<'_> {
                 return Err(syntax::syntax_error(format!("{}.{name} is an identity column", table.name)));
             }
             SetDefault { value } => {
-                let default = define_default(self.workspace, &table.name, column, value, self.bindings).await?;
+                let default = match take_as_default(self.workspace, &table, column, value, self.bindings).await? {
+                    Some(sequence) => sequence,
+                    None => define_default(self.workspace, &table.name, column, value, self.bindings).await?,
+                };
                 Alteration::SetDefault { name, default }
             }
             DropDefault => Alteration::SetDefault { name, default: ColumnDefault::Constant(Value::Null) },
@@ -149,8 +153,9 @@ impl AlterPlanner<'_> {
             AddGenerated { generated_as: Some(generated), sequence_options } => {
                 self.check_may_become_identity(column)?;
                 let options = sequence_options.as_deref().unwrap_or_default();
-                let default = identity::define(self.workspace, column.ty, identity::kind_of(generated), options)?;
-                Alteration::SetDefault { name, default }
+                let sequence =
+                    identity::define_sequence(self.workspace, column.ty, identity::kind_of(generated), options)?;
+                Alteration::SetDefault { name, default: ColumnDefault::Sequence(sequence) }
             }
             _ => return Err(unsupported(format_args!("ALTER COLUMN {name} {operation}"))),
         };

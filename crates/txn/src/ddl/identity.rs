@@ -26,12 +26,12 @@ pub(super) fn kind_of(generated: &GeneratedAs) -> SequenceKind {
 }
 
 /// A new sequence for a column of this type. `CACHE` is only advice, and each node chooses how much to reserve.
-pub(super) fn define(
+pub(super) fn define_sequence(
     workspace: &Workspace,
     ty: ColumnType,
     kind: SequenceKind,
     options: &[SequenceOptions],
-) -> Result<ColumnDefault> {
+) -> Result<Sequence> {
     let (least, greatest) =
         Sequence::limits_of(ty).ok_or_else(|| invalid("an identity column must be a SMALLINT, an INT or a BIGINT"))?;
     let (mut increment, mut min, mut max, mut start) = (1, None, None, None);
@@ -55,7 +55,7 @@ pub(super) fn define(
             "a sequence needs an increment other than 0, and a start within limits that suit its type",
         ));
     }
-    Ok(ColumnDefault::Sequence(sequence))
+    Ok(sequence)
 }
 
 /// The DDL that gives a column a sequence like its present one, which begins at `first`.

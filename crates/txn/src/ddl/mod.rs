@@ -10,6 +10,7 @@ mod index;
 mod naming;
 mod not_null;
 mod rekey;
+pub(crate) mod sequence;
 mod table;
 mod temporary;
 mod tokens;
@@ -132,6 +133,9 @@ pub(crate) async fn define(workspace: &mut Workspace, statement: &Statement, bin
 /// Runs one of the statements that are read from their tokens.
 pub(crate) async fn define_from_text(workspace: &mut Workspace, sql: &str, bindings: &Bindings) -> Result<Defined> {
     let mut tokens = Tokens::of(sql)?;
+    if let Some(request) = sequence::parse(&mut tokens)? {
+        return sequence::perform(workspace, request, bindings).await;
+    }
     match naming::parse(&mut tokens)? {
         Some(request) => naming::perform(workspace, request, bindings).await,
         None => access::define(workspace, tokens, bindings).await,

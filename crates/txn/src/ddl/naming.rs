@@ -10,6 +10,7 @@ use silt_core::{ColumnId, Error, RelationName, Result};
 use silt_log::ddl::wrong_kind;
 use silt_log::{AccessDdl, Ddl, NamingDdl};
 
+use super::sequence::{self, SequenceChange};
 use super::tokens::Tokens;
 use super::{Defined, does_not_exist, view};
 use crate::values::literal::Bindings;
@@ -152,9 +153,8 @@ fn parse_subject(tokens: &mut Tokens) -> Result<Subject> {
     } else if tokens.eat("view") {
         Subject::View(tokens.relation()?)
     } else if tokens.eat("column") {
-        let mut path = tokens.path()?;
-        let column = path.pop().filter(|_| !path.is_empty()).ok_or_else(|| tokens.expected("a table's column"))?;
-        Subject::Column(WrittenName::from_parts(&path)?, column)
+        let (relation, column) = tokens.column()?;
+        Subject::Column(relation, column)
     } else {
         return Err(syntax::unsupported("a comment on anything but a schema, a table, a view or a column"));
     })
@@ -200,6 +200,13 @@ pub(super) async fn perform(workspace: &mut Workspace, request: NamingRequest, b
             let name = match bindings.find(&catalog, &written)? {
                 Some(name) if is_view && catalog.view_named(&name).is_none() => return Err(wrong_kind(&name, "view")),
                 Some(name) => name,
+                // This is how `pg_dump` gives a sequence its owner.
+                None if let (false, RelationChange::Owner(owner)) = (is_view, &change)
+                    && let Some(found) = sequence::find(&catalog, &written, bindings)? =>
+                {
+                    sequence::alter(workspace, found, SequenceChange::Owner(owner.clone()), bindings).await?;
+                    return Ok(Defined::noting(verb, None));
+                }
                 None if if_exists => return Ok(Defined::noting(verb, Some(does_not_exist(&written)))),
                 None => return Err(no_such_relation(written)),
             };

@@ -79,8 +79,8 @@ pub(super) async fn define_column(
     let ty = serial.map_or_else(|| declared_type(&definition.data_type), Ok).map_err(located)?;
     let mut column =
         Column { second_digits: second_digits(&definition.data_type), ..Column::new(ColumnId::ZERO, &name, ty) };
-    let mut defaults =
-        Vec::from_iter(serial.map(|_| identity::define(workspace, ty, SequenceKind::Serial, &[])).transpose()?);
+    let sequence = serial.map(|_| identity::define_sequence(workspace, ty, SequenceKind::Serial, &[])).transpose()?;
+    let mut defaults = Vec::from_iter(sequence.map(ColumnDefault::Sequence));
     let mut is_declared_null = false;
     for option in &definition.options {
         match &option.option {
@@ -92,8 +92,8 @@ pub(super) async fn define_column(
             ColumnOption::Generated {
                 generated_as, sequence_options: Some(options), generation_expr: None, ..
             } => {
-                defaults
-                    .push(identity::define(workspace, ty, identity::kind_of(generated_as), options).map_err(located)?);
+                let sequence = identity::define_sequence(workspace, ty, identity::kind_of(generated_as), options);
+                defaults.push(ColumnDefault::Sequence(sequence.map_err(located)?));
             }
             // These order text by its bytes, as Silt always does.
             ColumnOption::Collation(name)

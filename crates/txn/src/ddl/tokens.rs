@@ -100,6 +100,13 @@ impl Tokens {
         WrittenName::from_parts(&self.path()?)
     }
 
+    /// A relation, and one of its columns.
+    pub fn column(&mut self) -> Result<(WrittenName, String)> {
+        let mut path = self.path()?;
+        let column = path.pop().filter(|_| !path.is_empty()).ok_or_else(|| self.expected("a table's column"))?;
+        Ok((WrittenName::from_parts(&path)?, column))
+    }
+
     /// Returns `None` for `CURRENT_USER`.
     pub fn role(&mut self) -> Result<Option<String>> {
         self.refuse(&["session_user"])?;

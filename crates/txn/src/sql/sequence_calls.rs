@@ -1,26 +1,24 @@
-//! `SELECT nextval(…)` and `SELECT setval(…)`.
+//! A `SELECT` of `nextval`, `setval`, `currval` or `lastval`.
 //!
-//! A query never writes, so these are write statements, and every item of their select list must be such a call. The rest of
-//! the `SELECT` computes the arguments, as in `SELECT setval(pg_get_serial_sequence('t', 'id'), max(id)) FROM t`.
+//! A query never writes, and knows nothing of its session's earlier writes. So these are write statements, and every item of
+//! their select list must be such a call. The rest of the `SELECT` computes the arguments, as in
+//! `SELECT setval(pg_get_serial_sequence('t', 'id'), max(id)) FROM t`.
 
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, Int64Array, RecordBatch};
-use datafusion::sql::sqlparser::ast::{
-    self, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, SelectItem, SetExpr,
-};
+use datafusion::sql::sqlparser::ast::{self, Expr, SelectItem, SetExpr};
 use futures::TryStreamExt;
 use itertools::Itertools;
 use silt_core::access::Privileges;
-use silt_core::catalog::{Catalog, Table};
 use silt_core::error::SqlState;
-use silt_core::names::{WrittenName, split_names};
-use silt_core::{Column, ColumnType, Error, Result, Sequence, Value};
+use silt_core::{ColumnType, Error, Result, Value};
 use silt_query::ResultColumn;
 
 use super::parameters::ParameterPlaces;
 use super::{Done, Returned};
 use crate::ddl::identity;
+use crate::ddl::sequence::{arguments_of, named_by};
 use crate::values::literal::{self, Bindings};
 use crate::values::{assign, syntax};
 use crate::workspace::Workspace;
@@ -30,17 +28,24 @@ const ARGUMENT_TYPES: [ColumnType; 3] = [ColumnType::Text, ColumnType::BigInt, C
 /// Each call of `setval` is a step of the transaction, and the result is held whole.
 const MAX_ROWS: usize = 100_000;
 
+#[derive(Clone, Copy, PartialEq)]
+enum SequenceFunction {
+    Next,
+    Set,
+    Current,
+    Last,
+}
+
 pub(super) struct SequenceCalls {
     pub columns: Vec<ResultColumn>,
-    /// The arguments of each call. One argument means `nextval`.
-    calls: Vec<Vec<Expr>>,
+    calls: Vec<(SequenceFunction, Vec<Expr>)>,
     /// It gives the arguments of all the calls, one after another.
     query: ast::Query,
 }
 
 impl SequenceCalls {
     pub fn read(query: &ast::Query) -> Result<Self> {
-        let refusal = || syntax::unsupported("a SELECT of nextval or setval together with anything else");
+        let refusal = || syntax::unsupported("a SELECT of a function on sequences together with anything else");
         let mut query = query.clone();
         let SetExpr::Select(select) = &mut *query.body else { return Err(refusal()) };
         let (mut columns, mut calls) = (Vec::new(), Vec::new());
@@ -51,24 +56,31 @@ impl SequenceCalls {
                 _ => return Err(refusal()),
             };
             let name = syntax::parts(&call.name).pop().unwrap_or_default();
-            match (name.as_str(), arguments_of(call)) {
-                ("nextval", Some(arguments)) if arguments.len() == 1 => calls.push(arguments),
-                ("setval", Some(arguments)) if (2..=3).contains(&arguments.len()) => calls.push(arguments),
+            let arguments = arguments_of(call).ok_or_else(refusal)?;
+            let function = match (name.as_str(), arguments.len()) {
+                ("nextval", 1) => SequenceFunction::Next,
+                ("setval", 2 | 3) => SequenceFunction::Set,
+                ("currval", 1) => SequenceFunction::Current,
+                ("lastval", 0) => SequenceFunction::Last,
                 _ => return Err(refusal()),
-            }
+            };
+            calls.push((function, arguments));
             columns.push(ResultColumn::new(alias.unwrap_or(name), ColumnType::BigInt.into()));
         }
         syntax::refuse(
             select.distinct.is_some() || query.order_by.is_some(),
-            "DISTINCT or ORDER BY with nextval or setval",
+            "DISTINCT or ORDER BY with a function on sequences",
         )?;
+        // The null at the end gives the query a column even if no call has an argument.
+        let arguments =
+            calls.iter().flat_map(|(_, arguments)| arguments).cloned().chain([Expr::value(ast::Value::Null)]);
         select.projection =
-            syntax::select_of(&mut syntax::select(calls.concat(), Vec::new(), None)).projection.split_off(0);
+            syntax::select_of(&mut syntax::select(arguments.collect(), Vec::new(), None)).projection.split_off(0);
         Ok(Self { columns, calls, query })
     }
 
     pub fn places(&self) -> ParameterPlaces {
-        let arguments = self.calls.iter().flat_map(|arguments| arguments.iter().zip(ARGUMENT_TYPES));
+        let arguments = self.calls.iter().flat_map(|(_, arguments)| arguments.iter().zip(ARGUMENT_TYPES));
         let parameters = arguments.filter_map(|(expr, ty)| Some((literal::as_parameter(expr)?, ty.into()))).collect();
         ParameterPlaces { parameters, queries: vec![self.query.clone()], substitutes: Vec::new() }
     }
@@ -78,17 +90,17 @@ impl SequenceCalls {
         let mut results = vec![Vec::new(); self.calls.len()];
         while let Some(batch) = rows.try_next().await? {
             if results[0].len() + batch.num_rows() > MAX_ROWS {
-                let message = format!("a SELECT of nextval or setval may have at most {MAX_ROWS} rows");
+                let message = format!("a SELECT of a function on sequences may have at most {MAX_ROWS} rows");
                 return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, message));
             }
             let outputs = assign::outputs(&batch, bindings.zone())?;
             for row in 0..batch.num_rows() {
                 let mut outputs = outputs.iter();
-                for (arguments, results) in self.calls.iter().zip(&mut results) {
+                for ((function, arguments), results) in self.calls.iter().zip(&mut results) {
                     let typed = ARGUMENT_TYPES[..arguments.len()].iter().zip(&mut outputs);
                     let values: Vec<_> =
                         typed.map(|(&ty, it)| bindings.assign(it.ty, it.values.get(row), ty)).try_collect()?;
-                    results.push(call(workspace, &values, bindings).await?);
+                    results.push(call(workspace, *function, &values, bindings).await?);
                 }
             }
         }
@@ -99,54 +111,46 @@ impl SequenceCalls {
     }
 }
 
-/// A sequence is known by its name alone, so a cast to `regclass` is left out.
-fn arguments_of(call: &ast::Function) -> Option<Vec<Expr>> {
-    let FunctionArguments::List(list) = &call.args else { return None };
-    let argument = |argument: &FunctionArg| match argument {
-        FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Cast { expr, data_type: DataType::Regclass, .. })) => {
-            Some(Expr::clone(expr))
-        }
-        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr.clone()),
-        _ => None,
-    };
-    list.args.iter().map(argument).collect::<Option<_>>().filter(|_| call.over.is_none() && call.filter.is_none())
-}
-
-async fn call(workspace: &mut Workspace, arguments: &[Value], bindings: &Bindings) -> Result<Option<i64>> {
+async fn call(
+    workspace: &mut Workspace,
+    function: SequenceFunction,
+    arguments: &[Value],
+    bindings: &Bindings,
+) -> Result<Option<i64>> {
+    let session = workspace.current_values.clone().unwrap_or_default();
+    let undefined =
+        |what: &str| Error::invalid(SqlState::OUT_OF_SEQUENCE, format!("{what} is not yet defined in this session"));
+    if function == SequenceFunction::Last {
+        return session.of_last_used().map(Some).ok_or_else(|| undefined("lastval"));
+    }
     let [Value::Bytes(name), rest @ ..] = arguments else { return Ok(None) };
     let catalog = workspace.fresh_catalog().await?;
-    let (table, column, sequence) = find(&catalog, &String::from_utf8_lossy(name), bindings)?;
+    let (table, column, sequence) = named_by(&catalog, &String::from_utf8_lossy(name), bindings)?.in_use()?;
+    let name = table.sequence_name(column);
     match *rest {
+        [] if function == SequenceFunction::Current => {
+            session.of(&name, sequence).map(Some).ok_or_else(|| undefined(&format!("currval of sequence \"{name}\"")))
+        }
         [] => {
             workspace.authorize(table, Privileges::INSERT).await?;
-            let value = workspace.borrow_values(table.id, sequence, 1).await?.take();
+            let value = workspace.borrow_values(table, column, 1).await?.take();
             value.map(Some).map_err(|error| error.context(format_args!("{}.{}", table.name, column.name)))
         }
         [Value::Int(value)] | [Value::Int(value), Value::Int(_)] => {
             identity::check_within(table, column, value)?;
-            let skipped = if rest.get(1) == Some(&Value::Int(0)) { 0 } else { sequence.increment };
-            let ddl = identity::renumber(workspace, table, column, i128::from(value) + i128::from(skipped));
-            workspace.push_ddl(ddl).await.map(|_| Some(value))
+            let is_used = rest.get(1) != Some(&Value::Int(0));
+            let skipped = if is_used { sequence.increment } else { 0 };
+            workspace
+                .push_ddl(identity::renumber(workspace, table, column, i128::from(value) + i128::from(skipped)))
+                .await?;
+            let catalog = workspace.catalog().await?;
+            let renumbered = catalog.tables.get(&table.id).and_then(|table| table.schema.column(column.id)?.sequence());
+            let current = if is_used { Some(value) } else { session.of(&name, sequence) };
+            if let Some((renumbered, current)) = renumbered.zip(current) {
+                session.set(name, renumbered, current);
+            }
+            Ok(Some(value))
         }
         _ => Ok(None),
     }
-}
-
-/// Finds a sequence by its name, which is looked for along the search path as a table's is.
-fn find<'a>(catalog: &'a Catalog, text: &str, bindings: &Bindings) -> Result<(&'a Table, &'a Column, &'a Sequence)> {
-    let absent = || Error::invalid(SqlState::UNDEFINED_TABLE, format!("sequence \"{text}\" does not exist"));
-    let written = WrittenName::from_parts(&split_names(text, '.').ok_or_else(absent)?)?;
-    let schemas = bindings.settings.search_path.searched(catalog, bindings.settings.role, &written)?;
-    let columns = catalog.tables.values().flat_map(|table| table.schema.columns.iter().map(move |it| (&**table, it)));
-    let sequences = columns.filter_map(|(table, column)| Some((table, column, column.sequence()?)));
-    let named = sequences.filter(|(table, column, _)| table.sequence_name(column).name() == written.name).collect_vec();
-    for schema in schemas {
-        let found = named.iter().filter(|(table, ..)| table.name.schema() == schema).at_most_one();
-        let ambiguous =
-            || syntax::unsupported(format_args!("naming \"{text}\", which is the sequence of two columns,"));
-        if let Some(found) = found.map_err(|_| ambiguous())? {
-            return Ok(*found);
-        }
-    }
-    Err(absent())
 }
